@@ -140,7 +140,8 @@ public interface Grid extends AutoCloseable {
 
   /**
    * Lets the updates in flight finish, hands over this member's replicas, and leaves the cluster.
-   * Each of the two waits ends at the leave timeout. Later updates end as {@code NOT_APPLIED}.
+   * Each of the two waits ends at the leave timeout. Later updates end as {@code NOT_APPLIED}. A
+   * concurrent call, such as a shutdown hook's, waits for the first one.
    */
   @Override
   void close();

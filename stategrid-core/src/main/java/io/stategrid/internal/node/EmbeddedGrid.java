@@ -24,7 +24,6 @@ import io.stategrid.internal.platform.Platforms;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
@@ -37,8 +36,7 @@ public final class EmbeddedGrid implements Grid {
   private final AgentThread agent;
   private final FutureUpdates updates;
   private final BlockingScanner scanner;
-  private final AtomicBoolean isClosing = new AtomicBoolean();
-
+  private final Object closeLock = new Object();
   private final CallbackExecutor callbacks = new CallbackExecutor();
 
   private EmbeddedGrid(GridConfig config, Node node) {
@@ -258,17 +256,19 @@ public final class EmbeddedGrid implements Grid {
   @Override
   public void close() {
     GuardedThread.checkCallingThread();
-    try {
-      if (!isClosing.getAndSet(true) && agent.isAlive()) {
-        leaveCluster();
+    synchronized (closeLock) {
+      try {
+        if (agent.isAlive()) {
+          leaveCluster();
+        }
+      } catch (GridException exception) {
+        // A cluster stop closes the node, also while it is leaving.
+        if (!node.getClusterAgent().hasStopped()) {
+          throw exception;
+        }
+      } finally {
+        halt();
       }
-    } catch (GridException exception) {
-      // A cluster stop closes the node, also while it is leaving.
-      if (!node.getClusterAgent().hasStopped()) {
-        throw exception;
-      }
-    } finally {
-      halt();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.stategrid.testkit.cluster;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
@@ -10,6 +11,7 @@ import io.stategrid.UpdateResult;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,5 +111,14 @@ class MemberLifecycleTest {
     assertEquals(
         new UpdateResult<Flag>(Outcome.NOT_APPLIED, null, 0, "the member is closing"),
         firstResult.join());
+  }
+
+  @Test
+  void concurrentCloseDoesNotAbortTheHandover() {
+    Grid grid = cluster.getMember(0);
+    Executor threadPerTask = Thread.ofPlatform()::start;
+    CompletableFuture<Void> firstClose = CompletableFuture.runAsync(grid::close, threadPerTask);
+    CompletableFuture<Void> secondClose = CompletableFuture.runAsync(grid::close, threadPerTask);
+    assertDoesNotThrow(() -> CompletableFuture.allOf(firstClose, secondClose).join());
   }
 }

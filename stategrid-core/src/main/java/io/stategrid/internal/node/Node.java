@@ -75,34 +75,40 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     memberId = platform.random().nextLong(1, Long.MAX_VALUE);
     partitionCount = config.getPartitionCount();
     directory = DataDirectory.open(config, platform.disk(), platform.random());
-    transport = new HostTransport(config, memberId, platform);
-    transport.setBroadcastExpander(framePacker);
-    context = new MemberContext(memberId, config, platform.clock(), transport);
     rowMemory = new MemoryPool(platform.isSimulated());
-    LogMemory logMemory = new LogMemory(rowMemory);
-    runner = new ProcessorRunner(context);
-    conflation = new ConflationPolicy(context);
-    partitions = new PartitionAgent(context, directory, rowMemory, logMemory, runner, conflation);
-    boolean isLoopbackOnly =
-        !platform.isSimulated() && config.getBindAddress().getAddress().isLoopbackAddress();
-    localReader = new LocalReader(config, platform.clock(), isLoopbackOnly);
-    subscriber = new StreamSubscriber(context, new CopyMemory(rowMemory), localReader);
-    updates = new UpdateAgent(context, subscriber, platform.isSimulated());
-    primaryListener = updates::onNewPrimary;
-    forwarder = new ReadForwarder(context, subscriber, localReader);
-    listeners = new ListenerAgent(context, subscriber, localReader, conflation);
-    tickPolicy = new TickPolicy(config, transport, platform.isSimulated());
-    reader = new MessageReader(partitionCount);
-    cluster =
-        new ClusterAgent(
-            config,
-            memberId,
-            directory.getNodeId(),
-            platform.clock(),
-            platform.random(),
-            transport,
-            directory.getClusterRegister(),
-            this);
+    try {
+      transport = new HostTransport(config, memberId, platform);
+      transport.setBroadcastExpander(framePacker);
+      context = new MemberContext(memberId, config, platform.clock(), transport);
+      LogMemory logMemory = new LogMemory(rowMemory);
+      runner = new ProcessorRunner(context);
+      conflation = new ConflationPolicy(context);
+      partitions = new PartitionAgent(context, directory, rowMemory, logMemory, runner, conflation);
+      boolean isLoopbackOnly =
+          !platform.isSimulated() && config.getBindAddress().getAddress().isLoopbackAddress();
+      localReader = new LocalReader(config, platform.clock(), isLoopbackOnly);
+      subscriber = new StreamSubscriber(context, new CopyMemory(rowMemory), localReader);
+      updates = new UpdateAgent(context, subscriber, platform.isSimulated());
+      primaryListener = updates::onNewPrimary;
+      forwarder = new ReadForwarder(context, subscriber, localReader);
+      listeners = new ListenerAgent(context, subscriber, localReader, conflation);
+      tickPolicy = new TickPolicy(config, transport, platform.isSimulated());
+      reader = new MessageReader(partitionCount);
+      cluster =
+          new ClusterAgent(
+              config,
+              memberId,
+              directory.getNodeId(),
+              platform.clock(),
+              platform.random(),
+              transport,
+              directory.getClusterRegister(),
+              this);
+    } catch (RuntimeException exception) {
+      directory.close();
+      rowMemory.close();
+      throw exception;
+    }
   }
 
   /** Runs one duty cycle, and returns the number of messages that it received. */
@@ -247,7 +253,6 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     listeners.close();
     transport.close();
     directory.close();
-
     rowMemory.close();
   }
 

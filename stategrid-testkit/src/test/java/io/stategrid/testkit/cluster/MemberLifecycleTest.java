@@ -3,8 +3,11 @@ package io.stategrid.testkit.cluster;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.stategrid.Grid;
+import io.stategrid.GridConfig;
+import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.UpdateResult;
@@ -120,5 +123,20 @@ class MemberLifecycleTest {
     CompletableFuture<Void> firstClose = CompletableFuture.runAsync(grid::close, threadPerTask);
     CompletableFuture<Void> secondClose = CompletableFuture.runAsync(grid::close, threadPerTask);
     assertDoesNotThrow(() -> CompletableFuture.allOf(firstClose, secondClose).join());
+  }
+
+  @Test
+  void refusedDataDirectoryLeavesNoThread() {
+    cluster.crash(0);
+    GridConfig config = cluster.getConfig(0).toBuilder().setPartitionCount(1).build();
+    long expectedCount = countPagePopulators();
+    assertThrows(GridException.class, () -> Grid.join(config));
+    assertEquals(expectedCount, countPagePopulators());
+  }
+
+  private static long countPagePopulators() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().equals("stategrid-page-populator"))
+        .count();
   }
 }

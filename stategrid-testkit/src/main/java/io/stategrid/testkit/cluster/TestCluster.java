@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.agrona.collections.MutableInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,9 +91,14 @@ public final class TestCluster implements AutoCloseable {
 
   /** Returns the host of the primary of {@code routingKey}, once that is a running member. */
   public int findPrimaryIndex(long routingKey) {
+    MutableInteger index = new MutableInteger();
     waitUntil(
-        "a running primary for routingKey=" + routingKey, () -> lookUpPrimary(routingKey) >= 0);
-    return lookUpPrimary(routingKey);
+        "a running primary for routingKey=" + routingKey,
+        () -> {
+          index.set(lookUpPrimary(routingKey));
+          return index.get() >= 0;
+        });
+    return index.get();
   }
 
   /** Stops a member without any handover. */

@@ -3,6 +3,7 @@ package io.stategrid.testkit;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,17 +48,8 @@ class ReadmeExampleTest {
 
   private static Process startExample(Path directory, String hostName, String address)
       throws IOException {
-    return new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
-            "--enable-native-access=ALL-UNNAMED",
-            "-cp",
-            System.getProperty("java.class.path"),
-            "Example.java",
-            hostName,
-            address)
+    return TestProcesses.createJvm("Example.java", hostName, address)
         .directory(directory.toFile())
-        .redirectError(ProcessBuilder.Redirect.INHERIT)
         .start();
   }
 }

@@ -20,6 +20,11 @@ public final class TestProcesses {
    * a member needs.
    */
   public static ProcessBuilder createJvm(Class<?> mainClass, Object... arguments) {
+    return createJvm(mainClass.getName(), arguments);
+  }
+
+  /** Prepares such a JVM for {@code entryPoint}, which is a class name or a source file. */
+  public static ProcessBuilder createJvm(String entryPoint, Object... arguments) {
     Stream<Object> command =
         Stream.of(
             Path.of(System.getProperty("java.home"), "bin", "java"),
@@ -27,7 +32,7 @@ public final class TestProcesses {
             "--enable-native-access=ALL-UNNAMED",
             "-XX:TieredStopAtLevel=1",
             "--class-path=" + System.getProperty("java.class.path"),
-            mainClass.getName());
+            entryPoint);
     return new ProcessBuilder(
             Stream.concat(command, Stream.of(arguments))
                 .map(Object::toString)

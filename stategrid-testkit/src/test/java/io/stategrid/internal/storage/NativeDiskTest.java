@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Durability;
 import io.stategrid.GridException;
+import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -150,17 +151,7 @@ class NativeDiskTest {
   }
 
   private Process startChild(Durability durability) throws IOException {
-    return new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
-            "--enable-native-access=ALL-UNNAMED",
-            "-cp",
-            System.getProperty("java.class.path"),
-            AppendingProcess.class.getName(),
-            root.toString(),
-            durability.name())
-        .redirectError(ProcessBuilder.Redirect.INHERIT)
-        .start();
+    return TestProcesses.createJvm(AppendingProcess.class, root, durability.name()).start();
   }
 
   private void assertDirectoryLocked() {

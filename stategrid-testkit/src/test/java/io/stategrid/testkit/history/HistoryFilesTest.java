@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -47,16 +48,7 @@ class HistoryFilesTest {
 
   @RepeatedTest(3)
   void keepsEveryUpdateOfAKilledProcess() throws Exception {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                HistoryFilesTest.class.getName(),
-                directory.toString())
-            .redirectErrorStream(true)
-            .start();
+    Process process = TestProcesses.createJvm(HistoryFilesTest.class, directory).start();
     try {
       assertEquals("recording", process.inputReader().readLine());
     } finally {

@@ -107,9 +107,7 @@ public final class CopyRows extends PartitionRows {
   public void prefetch(long routingKey, RowData row) {
     RowTable table = tables.findTable(row.getTableId());
     if (table != null) {
-      long hash =
-          KeyHash.getHash(
-              routingKey, KeyHash.getKeyWord(row, pool.getHashSeed()), pool.getHashSeed());
+      long hash = KeyHash.getHash(routingKey, row, pool.getHashSeed());
       Segment.prefetchHomeSlot(pool, table.getSegment(RowTable.getPosition(hash)), hash, row);
     }
   }

@@ -23,6 +23,10 @@ final class KeyHash {
     return state;
   }
 
+  static long getHash(long routingKey, RowData key, long seed) {
+    return getHash(routingKey, getKeyWord(key, seed), seed);
+  }
+
   static long getHash(long routingKey, long keyWord, long seed) {
     long state = mixBits(routingKey ^ seed, GOLDEN_RATIO) + keyWord;
     return mixBits(mixBits(state, MULTIPLIER), GOLDEN_RATIO);

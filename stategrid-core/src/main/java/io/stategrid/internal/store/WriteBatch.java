@@ -93,9 +93,7 @@ public final class WriteBatch {
   void addPrefetch(RowTable table, long routingKey, RowData row) {
     RowWrite write = writes[writeCount++];
     write.table = table;
-    write.hash =
-        KeyHash.getHash(
-            routingKey, KeyHash.getKeyWord(row, pool.getHashSeed()), pool.getHashSeed());
+    write.hash = KeyHash.getHash(routingKey, row, pool.getHashSeed());
     write.keyLength = RowWrite.PREFETCH_ONLY;
     if (depth == 0 || writeCount == CAPACITY) {
       flush();

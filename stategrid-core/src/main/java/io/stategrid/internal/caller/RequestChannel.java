@@ -30,6 +30,7 @@ final class RequestChannel {
   private final MemberContext context;
   private final int partitionId;
   private final PartitionCopy copy;
+  private final long updateTimeoutNs;
   private final OverloadDetector overloadDetector = new OverloadDetector();
   private @Nullable PendingUpdate[] updates = new PendingUpdate[16];
 
@@ -50,6 +51,7 @@ final class RequestChannel {
     this.context = context;
     this.partitionId = partitionId;
     this.copy = copy;
+    updateTimeoutNs = context.getConfig().getUpdateTimeout().toNanos();
   }
 
   boolean isEmpty() {
@@ -64,17 +66,20 @@ final class RequestChannel {
     return awaitedSequence < nextSequence;
   }
 
+  boolean hasUnsentUpdates() {
+    return unsentSequence < nextSequence;
+  }
+
   long getReachablePrimaryId() {
     return copy.getReachablePrimaryId();
   }
 
-  /** Returns whether a lasting backlog precedes {@code update}, which has its deadline. */
-  boolean checkOverload(PendingUpdate update) {
+  /** Returns whether a lasting backlog precedes the next update. */
+  boolean checkOverload() {
+    long nowNs = context.getNowNs();
     long waitNs =
-        unsentSequence == nextSequence
-            ? 0
-            : update.deadlineNs - getUpdate(unsentSequence).deadlineNs;
-    return overloadDetector.recordWait(waitNs, context.getNowNs());
+        hasUnsentUpdates() ? nowNs + updateTimeoutNs - getUpdate(unsentSequence).deadlineNs : 0;
+    return overloadDetector.recordWait(waitNs, nowNs);
   }
 
   void add(PendingUpdate update) {

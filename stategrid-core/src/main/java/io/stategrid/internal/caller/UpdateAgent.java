@@ -146,6 +146,9 @@ public final class UpdateAgent {
         if (primaryMemberId != 0 && callerId != 0) {
           budgetBytes = channel.sendRequests(callerId, getWindow(primaryMemberId), budgetBytes);
         }
+        if (channel.hasUnsentUpdates()) {
+          channel.checkOverload(); // The detector must know when the backlog began.
+        }
         dueTimesNs[id] = channel.deliverCompletions(nowNs);
       }
       id = id + 1 == channels.length ? 0 : id + 1;
@@ -221,7 +224,7 @@ public final class UpdateAgent {
     update.deadlineNs = context.getNowNs() + timeoutNs;
     RequestChannel channel =
         activateChannel(Partitioner.getPartitionId(update.getRoutingKey(), channels.length));
-    if (channel.checkOverload(update) && processor != null && processor.isLowPriority()) {
+    if (processor != null && processor.isLowPriority() && channel.checkOverload()) {
       context.increment(Counter.LOW_PRIORITY_REFUSALS);
       update.setFailure(
           Outcome.NOT_APPLIED, "the partition is overloaded, and the processor has a low priority");

@@ -99,6 +99,24 @@ class ResourceLimitTest {
     }
   }
 
+  @Test
+  void backlogOfNormalUpdatesCountsFromItsStart() {
+    try (CounterCluster grid = new CounterCluster(1, 4, config -> config.addProcessor(PAD))) {
+      SimulatedProcess caller = grid.getNonReplicas().getFirst();
+      CounterCluster.dropFrames(caller);
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      var accepted = new ArrayList<>(grid.submitIncrements(caller, 1));
+      grid.cluster.runFor(Duration.ofMillis(900));
+      accepted.add(submitLowPriority(caller));
+      grid.cluster.runFor(Duration.ofMillis(200));
+      assertEquals(
+          Outcome.NOT_APPLIED, grid.cluster.awaitResult(submitLowPriority(caller)).outcome());
+
+      caller.interceptMessages(caller.getNode());
+      assertAllApplied(grid, accepted);
+    }
+  }
+
   private static CompletableFuture<UpdateResult<Counter>> submitLowPriority(
       SimulatedProcess caller) {
     return caller.getClient().updateAsync(PAD.withLowPriority(), KEY, new Counter(1, ""));

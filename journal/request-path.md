@@ -24,7 +24,7 @@ Profiles had 4 members on 8 cores of a busy machine; rates are single runs. Both
 | Change | Result |
 | --- | --- |
 | `KeyPredictor` learns where a processor's keys come from, and `AdmissionQueue` loads the rows of 100 requests together | Not measured alone |
-| `UpdateBatch` loads a caller's updates in short loops, at submission, result and delivery | Caller's share of the profile 16.4% to 11.0% |
+| `UpdatePrefetcher` loads a caller's updates in short loops, at submission, result and delivery | Caller's share of the profile 16.4% to 11.0% |
 | The primary's read no longer loads the home slot, which is often not the row's slot | It had become 3.4% of the profile |
 | Log entries are copied in runs | Appending 5.1% to 4.5% |
 | Placement by load (`placement.md`), polling, and all of the above | 2.3M to 2.81M updates/s |

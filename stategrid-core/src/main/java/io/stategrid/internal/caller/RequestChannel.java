@@ -175,17 +175,17 @@ final class RequestChannel {
     return isEmpty() ? Long.MAX_VALUE : nowNs + idleNs;
   }
 
-  void prefetchUpdate(long sequence, UpdateBatch batch) {
+  void prefetchUpdate(long sequence, UpdatePrefetcher prefetcher) {
     if (sequence >= awaitedSequence && sequence < unsentSequence) {
-      batch.addForPrefetch(getUpdate(sequence));
+      prefetcher.add(getUpdate(sequence));
     }
   }
 
   /** Adds the next updates that await their release. */
-  void prefetchDeliveries(UpdateBatch batch) {
+  void prefetchDeliveries(UpdatePrefetcher prefetcher) {
     long limit = Math.min(awaitedSequence, deliverSequence + MAX_PREFETCHED_DELIVERIES);
     for (long sequence = deliverSequence; sequence < limit; sequence++) {
-      batch.addForPrefetch(getUpdate(sequence));
+      prefetcher.add(getUpdate(sequence));
     }
   }
 

@@ -36,6 +36,7 @@ public final class UpdateAgent {
   private final SubmissionQueue<PendingUpdate> submissions;
   private final UpdateBatch batch = new UpdateBatch();
   private final Consumer<PendingUpdate> batchAdder = batch::add;
+  private final UpdatePrefetcher prefetcher = new UpdatePrefetcher();
   private final RequestChannel[] channels;
 
   /** When each channel next has work. It is dense, so an idle channel costs no cache miss. */
@@ -192,20 +193,20 @@ public final class UpdateAgent {
         result = ResultRecord.skip(buffer, result)) {
       int partitionId = ResultRecord.getPartitionId(buffer, result);
       if (partitionId < channels.length) {
-        channels[partitionId].prefetchUpdate(ResultRecord.getSequence(buffer, result), batch);
+        channels[partitionId].prefetchUpdate(ResultRecord.getSequence(buffer, result), prefetcher);
       }
     }
-    batch.prefetchAndClear();
+    prefetcher.flush();
   }
 
   /** Loads the updates that the channels may deliver in this duty cycle. */
   private void prefetchDeliveries(long nowNs) {
     for (int id = 0; id < channels.length; id++) {
       if (dueTimesNs[id] <= nowNs) {
-        channels[id].prefetchDeliveries(batch);
+        channels[id].prefetchDeliveries(prefetcher);
       }
     }
-    batch.prefetchAndClear();
+    prefetcher.flush();
   }
 
   private void addUpdate(PendingUpdate update) {

@@ -41,7 +41,7 @@ Timers around each phase of the duty cycle, in a build that was not kept, found 
 
 | Cause | Evidence | Change |
 | --- | --- | --- |
-| The callback pool's threads were started by the agent, and inherited its core | Stalls of 5 to 12 ms after handing over a batch | They start with the member, and stay |
+| The callback pool's threads were started by the agent, and inherited its core | Stalls of 5 to 12 ms after handing over a batch | They start with the member, and stay. Once a minute, the watchdog replaces an idle pool that blocked callbacks have grown |
 | A stale copy sends up to 1,024 reads to the agent. Serving them took 0.8 ms a cycle, which kept copies stale. | `lan.yaml` had seconds with 92% local reads and no stall | A budget of one read per 4 us of tick |
 | The disk threads run in the kernel for milliseconds on the cores of agents | Late wake-ups of members without replicas. The cause is inferred. | The runner gives them the last cores |
 | A 56 KB checkpoint chunk took 0.5 ms while its code was cold | Dips at the first compaction in every run | 20 KB chunks |

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class AgentThread {
   private static final Logger LOGGER = System.getLogger(AgentThread.class.getName());
   private static final long WATCHDOG_INTERVAL_MS = 250;
+  private static final long THREAD_RELEASE_INTERVAL_MS = 60_000;
   private static final long CALL_POLL_INTERVAL_NS = 500_000;
 
   private final Node node;
@@ -112,12 +113,18 @@ final class AgentThread {
     idlePolicy.awaitNextCycle(startNs, node.getPollIntervalNs());
   }
 
-  /** Names a processor that does not return, which the agent cannot do itself. */
+  /**
+   * Does what the agent cannot do itself: it names a processor that does not return, and has the
+   * extra callback threads released.
+   */
   private void runWatchdog() {
     long lastCycleCount = -1;
     long reportedCycleCount = -1;
-    while (isAlive()) {
+    for (long iteration = 1; isAlive(); iteration++) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(WATCHDOG_INTERVAL_MS));
+      if (iteration % (THREAD_RELEASE_INTERVAL_MS / WATCHDOG_INTERVAL_MS) == 0) {
+        callbacks.releaseExtraThreads();
+      }
       long count = cycleCount.getOpaque();
       String name = node.getRunningProcessorName();
       if (count == lastCycleCount && count != reportedCycleCount && name != null) {

@@ -19,18 +19,7 @@ final class CallbackExecutor implements Executor {
   private static final long KEEP_ALIVE_DAYS = 365;
 
   /** It adds threads for callbacks that wait for a future. */
-  private final ForkJoinPool pool =
-      new ForkJoinPool(
-          THREAD_COUNT,
-          ForkJoinPool.defaultForkJoinWorkerThreadFactory,
-          null,
-          true,
-          THREAD_COUNT,
-          MAX_THREAD_COUNT,
-          1,
-          null,
-          KEEP_ALIVE_DAYS,
-          TimeUnit.DAYS);
+  private volatile ForkJoinPool pool = createPool();
 
   private List<Runnable> batch = new ArrayList<>();
 
@@ -39,11 +28,7 @@ final class CallbackExecutor implements Executor {
    * its core and its priority.
    */
   void start() {
-    Phaser started = new Phaser(THREAD_COUNT + 1);
-    for (int i = 0; i < THREAD_COUNT; i++) {
-      pool.execute(started::arriveAndAwaitAdvance);
-    }
-    started.arriveAndAwaitAdvance();
+    startThreads(pool);
   }
 
   @Override
@@ -53,7 +38,7 @@ final class CallbackExecutor implements Executor {
       return;
     }
     try {
-      pool.execute(task);
+      submitTask(task);
     } catch (RejectedExecutionException _) {
       task.run(); // The member has closed, so this is not its agent.
     }
@@ -64,13 +49,57 @@ final class CallbackExecutor implements Executor {
     if (!batch.isEmpty()) {
       List<Runnable> tasks = batch;
       batch = new ArrayList<>();
-      pool.execute(() -> tasks.forEach(this::execute));
+      submitTask(() -> tasks.forEach(this::execute));
+    }
+  }
+
+  /**
+   * Replaces an idle pool that has grown. A short keep-alive time would also end the core threads,
+   * which the agent would then have to start. Not for the agent thread.
+   */
+  synchronized void releaseExtraThreads() {
+    ForkJoinPool oldPool = pool;
+    if (oldPool.getPoolSize() > THREAD_COUNT && oldPool.isQuiescent() && !oldPool.isShutdown()) {
+      ForkJoinPool newPool = createPool();
+      startThreads(newPool);
+      pool = newPool;
+      oldPool.shutdown();
     }
   }
 
   /** Starts the last tasks, after which the threads end. Agent thread only. */
-  void close() {
+  synchronized void close() {
     flush();
     pool.shutdown();
+  }
+
+  private void submitTask(Runnable task) {
+    try {
+      pool.execute(task);
+    } catch (RejectedExecutionException _) {
+      pool.execute(task); // The first pool may have just been replaced.
+    }
+  }
+
+  private static ForkJoinPool createPool() {
+    return new ForkJoinPool(
+        THREAD_COUNT,
+        ForkJoinPool.defaultForkJoinWorkerThreadFactory,
+        null,
+        true,
+        THREAD_COUNT,
+        MAX_THREAD_COUNT,
+        1,
+        null,
+        KEEP_ALIVE_DAYS,
+        TimeUnit.DAYS);
+  }
+
+  private static void startThreads(ForkJoinPool pool) {
+    Phaser started = new Phaser(THREAD_COUNT + 1);
+    for (int i = 0; i < THREAD_COUNT; i++) {
+      pool.execute(started::arriveAndAwaitAdvance);
+    }
+    started.arriveAndAwaitAdvance();
   }
 }

@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class QuorumTracker {
   /** A voter's latest reply and when it arrived. */
-  record Reply(ConsensusMessage message, long timeNs) {}
+  record Reply(ConsensusMessage message, long timeNs) {
+    boolean hasSynced(Proposal proposal) {
+      return message.ballot().equals(proposal.ballot());
+    }
+  }
 
   private final Long2ObjectHashMap<Reply> repliesByNodeId = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<InetSocketAddress> addressesByNodeId =

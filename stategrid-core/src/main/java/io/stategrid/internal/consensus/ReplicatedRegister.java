@@ -1,6 +1,6 @@
 package io.stategrid.internal.consensus;
 
-import static io.stategrid.internal.consensus.ElectionTimeout.HEARTBEAT_INTERVAL_NS;
+import static io.stategrid.internal.consensus.ElectionTimer.HEARTBEAT_INTERVAL_NS;
 
 import io.stategrid.internal.consensus.ConsensusMessage.MessageKind;
 import io.stategrid.internal.consensus.QuorumTracker.Reply;
@@ -48,19 +48,17 @@ public final class ReplicatedRegister {
   }
 
   private final Voter self;
-  private final RandomGenerator random;
   private final Listener listener;
   private final VoterStorage storage;
   private final QuorumTracker quorum = new QuorumTracker();
-  private final ElectionTimeout timeout = new ElectionTimeout();
+  private final ElectionTimer timer;
+  private final ConsensusSender sender;
   private Role role = Role.FOLLOWER;
   private @Nullable Proposal committed;
   private @Nullable Voter leader;
   private @Nullable Voter awaitingCandidate;
-  private long lastLeaderNodeId;
   private long nowNs;
   private long leaderContactNs;
-  private long electionDeadlineNs;
   private long nextSendNs;
   private long lossAcceptanceDeadlineNs;
   private boolean isSoleVoterBlocked;
@@ -70,9 +68,10 @@ public final class ReplicatedRegister {
   public ReplicatedRegister(
       Voter self, RandomGenerator random, DurableRegister register, Listener listener) {
     this.self = self;
-    this.random = random;
     this.listener = listener;
     storage = new VoterStorage(register);
+    timer = new ElectionTimer(self.nodeId(), random);
+    sender = new ConsensusSender(self, storage, quorum, listener::send);
     committed = storage.isCommitted() ? storage.getAccepted() : null;
     resetElectionDeadline();
   }
@@ -202,7 +201,7 @@ public final class ReplicatedRegister {
     if (role == Role.STOPPED) {
       return;
     }
-    if (role != Role.LEADER && nowNs >= electionDeadlineNs) {
+    if (role != Role.LEADER && timer.isExpired(nowNs)) {
       startPreVote();
     }
     if (role != Role.FOLLOWER && nowNs >= nextSendNs) {
@@ -244,9 +243,9 @@ public final class ReplicatedRegister {
   private void onPreVoteRequest(ConsensusMessage request) {
     boolean hasLiveLeader =
         role == Role.LEADER
-            || (leader != null && nowNs - leaderContactNs < timeout.getTimeoutNs() / 2);
+            || (leader != null && nowNs - leaderContactNs < timer.getTimeoutNs() / 2);
     boolean isGranted = !hasLiveLeader && request.term() > getTerm() && isUpToDate(request);
-    sendReply(
+    sender.sendReply(
         request.sender(),
         MessageKind.PRE_VOTE_REPLY,
         isGranted ? request.term() : getTerm(),
@@ -261,9 +260,9 @@ public final class ReplicatedRegister {
       becomeFollower();
     }
     if (request.term() != getTerm() || storage.getVotedMemberId() != candidate.memberId()) {
-      sendReply(candidate, MessageKind.VOTE_REPLY, getTerm(), false);
+      sender.sendReply(candidate, MessageKind.VOTE_REPLY, false);
     } else if (storage.isVoteSynced()) {
-      sendReply(candidate, MessageKind.VOTE_REPLY, getTerm(), true);
+      sender.sendReply(candidate, MessageKind.VOTE_REPLY, true);
     } else {
       awaitingCandidate = candidate;
     }
@@ -286,7 +285,7 @@ public final class ReplicatedRegister {
       return;
     }
     if (role == Role.PRE_CANDIDATE) {
-      timeout.onElection();
+      timer.onElection();
       startElection();
     } else if (storage.isVoteSynced()) {
       role = Role.LEADER;
@@ -302,14 +301,14 @@ public final class ReplicatedRegister {
   private void onAcceptRequest(ConsensusMessage request) {
     if (request.term() == getTerm()) {
       if (request.sender().equals(leader)) {
-        timeout.onHeartbeatGap(nowNs - leaderContactNs);
+        timer.onHeartbeatGap(nowNs - leaderContactNs);
       }
       Proposal proposal = request.proposal();
       if (proposal != null && proposal.ballot().isAfter(storage.getAccepted().ballot())) {
         storage.setAccepted(proposal, false);
       }
       leaderContactNs = nowNs;
-      lastLeaderNodeId = request.sender().nodeId();
+      timer.setLastLeaderNodeId(request.sender().nodeId());
       becomeFollower();
       leader = request.sender();
       if (request.isPositive() && request.ballot().equals(storage.getAccepted().ballot())) {
@@ -320,7 +319,7 @@ public final class ReplicatedRegister {
       }
     }
     boolean isReceived = !request.ballot().isAfter(storage.getAccepted().ballot());
-    sendReply(request.sender(), MessageKind.ACCEPT_REPLY, getTerm(), isReceived);
+    sender.sendReply(request.sender(), MessageKind.ACCEPT_REPLY, isReceived);
   }
 
   private void onAcceptReply(ConsensusMessage reply) {
@@ -341,14 +340,14 @@ public final class ReplicatedRegister {
   }
 
   private boolean hasSynced(Reply reply) {
-    return reply.message().ballot().equals(storage.getAccepted().ballot());
+    return reply.hasSynced(storage.getAccepted());
   }
 
   private void transferLeadership() {
     for (Voter voter : storage.getAccepted().voters()) {
       Reply reply = quorum.findReply(voter.nodeId());
       if (reply != null && hasSynced(reply)) {
-        sendReply(reply.message().sender(), MessageKind.TIMEOUT_NOW, getTerm(), true);
+        sender.sendReply(reply.message().sender(), MessageKind.TIMEOUT_NOW, true);
         break;
       }
     }
@@ -358,21 +357,21 @@ public final class ReplicatedRegister {
   private void onSynced() {
     Voter candidate = awaitingCandidate;
     if (role == Role.LEADER) {
-      onAcceptReply(createReply(MessageKind.ACCEPT_REPLY, getTerm(), true));
+      onAcceptReply(sender.createOwnReply(MessageKind.ACCEPT_REPLY));
     } else if (role == Role.CANDIDATE) {
       countVotes();
     } else if (leader != null) {
-      sendReply(leader, MessageKind.ACCEPT_REPLY, getTerm(), true);
+      sender.sendReply(leader, MessageKind.ACCEPT_REPLY, true);
     } else if (candidate != null && storage.isVoteSynced()) {
       awaitingCandidate = null;
-      sendReply(candidate, MessageKind.VOTE_REPLY, getTerm(), true);
+      sender.sendReply(candidate, MessageKind.VOTE_REPLY, true);
     }
   }
 
   private void checkQuorum() {
-    long oldestNs = nowNs - 2 * timeout.getTimeoutNs();
-    timeout.onHeartbeatGap(HEARTBEAT_INTERVAL_NS);
-    quorum.addReply(createReply(MessageKind.ACCEPT_REPLY, getTerm(), true), nowNs);
+    long oldestNs = nowNs - 2 * timer.getTimeoutNs();
+    timer.onHeartbeatGap(HEARTBEAT_INTERVAL_NS);
+    quorum.addReply(sender.createOwnReply(MessageKind.ACCEPT_REPLY), nowNs);
     if (leaderContactNs < oldestNs
         && !quorum.hasQuorum(storage.getAccepted(), reply -> reply.timeNs() >= oldestNs)) {
       becomeFollower();
@@ -382,7 +381,6 @@ public final class ReplicatedRegister {
   /** A removed voter campaigns until its removal commits: it may hold the newest proposal alone. */
   private boolean canCampaign() {
     Proposal accepted = storage.getAccepted();
-
     return !accepted.voters().isEmpty()
         && !(accepted.hasSoleVoter() && isSoleVoterBlocked)
         && (accepted.hasNode(self.nodeId()) || !storage.isCommitted());
@@ -409,7 +407,7 @@ public final class ReplicatedRegister {
   private void startRound(Role newRole) {
     role = newRole;
     quorum.clearReplies();
-    quorum.addReply(createReply(MessageKind.VOTE_REPLY, getTerm(), true), nowNs);
+    quorum.addReply(sender.createOwnReply(MessageKind.VOTE_REPLY), nowNs);
     sendRequests();
     countVotes();
   }
@@ -426,47 +424,12 @@ public final class ReplicatedRegister {
 
   private void sendRequests() {
     nextSendNs = nowNs + HEARTBEAT_INTERVAL_NS;
-    Proposal accepted = storage.getAccepted();
-    for (Voter voter : accepted.getAllVoters()) {
-      if (voter.nodeId() == self.nodeId()) {
-        continue;
-      }
-      Reply reply = quorum.findReply(voter.nodeId());
-      if (role == Role.LEADER) {
-        boolean isPayloadNeeded =
-            storage.isCommitted()
-                ? reply != null && !reply.message().isPositive()
-                : reply == null || !hasSynced(reply);
-        sendRequest(
-            voter, MessageKind.ACCEPT_REQUEST, getTerm(), isPayloadNeeded ? accepted : null);
-      } else if (role == Role.CANDIDATE && reply == null) {
-        sendRequest(voter, MessageKind.VOTE_REQUEST, getTerm(), null);
-      } else if (role == Role.PRE_CANDIDATE && reply == null) {
-        sendRequest(voter, MessageKind.PRE_VOTE_REQUEST, getTerm() + 1, null);
-      }
+    switch (role) {
+      case LEADER -> sender.sendAcceptRequests();
+      case CANDIDATE -> sender.sendVoteRequests(MessageKind.VOTE_REQUEST, getTerm());
+      case PRE_CANDIDATE -> sender.sendVoteRequests(MessageKind.PRE_VOTE_REQUEST, getTerm() + 1);
+      case FOLLOWER, STOPPED -> {}
     }
-  }
-
-  private void sendRequest(Voter voter, MessageKind kind, long term, @Nullable Proposal proposal) {
-    Ballot ballot = storage.getAccepted().ballot();
-    listener.send(
-        quorum.getAddress(voter),
-        new ConsensusMessage(kind, self, 0, term, ballot, storage.isCommitted(), proposal));
-  }
-
-  private void sendReply(Voter receiver, MessageKind kind, long term, boolean isPositive) {
-    listener.send(receiver.address(), createReply(kind, term, isPositive));
-  }
-
-  private ConsensusMessage createReply(MessageKind kind, long term, boolean isPositive) {
-    return new ConsensusMessage(
-        kind,
-        self,
-        storage.getPredecessorMemberId(),
-        term,
-        storage.getSyncedBallot(),
-        isPositive,
-        null);
   }
 
   private void adoptTerm(long term) {
@@ -487,14 +450,7 @@ public final class ReplicatedRegister {
     resetElectionDeadline();
   }
 
-  /** The voter after the last leader has rank 0; a member that is not a voter ranks last. */
   private void resetElectionDeadline() {
-    List<Voter> voters = storage.getAccepted().voters();
-    int index = Proposal.findIndex(voters, self.nodeId());
-    int leaderIndex = Proposal.findIndex(voters, lastLeaderNodeId);
-    int rank = index < 0 ? voters.size() : Math.floorMod(index - leaderIndex - 1, voters.size());
-    long stepNs = timeout.getRankStepNs();
-    electionDeadlineNs =
-        nowNs + timeout.getTimeoutNs() + rank * stepNs + random.nextLong(stepNs / 4);
+    timer.resetDeadline(storage.getAccepted().voters(), nowNs);
   }
 }

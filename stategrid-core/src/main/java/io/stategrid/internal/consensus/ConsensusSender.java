@@ -1,0 +1,87 @@
+package io.stategrid.internal.consensus;
+
+import io.stategrid.internal.consensus.ConsensusMessage.MessageKind;
+import io.stategrid.internal.consensus.QuorumTracker.Reply;
+import java.net.InetSocketAddress;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds and sends one voter's messages. A request states the accepted proposal, and a reply only
+ * the synced one, because a quorum of replies must survive a power loss.
+ */
+final class ConsensusSender {
+  private final Voter self;
+  private final VoterStorage storage;
+  private final QuorumTracker quorum;
+  private final BiConsumer<InetSocketAddress, ConsensusMessage> channel;
+
+  ConsensusSender(
+      Voter self,
+      VoterStorage storage,
+      QuorumTracker quorum,
+      BiConsumer<InetSocketAddress, ConsensusMessage> channel) {
+    this.self = self;
+    this.storage = storage;
+    this.quorum = quorum;
+    this.channel = channel;
+  }
+
+  /** Sends a leader's heartbeats, with the accepted proposal for each voter that may lack it. */
+  void sendAcceptRequests() {
+    Proposal accepted = storage.getAccepted();
+    for (Voter voter : accepted.getAllVoters()) {
+      Reply reply = quorum.findReply(voter.nodeId());
+      boolean isPayloadNeeded =
+          storage.isCommitted()
+              ? reply != null && !reply.message().isPositive()
+              : reply == null || !reply.hasSynced(accepted);
+      sendRequest(
+          voter, MessageKind.ACCEPT_REQUEST, storage.getTerm(), isPayloadNeeded ? accepted : null);
+    }
+  }
+
+  /** Asks each voter that has not replied for its vote or its pre-vote. */
+  void sendVoteRequests(MessageKind kind, long term) {
+    for (Voter voter : storage.getAccepted().getAllVoters()) {
+      if (quorum.findReply(voter.nodeId()) == null) {
+        sendRequest(voter, kind, term, null);
+      }
+    }
+  }
+
+  /** Sends a reply in the current term. */
+  void sendReply(Voter receiver, MessageKind kind, boolean isPositive) {
+    sendReply(receiver, kind, storage.getTerm(), isPositive);
+  }
+
+  void sendReply(Voter receiver, MessageKind kind, long term, boolean isPositive) {
+    channel.accept(receiver.address(), createReply(kind, term, isPositive));
+  }
+
+  /** Returns the positive reply with which this voter counts itself in the current term. */
+  ConsensusMessage createOwnReply(MessageKind kind) {
+    return createReply(kind, storage.getTerm(), true);
+  }
+
+  private void sendRequest(Voter voter, MessageKind kind, long term, @Nullable Proposal proposal) {
+    if (voter.nodeId() == self.nodeId()) {
+      return;
+    }
+    Ballot ballot = storage.getAccepted().ballot();
+    channel.accept(
+        quorum.getAddress(voter),
+        new ConsensusMessage(kind, self, 0, term, ballot, storage.isCommitted(), proposal));
+  }
+
+  private ConsensusMessage createReply(MessageKind kind, long term, boolean isPositive) {
+    return new ConsensusMessage(
+        kind,
+        self,
+        storage.getPredecessorMemberId(),
+        term,
+        storage.getSyncedBallot(),
+        isPositive,
+        null);
+  }
+}

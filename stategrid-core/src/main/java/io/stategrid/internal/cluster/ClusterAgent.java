@@ -3,7 +3,6 @@ package io.stategrid.internal.cluster;
 import io.stategrid.ClusterStatus;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
-import io.stategrid.Processor;
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.cluster.ControlChannel.Message;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
@@ -19,7 +18,6 @@ import io.stategrid.internal.storage.DurableRegister;
 import io.stategrid.internal.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
@@ -35,12 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterAgent {
   private static final long MAX_ACTIVE_STEP_NS = 12_000_000;
-  private static final long OPERATOR_REQUEST_DURATION_NS = 5_000_000_000L;
   private static final long STOP_MARKER_TIMEOUT_NS = 1_000_000_000;
 
   private final GridConfig config;
   private final Member self;
-
   private final Transport transport;
   private final ControlChannel channel;
   private final ReplicatedRegister register;
@@ -50,8 +46,7 @@ public final class ClusterAgent {
   private final Departure departure;
   private final LocalView view;
   private final ReportCache reportCache;
-  private final AtomicBoolean isStopRequested = new AtomicBoolean();
-  private final AtomicBoolean isLossAcceptanceRequested = new AtomicBoolean();
+  private final OperatorRequests operatorRequests = new OperatorRequests();
   private volatile boolean isLeaveRequested;
   private volatile boolean hasLeft;
   private volatile boolean hasStopped;
@@ -60,8 +55,6 @@ public final class ClusterAgent {
   private long lastClockNs;
   private long activeNs;
   private long stateChangeNs;
-  private long stopRequestEndNs;
-  private long lossAcceptanceEndNs;
   private long exitDeadlineNs = Long.MAX_VALUE;
   private long malformedMessageCount;
 
@@ -78,24 +71,11 @@ public final class ClusterAgent {
     this.config = config;
     PlannerWarmUp.ensureComplete();
     this.transport = transport;
-    self =
-        new Member(
-            memberId,
-            nodeId,
-            config.getHostName(),
-            transport.getHostInstanceId(),
-            config.getAdvertisedAddress(),
-            0,
-            config.isOwnPartitions(),
-            config.isOwnPartitions()
-                ? config.getProcessors().stream().map(Processor::getId).sorted().toList()
-                : List.of(),
-            MemberState.UP);
+    self = Member.createLocal(config, memberId, nodeId, transport.getHostInstanceId());
     lastClockNs = clock.getTimeNs();
     channel = new ControlChannel(transport);
     reportCache = new ReportCache(config.getPartitionCount());
     view = new LocalView(config, self, transport, dataPlane);
-
     departure = new Departure(self, config.getLeaveTimeout().toNanos());
     disseminator = new StateDisseminator(channel, self.toVoter());
     heartbeats =
@@ -180,7 +160,7 @@ public final class ClusterAgent {
 
   /** Asks the coordinator to stop every member cleanly. The request expires after 5 s. */
   public void requestClusterStop() {
-    isStopRequested.set(true);
+    operatorRequests.addCommand(OperatorCommand.STOP_CLUSTER);
   }
 
   /** Returns whether the cluster has stopped, on any member's request. The process may exit. */
@@ -190,7 +170,7 @@ public final class ClusterAgent {
 
   /** For the next 5 s, accepts the loss of whatever cannot be proven complete. */
   public void requestAcceptLoss() {
-    isLossAcceptanceRequested.set(true);
+    operatorRequests.addCommand(OperatorCommand.ACCEPT_LOSS);
   }
 
   /** Returns why this member can never join, or null. */
@@ -236,20 +216,13 @@ public final class ClusterAgent {
     if (isLeaveRequested) {
       departure.startLeave(activeNs);
     }
-    if (isStopRequested.get() && isStopRequested.getAndSet(false)) {
-      stopRequestEndNs = activeNs + OPERATOR_REQUEST_DURATION_NS;
-    }
-    if (isLossAcceptanceRequested.get() && isLossAcceptanceRequested.getAndSet(false)) {
-      lossAcceptanceEndNs = activeNs + OPERATOR_REQUEST_DURATION_NS;
-    }
-    if (activeNs < lossAcceptanceEndNs) {
+    int operatorFlags = operatorRequests.pollFlags(activeNs);
+    if ((operatorFlags & Heartbeat.ACCEPT_LOSS) != 0) {
       discovery.acceptLossOfVoters(activeNs);
     }
-
     heartbeats.setFlags(
         (departure.isDeparting() ? Heartbeat.LEAVING : 0)
-            | (activeNs < stopRequestEndNs ? Heartbeat.STOP_CLUSTER : 0)
-            | (activeNs < lossAcceptanceEndNs ? Heartbeat.ACCEPT_LOSS : 0)
+            | operatorFlags
             | (transport.isHostSlow() ? Heartbeat.SLOW_HOST : 0)
             | (discovery.isRequestingCreation(activeNs) ? Heartbeat.CREATE_CLUSTER : 0));
     if (departure.isComplete(heartbeats.isCoordinatorSilent(activeNs), activeNs)) {
@@ -366,11 +339,7 @@ public final class ClusterAgent {
 
   private void onOperatorRequest(OperatorMessages.Request request) {
     InetSocketAddress address = transport.getSourceAddress();
-    switch (request.command()) {
-      case GET_STATUS -> {}
-      case ACCEPT_LOSS -> requestAcceptLoss();
-      case STOP_CLUSTER -> requestClusterStop();
-    }
+    operatorRequests.addCommand(request.command());
     if (address != null) {
       OperatorMessages.Reply reply =
           new OperatorMessages.Reply(

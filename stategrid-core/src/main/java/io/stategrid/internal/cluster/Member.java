@@ -1,5 +1,7 @@
 package io.stategrid.internal.cluster;
 
+import io.stategrid.GridConfig;
+import io.stategrid.Processor;
 import io.stategrid.internal.consensus.Voter;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -27,6 +29,22 @@ public record Member(
     boolean ownPartitions,
     List<Integer> processorIds,
     MemberState state) {
+
+  /** Describes this process before its admission. */
+  static Member createLocal(GridConfig config, long memberId, long nodeId, long hostInstanceId) {
+    return new Member(
+        memberId,
+        nodeId,
+        config.getHostName(),
+        hostInstanceId,
+        config.getAdvertisedAddress(),
+        0,
+        config.isOwnPartitions(),
+        config.isOwnPartitions()
+            ? config.getProcessors().stream().map(Processor::getId).sorted().toList()
+            : List.of(),
+        MemberState.UP);
+  }
 
   /** Returns whether the member is believed to be running, which includes a leaving member. */
   public boolean isRunning() {

@@ -123,8 +123,8 @@ public final class ClusterAgent {
     }
   }
 
-  /** Runs one duty cycle, and returns 0 if it was idle. Call it at least every 10 ms. */
-  public int doWork(long nowNs) {
+  /** Runs one duty cycle. Call it at least every 10 ms. */
+  public void doWork(long nowNs) {
     activeNs += Math.clamp(nowNs - lastClockNs, 0, MAX_ACTIVE_STEP_NS);
     lastClockNs = nowNs;
     if (exitDeadlineNs != Long.MAX_VALUE) {
@@ -133,19 +133,21 @@ public final class ClusterAgent {
         hasStopped = departure.isClusterStopping();
         hasLeft = true;
       }
-      return 0;
+      return;
     }
     pollRequests();
     if (view.isRefused()) {
-      return 0;
+      return;
     }
     discovery.doWork(departure.isDeparting(), activeNs);
     register.doWork(activeNs);
-    int workCount = updateCoordinator();
+    updateCoordinator();
     disseminator.doWork(activeNs);
     Voter leader = heartbeats.getCoordinator(activeNs);
     view.setCoordinatorMemberId(leader == null ? 0 : leader.memberId());
-    return view.isReplaced() ? workCount : workCount + heartbeats.doWork(activeNs);
+    if (!view.isReplaced()) {
+      heartbeats.doWork(activeNs);
+    }
   }
 
   /** Starts to hand over this member's replicas and voter role. */
@@ -232,7 +234,7 @@ public final class ClusterAgent {
     }
   }
 
-  private int updateCoordinator() {
+  private void updateCoordinator() {
     Voter leader = register.getLeader();
     if (leader != null) {
       heartbeats.observeCoordinator(leader, register.getTerm(), activeNs);
@@ -240,14 +242,14 @@ public final class ClusterAgent {
     if (!register.isLeader()) {
       heartbeats.onResignation();
       coordinator = null;
-      return 0;
+      return;
     }
     ClusterRecord record = view.getRecord();
     if (record == null || !register.canPropose()) {
-      return 0;
+      return;
     }
     disseminator.notifyAbsentMembers(record.state(), config.getSeeds(), activeNs);
-    return getCoordinator().doWork(record, activeNs);
+    getCoordinator().doWork(record, activeNs);
   }
 
   /** Returns the coordinator of the term that this member leads. */

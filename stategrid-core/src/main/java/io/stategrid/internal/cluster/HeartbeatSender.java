@@ -154,8 +154,8 @@ final class HeartbeatSender {
     }
   }
 
-  /** Returns the number of heartbeats sent. */
-  int doWork(long nowNs) {
+  /** Sends a heartbeat if one is due. */
+  void doWork(long nowNs) {
     if (nowNs >= nextReportPollNs) {
       nextReportPollNs = nowNs + REPORT_POLL_INTERVAL_NS;
       if (collector.pollChange()) {
@@ -163,7 +163,7 @@ final class HeartbeatSender {
       }
     }
     if (nowNs < nextSendNs) {
-      return 0;
+      return;
     }
     boolean wasAnswered = answeredSequence == sequence;
     Heartbeat heartbeat = createHeartbeat(nowNs);
@@ -172,11 +172,11 @@ final class HeartbeatSender {
     if (leader != null && leader.memberId() == self.memberId()) {
       onCoordinatorAnswer(sequence, nowNs);
       localCoordinator.accept(heartbeat);
-      return 1;
+      return;
     }
     if (leader != null && wasAnswered && !leader.address().equals(self.address())) {
       channel.send(leader.address(), MessageType.HEARTBEAT, heartbeat::write);
-      return 1;
+      return;
     }
     List<DirectBuffer> frames = channel.encode(MessageType.HEARTBEAT, heartbeat::write);
     Set<InetSocketAddress> addresses = new LinkedHashSet<>();
@@ -188,7 +188,6 @@ final class HeartbeatSender {
     }
     addresses.remove(self.address());
     addresses.forEach(address -> channel.send(address, frames));
-    return 1;
   }
 
   /** Forgets this member as the coordinator. */

@@ -64,10 +64,9 @@ final class Checkpointer {
     return completedCount;
   }
 
-  int doWork(LogAppender appender, long nowNs) {
+  void doWork(LogAppender appender, long nowNs) {
     long appendedLength = appender.getTailPosition() - previousTailPosition;
     PartitionLog partition = selectPartition(appender);
-    int recordCount = 0;
     if (partition != null && (isOverdue || nowNs - previousStepNs >= getIntervalNs(partition))) {
       long budget = isOverdue ? Math.clamp(appendedLength, STEP_LENGTH, 1 << 20) : STEP_LENGTH;
       if (!partition.hasCheckpoint) {
@@ -75,14 +74,12 @@ final class Checkpointer {
       }
       while (partition != null && budget > 0 && canWrite(appender, partition)) {
         budget -= Math.max(MIN_RECORD_COST, writeRecord(appender, partition));
-        recordCount++;
         previousStepNs = nowNs;
         partition = selectPartition(appender);
       }
     }
     previousTailPosition = appender.getTailPosition();
     previousCallNs = nowNs;
-    return recordCount;
   }
 
   /** Long ticks allow few steps, so each must write more while acknowledgements are waiting. */

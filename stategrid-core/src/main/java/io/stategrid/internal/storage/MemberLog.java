@@ -139,21 +139,20 @@ final class MemberLog implements ReplicaStorage, Closeable {
   }
 
   @Override
-  public int doWork(long nowNs) {
+  public void doWork(long nowNs) {
     LogAppender appender = pipeline.getAppender();
     pipeline.observeProgress(nowNs);
     if (appender == null || pipeline.isOverSpaceLimit()) {
-      return 0;
+      return;
     }
     // Waiting for the disk to recover keeps each failed retry from starting another round.
     if (pipeline.getDamagedPosition() > checkpointer.getDamagedPosition() && !isStalled()) {
       checkpointer.setDamagedPosition(pipeline.getDamagedPosition());
       publishRetention();
     }
-    int workCount = checkpointer.doWork(appender, nowNs);
+    checkpointer.doWork(appender, nowNs);
     writeMarkers();
     pipeline.submitRecords(appender);
-    return workCount;
   }
 
   @Override

@@ -48,8 +48,8 @@ public interface ReplicaStorage {
   /** Returns whether the disk is full, failing or far behind. */
   boolean isStalled();
 
-  /** Does one short step of checkpointing, and returns the amount of work done. */
-  int doWork(long nowNs);
+  /** Does one short step of checkpointing. */
+  void doWork(long nowNs);
 
   void collectCounters(ObjLongConsumer<String> counters);
 }

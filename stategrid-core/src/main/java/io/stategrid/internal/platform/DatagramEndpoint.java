@@ -37,9 +37,6 @@ public interface DatagramEndpoint extends AutoCloseable {
   /** Passes at most {@code limit} waiting datagrams to {@code handler}, and returns their count. */
   int receive(DatagramHandler handler, int limit);
 
-  /** Blocks until a datagram is waiting, for at most {@code timeoutNs}. */
-  void awaitReadable(long timeoutNs);
-
   /** Releases the socket. Closing it again has no effect. */
   @Override
   void close();

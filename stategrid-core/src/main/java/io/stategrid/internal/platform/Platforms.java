@@ -46,7 +46,7 @@ public final class Platforms {
    * A signal can end the sleep early; an interrupt does not.
    */
   public static void sleepNs(long durationNs) {
-    Poller.forCurrentThread().awaitReadable(Poller.NO_DESCRIPTOR, durationNs);
+    Sleeper.forCurrentThread().sleepNs(durationNs);
   }
 
   /**

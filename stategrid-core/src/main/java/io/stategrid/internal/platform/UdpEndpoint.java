@@ -138,11 +138,6 @@ public final class UdpEndpoint implements DatagramEndpoint {
   }
 
   @Override
-  public void awaitReadable(long timeoutNs) {
-    Poller.forCurrentThread().awaitReadable(descriptor, timeoutNs);
-  }
-
-  @Override
   public void close() {
     if (descriptor >= 0) {
       libc.closeDescriptor(descriptor);

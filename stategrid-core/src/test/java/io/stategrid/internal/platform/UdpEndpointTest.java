@@ -70,7 +70,7 @@ class UdpEndpointTest {
   private List<String> receiveTexts(int count) {
     List<String> texts = new ArrayList<>();
     while (texts.size() < count) {
-      receiver.awaitReadable(1_000_000);
+      Platforms.sleepNs(100_000);
       receiver.receive(
           (source, buffer, length) -> {
             assertEquals(sender.getLocalAddress(), source);

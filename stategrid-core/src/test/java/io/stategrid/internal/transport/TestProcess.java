@@ -115,11 +115,6 @@ final class TestProcess implements DatagramEndpoint, MessageHandler {
   public void flush() {}
 
   @Override
-  public void awaitReadable(long timeoutNs) {
-    throw new UnsupportedOperationException("virtual time does not wait");
-  }
-
-  @Override
   public void close() {
     isPaused = true;
   }

@@ -73,11 +73,6 @@ final class FaultyEndpoint implements DatagramEndpoint {
   }
 
   @Override
-  public void awaitReadable(long timeoutNs) {
-    delegate.awaitReadable(Math.min(timeoutNs, Math.max(0, getRemainingDelayNs())));
-  }
-
-  @Override
   public void close() {
     delegate.close();
   }

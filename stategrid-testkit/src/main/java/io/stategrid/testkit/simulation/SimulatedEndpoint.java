@@ -65,11 +65,6 @@ final class SimulatedEndpoint implements DatagramEndpoint {
   }
 
   @Override
-  public void awaitReadable(long timeoutNs) {
-    throw new UnsupportedOperationException("a simulated thread waits by returning from its step");
-  }
-
-  @Override
   public void close() {
     // The receive queue belongs to the address.
   }

@@ -7,6 +7,7 @@ import io.stategrid.internal.platform.DatagramEndpoint;
 import io.stategrid.internal.platform.FileHostRings;
 import io.stategrid.internal.platform.HostRings;
 import io.stategrid.internal.platform.Platform;
+import io.stategrid.internal.platform.Platforms;
 import io.stategrid.internal.platform.RingReader;
 import io.stategrid.internal.platform.RingWriter;
 import io.stategrid.internal.platform.UdpEndpoint;
@@ -120,7 +121,7 @@ class FaultInjectorTest {
   private static List<Integer> receiveBytes(DatagramEndpoint endpoint) {
     List<Integer> values = new ArrayList<>();
     while (endpoint.receive((_, buffer, _) -> values.add((int) buffer.getByte(0)), 16) == 0) {
-      endpoint.awaitReadable(1_000_000);
+      Platforms.sleepNs(100_000);
     }
     return values;
   }

@@ -1,5 +1,6 @@
 package io.stategrid.cli.report;
 
+import io.stategrid.internal.protocol.Partitioner;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -9,7 +10,7 @@ import java.util.function.Consumer;
  * Only the longest of the outages that end close together is reported.
  */
 final class OutageTracker {
-  static final int MAX_PARTITION_COUNT = 1024;
+  static final int MAX_PARTITION_COUNT = Partitioner.MAX_PARTITION_COUNT;
   private static final long NONE = Long.MAX_VALUE;
   private static final long WINDOW_NS = 50_000_000;
 

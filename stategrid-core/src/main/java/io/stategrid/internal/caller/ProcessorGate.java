@@ -20,7 +20,7 @@ final class ProcessorGate {
   ProcessorGate(List<Member> members) {
     Map<List<Integer>, Member> ownersByProcessors = new LinkedHashMap<>();
     for (Member member : members) {
-      if (member.ownPartitions() && member.callerId() != 0) {
+      if (member.ownPartitions() && member.hasCallerId()) {
         ownersByProcessors.putIfAbsent(member.processorIds(), member);
       }
     }

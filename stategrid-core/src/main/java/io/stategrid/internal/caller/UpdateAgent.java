@@ -187,8 +187,8 @@ public final class UpdateAgent {
   /** Loads the updates whose results follow in a RESULTS message, without consuming it. */
   private void prefetchResults(MessageReader reader) {
     DirectBuffer buffer = reader.getBuffer();
-    int limit = reader.skip(0) + reader.getRemainingLength();
-    for (int result = reader.skip(0);
+    int limit = reader.getPosition() + reader.getRemainingLength();
+    for (int result = reader.getPosition();
         result + ResultRecord.HEADER_LENGTH <= limit;
         result = ResultRecord.skip(buffer, result)) {
       int partitionId = ResultRecord.getPartitionId(buffer, result);

@@ -51,13 +51,19 @@ public record Assignment(
     return sets;
   }
 
-  /** Returns the replicas of every set and the learners, in a new list that may have duplicates. */
-  public List<ReplicaId> getAllReplicas() {
+  /** Returns the replicas of every set, in a new list that may have duplicates. */
+  public List<ReplicaId> getSetReplicas() {
     List<ReplicaId> replicas = new ArrayList<>();
     for (ReplicaSet set : getSets()) {
       replicas.add(set.primary());
       replicas.addAll(set.backups());
     }
+    return replicas;
+  }
+
+  /** Returns the replicas of every set and the learners, in a new list that may have duplicates. */
+  public List<ReplicaId> getAllReplicas() {
+    List<ReplicaId> replicas = getSetReplicas();
     replicas.addAll(learners);
     return replicas;
   }

@@ -128,8 +128,7 @@ final class Availability {
       missing = "all rows";
     }
     List<String> absentReplicas =
-        assignment.getSets().stream()
-            .flatMap(set -> set.getReplicas().stream())
+        assignment.getSetReplicas().stream()
             .filter(replica -> !isNodeRunning(state, replica))
             .map(replica -> describeNode(state, replica))
             .distinct()

@@ -36,7 +36,7 @@ public final class ClusterState {
     for (Member member : members) {
       membersById.put(member.memberId(), member);
       membersByNodeId.put(member.nodeId(), member);
-      if (member.callerId() > 0) {
+      if (member.hasCallerId()) {
         membersByCallerId.put(member.callerId(), member);
       }
     }

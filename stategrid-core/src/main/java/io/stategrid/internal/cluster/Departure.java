@@ -41,7 +41,7 @@ final class Departure {
   void onCommitted(ClusterRecord record, Proposal proposal, long nowNs) {
     ClusterState state = record.state();
     Member member = state.findMember(self.memberId());
-    isAdmitted = member != null && member.callerId() > 0;
+    isAdmitted = member != null && member.hasCallerId();
     isClusterStopping |= member != null && state.isStopping();
     if (isClusterStopping && (record.isStopped() || !state.isStopping())) {
       stopEndNs = Math.min(stopEndNs, nowNs + STOP_LINGER_NS);

@@ -114,7 +114,8 @@ final class FailoverPlanner {
     if (isAccused
         || isPrimaryUnusable(partitionId, newest)
         || isStalled(partitionId, assignment, newest, proposalAgeNs)) {
-      if (isAwaitingRestarts && !getHolders(assignment).stream().allMatch(this::isNodeResponsive)) {
+      if (isAwaitingRestarts
+          && !assignment.getSetReplicas().stream().allMatch(this::isNodeResponsive)) {
         return null;
       }
       repaired =
@@ -163,7 +164,7 @@ final class FailoverPlanner {
   private boolean isPrimaryUnusable(int partitionId, ReplicaSet set) {
     Member primary = state.findMember(set.primary().memberId());
     if (primary == null
-        || primary.callerId() == 0
+        || !primary.hasCallerId()
         || detector.isStorageStalled(primary.memberId())) {
       return true;
     }
@@ -193,7 +194,7 @@ final class FailoverPlanner {
   private @Nullable Assignment replacePrimary(
       int partitionId, Assignment assignment, ReplicaSet newest, boolean acceptLoss) {
     List<Member> candidates = new ArrayList<>();
-    for (ReplicaId holder : getHolders(assignment)) {
+    for (ReplicaId holder : assignment.getSetReplicas()) {
       Member member = findUsableMember(holder.nodeId());
       if (member != null
           && !candidates.contains(member)
@@ -295,7 +296,7 @@ final class FailoverPlanner {
     Set<ReplicaId> learners = new LinkedHashSet<>();
     for (ReplicaId replica : assignment.getAllReplicas()) {
       Member member = state.findMemberByNodeId(replica.nodeId());
-      if (member != null && member.callerId() > 0) {
+      if (member != null && member.hasCallerId()) {
         learners.add(member.toReplicaId());
       }
     }
@@ -314,12 +315,6 @@ final class FailoverPlanner {
     }
     state.members().forEach(member -> nodeIds.add(member.nodeId()));
     return nodeIds;
-  }
-
-  private static List<ReplicaId> getHolders(Assignment assignment) {
-    List<ReplicaId> holders = new ArrayList<>();
-    assignment.getSets().forEach(set -> holders.addAll(set.getReplicas()));
-    return holders;
   }
 
   private boolean canFence(Assignment assignment) {

@@ -302,7 +302,7 @@ final class HeartbeatSender {
 
   private boolean isAdmitted() {
     Member member = state == null ? null : state.findMember(self.memberId());
-    return member != null && member.callerId() > 0;
+    return member != null && member.hasCallerId();
   }
 
   private long getIntervalNs() {

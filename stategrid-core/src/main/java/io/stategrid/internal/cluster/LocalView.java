@@ -79,7 +79,7 @@ final class LocalView {
         onOwnNode != null && onOwnNode.memberId() != self.memberId() && onOwnNode.isRunning();
     List<Peer> newPeers = new ArrayList<>();
     for (Member member : state.members()) {
-      if (member.callerId() > 0) {
+      if (member.hasCallerId()) {
         newPeers.add(
             new Peer(
                 member.memberId(), member.hostInstanceId(), member.address(), member.isRunning()));

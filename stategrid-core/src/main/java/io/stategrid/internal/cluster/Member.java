@@ -51,6 +51,11 @@ public record Member(
     return state != MemberState.DOWN;
   }
 
+  /** Returns whether the member has been admitted and has not expired since. */
+  public boolean hasCallerId() {
+    return callerId > 0;
+  }
+
   /** Returns the identity under which this member appears in replica sets. */
   public ReplicaId toReplicaId() {
     return new ReplicaId(memberId, nodeId);

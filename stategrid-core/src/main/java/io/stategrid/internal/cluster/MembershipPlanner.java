@@ -48,7 +48,7 @@ final class MembershipPlanner {
   private Member updateMember(Member member) {
     long memberId = member.memberId();
     // Only a restarted coordinator plans a stopping state, all of whose members exit.
-    if (member.callerId() == 0 || state.isStopping() || detector.isExpired(memberId)) {
+    if (!member.hasCallerId() || state.isStopping() || detector.isExpired(memberId)) {
       return member.withState(MemberState.DOWN, 0);
     }
     if (detector.isDown(memberId)) {
@@ -68,7 +68,7 @@ final class MembershipPlanner {
   private void admitSender(Heartbeat heartbeat) {
     Member sender = heartbeat.sender();
     Member known = state.findMember(sender.memberId());
-    if ((known != null && known.callerId() > 0)
+    if ((known != null && known.hasCallerId())
         || heartbeat.version() == 0
         || heartbeat.hasFlag(Heartbeat.LEAVING)
         || detector.isDown(sender.memberId())) {
@@ -101,7 +101,7 @@ final class MembershipPlanner {
   /** Replaces the member of the same directory at its index, or appends {@code member}. */
   private void putMember(Member member) {
     membersByNodeId.put(member.nodeId(), member);
-    if (member.callerId() > 0) {
+    if (member.hasCallerId()) {
       admittedNodeIdsByAddress.put(member.address(), member.nodeId());
     }
   }
@@ -122,6 +122,6 @@ final class MembershipPlanner {
   }
 
   private static boolean isRemovable(Member member) {
-    return member.callerId() == 0 || member.state() == MemberState.LEAVING;
+    return !member.hasCallerId() || member.state() == MemberState.LEAVING;
   }
 }

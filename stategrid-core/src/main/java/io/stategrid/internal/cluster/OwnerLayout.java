@@ -60,7 +60,7 @@ record OwnerLayout(
   private static boolean isEligible(Member member, FailureDetector detector) {
     long memberId = member.memberId();
     return member.ownPartitions()
-        && member.callerId() > 0
+        && member.hasCallerId()
         && member.state() != MemberState.LEAVING
         && detector.getLeaveDurationNs(memberId) < 0
         && !detector.isReplaceable(memberId)

@@ -39,7 +39,7 @@ final class VoterPlanner {
       Member member = state.findMemberByNodeId(voter.nodeId());
       if (member == null) {
         absentVoters.add(voter);
-      } else if (member.callerId() == 0
+      } else if (!member.hasCallerId()
           || detector.isReplaceable(member.memberId())
           || (detector.isStorageStalled(member.memberId())
               && member.state() != MemberState.LEAVING)) {

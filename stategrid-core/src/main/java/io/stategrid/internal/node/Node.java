@@ -232,7 +232,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   @Override
   public void onClusterState(ClusterState state) {
     Member self = state.findMember(memberId);
-    isAdmitted = self != null && self.callerId() != 0;
+    isAdmitted = self != null && self.hasCallerId();
     tickPolicy.setMembers(state.members());
     partitions.onClusterState(state);
     subscriber.onClusterState(state);

@@ -309,8 +309,7 @@ final class Partition implements LogSource {
 
   /** Returns whether a replica set names an earlier process on this member's data directory. */
   private boolean namesEarlierProcess() {
-    return assignment.getSets().stream()
-        .flatMap(set -> set.getReplicas().stream())
+    return assignment.getSetReplicas().stream()
         .anyMatch(id -> id.nodeId() == services.nodeId() && id.memberId() != context.getMemberId());
   }
 

@@ -86,8 +86,7 @@ final class Recovery {
     nextFenceNs = context.getNowNs() + context.getRetryTimeoutNs();
     MessageWriter fence =
         context.getWriter().begin(MessageType.FENCE, replica.getPartitionId()).putInt(set.epoch());
-    assignment.getSets().stream()
-        .flatMap(olderSet -> olderSet.getReplicas().stream())
+    assignment.getSetReplicas().stream()
         .map(replicaId -> state.findMemberByNodeId(replicaId.nodeId()))
         .filter(Objects::nonNull)
         .mapToLong(Member::memberId)

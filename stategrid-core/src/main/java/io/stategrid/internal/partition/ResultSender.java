@@ -58,7 +58,7 @@ final class ResultSender {
   void onClusterState(ClusterState state) {
     recipients.values().removeIf(old -> state.findMemberByCallerId(old.callerId) == null);
     for (Member member : state.members()) {
-      if (member.callerId() > 0 && !recipients.containsKey(member.callerId())) {
+      if (member.hasCallerId() && !recipients.containsKey(member.callerId())) {
         recipients.put(member.callerId(), new Recipient(member.callerId(), member.memberId()));
       }
     }

@@ -27,6 +27,11 @@ public final class MessageReader {
     return buffer;
   }
 
+  /** Returns the offset of the next byte. */
+  public int getPosition() {
+    return position;
+  }
+
   public int getRemainingLength() {
     return limit - position;
   }

@@ -50,7 +50,7 @@ public final class ResultRecord {
 
   /** Validates and consumes the next record of {@code reader}, and returns its offset. */
   public static int readValid(MessageReader reader) {
-    int offset = reader.skip(0);
+    int offset = reader.getPosition();
     reader.getPartitionId();
     reader.skip(RESULT_LENGTH_OFFSET - EPOCH_OFFSET);
     reader.skip(reader.getUnsignedShort());

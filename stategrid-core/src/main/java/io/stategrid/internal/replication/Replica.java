@@ -11,7 +11,7 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This member's replica of one partition, possibly empty: its state, its log tail and its place in
+ * This member's replica of one partition, possibly empty: its state, its log tail and its part of
  * the disk log. A snapshot is loaded beside the current state, which it replaces only when whole.
  */
 public final class Replica implements LogSink {

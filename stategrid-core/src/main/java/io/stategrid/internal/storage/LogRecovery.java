@@ -1,5 +1,6 @@
 package io.stategrid.internal.storage;
 
+import io.stategrid.internal.protocol.Partitioner;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogRecovery {
   private static final System.Logger LOGGER = System.getLogger(LogRecovery.class.getName());
-  private static final int MAX_PARTITION_COUNT = 1024;
 
   private final Disk disk;
   private final LogSettings settings;
@@ -54,7 +54,7 @@ final class LogRecovery {
     BitSet incompletePartitions = new BitSet();
     if (!isNewNode) {
       LOGGER.log(Level.WARNING, "the manifest files are corrupt; all replicas are incomplete");
-      incompletePartitions.set(0, MAX_PARTITION_COUNT);
+      incompletePartitions.set(0, Partitioner.MAX_PARTITION_COUNT);
     }
     manifest =
         new Manifest(disk.getBootId(), nextStagingId, false, 0, 0, 0, 0, incompletePartitions);
@@ -78,7 +78,7 @@ final class LogRecovery {
       replicas = loader.getLoadedReplicas();
       BitSet damagedPartitions = (BitSet) loader.getFailedPartitions().clone();
       if (isLogDamaged(scan.getEndPosition(), ring)) {
-        damagedPartitions.set(0, MAX_PARTITION_COUNT);
+        damagedPartitions.set(0, Partitioner.MAX_PARTITION_COUNT);
       }
       Manifest repaired = repairLog(scan.getEndPosition(), ring, damagedPartitions);
       LogSyncer syncer = new LogSyncer(disk, segments, settings, manifestFile, repaired, ring);

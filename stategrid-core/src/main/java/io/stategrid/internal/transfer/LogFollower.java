@@ -243,7 +243,7 @@ public final class LogFollower {
   }
 
   private void onChunk(MessageReader reader, boolean isOwn) {
-    int messageOffset = reader.skip(0);
+    int messageOffset = reader.getPosition();
     long chunkTransferId = reader.getLong();
     int chunkIndex = reader.getInt();
     boolean endsResponse = reader.getBoolean();

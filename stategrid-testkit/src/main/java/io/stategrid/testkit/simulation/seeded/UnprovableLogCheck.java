@@ -77,7 +77,8 @@ final class UnprovableLogCheck implements ProcessListener {
     return null;
   }
 
-  private boolean isAllowed(PartitionInfo partition, Set<SimulatedProcess> incompleteProcesses) {
+  /** Returns whether {@code partition} is healthy, or unavailable in the allowed way. */
+  boolean isAllowed(PartitionInfo partition, Set<SimulatedProcess> incompleteProcesses) {
     if (partition.hasAllBackups()) {
       return getMemberIds(partition).allMatch(memberId -> cluster.findProcess(memberId) != null);
     }

@@ -1,5 +1,6 @@
 package io.stategrid.cli.launcher;
 
+import static io.stategrid.internal.config.SettingParser.formatAddress;
 import static java.util.stream.Collectors.joining;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -12,10 +13,9 @@ import io.stategrid.cli.worker.Worker;
 import io.stategrid.cli.worker.WorkerSpec;
 import io.stategrid.cli.workload.CompilerWarmUp;
 import io.stategrid.cli.workload.FastRandom;
+import io.stategrid.internal.config.SettingParser;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.net.Inet6Address;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -215,7 +215,7 @@ final class WorkerFactory {
     assigned.put("advertised_address", formatAddress(layout.addresses().get(processIndex)));
     assigned.put(
         "seeds",
-        layout.addresses().stream().map(WorkerFactory::formatAddress).collect(joining(",")));
+        layout.addresses().stream().map(SettingParser::formatAddress).collect(joining(",")));
     assigned.put("data_directory", directories.getDataDirectory(processIndex).toString());
     assigned.put("shared_memory_directory", getHostMemoryDirectory(processIndex).toString());
     assigned.put("create_cluster", Boolean.toString(createsCluster));
@@ -237,12 +237,5 @@ final class WorkerFactory {
     return directories
         .getGridMemoryDirectory()
         .resolve("host-" + layout.plan().getHostIndex(processIndex));
-  }
-
-  private static String formatAddress(InetSocketAddress address) {
-    String host = address.getAddress().getHostAddress();
-    return (address.getAddress() instanceof Inet6Address ? "[" + host + "]" : host)
-        + ":"
-        + address.getPort();
   }
 }

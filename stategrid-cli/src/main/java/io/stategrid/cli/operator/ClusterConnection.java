@@ -208,7 +208,7 @@ final class ClusterConnection implements AutoCloseable {
         ? refusal
         : "no member at %s answered within timeout=%s"
             .formatted(
-                addresses.stream().map(StatusReport::formatAddress).toList(),
+                addresses.stream().map(SettingParser::formatAddress).toList(),
                 SettingParser.formatDuration(timeout));
   }
 

@@ -43,7 +43,7 @@ public final class MemberCommand implements Callable<Integer> {
         "Joining cluster %s as %s at %s.%n",
         config.getClusterName(),
         config.getHostName(),
-        StatusReport.formatAddress(config.getAdvertisedAddress()));
+        SettingParser.formatAddress(config.getAdvertisedAddress()));
     // It has no application that needs to read, so it stays while a partition is unavailable. An
     // operator can accept a loss only while the surviving members run.
     try (EmbeddedGrid grid = EmbeddedGrid.start(config, Platforms.openNative(config));

@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.stategrid.Grid;
+import io.stategrid.internal.config.SettingParser;
 import io.stategrid.micrometer.GridMetrics;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,7 +28,7 @@ public final class MetricsEndpoint implements AutoCloseable {
       server = HttpServer.create(address, 0, PATH, this::sendMeters);
     } catch (IOException e) {
       throw new UncheckedIOException(
-          "cannot serve metrics at address=" + StatusReport.formatAddress(address), e);
+          "cannot serve metrics at address=" + SettingParser.formatAddress(address), e);
     }
     metrics = GridMetrics.register(grid, registry);
     // With the default executor, one client that stalls would block every scrape.
@@ -36,7 +37,7 @@ public final class MetricsEndpoint implements AutoCloseable {
   }
 
   public URI getUri() {
-    return URI.create("http://" + StatusReport.formatAddress(server.getAddress()) + PATH);
+    return URI.create("http://" + SettingParser.formatAddress(server.getAddress()) + PATH);
   }
 
   @Override

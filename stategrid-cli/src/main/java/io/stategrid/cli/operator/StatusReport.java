@@ -1,12 +1,13 @@
 package io.stategrid.cli.operator;
 
+import static io.stategrid.internal.config.SettingParser.formatAddress;
+
 import io.stategrid.ClusterStatus;
 import io.stategrid.HotKey;
 import io.stategrid.MemberInfo;
 import io.stategrid.MemberStatistics;
 import io.stategrid.PartitionInfo;
 import io.stategrid.internal.cluster.OperatorView;
-import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -108,11 +109,6 @@ record StatusReport(
             new Unavailability(
                 partition.partitionId(), String.valueOf(partition.unavailableReason())))
         .toList();
-  }
-
-  static String formatAddress(InetSocketAddress address) {
-    String host = address.getAddress().getHostAddress();
-    return (host.contains(":") ? "[" + host + "]" : host) + ":" + address.getPort();
   }
 
   String formatJson() {

@@ -8,6 +8,7 @@ import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.cli.Main;
 import io.stategrid.cli.operator.DeployedApplication.LabeledCount;
+import io.stategrid.internal.config.SettingParser;
 import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -65,7 +66,7 @@ class DeployLoopTest {
                 + "seeds: "
                 + addresses.stream()
                     .limit(PROCESS_COUNT)
-                    .map(StatusReport::formatAddress)
+                    .map(SettingParser::formatAddress)
                     .toList());
     for (int index = 0; index < PROCESS_COUNT; index++) {
       startApplication("old", index);
@@ -172,7 +173,7 @@ class DeployLoopTest {
       "--settings=" + settingsFile,
       "--set=create_cluster=" + (index == 0),
       "--set=host_name=h" + (index / PROCESSES_PER_HOST + 1),
-      "--set=bind_address=" + StatusReport.formatAddress(addresses.get(index)),
+      "--set=bind_address=" + SettingParser.formatAddress(addresses.get(index)),
       "--set=data_directory=" + directory.resolve("data-" + index),
       "--set=shared_memory_directory=" + directory
     };

@@ -7,6 +7,7 @@ import io.stategrid.Grid;
 import io.stategrid.Outcome;
 import io.stategrid.UpdateResult;
 import io.stategrid.cli.Main;
+import io.stategrid.internal.config.SettingParser;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskResult;
 import io.stategrid.risk.TradeArguments;
@@ -54,7 +55,7 @@ final class OperatedCluster implements AutoCloseable {
             directory.resolve("settings.yaml"),
             "cluster_name: test-cluster\nseeds: "
                 + members.getConfig(0).getSeeds().stream()
-                    .map(StatusReport::formatAddress)
+                    .map(SettingParser::formatAddress)
                     .toList());
   }
 

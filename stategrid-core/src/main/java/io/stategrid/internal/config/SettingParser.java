@@ -102,6 +102,12 @@ public final class SettingParser {
     return address;
   }
 
+  /** Returns a resolved address in the form that {@link #parseAddress} accepts. */
+  public static String formatAddress(InetSocketAddress address) {
+    String host = address.getAddress().getHostAddress();
+    return (host.contains(":") ? "[" + host + "]" : host) + ":" + address.getPort();
+  }
+
   /** Parses addresses that are separated by commas, semicolons or spaces. */
   public static List<InetSocketAddress> parseAddresses(String name, String text) {
     return parseList(text).stream().map(item -> parseAddress(name, item)).toList();

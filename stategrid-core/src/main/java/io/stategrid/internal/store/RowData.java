@@ -1,5 +1,6 @@
 package io.stategrid.internal.store;
 
+import io.stategrid.Limits;
 import java.util.Arrays;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
@@ -12,10 +13,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class RowData {
   /** The longest byte key. */
-  public static final int MAX_KEY_LENGTH = 255;
+  public static final int MAX_KEY_LENGTH = Limits.MAX_KEY_LENGTH;
 
   /** The longest value that a {@link RowRecord} may hold. */
-  public static final int MAX_VALUE_LENGTH = 16384;
+  public static final int MAX_VALUE_LENGTH = Limits.MAX_VALUE_LENGTH;
 
   private static final int INITIAL_VALUE_CAPACITY = 64;
 

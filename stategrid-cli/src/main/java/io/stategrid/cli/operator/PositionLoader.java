@@ -1,23 +1,17 @@
 package io.stategrid.cli.operator;
 
 import io.stategrid.Grid;
-import io.stategrid.GridException;
-import io.stategrid.Outcome;
 import io.stategrid.Processor;
-import io.stategrid.UpdateResult;
 import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.PositionFile;
+import io.stategrid.cli.workload.LoadWindow;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.LoadResult;
 import io.stategrid.risk.PositionBatch;
 import io.stategrid.risk.RiskModel;
 import java.io.PrintWriter;
-import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** Creates the books and positions of a file that do not exist yet. Loads are idempotent. */
 final class PositionLoader {
@@ -36,22 +30,15 @@ final class PositionLoader {
     long differingCount;
   }
 
-  private record Load(
-      long book, Totals totals, Supplier<CompletableFuture<UpdateResult<LoadResult>>> submission) {}
-
-  private record Attempt(
-      Load load, int number, CompletableFuture<UpdateResult<LoadResult>> result) {}
-
-  private final Grid grid;
+  private final LoadWindow window;
   private final PositionFile file;
   private final PrintWriter output;
-  private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
   private final Totals limits = new Totals();
   private final Totals positions = new Totals();
   private long nextProgressNs = System.nanoTime() + PROGRESS_INTERVAL_NS;
 
   PositionLoader(Grid grid, PositionFile file, PrintWriter output) {
-    this.grid = grid;
+    window = new LoadWindow(grid, MAX_IN_FLIGHT, MAX_ATTEMPTS);
     this.file = file;
     this.output = output;
   }
@@ -72,44 +59,22 @@ final class PositionLoader {
         }
       }
     }
-    awaitAttempts(0);
+    window.awaitLoads();
     printTotals("Limits", "limit", limits);
     printTotals("Positions", "quantity", positions);
   }
 
   private <A> void submitLoad(
       Processor<A, LoadResult> processor, long book, A arguments, Totals totals) {
-    awaitAttempts(MAX_IN_FLIGHT - 1);
-    startAttempt(new Load(book, totals, () -> grid.updateAsync(processor, book, arguments)), 1);
+    window.submitLoad(processor, book, arguments, result -> recordResult(book, totals, result));
   }
 
-  private void startAttempt(Load load, int number) {
-    attempts.add(new Attempt(load, number, load.submission().get()));
-  }
-
-  private void awaitAttempts(int maxRemainingCount) {
-    while (attempts.size() > maxRemainingCount) {
-      Attempt attempt = attempts.removeFirst();
-      UpdateResult<LoadResult> result = attempt.result().join();
-      if (result.outcome() == Outcome.APPLIED) {
-        recordResult(attempt.load(), Objects.requireNonNull(result.value()));
-      } else if (result.outcome() != Outcome.REJECTED && attempt.number() < MAX_ATTEMPTS) {
-        startAttempt(attempt.load(), attempt.number() + 1);
-      } else {
-        throw new GridException(
-            "cannot load book=%d: outcome=%s, error=%s. The import is incomplete; repeating it is safe"
-                .formatted(attempt.load().book(), result.outcome(), result.error()));
-      }
-    }
-  }
-
-  private void recordResult(Load load, LoadResult result) {
-    Totals totals = load.totals();
+  private void recordResult(long book, Totals totals, LoadResult result) {
     totals.createdCount += result.createdCount();
     totals.existingCount += result.existingCount();
     totals.differingCount += result.differingCount();
     if (result.differingCount() > 0) {
-      totals.differingBooks.add(load.book());
+      totals.differingBooks.add(book);
     }
     if (System.nanoTime() - nextProgressNs > 0) {
       nextProgressNs = System.nanoTime() + PROGRESS_INTERVAL_NS;

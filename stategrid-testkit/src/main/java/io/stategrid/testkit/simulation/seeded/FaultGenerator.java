@@ -213,24 +213,30 @@ final class FaultGenerator implements ProcessListener {
         newestPartitions[partition.partitionId()] = partition;
         if (previous != null && isOwnershipTriggerArmed) {
           isOwnershipTriggerArmed = false;
-          List<Long> memberIds = new ArrayList<>(partition.backupMemberIds());
-          memberIds.add(partition.primaryMemberId());
-          memberIds.add(partition.primaryMemberId());
-          memberIds.add(previous.primaryMemberId());
-          memberIds.add(status.coordinatorMemberId());
-          SimulatedProcess target = cluster.findProcess(random.drawElement(memberIds));
-          // The coordinator learns last that an epoch has opened, so a second fault targets it.
-          SimulatedProcess coordinator =
-              random.drawBoolean(0.3) ? cluster.findProcess(status.coordinatorMemberId()) : null;
-          context.scheduler.schedule(
-              random.drawDelayNs(context.parameters.tickInterval().toNanos()),
-              () -> injectTriggeredFault("at_ownership_change", coordinator));
-          context.scheduler.schedule(
-              random.drawLogUniform(200 * MICROSECOND_NS, 80 * MILLISECOND_NS),
-              () -> injectTriggeredFault("at_ownership_change", target));
+          scheduleOwnershipFaults(previous, partition, status.coordinatorMemberId());
         }
       }
     }
+  }
+
+  /** Targets a member that takes part in the change, most often the new primary. */
+  private void scheduleOwnershipFaults(
+      PartitionInfo previous, PartitionInfo partition, long coordinatorId) {
+    List<Long> memberIds = new ArrayList<>(partition.backupMemberIds());
+    memberIds.add(partition.primaryMemberId());
+    memberIds.add(partition.primaryMemberId());
+    memberIds.add(previous.primaryMemberId());
+    memberIds.add(coordinatorId);
+    SimulatedProcess target = cluster.findProcess(random.drawElement(memberIds));
+    // The coordinator learns last that an epoch has opened, so a second fault targets it.
+    SimulatedProcess coordinator =
+        random.drawBoolean(0.3) ? cluster.findProcess(coordinatorId) : null;
+    context.scheduler.schedule(
+        random.drawDelayNs(context.parameters.tickInterval().toNanos()),
+        () -> injectTriggeredFault("at_ownership_change", coordinator));
+    context.scheduler.schedule(
+        random.drawLogUniform(200 * MICROSECOND_NS, 80 * MILLISECOND_NS),
+        () -> injectTriggeredFault("at_ownership_change", target));
   }
 
   private void scheduleFault() {

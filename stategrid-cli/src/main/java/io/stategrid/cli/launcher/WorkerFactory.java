@@ -9,6 +9,7 @@ import io.stategrid.cli.fault.LinkFaults;
 import io.stategrid.cli.scenario.Phase;
 import io.stategrid.cli.scenario.Scenario;
 import io.stategrid.cli.scenario.ScenarioException;
+import io.stategrid.cli.worker.CoreAssignment;
 import io.stategrid.cli.worker.Worker;
 import io.stategrid.cli.worker.WorkerSpec;
 import io.stategrid.cli.workload.CompilerWarmUp;
@@ -74,6 +75,19 @@ final class WorkerFactory {
           "-Xlog:gc:stdout:time",
           "-Djava.util.logging.SimpleFormatter.format=%1$tT.%1$tL %4$s %5$s%6$s%n");
 
+  /** Halves the CPU time of the optimizing compiler, and costs the load thread 7%. */
+  private static final List<String> PACKED_JVM_OPTIONS =
+      List.of(
+          "-XX:FreqInlineSize=60",
+          "-XX:InlineSmallCode=500",
+          "-XX:LoopOptsCount=5",
+          "-XX:LoopUnrollLimit=0",
+          "-XX:-UseLoopPredicate",
+          "-XX:-LoopUnswitching");
+
+  /** On a packed machine, the tick grows by this for each worker that shares a core. */
+  private static final long PACKED_TICK_US_PER_PROCESS = 1600;
+
   private final Scenario scenario;
   private final MachineLayout layout;
   private final RunDirectories directories;
@@ -120,9 +134,9 @@ final class WorkerFactory {
   long getCompilerWarmUpNs() {
     int coreCount = Runtime.getRuntime().availableProcessors();
     int processCount = scenario.topology().getProcessCount();
-    boolean isPacked =
+    boolean isOversubscribed =
         layout.getLocalProcesses().size() >= processCount && processCount > coreCount;
-    return isPacked && !isCompilationTooCostly()
+    return isOversubscribed && !isCompilationTooCostly()
         ? CompilerWarmUp.getPackedLeadNs(scenario, coreCount)
         : CompilerWarmUp.getLeadNs(scenario);
   }
@@ -136,6 +150,9 @@ final class WorkerFactory {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM_OPTIONS);
     command.addAll(createHeapOptions());
+    if (isPacked()) {
+      command.addAll(PACKED_JVM_OPTIONS);
+    }
     if (isCompilationTooCostly()) {
       command.add("-XX:TieredStopAtLevel=1");
     }
@@ -208,6 +225,11 @@ final class WorkerFactory {
         && peakLoad < (double) LIGHT_LOAD_PER_CORE * coreCount;
   }
 
+  private boolean isPacked() {
+    return CoreAssignment.isPacked(
+        layout.getLocalProcesses().size(), Runtime.getRuntime().availableProcessors());
+  }
+
   private Map<String, String> createGridSettings(int processIndex, boolean createsCluster) {
     Map<String, String> assigned = new LinkedHashMap<>();
     assigned.put("host_name", "host-" + layout.plan().getHostIndex(processIndex));
@@ -221,7 +243,15 @@ final class WorkerFactory {
     assigned.put("create_cluster", Boolean.toString(createsCluster));
     assigned.put("initial_host_count", Integer.toString(scenario.topology().hostCount()));
     assigned.put("required_backups", Integer.toString(scenario.topology().requiredBackups()));
-    Map<String, String> settings = new LinkedHashMap<>(scenario.gridSettings());
+    Map<String, String> settings = new LinkedHashMap<>();
+    if (isPacked()) { // The grid cannot see that other hosts share its cores.
+      long tickUs =
+          PACKED_TICK_US_PER_PROCESS
+              * layout.getLocalProcesses().size()
+              / Runtime.getRuntime().availableProcessors();
+      settings.put("tick_interval", tickUs + "us");
+    }
+    settings.putAll(scenario.gridSettings());
     settings.putAll(options.gridOverrides());
     for (String name : settings.keySet()) {
       if (assigned.containsKey(name.toLowerCase(Locale.ROOT).replace('-', '_'))) {

@@ -24,5 +24,7 @@ enum Count {
   OWNER_CPU_NS,
   OWNER_ELAPSED_NS,
   NON_OWNER_CPU_NS,
-  NON_OWNER_ELAPSED_NS
+  NON_OWNER_ELAPSED_NS,
+  /** Primaries that the coordinator has replaced as failed. */
+  FAILOVERS
 }

@@ -139,6 +139,7 @@ final class PhaseFigures {
       double seconds) {
     figures.put("cpu_cores", Math.round(total.getCount(Count.CPU_NS) / seconds / 1e7) / 100.0);
     figures.put("primary_changes", total.getCount(Count.PRIMARY_CHANGES));
+    figures.put("failovers", total.getCount(Count.FAILOVERS));
     figures.put("peak_resident_mib", findPeakMib(intervals, Count.RESIDENT_BYTES));
     figures.put("peak_disk_mib", findPeakMib(intervals, Count.DISK_BYTES));
   }

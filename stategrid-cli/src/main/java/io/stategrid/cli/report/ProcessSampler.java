@@ -90,6 +90,10 @@ public final class ProcessSampler {
   private void sampleStatistics(Measurements target) {
     try {
       MemberStatistics statistics = statisticsSupplier.get();
+      if (!counters.isEmpty()) {
+        target.addCount(
+            Count.FAILOVERS, getFailoverCount(statistics.counters()) - getFailoverCount(counters));
+      }
       counters = statistics.counters();
       if (statistics.releaseDelayNs() >= 0) {
         target.recordLatency(Latency.RELEASE_DELAY, statistics.releaseDelayNs(), 1);
@@ -102,6 +106,10 @@ public final class ProcessSampler {
     } catch (RuntimeException e) {
       LOG.log(System.Logger.Level.DEBUG, "no statistics from a member that is leaving", e);
     }
+  }
+
+  private static long getFailoverCount(Map<String, Long> counters) {
+    return counters.getOrDefault("cluster_failovers", 0L);
   }
 
   private Usage measureUsage() {

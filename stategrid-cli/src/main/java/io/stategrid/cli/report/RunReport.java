@@ -76,14 +76,15 @@ public final class RunReport {
                         "read_p99_us",
                         "cpu_cores")));
         text.append(
-            ("         %s MiB resident, %s MiB on disk, %s primary changes; %s cores per owner, %s"
-                    + " per other member; agents allocate %s bytes per update\n")
+            ("         %s MiB resident, %s MiB on disk, %s primary changes (%s failovers); %s cores"
+                    + " per owner, %s per other member; agents allocate %s bytes per update\n")
                 .formatted(
                     formatFigures(
                         figures.phases().get(i),
                         "peak_resident_mib",
                         "peak_disk_mib",
                         "primary_changes",
+                        "failovers",
                         "owner_cpu_cores",
                         "non_owner_cpu_cores",
                         "agent_allocated_bytes_per_update")));

@@ -9,19 +9,33 @@ import org.jspecify.annotations.Nullable;
  * allowed cores. The load thread has a core. The agent has another if there are enough, or else its
  * host's one extra core while it holds replicas. All other threads stay off the agents' cores,
  * since one time slice of theirs would make every copy stale. A machine with one host and only a
- * core per process shares each core.
+ * core per process shares each core. A packed machine pins nothing.
  *
  * @param ownerCore the agent's core while the member holds replicas
  * @param agentCore its core otherwise
  * @param firstBackgroundCore the first of the cores, up to the last, that other threads may use
  * @param readerCores the background cores that are free for one reader thread each
  */
-record CoreAssignment(
+public record CoreAssignment(
     int loadCore,
     int ownerCore,
     int agentCore,
     int firstBackgroundCore,
     List<Integer> readerCores) {
+
+  /** Stands for all allowed cores. */
+  static final int ANY_CORE = -1;
+
+  /** With fewer cores, agents with precedence would starve the compilers and the load. */
+  private static final int MIN_PACKED_CORE_COUNT = 8;
+
+  private static final int MIN_PACKED_PROCESSES_PER_CORE = 2;
+
+  /** Returns whether the machine is large, and yet has several workers for each core. */
+  public static boolean isPacked(int processCount, int coreCount) {
+    return coreCount >= MIN_PACKED_CORE_COUNT
+        && processCount >= MIN_PACKED_PROCESSES_PER_CORE * coreCount;
+  }
 
   /** Returns the cores of the worker {@code index} of a machine, or null if cores are too few. */
   static @Nullable CoreAssignment find(
@@ -41,6 +55,8 @@ record CoreAssignment(
     if (hostCount == 1 && coreCount >= processCount) {
       return new CoreAssignment(index, index, index, 0, List.of());
     }
-    return null;
+    return isPacked(processCount, coreCount)
+        ? new CoreAssignment(ANY_CORE, ANY_CORE, ANY_CORE, 0, List.of())
+        : null;
   }
 }

@@ -29,7 +29,7 @@ final class LoadLoop {
   private static final int MAX_UPDATES_PER_CYCLE = 1024;
   private static final long MIN_PERIOD_NS = 100_000;
   private static final long LOW_RATE_PERIOD_NS = 1_000_000;
-  private static final long MAX_PERIOD_NS = 2_000_000;
+  private static final long MAX_PERIOD_NS = 5_000_000;
 
   /** A wake-up costs up to 60 microseconds in a VM, so this limits them to 10% of the cores. */
   private static final long WAKE_UPS_PER_CORE_SECOND = 1_600;

@@ -58,7 +58,12 @@ final class ThreadPlacer {
 
   /** Continues for a member that has started. The calling thread is the load thread. */
   void start(Grid grid) {
-    Thread.ofPlatform().name("placer").daemon().start(() -> run(grid));
+    grid.getStatistics(); // Returns once the agent thread runs, and so has its name.
+    if (isPinning()) {
+      Thread.ofPlatform().name("placer").daemon().start(() -> run(grid));
+    } else {
+      placeNewThreads();
+    }
     placeLoadThread(assignment.loadCore());
   }
 
@@ -73,12 +78,15 @@ final class ThreadPlacer {
   }
 
   private void placeLoadThread(int coreIndex) {
-    pinner.pinCurrentThread(List.of(cores.get(coreIndex)));
+    pinner.pinCurrentThread(isPinning() ? List.of(cores.get(coreIndex)) : cores);
     ThreadScheduling.setNiceness(0, niceness + LOAD_NICENESS_INCREMENT);
   }
 
+  private boolean isPinning() {
+    return assignment.loadCore() != CoreAssignment.ANY_CORE;
+  }
+
   private void run(Grid grid) {
-    grid.getStatistics(); // Returns once the agent thread runs, and so has its name.
     ClusterStatus previousStatus = null;
     for (long scan = 0; ; scan++) {
       if (scan % SCANS_PER_NEW_THREAD_CHECK == 0) {
@@ -96,7 +104,10 @@ final class ThreadPlacer {
     }
   }
 
-  /** With short ticks, a primary's agent that is pinned to one core occupies it. */
+  /**
+   * With short ticks, a primary's agent that is pinned to one core occupies it. The limit has a
+   * margin over that of the grid, because the tick varies.
+   */
   private static boolean mayPoll(Grid grid) {
     return grid.getStatistics().counters().getOrDefault("tick_interval_us", 0L)
         < MAX_POLLING_TICK_US;
@@ -106,7 +117,7 @@ final class ThreadPlacer {
     pinner.pinNewThreads((name, threadId) -> {
       ThreadScheduling.setNiceness(threadId, niceness + OTHER_NICENESS_INCREMENT);
       int diskCoreCount = cores.size() / CORES_PER_DISK_CORE;
-      if (name.startsWith(DISK_THREAD_PREFIX) && diskCoreCount > 0) {
+      if (name.startsWith(DISK_THREAD_PREFIX) && diskCoreCount > 0 && isPinning()) {
         ThreadScheduling.setAllowedCores(
             threadId, cores.subList(cores.size() - diskCoreCount, cores.size()));
       }

@@ -3,6 +3,7 @@ package io.stategrid.cli.workload;
 import io.stategrid.cli.scenario.Phase;
 import io.stategrid.cli.scenario.Scenario;
 import java.util.List;
+import java.util.stream.DoubleStream;
 
 /**
  * A light version of a scenario's first phase that runs before it, so that the JIT compiler is done
@@ -18,6 +19,9 @@ public final class CompilerWarmUp {
   private static final long COMPILATION_CPU_NS = 12_000_000_000L;
 
   private static final double RATE_SHARE = 0.1;
+
+  /** A longer warm-up raises its load in steps, because each rate makes other methods hot. */
+  private static final long MIN_RAMP_DURATION_NS = 40_000_000_000L;
 
   /** Below this update rate, even interpreted code keeps up. */
   private static final double MIN_UPDATES_PER_SECOND = 4_000;
@@ -52,14 +56,20 @@ public final class CompilerWarmUp {
 
   /** Returns the warm-up as a scenario of its own, with the same data set and keys. */
   public static Scenario createScenario(Scenario scenario, long durationNs) {
-    Phase phase = scenario.phases().getFirst().scaleLoad(RATE_SHARE, durationNs, true);
+    Phase first = scenario.phases().getFirst();
+    List<Phase> phases =
+        durationNs < MIN_RAMP_DURATION_NS
+            ? List.of(first.scaleLoad(RATE_SHARE, durationNs, true))
+            : DoubleStream.of(RATE_SHARE, RATE_SHARE, 0.3, 0.6, 1)
+                .mapToObj(share -> first.scaleLoad(share, durationNs / 5, true))
+                .toList();
     return new Scenario(
         scenario.name(),
         scenario.seed(),
         scenario.topology(),
         scenario.gridSettings(),
         scenario.data(),
-        List.of(phase),
+        phases,
         List.of(),
         scenario.historySampling());
   }

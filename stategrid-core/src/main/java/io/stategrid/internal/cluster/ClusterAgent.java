@@ -46,6 +46,7 @@ public final class ClusterAgent {
   private final Departure departure;
   private final LocalView view;
   private final ReportCache reportCache;
+  private final PauseMeter pauseMeter = new PauseMeter();
   private final OperatorRequests operatorRequests = new OperatorRequests();
   private volatile boolean isLeaveRequested;
   private volatile boolean hasLeft;
@@ -57,6 +58,7 @@ public final class ClusterAgent {
   private long stateChangeNs;
   private long exitDeadlineNs = Long.MAX_VALUE;
   private long malformedMessageCount;
+  private long failoverCount;
 
   /** Recovers the saved state. Throws {@link GridException} if it cannot be read. */
   public ClusterAgent(
@@ -85,6 +87,7 @@ public final class ClusterAgent {
             random,
             channel,
             new ReportCollector(dataPlane, reportCache),
+            pauseMeter,
             this::coordinateHeartbeat);
     try {
       register =
@@ -125,7 +128,11 @@ public final class ClusterAgent {
 
   /** Runs one duty cycle. Call it at least every 10 ms. */
   public void doWork(long nowNs) {
-    activeNs += Math.clamp(nowNs - lastClockNs, 0, MAX_ACTIVE_STEP_NS);
+    long gapNs = Math.max(0, nowNs - lastClockNs);
+    if (activeNs > 0) {
+      pauseMeter.recordGap(gapNs); // The first gap is the start of the process.
+    }
+    activeNs += Math.min(gapNs, MAX_ACTIVE_STEP_NS);
     lastClockNs = nowNs;
     if (exitDeadlineNs != Long.MAX_VALUE) {
       register.doWork(activeNs);
@@ -194,6 +201,7 @@ public final class ClusterAgent {
   /** Passes each counter's name and value to {@code consumer}. */
   public void collectCounters(ObjLongConsumer<String> consumer) {
     consumer.accept("cluster_elections", register.getElectionCount());
+    consumer.accept("cluster_failovers", failoverCount);
     consumer.accept("cluster_state_repairs", disseminator.getRepairCount());
     consumer.accept("cluster_malformed_messages", malformedMessageCount);
     view.collectCounters(consumer);
@@ -249,7 +257,7 @@ public final class ClusterAgent {
       return;
     }
     disseminator.notifyAbsentMembers(record.state(), config.getSeeds(), activeNs);
-    getCoordinator().doWork(record, activeNs);
+    failoverCount += getCoordinator().doWork(record, activeNs);
   }
 
   /** Returns the coordinator of the term that this member leads. */

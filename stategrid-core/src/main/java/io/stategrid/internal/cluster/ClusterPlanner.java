@@ -19,6 +19,7 @@ final class ClusterPlanner {
    * The result of planning.
    *
    * @param isUrgent the record replaces a failed replica
+   * @param failoverCount how many of those replicas are primaries
    * @param isAwaitingTimeout an accusation is pending, so the next plan should follow soon
    * @param membersToProbe members whose immediate heartbeat would help the next plan
    */
@@ -26,6 +27,7 @@ final class ClusterPlanner {
       ClusterRecord record,
       List<Voter> voters,
       boolean isUrgent,
+      int failoverCount,
       boolean isAwaitingTimeout,
       List<Member> membersToProbe) {}
 
@@ -68,7 +70,7 @@ final class ClusterPlanner {
     detector.advanceTime(committed, nowNs);
     boolean isRestarted = committed.findMember(localMemberId) == null;
     if (committed.isStopping() && !isRestarted) {
-      return new Plan(planStop(record, nowNs), voters, true, false, List.of());
+      return new Plan(planStop(record, nowNs), voters, true, 0, false, List.of());
     }
     ClusterState state = MembershipPlanner.planMembers(committed, voters, detector);
     updateRestartWait(state, isRestarted, nowNs);
@@ -94,6 +96,7 @@ final class ClusterPlanner {
             placement.getPartitionWeights()),
         nextVoters,
         isUrgent,
+        failover.getFailoverCount(),
         failover.hasPendingAccusation(),
         failover.getAccusedMemberIds().stream()
             .map(state::findMember)

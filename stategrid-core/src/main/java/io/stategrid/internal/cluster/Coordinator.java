@@ -79,18 +79,20 @@ final class Coordinator {
     }
   }
 
-  /** Plans from the committed {@code record} if due. */
-  void doWork(ClusterRecord record, long nowNs) {
+  /**
+   * Plans from the committed {@code record} if due, and returns the number of proposed failovers.
+   */
+  int doWork(ClusterRecord record, long nowNs) {
     ClusterState state = record.state();
     if (nowNs < nextPlanNs && state.version() == plannedVersion) {
-      return;
+      return 0;
     }
     if (state.version() != plannedVersion || detector.hasSilentMember(state, nowNs)) {
       lastNewsNs = nowNs;
     } else if (nowNs - lastNewsNs > QUIET_THRESHOLD_NS
         && nowNs - lastPlanNs < getQuietIntervalNs(nowNs)) {
       nextPlanNs = nowNs + IDLE_PLAN_INTERVAL_NS;
-      return;
+      return 0;
     }
     Proposal committed = Objects.requireNonNull(register.getCommitted());
     ClusterPlanner.Plan plan = planner.createPlan(record, committed.voters(), nowNs);
@@ -106,14 +108,15 @@ final class Coordinator {
         && next.isStopped() == record.isStopped()
         && next.partitionWeights().equals(record.partitionWeights())
         && voters.equals(committed.voters())) {
-      return;
+      return 0;
     }
     if (!plan.isUrgent() && nowNs < nextBatchNs) {
       nextPlanNs = Math.min(nextPlanNs, nextBatchNs);
-      return;
+      return 0;
     }
     nextBatchNs = nowNs + state.members().size() * BATCH_INTERVAL_PER_MEMBER_NS;
     register.propose(next.encode(), voters);
+    return plan.failoverCount();
   }
 
   private long getQuietIntervalNs(long nowNs) {

@@ -37,6 +37,7 @@ final class FailoverPlanner {
   private final Set<Long> suspectedMemberIds = new LinkedHashSet<>();
   private final Set<Long> accusedMemberIds = new LinkedHashSet<>();
   private boolean hasPendingAccusation;
+  private int failoverCount;
 
   FailoverPlanner(
       ClusterState state, FailureDetector detector, ReportIndex reports, List<List<Long>> targets) {
@@ -60,6 +61,11 @@ final class FailoverPlanner {
   /** Returns the accused backups whose answer to a probe would show who is at fault. */
   Set<Long> getAccusedMemberIds() {
     return accusedMemberIds;
+  }
+
+  /** Returns the number of partitions whose primary this plan replaces. */
+  int getFailoverCount() {
+    return failoverCount;
   }
 
   /** Returns whether a recent accusation may soon have persisted for long enough. */
@@ -120,6 +126,7 @@ final class FailoverPlanner {
       }
       repaired =
           canFence(assignment) ? replacePrimary(partitionId, assignment, newest, false) : null;
+      failoverCount += repaired == null ? 0 : 1;
       if (repaired != null && isAccused) {
         suspectedMemberIds.add(newest.primary().memberId());
       }

@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * What one coordinator has observed of each member: heartbeats, reports and past suspicions.
  *
  * <p>Two mechanisms damp false suspicion. A suspected member is quarantined, for twice as long each
- * time. And when many suspected members prove to be alive, the machines are overloaded rather than
- * failing, so every accusation must persist for a while before it is acted on.
+ * time. And in an overloaded cluster, every timeout grows by the {@link AccusationDelay}.
  */
 final class FailureDetector {
   /** A report, its sender, and since when it has been repeated and has had its value. */
@@ -33,6 +32,7 @@ final class FailureDetector {
     long contactNs;
     long contactStartNs;
     long leaveStartNs = -1;
+    long stallStartNs = -1;
     long stalledUntilNs;
     long suspectedNs;
     long quarantineNs;
@@ -48,28 +48,28 @@ final class FailureDetector {
   private static final long MIN_QUARANTINE_NS = 500_000_000;
   private static final long MAX_QUARANTINE_NS = 8_000_000_000L;
   private static final long QUARANTINE_MEMORY_NS = 5_000_000_000L;
+
   private static final long MIN_STALL_DURATION_NS = 300_000_000;
+
+  /** Disks that stall together probably share the cause, which a move would not avoid. */
+  private static final long MIN_SHARED_STALL_DURATION_NS = 5_000_000_000L;
+
   private static final long STALL_MEMORY_NS = 5_000_000_000L;
   private static final long FALSE_SUSPICION_WINDOW_NS = 1_000_000_000;
-  private static final double FALSE_SUSPICION_TIME_CONSTANT_NS = 4e9;
-  private static final double TOLERATED_FALSE_SUSPICION_SCORE = 4;
-  private static final long DELAY_PER_FALSE_SUSPICION_NS = 100_000_000;
-  private static final long MAX_ACCUSATION_DELAY_NS = 2_000_000_000;
 
   private final Map<Long, History> histories = new LinkedHashMap<>();
+  private final AccusationDelay accusationDelay;
   private long nowNs;
   private long intervalNs = Heartbeat.getIntervalNs(0);
-  private double falseSuspicionScore;
 
   /** Continues from the previous coordinator's score, which was committed at {@code timeNs}. */
   FailureDetector(int falseSuspicionScore, long timeNs) {
-    this.falseSuspicionScore = falseSuspicionScore;
+    accusationDelay = new AccusationDelay(falseSuspicionScore);
     nowNs = timeNs;
   }
 
-  /** Returns the number of recent false suspicions, weighted by their age. */
   int getFalseSuspicionScore() {
-    return (int) Math.round(falseSuspicionScore);
+    return accusationDelay.getFalseSuspicionScore();
   }
 
   long getTimeNs() {
@@ -97,7 +97,9 @@ final class FailureDetector {
     }
     if (history.isSuspicionOpen && history.contactNs > history.suspectedNs) {
       history.isSuspicionOpen = false;
-      falseSuspicionScore += receiveNs - history.suspectedNs < FALSE_SUSPICION_WINDOW_NS ? 1 : 0;
+      if (receiveNs - history.suspectedNs < FALSE_SUSPICION_WINDOW_NS) {
+        accusationDelay.recordFalseSuspicion();
+      }
     }
     boolean hasNewReport = replaceReports(history, heartbeat, receiveNs);
     return hasNewReport
@@ -109,8 +111,10 @@ final class FailureDetector {
 
   /** Sets the time of all queries, and starts the timeouts of members that were never heard. */
   void advanceTime(ClusterState state, long newNowNs) {
-    falseSuspicionScore *= Math.max(0, 1 - (newNowNs - nowNs) / FALSE_SUSPICION_TIME_CONSTANT_NS);
+    long elapsedNs = newNowNs - nowNs;
     nowNs = newNowNs;
+    accusationDelay.update(elapsedNs, getFreshHeartbeats());
+    detectStalledStorage();
     intervalNs = Heartbeat.getIntervalNs(state.members().size());
     for (Member member : state.members()) {
       if (!histories.containsKey(member.memberId())) {
@@ -221,10 +225,9 @@ final class FailureDetector {
     return nowNs < history.suspectedNs + history.quarantineNs / 8;
   }
 
-  /** Returns how long an accusation must persist; 0 unless false suspicions are frequent. */
+  /** Returns how long an accusation must persist; 0 unless the cluster is overloaded. */
   long getAccusationDelayNs() {
-    double excessScore = Math.max(0, falseSuspicionScore - TOLERATED_FALSE_SUSPICION_SCORE);
-    return Math.min(MAX_ACCUSATION_DELAY_NS, (long) (excessScore * DELAY_PER_FALSE_SUSPICION_NS));
+    return accusationDelay.getDelayNs();
   }
 
   /** Records that the member loses a role because of an accusation. */
@@ -247,6 +250,7 @@ final class FailureDetector {
     List<Report> reports = heartbeat.reports();
     boolean hasNewReport =
         !hasSameKeys(history.reports, reports) && realignReports(history, heartbeat, receiveNs);
+    boolean hasStall = false;
     for (int i = 0; i < reports.size(); i++) {
       Report report = reports.get(i);
       TimedReport timed = history.reports.get(i);
@@ -254,12 +258,31 @@ final class FailureDetector {
         history.reports.set(
             i, new TimedReport(timed.reporterId(), report, timed.firstSeenNs(), receiveNs));
       }
-      if (report.kind() == ReportKind.STORAGE_STALLED
-          && receiveNs - timed.firstSeenNs() >= MIN_STALL_DURATION_NS) {
-        history.stalledUntilNs = receiveNs + STALL_MEMORY_NS;
+      hasStall |= report.kind() == ReportKind.STORAGE_STALLED;
+    }
+    if (!hasStall) {
+      history.stallStartNs = -1;
+    } else if (history.stallStartNs < 0) {
+      history.stallStartNs = receiveNs;
+    }
+    return hasNewReport || hasStall;
+  }
+
+  private void detectStalledStorage() {
+    long stalledCount =
+        histories.values().stream()
+            .filter(history -> hasStallReport(history) || nowNs < history.stalledUntilNs)
+            .count();
+    long minDurationNs = stalledCount > 1 ? MIN_SHARED_STALL_DURATION_NS : MIN_STALL_DURATION_NS;
+    for (History history : histories.values()) {
+      if (hasStallReport(history) && history.receiveNs - history.stallStartNs >= minDurationNs) {
+        history.stalledUntilNs = nowNs + STALL_MEMORY_NS;
       }
     }
-    return hasNewReport;
+  }
+
+  private boolean hasStallReport(History history) {
+    return history.stallStartNs >= 0 && isFresh(history);
   }
 
   private static boolean hasSameKeys(List<TimedReport> known, List<Report> reports) {

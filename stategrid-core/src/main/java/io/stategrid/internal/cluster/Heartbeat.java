@@ -15,6 +15,7 @@ import java.util.List;
  * @param version the sender's committed version, or 0
  * @param nextCallerId from the sender's committed state: it has seen every earlier admission
  * @param unansweredNs for how long nobody has answered the sender, which reveals one-way isolation
+ * @param longestPauseNs from the sender's {@link PauseMeter}
  * @param flags a combination of this class's constants
  * @param reports the conditions of the sender's replicas
  */
@@ -26,6 +27,7 @@ record Heartbeat(
     long version,
     int nextCallerId,
     long unansweredNs,
+    long longestPauseNs,
     int flags,
     List<Report> reports) {
 
@@ -54,7 +56,10 @@ record Heartbeat(
     ClusterRecord.writeIdentity(writer, sender, new ProcessorSetCodec());
     writer.writeVarint(partitionCount).writeVarint(requiredBackups).writeVarint(sequence);
     writer.writeVarint(version).writeVarint(nextCallerId).writeVarint(unansweredNs);
-    writer.writeByte(flags).writeList(reports, report -> report.write(writer));
+    writer
+        .writeVarint(longestPauseNs)
+        .writeByte(flags)
+        .writeList(reports, report -> report.write(writer));
   }
 
   static Heartbeat read(WireReader reader, ReportCache reportCache) {
@@ -67,6 +72,7 @@ record Heartbeat(
         reader.readVarint(),
         reader.readVarint(),
         reader.readInt(),
+        reader.readVarint(),
         reader.readVarint(),
         reader.readByte(),
         reader.readList(() -> Report.read(reader, partitionCount, reportCache)));

@@ -34,6 +34,7 @@ final class HeartbeatSender {
   private final int requiredBackups;
   private final ControlChannel channel;
   private final ReportCollector collector;
+  private final PauseMeter pauseMeter;
   private final Consumer<Heartbeat> localCoordinator;
   private List<Voter> voters = List.of();
   private @Nullable ClusterState state;
@@ -62,6 +63,7 @@ final class HeartbeatSender {
       RandomGenerator random,
       ControlChannel channel,
       ReportCollector collector,
+      PauseMeter pauseMeter,
       Consumer<Heartbeat> localCoordinator) {
     this.self = self;
     this.channel = channel;
@@ -70,6 +72,7 @@ final class HeartbeatSender {
     partitionCount = config.getPartitionCount();
     requiredBackups = config.getRequiredBackups();
     this.collector = collector;
+    this.pauseMeter = pauseMeter;
     contactIndex = random.nextInt(Integer.MAX_VALUE);
   }
 
@@ -235,6 +238,7 @@ final class HeartbeatSender {
         committedVersion,
         state == null || committedVersion == 0 ? 0 : state.nextCallerId(),
         nowNs - firstUnansweredNs,
+        pauseMeter.getLongestPauseNs(),
         flags | (needsState ? Heartbeat.NEEDS_STATE : 0),
         collector.collectReports());
   }

@@ -18,13 +18,8 @@ final class PlacementTracker {
   private static final long MIN_CUT_DURATION_NS = 1_000_000_000;
   private static final long CUT_LINK_MEMORY_NS = 60_000_000_000L;
 
-  private static final long SLOW_HOST_MEMORY_NS = 15_000_000_000L;
-
-  /** If more hosts than one in this many are slow, the whole cluster is overloaded. */
-  private static final int HOSTS_PER_SLOW_HOST = 4;
-
   private final int ownersPerHost;
-  private final Map<String, Long> slowHostExpiriesNs = new HashMap<>();
+  private final SlowHosts slowHosts = new SlowHosts();
   private final Map<Link, Long> cutLinkExpiriesNs = new HashMap<>();
   private final LoadMonitor loadMonitor;
   private OwnerLayout layout = new OwnerLayout(List.of(), Set.of(), List.of());
@@ -83,30 +78,17 @@ final class PlacementTracker {
       layoutChangeNs = nowNs;
       balancedTargets = TargetPlanner.planTargets(state, layout);
     }
-    detectSlowHosts(detector);
+    slowHosts.update(detector.getFreshHeartbeats(), getHostCount(), nowNs);
     targets =
-        slowHostExpiriesNs.isEmpty()
+        slowHosts.isEmpty()
             ? balancedTargets
             : balancedTargets.stream().map(target -> avoidSlowPrimary(state, target)).toList();
-  }
-
-  private void detectSlowHosts(FailureDetector detector) {
-    long nowNs = detector.getTimeNs();
-    slowHostExpiriesNs.values().removeIf(expiryNs -> expiryNs < nowNs);
-    for (Heartbeat heartbeat : detector.getFreshHeartbeats()) {
-      String hostName = heartbeat.sender().hostName();
-      if (heartbeat.hasFlag(Heartbeat.SLOW_HOST)
-          && (slowHostExpiriesNs.containsKey(hostName)
-              || slowHostExpiriesNs.size() < getHostCount() / HOSTS_PER_SLOW_HOST)) {
-        slowHostExpiriesNs.put(hostName, nowNs + SLOW_HOST_MEMORY_NS);
-      }
-    }
   }
 
   /** Puts the first replica on a healthy host in front. No data moves for that. */
   private List<Long> avoidSlowPrimary(ClusterState state, List<Long> target) {
     for (int index = 0; index < target.size(); index++) {
-      if (!slowHostExpiriesNs.containsKey(state.getMemberByNodeId(target.get(index)).hostName())) {
+      if (!slowHosts.isAvoided(state.getMemberByNodeId(target.get(index)).hostName())) {
         List<Long> reordered = new ArrayList<>(target);
         Collections.swap(reordered, 0, index);
         return reordered;

@@ -48,7 +48,8 @@ final class PlannerWarmUp {
         if (member.memberId() != failedId) {
           List<Report> reports = createReports(record.state(), member.memberId(), failedId);
           detector.addHeartbeat(
-              new Heartbeat(member, PARTITION_COUNT, 1, step, 1, 0, 0, 0, reports), step * STEP_NS);
+              new Heartbeat(member, PARTITION_COUNT, 1, step, 1, 0, 0, 0, 0, reports),
+              step * STEP_NS);
         }
       }
       ClusterPlanner.Plan plan = planner.createPlan(record, voters, step * STEP_NS);

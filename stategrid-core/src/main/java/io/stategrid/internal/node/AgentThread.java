@@ -19,7 +19,7 @@ final class AgentThread {
   private static final Logger LOGGER = System.getLogger(AgentThread.class.getName());
   private static final long WATCHDOG_INTERVAL_MS = 250;
   private static final long THREAD_RELEASE_INTERVAL_MS = 60_000;
-  private static final long CALL_POLL_INTERVAL_NS = 500_000;
+  private static final long LIVENESS_CHECK_INTERVAL_NS = 50_000_000;
 
   private final Node node;
   private final CallbackExecutor callbacks;
@@ -51,9 +51,13 @@ final class AgentThread {
   <T extends @Nullable Object> T call(Supplier<T> task) {
     GuardedThread.checkCallingThread();
     CompletableFuture<T> result = new CompletableFuture<>();
-    tasks.add(() -> result.complete(task.get()));
+    Thread caller = Thread.currentThread();
+    tasks.add(() -> {
+      result.complete(task.get());
+      LockSupport.unpark(caller);
+    });
     while (!result.isDone() && thread.isAlive()) {
-      LockSupport.parkNanos(CALL_POLL_INTERVAL_NS);
+      LockSupport.parkNanos(LIVENESS_CHECK_INTERVAL_NS);
     }
     if (!result.isDone()) {
       throw new GridException("the member has closed", termination.handle((_, e) -> e).join());

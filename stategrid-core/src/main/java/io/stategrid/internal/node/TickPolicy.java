@@ -62,8 +62,9 @@ final class TickPolicy {
    * receive and deliver, which shortens the waits inside a host without any more packets.
    */
   boolean beginCycle(long nowNs, long tickIntervalNs) {
-    long targetNs = transport.isRelay() ? RELAY_POLL_INTERVAL_NS : SIBLING_POLL_INTERVAL_NS;
-    long cycleCount = Math.max(1, tickIntervalNs / Math.max(targetNs, minimumIntervalNs));
+
+    long cycleCount =
+        Math.max(1, tickIntervalNs / Math.max(getTargetPollIntervalNs(), minimumIntervalNs));
     pollIntervalNs = tickIntervalNs / cycleCount;
     boolean isTick = cycleCount == 1 || nowNs + pollIntervalNs / 2 >= nextTickNs;
     if (isTick) {
@@ -71,6 +72,17 @@ final class TickPolicy {
     }
     pollIntervalNs = Math.min(pollIntervalNs, nextTickNs - nowNs);
     return isTick;
+  }
+
+  /**
+   * A configured tick may be meant to save wake-ups, so only the relay receives in between. It
+   * must, because the time that a packet waits in the socket widens the clock bounds.
+   */
+  private long getTargetPollIntervalNs() {
+    if (fixedIntervalNs == 0) {
+      return transport.isRelay() ? RELAY_POLL_INTERVAL_NS : SIBLING_POLL_INTERVAL_NS;
+    }
+    return transport.isRelay() ? 2 * RELAY_POLL_INTERVAL_NS : fixedIntervalNs;
   }
 
   /** Returns the time from the start of the last duty cycle to that of the next one. */

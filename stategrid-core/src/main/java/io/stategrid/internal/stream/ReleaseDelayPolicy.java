@@ -15,7 +15,7 @@ public final class ReleaseDelayPolicy {
   private static final long MAX_ADAPTIVE_DELAY_NS = 25_000_000;
 
   /** Raises that limit in large clusters, where a frame waits for the ticks of four processes. */
-  private static final int MAX_DELAY_TICK_COUNT = 12;
+  private static final int MAX_DELAY_TICK_COUNT = 10;
 
   private static final long UPDATE_INTERVAL_NS = FrameAgeMonitor.REPORT_INTERVAL_NS * 5 / 4;
 
@@ -68,7 +68,7 @@ public final class ReleaseDelayPolicy {
     return Math.clamp(
         MAX_DELAY_TICK_COUNT * context.getTickIntervalNs(),
         MAX_ADAPTIVE_DELAY_NS,
-        2 * MAX_ADAPTIVE_DELAY_NS);
+        4 * MAX_ADAPTIVE_DELAY_NS);
   }
 
   private void updateDelay() {

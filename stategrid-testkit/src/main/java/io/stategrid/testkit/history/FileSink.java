@@ -16,7 +16,7 @@ import org.agrona.MutableDirectBuffer;
  * recording thread waits only if the disk falls behind by the whole ring.
  */
 final class FileSink implements HistorySink {
-  private static final long DRAIN_INTERVAL_NS = 20_000_000;
+  private static final long DRAIN_INTERVAL_NS = 50_000_000;
   private static final long FULL_RING_WAIT_NS = 50_000;
 
   private final HistoryRing ring;

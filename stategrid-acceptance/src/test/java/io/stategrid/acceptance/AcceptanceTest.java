@@ -47,7 +47,8 @@ class AcceptanceTest {
               Fault.STOP_CLUSTER,
               Fault.EMPTY_DISK,
               Fault.KILL_ALL,
-              Fault.OLD_DISK));
+              Fault.OLD_DISK,
+              Fault.OVERLOAD));
 
   private static final int NEW_CLIENT_ID = 9999;
 
@@ -166,7 +167,44 @@ class AcceptanceTest {
             events ->
                 events.add(changeContent(read, Long.MAX_VALUE, read.fingerprint(), read.detail()))),
         plantViolation("missing change", Guarantee.SUBSCRIPTION, events -> events.remove(change)),
-        plantViolation("repeated change", Guarantee.SUBSCRIPTION, events -> events.add(change)));
+        plantViolation("repeated change", Guarantee.SUBSCRIPTION, events -> events.add(change)),
+        plantViolation(
+            "subscription that stops delivering",
+            Guarantee.SUBSCRIPTION,
+            events -> {
+              events.add(createEvent(Kind.SNAPSHOT, 0, 0, 0));
+              events.add(createEvent(Kind.UNSUBSCRIBE, 1, 0, 0));
+            }));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> reportsPlantedEventOutsideItsBounds() {
+    Event scan = findEvent(event -> event.kind() == Kind.WINDOW_SCAN && event.sequence() > 0);
+    long incompleteFingerprint = scan.fingerprint() - Rules.computeHash(0, 0);
+    return Stream.of(
+        plantEvent("lost increment", Guarantee.OVERLOAD, createEvent(Kind.COUNTER_READ, 4, 5, 6)),
+        plantEvent("extra increment", Guarantee.OVERLOAD, createEvent(Kind.COUNTER_READ, 7, 5, 6)),
+        plantEvent(
+            "scan without a row", Guarantee.SCAN, changeContent(scan, 0, incompleteFingerprint, 0)),
+        plantEvent(
+            "old scan",
+            Guarantee.SCAN,
+            changeContent(scan, scan.sequence() + 1, scan.fingerprint(), 0)),
+        plantEvent("early expiry", Guarantee.RETENTION, createEvent(Kind.RETAINED_READ, 0, 0, 0)),
+        plantEvent(
+            "two replicas on a host", Guarantee.PLACEMENT, createEvent(Kind.REPLICA_SET, 3, 1, 2)),
+        plantEvent(
+            "refusal of a put before its timeout",
+            Guarantee.RETRY,
+            new Event(Kind.REFUSAL, NEW_CLIENT_ID, Rules.ACCOUNT_COUNT, 1, 0, 999, 0, 0, 0, 1000)));
+  }
+
+  private static DynamicTest plantEvent(String name, Guarantee expected, Event event) {
+    return plantViolation(name, expected, events -> events.add(event));
+  }
+
+  private static Event createEvent(Kind kind, long sequence, long version, long detail) {
+    return new Event(kind, NEW_CLIENT_ID, 0, 0, 0, 0, sequence, version, 0, detail);
   }
 
   private static DynamicTest plantViolation(

@@ -38,6 +38,7 @@ final class AccountChecker {
         case COMPLETE -> checkCompletion(event);
         case READ -> checkRead(event);
         case SNAPSHOT, CHANGE -> checkNotification(event);
+        case UNSUBSCRIBE -> checkLastNotification(event);
         case JOURNAL -> observed.addObservation(event, event.sequence());
         default -> {}
       }
@@ -127,9 +128,7 @@ final class AccountChecker {
   }
 
   private void checkNotification(Event event) {
-    Long previous =
-        subscriptionSequences.put(
-            List.of((long) event.clientId(), event.detail()), event.sequence());
+    Long previous = subscriptionSequences.put(getSubscriptionId(event), event.sequence());
     if (event.kind() == Kind.CHANGE) {
       boolean isNext = previous != null && event.sequence() == previous + 1;
       findings.addCheck(Guarantee.SUBSCRIPTION, isNext, event, "the change after " + previous);
@@ -137,6 +136,16 @@ final class AccountChecker {
     if (checkContent(event, event.sequence(), Rules.ALL_ROWS)) {
       observed.addObservation(event, event.sequence());
     }
+  }
+
+  private void checkLastNotification(Event end) {
+    Long last = subscriptionSequences.remove(getSubscriptionId(end));
+    boolean holds = last != null && last >= end.sequence();
+    findings.addCheck(Guarantee.SUBSCRIPTION, holds, end, "the changes after " + last);
+  }
+
+  private static List<Long> getSubscriptionId(Event event) {
+    return List.of((long) event.clientId(), event.detail());
   }
 
   private boolean checkContent(Event event, long sequence, long rowMask) {

@@ -14,6 +14,10 @@ public enum Guarantee {
   SESSION_ORDER,
   /** Every submitted update gets exactly one completion. */
   COMPLETION,
+  /** Only a low priority or {@code close} ends an update as not applied before its timeout. */
+  RETRY,
+  /** Under overload, a counter has every applied increment and no refused one. */
+  OVERLOAD,
   /** The rows that a client receives are those of one version of the single order. */
   CONSISTENT_READ,
   /** A read includes its process's earlier reads, acknowledged updates and notified changes. */
@@ -22,8 +26,14 @@ public enum Guarantee {
   FRESHNESS,
   /** A read includes the version of an awaited token. */
   VERSION_TOKEN,
-  /** After a snapshot, a subscription delivers every change once, in order. */
+  /** A scan of a table has every row of a routing key at one version, and no deleted row. */
+  SCAN,
+  /** A row exists for at least the retention after its last write. */
+  RETENTION,
+  /** After a snapshot, a subscription delivers every change once, in order, up to the last one. */
   SUBSCRIPTION,
+  /** The replicas of a partition are on different hosts. */
+  PLACEMENT,
   /** A host that is cut off acknowledges no new update. */
   ISOLATION,
   /** No call hangs or throws an undocumented exception, and no member fails. */

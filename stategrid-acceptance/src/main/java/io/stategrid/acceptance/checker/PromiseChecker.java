@@ -19,6 +19,7 @@ public final class PromiseChecker {
     Findings findings = new Findings();
     Operations operations = new Operations(events, findings);
     operations.checkCompletionsAndSessions();
+    new EventChecker(findings).checkEvents(events);
     events.stream()
         .filter(event -> event.kind() == Event.Kind.ISOLATED)
         .forEach(operations::checkIsolation);

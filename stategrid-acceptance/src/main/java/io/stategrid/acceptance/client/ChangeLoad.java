@@ -7,8 +7,10 @@ import io.stategrid.Subscription;
 import io.stategrid.acceptance.client.Ledger.Cell;
 import io.stategrid.acceptance.history.Event.Kind;
 import io.stategrid.acceptance.history.Rules;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +20,10 @@ final class ChangeLoad implements ChangeListener<Cell> {
   /** The {@code subscribedKey} of a subscription to the whole table. */
   static final int ALL_KEYS = -1;
 
-  /** All clients unsubscribe in every fourth period, so that the grid may conflate changes. */
+  /**
+   * Of four periods, the first has no subscriber, so that the grid may conflate changes. The second
+   * has a quarter of them, so that a fault can hide every subscription from a primary.
+   */
   private static final long PERIOD_MS = 6000;
 
   private final Grid grid;
@@ -26,6 +31,7 @@ final class ChangeLoad implements ChangeListener<Cell> {
   private final ReadLoad reads;
   private final int subscribedKey;
   private final Map<Integer, AccountView> views = new HashMap<>();
+  private final Map<Integer, Long> finalSequences = new HashMap<>();
 
   private @Nullable Subscription<Cell> subscription;
 
@@ -42,27 +48,72 @@ final class ChangeLoad implements ChangeListener<Cell> {
   }
 
   void pollChanges() {
-    if (System.currentTimeMillis() / PERIOD_MS % 4 == 0) {
-      if (subscription != null) {
-        subscription.close();
-        subscription = null;
-        views.clear();
-      }
-      return;
+    long period = System.currentTimeMillis() / PERIOD_MS;
+    boolean isActive =
+        period % 4 > 1 || (period % 4 == 1 && (period / 4 + recorder.clientId()) % 4 == 0);
+    if (isActive) {
+      pollSubscription();
+    } else if (subscription != null && pollUntilFinalSequences()) {
+      closeSubscription();
     }
+  }
+
+  /**
+   * Waits for the changes that the local copy has now. The checker reports any that are missing.
+   */
+  void finishSubscription(Duration timeout) throws InterruptedException {
+    finalSequences.clear();
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    while (!pollUntilFinalSequences() && System.nanoTime() < deadlineNs) {
+      Thread.sleep(1);
+    }
+    closeSubscription();
+  }
+
+  private Subscription<Cell> pollSubscription() {
     if (subscription == null) {
       subscription =
           subscribedKey == ALL_KEYS
               ? grid.subscribeToTable(Ledger.CELLS, Subscription.MIN_BUFFER_SIZE)
               : grid.subscribe(Ledger.CELLS, subscribedKey, Subscription.MIN_BUFFER_SIZE);
     }
-    while (subscription.poll(this) > 0) {
+    Subscription<Cell> current = subscription;
+    while (current.poll(this) > 0) {
       int lastKey = pendingKey;
       recordPendingChange();
       if (lastKey >= 0) {
         reads.tryReadKey(lastKey);
       }
     }
+    return current;
+  }
+
+  /**
+   * Reads the final sequences once, and returns whether the subscription has reached them. A
+   * subscription that has silently stopped thus stays open until the end of the run.
+   */
+  private boolean pollUntilFinalSequences() {
+    if (finalSequences.isEmpty()) {
+      Row<Cell> head = Ledger.newCellRow(0);
+      getKeys()
+          .forEach(key ->
+              finalSequences.put(
+                  key, ReadLoad.isAnswer(grid.tryRead(key, head)) ? head.get().sequence() : 0));
+    }
+    return pollSubscription().hasAllSnapshots()
+        && finalSequences.entrySet().stream()
+            .allMatch(
+                entry -> getView(entry.getKey()).getSequence(Rules.ALL_ROWS) >= entry.getValue());
+  }
+
+  private void closeSubscription() {
+    finalSequences.forEach((key, sequence) ->
+        recorder.recordEvent(
+            Kind.UNSUBSCRIBE, key, 0, System.nanoTime(), sequence, 0, 0, subscribedKey));
+    Objects.requireNonNull(subscription).close();
+    subscription = null;
+    finalSequences.clear();
+    views.clear();
   }
 
   @Override
@@ -92,10 +143,13 @@ final class ChangeLoad implements ChangeListener<Cell> {
     getKeys(partitionId).forEach(views::remove);
   }
 
-  private IntStream getKeys(int partitionId) {
+  private IntStream getKeys() {
     return IntStream.range(0, Rules.ACCOUNT_COUNT)
-        .filter(key -> subscribedKey == ALL_KEYS || key == subscribedKey)
-        .filter(key -> grid.getPartitionId(key) == partitionId);
+        .filter(key -> subscribedKey == ALL_KEYS || key == subscribedKey);
+  }
+
+  private IntStream getKeys(int partitionId) {
+    return getKeys().filter(key -> grid.getPartitionId(key) == partitionId);
   }
 
   private AccountView getView(int key) {

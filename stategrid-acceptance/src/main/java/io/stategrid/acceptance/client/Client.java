@@ -1,11 +1,8 @@
 package io.stategrid.acceptance.client;
 
-import io.stategrid.ClusterStatus;
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
-import io.stategrid.MemberInfo;
 import io.stategrid.Outcome;
-import io.stategrid.PartitionInfo;
 import io.stategrid.TerminationCause;
 import io.stategrid.UpdateResult;
 import io.stategrid.acceptance.history.Event.Kind;
@@ -15,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
@@ -30,6 +28,8 @@ public final class Client {
   public enum Command {
     /** Closes the member while the load is running, and exits. */
     CLOSE,
+    /** Starts to overload one primary, for {@link #OVERLOAD_DURATION}. */
+    OVERLOAD,
     /** Ends the load. */
     DRAIN,
     /** Records the final order of every account's updates. */
@@ -38,13 +38,16 @@ public final class Client {
     READ_ALL
   }
 
+  /** Long enough for the cluster to move partitions because of the load. */
+  public static final Duration OVERLOAD_DURATION = Duration.ofSeconds(10);
+
   private static final long STATUS_INTERVAL_MS = 50;
+  private static final int STATUS_REPORTS_PER_STATISTIC = 10;
 
   private final Grid grid;
   private final Recorder recorder;
   private final Workload workload;
   private volatile boolean isClosing;
-  private String lastUnavailablePartitions = "[]";
 
   private Client(Grid grid, Recorder recorder, long seed, long intervalNs) {
     this.grid = grid;
@@ -57,25 +60,32 @@ public final class Client {
     Path outputDirectory = Path.of(arguments[0]);
     int clientId = Integer.parseInt(arguments[1]);
     HistoryFile history = new HistoryFile(outputDirectory.resolve(clientId + ".history"));
-    Recorder recorder = new Recorder(clientId, history, new SharedStatus(outputDirectory));
+    List<String> settings = List.of(arguments).subList(4, arguments.length);
+    GridConfig config = createConfig(settings);
+    Recorder recorder =
+        new Recorder(
+            clientId, history, new SharedStatus(outputDirectory), config.getUpdateTimeout());
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> recorder.recordError("thread=" + thread.getName() + " died", failure));
     BlockingQueue<Command> commands = new LinkedBlockingQueue<>();
     Thread.ofPlatform().daemon().start(() -> readCommands(commands));
 
-    List<String> settings = List.of(arguments).subList(4, arguments.length);
-    Grid grid = Grid.join(createConfig(settings));
+    Grid grid = Grid.join(config);
     Ledger.LOCAL_GRID.set(grid);
     Client client =
         new Client(grid, recorder, Long.parseLong(arguments[2]), Long.parseLong(arguments[3]));
     client.workload.startThreads(!settings.contains("copied_tables="));
-    while (!grid.getTermination().isDone() && !client.isClosing) {
+    StatusMonitor monitor = new StatusMonitor(grid, recorder);
+    for (long count = 0; !grid.getTermination().isDone() && !client.isClosing; count++) {
+      if (count % STATUS_REPORTS_PER_STATISTIC == 0) {
+        monitor.recordStatistics();
+      }
       Command command = commands.poll(STATUS_INTERVAL_MS, TimeUnit.MILLISECONDS);
       if (command != null) {
         client.runCommand(command);
-        Files.createFile(outputDirectory.resolve(clientId + "." + command));
+        Files.writeString(outputDirectory.resolve(clientId + "." + command), "");
       }
-      client.reportStatus();
+      monitor.reportStatus();
     }
     client.isClosing = true;
     if (grid.getTermination().join() == TerminationCause.FAILED) {
@@ -90,6 +100,11 @@ public final class Client {
             .addTable(Ledger.CELLS)
             .addTable(Ledger.REGISTERS)
             .addTable(Ledger.JOURNAL)
+            .addTable(CounterLoad.COUNTERS)
+            .addTable(WindowLoad.WINDOWS)
+            .addTable(RetentionLoad.RETAINED)
+            .addProcessor(CounterLoad.INCREMENT)
+            .addProcessor(WindowLoad.ADVANCE)
             .addProcessor(Ledger.APPEND)
             .addProcessor(Ledger.AUDIT);
     builder.setClusterSecret(System.getenv("STATEGRID_CLUSTER_SECRET"));
@@ -111,8 +126,10 @@ public final class Client {
     switch (command) {
       case CLOSE -> {
         isClosing = true;
+        recorder.recordMarker(Kind.CLOSING);
         grid.close();
       }
+      case OVERLOAD -> workload.startOverload();
       case DRAIN -> workload.stopThreads();
       case AUDIT -> {
         for (int key = 0; key < Rules.ACCOUNT_COUNT; key++) {
@@ -147,21 +164,6 @@ public final class Client {
           recorder.recordEvent(Kind.JOURNAL, key, operationId, startNs, sequence++, version, 0, 0);
         }
       }
-    }
-  }
-
-  private void reportStatus() {
-    long nowNs = System.nanoTime();
-    ClusterStatus status = grid.getClusterStatus();
-    List<MemberInfo> upMembers = status.members().stream().filter(MemberInfo::isUp).toList();
-    if (status.coordinatorMemberId() != 0
-        && status.partitions().stream().allMatch(PartitionInfo::hasAllBackups)) {
-      recorder.status().reportHealthy(recorder.clientId(), nowNs, upMembers.size());
-    }
-    String unavailablePartitions = status.getUnavailablePartitions().toString();
-    if (!unavailablePartitions.equals(lastUnavailablePartitions)) {
-      lastUnavailablePartitions = unavailablePartitions;
-      System.getLogger(Client.class.getName()).log(System.Logger.Level.INFO, status.toString());
     }
   }
 }

@@ -37,6 +37,8 @@ final class Ledger {
   static final Processor<Id, Receipt> APPEND =
       Processor.of("append", 1, Id.class, Receipt.class, Ledger::appendOperation);
 
+  private static final Processor<Id, Receipt> LOW_PRIORITY_APPEND = APPEND.withLowPriority();
+
   /** Returns the journal from a sequence number on, and ends all updates of the account. */
   static final Processor<Id, JournalPage> AUDIT =
       Processor.of("audit", 1, Id.class, JournalPage.class, Ledger::readJournalPage);
@@ -51,6 +53,10 @@ final class Ledger {
   private static final int PAGE_LENGTH = 4000;
 
   private Ledger() {}
+
+  static Processor<Id, Receipt> getAppendProcessor(long operationId) {
+    return Rules.isLowPriority(operationId) ? LOW_PRIORITY_APPEND : APPEND;
+  }
 
   static Row<Cell> newCellRow(int rowIndex) {
     Object key = ROW_KEYS.get(rowIndex);
@@ -84,7 +90,7 @@ final class Ledger {
       }
     }
     context.getRow(JOURNAL, sequence).set(new Id(operationId));
-    result.set(new Receipt(sequence, chain, new byte[0]));
+    result.set(new Receipt(sequence, chain, Rules.createPadding(chain)));
     Rules.Failure failure = Rules.getFailure(operationId);
     if (failure != Rules.Failure.NONE) {
       provokeFailure(failure, context, result);
@@ -92,7 +98,7 @@ final class Ledger {
       result.set(new Receipt(Event.AUDITED_SEQUENCE, 0, new byte[0]));
       context.reject();
     } else if (Rules.isRejected(operationId, head.chain())) {
-      result.set(new Receipt(head.sequence(), head.chain(), new byte[0]));
+      result.set(new Receipt(head.sequence(), head.chain(), Rules.createPadding(head.chain())));
       context.reject();
     }
   }

@@ -181,7 +181,7 @@ final class ReadLoad {
     }
   }
 
-  private static boolean isAnswer(ReadStatus status) {
+  static boolean isAnswer(ReadStatus status) {
     return status == ReadStatus.PRESENT || status == ReadStatus.ABSENT;
   }
 }

@@ -4,10 +4,13 @@ import io.stategrid.Outcome;
 import io.stategrid.acceptance.history.Event;
 import io.stategrid.acceptance.history.Event.Kind;
 import io.stategrid.acceptance.history.HistoryFile;
+import io.stategrid.acceptance.history.Rules;
+import java.time.Duration;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one client's calls into events, which end at the time of recording. Thread-safe. */
-record Recorder(int clientId, HistoryFile file, SharedStatus status) {
+record Recorder(int clientId, HistoryFile file, SharedStatus status, Duration updateTimeout) {
   /** Returns the start time. */
   long recordSubmission(int key, long operationId, long sessionPartitionId) {
     long nowNs = System.nanoTime();
@@ -30,7 +33,18 @@ record Recorder(int clientId, HistoryFile file, SharedStatus status) {
         Kind.COMPLETE, key, operationId, startNs, sequence, version, chain, outcome.ordinal());
     if (outcome == Outcome.APPLIED) {
       status.setTokenVersion(key, version);
+    } else if (outcome == Outcome.NOT_APPLIED) {
+      recordEvent(Kind.REFUSAL, key, operationId, startNs, 0, 0, 0, updateTimeout.toNanos());
     }
+    if (receipt != null && !Arrays.equals(receipt.padding(), Rules.createPadding(chain))) {
+      recordError("the result of operationId=" + operationId + " has a wrong padding", null);
+    }
+  }
+
+  /** Records that a session did not accept an update, which must then have no effect. */
+  void recordBackPressure(int key, long operationId, long startNs) {
+    long outcome = Outcome.NOT_APPLIED.ordinal();
+    recordEvent(Kind.COMPLETE, key, operationId, startNs, Event.NO_SEQUENCE, 0, 0, outcome);
   }
 
   void recordError(String message, @Nullable Throwable cause) {

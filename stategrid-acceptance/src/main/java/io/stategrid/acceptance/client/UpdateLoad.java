@@ -2,7 +2,6 @@ package io.stategrid.acceptance.client;
 
 import io.stategrid.Completion;
 import io.stategrid.Grid;
-import io.stategrid.Outcome;
 import io.stategrid.Row;
 import io.stategrid.UpdateResult;
 import io.stategrid.UpdateSession;
@@ -48,7 +47,7 @@ final class UpdateLoad {
     long startNs = recorder.recordSubmission(key, id, Event.NO_SESSION);
     UpdateResult<?> result;
     if (key < Rules.ACCOUNT_COUNT) {
-      result = grid.update(Ledger.APPEND, key, new Ledger.Id(id));
+      result = grid.update(Ledger.getAppendProcessor(id), key, new Ledger.Id(id));
     } else if (Rules.isRegisterDelete(id)) {
       result = grid.delete(Ledger.REGISTERS, key, ReadLoad.REGISTER_ROW_KEY);
     } else {
@@ -85,7 +84,7 @@ final class UpdateLoad {
       if (trySubmit(key, id)) {
         sessionSubmissions.put(id, new Submission(key, startNs));
       } else {
-        recorder.recordCompletion(key, id, startNs, Outcome.NOT_APPLIED, 0, null);
+        recorder.recordBackPressure(key, id, startNs);
       }
     }
     session.poll(this::handleCompletion);
@@ -99,7 +98,7 @@ final class UpdateLoad {
 
   private CompletableFuture<? extends UpdateResult<?>> startUpdate(int key, long id) {
     if (key < Rules.ACCOUNT_COUNT) {
-      return grid.updateAsync(Ledger.APPEND, key, new Ledger.Id(id));
+      return grid.updateAsync(Ledger.getAppendProcessor(id), key, new Ledger.Id(id));
     }
     return Rules.isRegisterDelete(id)
         ? grid.deleteAsync(Ledger.REGISTERS, key, ReadLoad.REGISTER_ROW_KEY)
@@ -110,7 +109,7 @@ final class UpdateLoad {
     if (key < Rules.ACCOUNT_COUNT) {
       Value<Ledger.Id> arguments = Ledger.APPEND.getArgumentSchema().newValue();
       arguments.set(new Ledger.Id(id));
-      return session.trySubmit(Ledger.APPEND, key, arguments, id);
+      return session.trySubmit(Ledger.getAppendProcessor(id), key, arguments, id);
     }
     Row<Ledger.Id> row = Ledger.REGISTERS.newRow().setKey(ReadLoad.REGISTER_ROW_KEY);
     if (!Rules.isRegisterDelete(id)) {

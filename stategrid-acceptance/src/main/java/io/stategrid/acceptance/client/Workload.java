@@ -26,6 +26,7 @@ final class Workload {
   private final BooleanSupplier isClosing;
   private final List<Thread> threads = new ArrayList<>();
   private final List<UpdateLoad> updateLoads = new ArrayList<>();
+  private final List<ChangeLoad> changeLoads = new ArrayList<>();
   private volatile boolean isRunning = true;
 
   Workload(Grid grid, Recorder recorder, long seed, long intervalNs, BooleanSupplier isClosing) {
@@ -41,6 +42,11 @@ final class Workload {
     startUpdates(UpdateLoad::submitFutures);
     startUpdates(UpdateLoad::submitToSession);
     startReads(ReadLoad::readKey);
+    startThread(random -> new RetentionLoad(grid, recorder, random)::runStep);
+    startThread(random -> {
+      WindowLoad load = new WindowLoad(grid, recorder, random);
+      return () -> load.runStep(hasCopy);
+    });
     if (hasCopy) {
       startReads(ReadLoad::readAfterToken);
       startReads((reads, _) -> reads.probeStaleness());
@@ -54,6 +60,11 @@ final class Workload {
       startChanges(ChangeLoad.ALL_KEYS);
       startChanges(0);
     }
+  }
+
+  void startOverload() {
+    CounterLoad load = new CounterLoad(grid, recorder, threads.size());
+    threads.add(Thread.ofPlatform().daemon().start(load::runOverload));
   }
 
   /** Ends the threads, and waits for the completion of every update. */
@@ -71,6 +82,11 @@ final class Workload {
     while (!updateLoads.stream().allMatch(UpdateLoad::pollDrained)
         && System.nanoTime() < deadlineNs) {
       Thread.sleep(1);
+    }
+    if (!isClosing.getAsBoolean()) {
+      for (ChangeLoad load : changeLoads) {
+        load.finishSubscription(DRAIN_TIMEOUT);
+      }
     }
     recorder.recordMarker(Kind.DRAINED);
   }
@@ -97,6 +113,7 @@ final class Workload {
   private void startChanges(int subscribedKey) {
     startThread(random -> {
       ChangeLoad load = new ChangeLoad(grid, recorder, random, subscribedKey);
+      changeLoads.add(load);
       return () -> {
         load.pollChanges();
         if (random.nextInt(2000) == 0) {

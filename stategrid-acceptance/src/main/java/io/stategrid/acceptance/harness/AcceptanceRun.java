@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Collectors;
 
 /** Runs real processes through a {@link RunPlan}, and checks what they recorded. */
 public final class AcceptanceRun {
@@ -124,15 +123,18 @@ public final class AcceptanceRun {
         LocalTime.now(ZoneId.systemDefault()).truncatedTo(ChronoUnit.MILLIS) + " " + message);
   }
 
+  /** Counts the events by kind and the completions by outcome, and sums the statistics. */
   static Map<String, Long> countEvents(List<Event> events) {
-    return events.stream()
-        .collect(
-            Collectors.groupingBy(
-                event ->
-                    event.kind() == Event.Kind.COMPLETE
-                        ? Outcome.values()[(int) event.detail()].name()
-                        : event.kind().name(),
-                TreeMap::new,
-                Collectors.counting()));
+    Map<String, Long> counts = new TreeMap<>();
+    for (Event event : events) {
+      int index = (int) event.detail();
+      switch (event.kind()) {
+        case COMPLETE -> counts.merge(Outcome.values()[index].name(), 1L, Long::sum);
+        case STATISTIC ->
+            counts.merge(Event.STATISTIC_NAMES.get(index), event.sequence(), Long::sum);
+        default -> counts.merge(event.kind().name(), 1L, Long::sum);
+      }
+    }
+    return counts;
   }
 }

@@ -31,5 +31,8 @@ public enum Fault {
   /** Truncates or overwrites the log of a killed process. */
   DAMAGED_LOG,
   /** Closes every member together, and deletes the shared memory of all hosts. */
-  STOP_CLUSTER
+  STOP_CLUSTER,
+  /** Sends one primary more updates than it can execute, so that partitions move by load. */
+  OVERLOAD,
+  KILL_DURING_OVERLOAD
 }

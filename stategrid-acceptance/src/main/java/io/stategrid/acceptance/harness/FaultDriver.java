@@ -1,5 +1,6 @@
 package io.stategrid.acceptance.harness;
 
+import io.stategrid.acceptance.client.Client;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -115,6 +116,18 @@ final class FaultDriver {
         cluster.closeProcesses(cluster.getAllIndexes());
         disks.deleteSharedMemory(cluster.getAllIndexes());
         disks.saveDisks(cluster.getAllIndexes());
+      }
+      case OVERLOAD -> {
+        cluster.startOverload();
+        Thread.sleep(Client.OVERLOAD_DURATION);
+      }
+      case KILL_DURING_OVERLOAD -> {
+        cluster.startOverload();
+        int delayMs = random.nextInt(1000, 7000);
+        Thread.sleep(delayMs);
+        cluster.killProcesses(host);
+        cluster.startProcesses();
+        Thread.sleep(Client.OVERLOAD_DURATION.minusMillis(delayMs));
       }
     }
     network.clearFaults();

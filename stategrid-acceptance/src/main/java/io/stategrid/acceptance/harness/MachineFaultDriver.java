@@ -34,6 +34,7 @@ final class MachineFaultDriver {
           List.of(Fault.KILL_PROCESS),
           List.of(Fault.KILL_DURING_RECOVERY),
           List.of(Fault.EXPIRE_HOST),
+          List.of(Fault.OVERLOAD),
           List.of(Fault.PAUSE_PROCESS));
 
   private record Step(Fault fault, int hostIndex) {}
@@ -127,6 +128,7 @@ final class MachineFaultDriver {
       }
       case PAUSE_PROCESS -> cluster.pauseProcesses(process, random.nextInt(10, 1500));
       case EXPIRE_HOST -> cluster.pauseProcesses(host, random.nextInt(5000, 7000));
+      case OVERLOAD -> cluster.startOverload();
       default -> throw new IllegalArgumentException("fault=" + fault + " needs all hosts");
     }
     cluster.startProcesses();

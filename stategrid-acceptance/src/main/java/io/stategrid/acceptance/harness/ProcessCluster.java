@@ -115,6 +115,13 @@ final class ProcessCluster implements AutoCloseable {
     sendSignal(indexes, "CONT");
   }
 
+  /** Has every process start an overload, and does not wait for its end. */
+  void startOverload() throws IOException {
+    for (ClientProcess process : running.values()) {
+      process.sendCommand(Command.OVERLOAD);
+    }
+  }
+
   private void runCommand(List<Integer> indexes, Command command)
       throws IOException, InterruptedException, TimeoutException {
     for (int index : indexes) {

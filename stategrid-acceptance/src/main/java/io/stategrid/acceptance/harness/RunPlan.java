@@ -11,7 +11,8 @@ import java.util.random.RandomGenerator;
 /**
  * What a run does. Process {@code i} is on host {@code i % hostCount}.
  *
- * @param extraProcessCount hosts with a second process; of two, the last has no local copy
+ * @param extraProcessCount hosts with a second process; of two, the last has no local copy, and
+ *     with an odd seed no replica
  * @param callInterval the mean time between two steps of an application thread
  * @param compilerLevel of the JIT: 4, or 1 for a short run on few cores without a cluster secret
  * @param settings of every member, as {@code name=value}
@@ -39,6 +40,9 @@ public record RunPlan(
       settings.add("cluster_secret=acceptance-test-on-loopback");
     }
     int hostCount = random.nextInt(3, 6);
+    settings.add(chooseSetting(random, "required_backups", "1", "1", "1", "2"));
+    settings.add(chooseSetting(random, "tick_interval", "automatic", "automatic", "5ms"));
+    settings.add(chooseSetting(random, "lease_duration", "adaptive", "adaptive", "200ms"));
     List<Fault> faults = new ArrayList<>();
     while (faults.size() < faultCount) {
       List<Fault> round = new ArrayList<>(List.of(Fault.values()));
@@ -65,6 +69,7 @@ public record RunPlan(
     all.add("initial_host_count=" + hostCount);
     if (processIndex == hostCount + 1) {
       all.add("copied_tables=");
+      all.add("own_partitions=" + (seed % 2 == 0));
     }
     return all;
   }

@@ -1,5 +1,7 @@
 package io.stategrid.acceptance.history;
 
+import java.util.List;
+
 /**
  * One call or notification. Times are {@link System#nanoTime}, which all processes of a Linux
  * machine share. Components that a {@link Kind} does not mention are 0.
@@ -30,6 +32,10 @@ public record Event(
   /** The {@code sequence} of an update that was rejected because the audit had begun. */
   public static final long AUDITED_SEQUENCE = -2;
 
+  /** Counters of the grid that show which of its paths a run has reached. No check uses them. */
+  public static final List<String> STATISTIC_NAMES =
+      List.of("copy_snapshots", "shared_snapshots", "writes_conflated", "low_priority_refusals");
+
   /** What an event records. */
   public enum Kind {
     /** An update is about to be submitted. {@code detail} is its partition, unless it blocks. */
@@ -51,7 +57,23 @@ public record Event(
     /** The client saw behaviour that the API excludes; its log has the cause. */
     ERROR,
     /** No packet could reach or leave the client's host from {@code startNs} to {@code endNs}. */
-    ISOLATED
+    ISOLATED,
+    /** The client is about to close its member. */
+    CLOSING,
+    /** The grid ended an update as {@code NOT_APPLIED}. {@code detail} is the update timeout. */
+    REFUSAL,
+    /** The subscription in {@code detail} ends. A local read had returned {@code sequence}. */
+    UNSUBSCRIBE,
+    /** {@code sequence} is a value, for which {@code version} and {@code detail} are the bounds. */
+    COUNTER_READ,
+    /** A window after {@code sequence} updates. The client had seen {@code version} updates. */
+    WINDOW_SCAN,
+    /** {@code detail} is 1 if the row exists. {@code startNs} precedes its last applied put. */
+    RETAINED_READ,
+    /** Epoch {@code version} has {@code sequence} replicas on {@code detail} hosts. */
+    REPLICA_SET,
+    /** The counter at index {@code detail} of {@link #STATISTIC_NAMES} rose by {@code sequence}. */
+    STATISTIC
   }
 
   /** Returns an event that has no key. */

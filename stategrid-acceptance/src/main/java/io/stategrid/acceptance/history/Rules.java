@@ -1,5 +1,6 @@
 package io.stategrid.acceptance.history;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
@@ -20,6 +21,9 @@ public final class Rules {
 
   public static final int ROW_COUNT = 5;
   public static final int ALL_ROWS = (1 << ROW_COUNT) - 1;
+
+  /** The retention of the table whose rows expire. */
+  public static final Duration RETENTION = Duration.ofSeconds(8);
 
   /** The ways in which an update fails after it has written its rows. */
   public enum Failure {
@@ -65,6 +69,18 @@ public final class Rules {
 
   public static boolean isRegisterDelete(long operationId) {
     return (computeHash(operationId, -2) & 3) == 0;
+  }
+
+  /** Returns whether an account's update is submitted with a low priority. */
+  public static boolean isLowPriority(long operationId) {
+    return (computeHash(operationId, -3) & 3) == 0;
+  }
+
+  /** Returns the padding of a result: mostly empty, and sometimes close to the size limit. */
+  public static byte[] createPadding(long chain) {
+    byte[] padding = new byte[(chain & 31) == 1 ? Math.floorMod(chain, 4001) : 0];
+    new SplittableRandom(chain).nextBytes(padding);
+    return padding;
   }
 
   public static RowAction getRowAction(long operationId, int rowIndex) {

@@ -1,0 +1,71 @@
+package io.stategrid.acceptance.client;
+
+import io.stategrid.ClusterStatus;
+import io.stategrid.Grid;
+import io.stategrid.MemberInfo;
+import io.stategrid.PartitionInfo;
+import io.stategrid.acceptance.history.Event;
+import io.stategrid.acceptance.history.Event.Kind;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reports the cluster's health to the harness, and records replica sets and statistics. */
+final class StatusMonitor {
+  private final Grid grid;
+  private final Recorder recorder;
+  private final Map<Integer, Integer> epochsByPartitionId = new HashMap<>();
+  private final long[] statistics = new long[Event.STATISTIC_NAMES.size()];
+  private String lastUnavailablePartitions = "[]";
+
+  StatusMonitor(Grid grid, Recorder recorder) {
+    this.grid = grid;
+    this.recorder = recorder;
+  }
+
+  void reportStatus() {
+    long nowNs = System.nanoTime();
+    ClusterStatus status = grid.getClusterStatus();
+    if (status.coordinatorMemberId() != 0
+        && status.partitions().stream().allMatch(PartitionInfo::hasAllBackups)) {
+      long upMemberCount = status.members().stream().filter(MemberInfo::isUp).count();
+      recorder.status().reportHealthy(recorder.clientId(), nowNs, upMemberCount);
+    }
+    String unavailablePartitions = status.getUnavailablePartitions().toString();
+    if (!unavailablePartitions.equals(lastUnavailablePartitions)) {
+      lastUnavailablePartitions = unavailablePartitions;
+      System.getLogger(StatusMonitor.class.getName())
+          .log(System.Logger.Level.INFO, status.toString());
+    }
+    status.partitions().forEach(partition -> recordReplicaSet(partition, status.members(), nowNs));
+  }
+
+  void recordStatistics() {
+    long nowNs = System.nanoTime();
+    Map<String, Long> counters = grid.getStatistics().counters();
+    for (int index = 0; index < statistics.length; index++) {
+      long increase =
+          counters.getOrDefault(Event.STATISTIC_NAMES.get(index), 0L) - statistics[index];
+      if (increase > 0) {
+        statistics[index] += increase;
+        recorder.recordEvent(Kind.STATISTIC, 0, 0, nowNs, increase, 0, 0, index);
+      }
+    }
+  }
+
+  private void recordReplicaSet(PartitionInfo partition, List<MemberInfo> members, long nowNs) {
+    Integer lastEpoch = epochsByPartitionId.put(partition.partitionId(), partition.epoch());
+    if (lastEpoch == null || lastEpoch != partition.epoch()) {
+      List<String> hostNames =
+          members.stream()
+              .filter(member ->
+                  member.memberId() == partition.primaryMemberId()
+                      || partition.backupMemberIds().contains(member.memberId()))
+              .map(MemberInfo::hostName)
+              .toList();
+      long hostCount = hostNames.stream().distinct().count();
+      recorder.recordEvent(
+          Kind.REPLICA_SET, 0, 0, nowNs, hostNames.size(), partition.epoch(), 0, hostCount);
+    }
+  }
+}

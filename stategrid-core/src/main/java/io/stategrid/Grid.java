@@ -32,6 +32,8 @@ public interface Grid extends AutoCloseable {
    *
    * @return {@code PRESENT} if any row {@linkplain Row#exists exists}, {@code ABSENT} if none does,
    *     or {@code UNAVAILABLE}, after which the rows have no content, as after {@code STALE}
+   * @throws IllegalArgumentException for more than 200 rows, unless this member copies them all
+   * @throws GridException for more than about 60,000 bytes, unless this member copies them all
    */
   ReadStatus read(long routingKey, Row<?>... rows);
 
@@ -91,7 +93,10 @@ public interface Grid extends AutoCloseable {
   /** Executes {@code processor} on the primary of {@code routingKey} and waits for the outcome. */
   <A, R> UpdateResult<R> update(Processor<A, R> processor, long routingKey, A arguments);
 
-  /** Submits {@link #update} without waiting for the outcome. */
+  /**
+   * Submits {@link #update} without waiting for the outcome. While 16,384 updates outside sessions
+   * are in flight, every such submission waits for one to end, up to the update timeout.
+   */
   <A, R> CompletableFuture<UpdateResult<R>> updateAsync(
       Processor<A, R> processor, long routingKey, A arguments);
 

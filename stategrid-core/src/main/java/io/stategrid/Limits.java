@@ -11,7 +11,10 @@ public final class Limits {
   /** The longest encoded result of a processor. */
   public static final int MAX_RESULT_LENGTH = 4096;
 
-  /** The greatest total length of the rows that one update writes. */
+  /**
+   * The greatest total length of the rows that one update writes: 7 bytes, the key and the value of
+   * each.
+   */
   public static final int MAX_UPDATE_LENGTH = 49152;
 
   private Limits() {}

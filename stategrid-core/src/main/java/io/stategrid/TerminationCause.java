@@ -2,9 +2,9 @@ package io.stategrid;
 
 /** Why a member has stopped. */
 public enum TerminationCause {
-  /** The application closed it. */
+  /** The application closed it, and other members continue. */
   CLOSED,
-  /** The whole cluster has stopped cleanly, as after {@code stategrid stop}. */
+  /** The cluster has stopped cleanly: after {@code stategrid stop}, or its last members closed. */
   CLUSTER_STOPPED,
   /** It had an internal error, which it has logged. To the cluster, this is a crash. */
   FAILED

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Completes reads that the local copy refused. Each one is retried when the copy has reached the
  * time of its call. If the copy will not get there soon, the read is also sent to the primary, and
- * the first answer wins. A forwarded value never enters the copy.
+ * the first answer wins. A forwarded value never enters the copy. A read of copied tables that does
+ * not fit one message only waits for the copy.
  */
 public final class ReadForwarder {
   private static final int MAX_ROW_COUNT = 200;
@@ -66,6 +67,8 @@ public final class ReadForwarder {
     int epoch;
     long releaseTimeNs;
     boolean isAnyPresent;
+
+    /** The request or the answer does not fit one message. */
     boolean isOversized;
 
     PendingRead(
@@ -75,6 +78,7 @@ public final class ReadForwarder {
         Consumer<GridException> onError) {
       this.routingKey = routingKey;
       this.rows = rows;
+      isOversized = rows.length > MAX_ROW_COUNT;
       this.onAnswer = onAnswer;
       this.onError = onError;
     }
@@ -122,9 +126,12 @@ public final class ReadForwarder {
    * read is refused at once for exceeding the limit of reads in flight.
    */
   public CompletableFuture<ReadStatus> submit(long routingKey, Row<?>[] rows, Executor executor) {
-    if (rows.length == 0 || rows.length > MAX_ROW_COUNT) {
+    if (rows.length == 0 || (rows.length > MAX_ROW_COUNT && !areCopied(rows))) {
       throw new IllegalArgumentException(
-          "row count=" + rows.length + " must be between 1 and " + MAX_ROW_COUNT);
+          "rowCount="
+              + rows.length
+              + " of a read without a local copy must be between 1 and "
+              + MAX_ROW_COUNT);
     }
     CompletableFuture<ReadStatus> future = new CompletableFuture<>();
     PendingRead read =
@@ -158,6 +165,9 @@ public final class ReadForwarder {
     }
     DirectBuffer buffer = reader.getBuffer();
     read.isOversized = offset == buffer.capacity();
+    if (read.isOversized && areCopied(read.rows)) {
+      return;
+    }
     for (int i = 0; i < read.rows.length && !read.isOversized; i++) {
       RowData data = getData(read.rows[i]);
       data.setVersion(buffer.getLong(offset));
@@ -228,7 +238,7 @@ public final class ReadForwarder {
   private void addRead(PendingRead read) {
     read.readId = ++lastReadId;
     read.startNs = context.readClockNs();
-    read.deadlineNs = context.getNowNs() + timeoutNs;
+    read.deadlineNs = read.startNs + timeoutNs;
     unansweredReads.put(read.readId, read);
     retryRead(read, Partitioner.getPartitionId(read.routingKey, waitingReads.length));
   }
@@ -253,6 +263,7 @@ public final class ReadForwarder {
     }
     PartitionCopy copy = subscriber.getCopy(partitionId);
     if (copy.getReachablePrimaryId() != 0
+        && !read.isOversized
         && !isWaitingFaster(read, partitionId, copy)
         && (read.sendEpoch != copy.getEpoch() || context.getRunTimeNs() > read.resendRunTimeNs)) {
       sendRead(read, partitionId, copy);
@@ -265,10 +276,8 @@ public final class ReadForwarder {
    * forwarding would add to the load that has made it late.
    */
   private boolean isWaitingFaster(PendingRead read, int partitionId, PartitionCopy copy) {
-    for (Row<?> row : read.rows) {
-      if (!context.getTableFilter().isCopied(getData(row).getTableId())) {
-        return false;
-      }
+    if (!areCopied(read.rows)) {
+      return false;
     }
     if (read.sendCount == 0 && waitingReads[partitionId].sentCount >= MAX_SENT_PER_PARTITION) {
       return true;
@@ -277,6 +286,15 @@ public final class ReadForwarder {
     return copy.hasAdvancedWithin(retryTimeoutNs)
         && context.getNowNs() - read.startNs < MAX_HOLD_RETRY_TIMEOUTS * retryTimeoutNs
         && !localReader.isFresh(partitionId, read.startNs);
+  }
+
+  private boolean areCopied(Row<?>[] rows) {
+    for (Row<?> row : rows) {
+      if (!context.getTableFilter().isCopied(getData(row).getTableId())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void removeUnansweredRead(PendingRead read) {

@@ -178,8 +178,10 @@ public final class UpdateAgent {
         count < QUEUE_CAPACITY && submissions.drain(batchAdder, UpdateBatch.CAPACITY) > 0;
         count += UpdateBatch.CAPACITY) {
       batch.prefetch();
+      // The time of the duty cycle may precede a pause, and so these submissions.
+      long deadlineNs = context.readClockNs() + timeoutNs;
       while (!batch.isEmpty()) {
-        addUpdate(batch.remove());
+        addUpdate(batch.remove(), deadlineNs);
       }
     }
   }
@@ -209,7 +211,7 @@ public final class UpdateAgent {
     prefetcher.flush();
   }
 
-  private void addUpdate(PendingUpdate update) {
+  private void addUpdate(PendingUpdate update, long deadlineNs) {
     if (isClosing) {
       update.setFailure(Outcome.NOT_APPLIED, "the member is closing");
       update.deliver();
@@ -222,7 +224,7 @@ public final class UpdateAgent {
       return;
     }
 
-    update.deadlineNs = context.getNowNs() + timeoutNs;
+    update.deadlineNs = deadlineNs;
     RequestChannel channel =
         activateChannel(Partitioner.getPartitionId(update.getRoutingKey(), channels.length));
     if (processor != null && processor.isLowPriority() && channel.checkOverload()) {

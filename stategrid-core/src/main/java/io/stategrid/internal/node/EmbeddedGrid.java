@@ -24,6 +24,7 @@ import io.stategrid.internal.platform.Platforms;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
@@ -113,8 +114,12 @@ public final class EmbeddedGrid implements Grid {
   @Override
   public ReadStatus read(long routingKey, Row<?>... rows) {
     ReadStatus status = node.tryRead(routingKey, rows);
-    // No callback can be attached to this future, so the agent may complete it.
-    return status == ReadStatus.STALE ? node.forwardRead(routingKey, rows).join() : status;
+    try {
+      // No callback can be attached to this future, so the agent may complete it.
+      return status == ReadStatus.STALE ? node.forwardRead(routingKey, rows).join() : status;
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof GridException cause ? cause : exception;
+    }
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
+import io.stategrid.TerminationCause;
 import io.stategrid.UpdateResult;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -114,6 +115,7 @@ class MemberLifecycleTest {
     assertEquals(
         new UpdateResult<Flag>(Outcome.NOT_APPLIED, null, 0, "the member is closing"),
         firstResult.join());
+    assertEquals(TerminationCause.CLOSED, grid.getTermination().join());
   }
 
   @Test

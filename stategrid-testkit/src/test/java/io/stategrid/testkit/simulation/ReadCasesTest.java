@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted failures around local copies that are known to break other data grids. */
@@ -197,6 +198,31 @@ class ReadCasesTest {
       grid.cluster.awaitHealth();
       assertEquals(ReadStatus.PRESENT, client.read(KEY, row));
       assertEquals(1, row.get().value());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"201, 1", "8, 10000"})
+  void readThatDoesNotFitOneMessageWaitsForTheCopy(int rowCount, int textLength) {
+    try (CounterCluster grid = new CounterCluster(4)) {
+      SimulatedProcess reader = grid.getNonReplicas().getFirst();
+      Counter expected = new Counter(1, "x".repeat(textLength));
+      List<Row<Counter>> rows = new ArrayList<>();
+      for (int key = 0; key < rowCount; key++) {
+        Row<Counter> row = newRow().setKey(key);
+        row.set(expected);
+        assertEquals(Outcome.APPLIED, reader.getClient().write(KEY, row).outcome());
+        rows.add(newRow().setKey(key));
+      }
+      CounterCluster.dropFrames(reader);
+      grid.cluster.runFor(Duration.ofMillis(5));
+      var read = reader.getClient().readAsync(KEY, rows.toArray(Row<?>[]::new));
+      grid.cluster.runFor(Duration.ofMillis(200));
+      assertFalse(read.isDone());
+
+      reader.interceptMessages(reader.getNode());
+      assertEquals(ReadStatus.PRESENT, grid.cluster.awaitResult(read));
+      rows.forEach(row -> assertEquals(expected, row.get()));
     }
   }
 

@@ -25,7 +25,8 @@ final class EventChecker {
   }
 
   private void checkEvent(Event event) {
-    long durationNs = event.endNs() - event.startNs();
+    // The grid's clock is not slewed, so it may run up to 500 ppm faster than the history's.
+    long durationNs = (event.endNs() - event.startNs()) * 2001 / 2000;
     switch (event.kind()) {
       case REFUSAL -> {
         boolean isAllowed =

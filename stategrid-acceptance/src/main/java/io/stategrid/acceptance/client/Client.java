@@ -16,8 +16,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * The main class of a client process. It takes {@link Command}s on standard input, creates the file
@@ -132,8 +135,10 @@ public final class Client {
       case OVERLOAD -> workload.startOverload();
       case DRAIN -> workload.stopThreads();
       case AUDIT -> {
-        for (int key = 0; key < Rules.ACCOUNT_COUNT; key++) {
-          auditAccount(key);
+        // One page at a time would take a minute with a long tick.
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+          IntStream.range(0, Rules.ACCOUNT_COUNT)
+              .forEach(key -> executor.execute(() -> auditAccount(key)));
         }
       }
       case READ_ALL -> {

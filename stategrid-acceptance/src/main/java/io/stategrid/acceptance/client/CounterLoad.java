@@ -17,6 +17,7 @@ import io.stategrid.acceptance.history.Rules;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Overloads one primary with increments, half of them with a low priority. They are too many to
@@ -84,12 +85,9 @@ final class CounterLoad {
     for (int key : keys) {
       checkCounter(key, grid.read(key, row), true);
     }
-    System.getLogger(CounterLoad.class.getName())
-        .log(
-            System.Logger.Level.INFO,
-            "the overload ended: appliedCount={0}, primaryMemberIds={1}",
-            IntStream.of(keys).mapToLong(key -> appliedCounts[key]).sum(),
-            IntStream.of(keys).mapToObj(this::getPrimaryMemberId).distinct().toList());
+    recorder.recordStatistic("overload_increments", LongStream.of(appliedCounts).sum());
+    long primaryCount = IntStream.of(keys).mapToLong(this::getPrimaryMemberId).distinct().count();
+    recorder.recordStatistic("overloads_spread", primaryCount > 1 ? 1 : 0);
   }
 
   private static void incrementCounter(

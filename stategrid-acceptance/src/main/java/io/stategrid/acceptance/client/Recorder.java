@@ -52,6 +52,12 @@ record Recorder(int clientId, HistoryFile file, SharedStatus status, Duration up
     recordMarker(Kind.ERROR);
   }
 
+  /** {@code name} is one of {@link Event#STATISTIC_NAMES}. */
+  void recordStatistic(String name, long increase) {
+    int index = Event.STATISTIC_NAMES.indexOf(name);
+    recordEvent(Kind.STATISTIC, 0, 0, System.nanoTime(), increase, 0, 0, index);
+  }
+
   void recordMarker(Kind kind) {
     long nowNs = System.nanoTime();
     file.addEvent(Event.createMarker(kind, clientId, nowNs, nowNs));

@@ -15,7 +15,7 @@ final class StatusMonitor {
   private final Grid grid;
   private final Recorder recorder;
   private final Map<Integer, Integer> epochsByPartitionId = new HashMap<>();
-  private final long[] statistics = new long[Event.STATISTIC_NAMES.size()];
+  private Map<String, Long> lastCounters = Map.of();
   private String lastUnavailablePartitions = "[]";
 
   StatusMonitor(Grid grid, Recorder recorder) {
@@ -41,16 +41,14 @@ final class StatusMonitor {
   }
 
   void recordStatistics() {
-    long nowNs = System.nanoTime();
     Map<String, Long> counters = grid.getStatistics().counters();
-    for (int index = 0; index < statistics.length; index++) {
-      long increase =
-          counters.getOrDefault(Event.STATISTIC_NAMES.get(index), 0L) - statistics[index];
+    for (String name : Event.STATISTIC_NAMES) {
+      long increase = counters.getOrDefault(name, 0L) - lastCounters.getOrDefault(name, 0L);
       if (increase > 0) {
-        statistics[index] += increase;
-        recorder.recordEvent(Kind.STATISTIC, 0, 0, nowNs, increase, 0, 0, index);
+        recorder.recordStatistic(name, increase);
       }
     }
+    lastCounters = counters;
   }
 
   private void recordReplicaSet(PartitionInfo partition, List<MemberInfo> members, long nowNs) {

@@ -124,6 +124,7 @@ final class ProcessCluster implements AutoCloseable {
 
   private void runCommand(List<Integer> indexes, Command command)
       throws IOException, InterruptedException, TimeoutException {
+    AcceptanceRun.printProgress("  command " + command);
     for (int index : indexes) {
       getProcess(index).sendCommand(command);
     }

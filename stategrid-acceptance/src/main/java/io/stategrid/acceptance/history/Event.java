@@ -32,9 +32,18 @@ public record Event(
   /** The {@code sequence} of an update that was rejected because the audit had begun. */
   public static final long AUDITED_SEQUENCE = -2;
 
-  /** Counters of the grid that show which of its paths a run has reached. No check uses them. */
+  /**
+   * Counters that show which paths of the grid a run has reached. No check uses them. The last two
+   * are the client's: applied increments, and overloads whose keys ended on several primaries.
+   */
   public static final List<String> STATISTIC_NAMES =
-      List.of("copy_snapshots", "shared_snapshots", "writes_conflated", "low_priority_refusals");
+      List.of(
+          "copy_snapshots",
+          "shared_snapshots",
+          "writes_conflated",
+          "low_priority_refusals",
+          "overload_increments",
+          "overloads_spread");
 
   /** What an event records. */
   public enum Kind {

@@ -67,6 +67,7 @@ public final class StorageBenchmark {
             .setCreateCluster(true)
             .setDataDirectory(directory)
             .setDurability(durability)
+            .setPartitionCount(PARTITION_COUNT)
             .build();
     row.setTableId(100);
     row.setValue(new UnsafeBuffer(new byte[64]), 0, 64);

@@ -41,6 +41,9 @@ final class RequestChannel {
   private long unsentSequence = 1;
   private long nextSequence = 1;
 
+  /** The updates from here on have no deadline yet. */
+  private long untimedSequence = 1;
+
   private int sendEpoch;
   private long retryTimeoutNs;
   private int timeoutCount;
@@ -78,7 +81,9 @@ final class RequestChannel {
   boolean checkOverload() {
     long nowNs = context.getNowNs();
     long waitNs =
-        hasUnsentUpdates() ? nowNs + updateTimeoutNs - getUpdate(unsentSequence).deadlineNs : 0;
+        unsentSequence < untimedSequence
+            ? nowNs + updateTimeoutNs - getUpdate(unsentSequence).deadlineNs
+            : 0;
     return overloadDetector.recordWait(waitNs, nowNs);
   }
 
@@ -92,6 +97,19 @@ final class RequestChannel {
     }
     update.isResolved = false;
     updates[(int) nextSequence++ & (updates.length - 1)] = update;
+  }
+
+  /**
+   * Sets the deadlines of the updates that were added since the last call. {@code nowNs} must be
+   * read after that: the time of the duty cycle may precede a pause, and so their submission.
+   */
+  void startTimeouts(long nowNs) {
+    for (long sequence = Math.max(untimedSequence, awaitedSequence);
+        sequence < nextSequence;
+        sequence++) {
+      getUpdate(sequence).deadlineNs = nowNs + updateTimeoutNs;
+    }
+    untimedSequence = nextSequence;
   }
 
   /**

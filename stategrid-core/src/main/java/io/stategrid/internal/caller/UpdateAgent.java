@@ -32,7 +32,6 @@ public final class UpdateAgent {
 
   private final MemberContext context;
   private final int cycleBudgetBytes;
-  private final long timeoutNs;
   private final SubmissionQueue<PendingUpdate> submissions;
   private final UpdateBatch batch = new UpdateBatch();
   private final Consumer<PendingUpdate> batchAdder = batch::add;
@@ -52,7 +51,6 @@ public final class UpdateAgent {
   public UpdateAgent(MemberContext context, StreamSubscriber subscriber, boolean isCompact) {
     this.context = context;
     cycleBudgetBytes = isCompact ? COMPACT_CYCLE_BUDGET_BYTES : CYCLE_BUDGET_BYTES;
-    timeoutNs = context.getConfig().getUpdateTimeout().toNanos();
     submissions =
         new SubmissionQueue<>(
             isCompact ? COMPACT_QUEUE_CAPACITY : QUEUE_CAPACITY,
@@ -143,6 +141,7 @@ public final class UpdateAgent {
     for (int id = firstPartitionId, count = channels.length; count > 0; count--) {
       if (dueTimesNs[id] <= nowNs) {
         RequestChannel channel = channels[id];
+        channel.startTimeouts(nowNs);
         long primaryMemberId = channel.hasUnresolvedUpdates() ? channel.getReachablePrimaryId() : 0;
         if (primaryMemberId != 0 && callerId != 0) {
           budgetBytes = channel.sendRequests(callerId, getWindow(primaryMemberId), budgetBytes);
@@ -178,10 +177,8 @@ public final class UpdateAgent {
         count < QUEUE_CAPACITY && submissions.drain(batchAdder, UpdateBatch.CAPACITY) > 0;
         count += UpdateBatch.CAPACITY) {
       batch.prefetch();
-      // The time of the duty cycle may precede a pause, and so these submissions.
-      long deadlineNs = context.readClockNs() + timeoutNs;
       while (!batch.isEmpty()) {
-        addUpdate(batch.remove(), deadlineNs);
+        addUpdate(batch.remove());
       }
     }
   }
@@ -211,7 +208,7 @@ public final class UpdateAgent {
     prefetcher.flush();
   }
 
-  private void addUpdate(PendingUpdate update, long deadlineNs) {
+  private void addUpdate(PendingUpdate update) {
     if (isClosing) {
       update.setFailure(Outcome.NOT_APPLIED, "the member is closing");
       update.deliver();
@@ -224,7 +221,6 @@ public final class UpdateAgent {
       return;
     }
 
-    update.deadlineNs = deadlineNs;
     RequestChannel channel =
         activateChannel(Partitioner.getPartitionId(update.getRoutingKey(), channels.length));
     if (processor != null && processor.isLowPriority() && channel.checkOverload()) {

@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.internal.cluster.FakeCluster.Node;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
@@ -145,6 +147,49 @@ final class FailoverTest {
     cluster.waitUntil(() -> cluster.countPrimaries(faultyNode) == 0 && cluster.isServing(), 500);
     faultyNode.isStorageStalled = false;
     cluster.waitUntil(() -> cluster.countPrimaries(faultyNode) == 6, 10_000);
+  }
+
+  @Test
+  void waitsLongerForDisksThatStallTogether() {
+    FakeCluster cluster = FakeCluster.startCluster(6, 1);
+    List<ReplicaSet> sets = cluster.getNewestSets();
+    List<Node> faultyNodes = cluster.processes.subList(0, 2);
+    faultyNodes.forEach(node -> node.isStorageStalled = true);
+    cluster.runFor(3_000);
+    assertEquals(sets, cluster.getNewestSets());
+
+    cluster.waitUntil(
+        () -> faultyNodes.stream().allMatch(node -> cluster.countPrimaries(node) == 0), 3_000);
+  }
+
+  @Test
+  void movesNoPrimaryWhenMostHostsBecomeSlow() {
+    FakeCluster cluster = FakeCluster.startCluster(8, 1);
+    List<ReplicaSet> sets = cluster.getNewestSets();
+    for (Node node : cluster.processes.subList(0, 6)) {
+      cluster.transports.get(node.address).isHostSlow = true;
+      cluster.runFor(300);
+    }
+    cluster.runFor(10_000);
+    assertEquals(sets, cluster.getNewestSets());
+  }
+
+  @Test
+  void toleratesLongPauseOnlyWhileOtherHostsPauseToo() {
+    FakeCluster cluster = FakeCluster.startCluster(6, 1);
+    List<ReplicaSet> sets = cluster.getNewestSets();
+    Node faultyNode = findOtherThanCoordinator(cluster);
+    cluster.processes.forEach(node -> node.pauseEndMs = cluster.nowMs + 70);
+    cluster.runFor(300);
+    faultyNode.pauseEndMs = cluster.nowMs + 200;
+    cluster.runFor(6_000);
+    assertEquals(sets, cluster.getNewestSets());
+
+    faultyNode.pauseEndMs = cluster.nowMs + 200;
+    cluster.waitUntil(() -> cluster.countPrimaries(faultyNode) == 0 && cluster.isServing(), 100);
+    Map<String, Long> counters = new HashMap<>();
+    cluster.getCoordinator().agent.collectCounters(counters::put);
+    assertEquals(4, counters.get("cluster_failovers"));
   }
 
   @Test

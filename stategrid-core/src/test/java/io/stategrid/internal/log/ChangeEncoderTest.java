@@ -49,6 +49,20 @@ class ChangeEncoderTest {
   }
 
   @Test
+  void rowsWhoseHashesCollideAreNotConflated() {
+    int start = LogEntry.HEADER_LENGTH;
+    for (int routingKey = 0; routingKey < 500; routingKey++) {
+      appendEntry(routingKey, addWrite(start, routingKey, COPIED_TABLE_ID, "a", "v", 5), 5);
+    }
+    int length = start;
+    for (int count = 0; count < 500; count++) {
+      length = addWrite(length, 0, COPIED_TABLE_ID, "%08x".formatted(random.nextInt()), "v", 5);
+    }
+    appendEntry(0, length, 5);
+    assertEquals(copiedWrites, decodeLog(true));
+  }
+
+  @Test
   void splitsEntriesWhoseRowsExceedOneMessage() {
     for (int count = 0; count < 3; count++) {
       int length = LogEntry.HEADER_LENGTH;

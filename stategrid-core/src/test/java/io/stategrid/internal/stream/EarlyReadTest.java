@@ -60,6 +60,12 @@ class EarlyReadTest {
 
       assertEquals(expected, reader.read(0, row));
       assertEquals(ReadStatus.ABSENT, reader.read(0, row.setKey(2)));
+
+      // A tighter bound lowers the read time, but not below a row that was returned (I10).
+      observeRoundTrip(bounds, nowNs, WIDE_DELAY_NS / 100);
+      assertEquals(
+          expected == ReadStatus.PRESENT ? ReadStatus.PRESENT : ReadStatus.ABSENT,
+          reader.read(0, row.setKey(1)));
     }
   }
 

@@ -12,6 +12,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.stategrid.Outcome;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
+import io.stategrid.Table;
+import io.stategrid.internal.node.Node;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.testkit.simulation.CounterCluster.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -140,6 +144,61 @@ class ReadCasesTest {
     }
   }
 
+  @Test
+  void copyThatLacksForwardedValueRefusesAlthoughItIsWithinMaxStaleness() {
+    try (CounterCluster grid =
+        new CounterCluster(1, 4, config -> config.setMaxStaleness(Duration.ofMillis(500)))) {
+      SimulatedProcess reader = grid.getNonReplicas().getFirst();
+      grid.assertIncrementReturns(reader, 1);
+      CounterCluster.dropFrames(reader);
+      grid.cluster.runFor(Duration.ofMillis(10));
+      grid.assertIncrementReturns(grid.getPrimary(), 2);
+      assertEquals(ReadStatus.PRESENT, reader.getClient().tryRead(KEY, newRow()));
+
+      Row<CounterCluster.Counter> row = newRow();
+      Row<?> uncopiedRow = Table.ofReplicasOnly("uncopied", CounterCluster.Counter.class).newRow();
+      assertEquals(ReadStatus.PRESENT, reader.getClient().read(KEY, row, uncopiedRow));
+      assertEquals(2, row.get().value());
+
+      assertEquals(ReadStatus.STALE, reader.getClient().tryRead(KEY, newRow()));
+    }
+  }
+
+  @Test
+  void primaryClosesNoTimestampBeyondItsLease() {
+    try (CounterCluster grid =
+        new CounterCluster(
+            1, 3, config -> config.setPartitionCount(1).setReleaseDelay(Duration.ofMillis(10)))) {
+      SimulatedProcess primary = grid.getPrimary();
+      grid.assertIncrementReturns(primary, 1);
+      long expiredCount = getStatistic(primary, "leases_expired");
+      grid.getReplicas().stream().skip(1).forEach(SimulatedProcess::kill);
+      grid.cluster.runUntil(() -> getStatistic(primary, "leases_expired") > expiredCount, TIMEOUT);
+      grid.cluster.runFor(Duration.ofMillis(1));
+
+      assertEquals(ReadStatus.STALE, primary.getClient().tryRead(KEY, newRow()));
+    }
+  }
+
+  @Test
+  void updateIsReleasedAfterTheClosedTimestampWhenTheReleaseDelayFalls() {
+    try (CounterCluster grid =
+        new CounterCluster(
+            1, 4, config -> config.setReleaseDelay(null).setMaxStaleness(Duration.ofMillis(500)))) {
+      SimulatedProcess caller = grid.getNonReplicas().getFirst();
+      grid.assertIncrementReturns(caller, 1);
+      adaptReleaseDelay(grid, 25_000_000);
+      grid.cluster.runFor(Duration.ofMillis(10));
+      adaptReleaseDelay(grid, 0);
+      grid.cluster.runFor(Duration.ofMillis(5));
+      CounterCluster.dropFrames(caller);
+
+      grid.assertIncrementReturns(caller, 2);
+
+      assertEquals(ReadStatus.STALE, caller.getClient().tryRead(KEY, newRow()));
+    }
+  }
+
   /** The first platform calls of a duty cycle surround its first clock read. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -234,6 +293,21 @@ class ReadCasesTest {
       grid.assertAppliedInOrder(grid.submitIncrements(writer, 200), value);
     }
     return grid.cluster.getScheduler().getNowNs() - startTimeNs;
+  }
+
+  /** Makes every copy report that it needs {@code delayNs}, until the primary has adopted that. */
+  private static void adaptReleaseDelay(CounterCluster grid, long delayNs) {
+    Node primary = grid.getPrimary().getNode();
+    MessageWriter report = new MessageWriter(null).begin(MessageType.FRAME_AGE).putLong(delayNs);
+    grid.getPrimary()
+        .interceptMessages((sourceId, buffer, offset, length) -> {
+          if (buffer.getByte(offset) == MessageType.FRAME_AGE) {
+            primary.onMessage(sourceId, report.getBuffer(), 0, report.getPosition());
+          } else {
+            primary.onMessage(sourceId, buffer, offset, length);
+          }
+        });
+    grid.cluster.runUntil(() -> primary.getStatistics().releaseDelayNs() == delayNs, TIMEOUT);
   }
 
   /** Reads after every event, until all late packets have arrived. */

@@ -21,6 +21,8 @@ class RestartCasesTest {
   void powerLossOnEveryHostLosesNothingWithFsync() {
     try (CounterCluster grid =
         new CounterCluster(1, 3, config -> config.setDurability(Durability.FSYNC))) {
+      // A sync that ends within the release delay would hide a missing wait for the disk.
+      grid.getReplicas().forEach(process -> process.getDisk().setLatency(10_000_000, 10_000_000));
       grid.assertAppliedInOrder(grid.submitIncrements(grid.getPrimary(), 50), 1);
       grid.cluster.getHosts().forEach(SimulatedHost::losePower);
       grid.cluster.startAll();

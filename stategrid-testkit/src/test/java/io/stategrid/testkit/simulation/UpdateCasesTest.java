@@ -20,6 +20,8 @@ import io.stategrid.testkit.simulation.CounterCluster.Ending;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -48,6 +50,36 @@ class UpdateCasesTest {
       grid.assertAppliedInOrder(futures, 1);
       assertEquals(2, grid.executionCount);
       grid.assertEveryCopyHolds(2);
+    }
+  }
+
+  @Test
+  void lateDuplicateOfExpiredCallerIsNotAppliedAgain() {
+    try (CounterCluster grid = new CounterCluster(4)) {
+      SimulatedProcess caller = grid.getNonReplicas().getFirst();
+      List<Consumer<Node>> duplicates = new ArrayList<>();
+      Node oldNode = grid.getPrimary().getNode();
+      grid.getPrimary()
+          .interceptMessages((sourceId, buffer, offset, length) -> {
+            if (buffer.getByte(offset) == MessageType.REQUESTS) {
+              UnsafeBuffer copy = new UnsafeBuffer(new byte[length]);
+              copy.putBytes(0, buffer, offset, length);
+              duplicates.add(node -> node.onMessage(sourceId, copy, 0, length));
+            }
+            oldNode.onMessage(sourceId, buffer, offset, length);
+          });
+      grid.assertIncrementReturns(caller, 1);
+      caller.kill();
+      grid.cluster.runFor(Duration.ofSeconds(10)); // Its completion records expire.
+
+      SimulatedProcess primary = grid.getPrimary();
+      assertFalse(duplicates.isEmpty());
+      primary.interceptMessages((sourceId, buffer, offset, length) -> {
+        primary.interceptMessages(primary.getNode());
+        duplicates.forEach(duplicate -> duplicate.accept(primary.getNode()));
+      });
+      grid.cluster.runFor(Duration.ofMillis(100));
+      grid.assertEveryCopyHolds(1);
     }
   }
 

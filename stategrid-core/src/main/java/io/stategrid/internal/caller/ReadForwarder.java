@@ -309,6 +309,7 @@ public final class ReadForwarder {
   private boolean tryDeliverAnswer(PendingRead read) {
     if (read.isOversized) {
       readCount.decrementAndGet();
+      RowBuffer.invalidateRows(read.rows);
       read.onError.accept(
           new GridException(
               "the rows of one forwarded read exceed " + Transport.MAX_MESSAGE_LENGTH + " bytes"));

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.EntryProcessor;
 import io.stategrid.Grid;
+import io.stategrid.GridException;
 import io.stategrid.Limits;
 import io.stategrid.LongField;
 import io.stategrid.Outcome;
@@ -41,6 +42,7 @@ class GridApiTest {
   private static final Table<Account> PRIVATE_ACCOUNTS =
       Table.ofReplicasOnly("private", Account.class);
   private static final Table<Blob> BLOBS = Table.of("blobs", Blob.class);
+  private static final Table<Blob> PRIVATE_BLOBS = Table.ofReplicasOnly("archive", Blob.class);
   private static final LongField<Account> BALANCE = ACCOUNTS.getSchema().getLongField("balance");
 
   private static final Processor<Transfer, Account> TRANSFER =
@@ -144,6 +146,20 @@ class GridApiTest {
                 () -> grid.put(BLOBS, 6, 1, new Blob(new byte[20_000])))
             .getMessage()
             .contains("length=20002"));
+  }
+
+  @Test
+  void oversizedForwardedReadThrowsGridExceptionAndInvalidatesRows() {
+    Grid grid = getMember(0);
+    Row<?>[] rows = new Row<?>[8];
+    for (int key = 0; key < rows.length; key++) {
+      grid.put(PRIVATE_BLOBS, 9, key, new Blob(new byte[16_000]));
+      rows[key] = PRIVATE_BLOBS.newRow().setKey(key);
+    }
+    assertEquals(ReadStatus.PRESENT, grid.read(9, rows[0]));
+    GridException error = assertThrows(GridException.class, () -> grid.read(9, rows));
+    assertTrue(error.getMessage().contains("one forwarded read exceed"), error::toString);
+    assertThrows(IllegalStateException.class, rows[0]::get);
   }
 
   @Test

@@ -78,6 +78,26 @@ class ResourceLimitTest {
   }
 
   @Test
+  void pausedProcessThatItsSiblingHasLappedCatchesUp() {
+    try (CounterCluster grid = new CounterCluster(1, 3, config -> config.addProcessor(PAD))) {
+      grid.cluster.setRingCapacity(256 << 10);
+      SimulatedProcess caller = grid.addVoterProcesses().getFirst();
+      SimulatedProcess sibling = caller.getHost().addProcess();
+      grid.cluster.startAll();
+      sibling.pause(CounterCluster.TIMEOUT.toNanos());
+      Counter arguments = new Counter(1, "x".repeat(16_000));
+      for (int count = 0; count < 40; count++) {
+        assertAllApplied(grid, List.of(caller.getClient().updateAsync(PAD, KEY + 1, arguments)));
+      }
+      grid.assertIncrementReturns(caller, 1);
+      sibling.resume();
+
+      grid.assertEveryCopyHolds(1);
+      assertTrue(CounterCluster.getStatistic(sibling, "transport_ring_laps") > 0);
+    }
+  }
+
+  @Test
   void onlyALastingBacklogRefusesLowPriorityUpdates() {
     try (CounterCluster grid = new CounterCluster(1, 4, config -> config.addProcessor(PAD))) {
       SimulatedProcess caller = grid.getNonReplicas().getFirst();

@@ -32,7 +32,6 @@ class SeededSimulationTest {
           "node.stale_epoch_appends",
           "node.tails_truncated",
           "node.transport_relay_takeovers",
-          "node.transport_ring_laps",
           "oracle.discarded_executions",
           "oracle.forwarded_reads",
           "oracle.local_reads",

@@ -28,59 +28,66 @@ per tick, so the simulated one now does too.
 
 ## Can it fail?
 
-Each of the seven main mechanisms was removed in turn from a scratch copy; the library has no such
-switch. A scripted test in `mvn verify` catches each one. Random seeds alone would not do, because every
-commit gives a seed a different run.
+Each of these 42 mechanisms was removed in turn from a scratch copy; the library has no such switch. A scripted test in
+`mvn verify` catches each one. The last column is the first of the seeds 1 to 500 that failed. Those seeds missed 16, and every
+commit gives a seed a different run, so seeds alone would not do.
 
-| Mechanism | Mutation | Test that fails |
+| Removed | Test that fails | Seed |
 | --- | --- | --- |
-| Fencing | `Partition.onAppend` follows the primary of an older epoch | `UpdateCasesTest.backupsRefuseReplacedPrimaryThatNeverLearnsOfItsReplacement` |
-| Fencing of older sets | `FenceTally` considers only the newest older set | `FenceTallyTest.fencingOnlyTheNewestSetIsNotEnough` |
-| The lease wait | `Partition.commit` opens without waiting for the open time | `RestartCasesTest.newPrimaryWaitsForLeasesThatRestartedBackupsHaveForgotten` |
-| Completion records | `RequestServer` runs every request that it receives | `UpdateCasesTest.retriesAfterTimeoutAndAfterFailoverHaveOneEffectAndTheFirstResult` |
-| The reader's clock check | `LocalReader` ignores `high - staleness` | `ReadCasesTest.readerRefusesWhileOnlyItsAgentThreadIsPaused`, and 8 more |
-| The read floor | `CopyView.raiseFloor` does nothing | `ReadCasesTest.copyThatLacksOwnUpdateRefusesAlthoughItIsWithinMaxStaleness` |
-| Catch-up after a restart | `FenceTally` counts a restarted replica like the process that the set names | `FenceTallyTest.restartedReplicaDoesNotCountInAnEarlierEpoch` |
+| Fencing: a backup accepts an older epoch | `UpdateCasesTest.backupsRefuseReplacedPrimaryThatNeverLearnsOfItsReplacement` | 13 |
+| Fencing of all but the newest older set | `FenceTallyTest.fencingOnlyTheNewestSetIsNotEnough` | 92 |
+| Fencing of superseded proposals | `FenceTallyTest.oneSealedLogFencesOnlyItsOwnEpoch` | 180 |
+| The fence quorum: one backup suffices | `FenceTallyTest.oneOfTwoBackupsDoesNotFence` | 33 |
+| Catch-up: a restarted replica counts like its predecessor | `FenceTallyTest.restartedReplicaDoesNotCountInAnEarlierEpoch` | 28 |
+| Distrust of one restarted replica | `FenceTallyTest.restartedReplicaDoesNotCountInAnEarlierEpoch` | 28 |
+| The incomplete mark | `FenceTallyTest.incompleteLogDoesNotCountInAColdStart` | 444 |
+| Distrust of one restarted voter | `ReplicatedRegisterTest.restartedVoterWithOldDiskDoesNotCompleteMajority` | none |
+| The backup's acknowledgement | `UpdateCasesTest.backupsRefuseReplacedPrimaryThatNeverLearnsOfItsReplacement` | 8 |
+| Waiting for the disk before acknowledging | `RestartCasesTest.powerLossOnEveryHostLosesNothingWithFsync` | 106 |
+| The lease wait | `RestartCasesTest.newPrimaryWaitsForLeasesThatRestartedBackupsHaveForgotten` | 13 |
+| The wait for leases that restarted backups forgot | `RestartCasesTest.newPrimaryWaitsForLeasesThatRestartedBackupsHaveForgotten` | none |
+| The lease as the limit of closed timestamps | `ReadCasesTest.primaryClosesNoTimestampBeyondItsLease` | none |
+| The lease check of forwarded reads | `ReadCasesTest.primaryThatIsReplacedWithinItsDutyCycleAnswersNoForwardedRead` | 286 |
+| Completion records | `UpdateCasesTest.retriesAfterTimeoutAndAfterFailoverHaveOneEffectAndTheFirstResult` | 1 |
+| The refusal of expired callers | `UpdateCasesTest.lateDuplicateOfExpiredCallerIsNotAppliedAgain` | 52 |
+| The caller's wait for the release time | `ReadCasesTest.pausedSubscriberDelaysNoWriterAndIsNotBufferedFor` | 4 |
+| A release time above the last closed timestamp | `ReadCasesTest.updateIsReleasedAfterTheClosedTimestampWhenTheReleaseDelayFalls` | none |
+| The reader's clock check | `ReadCasesTest.copyThatMissesLastChangeRefusesWithinOneMillisecondAndRepairsItself` | 1 |
+| The upper clock bound, replaced by the lower | `EarlyReadTest.isAnsweredOnlyOnLinkThatHasLongBeenSlow` | 8 |
+| The drift allowance | `ClockBoundsTest.eachBoundWidensByTheDriftRate` | 7 |
+| The whole read floor | `ReadCasesTest.copyThatLacksOwnUpdateRefusesAlthoughItIsWithinMaxStaleness` | 332 |
+| The floor from results | `ReadCasesTest.copyThatLacksOwnUpdateRefusesAlthoughItIsWithinMaxStaleness` | 332 |
+| The floor from early reads | `EarlyReadTest.isAnsweredOnlyOnLinkThatHasLongBeenSlow` | none |
+| The floor from forwarded reads | `ReadCasesTest.copyThatLacksForwardedValueRefusesAlthoughItIsWithinMaxStaleness` | none |
+| The reader's second look at its view | `LocalReaderTest.refusesIfTheViewIsReplacedDuringTheRead` | none |
+| Both checks for purged deletes | `ChangeStreamTest.readerThatPausesAcrossAPurgeOfDeletesRefuses` | none |
+| Withdrawing the view at a new epoch | `ChangeStreamTest.newEpochWithdrawsTheViewBeforeItsEntriesArrive` | 4 |
+| Ignoring sections of older epochs | `ChangeStreamTest.sectionOfAnOlderEpochIsIgnored` | none |
+| A new view's wait for its floor | `ChangeStreamTest.firstEntryOfAnEpochIsNotReadBeforeItsReleaseTime` | 56 |
+| A snapshot's wait for its commit | `ChangeStreamTest.snapshotIsNotReadWhileItsRowsAreUncommitted` | 81 |
+| A snapshot's wait for its release time | `ChangeStreamTest.snapshotIsNotReadBeforeTheReleaseTimeOfItsRows` | none |
+| The refusal of a chunk older than applied entries | `ChangeStreamTest.chunkThatIsOlderThanAppliedEntriesDiscardsTheSnapshot` | none |
+| Closing no timestamp across a gap | `ReadCasesTest.pausedSubscriberDelaysNoWriterAndIsNotBufferedFor` | 1 |
+| Closing a timestamp only in its last section | `ChangeStreamTest.onlyTheLastFrameOfAReleaseTimeClosesIt` | none |
+| Skipping the applied part of a batch | `ChangeStreamTest.overlappingBatchRepeatsNoWrite` | none |
+| One release time per batch | `ChangeEncoderTest.keepsEveryCopiedWriteInOrderUnlessConflating` | 8 |
+| Comparing routing keys before conflation | `ChangeEncoderTest.rowsWhoseHashesCollideAreNotConflated` | 79 |
+| Comparing row keys before conflation | `ChangeEncoderTest.rowsWhoseHashesCollideAreNotConflated` | 293 |
+| Suspending conflation for subscribers | `ConflationTest.framesOmitReplacedWritesOnlyWhileNobodySubscribes` | none |
+| A subscriber's fetch of a conflated section | `ConflationTest.subscriberWhoseAnnouncementsAreLostFetchesEveryChange` | none |
+| A subscriber's reset at a buffered conflated section | `ChangeStreamTest.conflatedBatchThatWasBufferedResetsALaterObserver` | none |
+
+Two more mutations fail nothing. The lease check of a forwarded read may use the duty cycle's cached time, because
+`AdmissionQueue` serves a read only after a clock read that follows its arrival. Without the check of `CopyView.purgedUntilNs`
+alone, `CopyRows` still refuses the read.
+
+Repeat the table after a rewrite. When it was repeated for the rewritten change stream, 16 of its mutations passed every
+scripted test, and 10 of those also passed the seeds. `ChangeStreamTest` and the other tests for those 16 were written then.
 
 No scripted test caught the removal of fencing at first: a replaced primary learns of the new epoch from
-the cluster state before its appends matter. The tests for fencing and the floor were written for this table.
-
-These and further mechanisms were also removed for up to 1,000 random seeds. The table
-gives the first seed that was reported as failed.
-
-| Removed | Seed | Reported as |
-| --- | --- | --- |
-| Fencing: a backup accepts an older epoch | 174 | lost or divergent update |
-| The fence quorum: one backup suffices | 89 | lost or divergent update |
-| Fencing of all but the newest older set | 285 | lost or divergent update |
-| Fencing of superseded proposals | 642 | lost or divergent update |
-| The lease wait | 8 | over 1 ms stale |
-| Completion records | 6 | applied twice |
-| The refusal of expired callers | 629 | applied twice |
-| The reader's clock check | 1 | over 1 ms stale |
-| The upper clock bound, replaced by the lower | 1 | over 1 ms stale |
-| The drift allowance | 9 | over 1 ms stale |
-| The read floor from results | 121 | read-your-writes |
-| The read floor from early reads | 227 | monotonic reads |
-| The lease check of forwarded reads | 72 | over 1 ms stale |
-| The confirmation of a copy's snapshot | 333 | lost or divergent update |
-| The backup's acknowledgement | 12 | lost or divergent update |
-| Distrust of one restarted replica | 80 | lost or divergent update |
-| The incomplete mark | 69 | lost or divergent update |
-| Waiting for the disk before acknowledging | 698 | no recovery |
-| Distrust of one restarted voter | 92 | no recovery after an accepted loss |
-
-The first fault generator missed the superseded proposals and the early-read floor in 800 seeds. Both
+the cluster state before its appends matter. The first fault generator missed the superseded proposals in 800 seeds. They
 were found after flapping links, second faults at the coordinator, and links that are slow from the
 start were added. Slow disks on every host were added for the disk wait.
-
-1,000 seeds missed these three, so a run of that size says nothing about them:
-
-| Removed | Other evidence |
-| --- | --- |
-| The wait for leases that restarted backups forgot | `newPrimaryWaitsForLeasesThatRestartedBackupsHaveForgotten` fails |
-| The reader's second look at its view | `LocalReaderTest` fails |
-| The fresh clock read in the forwarded read's lease check | `primaryThatIsReplacedWithinItsDutyCycleAnswersNoForwardedRead` fails |
 
 ## Results
 

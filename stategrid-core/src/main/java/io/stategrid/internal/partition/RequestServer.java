@@ -129,7 +129,7 @@ final class RequestServer {
         sequence,
         index,
         records.getKind(sequence),
-        records.getBuffer(),
+        records.getBuffer(sequence),
         records.getResultOffset(sequence),
         records.getResultLength(sequence));
   }

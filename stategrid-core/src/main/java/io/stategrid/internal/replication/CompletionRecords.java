@@ -2,6 +2,8 @@ package io.stategrid.internal.replication;
 
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.protocol.MessageReader;
+import java.util.Arrays;
+import java.util.Objects;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -10,6 +12,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * The results that one caller may still ask one partition for. Their sequences are consecutive, so
  * they form a ring of equal slots: index i64, kind u8, resultLength u16, result.
+ *
+ * <p>For a long result, the slot has only its offset (i32) in a second buffer. One such result
+ * would otherwise widen thousands of slots, for every caller and partition.
  */
 public final class CompletionRecords {
   private static final int KIND_OFFSET = 8;
@@ -17,6 +22,11 @@ public final class CompletionRecords {
   private static final int RESULT_OFFSET = 11;
   private static final int INITIAL_SLOT_COUNT = 4;
   private static final int INITIAL_SLOT_LENGTH = 32;
+  private static final int MAX_SLOT_LENGTH = 128;
+  private static final int MAX_INLINE_LENGTH = MAX_SLOT_LENGTH - RESULT_OFFSET;
+
+  /** This much free space for each slot amortizes the scan of the slots in a compaction. */
+  private static final int SPARE_BYTES_PER_SLOT = 16;
 
   private final UnsafeBuffer slots =
       new UnsafeBuffer(new byte[INITIAL_SLOT_COUNT * INITIAL_SLOT_LENGTH]);
@@ -24,6 +34,11 @@ public final class CompletionRecords {
   private int slotLength = INITIAL_SLOT_LENGTH;
   private long firstSequence = 1;
   private long lastSequence;
+
+  /** The long results, in sequence order, and freed ones before them. */
+  private final UnsafeBuffer longResults = new UnsafeBuffer(new byte[0]);
+
+  private int longResultsEnd;
 
   /** Returns the highest sequence that has run. No sequence at or below it may run again. */
   public long getLastSequence() {
@@ -44,16 +59,22 @@ public final class CompletionRecords {
   }
 
   /** Returns the buffer to which {@link #getResultOffset} refers. */
-  public DirectBuffer getBuffer() {
-    return slots;
+  public DirectBuffer getBuffer(long sequence) {
+    return isInline(sequence) ? slots : longResults;
   }
 
   public int getResultOffset(long sequence) {
-    return getOffset(sequence) + RESULT_OFFSET;
+    int offset = getOffset(sequence) + RESULT_OFFSET;
+    return isInline(sequence) ? offset : slots.getInt(offset);
   }
 
   public int getResultLength(long sequence) {
-    return getRecordLength(slots, getOffset(sequence)) - RESULT_OFFSET;
+    return getResultLength(slots, getOffset(sequence));
+  }
+
+  /** Returns the bytes that the two buffers occupy. */
+  int getCapacity() {
+    return slots.capacity() + longResults.capacity();
   }
 
   /** Loads the slot of the next result into the cache, and returns a meaningless word. */
@@ -70,12 +91,9 @@ public final class CompletionRecords {
         sequence == lastSequence + 1
             ? Math.max(firstSequence, LogEntry.getLowestAwaitedSequence(buffer, entryOffset))
             : sequence;
-    int offset = addSlot(sequence, RESULT_OFFSET + resultLength);
+    int offset = addSlot(sequence, buffer, entryOffset + LogEntry.HEADER_LENGTH, resultLength);
     slots.putLong(offset, index);
     slots.putByte(offset + KIND_OFFSET, LogEntry.getKind(buffer, entryOffset));
-    slots.putShort(offset + RESULT_LENGTH_OFFSET, (short) resultLength);
-    slots.putBytes(
-        offset + RESULT_OFFSET, buffer, entryOffset + LogEntry.HEADER_LENGTH, resultLength);
   }
 
   /** Writes firstSequence i64, lastSequence i64 and the records, and returns the end offset. */
@@ -84,9 +102,11 @@ public final class CompletionRecords {
     buffer.putLong(offset + Long.BYTES, lastSequence);
     int position = offset + 2 * Long.BYTES;
     for (long sequence = firstSequence; sequence <= lastSequence; sequence++) {
-      int length = getRecordLength(slots, getOffset(sequence));
-      buffer.putBytes(position, slots, getOffset(sequence), length);
-      position += length;
+      int length = getResultLength(sequence);
+      buffer.putBytes(position, slots, getOffset(sequence), RESULT_OFFSET);
+      buffer.putBytes(
+          position + RESULT_OFFSET, getBuffer(sequence), getResultOffset(sequence), length);
+      position += RESULT_OFFSET + length;
     }
     return position;
   }
@@ -97,18 +117,51 @@ public final class CompletionRecords {
     long endSequence = reader.getLong();
     for (long sequence = firstSequence; sequence <= endSequence; sequence++) {
       int offset = reader.skip(RESULT_OFFSET);
-      int length = getRecordLength(reader.getBuffer(), offset);
-      reader.skip(length - RESULT_OFFSET);
-      slots.putBytes(addSlot(sequence, length), reader.getBuffer(), offset, length);
+      int length = getResultLength(reader.getBuffer(), offset);
+      int slotOffset = addSlot(sequence, reader.getBuffer(), reader.skip(length), length);
+      slots.putBytes(slotOffset, reader.getBuffer(), offset, RESULT_LENGTH_OFFSET);
     }
   }
 
-  private int addSlot(long sequence, int recordLength) {
+  /** Stores a result and its length, and returns the offset of its slot. */
+  private int addSlot(long sequence, DirectBuffer buffer, int resultOffset, int resultLength) {
+    boolean isInline = resultLength <= MAX_INLINE_LENGTH;
+    int recordLength = RESULT_OFFSET + (isInline ? resultLength : Integer.BYTES);
     if (sequence - firstSequence >= slotCount || recordLength > slotLength) {
       growBuffer(sequence, recordLength);
     }
     lastSequence = sequence;
-    return getOffset(sequence);
+    int offset = getOffset(sequence);
+    slots.putShort(offset + RESULT_LENGTH_OFFSET, (short) resultLength);
+    if (isInline) {
+      slots.putBytes(offset + RESULT_OFFSET, buffer, resultOffset, resultLength);
+    } else {
+      if (longResultsEnd + resultLength > longResults.capacity()) {
+        compactLongResults(resultLength);
+      }
+      longResults.putBytes(longResultsEnd, buffer, resultOffset, resultLength);
+      slots.putInt(offset + RESULT_OFFSET, longResultsEnd);
+      longResultsEnd += resultLength;
+    }
+    return offset;
+  }
+
+  /** Drops the freed long results, and makes space for the last sequence's {@code newLength}. */
+  private void compactLongResults(int newLength) {
+    byte[] bytes = Objects.requireNonNull(longResults.byteArray());
+    longResultsEnd = 0;
+    for (long sequence = firstSequence; sequence < lastSequence; sequence++) {
+      if (!isInline(sequence)) {
+        int length = getResultLength(sequence);
+        System.arraycopy(bytes, getResultOffset(sequence), bytes, longResultsEnd, length);
+        slots.putInt(getOffset(sequence) + RESULT_OFFSET, longResultsEnd);
+        longResultsEnd += length;
+      }
+    }
+    int neededLength = longResultsEnd + newLength + slotCount * SPARE_BYTES_PER_SLOT;
+    if (neededLength + longResultsEnd / 2 > bytes.length) {
+      longResults.wrap(Arrays.copyOf(bytes, 2 * neededLength));
+    }
   }
 
   private void growBuffer(long newSequence, int recordLength) {
@@ -128,7 +181,11 @@ public final class CompletionRecords {
     return (int) (sequence & (slotCount - 1)) * slotLength;
   }
 
-  private static int getRecordLength(DirectBuffer buffer, int offset) {
-    return RESULT_OFFSET + Short.toUnsignedInt(buffer.getShort(offset + RESULT_LENGTH_OFFSET));
+  private boolean isInline(long sequence) {
+    return getResultLength(sequence) <= MAX_INLINE_LENGTH;
+  }
+
+  private static int getResultLength(DirectBuffer buffer, int offset) {
+    return Short.toUnsignedInt(buffer.getShort(offset + RESULT_LENGTH_OFFSET));
   }
 }

@@ -10,14 +10,14 @@ import java.util.Map;
  * in a healthy cluster. In an overloaded one, a silent member is more often late than dead, and
  * replacing it would add to the load. See journal/false-failover.md.
  *
- * <p>Two signs show an overload: several hosts report pauses of their own, or many suspected
- * members prove to be alive. Only the second covers a congested network.
+ * <p>Two signs show an overload: the primaries of several hosts report pauses of their own, or many
+ * suspected members prove to be alive. Only the second covers a congested network.
  */
 final class AccusationDelay {
   private static final long MAX_DELAY_NS = 2_000_000_000;
 
-  /** The shortest lease outlasts a few times this pause. */
-  private static final long TOLERATED_PAUSE_NS = 15_000_000;
+  /** The shortest lease outlasts twice this pause. */
+  private static final long TOLERATED_PAUSE_NS = 20_000_000;
 
   /** The next pause of any host can be much longer than the last pauses of most. */
   private static final int DELAY_PER_PAUSE = 4;
@@ -57,10 +57,13 @@ final class AccusationDelay {
     falseSuspicionScore *= Math.max(0, 1 - elapsedNs / SCORE_TIME_CONSTANT_NS);
     Map<String, Long> pausesByHost = new HashMap<>();
     for (Heartbeat heartbeat : recentHeartbeats) {
-      pausesByHost.merge(
-          heartbeat.sender().hostName(),
-          Math.min(heartbeat.longestPauseNs(), MAX_DELAY_NS),
-          Math::max);
+      // Other members are often slow for reasons of their own, such as a recent start.
+      if (heartbeat.reports().stream().anyMatch(report -> report.kind() == ReportKind.LOAD)) {
+        pausesByHost.merge(
+            heartbeat.sender().hostName(),
+            Math.min(heartbeat.longestPauseNs(), MAX_DELAY_NS),
+            Math::max);
+      }
     }
     commonPauseNs =
         pausesByHost.values().stream()

@@ -23,6 +23,12 @@ final class FailoverPlanner {
   /** The time for an accused member to answer a probe. */
   private static final long PROBE_TIMEOUT_NS = 20_000_000;
 
+  /**
+   * Without a spare backup, the next epoch opens only after a snapshot, which takes much longer
+   * than a short pause of the primary.
+   */
+  private static final long LAST_BACKUP_DELAY_NS = 100_000_000;
+
   private static final long SUPERSEDE_DELAY_NS = 20_000_000;
   private static final long STALL_TIMEOUT_NS = 3_000_000_000L;
   private static final long MIN_UNPROVEN_DURATION_NS = 200_000_000;
@@ -115,7 +121,10 @@ final class FailoverPlanner {
     if (proposalCount > 0) {
       delayNs += SUPERSEDE_DELAY_NS << Math.min(proposalCount - 1, MAX_BACKOFF_SHIFT);
     }
-    boolean isAccused = isPrimaryAccused(partitionId, newest, delayNs);
+    boolean hasSpareBackup = newest.backups().size() > newest.requiredAcks();
+    boolean isAccused =
+        isPrimaryAccused(
+            partitionId, newest, delayNs + (hasSpareBackup ? 0 : LAST_BACKUP_DELAY_NS));
     Assignment repaired = null;
     if (isAccused
         || isPrimaryUnusable(partitionId, newest)

@@ -15,7 +15,7 @@ final class LeasePolicy {
 
   private static final long MIN_ADAPTIVE_NS = 40_000_000;
   private static final long MAX_ADAPTIVE_NS = 200_000_000;
-  private static final long CONGESTED_GAP_NS = 60_000_000;
+  private static final long OVERLOADED_GAP_NS = 60_000_000;
 
   /** A long gap is forgotten in about 2 s on a fast network, and in 7 s on a slow one. */
   private static final long TICKS_PER_DECAY = 300;
@@ -56,11 +56,11 @@ final class LeasePolicy {
   }
 
   /**
-   * A congested member soon has a long gap, and a failover would only add to the cluster's load.
+   * An overloaded member soon has a long gap, and a failover would only add to the cluster's load.
    */
-  void update(long releaseDelayNs, boolean isCongested) {
-    if (isCongested) {
-      recordRenewalGap(CONGESTED_GAP_NS);
+  void update(long releaseDelayNs, boolean isOverloaded) {
+    if (isOverloaded) {
+      recordRenewalGap(OVERLOADED_GAP_NS);
     }
     if (context.getNowNs() > nextDecayNs) {
       nextDecayNs =

@@ -152,7 +152,7 @@ public final class PartitionAgent {
       nextHeartbeatNs = context.getNowNs() + context.getTickIntervalNs() * 3 / 4;
     }
     long releaseDelayNs = releaseDelayPolicy.getDelayNs();
-    services.leasePolicy().update(releaseDelayNs, congestion.isCongested());
+    services.leasePolicy().update(releaseDelayNs, congestion.isOverloaded());
     services.publisher().beginFrame(isHeartbeatDue);
     for (Partition partition : assignedPartitions) {
       partition.commit(releaseDelayNs, isHeartbeatDue, congestion.isCongested());

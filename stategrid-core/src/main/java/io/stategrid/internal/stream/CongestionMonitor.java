@@ -8,11 +8,13 @@ import io.stategrid.internal.protocol.MemberContext;
 public final class CongestionMonitor {
   private static final int CONGESTED_TICK_COUNT = 4;
   private static final long CONGESTION_MEMORY_NS = 100_000_000;
+  private static final long MIN_OVERLOAD_DURATION_NS = 400_000_000;
   private static final long MAX_COUNTED_GAP_NS = 10_000_000;
 
   private final MemberContext context;
   private long heartbeatTimeNs;
   private long smoothedGapNs;
+  private long congestionStartNs;
   private long congestionEndNs;
 
   public CongestionMonitor(MemberContext context) {
@@ -25,6 +27,9 @@ public final class CongestionMonitor {
     heartbeatTimeNs = context.getNowNs();
     smoothedGapNs += (gapNs - smoothedGapNs) / 4;
     if (smoothedGapNs > CONGESTED_TICK_COUNT * context.getTickIntervalNs()) {
+      if (!isCongested()) {
+        congestionStartNs = context.getNowNs();
+      }
       congestionEndNs = context.getNowNs() + CONGESTION_MEMORY_NS;
     }
   }
@@ -32,6 +37,11 @@ public final class CongestionMonitor {
   /** Returns whether this member's duty cycles have lately been much longer than a tick. */
   public boolean isCongested() {
     return context.getNowNs() < congestionEndNs;
+  }
+
+  /** Returns whether the congestion has lasted longer than a few isolated stalls would cause. */
+  public boolean isOverloaded() {
+    return isCongested() && context.getNowNs() - congestionStartNs > MIN_OVERLOAD_DURATION_NS;
   }
 
   /** Returns by how much the recent gaps exceed their usual variation, or 0. */

@@ -95,6 +95,16 @@ final class FailoverTest {
   }
 
   @Test
+  void keepsBrieflyPausedPrimaryWhoseSuccessorWouldNeedAnEmptyBackup() {
+    FakeCluster cluster = FakeCluster.startCluster(2, 2);
+    Node faultyNode = cluster.getPrimary(0);
+    faultyNode.pauseEndMs = cluster.nowMs + 100;
+    cluster.runFor(200);
+
+    assertEquals(12, cluster.countPrimaries(faultyNode));
+  }
+
+  @Test
   void replacesMemberThatSendsButDoesNotReceive() {
     FakeCluster cluster = FakeCluster.startCluster(5, 1);
     Node faultyNode = findOtherThanCoordinator(cluster);

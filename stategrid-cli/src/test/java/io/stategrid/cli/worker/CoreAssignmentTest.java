@@ -38,6 +38,12 @@ class CoreAssignmentTest {
   }
 
   @Test
+  void pinsNothingOnPackedMachine() {
+    assertEquals(CoreAssignment.ANY_CORE, CoreAssignment.find(17, 240, 4, 32).loadCore());
+    assertNull(CoreAssignment.find(0, 24, 4, 2));
+  }
+
+  @Test
   void sharesOneCorePerProcessOnMachineWithOneHost() {
     assertEquals(new CoreAssignment(2, 2, 2, 0, List.of()), CoreAssignment.find(2, 4, 4, 4));
   }

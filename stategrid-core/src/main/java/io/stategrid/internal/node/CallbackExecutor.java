@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.Phaser;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -96,10 +96,16 @@ final class CallbackExecutor implements Executor {
   }
 
   private static void startThreads(ForkJoinPool pool) {
-    Phaser started = new Phaser(THREAD_COUNT + 1);
+    // A Phaser would make the pool add a thread for the blocked ones.
+    Semaphore started = new Semaphore(0);
+    Semaphore released = new Semaphore(0);
     for (int i = 0; i < THREAD_COUNT; i++) {
-      pool.execute(started::arriveAndAwaitAdvance);
+      pool.execute(() -> {
+        started.release();
+        released.acquireUninterruptibly();
+      });
     }
-    started.arriveAndAwaitAdvance();
+    started.acquireUninterruptibly(THREAD_COUNT);
+    released.release(THREAD_COUNT);
   }
 }

@@ -18,48 +18,16 @@ either. [docs/acceptance.md](../docs/acceptance.md) describes it.
 
 ## Promises
 
-"Holds" means no violation in the runs below. "Elsewhere" means that this check does not cover it.
+[The manual](../docs/acceptance.md#promises-and-their-checks) lists each promise with its check. The features that came
+after the first check showed these gaps in it:
 
-| Promise | Source | Check | Result |
-| --- | --- | --- | --- |
-| An acknowledged update survives the crash of any process or host | P1 | `DURABILITY` | Holds |
-| It survives the kill of every process, and a clean stop with a reboot | storage | `DURABILITY` | Holds |
-| An empty, old or damaged disk catches up before it counts | storage, cluster | `DURABILITY` | Holds |
-| An update applies once, in one order, also through retries and failovers | P2 | `EXACTLY_ONCE`, `UPDATE_ORDER` | Holds |
-| `NOT_APPLIED` and `REJECTED` change nothing; `UNKNOWN` applies at most once | `Outcome` | `OUTCOME` | Holds |
-| An exception, an oversized result or write, or a grid call fails only its update | api | `OUTCOME` | Holds; bugs 4 and 5 by reading |
-| A processor is atomic; a rejection returns its result | api | `CONSISTENT_READ`, `OUTCOME` | Holds |
-| A session keeps its order, and completes each update once | `UpdateSession` | `SESSION_ORDER`, `COMPLETION` | Holds |
-| Reads never go backwards, and include the process's own updates | P3 | `MONOTONIC_READ` | Holds |
-| Reads are at most 1 ms stale, or are forwarded or refused | P3 | `FRESHNESS` | **Bug 1**, then holds |
-| Several rows and scans are at one version; `ABSENT` is never a guess | api | `CONSISTENT_READ` | Holds |
-| A string key never equals a long key; keys of 255 bytes work | `Row` | `CONSISTENT_READ` | Holds |
-| A process without a copy reads from the primary | api | the read checks | Holds |
-| A read after `awaitVersion` includes the token | api | `VERSION_TOKEN` | Holds |
-| A subscription has no gap or repeat, signals overflow, and gives an update in one poll | api | `SUBSCRIPTION` | Holds |
-| A change arrives only once reads see it | api | `MONOTONIC_READ` | Holds |
-| A cut-off host acknowledges nothing; sides never diverge; a paused primary is fenced | P4 | `ISOLATION`, `DURABILITY` | Holds |
-| A partition is never recreated empty | architecture | `DURABILITY` | Holds |
-| Service and backups return without an operator | cluster | the 90 s timeout | Holds; one limit was undocumented |
-| No call hangs, also during and after `close` | `Grid` | `NO_ERROR`, `COMPLETION` | Holds |
-| `close` hands over within `leave_timeout` | `Grid` | the run's log | **Bug 2** |
-| Clocks need no synchronization | architecture | by reading | **Bug 3** |
-| A thread's asynchronous updates to a partition keep their order | guarantees | `SESSION_ORDER` | Holds |
-| After `STALE` or `UNAVAILABLE`, a row's accessors throw | `Grid`, api | `NO_ERROR` | Holds |
-| A subscription that starts while the stream is conflated has no gap | api | `SUBSCRIPTION` | Holds |
-| A power loss of one host, or of all with `fsync` | guarantees | `DURABILITY`, on several machines | Not run with a real power loss |
-| A second member cannot use a data directory | storage | `NativeDiskTest` | [Fault 2](assumptions.md#faults) |
-| Overload is refused, and service returns | guarantees | `ResourceLimitTest` | [Fault 1](assumptions.md#faults) |
-| A full or failing disk, private files, `accept-loss`, a wall clock step | storage, cluster | `ReplicaStorageTest`, `RestartCasesTest`, `ArchitectureTest` | Elsewhere |
-| A slow subscriber delays nobody; a slow processor is named | the cases in guarantees | The tests named there | Elsewhere |
-| Appended components, `isCallable`, rolling deploys | api | `RollingDeployTest` | Elsewhere |
-| `scanTable`, `hasAllSnapshots`; calls on a closed member fail at once | api, `Grid` | `GridListenerTest` | Elsewhere |
-| Encryption, dropped replays, refusal of another secret or cluster | operations | `PacketValidationTest` | Elsewhere |
-| Commands and exit codes, `safe-to-stop`, `getTermination`, meters | operations | `ClusterCommandsTest`, `GridMetricsTest` | Elsewhere |
-| Import overwrites nothing and can be repeated; an export imports to the same bytes | position files | `ImportExportTest`, `PositionReaderTest` | Elsewhere |
-| Limits hold, a fill is booked once within the retention, also through a gateway kill | risk | `TradingRulesTest`, `RiskModelTest`, `GatewayKillTest` | Elsewhere |
-| Latency and throughput, among them a read p99 below 50 us; `tryRead` and sessions allocate nothing | README, `Grid`, `UpdateSession` | Benchmarks only | Elsewhere |
-| At most 4,096 subscriptions and version waits | api | `SimulatedListenerTest`, which had no such case | Elsewhere |
+| Gap | Addition |
+| --- | --- |
+| No primary was ever overloaded, so nothing moved by load and no low priority was refused | Two overload faults, whose increments are counted instead of recorded; low-priority calls in the accounts |
+| Snapshots were too short to overlap many writes | Windows of 2,048 rows, checked by `scanTable` |
+| A subscription that stopped delivering passed | It must reach what a local read has returned before it closes |
+| Results had at most a few bytes | One in 32 has up to 4 KB. This found bug 6. |
+| Retention, replica placement, early `NOT_APPLIED`, two required backups, long ticks | One check or drawn setting each |
 
 ## Bugs
 
@@ -78,6 +46,20 @@ either. [docs/acceptance.md](../docs/acceptance.md) describes it.
 4. **An exception whose `getMessage` throws** stopped the primary, and the retry would stop the next.
 5. **A processor that set the interrupt flag** left it on the agent thread, where it closes every
    `FileChannel` on use, so that no new sibling's ring could be mapped.
+6. **An overload stopped a primary and its backup with `OutOfMemoryError`** (seed 1007, heaps of 512 MB). The slots of
+   the completion records were all as wide as the longest result so far. One result of 4 KB and 4,096 updates in flight
+   took 16 MB for each caller and partition, until the caller left. Results above 117 bytes now have a compacted buffer
+   of their own. An array for each long result would be simpler, but would allocate on the update path.
+7. **A read of over 200 rows or 60 KB threw, but only while the copy was stale** (by reading). It would pass an
+   application's tests and fail in a failover. It now waits for the copy. The limits remain, and are documented, for
+   tables without a copy.
+8. **A timeout could start before its call** (by reading). Deadlines came from the duty cycle's time, which can precede
+   a pause. No run showed it, and a scripted pause at each of the first 16 platform calls did not hit the interval, so
+   the fix has no test of its own; `RETRY` would report it. The first fix read the clock once more. That changed every
+   simulated run, and none of 500 seeds then reached a ring lap, which `SeededSimulationTest` required.
+9. **`StorageBenchmark` failed at its start**, with 64 partitions in a member of 60. It was found by following the manual.
+10. **The callback pool started with three threads instead of two** in 302 of 10,000 trials on 2 cores, because it
+    compensates for a wait on a `Phaser`. That failed `CallbackExecutorTest`. With semaphores, none of 10,000 did.
 
 ## Wrong guesses
 
@@ -93,8 +75,8 @@ either. [docs/acceptance.md](../docs/acceptance.md) describes it.
 
 ## Sensitivity
 
-`AcceptanceTest` plants 17 violations in a real history. Three faults were also put into the grid, for a
-run of two or three faults each:
+`AcceptanceTest` plants 25 violations in a real history. Faults were also put into the grid, for a
+run of two to five faults each:
 
 | Change | Violations |
 | --- | --- |
@@ -102,6 +84,7 @@ run of two or three faults each:
 | `NOT_APPLIED` in place of `UNKNOWN` | 5,393 `OUTCOME` |
 | 3 ms of staleness | 10 `FRESHNESS` |
 | `max_staleness=5ms`, in the form for several machines | 158 `FRESHNESS`; margins of -1.8 to -3.0 ms for all three pairs |
+| Half the retention; a copy skips a snapshot chunk; every priority is refused; subscriptions stop after 1,500 polls (in one run) | 358 `RETENTION`; 30 `SCAN`; 9,866 `RETRY`; 75 `SUBSCRIPTION` |
 
 ## Several machines
 
@@ -178,6 +161,29 @@ All were on loopback, on 6 to 8 cores that other work saturated.
 Seeds 5 and 21 ran together, at a load average of up to 85. Full replication then took up
 to a minute to return after a restart. The form for several machines passed with three loopback
 addresses, for seeds 901 and 902, and has not run on real machines. The short test takes 36 to 55 s on 2 cores.
+
+With the additions above, on 4 to 8 cores that builds often shared:
+
+| Seed | Faults | Applied updates | Increments in overloads | Reads | Result |
+| --- | --- | --- | --- | --- | --- |
+| 1001 | 19 | 185,925 | not counted | 122,676 | Passed |
+| 1002 | 19 | 350,240 | not counted | 423,078 | Passed |
+| 1003 | 38 | 930,559 | 17.7M | 411,223 | Passed |
+| 1004 | 38 | 1,290,591 | 7.0M | 447,337 | Passed; recoveries took up to a minute at a load average of 40 |
+| 1005 | 38 | 686,582 | 8.5M | 840,520 | Passed |
+| 1006 | 19 | 486,434 | 1.2M | 511,135 | Passed |
+| 1011 | 10 | 688,506 | 5.9M | 915,669 | Passed, as three machines on loopback |
+| 1007 | 19 | | | | Bug 6 |
+| 1008 | 19 | 344,177 | 14.7M | 252,872 | No verdict: stopped during the check, to build the fix |
+| 1007 | 19 | 283,548 | 9.3M | 369,172 | Passed; this and the later runs have the fix |
+| 1009 | 19 | 290,845 | 2.0M | 321,943 | Passed |
+| 1010 | 19 | 760,915 | 6.7M | 312,724 | Passed |
+| 1012 | 19 | 319,185 | 2.6M | 416,034 | Passed |
+
+The short test now takes 59 s on 2 cores.
+
+The scripted ring lap that replaced the counter in `SeededSimulationTest` had a second review. It always reaches the lap
+and checks the copy afterwards, and the seeds' other checks are unchanged. Accepted.
 
 `LoadBalancingTest`, which replaced `dedicatesOwnerToHotPartition`, had a second review. It keeps both assertions: the hot
 partition stays, alone, on its owner, and a moderate load moves nothing. `LogFollower.canShare` and `onChunk` had a second

@@ -179,8 +179,10 @@ With the additions above, on 4 to 8 cores that builds often shared:
 | 1009 | 19 | 290,845 | 2.0M | 321,943 | Passed |
 | 1010 | 19 | 760,915 | 6.7M | 312,724 | Passed |
 | 1012 | 19 | 319,185 | 2.6M | 416,034 | Passed |
+| 1013 | 19 | 446,320 | 0.1M | 596,248 | Passed |
+| 1014 | 19 | 346,910 | 3.3M | 438,067 | Passed |
 
-The short test now takes 59 s on 2 cores.
+The short test now takes 59 to 62 s on 2 cores, and all of `mvn verify` 10 minutes.
 
 The scripted ring lap that replaced the counter in `SeededSimulationTest` had a second review. It always reaches the lap
 and checks the copy afterwards, and the seeds' other checks are unchanged. Accepted.

@@ -160,7 +160,7 @@ All were on loopback, on 6 to 8 cores that other work saturated.
 
 Seeds 5 and 21 ran together, at a load average of up to 85. Full replication then took up
 to a minute to return after a restart. The form for several machines passed with three loopback
-addresses, for seeds 901 and 902, and has not run on real machines. The short test takes 36 to 55 s on 2 cores.
+addresses, for seeds 901 and 902. The short test takes 36 to 55 s on 2 cores.
 
 With the additions above, on 4 to 8 cores that builds often shared:
 
@@ -181,6 +181,17 @@ With the additions above, on 4 to 8 cores that builds often shared:
 | 1012 | 19 | 319,185 | 2.6M | 416,034 | Passed |
 | 1013 | 19 | 446,320 | 0.1M | 596,248 | Passed |
 | 1014 | 19 | 346,910 | 3.3M | 438,067 | Passed |
+
+On 6 VMs of 4 cores, with five network partitions and two power losses from outside in each run:
+
+| Seed | Commit | Durability | Applied updates | Margin | Result |
+| --- | --- | --- | --- | --- | --- |
+| 501, 502 | e49b710 | `process_crash`; `fsync` with a power loss of all | | 2 to 7 ms | Passed |
+| 1101 | bb920c9 | `process_crash` | 1,236,657 | 3.7 to 6.6 ms | Passed; 60 partitions, two-hop fan-out, a fixed release delay of 3 ms |
+| 1102 | bb920c9 | `fsync` with a power loss of all | 1,160,480 | 3.1 to 5.2 ms | Passed; 3 partitions, direct fan-out, an update timeout of 300 ms |
+
+Seeds 1101 and 1102 ran once each, with pauses of a machine for 2 and 7 s and two overloads each. No fault was skipped. They
+precede the fix of bug 10.
 
 The short test now takes 59 to 62 s on 2 cores, and all of `mvn verify` 10 minutes.
 

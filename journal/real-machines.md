@@ -7,7 +7,7 @@ keys and a cluster secret. The VMs' network is a user-space tunnel that takes th
 and 0.3% of a core per MB/s. Their speed varies: in most runs a few lost 10 to 60% of their time to other tenants.
 
 Every row is one run, merged with `./stategrid check`. Changes were not timed alternately, and the slow VMs differ from
-run to run, so only large differences mean anything. Most 60-VM runs ran beside a second cluster. [The manual](../docs/performance-cluster.md) has the final runs, which follow [the second part](#from-saturation-to-99-on-4-cores).
+run to run, so only large differences mean anything. Most 60-VM runs ran beside a second cluster. [The manual](../docs/performance-cluster.md) has the final runs, which [the last section](#repeat-at-bb920c9) discusses.
 
 ## Faults on 7 VMs of 4 cores
 
@@ -190,3 +190,39 @@ or saved profiles was not tried.
 With `owners_per_host=4` and 60 partitions, all of them sat on a quarter of the hosts: 82% of reads were local. Every host's
 first owner is now used first, which makes that setting equal to the default. With 240 partitions, every process is an owner,
 and sends its own frames and appends: 3.4 busy cores instead of 2.3, and 93.6% local.
+
+## Repeat at bb920c9
+
+Since `e49b710`, the coordinator delays failovers while several primaries report pauses, it confirms a slow host for
+1.5 s, and the release delay is at most 10 ticks. The question was whether that lengthens outages. Each row is one run of
+`full.yaml` on 60 VMs of 4 cores, and none had a violation. The slowest VM lost 41 to 53% of its time in the runs at `e49b710`,
+and only 10 to 14% in the others, so the better steady phase cannot be credited to the code.
+
+| Commit and setting | Local reads: steady; with faults | Update p50; p99 | Outage: pause; crash | Primary changes (failovers): steady; with faults |
+| --- | --- | --- | --- | --- |
+| `e49b710` | 99.26; 99.44% | 61; 114 ms | 426; 486 ms | 7; 5 |
+| `e49b710` | 99.21; 99.18% | 59; 112 ms | 542; 809 ms | 5; 5 |
+| `e49b710` | 99.73; 99.71% | 60; 86 ms | 240; 282 ms | 2; 5 |
+| `bb920c9` | 99.92; 99.75% | 63; 90 ms | 435; 301 ms | 0 (0); 5 (2) |
+| `bb920c9` | 99.91; 99.24% | 57; 78 ms | 888; 242 ms | 0 (0); 15 (2) |
+| `bb920c9` | 99.95; 99.74% | 60; 79 ms | 472; 261 ms | 1 (0); 10 (4) |
+| `release_delay=22ms` | 98.48; 94.51% | 47; 91 ms | 1,471; 7,287 ms | 0 (0); 8 (4) |
+| `tick_interval=3ms` | 99.73; 99.12% | 53; 76 ms | 354; 300 ms | 0 (0); 7 (2) |
+| `tick_interval=2ms`, `release_delay=16ms` | 84.25; 85.76% | 40; 116 ms | 528; 520 ms | 22 (0); 9 (2) |
+
+- **Outages are not clearly worse.** The crash cost less, and the pause somewhat more. No warm-up or steady phase had a
+  failover, not even with the 2 ms tick. The first run at `bb920c9` counted two more outside its phases.
+- **The 888 ms.** The machines' outage records put its start at 58.0 s, and the pause lasted from 55.0 to 55.3 s. On other
+  hosts, outages that began in the pause took at most 452 ms. From 57 to 61.5 s, hundreds of outages of 200 to 450 ms came in
+  four bursts, and only 2 of the phase's 15 primary changes were failovers. The third run has one such burst, at 57.4 s.
+  A guess, not traced: the repairs after the pause congest links, hosts declare themselves slow, and their primaries move.
+  The workers' logs have neither the reason for a handoff nor the accusation delay.
+- **The 7.3 s.** The hot primary's VM used 3.5 of its 4 cores before any fault. After the pause, that process needed 252
+  repairs and three replica snapshots. The crash of the next primary's host then stopped the partition for 6.5 s, and 85,141
+  low-priority updates were refused. That fits an epoch that waits for a backup's snapshot, as in the
+  [6.9 s above](#slow-hosts). The accusation delay is at most 2 s. One run cannot show whether the setting contributed.
+- **Update p99.** A fixed release delay lowers the median by what it removes, but not the p99, and it costs the local reads.
+  A 3 ms tick gains about 7 ms at the median for half as many packets again, and its release delay sits at the limit of 30 ms.
+  At 2 ms the median host uses 3.0 cores, and its agents wait over twice as long for one. The defaults stay.
+
+Simulator seeds 1 to 100,000 passed on the same VMs, in 33 to 101 s on each. Seed 5 passed with 1,000 processes.

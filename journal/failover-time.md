@@ -62,3 +62,20 @@ their epoch at about 80 ms. The longer outages came afterwards, from these:
 Each was seen in one or two runs; `docs/performance.md` has the three runs of the result. The leave still took 1.6 s in a
 profiled run, in which two hosts had restarted in the previous 16 s. Cold code remains the limit: a restarted process
 needs 40 to 50 ms for its first recovery, and seconds until it keeps up. An ahead-of-time cache (JEP 515) was not tried.
+
+## Where a write waits
+
+Each caller logged its events for every gap of over 95 ms between two acknowledgements of a partition. Single runs.
+
+| Cause | Evidence | Result |
+| --- | --- | --- |
+| One gap of 7 ms counted as congestion, and set the lease to 150 ms | The first two faults expired leases of 151 and 154 ms | Only 400 ms of congestion counts now. Later runs had leases of 40 to 43 ms. |
+| A primary with one backup left was replaced, probably after a short pause, and its successor waited for a new backup's snapshot | 885 ms unwritable | Such an accusation must persist for 100 ms |
+| The queue of a saturated or uncompiled successor | The first result came 100 to 400 ms after the new epoch | Not solved |
+
+**Tried and removed: a send window that shrinks while results take over three retry timeouts.** It was meant to move that
+queue to the callers, which take turns between partitions. The outages stayed at 87 to 601 ms in two runs. In
+`medium-overload.yaml`, 92% of the fills were acknowledged instead of 100%, probably because the hot partition shares the
+window with its neighbours. It was never committed. A fair queue at the primary, per caller and partition, was not built.
+
+Less inlining halves the compiler's time (`packed-run.md`), but did not shorten the outages: 122 to 517 ms against 140 to 472.

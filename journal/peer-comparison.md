@@ -72,3 +72,29 @@ At the fixed rate:
   It had no stale or backward read.
 - Ratios within each run: 16.0; 12.8; 18.3 with copies, 2.70; 2.88; 2.96 without, 3.32; 3.48; 3.66 on the hot key, and
   20.9; 16.5; 18.8 for the stall. Only the stall meets its target.
+
+## With Ignite, at commit `bb920c9`
+
+Three runs of the default command with the same options, alternately with `baseline`. In the first pair, the virtual CPUs
+waited 541 s (`baseline`) and 201 s for the host's; in the others, 3 to 12 s. Rates are in thousands.
+
+| Measure | StateGrid | Hazelcast | Coherence | Ignite |
+| --- | --- | --- | --- | --- |
+| Updates/s with copies | 252; 2,290; 2,430 | 122; 178; 167 | 139; 168; 148 | 63; 61; 82 |
+| Updates/s without copies | | 811; 1,020; 927 | 482; 471; 489 | 133; 13; 455 |
+| Hot key, updates/s | 977; 1,240; 977 | 264; 349; 362 | 144; 233; 166 | 113; 0.9; 147 |
+| Read p99, us | 17.5; 2.18; 2.19 | 1.96; 1.70; 1.60 | 1.40; 1.22; 1.18 | 13.3; 10.5; 8.96 |
+| Update p99 at the fixed rate, ms | 6.8; 3.6; 5.2 | 37; 12; 9.4 | 66; 60; 47 | 4.8; 1.7; 33 |
+| Stall after a kill, ms | 81; 71; 73 | 5,230; 4,040; 4,600 | 2,180; 1,500; 1,610 | 2,630; 2,020; 2,320 |
+
+`baseline` had 122; 1,700; 1,700. Ignite's low rates without copies were not examined, and may be a fault of the harness.
+
+Stolen time costs StateGrid far more than it costs the peers: a late agent refuses reads, where they return stale ones, and
+the rate counts only while 99% of the reads are local.
+
+**Wrong guess:** that the fall from 2.84M/s was a regression. Four alternating runs of StateGrid alone:
+
+| Commit | Updates/s, thousands | Read p99 at the fixed rate, us |
+| --- | --- | --- |
+| `72a40b0`, the code of the earlier comparison | 2,050; 2,570; 2,710; 2,930 | 2.37; 1.99; 1.66; 1.93 |
+| `a5c8377` | 2,500; 2,530; 3,230; 2,720 | 2.37; 2.06; 1.54; 1.60 |

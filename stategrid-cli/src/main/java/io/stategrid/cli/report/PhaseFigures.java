@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -114,7 +115,17 @@ final class PhaseFigures {
       putResources(figures, total, parts, seconds);
       minutes.add(figures);
     });
+    // The summary of one machine of several may have a whole phase's histograms in its first
+    // second.
+    if (minutes.stream().anyMatch(PhaseFigures::lacksUpdateLatencies)) {
+      minutes.forEach(figures -> figures.keySet().removeIf(name -> name.endsWith("_us")));
+    }
     return minutes;
+  }
+
+  private static boolean lacksUpdateLatencies(Map<String, Object> minute) {
+    return Objects.equals(minute.get("update_p999_us"), 0.0)
+        && !Objects.equals(minute.get("updates_acknowledged_per_second"), 0L);
   }
 
   /** The latencies are those of the acknowledged updates, so that they stay finite in overload. */

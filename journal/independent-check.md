@@ -191,7 +191,7 @@ On 6 VMs of 4 cores, with five network partitions and two power losses from outs
 | 1102 | bb920c9 | `fsync` with a power loss of all | 1,160,480 | 3.1 to 5.2 ms | Passed; 3 partitions, direct fan-out, an update timeout of 300 ms |
 
 Seeds 1101 and 1102 ran once each, with pauses of a machine for 2 and 7 s and two overloads each. No fault was skipped. They
-precede the fix of bug 10.
+precede the fix of bug 10. Seed 1201, with 34 faults on one machine, passed with that fix.
 
 The short test now takes 59 to 62 s on 2 cores, and all of `mvn verify` 10 minutes.
 

@@ -72,8 +72,27 @@ an acknowledgement.
 
 Six minutes into `medium-long.yaml`, the staging rings of three owners filled, at a time when another JVM ran on the machine,
 probably on the disk threads' cores. The coordinator treats a stalled log as a failed replica at once. It moved the partitions
-to processes on the same disk, which cost 162 replica snapshots and 19 s of partial service, with no wrong answer. Waiting a
-second or two before that move would probably be cheaper when the disk is shared or the stall is short. It was not tried.
+to processes on the same disk, which cost 162 replica snapshots and 19 s of partial service, with no wrong answer. Disks that
+stall together now get 5 s (`false-failover.md`).
 
 Afterwards one owner had 18 primaries and another had 1. Whether that caused the long update tail of the last ten minutes was not
 examined.
+
+## The tail of the 30-minute run
+
+A second run had no disk stall and no lasting imbalance was seen, but it had periods of 7 to 28 s with about 90% local reads and
+an update p99 of 500 ms, from minute 9 on.
+
+| Guess | Evidence |
+| --- | --- |
+| Other processes on the machine | Wrong, at least from minute 16 on: they used about a tenth of a core, in good and bad seconds alike. |
+| Stolen time, disk writeback, memory reclaim | None in most bad minutes. The disk wrote 290 MB/s throughout. |
+| The processes age | Unlikely. Fresh processes needed 29 cores right after the run, and a run of 50 faults needed 16 an hour later. |
+| The machine's speed varies, and an owner saturates | Fits. The same load took 18.5 cores in minute 6 and 26.4 in minute 10, and four different owners had counted saturated duty cycles. Not proven. |
+
+The same scenario on 6 VMs of 8 cores had no violation and no trend either: 96.1 to 98.6% local reads in each minute, and 41 to 42 GiB.
+Three VMs had about 99.7% local reads from the first minutes to the last. One slow VM had 79 to 96% from minute 2 on, and the
+update p99 of the phases was 0.8, 5.1 and 2.1 s. Ten partitions failed over in minute 2.
+
+That run shows a gap: load balancing starts at 150,000 updates/s on one owner, so a slow owner that saturates at 67,000 keeps its
+partitions. Owners should report saturation itself. That was not built.

@@ -1,6 +1,7 @@
 package io.stategrid.cli;
 
 import io.stategrid.cli.launcher.RunOptions;
+import io.stategrid.cli.operator.SettingOptions;
 import io.stategrid.cli.worker.Observers;
 import io.stategrid.internal.config.SettingParser;
 import java.nio.file.Path;
@@ -13,7 +14,6 @@ import picocli.CommandLine.Option;
 
 /** The options that all commands which start workers share. */
 final class WorkerOptions {
-  private static final String SECRET_VARIABLE = "STATEGRID_CLUSTER_SECRET";
   private static final Path DEFAULT_SHARED_MEMORY = Path.of("/dev/shm");
 
   /** Below this, as in a container with default settings, the rings go into ordinary files. */
@@ -52,7 +52,7 @@ final class WorkerOptions {
 
   RunOptions createRunOptions(Path outputDirectory, Path dataDirectory) {
     Map<String, String> settings = new LinkedHashMap<>(gridOverrides);
-    String secret = System.getenv(SECRET_VARIABLE);
+    String secret = System.getenv(SettingOptions.SECRET_VARIABLE);
     if (secret != null && !secret.isEmpty()) {
       settings.putIfAbsent("cluster_secret", secret);
     }

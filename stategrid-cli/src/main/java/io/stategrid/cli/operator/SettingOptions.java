@@ -19,8 +19,8 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** The options that give a command its {@link GridConfig} settings and the cluster secret. */
-final class SettingOptions {
-  private static final String SECRET_VARIABLE = "STATEGRID_CLUSTER_SECRET";
+public final class SettingOptions {
+  public static final String SECRET_VARIABLE = "STATEGRID_CLUSTER_SECRET";
 
   @Option(
       names = {"-c", "--settings"},

@@ -10,15 +10,14 @@ import java.util.function.Consumer;
  * Only the longest of the outages that end close together is reported.
  */
 final class OutageTracker {
-  static final int MAX_PARTITION_COUNT = Partitioner.MAX_PARTITION_COUNT;
   private static final long NONE = Long.MAX_VALUE;
   private static final long WINDOW_NS = 50_000_000;
 
   private final int processIndex;
   private final boolean isUpdate;
   private final Consumer<Outage> listener;
-  private final long[] failingSinceNs = new long[MAX_PARTITION_COUNT];
-  private final long[] lastSuccessNs = new long[MAX_PARTITION_COUNT];
+  private final long[] failingSinceNs = new long[Partitioner.MAX_PARTITION_COUNT];
+  private final long[] lastSuccessNs = new long[Partitioner.MAX_PARTITION_COUNT];
   private long windowEndNs = Long.MIN_VALUE;
   private long longestStartNs;
   private long longestEndNs;
@@ -63,7 +62,7 @@ final class OutageTracker {
 
   /** Ends the outages that are still open. */
   void close(long nowNs) {
-    for (int partitionId = 0; partitionId < MAX_PARTITION_COUNT; partitionId++) {
+    for (int partitionId = 0; partitionId < Partitioner.MAX_PARTITION_COUNT; partitionId++) {
       if (isFailing(partitionId)) {
         recordSuccess(partitionId, nowNs, nowNs);
       }

@@ -10,15 +10,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
 /** Computes the report's {@code phases} and {@code minutes}. */
 final class PhaseFigures {
-  private static final long MINUTE_NS = 60 * Timeline.SECOND_NS;
-
   private PhaseFigures() {}
 
   /** Returns the figures by their names in {@code report.json}. A percentile may be infinite. */
@@ -95,10 +92,7 @@ final class PhaseFigures {
         IntStream.range(0, intervals.size() - 1)
             .boxed()
             .collect(
-                groupingBy(
-                    i -> (intervals.get(i).startNs() - timeline.startNs()) / MINUTE_NS,
-                    TreeMap::new,
-                    toList()));
+                groupingBy(i -> timeline.getMinuteIndex(intervals.get(i)), TreeMap::new, toList()));
     List<Map<String, Object>> minutes = new ArrayList<>();
     indexesByMinute.forEach((minute, indexes) -> {
       List<Measurements> parts = indexes.stream().map(metrics::getInterval).toList();
@@ -115,17 +109,7 @@ final class PhaseFigures {
       putResources(figures, total, parts, seconds);
       minutes.add(figures);
     });
-    // The summary of one machine of several may have a whole phase's histograms in its first
-    // second.
-    if (minutes.stream().anyMatch(PhaseFigures::lacksUpdateLatencies)) {
-      minutes.forEach(figures -> figures.keySet().removeIf(name -> name.endsWith("_us")));
-    }
     return minutes;
-  }
-
-  private static boolean lacksUpdateLatencies(Map<String, Object> minute) {
-    return Objects.equals(minute.get("update_p999_us"), 0.0)
-        && !Objects.equals(minute.get("updates_acknowledged_per_second"), 0L);
   }
 
   /** The latencies are those of the acknowledged updates, so that they stay finite in overload. */

@@ -93,9 +93,10 @@ public final class RunMetrics {
   }
 
   /**
-   * Encodes a summary. Counts and each phase's histograms stay exact.
+   * Encodes a summary. Counts, and the histograms of each phase and minute, stay exact.
    *
-   * @param histogramStride how many intervals of a phase share the first one's histograms
+   * @param histogramStride how many intervals of a phase and minute share the first one's
+   *     histograms
    * @param maxOutageCount how many of the longest outages to keep
    */
   void writeTo(DataOutput output, Timeline timeline, int histogramStride, int maxOutageCount)
@@ -104,9 +105,11 @@ public final class RunMetrics {
     output.writeInt(schedule.size());
     int groupStart = 0;
     while (groupStart < schedule.size()) {
+      Timeline.Interval first = schedule.get(groupStart);
       List<Measurements> group = new ArrayList<>();
       for (int i = groupStart; i < schedule.size() && group.size() < histogramStride; i++) {
-        if (schedule.get(i).phaseIndex() == schedule.get(groupStart).phaseIndex()) {
+        if (schedule.get(i).phaseIndex() == first.phaseIndex()
+            && timeline.getMinuteIndex(schedule.get(i)) == timeline.getMinuteIndex(first)) {
           group.add(new Measurements());
           group.getLast().add(getInterval(i));
         }

@@ -29,6 +29,11 @@ public record Timeline(long startNs, List<Phase> phases) {
     return startNs + phases.stream().limit(phaseIndex).mapToLong(Phase::durationNs).sum();
   }
 
+  /** Returns the minute of the run, from 0, in which {@code interval} starts. */
+  long getMinuteIndex(Interval interval) {
+    return (interval.startNs() - startNs) / (60 * SECOND_NS);
+  }
+
   long getEndNs() {
     return getPhaseStartNs(phases.size());
   }

@@ -45,7 +45,7 @@ final class ControlChannel {
 
   private record Assembly(long source, long messageId, List<byte @Nullable []> fragments) {}
 
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final List<MessageType> TYPES = List.of(MessageType.values());
   private static final int FRAGMENT_LENGTH = Transport.MAX_MESSAGE_LENGTH - 100;
   private static final int MAX_FRAGMENT_COUNT = 64;

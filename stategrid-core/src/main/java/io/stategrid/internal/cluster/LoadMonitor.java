@@ -48,12 +48,15 @@ final class LoadMonitor {
   /**
    * Takes a sample if one is due, and updates the weights.
    *
+   * @param targets the result of the current weights
+   * @param shiftedTargets those targets with the primaries that relieve a saturated or slow owner
    * @param planner returns the targets that a list of weights would lead to
    */
   void updateWeights(
       ClusterState state,
       ReportIndex reports,
       List<List<Long>> targets,
+      List<List<Long>> shiftedTargets,
       Function<List<Integer>, List<List<Long>>> planner,
       long nowNs) {
     if (nowNs < nextSampleNs || targets.isEmpty()) {
@@ -61,7 +64,7 @@ final class LoadMonitor {
     }
     nextSampleNs = nowNs + SAMPLE_INTERVAL_NS;
     long[] loads = new long[targets.size()];
-    boolean isOnTarget = readLoads(state, reports, targets, loads);
+    boolean isOnTarget = readLoads(state, reports, shiftedTargets, loads);
     long peakPrimaryLoad = computePeakLoad(targets, loads, 0);
     if (peakPrimaryLoad >= HIGH_UPDATES_PER_SECOND / 2) {
       weightExpiryNs = nowNs + WEIGHT_MEMORY_NS;

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * Keeps the target placement, and recomputes it only when its {@link OwnerLayout} changes. Targets
@@ -20,6 +21,7 @@ final class PlacementTracker {
 
   private final int ownersPerHost;
   private final SlowHosts slowHosts = new SlowHosts();
+  private final PrimaryShifter shifter = new PrimaryShifter();
   private final Map<Link, Long> cutLinkExpiriesNs = new HashMap<>();
   private final LoadMonitor loadMonitor;
   private OwnerLayout layout = new OwnerLayout(List.of(), Set.of(), List.of());
@@ -32,7 +34,10 @@ final class PlacementTracker {
     this.ownersPerHost = ownersPerHost;
   }
 
-  /** Returns the result of {@link TargetPlanner#planTargets}, with no primary on a slow host. */
+  /**
+   * Returns the result of {@link TargetPlanner#planTargets}, with the primaries moved off saturated
+   * owners and slow hosts.
+   */
   List<List<Long>> getTargets() {
     return targets;
   }
@@ -67,7 +72,8 @@ final class PlacementTracker {
     loadMonitor.updateWeights(
         state,
         reports,
-        layout.ownersByHost().equals(owners) ? targets : List.of(),
+        layout.ownersByHost().equals(owners) ? balancedTargets : List.of(),
+        targets,
         weights -> TargetPlanner.planTargets(state, layout.withWeights(weights)),
         nowNs);
     cutLinkExpiriesNs.values().removeIf(expiryNs -> expiryNs < nowNs);
@@ -79,22 +85,31 @@ final class PlacementTracker {
       balancedTargets = TargetPlanner.planTargets(state, layout);
     }
     slowHosts.update(detector.getFreshHeartbeats(), getHostCount(), nowNs);
-    targets =
-        slowHosts.isEmpty()
-            ? balancedTargets
-            : balancedTargets.stream().map(target -> avoidSlowPrimary(state, target)).toList();
+    LongPredicate isHealthy =
+        nodeId ->
+            slowHosts.isEmpty() || !slowHosts.isAvoided(state.getMemberByNodeId(nodeId).hostName());
+    shifter.updateShifts(state, reports, balancedTargets, isHealthy, nowNs);
+    List<List<Long>> newTargets = new ArrayList<>();
+    for (List<Long> target : balancedTargets) {
+      long primary = shifter.getPrimaryNodeId(newTargets.size(), balancedTargets);
+      newTargets.add(orderTarget(target, primary, isHealthy));
+    }
+    targets = newTargets;
   }
 
-  /** Puts the first replica on a healthy host in front. No data moves for that. */
-  private List<Long> avoidSlowPrimary(ClusterState state, List<Long> target) {
-    for (int index = 0; index < target.size(); index++) {
-      if (!slowHosts.isAvoided(state.getMemberByNodeId(target.get(index)).hostName())) {
-        List<Long> reordered = new ArrayList<>(target);
-        Collections.swap(reordered, 0, index);
-        return reordered;
-      }
+  /** Puts {@code primary} in front, or the first healthy replica if it is on a slow host. */
+  private static List<Long> orderTarget(List<Long> target, long primary, LongPredicate isHealthy) {
+    int index =
+        target.indexOf(
+            isHealthy.test(primary)
+                ? primary
+                : target.stream().filter(isHealthy::test).findFirst().orElse(primary));
+    if (index == 0) {
+      return target;
     }
-    return target;
+    List<Long> reordered = new ArrayList<>(target);
+    Collections.swap(reordered, 0, index);
+    return reordered;
   }
 
   private void detectCutLinks(ClusterState state, FailureDetector detector, ReportIndex reports) {

@@ -34,9 +34,19 @@ final class ReportIndex {
 
   /** Returns whether a replica that has caught up has no capacity for more work at present. */
   boolean isCongested(int partitionId, ReplicaSet set, ReplicaId replica) {
-    TimedReport ready =
-        findReport(partitionId, set, ReportKind.LEARNER_READY, set.primary(), replica);
-    return ready != null && ready.report().value() != 0;
+    return isReadyAtLevel(partitionId, set, replica, LoadLevel.CONGESTED);
+  }
+
+  /** Returns whether {@code replica} has caught up, and has capacity to spare. */
+  boolean isLight(int partitionId, ReplicaSet set, ReplicaId replica) {
+    return isReadyAtLevel(partitionId, set, replica, LoadLevel.LIGHT);
+  }
+
+  /** Returns the primary's current report that its agent is saturated. */
+  @Nullable TimedReport findSaturation(int partitionId, ReplicaSet set) {
+    return detector.hasFreshReports(set.primary().memberId())
+        ? findByPrimary(partitionId, set, ReportKind.SATURATED)
+        : null;
   }
 
   /** Returns the primary's current report that {@code replica} is unreachable. */
@@ -51,6 +61,12 @@ final class ReportIndex {
     return detector.hasFreshReports(backup.memberId())
         ? findReport(partitionId, set, ReportKind.PRIMARY_EXPIRED, backup, null)
         : null;
+  }
+
+  private boolean isReadyAtLevel(int partitionId, ReplicaSet set, ReplicaId replica, byte level) {
+    TimedReport ready =
+        findReport(partitionId, set, ReportKind.LEARNER_READY, set.primary(), replica);
+    return ready != null && ready.report().value() == level;
   }
 
   private @Nullable TimedReport findReport(

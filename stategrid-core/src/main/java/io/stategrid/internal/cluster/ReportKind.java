@@ -19,8 +19,8 @@ public enum ReportKind {
   /** By the primary; subject = the member id of a backup or learner that does not answer. */
   BACKUP_UNREACHABLE,
   /**
-   * By the primary; subject = the member id of a backup or learner that has caught up; value = 1 if
-   * it is congested.
+   * By the primary; subject = the member id of a backup or learner that has caught up; value = its
+   * {@link LoadLevel}.
    */
   LEARNER_READY,
   /** By any replica: its disk is full or stuck, so its roles should move away. */
@@ -28,5 +28,10 @@ public enum ReportKind {
   /** By the primary of a stopping cluster: the final entry is on every reachable replica. */
   SEALED,
   /** By the primary; value = updates per second. */
-  LOAD
+  LOAD,
+  /**
+   * By the primary: its agent has not kept up with its work for some time. Value = the thousandths
+   * of that agent's time that this partition's callers take.
+   */
+  SATURATED
 }

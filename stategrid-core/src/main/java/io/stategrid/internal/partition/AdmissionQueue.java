@@ -31,6 +31,7 @@ final class AdmissionQueue {
   }
 
   private final MemberContext context;
+  private final SaturationMeter saturation;
   private final WriteBatch batch;
   private final Handler prefetcher;
   private final Handler server;
@@ -40,9 +41,16 @@ final class AdmissionQueue {
   private final ExpandableRingBuffer.MessageConsumer prefetchConsumer = this::prefetchMessage;
   private final ExpandableRingBuffer.MessageConsumer serveConsumer = this::serveMessage;
   private int groupMessageCount;
+  private int lastPartitionId;
 
-  AdmissionQueue(MemberContext context, WriteBatch batch, Handler prefetcher, Handler server) {
+  AdmissionQueue(
+      MemberContext context,
+      SaturationMeter saturation,
+      WriteBatch batch,
+      Handler prefetcher,
+      Handler server) {
     this.context = context;
+    this.saturation = saturation;
     this.batch = batch;
     this.prefetcher = prefetcher;
     this.server = server;
@@ -61,20 +69,29 @@ final class AdmissionQueue {
 
   /** Serves waiting messages for about one tick. */
   void doWork() {
-    if (messages.isEmpty()) {
-      return;
+    if (!messages.isEmpty()) {
+      serveMessages();
     }
-    long endNs = context.readClockNs() + context.getTickIntervalNs();
+    boolean hasBacklog = !messages.isEmpty();
+    saturation.recordCycle(hasBacklog);
+    if (hasBacklog) {
+      context.increment(Counter.SATURATED_DUTY_CYCLES);
+    }
+  }
+
+  private void serveMessages() {
+    long nowNs = context.readClockNs();
+    long endNs = nowNs + context.getTickIntervalNs();
     do {
       if (groupMessageCount == 0) {
         prefetchGroup();
       }
       groupMessageCount--;
       messages.consume(serveConsumer, 1);
-    } while (!messages.isEmpty() && context.readClockNs() < endNs);
-    if (!messages.isEmpty()) {
-      context.increment(Counter.SATURATED_DUTY_CYCLES);
-    }
+      long startNs = nowNs;
+      nowNs = context.readClockNs();
+      saturation.recordService(lastPartitionId, nowNs - startNs);
+    } while (!messages.isEmpty() && nowNs < endNs);
   }
 
   private void prefetchGroup() {
@@ -108,7 +125,8 @@ final class AdmissionQueue {
 
   private void passMessage(Handler handler, DirectBuffer buffer, int offset, int length) {
     MessageReader reader = queuedReader.wrap(buffer, offset + Long.BYTES, length - Long.BYTES);
-    handler.handleMessage(
-        reader.getByte(), buffer.getLong(offset), reader.getPartitionId(), reader);
+    byte type = reader.getByte();
+    lastPartitionId = reader.getPartitionId();
+    handler.handleMessage(type, buffer.getLong(offset), lastPartitionId, reader);
   }
 }

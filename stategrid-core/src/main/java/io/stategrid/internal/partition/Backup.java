@@ -69,7 +69,7 @@ final class Backup {
   }
 
   /** Acknowledges a new lease request, or entries that have been saved since the last time. */
-  void acknowledge(boolean isCongested) {
+  void acknowledge(byte loadLevel) {
     if (primaryMemberId == 0) {
       return;
     }
@@ -84,7 +84,7 @@ final class Backup {
           .putLong(grantSendTimeNs)
           .putInt(grantDurationNs)
           .putLong(savedIndex)
-          .putBoolean(isCongested)
+          .putByte(loadLevel)
           .sendDirect(primaryMemberId);
     }
   }

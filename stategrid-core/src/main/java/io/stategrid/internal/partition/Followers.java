@@ -1,5 +1,6 @@
 package io.stategrid.internal.partition;
 
+import io.stategrid.internal.cluster.LoadLevel;
 import io.stategrid.internal.cluster.ReplicaId;
 import io.stategrid.internal.cluster.ReplicaSet;
 import io.stategrid.internal.cluster.ReportKind;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *             section (empty for a lease renewal)
  * APPEND_ACK: partitionId u16, epoch i32, sendTimeNs i64 and leaseDurationNs i32 of the newest
  *             grant, savedIndex i64 (0 until the follower holds an entry of this epoch),
- *             isCongested u8
+ *             LoadLevel u8
  * </pre>
  */
 final class Followers {
@@ -40,6 +41,7 @@ final class Followers {
     long leaseEndNs;
     long lastAckRunTimeNs;
     long lastIdleRunTimeNs;
+    boolean isLight;
 
     Follower(long memberId, long runTimeNs) {
       this.memberId = memberId;
@@ -131,13 +133,14 @@ final class Followers {
     long sendTimeNs = reader.getLong();
     long grantEndNs = sendTimeNs + reader.getInt();
     long savedIndex = reader.getLong();
-    boolean isCongested = reader.getBoolean();
+    byte loadLevel = reader.getByte();
     Follower follower = findFollower(memberId);
     if (follower == null) {
       return;
     }
     follower.lastAckRunTimeNs = context.getRunTimeNs();
-    if (!isCongested) {
+    follower.isLight = loadLevel == LoadLevel.LIGHT;
+    if (loadLevel != LoadLevel.CONGESTED) {
       follower.lastIdleRunTimeNs = context.getRunTimeNs();
     }
     follower.savedIndex = Math.max(follower.savedIndex, Math.min(savedIndex, sentIndex));
@@ -172,15 +175,18 @@ final class Followers {
             partitionId,
             set.epoch(),
             follower.memberId,
-            isCongested(follower) ? 1 : 0);
+            getLoadLevel(follower));
       }
     }
   }
 
-  /** Lasting congestion is not reported, because it must not stop rebalancing altogether. */
-  private static boolean isCongested(Follower follower) {
+  /** Lasting congestion counts as busy, because it must not stop rebalancing altogether. */
+  private static byte getLoadLevel(Follower follower) {
     long durationNs = follower.lastAckRunTimeNs - follower.lastIdleRunTimeNs;
-    return durationNs > 0 && durationNs < MAX_CONGESTION_WAIT_NS;
+    if (durationNs > 0 && durationNs < MAX_CONGESTION_WAIT_NS) {
+      return LoadLevel.CONGESTED;
+    }
+    return follower.isLight ? LoadLevel.LIGHT : LoadLevel.BUSY;
   }
 
   private boolean isUnreachable(Follower follower) {

@@ -174,9 +174,9 @@ final class Partition implements LogSource {
   }
 
   /** The part of a duty cycle that follows the flush of the storage. */
-  void commit(long releaseDelayNs, boolean isHeartbeatDue, boolean isCongested) {
+  void commit(long releaseDelayNs, boolean isHeartbeatDue, byte loadLevel) {
     if (primary == null) {
-      backup.acknowledge(isCongested);
+      backup.acknowledge(loadLevel);
       return;
     }
     if (recovery != null && context.getNowNs() > recovery.getOpenTimeNs()) {

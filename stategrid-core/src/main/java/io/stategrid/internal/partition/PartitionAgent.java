@@ -1,6 +1,8 @@
 package io.stategrid.internal.partition;
 
 import io.stategrid.internal.cluster.ClusterState;
+import io.stategrid.internal.cluster.LoadLevel;
+import io.stategrid.internal.cluster.ReportKind;
 import io.stategrid.internal.cluster.ReportSink;
 import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.log.LogEntry;
@@ -41,6 +43,8 @@ public final class PartitionAgent {
   private final RequestServer requestServer;
   private final ReadServer readServer;
   private final AdmissionQueue admissionQueue;
+  private final SaturationMeter saturation;
+  private final RelayBackoff relayBackoff = new RelayBackoff();
   private final CongestionMonitor congestion;
   private final ReleaseDelayPolicy releaseDelayPolicy;
   private @Nullable ClusterState state;
@@ -87,9 +91,10 @@ public final class PartitionAgent {
             new GapRepairer(context, services.publisher()));
     requestServer = new RequestServer(services, runner, logMemory);
     readServer = new ReadServer(context);
+    saturation = new SaturationMeter(context);
     admissionQueue =
         new AdmissionQueue(
-            context, rowMemory.getWriteBatch(), this::prefetchRows, this::serveCaller);
+            context, saturation, rowMemory.getWriteBatch(), this::prefetchRows, this::serveCaller);
     congestion = new CongestionMonitor(context);
     releaseDelayPolicy = new ReleaseDelayPolicy(context, congestion);
   }
@@ -138,6 +143,11 @@ public final class PartitionAgent {
   /** Replicates, acknowledges and publishes whatever the received messages have made possible. */
   public void doWork() {
     admissionQueue.doWork();
+    context
+        .getTransport()
+        .setRelayAvoided(
+            relayBackoff.updateAvoidance(
+                saturation.isSaturated(), saturation.isBusy(), context.getNowNs()));
     if (state == null || !hasAssignment()) {
       return;
     }
@@ -154,8 +164,9 @@ public final class PartitionAgent {
     long releaseDelayNs = releaseDelayPolicy.getDelayNs();
     services.leasePolicy().update(releaseDelayNs, congestion.isOverloaded());
     services.publisher().beginFrame(isHeartbeatDue);
+    byte loadLevel = getLoadLevel();
     for (Partition partition : assignedPartitions) {
-      partition.commit(releaseDelayNs, isHeartbeatDue, congestion.isCongested());
+      partition.commit(releaseDelayNs, isHeartbeatDue, loadLevel);
     }
     services.publisher().endFrame();
     services.resultSender().flush();
@@ -178,6 +189,12 @@ public final class PartitionAgent {
   public void collectReports(ReportSink sink) {
     for (Partition partition : assignedPartitions) {
       partition.collectReports(sink);
+      Primary primary = partition.getOpenPrimary();
+      if (primary != null && saturation.isSaturated()) {
+        int partitionId = primary.getReplica().getPartitionId();
+        int permille = saturation.getServicePermille(partitionId);
+        sink.addReport(ReportKind.SATURATED, partitionId, primary.getEpoch(), 0, permille);
+      }
     }
   }
 
@@ -188,6 +205,13 @@ public final class PartitionAgent {
   public void collectCounters(ObjLongConsumer<String> consumer) {
     services.storage().collectCounters(consumer);
     consumer.accept("lease_duration_us", services.leasePolicy().getDurationNs() / 1000);
+  }
+
+  private byte getLoadLevel() {
+    if (congestion.isCongested()) {
+      return LoadLevel.CONGESTED;
+    }
+    return saturation.isBusy() ? LoadLevel.BUSY : LoadLevel.LIGHT;
   }
 
   private void prefetchRows(byte type, long memberId, int partitionId, MessageReader reader) {

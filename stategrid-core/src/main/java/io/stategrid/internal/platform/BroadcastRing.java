@@ -25,7 +25,7 @@ public final class BroadcastRing {
   /** The smallest capacity that holds the longest message. */
   public static final int MIN_CAPACITY = 128 * 1024;
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int DEADLINE_OFFSET = 64;
   private static final int STATUS_OFFSET = 72;
   private static final int CLAIMED_OFFSET = 128;

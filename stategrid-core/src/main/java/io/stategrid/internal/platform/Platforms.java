@@ -2,16 +2,15 @@ package io.stategrid.internal.platform;
 
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
+import io.stategrid.internal.config.JvmOptions;
 import io.stategrid.internal.storage.Disk;
 import io.stategrid.internal.storage.NativeDisk;
 import java.security.SecureRandom;
 import java.util.Set;
 import java.util.SplittableRandom;
-import org.agrona.DirectBuffer;
 
 /** Opens the {@link Platform} of a real process. */
 public final class Platforms {
-  private static final String AGRONA_PACKAGE = "jdk.internal.misc";
 
   private Platforms() {}
 
@@ -19,7 +18,7 @@ public final class Platforms {
    * Binds the socket and opens the ring and data directories. Closing the transport and the disk
    * releases them.
    *
-   * @throws GridException if a JVM flag is missing, or an address or directory cannot be used
+   * @throws GridException if the system is unsupported, or an address or directory cannot be used
    */
   public static Platform openNative(GridConfig config) {
     requireSupportedRuntime();
@@ -52,7 +51,8 @@ public final class Platforms {
   /**
    * Checks the operating system and the JVM flags.
    *
-   * @throws GridException if the grid cannot run in this JVM
+   * @throws GridException if the grid cannot run on this system
+   * @throws IllegalStateException if a JVM option is missing
    */
   public static void requireSupportedRuntime() {
     String system = System.getProperty("os.name", "");
@@ -62,11 +62,6 @@ public final class Platforms {
           "os.name=%s with os.arch=%s is not supported; StateGrid needs Linux on amd64 or aarch64"
               .formatted(system, architecture));
     }
-    Module agrona = DirectBuffer.class.getModule();
-    if (!Object.class.getModule().isExported(AGRONA_PACKAGE, agrona)) {
-      throw new GridException(
-          "StateGrid needs the JVM flag --add-exports java.base/%s=%s"
-              .formatted(AGRONA_PACKAGE, agrona.isNamed() ? agrona.getName() : "ALL-UNNAMED"));
-    }
+    JvmOptions.checkExports();
   }
 }

@@ -230,6 +230,11 @@ public final class HostTransport implements Transport {
   }
 
   @Override
+  public void setRelayAvoided(boolean isAvoided) {
+    election.setAvoided(isAvoided);
+  }
+
+  @Override
   public boolean isHostSlow() {
     return election.isRelay() && router.needsHandoff();
   }

@@ -11,9 +11,10 @@ import java.util.List;
  */
 final class RelayElection {
   private static final int PREFERRED = 1;
-  private static final int UNPAUSED = 2;
-  private static final int CONNECTED = 4;
-  private static final int HAS_PEERS = 8;
+  private static final int UNSATURATED = 2;
+  private static final int UNPAUSED = 4;
+  private static final int CONNECTED = 8;
+  private static final int HAS_PEERS = 16;
   private static final long MIN_TIMEOUT_NS = 5_000_000;
   private static final long MAX_TIMEOUT_NS = 200_000_000;
 
@@ -28,7 +29,7 @@ final class RelayElection {
   private final long memberId;
   private final SiblingRings rings;
   private final AdaptiveTimeout timeout = new AdaptiveTimeout(MIN_TIMEOUT_NS, MAX_TIMEOUT_NS);
-  private int status = CONNECTED | UNPAUSED;
+  private int status = CONNECTED | UNPAUSED | UNSATURATED;
   private long recoveryEndNs = Long.MIN_VALUE;
   private long relayMemberId;
   private long lastHeartbeatNs;
@@ -58,6 +59,10 @@ final class RelayElection {
 
   void setPreferred(boolean isPreferred) {
     setStatus(PREFERRED, isPreferred);
+  }
+
+  void setAvoided(boolean isAvoided) {
+    setStatus(UNSATURATED, !isAvoided);
   }
 
   void setHasPeers(boolean hasPeers) {

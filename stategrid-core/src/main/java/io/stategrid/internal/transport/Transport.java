@@ -48,6 +48,9 @@ public interface Transport extends AutoCloseable {
   /** Makes this process the first choice as its host's relay; true where replicas are held. */
   void setRelayPreferred(boolean isPreferred);
 
+  /** Makes this process the last choice as its host's relay; true while it is saturated. */
+  void setRelayAvoided(boolean isAvoided);
+
   /** Returns whether this process currently forwards its host's traffic. */
   boolean isRelay();
 

@@ -45,6 +45,9 @@ final class FakeCluster {
     int pauseEndMs;
     boolean isStorageStalled;
 
+    /** The sum of its primaries' loads above which this process is saturated. */
+    int capacity = Integer.MAX_VALUE;
+
     Node(int hostIndex, int index) {
       this.hostIndex = hostIndex;
       address = createAddress(index);

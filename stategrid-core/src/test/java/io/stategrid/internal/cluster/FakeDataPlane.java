@@ -114,7 +114,13 @@ final class FakeDataPlane implements DataPlane {
         role.contactTimesMs.put(memberId, nowMs);
         int copyMs = role.set.hasBackup(memberId) ? 0 : COPY_MS;
         if (nowMs >= role.readyTimesMs.computeIfAbsent(memberId, _ -> nowMs + copyMs)) {
-          sink.addReport(ReportKind.LEARNER_READY, partitionId, epoch, memberId, 0);
+          boolean isBusy = cluster.findScheduled(memberId).dataPlane.computeUtilization() > 0.8;
+          sink.addReport(
+              ReportKind.LEARNER_READY,
+              partitionId,
+              epoch,
+              memberId,
+              isBusy ? LoadLevel.BUSY : LoadLevel.LIGHT);
         }
       } else if (nowMs - role.contactTimesMs.computeIfAbsent(memberId, _ -> nowMs)
           > UNREACHABLE_MS) {
@@ -127,9 +133,27 @@ final class FakeDataPlane implements DataPlane {
       cluster.sealedSets.add(role.set);
       sink.addReport(ReportKind.SEALED, partitionId, epoch, 0, 0);
     } else if (role.isOpen) {
-      sink.addReport(
-          ReportKind.LOAD, partitionId, epoch, 0, cluster.loads.getOrDefault(partitionId, 1_000));
+      sink.addReport(ReportKind.LOAD, partitionId, epoch, 0, getLoad(role));
+      if (computeUtilization() > 1) {
+        // Executing requests is a third of an agent's work.
+        long permille = 333L * getLoad(role) / process.capacity;
+        sink.addReport(ReportKind.SATURATED, partitionId, epoch, 0, permille);
+      }
     }
+  }
+
+  private int getLoad(Role role) {
+    return cluster.loads.getOrDefault(role.partitionId, 1_000);
+  }
+
+  private double computeUtilization() {
+    if (process.capacity == Integer.MAX_VALUE) {
+      return 0;
+    }
+    return roles.values().stream()
+        .filter(role -> role.set.primary().memberId() == process.memberId)
+        .mapToDouble(role -> (double) getLoad(role) / process.capacity)
+        .sum();
   }
 
   private boolean isFenced(Assignment assignment) {

@@ -119,6 +119,9 @@ final class FakeTransport implements Transport {
   public void setRelayPreferred(boolean isPreferred) {}
 
   @Override
+  public void setRelayAvoided(boolean isAvoided) {}
+
+  @Override
   public boolean isHostSlow() {
     return isHostSlow;
   }

@@ -31,6 +31,22 @@ class ReroutingTest {
   }
 
   @Test
+  void saturatedRelayYieldsUnlessItsSiblingsAreSaturatedToo() {
+    TestNetwork network = TestNetwork.createCluster(3, 3, FanOut.DIRECT);
+    TestProcess relay = network.processes.getFirst();
+    relay.transport.setRelayAvoided(true);
+    network.runTicks(4);
+    assertFalse(relay.transport.isRelay());
+    assertEquals(3, countRelays(network));
+    assertAllConnected(network, network.processes);
+
+    network.processes.forEach(process -> process.transport.setRelayAvoided(true));
+    network.runTicks(4);
+    assertTrue(relay.transport.isRelay());
+    assertEquals(3, countRelays(network));
+  }
+
+  @Test
   void pausedRelayWithBacklogYieldsUntilItHasRecovered() {
     TestNetwork network = TestNetwork.createCluster(3, 2, FanOut.DIRECT);
     TestProcess relay = network.processes.getFirst();

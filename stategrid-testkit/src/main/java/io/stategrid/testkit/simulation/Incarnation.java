@@ -148,7 +148,9 @@ final class Incarnation {
     if (clusterAgent.getJoinError() != null) {
       throw scheduler.recordFailure(this + " cannot join: " + clusterAgent.getJoinError(), null);
     }
-    return node.getPollIntervalNs() + random.nextLong(cluster.getMaxWakeUpDelayNs() + 1);
+    return node.getPollIntervalNs()
+        + process.getCycleDelayNs()
+        + random.nextLong(cluster.getMaxWakeUpDelayNs() + 1);
   }
 
   private void deliverMessage(long sourceId, DirectBuffer buffer, int offset, int length) {

@@ -19,6 +19,7 @@ public final class SimulatedProcess {
   private final ReceiveQueue receiveQueue = new ReceiveQueue();
   private final long[] trafficCounts = new long[TrafficMetric.values().length];
   private SimulatedDisk disk;
+  private long cycleDelayNs;
   private @Nullable Incarnation incarnation;
   private @Nullable ClusterStatus lastStatus;
 
@@ -110,6 +111,11 @@ public final class SimulatedProcess {
     getThreads().forEach(thread -> thread.pause(durationNs));
   }
 
+  /** Adds {@code delayNs} to each duty cycle, like a saturated agent, until it is set to 0. */
+  public void setCycleDelayNs(long delayNs) {
+    cycleDelayNs = delayNs;
+  }
+
   /** Ends the pauses of all threads. */
   public void resume() {
     getThreads().forEach(SimulatedThread::resume);
@@ -146,6 +152,10 @@ public final class SimulatedProcess {
 
   void addTraffic(TrafficMetric metric, long count) {
     trafficCounts[metric.ordinal()] += count;
+  }
+
+  long getCycleDelayNs() {
+    return cycleDelayNs;
   }
 
   ReceiveQueue getReceiveQueue() {

@@ -54,6 +54,30 @@ class UpdateCasesTest {
   }
 
   @Test
+  void timeoutStartsAtSubmissionAlthoughAgentWasPausedInItsDutyCycle() {
+    long pauseNs = 100_000_000;
+    try (CounterCluster grid =
+        new CounterCluster(1, 4, config -> config.setUpdateTimeout(Duration.ofMillis(80)))) {
+      SimulatedProcess caller = grid.addVoterProcesses().getFirst();
+      SimulatedThread agent = caller.getThreads().getFirst();
+      for (int callCount = 1; callCount <= 40; callCount++) {
+        var futures = new ArrayList<>(grid.submitIncrements(caller, 0));
+        agent.interruptAfter(
+            callCount,
+            () -> {
+              agent.pause(pauseNs);
+              grid.cluster
+                  .getScheduler()
+                  .schedule(pauseNs - 1_000, () -> futures.add(grid.submit(caller, Ending.RETURN)));
+            });
+        grid.cluster.runUntil(() -> !futures.isEmpty(), TIMEOUT);
+        grid.assertAppliedInOrder(futures, callCount);
+        grid.cluster.runFor(Duration.ofMillis(20));
+      }
+    }
+  }
+
+  @Test
   void lateDuplicateOfExpiredCallerIsNotAppliedAgain() {
     try (CounterCluster grid = new CounterCluster(4)) {
       SimulatedProcess caller = grid.getNonReplicas().getFirst();

@@ -105,6 +105,7 @@ final class FaultGenerator implements ProcessListener {
         pauses::pauseHost,
         pauses::pauseInDutyCycle,
         pauses::pauseInRead,
+        pauses::slowDownAgent,
         crashes::killProcess,
         crashes::killInDutyCycle,
         crashes::killInDiskOperation,

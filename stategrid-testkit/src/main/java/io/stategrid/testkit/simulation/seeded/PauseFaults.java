@@ -1,11 +1,16 @@
 package io.stategrid.testkit.simulation.seeded;
 
+import static io.stategrid.testkit.simulation.seeded.RandomSource.MILLISECOND_NS;
+
 import io.stategrid.testkit.simulation.Scheduler;
 import io.stategrid.testkit.simulation.SimulatedProcess;
 import io.stategrid.testkit.simulation.SimulatedThread;
 import java.util.List;
 
-/** Pauses of threads, processes and hosts. Each method injects one at {@code target}. */
+/**
+ * Pauses of threads, processes and hosts, and slow agents. Each method injects one at {@code
+ * target}.
+ */
 final class PauseFaults {
   private final FaultContext context;
   private final RandomSource random;
@@ -38,6 +43,19 @@ final class PauseFaults {
     if (threads.size() > 1) {
       pauseInStep("pause_in_read", target, threads.get(random.drawInt(1, threads.size() - 1)), 8);
     }
+  }
+
+  /** Lengthens the duty cycles for long enough to move the primary and relay roles. */
+  void slowDownAgent(SimulatedProcess target) {
+    long tickNs = context.parameters.tickInterval().toNanos();
+    long delayNs = random.drawLogUniform(tickNs + MILLISECOND_NS, tickNs + 20 * MILLISECOND_NS);
+    long durationNs = random.drawLogUniform(900 * MILLISECOND_NS, 3_000 * MILLISECOND_NS);
+    context.recordFault(
+        "slow_agent",
+        "%s by %s for %s"
+            .formatted(target, Scheduler.formatTime(delayNs), Scheduler.formatTime(durationNs)));
+    target.setCycleDelayNs(delayNs);
+    context.scheduleRepair(durationNs, () -> target.setCycleDelayNs(0));
   }
 
   private void pauseInStep(

@@ -28,6 +28,7 @@ class SeededSimulationTest {
           "node.recoveries_superseded",
           "node.replica_snapshots",
           "node.request_gaps",
+          "node.saturated_windows",
           "node.sealed_starts",
           "node.stale_epoch_appends",
           "node.tails_truncated",

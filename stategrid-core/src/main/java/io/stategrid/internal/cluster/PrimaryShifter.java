@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
-import org.agrona.collections.Long2LongHashMap;
+import java.util.stream.IntStream;
 
 /**
  * Relieves saturated owners by making their backups the primaries. No data moves, because a
@@ -133,18 +133,19 @@ final class PrimaryShifter {
       ReportIndex reports,
       List<List<Long>> targets,
       LongPredicate isEligible) {
-    Long2LongHashMap primaryCounts = new Long2LongHashMap(0);
-    for (int partitionId = 0; partitionId < targets.size(); partitionId++) {
-      long nodeId = getPrimaryNodeId(partitionId, targets);
-      primaryCounts.put(nodeId, primaryCounts.get(nodeId) + 1);
-    }
     return candidate.active().backups().stream()
         .filter(backup -> reports.isLight(candidate.partitionId(), candidate.active(), backup))
         .map(ReplicaId::nodeId)
         .filter(targets.get(candidate.partitionId())::contains)
         .filter(nodeId -> !saturationTimesNs.containsKey(nodeId) && isEligible.test(nodeId))
-        .min(Comparator.comparingLong(primaryCounts::get))
+        .min(Comparator.comparingLong(nodeId -> countPrimaries(nodeId, targets)))
         .orElse(NO_NODE);
+  }
+
+  private long countPrimaries(long nodeId, List<List<Long>> targets) {
+    return IntStream.range(0, targets.size())
+        .filter(partitionId -> getPrimaryNodeId(partitionId, targets) == nodeId)
+        .count();
   }
 
   /** Returns whether a shifted partition goes back now, and if so delays its owner's next one. */

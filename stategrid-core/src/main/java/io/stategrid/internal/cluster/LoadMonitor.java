@@ -1,6 +1,5 @@
 package io.stategrid.internal.cluster;
 
-import io.stategrid.internal.cluster.FailureDetector.TimedReport;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -18,7 +17,6 @@ final class LoadMonitor {
   /** An owner whose primaries together reach this rate is overloaded. */
   static final long HIGH_UPDATES_PER_SECOND = 150_000;
 
-  private static final int MAX_UPDATES_PER_SECOND = 1_000_000_000;
   private static final long SAMPLE_INTERVAL_NS = 400_000_000;
   private static final int SAMPLE_COUNT = 4;
   private static final double MAX_PEAK_LOAD_RATIO = 0.88;
@@ -92,14 +90,13 @@ final class LoadMonitor {
       ClusterState state, ReportIndex reports, List<List<Long>> targets, long[] loads) {
     boolean isOnTarget = true;
     for (int partitionId = 0; partitionId < loads.length; partitionId++) {
-      ReplicaSet active = state.assignments().get(partitionId).active();
-      TimedReport report =
-          active == null ? null : reports.findByPrimary(partitionId, active, ReportKind.LOAD);
-      loads[partitionId] =
-          report == null ? 0 : Math.clamp(report.report().value(), 0, MAX_UPDATES_PER_SECOND);
+      Assignment assignment = state.assignments().get(partitionId);
+      ReplicaSet active = assignment.active();
+      long load = reports.getUpdatesPerSecond(partitionId, assignment);
+      loads[partitionId] = Math.max(0, load);
       isOnTarget &=
           active != null
-              && report != null
+              && load >= 0
               && active.primary().nodeId() == targets.get(partitionId).getFirst();
     }
     return isOnTarget;

@@ -91,7 +91,7 @@ final class PlacementTracker {
     shifter.updateShifts(state, reports, balancedTargets, isHealthy, nowNs);
     List<List<Long>> newTargets = new ArrayList<>();
     for (List<Long> target : balancedTargets) {
-      long primary = shifter.getPrimaryNodeId(newTargets.size(), balancedTargets);
+      long primary = shifter.getPrimaryNodeId(newTargets.size());
       newTargets.add(orderTarget(target, primary, isHealthy));
     }
     targets = newTargets;

@@ -21,13 +21,10 @@ import java.util.stream.IntStream;
  */
 final class PrimaryShifter {
   private static final long SHIFT_INTERVAL_NS = 250_000_000;
+  private static final long RETURN_INTERVAL_NS = 2_000_000_000;
+
+  /** One step moves one in this many of an owner's partitions. */
   private static final int PARTITIONS_PER_SHIFT = 8;
-
-  /** An owner is light right after its relief, which does not show that it can take more. */
-  private static final long SUCCESSOR_DELAY_NS = 10_000_000_000L;
-
-  private static final long FIRST_RETURN_DELAY_NS = 30_000_000_000L;
-  private static final long RETURN_INTERVAL_NS = 5_000_000_000L;
 
   /** A partition that takes this share of its agent's time would saturate its successor too. */
   private static final int MIN_DOMINANT_PERMILLE = 250;
@@ -44,21 +41,24 @@ final class PrimaryShifter {
   private record Candidate(int partitionId, ReplicaSet active, long servicePermille) {}
 
   private final Map<Integer, Shift> shifts = new TreeMap<>();
-  private final Map<Long, Long> saturationTimesNs = new HashMap<>();
-  private final Map<Long, Long> returnTimesNs = new HashMap<>();
+  private final Map<Long, SaturationBackoff> backoffs = new HashMap<>();
+  private final Map<Long, Long> nextReturnTimesNs = new HashMap<>();
+  private List<List<Long>> targets = List.of();
   private long nextStepNs;
 
   /**
    * Takes a step if one is due.
    *
-   * @param isEligible whether a node id may become a primary
+   * @param newTargets each partition's node ids without any shift, the primary first
+   * @param isHealthy whether a node id may become a primary
    */
   void updateShifts(
       ClusterState state,
       ReportIndex reports,
-      List<List<Long>> targets,
-      LongPredicate isEligible,
+      List<List<Long>> newTargets,
+      LongPredicate isHealthy,
       long nowNs) {
+    targets = newTargets;
     shifts
         .entrySet()
         .removeIf(
@@ -66,27 +66,26 @@ final class PrimaryShifter {
     if (nowNs < nextStepNs) {
       return;
     }
-    saturationTimesNs.values().removeIf(timeNs -> nowNs - timeNs > SUCCESSOR_DELAY_NS);
-    returnTimesNs.values().removeIf(timeNs -> timeNs <= nowNs);
-    Map<Long, List<Candidate>> candidatesByOwner = findCandidates(state, reports, targets);
+    backoffs.values().removeIf(backoff -> backoff.isExpired(nowNs));
+    nextReturnTimesNs.values().removeIf(timeNs -> timeNs <= nowNs);
+    Map<Long, List<Candidate>> candidatesByOwner = findCandidates(state, reports);
     for (long nodeId : candidatesByOwner.keySet()) {
-      saturationTimesNs.put(nodeId, nowNs);
-      returnTimesNs.put(nodeId, nowNs + FIRST_RETURN_DELAY_NS);
+      backoffs.computeIfAbsent(nodeId, _ -> new SaturationBackoff()).recordSaturation(nowNs);
       nextStepNs = nowNs + SHIFT_INTERVAL_NS;
     }
-    candidatesByOwner.values().forEach(owned -> relieveOwner(owned, reports, targets, isEligible));
-    shifts.entrySet().removeIf(entry -> startReturn(state, reports, entry, nowNs));
+    LongPredicate isEligible = isHealthy.and(nodeId -> !hasBackoff(nodeId, nowNs));
+    candidatesByOwner.values().forEach(owned -> relieveOwner(owned, state, reports, isEligible));
+    shifts.keySet().removeIf(id -> startReturn(id, state, reports, isEligible, nowNs));
   }
 
   /** Returns the node id of the primary that {@code partitionId} should have now. */
-  long getPrimaryNodeId(int partitionId, List<List<Long>> targets) {
+  long getPrimaryNodeId(int partitionId) {
     Shift shift = shifts.get(partitionId);
     return shift == null ? targets.get(partitionId).getFirst() : shift.primaryNodeId();
   }
 
   /** Returns, for each saturated owner, the partitions that are not leaving it already. */
-  private Map<Long, List<Candidate>> findCandidates(
-      ClusterState state, ReportIndex reports, List<List<Long>> targets) {
+  private Map<Long, List<Candidate>> findCandidates(ClusterState state, ReportIndex reports) {
     Map<Long, List<Candidate>> candidatesByOwner = new TreeMap<>();
     for (int partitionId = 0; partitionId < targets.size(); partitionId++) {
       ReplicaSet active = state.assignments().get(partitionId).active();
@@ -96,68 +95,75 @@ final class PrimaryShifter {
       }
       long nodeId = active.primary().nodeId();
       List<Candidate> owned = candidatesByOwner.computeIfAbsent(nodeId, _ -> new ArrayList<>());
-      if (getPrimaryNodeId(partitionId, targets) == nodeId) {
+      if (getPrimaryNodeId(partitionId) == nodeId) {
         owned.add(new Candidate(partitionId, active, report.report().value()));
       }
     }
     return candidatesByOwner;
   }
 
-  /** Shifts a few of one owner's partitions, the most expensive first. */
+  /** The most expensive partition goes last, because it is the likeliest to move the problem. */
   private void relieveOwner(
-      List<Candidate> owned,
-      ReportIndex reports,
-      List<List<Long>> targets,
-      LongPredicate isEligible) {
+      List<Candidate> owned, ClusterState state, ReportIndex reports, LongPredicate isEligible) {
     owned.sort(Comparator.comparingLong(Candidate::servicePermille).reversed());
-    if (!owned.isEmpty() && owned.getFirst().servicePermille() >= MIN_DOMINANT_PERMILLE) {
+    if (owned.size() > 1
+        || (owned.size() == 1 && owned.getFirst().servicePermille() >= MIN_DOMINANT_PERMILLE)) {
       owned.removeFirst();
     }
     int remainingCount = Math.ceilDiv(owned.size(), PARTITIONS_PER_SHIFT);
     for (int i = 0; i < owned.size() && remainingCount > 0; i++) {
-      Candidate candidate = owned.get(i);
-      long ownerNodeId = targets.get(candidate.partitionId()).getFirst();
-      long successor = chooseSuccessor(candidate, reports, targets, isEligible);
+      int partitionId = owned.get(i).partitionId();
+      long ownerNodeId = targets.get(partitionId).getFirst();
+      long successor =
+          findSuccessors(partitionId, owned.get(i).active(), reports, isEligible).stream()
+              .min(Comparator.comparingLong(nodeId -> estimateLoad(nodeId, state, reports)))
+              .orElse(NO_NODE);
       if (successor == ownerNodeId) {
-        shifts.remove(candidate.partitionId());
+        shifts.remove(partitionId);
       } else if (successor != NO_NODE) {
-        shifts.put(candidate.partitionId(), new Shift(ownerNodeId, successor));
+        shifts.put(partitionId, new Shift(ownerNodeId, successor));
       }
       remainingCount -= successor == NO_NODE ? 0 : 1;
     }
   }
 
-  /** Returns the node id of the light backup with the fewest primary roles, or {@link #NO_NODE}. */
-  private long chooseSuccessor(
-      Candidate candidate,
-      ReportIndex reports,
-      List<List<Long>> targets,
-      LongPredicate isEligible) {
-    return candidate.active().backups().stream()
-        .filter(backup -> reports.isLight(candidate.partitionId(), candidate.active(), backup))
-        .map(ReplicaId::nodeId)
-        .filter(targets.get(candidate.partitionId())::contains)
-        .filter(nodeId -> !saturationTimesNs.containsKey(nodeId) && isEligible.test(nodeId))
-        .min(Comparator.comparingLong(nodeId -> countPrimaries(nodeId, targets)))
-        .orElse(NO_NODE);
-  }
-
-  private long countPrimaries(long nodeId, List<List<Long>> targets) {
-    return IntStream.range(0, targets.size())
-        .filter(partitionId -> getPrimaryNodeId(partitionId, targets) == nodeId)
-        .count();
-  }
-
   /** Returns whether a shifted partition goes back now, and if so delays its owner's next one. */
   private boolean startReturn(
-      ClusterState state, ReportIndex reports, Map.Entry<Integer, Shift> entry, long nowNs) {
-    int partitionId = entry.getKey();
-    long nodeId = entry.getValue().ownerNodeId();
+      int partitionId,
+      ClusterState state,
+      ReportIndex reports,
+      LongPredicate isEligible,
+      long nowNs) {
+    long nodeId = targets.get(partitionId).getFirst();
     ReplicaSet active = state.assignments().get(partitionId).active();
     return active != null
-        && active.backups().stream()
-            .anyMatch(
-                backup -> backup.nodeId() == nodeId && reports.isLight(partitionId, active, backup))
-        && returnTimesNs.putIfAbsent(nodeId, nowNs + RETURN_INTERVAL_NS) == null;
+        && findSuccessors(partitionId, active, reports, isEligible).contains(nodeId)
+        && nextReturnTimesNs.putIfAbsent(nodeId, nowNs + RETURN_INTERVAL_NS) == null;
+  }
+
+  /** Returns the node ids of the backups that can take the primary role of a partition. */
+  private List<Long> findSuccessors(
+      int partitionId, ReplicaSet active, ReportIndex reports, LongPredicate isEligible) {
+    return active.backups().stream()
+        .filter(backup -> reports.isLight(partitionId, active, backup))
+        .map(ReplicaId::nodeId)
+        .filter(nodeId -> targets.get(partitionId).contains(nodeId) && isEligible.test(nodeId))
+        .toList();
+  }
+
+  /**
+   * Returns the updates per second of the partitions that {@code nodeId} should be the primary of.
+   * Each counts at least 1, since a saturated primary may have executed none.
+   */
+  private long estimateLoad(long nodeId, ClusterState state, ReportIndex reports) {
+    return IntStream.range(0, targets.size())
+        .filter(partitionId -> getPrimaryNodeId(partitionId) == nodeId)
+        .mapToLong(id -> Math.max(1, reports.getUpdatesPerSecond(id, state.assignments().get(id))))
+        .sum();
+  }
+
+  private boolean hasBackoff(long nodeId, long nowNs) {
+    SaturationBackoff backoff = backoffs.get(nodeId);
+    return backoff != null && backoff.isActive(nowNs);
   }
 }

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The members' last reports by partition. Lookups check the reporter's role in the epoch. */
 final class ReportIndex {
+  private static final int MAX_UPDATES_PER_SECOND = 1_000_000_000;
+
   private final List<List<TimedReport>> reportsByPartition = new ArrayList<>();
   private final FailureDetector detector;
 
@@ -40,6 +42,13 @@ final class ReportIndex {
   /** Returns whether {@code replica} has caught up, and has capacity to spare. */
   boolean isLight(int partitionId, ReplicaSet set, ReplicaId replica) {
     return isReadyAtLevel(partitionId, set, replica, LoadLevel.LIGHT);
+  }
+
+  /** Returns the rate that a partition's active primary last reported, or -1 if it has not. */
+  long getUpdatesPerSecond(int partitionId, Assignment assignment) {
+    ReplicaSet active = assignment.active();
+    TimedReport load = active == null ? null : findByPrimary(partitionId, active, ReportKind.LOAD);
+    return load == null ? -1 : Math.clamp(load.report().value(), 0, MAX_UPDATES_PER_SECOND);
   }
 
   /** Returns the primary's current report that its agent is saturated. */

@@ -4,6 +4,7 @@ import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.LoadLevel;
 import io.stategrid.internal.cluster.ReportKind;
 import io.stategrid.internal.cluster.ReportSink;
+import io.stategrid.internal.cluster.SaturationBackoff;
 import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.log.LogMemory;
@@ -44,7 +45,7 @@ public final class PartitionAgent {
   private final ReadServer readServer;
   private final AdmissionQueue admissionQueue;
   private final SaturationMeter saturation;
-  private final RelayBackoff relayBackoff = new RelayBackoff();
+  private final SaturationBackoff relayBackoff = new SaturationBackoff();
   private final CongestionMonitor congestion;
   private final ReleaseDelayPolicy releaseDelayPolicy;
   private @Nullable ClusterState state;
@@ -143,11 +144,7 @@ public final class PartitionAgent {
   /** Replicates, acknowledges and publishes whatever the received messages have made possible. */
   public void doWork() {
     admissionQueue.doWork();
-    context
-        .getTransport()
-        .setRelayAvoided(
-            relayBackoff.updateAvoidance(
-                saturation.isSaturated(), saturation.isBusy(), context.getNowNs()));
+    updateRelayRole();
     if (state == null || !hasAssignment()) {
       return;
     }
@@ -205,6 +202,15 @@ public final class PartitionAgent {
   public void collectCounters(ObjLongConsumer<String> consumer) {
     services.storage().collectCounters(consumer);
     consumer.accept("lease_duration_us", services.leasePolicy().getDurationNs() / 1000);
+  }
+
+  /** A saturated relay would make every copy on its host stale. */
+  private void updateRelayRole() {
+    long nowNs = context.getNowNs();
+    if (relayBackoff.isActive(nowNs) ? saturation.isBusy() : saturation.isSaturated()) {
+      relayBackoff.recordSaturation(nowNs);
+    }
+    context.getTransport().setRelayAvoided(relayBackoff.isActive(nowNs));
   }
 
   private byte getLoadLevel() {

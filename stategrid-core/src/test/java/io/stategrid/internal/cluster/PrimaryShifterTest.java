@@ -30,7 +30,7 @@ final class PrimaryShifterTest {
 
     owner.capacity = 100_000;
     cluster.waitUntil(() -> cluster.countPrimaries(owner) == 4, 6_000);
-    cluster.runFor(4_000);
+    cluster.runFor(1_500);
     assertEquals(4, cluster.countPrimaries(owner));
     cluster.waitUntil(() -> countPrimaries().equals(balancedCounts), 20_000);
     assertEquals(replicas, getReplicaNodeIds());

@@ -30,10 +30,11 @@ class SaturationTest {
       long ownerTakeoverCount = getStatistic(owner, "transport_relay_takeovers");
 
       owner.setCycleDelayNs(0);
-      grid.cluster.runFor(Duration.ofSeconds(20));
-      assertEquals(ownerTakeoverCount + 1, getStatistic(owner, "transport_relay_takeovers"));
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      assertEquals(ownerTakeoverCount, getStatistic(owner, "transport_relay_takeovers"));
       assertEquals(0, countPrimaries(owner));
-      grid.cluster.runUntil(() -> countPrimaries(owner) == 1, TIMEOUT);
+      grid.cluster.runUntil(() -> countPrimaries(owner) == PARTITIONS_PER_OWNER, TIMEOUT);
+      assertEquals(ownerTakeoverCount + 1, getStatistic(owner, "transport_relay_takeovers"));
       grid.assertIncrementReturns(sibling, 2);
       for (SimulatedProcess process : grid.cluster.getProcesses()) {
         assertEquals(0, getStatistic(process, "cluster_failovers"));

@@ -60,11 +60,14 @@ final class ThreadPlacer {
   void start(Grid grid) {
     grid.getStatistics(); // Returns once the agent thread runs, and so has its name.
     if (isPinning()) {
-      Thread.ofPlatform().name("placer").daemon().start(() -> run(grid));
+      int loadThreadId = ThreadScheduling.getCurrentThreadId();
+      Thread.ofPlatform().name("placer").daemon().start(() -> run(grid, loadThreadId));
+      pinner.pinCurrentThread(List.of(cores.get(assignment.loadCore())));
     } else {
       placeNewThreads();
+      pinner.pinCurrentThread(cores);
+      ThreadScheduling.setNiceness(0, niceness + LOAD_NICENESS_INCREMENT);
     }
-    placeLoadThread(assignment.loadCore());
   }
 
   /** Returns the number of cores that this worker has for reader threads. */
@@ -74,11 +77,7 @@ final class ThreadPlacer {
 
   /** Pins the calling thread as the reader thread {@code readerIndex}. */
   void placeReaderThread(int readerIndex) {
-    placeLoadThread(assignment.readerCores().get(readerIndex));
-  }
-
-  private void placeLoadThread(int coreIndex) {
-    pinner.pinCurrentThread(isPinning() ? List.of(cores.get(coreIndex)) : cores);
+    pinner.pinCurrentThread(List.of(cores.get(assignment.readerCores().get(readerIndex))));
     ThreadScheduling.setNiceness(0, niceness + LOAD_NICENESS_INCREMENT);
   }
 
@@ -86,7 +85,7 @@ final class ThreadPlacer {
     return assignment.loadCore() != CoreAssignment.ANY_CORE;
   }
 
-  private void run(Grid grid) {
+  private void run(Grid grid, int loadThreadId) {
     ClusterStatus previousStatus = null;
     for (long scan = 0; ; scan++) {
       if (scan % SCANS_PER_NEW_THREAD_CHECK == 0) {
@@ -99,6 +98,10 @@ final class ThreadPlacer {
         boolean wouldStarveLoad =
             holdsReplicas(status) && core == assignment.loadCore() && mayPoll(grid);
         pinner.pinAgent(wouldStarveLoad ? cores : List.of(cores.get(core)));
+        // A load thread of low priority can wait 100 ms behind a kernel thread, and a safepoint
+        // then stops the agent for as long. Only a privileged worker can undo an increment.
+        int increment = core == assignment.loadCore() ? LOAD_NICENESS_INCREMENT : 0;
+        ThreadScheduling.setNiceness(loadThreadId, niceness + increment);
       }
       LockSupport.parkNanos(INTERVAL_NS);
     }

@@ -185,6 +185,15 @@ final class FailureDetector {
     return history.heartbeat != null && history.contactNs > timeNs;
   }
 
+  /**
+   * Returns whether the member has sent a heartbeat since it learned of its admission. Otherwise
+   * that may rest on a delayed heartbeat of a process that has exited.
+   */
+  boolean hasConfirmedAdmission(Member member) {
+    Heartbeat heartbeat = getHistory(member.memberId()).heartbeat;
+    return heartbeat != null && heartbeat.nextCallerId() > member.callerId();
+  }
+
   boolean wasHeard(long memberId) {
     return getHistory(memberId).heartbeat != null;
   }

@@ -3,8 +3,6 @@ package io.stategrid.internal.cluster;
 import io.stategrid.internal.cluster.FailureDetector.TimedReport;
 import io.stategrid.internal.cluster.OwnerLayout.Link;
 import io.stategrid.internal.consensus.Voter;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,28 +86,19 @@ final class PlacementTracker {
     LongPredicate isHealthy =
         nodeId ->
             slowHosts.isEmpty() || !slowHosts.isAvoided(state.getMemberByNodeId(nodeId).hostName());
-    shifter.updateShifts(state, reports, balancedTargets, isHealthy, nowNs);
-    List<List<Long>> newTargets = new ArrayList<>();
-    for (List<Long> target : balancedTargets) {
-      long primary = shifter.getPrimaryNodeId(newTargets.size());
-      newTargets.add(orderTarget(target, primary, isHealthy));
-    }
-    targets = newTargets;
+    targets =
+        shifter.shiftPrimaries(
+            state,
+            reports,
+            balancedTargets.stream().map(target -> avoidSlowPrimary(target, isHealthy)).toList(),
+            isHealthy,
+            nowNs);
   }
 
-  /** Puts {@code primary} in front, or the first healthy replica if it is on a slow host. */
-  private static List<Long> orderTarget(List<Long> target, long primary, LongPredicate isHealthy) {
-    int index =
-        target.indexOf(
-            isHealthy.test(primary)
-                ? primary
-                : target.stream().filter(isHealthy::test).findFirst().orElse(primary));
-    if (index == 0) {
-      return target;
-    }
-    List<Long> reordered = new ArrayList<>(target);
-    Collections.swap(reordered, 0, index);
-    return reordered;
+  /** Puts the first replica on a healthy host in front. No data moves for that. */
+  private static List<Long> avoidSlowPrimary(List<Long> target, LongPredicate isHealthy) {
+    return PrimaryShifter.withPrimary(
+        target, target.stream().filter(isHealthy::test).findFirst().orElse(target.getFirst()));
   }
 
   private void detectCutLinks(ClusterState state, FailureDetector detector, ReportIndex reports) {

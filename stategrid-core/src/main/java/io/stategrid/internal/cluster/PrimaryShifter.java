@@ -2,6 +2,7 @@ package io.stategrid.internal.cluster;
 
 import io.stategrid.internal.cluster.FailureDetector.TimedReport;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -46,13 +47,23 @@ final class PrimaryShifter {
   private List<List<Long>> targets = List.of();
   private long nextStepNs;
 
+  /** Returns {@code target} with {@code nodeId} in front. */
+  static List<Long> withPrimary(List<Long> target, long nodeId) {
+    if (target.getFirst() == nodeId) {
+      return target;
+    }
+    List<Long> reordered = new ArrayList<>(target);
+    Collections.swap(reordered, 0, target.indexOf(nodeId));
+    return reordered;
+  }
+
   /**
-   * Takes a step if one is due.
+   * Takes a step if one is due, and returns {@code newTargets} with the shifts applied.
    *
-   * @param newTargets each partition's node ids without any shift, the primary first
-   * @param isHealthy whether a node id may become a primary
+   * @param newTargets each partition's node ids, the primary first
+   * @param isHealthy whether a node id of those targets may be a primary
    */
-  void updateShifts(
+  List<List<Long>> shiftPrimaries(
       ClusterState state,
       ReportIndex reports,
       List<List<Long>> newTargets,
@@ -61,11 +72,20 @@ final class PrimaryShifter {
     targets = newTargets;
     shifts
         .entrySet()
-        .removeIf(
-            entry -> targets.isEmpty() || !entry.getValue().appliesTo(targets.get(entry.getKey())));
-    if (nowNs < nextStepNs) {
-      return;
+        .removeIf(entry ->
+            targets.isEmpty()
+                || !entry.getValue().appliesTo(targets.get(entry.getKey()))
+                || !isHealthy.test(entry.getValue().primaryNodeId()));
+    if (nowNs >= nextStepNs) {
+      updateShifts(state, reports, isHealthy, nowNs);
     }
+    return IntStream.range(0, targets.size())
+        .mapToObj(id -> withPrimary(targets.get(id), getPrimaryNodeId(id)))
+        .toList();
+  }
+
+  private void updateShifts(
+      ClusterState state, ReportIndex reports, LongPredicate isHealthy, long nowNs) {
     backoffs.values().removeIf(backoff -> backoff.isExpired(nowNs));
     nextReturnTimesNs.values().removeIf(timeNs -> timeNs <= nowNs);
     Map<Long, List<Candidate>> candidatesByOwner = findCandidates(state, reports);
@@ -79,7 +99,7 @@ final class PrimaryShifter {
   }
 
   /** Returns the node id of the primary that {@code partitionId} should have now. */
-  long getPrimaryNodeId(int partitionId) {
+  private long getPrimaryNodeId(int partitionId) {
     Shift shift = shifts.get(partitionId);
     return shift == null ? targets.get(partitionId).getFirst() : shift.primaryNodeId();
   }

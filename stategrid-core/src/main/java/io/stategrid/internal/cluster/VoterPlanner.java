@@ -54,6 +54,7 @@ final class VoterPlanner {
       if (member.state() == MemberState.UP
           && isSuitable(member, detector)
           && detector.isResponsive(member.memberId())
+          && detector.hasConfirmedAdmission(member)
           && !candidates.contains(member)) {
         nonVoters.add(member);
       }

@@ -65,6 +65,18 @@ final class PrimaryShifterTest {
   }
 
   @Test
+  void relievesBackupThatIsSaturatedByPartitionsOfSlowHost() {
+    cluster.transports.get(owner.address).isHostSlow = true;
+    cluster.waitUntil(() -> cluster.countPrimaries(owner) == 0, 10_000);
+    Node successor = cluster.getPrimary(5);
+
+    successor.capacity = 3_500;
+    cluster.runFor(4_000);
+    assertEquals(3, cluster.countPrimaries(successor));
+    assertEquals(0, cluster.countPrimaries(owner));
+  }
+
+  @Test
   void movesNothingToBusyBackups() {
     List<ReplicaSet> initialSets = cluster.getNewestSets();
     cluster.processes.forEach(process -> process.capacity = 7_000);

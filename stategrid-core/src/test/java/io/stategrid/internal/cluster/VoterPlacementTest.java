@@ -2,14 +2,43 @@ package io.stategrid.internal.cluster;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.stategrid.internal.cluster.FakeCluster.Node;
+import io.stategrid.internal.cluster.FakeTransport.Datagram;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Which members vote while a voter is paused or its disk has stalled. */
 final class VoterPlacementTest {
+  @Test
+  void delayedHeartbeatOfMemberThatLeftDoesNotMakeItVoter() {
+    FakeCluster cluster = FakeCluster.startCluster(3, 1);
+    Node sibling = cluster.addProcess(0);
+    cluster.startAll();
+    List<Datagram> oldMessages = new ArrayList<>();
+    cluster.datagramListener =
+        datagram -> {
+          if (datagram.sourceMemberId() == sibling.memberId) {
+            oldMessages.add(datagram);
+          }
+        };
+    cluster.runFor(200);
+    cluster.datagramListener = _ -> {};
+    sibling.agent.requestLeave();
+    cluster.waitUntilStable();
+    assertNull(cluster.getState().findMember(sibling.memberId));
+    List<Node> voters = cluster.getVoters();
+
+    oldMessages.forEach(cluster.getCoordinator().transport::receive);
+    for (int elapsedMs = 0; elapsedMs < 1_000; elapsedMs += 10) {
+      cluster.runFor(10);
+      assertEquals(voters, cluster.getVoters());
+    }
+  }
+
   @Test
   void stalledVoterStaysIfNoMemberCanReplaceIt() {
     FakeCluster cluster = FakeCluster.startCluster(3, 1);

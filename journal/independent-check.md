@@ -54,8 +54,8 @@ after the first check showed these gaps in it:
    application's tests and fail in a failover. It now waits for the copy. The limits remain, and are documented, for
    tables without a copy.
 8. **A timeout could start before its call** (by reading). Deadlines came from the duty cycle's time, which can precede
-   a pause. No run showed it, and a scripted pause at each of the first 16 platform calls did not hit the interval, so
-   the fix has no test of its own; `RETRY` would report it. The first fix read the clock once more. That changed every
+   a pause. No run showed it, and a scripted pause at each of the first 16 platform calls did not hit the interval.
+   `UpdateCasesTest` now has a case that fails without the fix. The first fix read the clock once more. That changed every
    simulated run, and none of 500 seeds then reached a ring lap, which `SeededSimulationTest` required.
 9. **`StorageBenchmark` failed at its start**, with 64 partitions in a member of 60. It was found by following the manual.
 10. **The callback pool started with three threads instead of two** in 302 of 10,000 trials on 2 cores, because it
@@ -193,6 +193,10 @@ On 6 VMs of 4 cores, with five network partitions and two power losses from outs
 Seeds 1101 and 1102 ran once each, with pauses of a machine for 2 and 7 s and two overloads each. No fault was skipped. They
 precede the fix of bug 10. Seed 1201, with 34 faults on one machine, passed with that fix.
 
+At `192847e`, which relieves saturated owners, three more runs on 6 VMs passed: seed 1301 with `process_crash`, once without
+faults from outside (1,347,369 updates) and once with them (1,265,960, margin 3.3 to 4.6 ms, 3 faults skipped), and seed 1302 with
+`fsync` and a power loss of all (1,263,602, margin 2.4 to 3.8 ms, 1 skipped). Seed 1303, with 38 faults on one machine, passed at `94ab369`.
+
 The short test now takes 59 to 62 s on 2 cores, and all of `mvn verify` 10 minutes.
 
 The scripted ring lap that replaced the counter in `SeededSimulationTest` had a second review. It always reaches the lap
@@ -201,3 +205,6 @@ and checks the copy afterwards, and the seeds' other checks are unchanged. Accep
 `LoadBalancingTest`, which replaced `dedicatesOwnerToHotPartition`, had a second review. It keeps both assertions: the hot
 partition stays, alone, on its owner, and a moderate load moves nothing. `LogFollower.canShare` and `onChunk` had a second
 reading, which found no defect.
+
+`PhaseFiguresTest` no longer expects a merged report to omit the latencies of each minute, because the machines' outputs now
+carry them. The replacement had a second review. Accepted.

@@ -95,4 +95,10 @@ Three VMs had about 99.7% local reads from the first minutes to the last. One sl
 update p99 of the phases was 0.8, 5.1 and 2.1 s. Ten partitions failed over in minute 2.
 
 That run shows a gap: load balancing starts at 150,000 updates/s on one owner, so a slow owner that saturates at 67,000 keeps its
-partitions. Owners should report saturation itself. That was not built.
+partitions. [Owners now report saturation itself](saturation.md).
+
+## Failovers when the allocation begins
+
+The runner gave each load thread a niceness of 15. Such a thread needed up to 105 ms to reach a safepoint on a busy core, and
+the owner's agent waited there for it, beyond its lease. An owner's agent has a core of its own, so its load thread now keeps the
+normal priority. With forced ZGC cycles, one run each, that took the failovers from 10 to none, and no owner's safepoint reached 10 ms.

@@ -98,3 +98,19 @@ the rate counts only while 99% of the reads are local.
 | --- | --- | --- |
 | `72a40b0`, the code of the earlier comparison | 2,050; 2,570; 2,710; 2,930 | 2.37; 1.99; 1.66; 1.93 |
 | `a5c8377` | 2,500; 2,530; 3,230; 2,720 | 2.37; 2.06; 1.54; 1.60 |
+
+## At commit `192847e`
+
+The same command, three runs. Rates are in thousands.
+
+| Measure | StateGrid | Hazelcast | Coherence | Ignite |
+| --- | --- | --- | --- | --- |
+| Updates/s with copies | 2,130; 1,640; 2,600 | 174; 152; 186 | 136; 171; 161 | 62; 76; 68 |
+| Updates/s without copies | | 911; 936; 1,080 | 548; 540; 506 | 11.5; 486; 171 |
+| Hot key, updates/s | 963; 1,350; 1,350 | 329; 400; 362 | | |
+| Read p99, us | 1.77; 2.53; 2.18 | | 1.20; 1.18; 1.25 | |
+| Update p99 at the fixed rate, ms | 3.83; 2.59; 4.36 | 11.5; 9.57; 16.2 | | |
+| Stall after a kill, ms | 53.5; 90.2; 55.6 | | 1,540; 1,110; 1,690 | |
+
+The last four rows give only the best peer. `baseline` had 1,770; 1,650; 1,880. In the second run, the closed loop had under
+99% local reads, so the rate is that of the search.

@@ -161,3 +161,12 @@ Test: `pausedVoterIsNotReplacedBySecondVoterOnAnotherHost`.
 
 The cost: if a second voter crashes in that time, the coordinator needs the silent one back. After the removal the role still
 doubles up, so that two hosts survive a process crash, and the loss of both disks of that host then needs an operator.
+
+## Found after the slow agents were added
+
+- **The first version of the primary shifter stopped the coordinator** (seed 284 and others). Agrona's boxed `get` returns
+  null for the map's missing value, which was a count of 0.
+- **A member that had left got a vote** (seed 29607 of 100,000, at `192847e`). Its delayed heartbeat admitted it again, the
+  planner made it a voter, and one restart then ended the quorum. No answer was wrong. A vote now needs a heartbeat that confirms
+  the admission. The departed member can still be listed for up to 5 s.
+  Test: `delayedHeartbeatOfMemberThatLeftDoesNotMakeItVoter`.

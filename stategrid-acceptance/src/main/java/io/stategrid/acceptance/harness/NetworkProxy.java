@@ -47,6 +47,7 @@ final class NetworkProxy implements AutoCloseable {
     ThreadLocalRandom.current().nextBytes(octets);
     octets[0] = 127;
     octets[1] = (byte) ((octets[1] & 0x3F) | 0x80);
+    octets[3] = 1; // The JDK refuses to bind a loopback address that ends in 255.
     InetAddress address = InetAddress.getByAddress(octets);
     for (int index = 0; index < processCount; index++) {
       bindAddresses.add(new InetSocketAddress(address, 21_000 + index));

@@ -120,6 +120,12 @@ class ReadCasesTest {
       subscriber.pause(TIMEOUT.toNanos());
 
       assertTrue(measureIncrementsNs(grid, writer, 10_001) <= normalDurationNs * 11 / 10);
+      // Conflated increments may fit the host's ring of 256 KiB. These 300 KB do not.
+      Row<Counter> largeRow = newRow().setKey(KEY + 1);
+      largeRow.set(new Counter(1, "x".repeat(10_000)));
+      for (int i = 0; i < 30; i++) {
+        assertEquals(Outcome.APPLIED, writer.getClient().write(KEY, largeRow).outcome());
+      }
       subscriber.resume();
       grid.assertEveryCopyHolds(20_000);
       assertTrue(

@@ -66,6 +66,7 @@ final class WorkerFactory {
           "-XX:+UseTransparentHugePages",
           "-XX:PerMethodTrapLimit=0",
           "-XX:PerBytecodeTrapLimit=0",
+          "-XX:-UseTypeSpeculation",
           "-XX:MetaspaceSize=128m",
           "-XX:MaxDirectMemorySize=1t",
           "-XX:CICompilerCount=2",

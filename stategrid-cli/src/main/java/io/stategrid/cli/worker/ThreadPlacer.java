@@ -2,10 +2,15 @@ package io.stategrid.cli.worker;
 
 import io.stategrid.ClusterStatus;
 import io.stategrid.Grid;
+import io.stategrid.MemberInfo;
+import io.stategrid.PartitionInfo;
 import io.stategrid.internal.platform.ThreadPinner;
 import io.stategrid.internal.platform.ThreadScheduling;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,15 +32,20 @@ final class ThreadPlacer {
 
   private static final int CORES_PER_DISK_CORE = 16;
 
+  /** The cost of a primary role in backup roles. */
+  private static final int PRIMARY_ROLE_WEIGHT = 3;
+
   private final CoreAssignment assignment;
   private final List<Integer> cores;
+  private final List<Integer> backgroundCores;
   private final ThreadPinner pinner;
   private final int niceness = ThreadScheduling.getNiceness();
 
   private ThreadPlacer(CoreAssignment assignment, List<Integer> cores) {
     this.assignment = assignment;
     this.cores = cores;
-    pinner = new ThreadPinner(cores.subList(assignment.firstBackgroundCore(), cores.size()));
+    backgroundCores = cores.subList(assignment.firstBackgroundCore(), cores.size());
+    pinner = new ThreadPinner(backgroundCores);
   }
 
   /** Moves a starting worker off the agents' cores. Returns null if the machine has too few. */
@@ -94,10 +104,13 @@ final class ThreadPlacer {
       ClusterStatus status = grid.getClusterStatus();
       if (!status.equals(previousStatus)) {
         previousStatus = status;
-        int core = holdsReplicas(status) ? assignment.ownerCore() : assignment.agentCore();
-        boolean wouldStarveLoad =
-            holdsReplicas(status) && core == assignment.loadCore() && mayPoll(grid);
-        pinner.pinAgent(wouldStarveLoad ? cores : List.of(cores.get(core)));
+        boolean holdsReplicas = computeRoleWeight(status, status.localMemberId()) > 0;
+        int core =
+            holdsReplicas && isBusiestOnHost(status)
+                ? assignment.ownerCore()
+                : assignment.agentCore();
+        boolean wouldStarveLoad = holdsReplicas && core == assignment.loadCore() && mayPoll(grid);
+        pinner.pinAgent(wouldStarveLoad ? backgroundCores : List.of(cores.get(core)));
         // A load thread of low priority can wait 100 ms behind a kernel thread, and a safepoint
         // then stops the agent for as long. Only a privileged worker can undo an increment.
         int increment = core == assignment.loadCore() ? LOAD_NICENESS_INCREMENT : 0;
@@ -127,9 +140,24 @@ final class ThreadPlacer {
     });
   }
 
-  private static boolean holdsReplicas(ClusterStatus status) {
-    long memberId = status.localMemberId();
-    return status.partitions().stream()
-        .anyMatch(p -> p.primaryMemberId() == memberId || p.backupMemberIds().contains(memberId));
+  /** Selects one owner of a host, which has two during a handover, for its one owner core. */
+  static boolean isBusiestOnHost(ClusterStatus status) {
+    return status.members().stream()
+        .filter(MemberInfo::isUp)
+        .collect(
+            Collectors.toMap(
+                MemberInfo::hostName,
+                MemberInfo::memberId,
+                BinaryOperator.maxBy(Comparator.comparingInt(id -> computeRoleWeight(status, id)))))
+        .containsValue(status.localMemberId());
+  }
+
+  private static int computeRoleWeight(ClusterStatus status, long memberId) {
+    int weight = 0;
+    for (PartitionInfo partition : status.partitions()) {
+      weight += partition.primaryMemberId() == memberId ? PRIMARY_ROLE_WEIGHT : 0;
+      weight += partition.backupMemberIds().contains(memberId) ? 1 : 0;
+    }
+    return weight;
   }
 }

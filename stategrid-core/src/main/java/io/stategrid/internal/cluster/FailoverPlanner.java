@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +38,7 @@ final class FailoverPlanner {
   private final FailureDetector detector;
   private final ReportIndex reports;
   private final List<List<Long>> targets;
-  private final Long2LongHashMap primaryCounts = new Long2LongHashMap(0);
+  private final PrimaryCounts primaryCounts;
   private final Set<Long> suspectedMemberIds = new LinkedHashSet<>();
   private final Set<Long> accusedMemberIds = new LinkedHashSet<>();
   private boolean hasPendingAccusation;
@@ -51,12 +50,7 @@ final class FailoverPlanner {
     this.detector = detector;
     this.reports = reports;
     this.targets = targets;
-    for (Assignment assignment : state.assignments()) {
-      ReplicaSet newest = assignment.getNewest();
-      if (newest != null) {
-        countPrimary(newest.primary());
-      }
-    }
+    primaryCounts = new PrimaryCounts(state.assignments());
   }
 
   /** Returns the members that this plan removes from a role because they were accused. */
@@ -231,7 +225,7 @@ final class FailoverPlanner {
     Assignment repaired =
         proposeSet(partitionId, assignment, newest, replicas, excluded, acceptLoss);
     if (repaired != null) {
-      countPrimary(replicas.getFirst().toReplicaId());
+      primaryCounts.addRole(replicas.getFirst().nodeId());
     }
     return repaired;
   }
@@ -250,7 +244,7 @@ final class FailoverPlanner {
     rank += assignment.proposed().stream().anyMatch(set -> set.primary().equals(replica)) ? 8 : 0;
     rank += member.state() == MemberState.LEAVING ? 4 : 0;
     rank += detector.isQuarantined(member.memberId()) ? 1 : 0;
-    return ((long) rank << Integer.SIZE) + primaryCounts.get(member.nodeId());
+    return ((long) rank << Integer.SIZE) + primaryCounts.getCount(member.nodeId());
   }
 
   private @Nullable Assignment replaceBackups(
@@ -357,9 +351,5 @@ final class FailoverPlanner {
 
   private boolean hasPersisted(@Nullable TimedReport report, long durationNs) {
     return report != null && detector.getTimeNs() - report.firstSeenNs() >= durationNs;
-  }
-
-  private void countPrimary(ReplicaId primary) {
-    primaryCounts.put(primary.nodeId(), primaryCounts.get(primary.nodeId()) + 1);
   }
 }

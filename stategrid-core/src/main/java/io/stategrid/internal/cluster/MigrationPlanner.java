@@ -1,6 +1,7 @@
 package io.stategrid.internal.cluster;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Long2LongHashMap;
@@ -22,6 +23,7 @@ final class MigrationPlanner {
   private final FailureDetector detector;
   private final ReportIndex reports;
   private final Map<Long, Long> handoffEndTimesNs;
+  private final PrimaryCounts primaryCounts;
   private final Long2LongHashMap outgoingCopyCounts = new Long2LongHashMap(0);
   private final Long2LongHashMap incomingCopyCounts = new Long2LongHashMap(0);
   private final Long2LongHashMap proposalCounts = new Long2LongHashMap(0);
@@ -36,6 +38,7 @@ final class MigrationPlanner {
     this.state = state;
     this.detector = detector;
     this.reports = reports;
+    primaryCounts = new PrimaryCounts(assignments);
     for (int partitionId = 0; partitionId < assignments.size(); partitionId++) {
       Assignment assignment = assignments.get(partitionId);
       ReplicaSet newest = assignment.getNewest();
@@ -119,6 +122,9 @@ final class MigrationPlanner {
       return new Assignment(active, List.of(), learners);
     }
     incrementCount(proposalCounts, next.getFirst().toReplicaId());
+    if (!next.getFirst().equals(primary)) {
+      primaryCounts.addRole(next.getFirst().nodeId());
+    }
     ReplicaSet set =
         ReplicaSet.create(
             state.skipLostIds(active.epoch() + 1), next, state.requiredBackups(), false);
@@ -132,10 +138,14 @@ final class MigrationPlanner {
       int partitionId, ReplicaSet active, Member primary, List<Member> target) {
     if (detector.getLeaveDurationNs(primary.memberId()) >= 0) {
       // A leave moves all partitions at once, which a member whose code is cold cannot take.
-      for (Member member : target) {
-        if (active.hasBackup(member.memberId()) && isReady(partitionId, active, member)) {
-          return keepPrimary(member, target);
-        }
+      Member backup =
+          target.stream()
+              .filter(member -> active.hasBackup(member.memberId()))
+              .filter(member -> isReady(partitionId, active, member))
+              .min(Comparator.comparingLong(member -> primaryCounts.getCount(member.nodeId())))
+              .orElse(null);
+      if (backup != null) {
+        return keepPrimary(backup, target);
       }
     }
     Member successor = target.getFirst();

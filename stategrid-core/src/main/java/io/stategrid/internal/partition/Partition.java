@@ -81,6 +81,11 @@ final class Partition implements LogSource {
     return isAssigned;
   }
 
+  /** Returns whether this member is catching up in order to become a replica. */
+  boolean isLearner() {
+    return assignment.learners().stream().anyMatch(id -> id.nodeId() == services.nodeId());
+  }
+
   void onClusterState(ClusterState state) {
     assignment = state.assignments().get(partitionId);
     isAssigned = assignment.hasNode(services.nodeId());

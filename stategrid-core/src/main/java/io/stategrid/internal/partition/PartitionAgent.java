@@ -101,6 +101,7 @@ public final class PartitionAgent {
   }
 
   public void onClusterState(ClusterState newState) {
+    boolean wasOwner = hasAssignment();
     state = newState;
     services.resultSender().onClusterState(newState);
 
@@ -112,6 +113,10 @@ public final class PartitionAgent {
     assignedReplicas =
         Arrays.stream(assignedPartitions).map(Partition::getReplica).toArray(Replica[]::new);
     context.getTransport().setRelayPreferred(hasAssignment());
+    if (!wasOwner && Arrays.stream(assignedPartitions).anyMatch(Partition::isLearner)) {
+      // Loading the snapshots with cold code will saturate this agent.
+      relayBackoff.recordSaturation(context.getNowNs());
+    }
   }
 
   /** Handles a message that starts with a partition id and is meant for a replica. */

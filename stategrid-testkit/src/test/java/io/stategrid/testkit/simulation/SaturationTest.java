@@ -89,6 +89,49 @@ class SaturationTest {
     }
   }
 
+  @Test
+  void successorOfOwnerDoesNotRelayWhileItLoadsItsReplicas() {
+    try (CounterCluster grid = startCluster()) {
+      SimulatedProcess owner = grid.getPrimary();
+      var siblings = List.of(owner.getHost().addProcess(), owner.getHost().addProcess());
+      grid.cluster.startAll();
+
+      owner.kill();
+      grid.cluster.runUntil(() -> siblings.stream().anyMatch(p -> countPrimaries(p) > 0), TIMEOUT);
+      int successorIndex = countPrimaries(siblings.getFirst()) > 0 ? 0 : 1;
+      SimulatedProcess other = siblings.get(1 - successorIndex);
+      long earlyPacketCount = countPacketsInOneSecond(grid, other);
+      grid.cluster.runFor(Duration.ofSeconds(8));
+
+      assertTrue(earlyPacketCount > 3 * countPacketsInOneSecond(grid, other));
+      grid.assertIncrementReturns(other, 1);
+    }
+  }
+
+  @Test
+  void leavingOwnerDividesItsPartitionsBetweenItsBackups() {
+    try (CounterCluster grid = startCluster()) {
+      grid.addVoterProcesses();
+      List<SimulatedProcess> owners = grid.getReplicas();
+
+      owners.getFirst().leave();
+      grid.cluster.runUntil(
+          () ->
+              countPrimaries(owners.get(1)) + countPrimaries(owners.get(2)) >= PARTITION_COUNT - 1,
+          TIMEOUT);
+
+      assertEquals(
+          PARTITION_COUNT / 2,
+          Math.max(countPrimaries(owners.get(1)), countPrimaries(owners.get(2))));
+    }
+  }
+
+  private static long countPacketsInOneSecond(CounterCluster grid, SimulatedProcess process) {
+    long startCount = getStatistic(process, "transport_packets_received");
+    grid.cluster.runFor(Duration.ofSeconds(1));
+    return getStatistic(process, "transport_packets_received") - startCount;
+  }
+
   private static CounterCluster startCluster() {
     return new CounterCluster(1, 3, config -> config.setPartitionCount(PARTITION_COUNT));
   }

@@ -61,7 +61,7 @@ their epoch at about 80 ms. The longer outages came afterwards, from these:
 
 Each was seen in one or two runs; `docs/performance.md` has the three runs of the result. The leave still took 1.6 s in a
 profiled run, in which two hosts had restarted in the previous 16 s. Cold code remains the limit: a restarted process
-needs 40 to 50 ms for its first recovery, and seconds until it keeps up. An ahead-of-time cache (JEP 515) was not tried.
+needs 40 to 50 ms for its first recovery, and seconds until it keeps up.
 
 ## Where a write waits
 
@@ -79,3 +79,58 @@ queue to the callers, which take turns between partitions. The outages stayed at
 window with its neighbours. It was never committed. A fair queue at the primary, per caller and partition, was not built.
 
 Less inlining halves the compiler's time (`packed-run.md`), but did not shorten the outages: 122 to 517 ms against 140 to 472.
+
+## The graceful leave
+
+The leave had the worst gap to its target, although it needs no failure detection. `medium-faults.yaml` ends 4 s after its leave,
+which hid most of the cost. In `medium-leaves.yaml`, each leave cost 0.6 to 2.3 s of writes, and 4% of all reads for 10 s.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The runner pinned the old and the new owner to one core | `perf` showed both agents at 50% for exactly `leave_timeout`. The leaver polled, so its successor never caught up. | Only a host's busiest owner gets that core. One run: 95.5 and 96.1% local before, 98.0% after. |
+| All of the leaver's partitions went to its first backup | By reading. A failover already divided them. | They go to the backup with the fewest. Longest outage 228 against 460 ms, one run each. |
+| The successor became its host's relay with its first assignment | Its agent was 75 to 97% busy with snapshots, up to a third of that in the interpreter | It leaves that role to a sibling for 8 s or more. See below. |
+| C2's type speculation ignores `PerMethodTrapLimit` | `-Xlog:deoptimization`: the first forwarded read or new primary discarded the read and frame code, in most of the 24 processes | `-XX:-UseTypeSpeculation`. See below. |
+
+**Wrong guess:** every earlier section blames the successor's cold code alone. The first row was the largest cause.
+
+Each step by itself, in `medium-faults.yaml`: three rounds of four runs, on a slow machine (26 to 27 cores). Each row adds to the one above.
+
+| Step | Local reads, % | Update p99, ms | Longest outage for writes, ms |
+| --- | --- | --- | --- |
+| The first two changes | 96.3; 95.5; 97.0 | 923; 2,230; 367 | 1,510; 5,620; 723 |
+| No type speculation | 97.3; 97.0; 97.2 | 430; 944; 275 | 590; 845; 518 |
+| A new owner does not relay | 97.4; 97.2; 97.6 | 960; 468; 191 | 946; 593; 245 |
+| An ahead-of-time cache (JEP 515), recorded by an owner in that scenario | 97.7; 97.6; 97.9 | 275; 495; 292 | 415; 662; 271 |
+
+The runner does not use the cache, because each build would need a training run. The manual describes it. The 5,620 ms were a
+second host's crash while the backups lost in the first were still being rebuilt.
+
+Without faults, type speculation makes no difference beyond the range: in `medium.yaml`, read p50 was 0.44, 0.38 and 0.36 us with it,
+and 0.30, 0.44 and 0.36 us without. Local reads were 99.70, 99.86 and 99.68%, against 99.88, 99.01 and 99.78%.
+
+All four changes together, in `medium-leaves.yaml`, alternately on an idle machine:
+
+| | `ddc21fc`, also without [relief of saturated owners](saturation.md) | `eb71809` |
+| --- | --- | --- |
+| Local reads | 91.1; 91.8; 92.3% | 98.7; 98.8; 99.0% |
+| Update p99 | over 1% refused; 2,820; 1,350 ms | 28.8; 32.6; 14.5 ms |
+| Updates not applied | 468,872; 115,341; 42,480 | 0; 0; 0 |
+| Failovers | 8; 3; 1 | 0; 0; 0 |
+| Unwritable, nine leaves | 1,040 ms (349-2,710) | 138 ms (50-256) |
+
+### Tried and dropped
+
+Neither was committed.
+
+- **Paced handoffs straight to the sibling**, so that the leaver serves for longer and no backup is loaded. One run: 96.9% local
+  against 98.2%, and outages of 167 to 486 ms against 144 to 228.
+- **The lightest partitions move first**, to warm the successor up for the hot one. Update p99 in `medium-faults.yaml` was 1,790, 944 and
+  304 ms, against 336, 234 and 242 in the order of their ids.
+
+### What a leave still costs
+
+A build that logged every gap of over 40 ms, one run. No handoff took over 63 ms, and most under 30. Most longer gaps were in
+the successor's own calls, to all 60 partitions: its agent loads snapshots on the core of its load thread, at a higher priority.
+The others followed the hot partition to the cold successor. Growing the tables takes about an eighth of that agent's time;
+snapshots do not carry a row count with which to size them.

@@ -102,3 +102,8 @@ partitions. [Owners now report saturation itself](saturation.md).
 The runner gave each load thread a niceness of 15. Such a thread needed up to 105 ms to reach a safepoint on a busy core, and
 the owner's agent waited there for it, beyond its lease. An owner's agent has a core of its own, so its load thread now keeps the
 normal priority. With forced ZGC cycles, one run each, that took the failovers from 10 to none, and no owner's safepoint reached 10 ms.
+
+That did not end them. The next 30-minute run had 20 failovers in two of its allocating minutes. A run of six minutes with
+`-Xlog:safepoint` had 15, and three owners needed 51, 104 and 168 ms to reach a safepoint, all within 4 s, with 29 of 32 cores busy.
+The allocating thread and the other background threads still have a niceness of 10. A pause beyond the lease is a reason for a
+failover, so the grid was not changed.

@@ -208,3 +208,13 @@ reading, which found no defect.
 
 `PhaseFiguresTest` no longer expects a merged report to omit the latencies of each minute, because the machines' outputs now
 carry them. The replacement had a second review. Accepted.
+
+## Review of the handover changes
+
+| Finding | Change |
+| --- | --- |
+| Since a vote waits for a confirmed admission, a new cluster could acknowledge an update with two voters. A crash of the coordinator in the next 2 ms left no coordinator, in 14 of 60 seeds. | The first epoch waits for three voters. `ClusterCreationTest` |
+| A leave preferred the backup with the fewest primary roles, which is the one that was just relieved | Slow and saturated backups come last. Its test then showed that new targets also refilled that owner; such handoffs now wait for the backoff. A failover still goes by the count alone. |
+| An owner's shifts were dropped when its host was also judged slow | They outlast that. Both have a case in `PrimaryShifterTest`. |
+| `pausedSubscriberDelaysNoWriterAndIsNotBufferedFor` failed. It needs a ring lap, and wrote 261,120 bytes to a ring of 262,144, where it had written 266,392. | The test was wrong: it lapped in 3 of 30 variations. With 300 KB more, also timed, it laps in all. The second review found it as strict. |
+| The acceptance test drew a loopback address that ended in 255, which the JDK refuses to bind: one run in 256 | The last octet is fixed. |

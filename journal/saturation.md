@@ -60,7 +60,8 @@ about 12 primary changes a minute.
 
 ## What is left
 
-- Placement by load does not consult the backoff, so it may give partitions to an owner that was just relieved.
+- New targets, after a leave or a change of weights, refill a relieved owner if its backoff has ended, or if the present primary
+  is not among the partition's new replicas.
 - Shifts are not replicated. A new coordinator returns the partitions, and shifts them again.
 - A partition that saturates any owner, but takes under a quarter of its time in execution, can circulate. The backoff bounds the rate.
 - The slow process still applies every update to its own copy, so its own reads remain the least local.

@@ -100,6 +100,7 @@ final class ThreadPlacer {
     for (long scan = 0; ; scan++) {
       if (scan % SCANS_PER_NEW_THREAD_CHECK == 0) {
         placeNewThreads();
+        previousStatus = null; // The tick can change without the status.
       }
       ClusterStatus status = grid.getClusterStatus();
       if (!status.equals(previousStatus)) {

@@ -82,7 +82,7 @@ final class ClusterPlanner {
     boolean isUrgent = repairPartitions(assignments, failover, nowNs);
     failover.getSuspectedMemberIds().forEach(detector::addSuspicion);
     if (!isUrgent && !isAwaitingRestarts && !placement.getTargets().isEmpty()) {
-      migratePartitions(state, assignments, reports, nowNs);
+      migratePartitions(state, assignments, reports, voters, nowNs);
     }
     boolean isStopping = !isRestarted && isStopRequested(state);
     // A change of voters takes two commits, and may move the leadership: failover goes first.
@@ -131,9 +131,19 @@ final class ClusterPlanner {
   }
 
   private void migratePartitions(
-      ClusterState state, List<Assignment> assignments, ReportIndex reports, long nowNs) {
+      ClusterState state,
+      List<Assignment> assignments,
+      ReportIndex reports,
+      List<Voter> voters,
+      long nowNs) {
     MigrationPlanner migration =
-        new MigrationPlanner(state, assignments, detector, reports, handoffEndTimesNs);
+        new MigrationPlanner(
+            state,
+            assignments,
+            detector,
+            reports,
+            handoffEndTimesNs,
+            member -> placement.isAvoided(member, nowNs));
     for (int partitionId = 0; partitionId < assignments.size(); partitionId++) {
       Assignment assignment = assignments.get(partitionId);
       List<Long> target = placement.getTargets().get(partitionId);
@@ -146,10 +156,17 @@ final class ClusterPlanner {
             partitionId,
             migration.planStep(
                 partitionId, assignment, active, target, placement.isSettled(nowNs)));
-      } else if (placement.getHostCount() >= initialHostCount) {
+      } else if (canOpenFirstEpoch(voters)) {
         assignments.set(partitionId, migration.planFirstEpoch(target));
       }
     }
+  }
+
+  /** The first update must survive a crash of the coordinator, so the voters come first. */
+  private boolean canOpenFirstEpoch(List<Voter> voters) {
+    int hostCount = placement.getHostCount();
+    return hostCount >= initialHostCount
+        && voters.size() >= Math.min(VoterPlanner.SMALL_GROUP_SIZE, hostCount);
   }
 
   private List<Voter> planVoters(ClusterState state, List<Voter> voters, long nowNs) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ final class MigrationPlanner {
   private final FailureDetector detector;
   private final ReportIndex reports;
   private final Map<Long, Long> handoffEndTimesNs;
+  private final Predicate<Member> isAvoided;
   private final PrimaryCounts primaryCounts;
   private final Long2LongHashMap outgoingCopyCounts = new Long2LongHashMap(0);
   private final Long2LongHashMap incomingCopyCounts = new Long2LongHashMap(0);
@@ -33,7 +35,9 @@ final class MigrationPlanner {
       List<Assignment> assignments,
       FailureDetector detector,
       ReportIndex reports,
-      Map<Long, Long> handoffEndTimesNs) {
+      Map<Long, Long> handoffEndTimesNs,
+      Predicate<Member> isAvoided) {
+    this.isAvoided = isAvoided;
     this.handoffEndTimesNs = handoffEndTimesNs;
     this.state = state;
     this.detector = detector;
@@ -142,7 +146,9 @@ final class MigrationPlanner {
           target.stream()
               .filter(member -> active.hasBackup(member.memberId()))
               .filter(member -> isReady(partitionId, active, member))
-              .min(Comparator.comparingLong(member -> primaryCounts.getCount(member.nodeId())))
+              .min(
+                  Comparator.comparing(isAvoided::test)
+                      .thenComparingLong(member -> primaryCounts.getCount(member.nodeId())))
               .orElse(null);
       if (backup != null) {
         return keepPrimary(backup, target);

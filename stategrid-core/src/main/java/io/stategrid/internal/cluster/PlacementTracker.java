@@ -44,6 +44,11 @@ final class PlacementTracker {
     return layout.partitionWeights();
   }
 
+  /** Returns whether {@code member} is on a slow host, or was recently saturated. */
+  boolean isAvoided(Member member, long nowNs) {
+    return slowHosts.isAvoided(member.hostName()) || shifter.hasBackoff(member.nodeId(), nowNs);
+  }
+
   int getHostCount() {
     return layout.ownersByHost().size();
   }

@@ -34,8 +34,11 @@ final class PrimaryShifter {
 
   /** A backup that is the primary in place of {@code ownerNodeId}. */
   private record Shift(long ownerNodeId, long primaryNodeId) {
-    boolean appliesTo(List<Long> target) {
-      return target.getFirst() == ownerNodeId && target.contains(primaryNodeId);
+    /** An owner on a slow host is not first in its target, but will be again. */
+    boolean appliesTo(List<Long> target, LongPredicate isHealthy) {
+      return target.containsAll(List.of(ownerNodeId, primaryNodeId))
+          && isHealthy.test(primaryNodeId)
+          && (target.getFirst() == ownerNodeId || !isHealthy.test(ownerNodeId));
     }
   }
 
@@ -74,14 +77,28 @@ final class PrimaryShifter {
         .entrySet()
         .removeIf(entry ->
             targets.isEmpty()
-                || !entry.getValue().appliesTo(targets.get(entry.getKey()))
-                || !isHealthy.test(entry.getValue().primaryNodeId()));
+                || !entry.getValue().appliesTo(targets.get(entry.getKey()), isHealthy));
+    deferHandoffs(state, isHealthy, nowNs);
     if (nowNs >= nextStepNs) {
       updateShifts(state, reports, isHealthy, nowNs);
     }
     return IntStream.range(0, targets.size())
         .mapToObj(id -> withPrimary(targets.get(id), getPrimaryNodeId(id)))
         .toList();
+  }
+
+  /** New targets even out the counts, and so would refill an owner that was just relieved. */
+  private void deferHandoffs(ClusterState state, LongPredicate isHealthy, long nowNs) {
+    for (int partitionId = 0; partitionId < targets.size(); partitionId++) {
+      List<Long> target = targets.get(partitionId);
+      ReplicaSet newest = state.assignments().get(partitionId).getNewest();
+      if (newest != null && hasBackoff(target.getFirst(), nowNs)) {
+        Shift shift = new Shift(target.getFirst(), newest.primary().nodeId());
+        if (shift.primaryNodeId() != shift.ownerNodeId() && shift.appliesTo(target, isHealthy)) {
+          shifts.putIfAbsent(partitionId, shift);
+        }
+      }
+    }
   }
 
   private void updateShifts(
@@ -95,7 +112,11 @@ final class PrimaryShifter {
     }
     LongPredicate isEligible = isHealthy.and(nodeId -> !hasBackoff(nodeId, nowNs));
     candidatesByOwner.values().forEach(owned -> relieveOwner(owned, state, reports, isEligible));
-    shifts.keySet().removeIf(id -> startReturn(id, state, reports, isEligible, nowNs));
+    shifts
+        .entrySet()
+        .removeIf(entry ->
+            startReturn(
+                entry.getKey(), entry.getValue().ownerNodeId(), state, reports, isEligible, nowNs));
   }
 
   /** Returns the node id of the primary that {@code partitionId} should have now. */
@@ -147,14 +168,17 @@ final class PrimaryShifter {
     }
   }
 
-  /** Returns whether a shifted partition goes back now, and if so delays its owner's next one. */
+  /**
+   * Returns whether a shifted partition goes back to {@code nodeId} now, and if so delays the next
+   * one.
+   */
   private boolean startReturn(
       int partitionId,
+      long nodeId,
       ClusterState state,
       ReportIndex reports,
       LongPredicate isEligible,
       long nowNs) {
-    long nodeId = targets.get(partitionId).getFirst();
     ReplicaSet active = state.assignments().get(partitionId).active();
     return active != null
         && findSuccessors(partitionId, active, reports, isEligible).contains(nodeId)
@@ -182,7 +206,7 @@ final class PrimaryShifter {
         .sum();
   }
 
-  private boolean hasBackoff(long nodeId, long nowNs) {
+  boolean hasBackoff(long nodeId, long nowNs) {
     SaturationBackoff backoff = backoffs.get(nodeId);
     return backoff != null && backoff.isActive(nowNs);
   }

@@ -19,7 +19,7 @@ final class VoterPlanner {
   /** Members that leave within this time of each other keep their roles for the next start. */
   static final long LEAVE_GRACE_NS = 200_000_000;
 
-  private static final int SMALL_GROUP_SIZE = 3;
+  static final int SMALL_GROUP_SIZE = 3;
   private static final int LARGE_GROUP_SIZE = 5;
   private static final int LARGE_GROUP_HOST_COUNT = 7;
 

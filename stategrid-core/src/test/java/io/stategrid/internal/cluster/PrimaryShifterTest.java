@@ -2,11 +2,13 @@ package io.stategrid.internal.cluster;
 
 import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.internal.cluster.FakeCluster.Node;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Four owners have six partitions each, at 1,000 updates/s. Durations are in simulated time. */
@@ -77,6 +79,33 @@ final class PrimaryShifterTest {
   }
 
   @Test
+  void shiftsOutlastAvoidanceOfSlowHost() {
+    owner.capacity = 3_500;
+    cluster.runFor(2_000);
+    cluster.transports.get(owner.address).isHostSlow = true;
+    cluster.waitUntil(() -> cluster.countPrimaries(owner) == 0, 10_000);
+
+    cluster.transports.get(owner.address).isHostSlow = false;
+    assertEquals(3, measurePeakPrimaryCount(30_000));
+  }
+
+  @Test
+  void leaveGivesNoPartitionToRelievedOwner() {
+    owner.capacity = 3_500;
+    cluster.runFor(2_000);
+    int partitionId =
+        IntStream.range(0, cluster.getNewestSets().size())
+            .filter(id -> cluster.countPrimaries(cluster.getPrimary(id)) == 6)
+            .findFirst()
+            .orElseThrow();
+    Node leaver = cluster.getPrimary(partitionId);
+
+    leaver.agent.requestLeave();
+    assertEquals(3, measurePeakPrimaryCount(3_000));
+    assertNotEquals(leaver, cluster.getPrimary(partitionId));
+  }
+
+  @Test
   void movesNothingToBusyBackups() {
     List<ReplicaSet> initialSets = cluster.getNewestSets();
     cluster.processes.forEach(process -> process.capacity = 7_000);
@@ -100,6 +129,15 @@ final class PrimaryShifterTest {
     cluster.waitUntilStable();
     long primaryCount = cluster.countPrimaries(owner);
     assertTrue(primaryCount <= 3, "primaryCount=" + primaryCount);
+  }
+
+  private long measurePeakPrimaryCount(int durationMs) {
+    long peakCount = 0;
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 20) {
+      cluster.runFor(20);
+      peakCount = Math.max(peakCount, cluster.countPrimaries(owner));
+    }
+    return peakCount;
   }
 
   private List<Set<Long>> getReplicaNodeIds() {

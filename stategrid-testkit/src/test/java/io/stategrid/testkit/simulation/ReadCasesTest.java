@@ -116,16 +116,13 @@ class ReadCasesTest {
       grid.cluster.startAll();
       SimulatedProcess writer = grid.getPrimary();
       long normalDurationNs = measureIncrementsNs(grid, writer, 1);
+      long normalWriteDurationNs = measureLargeWritesNs(grid, writer);
       long snapshotCount = getStatistic(subscriber, "copy_snapshots");
       subscriber.pause(TIMEOUT.toNanos());
 
       assertTrue(measureIncrementsNs(grid, writer, 10_001) <= normalDurationNs * 11 / 10);
       // Conflated increments may fit the host's ring of 256 KiB. These 300 KB do not.
-      Row<Counter> largeRow = newRow().setKey(KEY + 1);
-      largeRow.set(new Counter(1, "x".repeat(10_000)));
-      for (int i = 0; i < 30; i++) {
-        assertEquals(Outcome.APPLIED, writer.getClient().write(KEY, largeRow).outcome());
-      }
+      assertTrue(measureLargeWritesNs(grid, writer) <= normalWriteDurationNs * 11 / 10);
       subscriber.resume();
       grid.assertEveryCopyHolds(20_000);
       assertTrue(
@@ -297,6 +294,16 @@ class ReadCasesTest {
     long startTimeNs = grid.cluster.getScheduler().getNowNs();
     for (long value = first; value < first + 10_000; value += 200) {
       grid.assertAppliedInOrder(grid.submitIncrements(writer, 200), value);
+    }
+    return grid.cluster.getScheduler().getNowNs() - startTimeNs;
+  }
+
+  private static long measureLargeWritesNs(CounterCluster grid, SimulatedProcess writer) {
+    long startTimeNs = grid.cluster.getScheduler().getNowNs();
+    Row<Counter> row = newRow().setKey(KEY + 1);
+    row.set(new Counter(1, "x".repeat(10_000)));
+    for (int i = 0; i < 30; i++) {
+      assertEquals(Outcome.APPLIED, writer.getClient().write(KEY, row).outcome());
     }
     return grid.cluster.getScheduler().getNowNs() - startTimeNs;
   }

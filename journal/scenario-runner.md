@@ -130,3 +130,13 @@ A worker with 2M keys had 557 MiB of anonymous memory: 272 for the copy, 190 for
 20 live, and the rest for the JVM. 240 of them need 131 GiB. Heaps are no longer pre-touched in that case,
 which by calculation leaves about 410 MiB each, plus 1 GiB for replicas and 6 GiB of shared memory. Both
 compilers take about 11 s of CPU time per worker, or 80 s of all 32 cores, so the warm-up grows with it.
+
+## A worker that started late offered no load
+
+`runsSharesOfSeveralMachinesAndMergesThem` once checked 1,220 of 1,820 updates on 2 cores. Sixteen copies of that run, side by
+side on 2 cores each, fell short in 35 of 64 cases.
+
+| Cause | Change | Runs that fell short |
+| --- | --- | --- |
+| Every worker skipped the calls that were due before its loop began, and did not count them as offered | Only a worker that starts during the load skips any | 7 of 32, now reported as dropped |
+| A machine with one process pinned its load thread and lowered its priority. The other JVMs then starved it for over 5 s. | That layout needs 4 cores | 0 of 32 |

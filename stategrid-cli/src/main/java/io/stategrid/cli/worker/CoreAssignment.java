@@ -31,6 +31,9 @@ public record CoreAssignment(
 
   private static final int MIN_PACKED_PROCESSES_PER_CORE = 2;
 
+  /** With fewer cores, the launcher and other processes can starve a pinned load thread. */
+  private static final int MIN_SHARED_CORE_COUNT = 4;
+
   /** Returns whether the machine is large, and yet has several workers for each core. */
   public static boolean isPacked(int processCount, int coreCount) {
     return coreCount >= MIN_PACKED_CORE_COUNT
@@ -52,7 +55,7 @@ public record CoreAssignment(
       int core = hostCount + index;
       return new CoreAssignment(core, index / processesPerHost, core, hostCount, List.of());
     }
-    if (hostCount == 1 && coreCount >= processCount) {
+    if (hostCount == 1 && coreCount >= Math.max(processCount, MIN_SHARED_CORE_COUNT)) {
       return new CoreAssignment(index, index, index, 0, List.of());
     }
     return isPacked(processCount, coreCount)

@@ -73,8 +73,7 @@ final class LoadLoop {
     periodNs = isBusySpin ? 0 : Math.max(computePeriodNs(spec), getTickShareNs(caller));
     partitionIds = caller.computePartitionIds();
     completionPoller = caller.updates().createPoller(this::onUpdateEnded);
-    // A process that starts during the load does not make up for the time before.
-    long beginNs = Math.max(0, System.nanoTime() - startNs);
+    long beginNs = spec.getSkippedLoadNs(startNs);
     random = new FastRandom(scenario.seed(), processIndex, beginNs);
     updateGenerator = new UpdateGenerator(scenario, caller.dataSet(), processIndex, beginNs);
     hasScheduledReads = readers.isLoadThreadReading();

@@ -23,7 +23,7 @@ final class ReaderThreads implements AutoCloseable {
   private static final long PERIOD_NS = 200_000;
 
   private final Caller caller;
-  private final int processIndex;
+  private final WorkerSpec spec;
   private final int readerCount;
   private final int shareCount;
   private final IntConsumer threadPlacement;
@@ -34,11 +34,12 @@ final class ReaderThreads implements AutoCloseable {
   ReaderThreads(
       WorkerSpec spec, Caller caller, @Nullable ThreadPlacer placer, int maxForwardedReads) {
     this.caller = caller;
-    processIndex = spec.processIndex();
+    this.spec = spec;
     double peakRate =
         spec.scenario().phases().stream()
             .mapToDouble(phase ->
-                phase.readsPerSecond() * LoadShares.getShare(spec.scenario(), phase, processIndex))
+                phase.readsPerSecond()
+                    * LoadShares.getShare(spec.scenario(), phase, spec.processIndex()))
             .max()
             .orElseThrow();
     int neededCount = (int) Math.ceil(peakRate / MAX_READS_PER_THREAD_SECOND);
@@ -65,7 +66,7 @@ final class ReaderThreads implements AutoCloseable {
   }
 
   ReadLoad.Share getLoadThreadShare() {
-    return new ReadLoad.Share(processIndex, readerCount, shareCount);
+    return new ReadLoad.Share(spec.processIndex(), readerCount, shareCount);
   }
 
   /** Starts the reads of {@code scenario}, whose first phase starts at {@code startNs}. */
@@ -115,8 +116,8 @@ final class ReaderThreads implements AutoCloseable {
       this.startNs = startNs;
       history = histories.get(index);
       pool = pools.get(index);
-      ReadLoad.Share share = new ReadLoad.Share(processIndex, index, shareCount);
-      long beginNs = Math.max(0, System.nanoTime() - startNs);
+      ReadLoad.Share share = new ReadLoad.Share(spec.processIndex(), index, shareCount);
+      long beginNs = spec.getSkippedLoadNs(startNs);
       load =
           new ReadLoad(
               scenario,

@@ -42,4 +42,12 @@ public record WorkerSpec(
     gridSettings.forEach(builder::set);
     return builder;
   }
+
+  /**
+   * Returns how much of a load that began at {@code startNs} this worker omits. Only one that
+   * started during the load omits any; for the others, a late start counts in the latency.
+   */
+  long getSkippedLoadNs(long startNs) {
+    return isRejoining ? Math.max(0, System.nanoTime() - startNs) : 0;
+  }
 }

@@ -35,6 +35,7 @@ class CoreAssignmentTest {
   void assignsNothingWithoutSpareCore() {
     assertNull(CoreAssignment.find(0, 6, 2, 9));
     assertNull(CoreAssignment.find(0, 4, 4, 3));
+    assertNull(CoreAssignment.find(0, 1, 1, 2));
   }
 
   @Test

@@ -108,6 +108,7 @@ second host's crash while the backups lost in the first were still being rebuilt
 
 Without faults, type speculation makes no difference beyond the range: in `medium.yaml`, read p50 was 0.44, 0.38 and 0.36 us with it,
 and 0.30, 0.44 and 0.36 us without. Local reads were 99.70, 99.86 and 99.68%, against 99.88, 99.01 and 99.78%.
+A cost of several percent is not excluded: read p99 was 1.02, 1.14 and 0.97 times that of `baseline` at `192847e`, and 1.14, 1.14 and 1.09 times at `0d0b913`.
 
 All four changes together, in `medium-leaves.yaml`, alternately on an idle machine:
 
@@ -134,3 +135,18 @@ A build that logged every gap of over 40 ms, one run. No handoff took over 63 ms
 the successor's own calls, to all 60 partitions: its agent loads snapshots on the core of its load thread, at a higher priority.
 The others followed the hot partition to the cold successor. Growing the tables takes about an eighth of that agent's time;
 snapshots do not carry a row count with which to size them.
+
+## Against `baseline`
+
+`medium-faults.yaml` at `192847e`, before the changes of the last section, alternately on an idle machine. 97.6, 97.7 and 97.8% of the reads
+were local, against 94.3, 96.6 and 96.4%.
+
+| Unwritable, ms | `192847e` | `baseline` |
+| --- | --- | --- |
+| Pause of the hot primary | 305; 150; 79 | 265; 306; 2,080 |
+| Kill of a backup | 242; 190; 159 | 3,430; 2,080; 278 |
+| Kill of the hot primary | 167; 142; 86 | 2,760; 219; 244 |
+| Isolation of its host | 120; 107; 82 | 317; 173; 188 |
+| Kill of its host | 417; 200; 114 | 429; 325; 235 |
+| Kill of the coordinator's host | 238; 187; 102 | 361; 232; 2,100 |
+| Graceful leave | 335; 1,010; 214 | 508; 567; 524 |

@@ -218,3 +218,6 @@ carry them. The replacement had a second review. Accepted.
 | An owner's shifts were dropped when its host was also judged slow | They outlast that. Both have a case in `PrimaryShifterTest`. |
 | `pausedSubscriberDelaysNoWriterAndIsNotBufferedFor` failed. It needs a ring lap, and wrote 261,120 bytes to a ring of 262,144, where it had written 266,392. | The test was wrong: it lapped in 3 of 30 variations. With 300 KB more, also timed, it laps in all. The second review found it as strict. |
 | The acceptance test drew a loopback address that ended in 255, which the JDK refuses to bind: one run in 256 | The last octet is fixed. |
+
+After these changes, at `0d0b913`, seeds 1401 and 1402 passed on 6 VMs with every fault from outside, as did 100,000 simulated seeds and
+5,000 with `--faults RESTARTS`.

@@ -114,3 +114,17 @@ The same command, three runs. Rates are in thousands.
 
 The last four rows give only the best peer. `baseline` had 1,770; 1,650; 1,880. In the second run, the closed loop had under
 99% local reads, so the rate is that of the search.
+
+## At commit `0d0b913`
+
+| Measure | StateGrid | Hazelcast | Coherence | Ignite |
+| --- | --- | --- | --- | --- |
+| Updates/s with copies | 2,130; 2,310; 2,500 | 155; 159; 207 | 161; 162; 160 | 98; 87; 71 |
+| Updates/s without copies | | 944; 1,000; 1,060 | 481; 510; 499 | 444; 411; 26 |
+| Hot key, updates/s | 1,130; 1,280; 1,320 | 350; 351; 340 | 148; 172; 183 | 154; 135; 134 |
+| Read p99, us | 2.77; 1.85; 1.58 | 1.81; 1.74; 1.61 | 1.26; 1.22; 1.25 | 9.02; 9.34; 9.54 |
+| Update p99 at the fixed rate, ms | 5.18; 3.19; 3.88 | 17; 10.8; 14.9 | 58; 52; 65 | 29; 47; 2.3 |
+| Stall after a kill, ms | 56; 57; 59 | 4,560; 6,140; 5,270 | 1,060; 952; 1,580 | 2,400; 2,060; 2,160 |
+| Updates applied twice, both clusters | 0 | 1,579; 5,744; 3,599 | 0 | 25; 164; 0 |
+
+`baseline` had 1,010; 1,740; 1,820. In its first run, the virtual CPUs waited 24 s for the host's.

@@ -226,3 +226,22 @@ and only 10 to 14% in the others, so the better steady phase cannot be credited 
   At 2 ms the median host uses 3.0 cores, and its agents wait over twice as long for one. The defaults stay.
 
 Simulator seeds 1 to 100,000 passed on the same VMs, in 33 to 101 s on each. Seed 5 passed with 1,000 processes.
+
+## With the relief of saturated owners
+
+Three runs of `full.yaml` each, on different sets of 60 VMs, so this is not a controlled comparison.
+
+| | `bb920c9` | `0d0b913` |
+| --- | --- | --- |
+| Steady local reads, % | 99.92; 99.91; 99.95 | 99.88; 99.86; 99.95 |
+| Steady update p99, ms | 90; 78; 79 | 89; 93; 84 |
+| Primary changes, steady | 0; 0; 1 | 1; 5; 0 |
+| Primary changes, with faults | 5; 15; 10 | 9; 11; 24 |
+| Outage after the pause, ms | 435; 888; 472 | 368; 318; 1,780 |
+| Outage after the crash, ms | 301; 242; 261 | 513; 328; 7,870 |
+
+Over 90% of the saturated windows came before the end of the warm-up. In the third run, the paused process's VM had all four cores
+busy, and that process loaded three snapshots. The five most saturated processes were all loading snapshots, and four of them opened 3 to 6
+epochs each. `bb920c9` had a similar outage of 7.3 s with a fixed release delay, but it is **not excluded that shifting
+primaries makes such outages likelier**. The logs give no reason for a handoff. The next step is to log it, and to alternate both
+commits on one set of VMs.

@@ -150,3 +150,10 @@ were local, against 94.3, 96.6 and 96.4%.
 | Kill of its host | 417; 200; 114 | 429; 325; 235 |
 | Kill of the coordinator's host | 238; 187; 102 | 361; 232; 2,100 |
 | Graceful leave | 335; 1,010; 214 | 508; 567; 524 |
+
+## On a disturbed machine
+
+Seven runs of `medium-faults.yaml` at `d59207c` lost 136 to 376 s of CPU time to other tenants, against at most 9 s in the runs above.
+Read p50 was 0.73 to 0.79 us instead of 0.48. They had no violation, but 82 to 88% local reads, outages of up to 14 s, and 0.57 to 1.66M
+updates that were not applied. One run of `ddc21fc` between them collapsed too: 86% local, 10.8 s, and 0.48M not applied. That is
+fewer failed updates than in any of the seven, so a regression when every owner is saturated is not excluded.

@@ -1,6 +1,7 @@
 package io.stategrid;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
  *     primary; 0 if all are current
  * @param hotKeys the most updated routing keys of the partitions that it serves, highest rate first
  * @param counters event counts and gauges, sorted by name
+ * @param problems the member's current problems, most severe first
  */
 public record MemberStatistics(
     long releaseDelayNs,
@@ -22,12 +24,14 @@ public record MemberStatistics(
     int readablePartitionCount,
     long copyLagNs,
     List<HotKey> hotKeys,
-    Map<String, Long> counters) {
+    Map<String, Long> counters,
+    List<MemberProblem> problems) {
   private static final String SLOW_CALLS_PREFIX = "slow_processor_calls.";
 
   public MemberStatistics {
     hotKeys = List.copyOf(hotKeys);
     counters = Collections.unmodifiableMap(new TreeMap<>(counters));
+    problems = problems.stream().sorted(Comparator.comparing(MemberProblem::severity)).toList();
   }
 
   /** Returns the number of reads that this member has sent to a primary. */

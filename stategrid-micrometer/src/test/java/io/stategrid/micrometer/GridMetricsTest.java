@@ -93,7 +93,7 @@ class GridMetricsTest {
                     false,
                     false)),
             List.of(new PartitionInfo(0, 1, 2, List.of(), false, false, text)));
-    MemberStatistics statistics = new MemberStatistics(-1, 0, 0, 0, List.of(), Map.of());
+    MemberStatistics statistics = new MemberStatistics(-1, 0, 0, 0, List.of(), Map.of(), List.of());
     try (GridMetrics metrics = new GridMetrics(() -> status, () -> statistics, registry)) {
       metrics.refreshMeters();
       String label = "\"a\\\"} 1\\nfake_metric{b=\\\"\\\\\"";

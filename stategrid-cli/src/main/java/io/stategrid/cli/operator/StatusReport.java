@@ -5,6 +5,7 @@ import static io.stategrid.internal.config.SettingParser.formatAddress;
 import io.stategrid.ClusterStatus;
 import io.stategrid.HotKey;
 import io.stategrid.MemberInfo;
+import io.stategrid.MemberProblem;
 import io.stategrid.MemberStatistics;
 import io.stategrid.PartitionInfo;
 import io.stategrid.internal.cluster.OperatorView;
@@ -60,7 +61,8 @@ record StatusReport(
       long refusedReadCount,
       List<HotKey> hotKeys,
       Map<String, Long> slowProcessorCalls,
-      Map<String, Long> counters) {
+      Map<String, Long> counters,
+      List<MemberProblem> problems) {
     static Figures copyOf(MemberStatistics statistics) {
       return new Figures(
           statistics.primaryPartitionCount(),
@@ -71,7 +73,8 @@ record StatusReport(
           statistics.getRefusedReadCount(),
           statistics.hotKeys(),
           statistics.getSlowCallCounts(),
-          statistics.counters());
+          statistics.counters(),
+          statistics.problems());
     }
   }
 

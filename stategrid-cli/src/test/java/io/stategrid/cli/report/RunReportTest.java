@@ -163,7 +163,7 @@ class RunReportTest {
         0,
         timeline,
         new ProcessSampler(
-            () -> new MemberStatistics(-1, 0, 0, 0, List.of(), Map.of()), directory));
+            () -> new MemberStatistics(-1, 0, 0, 0, List.of(), Map.of(), List.of()), directory));
   }
 
   private void recordUpdate(

@@ -181,7 +181,8 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
         subscriber.getReadableCount(),
         localReader.getMaxLagNs(context.getNowNs()),
         runner.getHotKeys(),
-        counters);
+        counters,
+        context.collectProblems());
   }
 
   // Any thread may call the methods from here to getPartitionId.

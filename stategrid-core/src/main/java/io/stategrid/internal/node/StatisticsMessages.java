@@ -1,6 +1,9 @@
 package io.stategrid.internal.node;
 
 import io.stategrid.HotKey;
+import io.stategrid.MemberProblem;
+import io.stategrid.MemberProblem.Kind;
+import io.stategrid.MemberProblem.Severity;
 import io.stategrid.MemberStatistics;
 import io.stategrid.internal.consensus.WireReader;
 import io.stategrid.internal.consensus.WireWriter;
@@ -23,7 +26,13 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class StatisticsMessages {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final List<Kind> KINDS = List.of(Kind.values());
+  private static final List<Severity> SEVERITIES = List.of(Severity.values());
+
+  // A reply must fit in one message, however many problems there are.
+  private static final int MAX_PROBLEM_COUNT = 16;
+  private static final int MAX_PROBLEM_MESSAGE_LENGTH = 800;
 
   private StatisticsMessages() {}
 
@@ -51,7 +60,10 @@ public final class StatisticsMessages {
             key -> writer.writeLong(key.routingKey()).writeVarint(key.updatesPerSecond()))
         .writeList(
             List.copyOf(statistics.counters().entrySet()),
-            counter -> writer.writeString(counter.getKey()).writeVarint(counter.getValue()));
+            counter -> writer.writeString(counter.getKey()).writeVarint(counter.getValue()))
+        .writeList(
+            statistics.problems().stream().limit(MAX_PROBLEM_COUNT).toList(),
+            problem -> writeProblem(writer, problem));
     sendMessage(transport, address, writer);
   }
 
@@ -75,7 +87,18 @@ public final class StatisticsMessages {
         reader.readInt(),
         reader.readVarint(),
         reader.readList(() -> new HotKey(reader.readLong(), reader.readVarint())),
-        readCounters(reader));
+        readCounters(reader),
+        reader.readList(() ->
+            new MemberProblem(
+                reader.readChoice(KINDS), reader.readChoice(SEVERITIES), reader.readString())));
+  }
+
+  private static void writeProblem(WireWriter writer, MemberProblem problem) {
+    String message = problem.message();
+    writer
+        .writeVarint(KINDS.indexOf(problem.kind()))
+        .writeVarint(SEVERITIES.indexOf(problem.severity()))
+        .writeString(message.substring(0, Math.min(message.length(), MAX_PROBLEM_MESSAGE_LENGTH)));
   }
 
   private static Map<String, Long> readCounters(WireReader reader) {

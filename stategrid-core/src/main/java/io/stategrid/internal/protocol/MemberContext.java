@@ -1,11 +1,14 @@
 package io.stategrid.internal.protocol;
 
 import io.stategrid.GridConfig;
+import io.stategrid.MemberProblem;
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.transport.Transport;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,7 @@ public final class MemberContext {
   private final Transport transport;
   private final MessageWriter writer;
   private final long[] counters = new long[Counter.values().length];
+  private final List<ProblemSource> problemSources = new ArrayList<>();
   private final long startTimeNs;
   private long nowNs;
   private long runTimeNs;
@@ -128,6 +132,18 @@ public final class MemberContext {
           "dropped a malformed message from member %x: %s"
               .formatted(sourceMemberId, exception.getMessage()));
     }
+  }
+
+  /** Includes the problems of {@code source} in this member's statistics, until it closes. */
+  public void addProblemSource(ProblemSource source) {
+    problemSources.add(source);
+  }
+
+  /** Returns the current problems of every source. */
+  public List<MemberProblem> collectProblems() {
+    List<MemberProblem> problems = new ArrayList<>();
+    problemSources.forEach(source -> source.collectProblems(problems::add));
+    return problems;
   }
 
   public void increment(Counter counter) {

@@ -25,9 +25,13 @@ import org.jspecify.annotations.Nullable;
  *        16  value length i32
  *        20  value, then padding
  * </pre>
+ *
+ * <p>Every release reads these files first and refuses a version that it does not know, so the
+ * version stands for all formats of the directory. Raise it when any of them changes.
  */
 final class MirroredFile implements Closeable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int MIN_FORMAT_VERSION = 1;
   private static final int VERSION_OFFSET = 4;
   private static final int SEQUENCE_OFFSET = 8;
   private static final int LENGTH_OFFSET = 16;
@@ -40,6 +44,7 @@ final class MirroredFile implements Closeable {
   private @Nullable ByteBuffer recoveredValue;
   private long sequenceNumber;
   private int syncedCopyIndex;
+  private boolean hasOlderVersion;
 
   private MirroredFile(DiskFile first, DiskFile second, boolean isNew) {
     this.copies = new DiskFile[] {first, second};
@@ -73,6 +78,11 @@ final class MirroredFile implements Closeable {
   /** Returns whether neither file existed. */
   boolean isNew() {
     return isNew;
+  }
+
+  /** Returns whether a copy had an older format version at the time of opening. */
+  boolean hasOlderVersion() {
+    return hasOlderVersion;
   }
 
   /** Returns the newest value at the time of opening, or null if no copy was valid. */
@@ -121,11 +131,12 @@ final class MirroredFile implements Closeable {
       return;
     }
     int version = content.getInt(VERSION_OFFSET);
-    if (version != FORMAT_VERSION) {
+    if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
       throw new GridException(
-          "file %s has formatVersion=%d, but this release reads only formatVersion=%d"
-              .formatted(fileName, version, FORMAT_VERSION));
+          "file %s has formatVersion=%d, but this release reads only versions %d to %d"
+              .formatted(fileName, version, MIN_FORMAT_VERSION, FORMAT_VERSION));
     }
+    hasOlderVersion |= version < FORMAT_VERSION;
     if (content.getLong(SEQUENCE_OFFSET) > sequenceNumber) {
       sequenceNumber = content.getLong(SEQUENCE_OFFSET);
       syncedCopyIndex = copyIndex;

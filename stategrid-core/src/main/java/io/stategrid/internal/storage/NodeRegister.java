@@ -65,13 +65,17 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
     newestRequest = new Request(0, recoveredValue);
   }
 
-  /** Saves a new identity or repairs a damaged copy, and starts the background worker. */
+  /**
+   * Saves a new identity, repairs a damaged copy or raises the format version, and starts the
+   * background worker. From then on, an older release refuses the directory.
+   */
   void start(Disk disk) throws IOException {
     try {
       writeRequest(newestRequest);
+      file.syncMirror();
     } catch (IOException e) {
       // On a full disk the shorter copy cannot grow. The worker repeats the repair.
-      if (!hasRecoveredIdentity()) {
+      if (!hasRecoveredIdentity() || file.hasOlderVersion()) {
         throw e;
       }
     }

@@ -86,12 +86,32 @@ class DataDirectoryTest {
   @ValueSource(strings = {"node-1", "manifest-0"})
   void refusesUnknownFormatVersion(String fileName) {
     machine.startProcess(config).close();
-    ByteBuffer emptyValue = MirroredFile.allocateBuffer(20).putInt(4, 2);
-    CRC32C checksum = new CRC32C();
-    checksum.update(emptyValue.slice(4, 16));
-    machine.editFile(fileName, f -> f.write(0, emptyValue.putInt(0, (int) checksum.getValue())));
+    setFormatVersion(3, fileName);
 
-    assertRefused(config, fileName + " has formatVersion=2");
+    assertRefused(config, fileName + " has formatVersion=3");
+  }
+
+  @Test
+  void raisesFormatVersionOfBothNodeFilesDurablyBeforeLogIsOpened() {
+    saveOneReplica(0);
+    setFormatVersion(1, "node-0", "node-1", "manifest-0", "manifest-1");
+
+    DataDirectory.open(config, machine.disk.open(), machine.random);
+    machine.disk.losePower();
+
+    assertEquals(2, readFile("node-0").getInt(4));
+    assertEquals(2, readFile("node-1").getInt(4));
+    assertEquals(7, machine.startProcess(config).getReplica(0).getLastIndex());
+  }
+
+  @Test
+  void refusesStartWhenFormatVersionCannotBeRaised() {
+    saveOneReplica(0);
+    setFormatVersion(1, "node-0", "node-1", "manifest-0", "manifest-1");
+    machine.editFile("node-0", file -> file.truncate(0));
+    machine.disk.setFull(true);
+
+    assertRefused(config, "No space left");
   }
 
   @Test
@@ -144,6 +164,27 @@ class DataDirectoryTest {
     try (StorageProcess process = machine.startProcess(config)) {
       process.attachReplica(new ModelReplica(partitionId, 1, 10, 7));
       process.waitUntilSaved();
+    }
+  }
+
+  private ByteBuffer readFile(String fileName) {
+    ByteBuffer content = MirroredFile.allocateBuffer(4096);
+    machine.editFile(fileName, file -> file.read(0, content));
+    return content.flip();
+  }
+
+  private void setFormatVersion(int formatVersion, String... fileNames) {
+    for (String fileName : fileNames) {
+      ByteBuffer content = readFile(fileName).putInt(4, formatVersion);
+      CRC32C checksum = new CRC32C();
+      checksum.update(content.slice(4, 16 + content.getInt(16)));
+      content.putInt(0, (int) checksum.getValue());
+      machine.editFile(
+          fileName,
+          file -> {
+            file.write(0, content);
+            file.sync();
+          });
     }
   }
 

@@ -4,6 +4,7 @@ import static io.stategrid.benchmarks.storage.RowReplica.ENTRY_LENGTH;
 
 import io.stategrid.Durability;
 import io.stategrid.GridConfig;
+import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.storage.DataDirectory;
 import io.stategrid.internal.storage.DurableRegister;
 import io.stategrid.internal.storage.NativeDisk;
@@ -114,7 +115,8 @@ public final class StorageBenchmark {
   private DataDirectory openDirectory() {
     return DataDirectory.open(
         config,
-        NativeDisk.open(config.getDataDirectory(), config.getSharedMemoryDirectory()),
+        NativeDisk.open(
+            config.getDataDirectory(), config.getSharedMemoryDirectory(), new FailureLatch()),
         random);
   }
 

@@ -3,6 +3,7 @@ package io.stategrid.internal.node;
 import io.stategrid.GridException;
 import io.stategrid.TerminationCause;
 import io.stategrid.internal.caller.GuardedThread;
+import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.platform.ThreadScheduling;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -23,6 +24,7 @@ final class AgentThread {
 
   private final Node node;
   private final CallbackExecutor callbacks;
+  private final FailureLatch failureLatch;
   private final IdlePolicy idlePolicy;
   private final Thread thread;
   private final ConcurrentLinkedQueue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -30,7 +32,8 @@ final class AgentThread {
   private final AtomicLong cycleCount = new AtomicLong();
   private volatile boolean isRunning = true;
 
-  AgentThread(Node node, CallbackExecutor callbacks) {
+  AgentThread(Node node, CallbackExecutor callbacks, FailureLatch failureLatch) {
+    this.failureLatch = failureLatch;
     this.callbacks = callbacks;
     this.node = node;
     idlePolicy = new IdlePolicy(node.getContext());
@@ -40,7 +43,11 @@ final class AgentThread {
   void start() {
     callbacks.start();
     thread.start();
-    Thread.ofPlatform().name("stategrid-watchdog").daemon().start(this::runWatchdog);
+    Thread.ofPlatform()
+        .name("stategrid-watchdog")
+        .daemon()
+        .uncaughtExceptionHandler(failureLatch)
+        .start(this::runWatchdog);
   }
 
   /**
@@ -93,6 +100,10 @@ final class AgentThread {
     try (node) {
       ThreadScheduling.requestShortTimeSlice();
       while (isRunning && !node.getClusterAgent().hasStopped()) {
+        Throwable failure = failureLatch.getFailure();
+        if (failure != null) {
+          throw failure;
+        }
         runDutyCycle();
       }
     } catch (Throwable failure) {

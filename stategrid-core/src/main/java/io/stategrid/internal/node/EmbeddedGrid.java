@@ -19,6 +19,7 @@ import io.stategrid.UpdateSession;
 import io.stategrid.VersionToken;
 import io.stategrid.internal.caller.GuardedThread;
 import io.stategrid.internal.cluster.ClusterAgent;
+import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.platform.Platform;
 import io.stategrid.internal.platform.Platforms;
 import java.time.Duration;
@@ -40,10 +41,10 @@ public final class EmbeddedGrid implements Grid {
   private final Object closeLock = new Object();
   private final CallbackExecutor callbacks = new CallbackExecutor();
 
-  private EmbeddedGrid(GridConfig config, Node node) {
+  private EmbeddedGrid(GridConfig config, Node node, FailureLatch failureLatch) {
     this.config = config;
     this.node = node;
-    agent = new AgentThread(node, callbacks);
+    agent = new AgentThread(node, callbacks, failureLatch);
     scanner = new BlockingScanner(config, node.getLocalReader(), agent::isAlive);
     updates = new FutureUpdates(node.getUpdateAgent(), callbacks, config.getUpdateTimeout());
   }
@@ -76,7 +77,7 @@ public final class EmbeddedGrid implements Grid {
       platform.disk().close();
       throw exception;
     }
-    EmbeddedGrid grid = new EmbeddedGrid(config, node);
+    EmbeddedGrid grid = new EmbeddedGrid(config, node, platform.failureLatch());
     grid.agent.start();
     return grid;
   }

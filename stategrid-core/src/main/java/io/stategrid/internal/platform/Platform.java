@@ -1,6 +1,7 @@
 package io.stategrid.internal.platform;
 
 import io.stategrid.internal.clock.Clock;
+import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.storage.Disk;
 import java.util.random.RandomGenerator;
 
@@ -8,6 +9,7 @@ import java.util.random.RandomGenerator;
  * Everything outside a member's own memory, so that the same protocol code runs in simulation.
  *
  * @param random for the agent thread only
+ * @param failureLatch where the threads of the platform and of the member report a fatal error
  * @param isSimulated whether to prefer small buffers, because many members share one JVM
  */
 public record Platform(
@@ -16,4 +18,5 @@ public record Platform(
     DatagramEndpoint endpoint,
     HostRings rings,
     Disk disk,
+    FailureLatch failureLatch,
     boolean isSimulated) {}

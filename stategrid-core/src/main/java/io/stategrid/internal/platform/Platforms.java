@@ -3,6 +3,7 @@ package io.stategrid.internal.platform;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.internal.config.JvmOptions;
+import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.storage.Disk;
 import io.stategrid.internal.storage.NativeDisk;
 import java.security.SecureRandom;
@@ -28,9 +29,13 @@ public final class Platforms {
       rings =
           new FileHostRings(
               config.getSharedMemoryDirectory(), config.getClusterName(), config.getHostName());
-      Disk disk = NativeDisk.open(config.getDataDirectory(), config.getSharedMemoryDirectory());
+      FailureLatch failureLatch = new FailureLatch();
+      Disk disk =
+          NativeDisk.open(
+              config.getDataDirectory(), config.getSharedMemoryDirectory(), failureLatch);
       SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
-      return new Platform(RawMonotonicClock.INSTANCE, random, endpoint, rings, disk, false);
+      return new Platform(
+          RawMonotonicClock.INSTANCE, random, endpoint, rings, disk, failureLatch, false);
     } catch (RuntimeException failure) {
       endpoint.close();
       if (rings != null) {

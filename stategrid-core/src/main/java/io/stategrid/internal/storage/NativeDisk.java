@@ -1,6 +1,7 @@
 package io.stategrid.internal.storage;
 
 import io.stategrid.GridException;
+import io.stategrid.internal.failure.FailureLatch;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
@@ -27,6 +28,7 @@ public final class NativeDisk implements Disk {
   private final Path sharedMemoryDirectory;
   private final long bootId;
   private final LockedFile directoryLock;
+  private final FailureLatch failureLatch;
   private final List<DiskWorker> workers = new ArrayList<>();
 
   /** Locked, so that a copy of the data directory cannot take over a running member's memory. */
@@ -35,7 +37,12 @@ public final class NativeDisk implements Disk {
   private boolean isClosed;
 
   private NativeDisk(
-      Path directory, Path sharedMemoryDirectory, long bootId, LockedFile directoryLock) {
+      Path directory,
+      Path sharedMemoryDirectory,
+      long bootId,
+      LockedFile directoryLock,
+      FailureLatch failureLatch) {
+    this.failureLatch = failureLatch;
     this.directory = directory;
     this.sharedMemoryDirectory = sharedMemoryDirectory;
     this.bootId = bootId;
@@ -47,7 +54,8 @@ public final class NativeDisk implements Disk {
    *
    * @throws GridException if it is inaccessible or another member uses it
    */
-  public static NativeDisk open(Path dataDirectory, Path sharedMemoryDirectory) {
+  public static NativeDisk open(
+      Path dataDirectory, Path sharedMemoryDirectory, FailureLatch failureLatch) {
     try {
       UUID bootId = UUID.fromString(Files.readString(BOOT_ID_PATH).strip());
       createDirectory(dataDirectory.toAbsolutePath());
@@ -61,7 +69,8 @@ public final class NativeDisk implements Disk {
           dataDirectory,
           sharedMemoryDirectory,
           bootId.getMostSignificantBits() ^ bootId.getLeastSignificantBits(),
-          lock);
+          lock,
+          failureLatch);
     } catch (IOException e) {
       throw new GridException("cannot open dataDirectory=%s: %s".formatted(dataDirectory, e), e);
     }
@@ -133,7 +142,7 @@ public final class NativeDisk implements Disk {
 
   @Override
   public DiskWorker startWorker(String name, DiskTask task) {
-    ThreadWorker worker = new ThreadWorker("stategrid-" + name, task);
+    ThreadWorker worker = new ThreadWorker("stategrid-" + name, task, failureLatch);
     workers.add(worker);
     worker.start();
     return worker;

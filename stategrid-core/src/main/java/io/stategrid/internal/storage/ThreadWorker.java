@@ -1,5 +1,6 @@
 package io.stategrid.internal.storage;
 
+import io.stategrid.internal.failure.FailureLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 
@@ -13,9 +14,14 @@ final class ThreadWorker implements DiskWorker {
 
   private volatile boolean isStopped;
 
-  ThreadWorker(String threadName, DiskTask task) {
+  ThreadWorker(String threadName, DiskTask task, FailureLatch failureLatch) {
     this.task = task;
-    this.thread = Thread.ofPlatform().name(threadName).daemon().unstarted(this::runSteps);
+    this.thread =
+        Thread.ofPlatform()
+            .name(threadName)
+            .daemon()
+            .uncaughtExceptionHandler(failureLatch)
+            .unstarted(this::runSteps);
   }
 
   void start() {

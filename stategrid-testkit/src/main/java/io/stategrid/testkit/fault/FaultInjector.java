@@ -47,6 +47,7 @@ public final class FaultInjector {
         new FaultyEndpoint(platform.endpoint(), this, clock, platform.random()),
         new FaultyRings(platform.rings(), this, clockOffsetNs),
         platform.disk(),
+        platform.failureLatch(),
         platform.isSimulated());
   }
 

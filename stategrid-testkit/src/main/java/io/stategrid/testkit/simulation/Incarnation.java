@@ -3,6 +3,7 @@ package io.stategrid.testkit.simulation;
 import io.stategrid.GridConfig;
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.cluster.ClusterAgent;
+import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.node.Node;
 import io.stategrid.internal.platform.Platform;
 import io.stategrid.internal.protocol.MessageType;
@@ -45,6 +46,7 @@ final class Incarnation {
                 new SimulatedEndpoint(cluster, process, this),
                 host.openRings(this),
                 process.getDisk().open(),
+                new FailureLatch(),
                 true));
     this.client = new SimulatedClient(cluster, node);
     this.messageHandler = node;

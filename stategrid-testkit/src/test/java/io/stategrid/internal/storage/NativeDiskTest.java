@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Durability;
 import io.stategrid.GridException;
+import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -123,7 +124,7 @@ class NativeDiskTest {
   private static StorageProcess startProcess(Path root, Durability durability) {
     return new StorageProcess(
         StorageProcess.createConfig(durability),
-        NativeDisk.open(root.resolve("data"), root.resolve("memory")),
+        NativeDisk.open(root.resolve("data"), root.resolve("memory"), new FailureLatch()),
         new SplittableRandom(),
         () -> {
           LockSupport.parkNanos(100_000);

@@ -3,6 +3,7 @@ package io.stategrid.testkit.fault;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.platform.DatagramEndpoint;
 import io.stategrid.internal.platform.FileHostRings;
 import io.stategrid.internal.platform.HostRings;
@@ -47,7 +48,8 @@ class FaultInjectorTest {
                 new SplittableRandom(1),
                 new UdpEndpoint(ANY_PORT),
                 new FileHostRings(directory, "test", "host"),
-                NativeDisk.open(directory.resolve("data"), directory),
+                NativeDisk.open(directory.resolve("data"), directory, new FailureLatch()),
+                new FailureLatch(),
                 false));
   }
 

@@ -145,6 +145,14 @@ public final class GridConfig {
     return getValue(Setting.MAX_STALENESS);
   }
 
+  /**
+   * Returns how long before its release time a read may show a committed update (default 0). Two
+   * processes differ by at most {@link #getMaxStaleness} plus this.
+   */
+  public Duration getMaxReadLead() {
+    return getValue(Setting.MAX_READ_LEAD);
+  }
+
   /** Returns the duration of a primary's lease, or null for adaptive. */
   public @Nullable Duration getLeaseDuration() {
     return findValue(values, Setting.LEASE_DURATION);
@@ -378,6 +386,10 @@ public final class GridConfig {
 
     public Builder setMaxStaleness(Duration maxStaleness) {
       return setValue(Setting.MAX_STALENESS, maxStaleness);
+    }
+
+    public Builder setMaxReadLead(Duration maxReadLead) {
+      return setValue(Setting.MAX_READ_LEAD, maxReadLead);
     }
 
     public Builder setLeaseDuration(@Nullable Duration leaseDuration) {

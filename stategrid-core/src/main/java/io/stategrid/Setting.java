@@ -72,6 +72,7 @@ record Setting<T>(
       defineDuration("release_delay", null, "0", "100ms");
   static final Setting<Duration> MAX_STALENESS =
       defineDuration("max_staleness", "1ms", "1us", "60s");
+  static final Setting<Duration> MAX_READ_LEAD = defineDuration("max_read_lead", "0", "0", "1s");
   static final Setting<Duration> LEASE_DURATION =
       defineDuration("lease_duration", null, "1ms", "1s");
   static final Setting<Duration> TICK_INTERVAL =
@@ -105,6 +106,7 @@ record Setting<T>(
           OWNERS_PER_HOST,
           RELEASE_DELAY,
           MAX_STALENESS,
+          MAX_READ_LEAD,
           LEASE_DURATION,
           TICK_INTERVAL,
           BUSY_SPIN,

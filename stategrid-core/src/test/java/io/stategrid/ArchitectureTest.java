@@ -12,6 +12,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.stategrid.internal.config.Capacities;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.NullMarked;
@@ -37,8 +38,7 @@ class ArchitectureTest {
           "caller.GuardedThread",
           "storage.Native",
           "storage.ThreadWorker",
-          // A compact pool, which the simulation uses, has a fixed hash seed and no thread.
-          "store.MemoryPool",
+          // Only a pool with huge pages, which the simulation does not use, has this thread.
           "store.PagePopulator");
 
   private static final Pattern SYSTEM_TIME_OR_RANDOMNESS =
@@ -88,6 +88,35 @@ class ArchitectureTest {
   @Test
   void protocolStartsNoThreadsAndNeverSleeps() {
     checkProtocolNeverAccesses(THREAD_CONTROL);
+  }
+
+  @Test
+  void onlySecretCheckTestsForLoopbackAddress() {
+    noClasses()
+        .that()
+        .doNotHaveFullyQualifiedName(GridConfig.class.getName())
+        .should()
+        .accessTargetWhere(matchMembers(Pattern.compile(".*\\.isLoopback(Address)?")))
+        .check(CLASSES);
+  }
+
+  @Test
+  void noClassBranchesOnSimulation() {
+    Pattern modeFlag = Pattern.compile("(?i).*(simulat|isCompact$|isLoopback|isTest).*");
+    List<String> violations =
+        CLASSES.stream()
+            .flatMap(type -> type.getMembers().stream())
+            .filter(member -> modeFlag.matcher(member.getName()).matches())
+            .map(Object::toString)
+            .toList();
+    assertEquals(List.of(), violations);
+    // A comparison with one of the presets would be such a flag.
+    noClasses()
+        .that()
+        .doNotHaveFullyQualifiedName(Capacities.class.getName())
+        .should()
+        .accessTargetWhere(matchMembers(Pattern.compile(".*\\.Capacities\\.(SMALL|STANDARD)")))
+        .check(CLASSES);
   }
 
   @Test

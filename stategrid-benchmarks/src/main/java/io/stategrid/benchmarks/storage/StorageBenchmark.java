@@ -4,6 +4,7 @@ import static io.stategrid.benchmarks.storage.RowReplica.ENTRY_LENGTH;
 
 import io.stategrid.Durability;
 import io.stategrid.GridConfig;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.storage.DataDirectory;
 import io.stategrid.internal.storage.DurableRegister;
@@ -117,11 +118,12 @@ public final class StorageBenchmark {
         config,
         NativeDisk.open(
             config.getDataDirectory(), config.getSharedMemoryDirectory(), new FailureLatch()),
-        random);
+        random,
+        Capacities.STANDARD);
   }
 
   private void runMember(int entriesPerCycle, long durationNs) {
-    try (MemoryPool memory = new MemoryPool(false);
+    try (MemoryPool memory = new MemoryPool(Capacities.STANDARD, 1);
         DataDirectory directory = openDirectory()) {
       ReplicaStorage storage =
           directory.openReplicaStorage(id -> new RowReplica(id, memory), replicas::add);
@@ -218,7 +220,7 @@ public final class StorageBenchmark {
   private void printRecovery() {
     List<RowReplica> recovered = new ArrayList<>();
     long startNs = System.nanoTime();
-    try (MemoryPool memory = new MemoryPool(false);
+    try (MemoryPool memory = new MemoryPool(Capacities.STANDARD, 1);
         DataDirectory directory = openDirectory()) {
       directory.openReplicaStorage(id -> new RowReplica(id, memory), recovered::add);
       long elapsedNs = System.nanoTime() - startNs;

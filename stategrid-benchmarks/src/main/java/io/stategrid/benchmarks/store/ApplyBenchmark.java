@@ -9,6 +9,7 @@ import io.stategrid.GridConfig;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.LogTail;
@@ -130,7 +131,7 @@ public final class ApplyBenchmark {
     for (int index = 0; index < arguments.length; index++) {
       settings[index] = Integer.parseInt(arguments[index]);
     }
-    try (MemoryPool pool = new MemoryPool(false)) {
+    try (MemoryPool pool = new MemoryPool(Capacities.STANDARD, 1)) {
       ApplyBenchmark benchmark = new ApplyBenchmark(pool, new LogMemory(pool), settings[2]);
       benchmark.loadPositions();
       for (int round = 0; round < settings[3]; round++) {

@@ -3,6 +3,7 @@ package io.stategrid.benchmarks.store;
 import static io.stategrid.benchmarks.store.RowWorkload.getPartitionId;
 import static io.stategrid.benchmarks.store.RowWorkload.getRoutingKey;
 
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.CopyRows;
 import io.stategrid.internal.store.MemoryPool;
@@ -75,7 +76,7 @@ public class CopyRowsBenchmark {
 
   @Setup
   public void loadCopy() {
-    pool = new MemoryPool(false);
+    pool = new MemoryPool(Capacities.STANDARD, 1);
     CopyMemory memory = new CopyMemory(pool);
     Arrays.setAll(partitions, _ -> new CopyRows(memory));
     RowWorkload workload = new RowWorkload(keyLength, valueLength);

@@ -1,5 +1,6 @@
 package io.stategrid.benchmarks.store;
 
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.internal.store.RowRecord;
@@ -30,7 +31,7 @@ public final class GrowthBenchmark {
 
   private static String insertRows(
       int rowCount, int partitionCount, int valueLength, long intervalNs) {
-    try (MemoryPool pool = new MemoryPool(false)) {
+    try (MemoryPool pool = new MemoryPool(Capacities.STANDARD, 1)) {
       ReplicaRows[] partitions = new ReplicaRows[partitionCount];
       Arrays.setAll(partitions, _ -> new ReplicaRows(pool));
       RowWorkload workload = new RowWorkload(0, valueLength);

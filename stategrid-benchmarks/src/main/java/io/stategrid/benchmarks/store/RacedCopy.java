@@ -1,5 +1,6 @@
 package io.stategrid.benchmarks.store;
 
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.CopyRows;
 import io.stategrid.internal.store.MemoryPool;
@@ -18,7 +19,7 @@ final class RacedCopy {
 
   private static final int NO_ANSWER = -1;
   private static final int TORN = -2;
-  private static final CopyMemory MEMORY = new CopyMemory(new MemoryPool(false));
+  private static final CopyMemory MEMORY = new CopyMemory(new MemoryPool(Capacities.STANDARD, 1));
   private static final RowData WRITTEN = new RowData();
   private static final UnsafeBuffer RECORD = new UnsafeBuffer(new byte[RowRecord.MAX_LENGTH]);
 

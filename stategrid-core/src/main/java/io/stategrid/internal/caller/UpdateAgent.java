@@ -5,6 +5,7 @@ import io.stategrid.Processor;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.Member;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
@@ -19,18 +20,8 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /** Takes the updates of all threads of this process, and routes their results back. */
 public final class UpdateAgent {
-  private static final int QUEUE_CAPACITY = 32_768;
-  private static final int COMPACT_QUEUE_CAPACITY = 256;
-
-  /**
-   * The request bytes of one duty cycle: a fraction of the ring to the relay. A burst that overran
-   * the ring would be lost as a whole, and so would each of its retries.
-   */
-  private static final int CYCLE_BUDGET_BYTES = 1 << 20;
-
-  private static final int COMPACT_CYCLE_BUDGET_BYTES = 48 << 10;
-
   private final MemberContext context;
+  private final int queueCapacity;
   private final int cycleBudgetBytes;
   private final SubmissionQueue<PendingUpdate> submissions;
   private final UpdateBatch batch = new UpdateBatch();
@@ -48,12 +39,14 @@ public final class UpdateAgent {
   private int firstPartitionId;
   private boolean isClosing;
 
-  public UpdateAgent(MemberContext context, StreamSubscriber subscriber, boolean isCompact) {
+  public UpdateAgent(
+      MemberContext context, StreamSubscriber subscriber, Capacities.Requests capacities) {
     this.context = context;
-    cycleBudgetBytes = isCompact ? COMPACT_CYCLE_BUDGET_BYTES : CYCLE_BUDGET_BYTES;
+    queueCapacity = capacities.queueCapacity();
+    cycleBudgetBytes = capacities.cycleBudgetBytes();
     submissions =
         new SubmissionQueue<>(
-            isCompact ? COMPACT_QUEUE_CAPACITY : QUEUE_CAPACITY,
+            queueCapacity,
             update -> {
               update.setFailure(Outcome.NOT_APPLIED, "the member has closed");
               update.deliver();
@@ -174,7 +167,7 @@ public final class UpdateAgent {
 
   private void takeSubmissions() {
     for (int count = 0;
-        count < QUEUE_CAPACITY && submissions.drain(batchAdder, UpdateBatch.CAPACITY) > 0;
+        count < queueCapacity && submissions.drain(batchAdder, UpdateBatch.CAPACITY) > 0;
         count += UpdateBatch.CAPACITY) {
       batch.prefetch();
       while (!batch.isEmpty()) {

@@ -1,4 +1,4 @@
-/** Parses the text forms of setting values, and checks the JVM options. */
+/** Parses setting values, checks the JVM options, and holds a member's capacities. */
 @NullMarked
 package io.stategrid.internal.config;
 

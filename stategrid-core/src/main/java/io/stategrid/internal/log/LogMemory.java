@@ -11,13 +11,6 @@ import org.jspecify.annotations.Nullable;
  * partition, so each tail covers about the same time span.
  */
 public final class LogMemory {
-  /** Any run of entries in one segment fits one message. */
-  public static final int SEGMENT_LENGTH = 56_000;
-
-  private static final int SEGMENT_BUDGET = 1200;
-  private static final int COMPACT_SEGMENT_LENGTH = 1024;
-  private static final int COMPACT_SEGMENT_BUDGET = 48;
-
   private final List<LogTail> logs = new ArrayList<>();
   private final ArrayDeque<LogSegment> freeSegments = new ArrayDeque<>();
   private final MemoryPool pool;
@@ -26,12 +19,11 @@ public final class LogMemory {
   private int usedSegmentCount;
   private long allocationCount;
 
-  /** Takes its segments from {@code pool}. With a compact one, tails are short. */
+  /** Takes its segments from {@code pool}. */
   public LogMemory(MemoryPool pool) {
     this.pool = pool;
-    boolean isCompact = pool.isCompact();
-    segmentLength = isCompact ? COMPACT_SEGMENT_LENGTH : SEGMENT_LENGTH;
-    segmentBudget = isCompact ? COMPACT_SEGMENT_BUDGET : SEGMENT_BUDGET;
+    segmentLength = pool.getCapacities().logSegmentLength();
+    segmentBudget = pool.getCapacities().logSegmentCount();
   }
 
   /** Creates the empty tail of a log that ends at {@code lastIndex}. */

@@ -74,8 +74,9 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   public Node(GridConfig config, Platform platform) {
     memberId = platform.random().nextLong(1, Long.MAX_VALUE);
     partitionCount = config.getPartitionCount();
-    directory = DataDirectory.open(config, platform.disk(), platform.random());
-    rowMemory = new MemoryPool(platform.isSimulated());
+    directory =
+        DataDirectory.open(config, platform.disk(), platform.random(), platform.capacities());
+    rowMemory = new MemoryPool(platform.capacities(), memberId);
     try {
       transport = new HostTransport(config, memberId, platform);
       transport.setBroadcastExpander(framePacker);
@@ -84,15 +85,13 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       runner = new ProcessorRunner(context);
       conflation = new ConflationPolicy(context);
       partitions = new PartitionAgent(context, directory, rowMemory, logMemory, runner, conflation);
-      boolean isLoopbackOnly =
-          !platform.isSimulated() && config.getBindAddress().getAddress().isLoopbackAddress();
-      localReader = new LocalReader(config, platform.clock(), isLoopbackOnly);
+      localReader = new LocalReader(config, platform.clock());
       subscriber = new StreamSubscriber(context, new CopyMemory(rowMemory), localReader);
-      updates = new UpdateAgent(context, subscriber, platform.isSimulated());
+      updates = new UpdateAgent(context, subscriber, platform.capacities().requests());
       primaryListener = updates::onNewPrimary;
       forwarder = new ReadForwarder(context, subscriber, localReader);
       listeners = new ListenerAgent(context, subscriber, localReader, conflation);
-      tickPolicy = new TickPolicy(config, transport, platform.isSimulated());
+      tickPolicy = new TickPolicy(config, transport, platform.capacities());
       reader = new MessageReader(partitionCount);
       cluster =
           new ClusterAgent(

@@ -2,6 +2,7 @@ package io.stategrid.internal.node;
 
 import io.stategrid.GridConfig;
 import io.stategrid.internal.cluster.Member;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.transport.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -12,15 +13,11 @@ import java.util.List;
  */
 final class TickPolicy {
   private static final long SPINNING_INTERVAL_NS = 100_000;
-  private static final long MIN_INTERVAL_NS = 250_000;
-  private static final long FEW_CORES_INTERVAL_NS = 2_000_000;
-  private static final long SIMULATED_INTERVAL_NS = 1_000_000;
   private static final long MAX_ROUND_TRIP_INTERVAL_NS = 2_000_000;
   private static final long MAX_INTERVAL_NS = 5_000_000;
   private static final long INTERVAL_PER_MEMBER_NS = 20_000;
   private static final long INTERVAL_PER_NEIGHBOUR_NS = 45_000;
   private static final int MAX_NEIGHBOUR_COUNT = 16;
-  private static final int FEW_CORES = 4;
 
   /** How often the relay and the other members receive, if that is more often than they tick. */
   private static final long RELAY_POLL_INTERVAL_NS = 1_000_000;
@@ -34,19 +31,11 @@ final class TickPolicy {
   private long nextTickNs = Long.MIN_VALUE;
   private long pollIntervalNs;
 
-  TickPolicy(GridConfig config, Transport transport, boolean isSimulated) {
+  TickPolicy(GridConfig config, Transport transport, Capacities capacities) {
     this.transport = transport;
     Duration fixed = config.getTickInterval();
     fixedIntervalNs = fixed == null ? 0 : fixed.toNanos();
-    if (config.isBusySpin()) {
-      minimumIntervalNs = SPINNING_INTERVAL_NS;
-    } else if (isSimulated) {
-      minimumIntervalNs = SIMULATED_INTERVAL_NS;
-    } else if (Runtime.getRuntime().availableProcessors() < FEW_CORES) {
-      minimumIntervalNs = FEW_CORES_INTERVAL_NS;
-    } else {
-      minimumIntervalNs = MIN_INTERVAL_NS;
-    }
+    minimumIntervalNs = config.isBusySpin() ? SPINNING_INTERVAL_NS : capacities.minTickIntervalNs();
   }
 
   void setMembers(List<Member> members) {

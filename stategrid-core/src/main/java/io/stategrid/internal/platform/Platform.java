@@ -1,6 +1,7 @@
 package io.stategrid.internal.platform;
 
 import io.stategrid.internal.clock.Clock;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.storage.Disk;
 import java.util.random.RandomGenerator;
@@ -10,7 +11,6 @@ import java.util.random.RandomGenerator;
  *
  * @param random for the agent thread only
  * @param failureLatch where the threads of the platform and of the member report a fatal error
- * @param isSimulated whether to prefer small buffers, because many members share one JVM
  */
 public record Platform(
     Clock clock,
@@ -19,4 +19,4 @@ public record Platform(
     HostRings rings,
     Disk disk,
     FailureLatch failureLatch,
-    boolean isSimulated) {}
+    Capacities capacities) {}

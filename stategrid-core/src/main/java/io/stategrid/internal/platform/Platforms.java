@@ -2,6 +2,7 @@ package io.stategrid.internal.platform;
 
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.config.JvmOptions;
 import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.storage.Disk;
@@ -35,7 +36,13 @@ public final class Platforms {
               config.getDataDirectory(), config.getSharedMemoryDirectory(), failureLatch);
       SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
       return new Platform(
-          RawMonotonicClock.INSTANCE, random, endpoint, rings, disk, failureLatch, false);
+          RawMonotonicClock.INSTANCE,
+          random,
+          endpoint,
+          rings,
+          disk,
+          failureLatch,
+          Capacities.selectForCoreCount(Runtime.getRuntime().availableProcessors()));
     } catch (RuntimeException failure) {
       endpoint.close();
       if (rings != null) {

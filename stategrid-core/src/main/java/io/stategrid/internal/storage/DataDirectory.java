@@ -3,6 +3,7 @@ package io.stategrid.internal.storage;
 import io.stategrid.Durability;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
+import io.stategrid.internal.config.Capacities;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -24,7 +25,11 @@ public final class DataDirectory implements AutoCloseable {
   private boolean isLogOpen;
 
   private DataDirectory(
-      GridConfig config, Disk disk, RandomGenerator random, Deque<Closeable> resources)
+      GridConfig config,
+      Disk disk,
+      RandomGenerator random,
+      Capacities capacities,
+      Deque<Closeable> resources)
       throws IOException {
     this.config = config;
     this.resources = resources;
@@ -34,7 +39,7 @@ public final class DataDirectory implements AutoCloseable {
     MirroredFile manifestFile = MirroredFile.open(disk, Manifest.FILE_NAME);
     resources.push(manifestFile);
     LogSettings settings =
-        LogSettings.create(config.getDurability() == Durability.FSYNC, disk.isSimulated());
+        LogSettings.create(config.getDurability() == Durability.FSYNC, capacities.diskLog());
     // The manifest is saved before a new identity, so an identity without a manifest is damage.
     recovery =
         new LogRecovery(disk, settings, manifestFile, !register.hasRecoveredIdentity(), random);
@@ -47,11 +52,12 @@ public final class DataDirectory implements AutoCloseable {
    *
    * @throws GridException if it is of another cluster or format version, or cannot be written
    */
-  public static DataDirectory open(GridConfig config, Disk disk, RandomGenerator random) {
+  public static DataDirectory open(
+      GridConfig config, Disk disk, RandomGenerator random, Capacities capacities) {
     Deque<Closeable> resources = new ArrayDeque<>();
     resources.push(disk::close);
     try {
-      return new DataDirectory(config, disk, random, resources);
+      return new DataDirectory(config, disk, random, capacities, resources);
     } catch (IOException | GridException e) {
       closeResources(config, resources);
       throw createOpenFailure(config, e);

@@ -15,9 +15,6 @@ public interface Disk extends AutoCloseable {
   /** Returns a value that changes whenever the machine loses its page cache. */
   long getBootId();
 
-  /** Returns whether to use small buffers and segments. */
-  boolean isSimulated();
-
   /** Returns the names of the directory's files in ascending order. */
   List<String> listFiles() throws IOException;
 

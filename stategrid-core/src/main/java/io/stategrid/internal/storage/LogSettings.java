@@ -1,17 +1,11 @@
 package io.stategrid.internal.storage;
 
-import java.util.concurrent.TimeUnit;
+import io.stategrid.internal.config.Capacities;
 
 /**
- * The log's sizes and intervals. journal/disk-log.md has the measurements behind them.
+ * The durability mode, and the sizes and intervals that {@link Capacities.DiskLog} describes.
  *
  * @param syncsBeforeSaving whether a record counts as saved only once it is synced
- * @param segmentLength the length of a segment file; part of the format
- * @param ringCapacity the length of the staging ring, a power of two
- * @param minCompactionLength the log length below which nothing is compacted
- * @param maxObsoleteLength the length of compacted but undeleted log at which appends are dropped
- * @param writeIntervalNs how often the ring is written to the segments
- * @param syncIntervalNs how often the segments and the manifest are synced
  */
 record LogSettings(
     boolean syncsBeforeSaving,
@@ -21,26 +15,15 @@ record LogSettings(
     long maxObsoleteLength,
     long writeIntervalNs,
     long syncIntervalNs) {
-  private static final long MILLISECOND_NS = TimeUnit.MILLISECONDS.toNanos(1);
-
-  static LogSettings create(boolean syncsBeforeSaving, boolean isSimulated) {
-    return isSimulated
-        ? new LogSettings(
-            syncsBeforeSaving,
-            8 << 10,
-            256 << 10,
-            32 << 10,
-            4 << 20,
-            2 * MILLISECOND_NS,
-            20 * MILLISECOND_NS)
-        : new LogSettings(
-            syncsBeforeSaving,
-            16 << 20,
-            32 << 20,
-            512 << 20,
-            2L << 30,
-            5 * MILLISECOND_NS,
-            100 * MILLISECOND_NS);
+  static LogSettings create(boolean syncsBeforeSaving, Capacities.DiskLog capacities) {
+    return new LogSettings(
+        syncsBeforeSaving,
+        capacities.segmentLength(),
+        capacities.ringCapacity(),
+        capacities.minCompactionLength(),
+        capacities.maxObsoleteLength(),
+        capacities.writeIntervalNs(),
+        capacities.syncIntervalNs());
   }
 
   /** Returns whether a record is saved as soon as it is in the ring, rather than when written. */

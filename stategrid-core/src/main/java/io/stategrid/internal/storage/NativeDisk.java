@@ -82,11 +82,6 @@ public final class NativeDisk implements Disk {
   }
 
   @Override
-  public boolean isSimulated() {
-    return false;
-  }
-
-  @Override
   public List<String> listFiles() throws IOException {
     try (Stream<Path> paths = Files.list(directory)) {
       return paths.map(path -> path.getFileName().toString()).sorted().toList();

@@ -1,8 +1,8 @@
 package io.stategrid.internal.store;
 
+import io.stategrid.internal.config.Capacities;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.Reference;
-import java.util.concurrent.ThreadLocalRandom;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -16,14 +16,10 @@ public final class MemoryPool implements AutoCloseable {
   /** The width of an offset into the pool. */
   static final int OFFSET_BITS = 36;
 
-  private static final long COMPACT_CAPACITY = 256L << 20;
-  private static final int SEGMENT_SPLIT_LENGTH = 64 << 10;
-  private static final int COMPACT_SEGMENT_SPLIT_LENGTH = 4 << 10;
-
   /** Covers the furthest load relative to a masked offset: the last entry of a directory. */
   private static final long GUARD_LENGTH = (long) Long.BYTES << RowTable.MAX_DEPTH;
 
-  private final boolean compact;
+  private final Capacities.Memory capacities;
   private final AnonymousMapping mapping;
   private final long baseAddress;
   private final long offsetMask;
@@ -36,21 +32,21 @@ public final class MemoryPool implements AutoCloseable {
   private volatile boolean closed;
 
   /**
-   * Reserves address space: 64 GiB, or 256 MiB if {@code compact}.
+   * Reserves address space.
    *
-   * @param compact for simulation: small pages and segments, no thread, and a fixed hash seed.
-   *     Otherwise the seed is random, so that no set of keys collides in every process.
+   * @param hashSeed should be random, so that no set of keys collides in every process
    */
-  public MemoryPool(boolean compact) {
-    long capacity = compact ? COMPACT_CAPACITY : 1L << OFFSET_BITS;
-    this.compact = compact;
-    mapping = new AnonymousMapping(capacity + GUARD_LENGTH, !compact);
+  public MemoryPool(Capacities capacities, long hashSeed) {
+    this.capacities = capacities.memory();
+    this.hashSeed = hashSeed;
+    long capacity = this.capacities.poolLength();
+    boolean usesHugePages = this.capacities.usesHugePages();
+    mapping = new AnonymousMapping(capacity + GUARD_LENGTH, usesHugePages);
     baseAddress = mapping.getAddress();
     offsetMask = capacity - Long.BYTES;
-    hashSeed = compact ? 0 : ThreadLocalRandom.current().nextLong();
     allocator = new BlockAllocator(baseAddress, capacity);
-    populator = compact ? null : new PagePopulator(mapping);
-    writer = new RowWriter(this, compact ? COMPACT_SEGMENT_SPLIT_LENGTH : SEGMENT_SPLIT_LENGTH);
+    populator = usesHugePages ? new PagePopulator(mapping) : null;
+    writer = new RowWriter(this, this.capacities.segmentSplitLength());
     writeBatch = new WriteBatch(this, writer);
   }
 
@@ -103,8 +99,8 @@ public final class MemoryPool implements AutoCloseable {
     }
   }
 
-  public boolean isCompact() {
-    return compact;
+  public Capacities.Memory getCapacities() {
+    return capacities;
   }
 
   long getHashSeed() {

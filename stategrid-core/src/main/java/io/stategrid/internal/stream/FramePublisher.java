@@ -7,8 +7,6 @@ import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.MessageWriter;
-import java.net.InetAddress;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Broadcasts the committed writes and closed timestamps of all partitions of a primary.
@@ -35,9 +33,7 @@ public final class FramePublisher {
   private final LogRange range = new LogRange();
   private final ChangeEncoder encoder = new ChangeEncoder();
   private final ConflationPolicy conflation;
-
-  /** Null on unencrypted loopback, where copying bytes costs less than packing them. */
-  private final @Nullable FramePacker packer;
+  private final FramePacker packer = new FramePacker();
 
   private boolean isHeartbeat;
   private boolean hasSections;
@@ -46,10 +42,6 @@ public final class FramePublisher {
     this.context = context;
     this.conflation = conflation;
     this.writer = new MessageWriter(context.getTransport());
-    InetAddress address = context.getConfig().getAdvertisedAddress().getAddress();
-    boolean isLoopback = address != null && address.isLoopbackAddress();
-    packer =
-        isLoopback && context.getConfig().getClusterSecret() == null ? null : new FramePacker();
   }
 
   public void beginFrame(boolean isHeartbeat) {
@@ -87,7 +79,7 @@ public final class FramePublisher {
 
   public void endFrame() {
     if (hasSections) {
-      packFrame();
+      packer.pack(writer);
       writer.broadcast();
     }
   }
@@ -102,14 +94,8 @@ public final class FramePublisher {
     log.read(previousIndex, limit, range);
     writer.putShort(partitionId).putInt(epoch).putInt(NOT_CLOSED);
     long lastIndex = encoder.writeSection(range, writer, false);
-    packFrame();
+    packer.pack(writer);
     writer.sendToHost(memberId);
     return lastIndex;
-  }
-
-  private void packFrame() {
-    if (packer != null) {
-      packer.pack(writer);
-    }
   }
 }

@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  * primary has closed that time.
  *
  * <p>{@code low} and {@code closed} only rise, but {@code high} falls when its bound tightens. That
- * matters only to a read that returned a version released after {@code low}. Such a read raises the
- * floor to that release time, so no later read of any thread returns an older version (I10). It may
- * be early, which only a slow link makes unavoidable. On a link that has been fast or is new, the
- * wide bound may come from a passing overload, and the read is refused instead.
+ * matters only to a read that finds a version released after {@code low}, whose release time may
+ * lie in the future. The read is refused unless that time is at most {@code low + max_read_lead}.
+ * Otherwise it raises the floor to that release time, so no later read of any thread returns an
+ * older version (I10).
  */
 public final class LocalReader {
   /** The share of the staleness limit that reads may use. The rest is slack. */
@@ -36,26 +36,17 @@ public final class LocalReader {
   private final TableFilter tableFilter;
   private final long stalenessNs;
   private final int partitionCount;
-  private final boolean isLoopbackOnly;
+  private final long maxLeadNs;
   private final AtomicReferenceArray<@Nullable CopyView> views;
 
   /** Dense, because every heartbeat invalidates these cache lines in every reading core. */
   private final AtomicLongArray closedTimestampsNs;
 
   public LocalReader(GridConfig config, Clock clock) {
-    this(config, clock, false);
-  }
-
-  /**
-   * Creates a reader.
-   *
-   * @param isLoopbackOnly whether all members are on this machine, so that no link is slow
-   */
-  public LocalReader(GridConfig config, Clock clock, boolean isLoopbackOnly) {
-    this.isLoopbackOnly = isLoopbackOnly;
     this.clock = clock;
     tableFilter = TableFilter.of(config);
     stalenessNs = config.getMaxStaleness().toNanos() / 100 * STALENESS_PERCENT;
+    maxLeadNs = config.getMaxReadLead().toNanos();
     partitionCount = config.getPartitionCount();
     views = new AtomicReferenceArray<>(partitionCount);
     closedTimestampsNs = new AtomicLongArray(partitionCount);
@@ -99,7 +90,8 @@ public final class LocalReader {
     }
     long nowNs = clock.getTimeNs();
     long closedNs = closedTimestampsNs.getAcquire(partitionId);
-    long settledNs = Math.max(Math.min(view.bounds.getLowNs(nowNs), closedNs), view.getFloorNs());
+    long lowNs = view.bounds.getLowNs(nowNs);
+    long settledNs = Math.max(Math.min(lowNs, closedNs), view.getFloorNs());
     long readTimeNs =
         Math.max(view.bounds.getHighNs(Math.min(nowNs, startNs)) - stalenessNs, settledNs);
     if (readTimeNs > closedNs) {
@@ -125,7 +117,7 @@ public final class LocalReader {
     }
     // The comparison with readTimeNs keeps garbage from a withdrawn view out of its floor.
     if (newestReleaseTimeNs > settledNs && newestReleaseTimeNs <= readTimeNs) {
-      if (isLoopbackOnly || !view.bounds.isSlowLink(stalenessNs / 2, nowNs)) {
+      if (newestReleaseTimeNs > lowNs + maxLeadNs) {
         return ReadStatus.STALE;
       }
       view.raiseFloor(newestReleaseTimeNs);

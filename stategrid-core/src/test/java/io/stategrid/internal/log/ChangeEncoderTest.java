@@ -3,6 +3,7 @@ package io.stategrid.internal.log;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.store.MemoryPool;
@@ -26,7 +27,7 @@ class ChangeEncoderTest {
   private record Write(String key, long version, long releaseTimeNs, String value) {}
 
   private final Random random = new Random(1);
-  private final LogTail log = new LogMemory(new MemoryPool(true)).createLog(0, 0);
+  private final LogTail log = new LogMemory(new MemoryPool(Capacities.SMALL, 0)).createLog(0, 0);
   private final ChangeEncoder encoder = new ChangeEncoder();
   private final MessageWriter writer = new MessageWriter(null);
   private final UnsafeBuffer entry = new UnsafeBuffer(new byte[LogEntry.MAX_LENGTH]);

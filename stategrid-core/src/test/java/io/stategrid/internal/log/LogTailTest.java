@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.store.MemoryPool;
@@ -12,7 +13,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class LogTailTest {
-  private final LogMemory memory = new LogMemory(new MemoryPool(true));
+  private final LogMemory memory = new LogMemory(new MemoryPool(Capacities.SMALL, 0));
   private final LogRange range = new LogRange();
 
   @Test

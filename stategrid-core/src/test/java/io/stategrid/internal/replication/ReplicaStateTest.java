@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.log.EntryKind;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.storage.SnapshotCursor;
@@ -25,7 +26,7 @@ class ReplicaStateTest {
   private static final int KEY_COUNT = 3000;
   private static final int CALLER_COUNT = 3;
 
-  private final MemoryPool memory = new MemoryPool(true);
+  private final MemoryPool memory = new MemoryPool(Capacities.SMALL, 0);
   private final long[] sequences = new long[CALLER_COUNT + 1];
 
   @AfterEach

@@ -5,6 +5,7 @@ import static io.stategrid.internal.store.TestRows.encodeRecord;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.store.TestRows.RowKey;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.AutoClose;
@@ -13,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CopyMemoryTest {
-  @AutoClose private final MemoryPool pool = new MemoryPool(false);
+  @AutoClose private final MemoryPool pool = new MemoryPool(Capacities.STANDARD, 1);
   private final CopyRows rows = new CopyRows(new CopyMemory(pool));
 
   @ParameterizedTest

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.store.TestRows.RowKey;
 import io.stategrid.internal.store.TestRows.ValueShape;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ class CopyRowsStressTest {
     this.keyCount = keyCount;
     List<Future<?>> readers = new ArrayList<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(READER_COUNT)) {
-      try (MemoryPool pool = new MemoryPool(compact)) {
+      try (MemoryPool pool = new MemoryPool(compact ? Capacities.SMALL : Capacities.STANDARD, 1)) {
         CopyMemory memory = new CopyMemory(pool);
         for (int index = 0; index < COPY_COUNT; index++) {
           copies.add(new Copy(memory));

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.store.TestRows.RowKey;
 import io.stategrid.internal.store.TestRows.ValueShape;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ class CopyRowsTest {
   private static final Version NEVER_WRITTEN = new Version(0, Long.MIN_VALUE, DELETE);
   private static final RowKey KEY = RowKey.ofLong(1);
 
-  private final MemoryPool pool = new MemoryPool(true);
+  private final MemoryPool pool = new MemoryPool(Capacities.SMALL, 0);
   private final CopyRows rows = new CopyRows(new CopyMemory(pool));
   private final Map<RowKey, List<Version>> histories = new HashMap<>();
   private final RowData row = new RowData();

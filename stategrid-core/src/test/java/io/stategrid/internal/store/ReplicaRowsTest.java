@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.store.TestRows.RowKey;
 import io.stategrid.internal.store.TestRows.ValueShape;
 import java.util.HashMap;
@@ -28,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ReplicaRowsTest {
   private record Version(long version, int valueLength) {}
 
-  private final MemoryPool pool = new MemoryPool(true);
+  private final MemoryPool pool = new MemoryPool(Capacities.SMALL, 0);
   private final ReplicaRows rows = new ReplicaRows(pool);
   private final Map<RowKey, Version> model = new HashMap<>();
   private final RowData row = new RowData();

@@ -7,6 +7,7 @@ import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.CopyRows;
@@ -27,13 +28,15 @@ class EarlyReadTest {
 
   @ParameterizedTest
   @CsvSource({
-    "4000000,1000,false,STALE",
-    "50000,60000,false,STALE",
-    "4000000,60000,false,PRESENT",
-    "4000000,60000,true,STALE"
+    "4000000,1000,0,STALE",
+    "50000,60000,0,STALE",
+    "4000000,60000,0,STALE",
+    "4000000,60000,5990us,STALE",
+    "4000000,60000,6010us,PRESENT",
+    "50000,60000,6010us,PRESENT"
   })
-  void isAnsweredOnlyOnLinkThatHasLongBeenSlow(
-      long firstDelayNs, long ageMs, boolean isLoopbackOnly, ReadStatus expected) {
+  void isAnsweredOnlyWithinMaxReadLead(
+      long firstDelayNs, long ageMs, String maxReadLead, ReadStatus expected) {
     long startNs = 1000 * MILLISECOND_NS;
     long nowNs = startNs + ageMs * MILLISECOND_NS;
     ClockBounds bounds = new ClockBounds();
@@ -43,18 +46,20 @@ class EarlyReadTest {
         GridConfig.builder()
             .setDataDirectory(Path.of("unused"))
             .setPartitionCount(1)
+            .set("max_read_lead", maxReadLead)
             .addTable(COUNTS)
             .build();
-    try (MemoryPool pool = new MemoryPool(true)) {
+    try (MemoryPool pool = new MemoryPool(Capacities.SMALL, 0)) {
       Row<Count> row = COUNTS.newRow().setKey(1);
       row.set(new Count(7));
       ExpandableArrayBuffer record = new ExpandableArrayBuffer();
       RowRecord.encode(((RowBuffer<?>) row).getData(), record, 0);
       CopyRows rows = new CopyRows(new CopyMemory(pool));
       pool.getWriteBatch().begin();
+      // The lower bound is 4 ms behind, so the row may be 6 ms from its release.
       rows.apply(0, record, 0, 1, nowNs + 2 * MILLISECOND_NS);
       pool.getWriteBatch().end();
-      LocalReader reader = new LocalReader(config, () -> nowNs, isLoopbackOnly);
+      LocalReader reader = new LocalReader(config, () -> nowNs);
       reader.setView(0, new CopyView(1, rows, bounds, 0, Long.MIN_VALUE));
       reader.setClosedTimestampNs(0, nowNs + 25 * MILLISECOND_NS);
 

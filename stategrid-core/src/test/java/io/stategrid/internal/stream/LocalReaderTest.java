@@ -8,6 +8,7 @@ import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.CopyRows;
@@ -37,7 +38,7 @@ class LocalReaderTest {
 
   public record Cell(long version) {}
 
-  private final MemoryPool pool = new MemoryPool(true);
+  private final MemoryPool pool = new MemoryPool(Capacities.SMALL, 0);
   private final CopyMemory memory = new CopyMemory(pool);
   private final RowBuffer<Cell> writtenRow = new RowBuffer<>(CELLS);
   private final UnsafeBuffer encodedRow = new UnsafeBuffer(new byte[64]);

@@ -4,6 +4,7 @@ import io.stategrid.GridConfig;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.log.ChangeEncoder;
 import io.stategrid.internal.log.EntryKind;
 import io.stategrid.internal.log.LogEntry;
@@ -48,7 +49,7 @@ final class ScriptedStream implements AutoCloseable {
   /** Runs once, between the next read's clock read and its row loads. */
   Runnable readerPause = () -> {};
 
-  private final MemoryPool pool = new MemoryPool(true);
+  private final MemoryPool pool = new MemoryPool(Capacities.SMALL, 0);
   private final LogTail log = new LogMemory(pool).createLog(0, 0);
   private final UnsafeBuffer entry = new UnsafeBuffer(new byte[LogEntry.MAX_LENGTH]);
   private final List<DirectBuffer> sentFrames = new ArrayList<>();

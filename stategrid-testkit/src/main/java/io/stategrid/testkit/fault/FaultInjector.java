@@ -48,7 +48,7 @@ public final class FaultInjector {
         new FaultyRings(platform.rings(), this, clockOffsetNs),
         platform.disk(),
         platform.failureLatch(),
-        platform.isSimulated());
+        platform.capacities());
   }
 
   /** Replaces the addresses from which, and those to which, every packet is dropped. */

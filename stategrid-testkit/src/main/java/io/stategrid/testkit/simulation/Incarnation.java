@@ -3,6 +3,7 @@ package io.stategrid.testkit.simulation;
 import io.stategrid.GridConfig;
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.cluster.ClusterAgent;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.node.Node;
 import io.stategrid.internal.platform.Platform;
@@ -47,7 +48,7 @@ final class Incarnation {
                 host.openRings(this),
                 process.getDisk().open(),
                 new FailureLatch(),
-                true));
+                Capacities.SMALL));
     this.client = new SimulatedClient(cluster, node);
     this.messageHandler = node;
     startThread(this::runDutyCycle);

@@ -40,11 +40,6 @@ final class SimulatedDiskSession implements Disk {
   }
 
   @Override
-  public boolean isSimulated() {
-    return true;
-  }
-
-  @Override
   public List<String> listFiles() throws IOException {
     beginOperation();
     return List.copyOf(disk.files.keySet());

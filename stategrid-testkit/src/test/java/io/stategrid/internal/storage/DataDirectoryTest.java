@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
+import io.stategrid.internal.config.Capacities;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -96,7 +97,7 @@ class DataDirectoryTest {
     saveOneReplica(0);
     setFormatVersion(1, "node-0", "node-1", "manifest-0", "manifest-1");
 
-    DataDirectory.open(config, machine.disk.open(), machine.random);
+    DataDirectory.open(config, machine.disk.open(), machine.random, Capacities.SMALL);
     machine.disk.losePower();
 
     assertEquals(2, readFile("node-0").getInt(4));

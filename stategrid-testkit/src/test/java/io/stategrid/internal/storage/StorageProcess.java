@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Durability;
 import io.stategrid.GridConfig;
+import io.stategrid.internal.config.Capacities;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,7 +31,12 @@ final class StorageProcess implements AutoCloseable {
    */
   StorageProcess(GridConfig config, Disk disk, RandomGenerator random, LongSupplier cycleStarter) {
     this.cycleStarter = cycleStarter;
-    directory = DataDirectory.open(config, disk, random);
+    directory =
+        DataDirectory.open(
+            config,
+            disk,
+            random,
+            disk instanceof NativeDisk ? Capacities.STANDARD : Capacities.SMALL);
     storage =
         directory.openReplicaStorage(
             ModelReplica::new, replica -> replicas.put(replica.getPartitionId(), replica));

@@ -3,6 +3,7 @@ package io.stategrid.testkit.fault;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.platform.DatagramEndpoint;
 import io.stategrid.internal.platform.FileHostRings;
@@ -50,7 +51,7 @@ class FaultInjectorTest {
                 new FileHostRings(directory, "test", "host"),
                 NativeDisk.open(directory.resolve("data"), directory, new FailureLatch()),
                 new FailureLatch(),
-                false));
+                Capacities.STANDARD));
   }
 
   @AfterEach

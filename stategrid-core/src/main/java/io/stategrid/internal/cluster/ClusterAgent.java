@@ -3,6 +3,7 @@ package io.stategrid.internal.cluster;
 import io.stategrid.ClusterStatus;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
+import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.cluster.ControlChannel.Message;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
@@ -292,7 +293,8 @@ public final class ClusterAgent {
         }
       }
       case HEARTBEAT, FORWARDED_HEARTBEAT ->
-          discovery.onHeartbeat(message, Heartbeat.read(body, reportCache), activeNs);
+          discovery.onHeartbeat(
+              message, Heartbeat.read(body, reportCache, Catalog.EMPTY), activeNs);
       case HEARTBEAT_REPLY ->
           discovery.onHeartbeatReply(message.clusterId(), HeartbeatReply.read(body), activeNs);
       case PROBE -> heartbeats.sendUrgently();

@@ -1,5 +1,7 @@
 package io.stategrid.internal.cluster;
 
+import io.stategrid.internal.catalog.Catalog;
+import io.stategrid.internal.catalog.CatalogCodec;
 import io.stategrid.internal.cluster.Assignment.LogPosition;
 import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.WireFormatException;
@@ -16,7 +18,7 @@ import org.agrona.collections.Long2LongHashMap;
  * broadcast omits. Numbers without a type are varints.
  *
  * <pre>
- * formatVersion u8 | clusterId i64 | requiredBackups
+ * formatVersion u8 | clusterId i64 | requiredBackups | catalog (absent in format version 2)
  * (1 | member identity)* | 0
  * (state | callerId) for each member
  * nextCallerId | isStopping u8 | isStopped u8 | falseSuspicionScore | count | weight*
@@ -39,12 +41,15 @@ record ClusterRecord(
     boolean isStopped,
     int falseSuspicionScore,
     List<Integer> partitionWeights) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+  private static final int OLDEST_FORMAT_VERSION = 2;
+  private static final List<Ownership> OWNERSHIPS = List.of(Ownership.values());
   private static final List<MemberState> MEMBER_STATES = List.of(MemberState.values());
 
   byte[] encode() {
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
     writer.writeLong(clusterId).writeVarint(state.requiredBackups());
+    CatalogCodec.write(writer, state.catalog());
     Long2LongHashMap references = new Long2LongHashMap(0);
     ProcessorSetCodec processorSets = new ProcessorSetCodec();
     for (Member member : state.members()) {
@@ -63,10 +68,22 @@ record ClusterRecord(
   }
 
   static ClusterRecord decode(Proposal proposal) {
+    return decode(proposal, Catalog.EMPTY);
+  }
+
+  /** Decodes a record, but not its catalog if that equals {@code knownCatalog}. */
+  static ClusterRecord decode(Proposal proposal, Catalog knownCatalog) {
     WireReader reader = new WireReader(proposal.value());
-    reader.readFormatVersion(FORMAT_VERSION);
+    int formatVersion = reader.readByte();
+    if (formatVersion < OLDEST_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
+      throw new WireFormatException(
+          "formatVersion=%d is not between %d and %d"
+              .formatted(formatVersion, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
+    }
+    boolean isOldestFormat = formatVersion == OLDEST_FORMAT_VERSION;
     long clusterId = reader.readLong();
     int requiredBackups = reader.readInt();
+    Catalog catalog = isOldestFormat ? Catalog.EMPTY : CatalogCodec.read(reader, knownCatalog);
     List<Member> members = new ArrayList<>();
     ProcessorSetCodec processorSets = new ProcessorSetCodec();
     while (reader.readBoolean()) {
@@ -91,7 +108,8 @@ record ClusterRecord(
     long version = proposal.ballot().version();
     return new ClusterRecord(
         clusterId,
-        new ClusterState(version, requiredBackups, isStopping, nextCallerId, members, assignments),
+        new ClusterState(
+            version, requiredBackups, isStopping, nextCallerId, members, assignments, catalog),
         isStopped,
         falseSuspicionScore,
         partitionWeights);
@@ -101,7 +119,8 @@ record ClusterRecord(
   static void writeIdentity(WireWriter writer, Member member, ProcessorSetCodec processorSets) {
     writer.writeLong(member.memberId()).writeLong(member.nodeId()).writeString(member.hostName());
     writer.writeLong(member.hostInstanceId()).writeAddress(member.address());
-    processorSets.write(writer.writeBoolean(member.ownPartitions()), member.processorIds());
+    processorSets.write(
+        writer.writeVarint(OWNERSHIPS.indexOf(member.ownership())), member.processorIds());
   }
 
   /** Returns a member that is up and has no caller id. */
@@ -113,7 +132,7 @@ record ClusterRecord(
         reader.readLong(),
         reader.readAddress(),
         0,
-        reader.readBoolean(),
+        reader.readChoice(OWNERSHIPS),
         processorSets.read(reader),
         MemberState.UP);
   }

@@ -1,5 +1,6 @@
 package io.stategrid.internal.cluster;
 
+import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.consensus.ReplicatedRegister;
 import java.util.List;
 import java.util.Objects;
@@ -7,7 +8,10 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** One immutable version of the member list and the partition table. Lookups do not allocate. */
+/**
+ * One immutable version of the member list, the partition table and the catalog. Lookups do not
+ * allocate.
+ */
 public final class ClusterState {
   private final long version;
   private final int requiredBackups;
@@ -15,6 +19,7 @@ public final class ClusterState {
   private final int nextCallerId;
   private final List<Member> members;
   private final List<Assignment> assignments;
+  private final Catalog catalog;
   private final Long2ObjectHashMap<Member> membersById = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<Member> membersByNodeId = new Long2ObjectHashMap<>();
   private final Int2ObjectHashMap<Member> membersByCallerId = new Int2ObjectHashMap<>();
@@ -26,13 +31,15 @@ public final class ClusterState {
       boolean isStopping,
       int nextCallerId,
       List<Member> members,
-      List<Assignment> assignments) {
+      List<Assignment> assignments,
+      Catalog catalog) {
     this.version = version;
     this.requiredBackups = requiredBackups;
     this.isStopping = isStopping;
     this.nextCallerId = nextCallerId;
     this.members = List.copyOf(members);
     this.assignments = List.copyOf(assignments);
+    this.catalog = catalog;
     for (Member member : members) {
       membersById.put(member.memberId(), member);
       membersByNodeId.put(member.nodeId(), member);
@@ -72,6 +79,11 @@ public final class ClusterState {
     return assignments;
   }
 
+  /** Returns the declarations of all members that have ever been admitted. */
+  public Catalog catalog() {
+    return catalog;
+  }
+
   /** Returns the member with {@code memberId}; null if it was removed or has restarted. */
   public @Nullable Member findMember(long memberId) {
     return membersById.get(memberId);
@@ -105,7 +117,13 @@ public final class ClusterState {
     return isNowStopping == isStopping && newAssignments.equals(assignments)
         ? this
         : new ClusterState(
-            version, requiredBackups, isNowStopping, nextCallerId, members, newAssignments);
+            version,
+            requiredBackups,
+            isNowStopping,
+            nextCallerId,
+            members,
+            newAssignments,
+            catalog);
   }
 
   /** Returns whether everything but the version is equal. */
@@ -114,7 +132,8 @@ public final class ClusterState {
         && isStopping == other.isStopping
         && nextCallerId == other.nextCallerId
         && members.equals(other.members)
-        && assignments.equals(other.assignments);
+        && assignments.equals(other.assignments)
+        && catalog.equals(other.catalog);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.stategrid.internal.cluster;
 
 import io.stategrid.GridConfig;
+import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.cluster.ControlChannel.Message;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
 import io.stategrid.internal.consensus.ReplicatedRegister;
@@ -87,7 +88,8 @@ final class Discovery {
       List<Assignment> table =
           Collections.nCopies(config.getPartitionCount(), Assignment.UNASSIGNED);
       ClusterState state =
-          new ClusterState(0, config.getRequiredBackups(), false, 1, List.of(), table);
+          new ClusterState(
+              0, config.getRequiredBackups(), false, 1, List.of(), table, Catalog.EMPTY);
       register.createGroup(
           new ClusterRecord(channel.getClusterId(), state, false, 0, List.of()).encode());
     }

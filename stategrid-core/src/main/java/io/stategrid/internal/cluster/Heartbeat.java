@@ -1,8 +1,11 @@
 package io.stategrid.internal.cluster;
 
+import io.stategrid.internal.catalog.Catalog;
+import io.stategrid.internal.catalog.JoinRequest;
 import io.stategrid.internal.consensus.WireReader;
 import io.stategrid.internal.consensus.WireWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a member tells the coordinator; also its request for discovery and admission. It
@@ -18,6 +21,7 @@ import java.util.List;
  * @param longestPauseNs from the sender's {@link PauseMeter}
  * @param flags a combination of this class's constants
  * @param reports the conditions of the sender's replicas
+ * @param joinRequest null unless the sender knows a coordinator and is not admitted
  */
 record Heartbeat(
     Member sender,
@@ -29,7 +33,8 @@ record Heartbeat(
     long unansweredNs,
     long longestPauseNs,
     int flags,
-    List<Report> reports) {
+    List<Report> reports,
+    @Nullable JoinRequest joinRequest) {
 
   static final int LEAVING = 1;
   static final int STOP_CLUSTER = 2;
@@ -60,9 +65,13 @@ record Heartbeat(
         .writeVarint(longestPauseNs)
         .writeByte(flags)
         .writeList(reports, report -> report.write(writer));
+    writer.writeBoolean(joinRequest != null);
+    if (joinRequest != null) {
+      joinRequest.write(writer);
+    }
   }
 
-  static Heartbeat read(WireReader reader, ReportCache reportCache) {
+  static Heartbeat read(WireReader reader, ReportCache reportCache, Catalog knownDeclarations) {
     Member sender = ClusterRecord.readIdentity(reader, new ProcessorSetCodec());
     int partitionCount = reader.readInt();
     return new Heartbeat(
@@ -75,6 +84,7 @@ record Heartbeat(
         reader.readVarint(),
         reader.readVarint(),
         reader.readByte(),
-        reader.readList(() -> Report.read(reader, partitionCount, reportCache)));
+        reader.readList(() -> Report.read(reader, partitionCount, reportCache)),
+        reader.readBoolean() ? JoinRequest.read(reader, knownDeclarations) : null);
   }
 }

@@ -240,7 +240,8 @@ final class HeartbeatSender {
         nowNs - firstUnansweredNs,
         pauseMeter.getLongestPauseNs(),
         flags | (needsState ? Heartbeat.NEEDS_STATE : 0),
-        collector.collectReports());
+        collector.collectReports(),
+        null);
   }
 
   /** Retries back off with the coordinator's silence, so that a long outage causes no storm. */

@@ -3,6 +3,7 @@ package io.stategrid.internal.cluster;
 import io.stategrid.ClusterStatus;
 import io.stategrid.GridConfig;
 import io.stategrid.PartitionInfo;
+import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.transport.Peer;
 import io.stategrid.internal.transport.Transport;
@@ -59,7 +60,8 @@ final class LocalView {
   /** Decodes {@code proposal}; one that is validated and then committed is decoded only once. */
   ClusterRecord decodeRecord(Proposal proposal) {
     if (lastDecoded == null || !lastDecoded.proposal().equals(proposal)) {
-      lastDecoded = new Snapshot(ClusterRecord.decode(proposal), proposal);
+      Catalog known = lastDecoded == null ? Catalog.EMPTY : lastDecoded.record().state().catalog();
+      lastDecoded = new Snapshot(ClusterRecord.decode(proposal, known), proposal);
     }
     return lastDecoded.record();
   }

@@ -15,8 +15,8 @@ import java.util.List;
  * @param hostInstanceId equal for processes that share rings and a clock
  * @param address where the member receives datagrams
  * @param callerId assigned at admission and never reused; 0 once the member has expired
- * @param ownPartitions whether the member may hold replicas
- * @param processorIds the sorted ids of its processors; empty unless {@code ownPartitions}
+ * @param ownership whether the member may hold replicas
+ * @param processorIds the sorted ids of its processors; empty with {@link Ownership#NONE}
  * @param state the coordinator's view of the member
  */
 public record Member(
@@ -26,7 +26,7 @@ public record Member(
     long hostInstanceId,
     InetSocketAddress address,
     int callerId,
-    boolean ownPartitions,
+    Ownership ownership,
     List<Integer> processorIds,
     MemberState state) {
 
@@ -39,11 +39,16 @@ public record Member(
         hostInstanceId,
         config.getAdvertisedAddress(),
         0,
-        config.isOwnPartitions(),
+        config.isOwnPartitions() ? Ownership.OWNER : Ownership.NONE,
         config.isOwnPartitions()
             ? config.getProcessors().stream().map(Processor::getId).sorted().toList()
             : List.of(),
         MemberState.UP);
+  }
+
+  /** Returns whether the member may be given replicas and a vote. */
+  public boolean ownPartitions() {
+    return ownership == Ownership.OWNER;
   }
 
   /** Returns whether the member is believed to be running, which includes a leaving member. */
@@ -65,6 +70,19 @@ public record Member(
     return new Voter(nodeId, memberId, address);
   }
 
+  Member withOwnership(Ownership newOwnership) {
+    return new Member(
+        memberId,
+        nodeId,
+        hostName,
+        hostInstanceId,
+        address,
+        callerId,
+        newOwnership,
+        processorIds,
+        state);
+  }
+
   Member withState(MemberState newState, int newCallerId) {
     return new Member(
         memberId,
@@ -73,7 +91,7 @@ public record Member(
         hostInstanceId,
         address,
         newCallerId,
-        ownPartitions,
+        ownership,
         processorIds,
         newState);
   }

@@ -42,7 +42,8 @@ final class MembershipPlanner {
         false,
         planner.nextCallerId,
         members,
-        state.assignments());
+        state.assignments(),
+        state.catalog());
   }
 
   private Member updateMember(Member member) {

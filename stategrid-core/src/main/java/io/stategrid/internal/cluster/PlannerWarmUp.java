@@ -1,5 +1,6 @@
 package io.stategrid.internal.cluster;
 
+import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.consensus.Voter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -33,10 +34,12 @@ final class PlannerWarmUp {
     for (int id = 1; id <= HOST_COUNT; id++) {
       InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), id);
       members.add(
-          new Member(id, id, "host" + id, id, address, id, true, List.of(), MemberState.UP));
+          new Member(
+              id, id, "host" + id, id, address, id, Ownership.OWNER, List.of(), MemberState.UP));
     }
     List<Assignment> table = Collections.nCopies(PARTITION_COUNT, Assignment.UNASSIGNED);
-    ClusterState state = new ClusterState(1, 1, false, HOST_COUNT + 1, members, table);
+    ClusterState state =
+        new ClusterState(1, 1, false, HOST_COUNT + 1, members, table, Catalog.EMPTY);
     ClusterRecord record = new ClusterRecord(1, state, false, 0, List.of());
     List<Voter> voters = List.of(members.getFirst().toVoter());
     FailureDetector detector = new FailureDetector(0, 0);
@@ -48,7 +51,7 @@ final class PlannerWarmUp {
         if (member.memberId() != failedId) {
           List<Report> reports = createReports(record.state(), member.memberId(), failedId);
           detector.addHeartbeat(
-              new Heartbeat(member, PARTITION_COUNT, 1, step, 1, 0, 0, 0, 0, reports),
+              new Heartbeat(member, PARTITION_COUNT, 1, step, 1, 0, 0, 0, 0, reports, null),
               step * STEP_NS);
         }
       }

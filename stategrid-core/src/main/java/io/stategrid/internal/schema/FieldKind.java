@@ -2,8 +2,8 @@ package io.stategrid.internal.schema;
 
 import java.lang.reflect.RecordComponent;
 
-/** The supported component types. */
-enum FieldKind {
+/** The supported component types. A position is a code in the catalog, so only append here. */
+public enum FieldKind {
   LONG(long.class, Long.BYTES, "Long"),
   INT(int.class, Integer.BYTES, "Int"),
   SHORT(short.class, Short.BYTES, "Int"),
@@ -53,6 +53,14 @@ enum FieldKind {
   /** Returns the suffix of the {@link ValueBuffer} getter and setter for this kind. */
   String getAccessorSuffix() {
     return accessorSuffix;
+  }
+
+  String getTypeName() {
+    return javaType.getSimpleName();
+  }
+
+  boolean isInteger() {
+    return this == LONG || this == INT || this == SHORT || this == BYTE;
   }
 
   boolean isVariableLength() {

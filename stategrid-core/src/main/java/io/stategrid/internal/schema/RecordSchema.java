@@ -29,6 +29,7 @@ public final class RecordSchema<T> implements Schema<T> {
   private final Class<T> recordType;
   private final RecordComponent[] components;
   private final List<FieldLayout<T, ?>> fields = new ArrayList<>();
+  private final RecordLayout layout;
   private final int emptyLength;
   private final RecordCodec<T> codec;
 
@@ -39,6 +40,7 @@ public final class RecordSchema<T> implements Schema<T> {
     }
     this.recordType = recordType;
     components = recordType.getRecordComponents();
+    layout = new RecordLayout(Arrays.stream(components).map(ComponentLayout::of).toList());
     FieldLayout<T, ?> predecessor = null;
     int offset = 0;
     for (RecordComponent component : components) {
@@ -97,6 +99,10 @@ public final class RecordSchema<T> implements Schema<T> {
   @Override
   public Value<T> newValue() {
     return new ValueBuffer<>(this);
+  }
+
+  RecordLayout getLayout() {
+    return layout;
   }
 
   List<FieldLayout<T, ?>> getFields() {

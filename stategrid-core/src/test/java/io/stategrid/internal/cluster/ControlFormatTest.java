@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.cluster.Assignment.LogPosition;
 import io.stategrid.internal.cluster.ControlChannel.Message;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
@@ -105,7 +106,7 @@ final class ControlFormatTest {
               random.nextLong(),
               FakeCluster.createAddress(i),
               i,
-              i % 2 == 0,
+              Ownership.values()[i % 3],
               IntStream.range(-5, 45 + i % 2).map(id -> id << 24).boxed().toList(),
               state));
     }
@@ -119,7 +120,7 @@ final class ControlFormatTest {
     }
     return new ClusterRecord(
         -5,
-        new ClusterState(77, 1, true, memberCount, members, assignments),
+        new ClusterState(77, 1, true, memberCount, members, assignments, Catalog.EMPTY),
         true,
         3,
         Collections.nCopies(assignments.size(), 40_000));

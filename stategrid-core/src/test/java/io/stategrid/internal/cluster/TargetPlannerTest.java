@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.cluster.OwnerLayout.Link;
 import java.util.Collections;
 import java.util.List;
@@ -106,6 +107,6 @@ final class TargetPlannerTest {
   }
 
   private static ClusterState createState(List<Assignment> assignments) {
-    return new ClusterState(1, 1, false, 1, List.of(), assignments);
+    return new ClusterState(1, 1, false, 1, List.of(), assignments, Catalog.EMPTY);
   }
 }

@@ -56,8 +56,14 @@ public final class NativeDisk implements Disk {
    */
   public static NativeDisk open(
       Path dataDirectory, Path sharedMemoryDirectory, FailureLatch failureLatch) {
+    return open(dataDirectory, sharedMemoryDirectory, failureLatch, BOOT_ID_PATH);
+  }
+
+  /** Opens the directory with the boot id that is in the file {@code bootIdPath}. */
+  public static NativeDisk open(
+      Path dataDirectory, Path sharedMemoryDirectory, FailureLatch failureLatch, Path bootIdPath) {
     try {
-      UUID bootId = UUID.fromString(Files.readString(BOOT_ID_PATH).strip());
+      UUID bootId = UUID.fromString(Files.readString(bootIdPath).strip());
       createDirectory(dataDirectory.toAbsolutePath());
       LockedFile lock = LockedFile.tryLock(dataDirectory, "lock");
       if (lock == null) {

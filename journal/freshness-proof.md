@@ -77,3 +77,24 @@ sample below 0.5 ms in their first 10 s. A member that is bound to a loopback ad
 as slow. Two more runs without the change and two with it had no violation, so the runs do not confirm the
 cause; `EarlyReadTest` covers the rule. Real hosts that are saturated from their start can still mistake a
 fast link for a slow one.
+
+## The lead is a setting
+
+Both rules above chose a consistency level from timing, and the second exempted the only environment that the tests
+used. An independent checker then found 2 to 31 early reads in each run with busy CPUs and non-loopback addresses,
+and 36,607 with a one-way delay of 3 ms. All three checkers had an allowance for exactly that.
+
+| Option | Result |
+| --- | --- |
+| A better estimate of the idle round trip | A process that is saturated from its start has no idle sample. Any estimate can be wrong, and then so is a read. |
+| A boolean `early_reads` | The distance between two processes is then the width of the bound, which has no limit. No checker can enforce it. |
+| **`max_read_lead`** | A version released after `low` is returned only if its release time is at most `low + max_read_lead`. True time is at least `low`, so the lead is proven by each read, like the staleness. |
+
+The check is in the branch that only a recently changed row takes, so other reads execute what they did before.
+
+With the default of 0 on a slow link, a refused read was sent to the primary at once, because the copy counted as
+fresh. That answer needs a round trip, while the copy can answer after the width minus `max_staleness`, which is
+always less. Such a read now waits (`SlowNetworkReadTest`: no read forwarded or refused at a round trip of 6 ms).
+
+`ReadLeadMonitor` samples the widest bound four times a second and reports after 12 equal samples. It cannot tell a
+slow link from a saturated host, which is why it only warns.

@@ -2,6 +2,7 @@
 name: medium-burst
 seed: 1
 topology: {hosts: 6, processes_per_host: 4}
+grid: {durability: process_crash}   # all hosts share one disk
 data: {books: 2000, instruments: 8000, positions: 1996000}
 phases:
   - duration: 8s

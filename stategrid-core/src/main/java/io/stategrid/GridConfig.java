@@ -173,7 +173,7 @@ public final class GridConfig {
     return getValue(Setting.FAN_OUT);
   }
 
-  /** Returns what a replica does before it acknowledges (default: no sync). */
+  /** Returns what a replica does before it acknowledges (default: sync its log). */
   public Durability getDurability() {
     return getValue(Setting.DURABILITY);
   }

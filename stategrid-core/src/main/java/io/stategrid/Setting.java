@@ -79,7 +79,7 @@ record Setting<T>(
       defineDuration("tick_interval", null, "1us", "100ms");
   static final Setting<Boolean> BUSY_SPIN = defineBoolean("busy_spin", false);
   static final Setting<FanOut> FAN_OUT = defineEnum("fan_out", FanOut.AUTOMATIC);
-  static final Setting<Durability> DURABILITY = defineEnum("durability", Durability.PROCESS_CRASH);
+  static final Setting<Durability> DURABILITY = defineEnum("durability", Durability.FSYNC);
   static final Setting<Duration> UPDATE_TIMEOUT = defineTimeout("update_timeout", "10s");
   static final Setting<Duration> READ_TIMEOUT = defineTimeout("read_timeout", "1s");
   static final Setting<Duration> JOIN_TIMEOUT = defineTimeout("join_timeout", "120s");

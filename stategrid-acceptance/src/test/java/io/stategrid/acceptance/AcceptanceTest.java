@@ -8,6 +8,7 @@ import io.stategrid.Outcome;
 import io.stategrid.acceptance.checker.Findings;
 import io.stategrid.acceptance.checker.Guarantee;
 import io.stategrid.acceptance.checker.PromiseChecker;
+import io.stategrid.acceptance.checker.ReadBounds;
 import io.stategrid.acceptance.harness.AcceptanceRun;
 import io.stategrid.acceptance.harness.Fault;
 import io.stategrid.acceptance.harness.RunPlan;
@@ -72,7 +73,7 @@ class AcceptanceTest {
 
   @Test
   void keepsEveryGuaranteeUnderFaults() {
-    Findings findings = PromiseChecker.checkHistory(history);
+    Findings findings = PromiseChecker.checkHistory(history, ReadBounds.DEFAULT);
     assertEquals(Set.of(), findings.getViolatedGuarantees(), findings::toString);
     assertEquals(EnumSet.allOf(Guarantee.class), findings.getCheckedGuarantees());
   }
@@ -177,6 +178,32 @@ class AcceptanceTest {
             }));
   }
 
+  @Test
+  void reportsReadThatLacksAnotherClientsReadBeyondTheConfiguredBound() {
+    long operationId = Rules.createOperationId(NEW_CLIENT_ID, 0, 1);
+    int key = Rules.ACCOUNT_COUNT;
+    long timeNs = 1_000_000_000;
+    List<Event> events = new ArrayList<>();
+    for (int version = 1; version <= 2; version++) {
+      events.add(
+          new Event(Kind.SUBMIT, NEW_CLIENT_ID, key, operationId + version, 0, 0, 0, 0, 0, 0));
+    }
+    events.add(new Event(Kind.REGISTER_READ, 1, key, operationId + 2, timeNs, timeNs, 0, 2, 0, 0));
+    timeNs += 3_000_000;
+    events.add(new Event(Kind.REGISTER_READ, 2, key, operationId + 1, timeNs, timeNs, 0, 1, 0, 0));
+    Predicate<String> isStale =
+        setting ->
+            PromiseChecker.checkHistory(events, ReadBounds.parseSettings(List.of(setting)))
+                .getViolatedGuarantees()
+                .contains(Guarantee.FRESHNESS);
+    assertEquals(
+        List.of(true, true, false, false),
+        Stream.of(
+                "max_read_lead=0", "max_read_lead=1999us", "max_read_lead=2ms", "max_staleness=3ms")
+            .map(isStale::test)
+            .toList());
+  }
+
   @TestFactory
   Stream<DynamicTest> reportsPlantedEventOutsideItsBounds() {
     Event scan = findEvent(event -> event.kind() == Kind.WINDOW_SCAN && event.sequence() > 0);
@@ -214,7 +241,7 @@ class AcceptanceTest {
         () -> {
           List<Event> events = new ArrayList<>(sample);
           mutation.accept(events);
-          Findings findings = PromiseChecker.checkHistory(events);
+          Findings findings = PromiseChecker.checkHistory(events, ReadBounds.DEFAULT);
           assertTrue(findings.getViolatedGuarantees().contains(expected), findings::toString);
         });
   }

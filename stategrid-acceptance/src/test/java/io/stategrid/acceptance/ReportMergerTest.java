@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.stategrid.Outcome;
 import io.stategrid.acceptance.checker.MachineReport;
+import io.stategrid.acceptance.checker.ReadBounds;
 import io.stategrid.acceptance.checker.ReportMerger;
 import io.stategrid.acceptance.history.Event;
 import io.stategrid.acceptance.history.Event.Kind;
@@ -28,6 +29,8 @@ class ReportMergerTest {
 
   private final List<List<Event>> histories = List.of(new ArrayList<>(), new ArrayList<>());
 
+  private ReadBounds bounds = ReadBounds.DEFAULT;
+
   @BeforeEach
   void createHistories() {
     for (int sequence = 1; sequence <= UPDATE_COUNT; sequence++) {
@@ -49,6 +52,18 @@ class ReportMergerTest {
       assertResult(false);
       histories.get(hostIndex).removeLast();
     }
+  }
+
+  @Test
+  void reportsReadThatLacksEarlierReadOfOtherHostBeyondMaxReadLead() {
+    // Host 0 reads update 1000 while it is in flight. Host 1 lacks it 3 ms later.
+    histories.get(0).removeIf(event -> event.kind() == Kind.COMPLETE && event.sequence() == 1000);
+    addEvent(0, Kind.READ, 1000, 1000 * INTERVAL_US - 2500);
+    assertResult(false);
+    bounds = ReadBounds.parseSettings(List.of("max_read_lead=1ms"));
+    assertResult(false);
+    bounds = ReadBounds.parseSettings(List.of("max_read_lead=2ms"));
+    assertResult(true);
   }
 
   @Test
@@ -93,7 +108,7 @@ class ReportMergerTest {
 
   private MachineReport createReport(int hostIndex, boolean hasPassed) {
     return MachineReport.summarizeHistory(
-        "seed=1", hostIndex, 2, hasPassed, List.of("note"), histories.get(hostIndex));
+        "seed=1", hostIndex, 2, hasPassed, List.of("note"), histories.get(hostIndex), bounds);
   }
 
   private void addEvent(int hostIndex, Kind kind, long sequence, long startUs) {

@@ -23,10 +23,10 @@ final class AccountChecker {
   private final List<State> states = new ArrayList<>();
   private final Map<List<Long>, Long> subscriptionSequences = new HashMap<>();
 
-  AccountChecker(Operations operations, Findings findings, LinkSpeed linkSpeed) {
+  AccountChecker(Operations operations, Findings findings, ReadBounds bounds) {
     this.operations = operations;
     this.findings = findings;
-    observed = new ObservedPositions(findings, linkSpeed);
+    observed = new ObservedPositions(findings, bounds);
     states.add(new State(0, 0, 0, Long.MIN_VALUE, new long[Rules.ROW_COUNT]));
   }
 

@@ -22,20 +22,21 @@ import java.util.stream.Stream;
  * differences:  the lowest byte of each, then the next byte of each, ..., which compresses well
  * </pre>
  *
- * @param acknowledged an update at the position had been acknowledged by that time
- * @param missed no update at or after the position can have been acknowledged before that time,
+ * @param acknowledged an update at the position had taken effect by that time: it had been
+ *     acknowledged, or read {@code max_read_lead} earlier
+ * @param missed no update at or after the position can have taken effect before that time,
  *     anywhere, because a read or an update did not include it
  */
 public record KeyTimeline(NavigableMap<Long, Long> acknowledged, NavigableMap<Long, Long> missed) {
   static final long UNIT_NS = 100_000;
 
   /** Returns the timelines by key. */
-  static List<KeyTimeline> createTimelines(List<Event> events) {
+  static List<KeyTimeline> createTimelines(List<Event> events, ReadBounds bounds) {
     List<KeyTimeline> timelines =
         Stream.generate(() -> new KeyTimeline(new TreeMap<>(), new TreeMap<>()))
             .limit(Rules.KEY_COUNT)
             .toList();
-    events.forEach(event -> timelines.get(event.key()).addEvent(event));
+    events.forEach(event -> timelines.get(event.key()).addEvent(event, bounds));
     for (KeyTimeline timeline : timelines) {
       retainMonotonic(timeline.acknowledged.descendingMap(), -1);
       retainMonotonic(timeline.missed, 1);
@@ -55,14 +56,16 @@ public record KeyTimeline(NavigableMap<Long, Long> acknowledged, NavigableMap<Lo
     }
   }
 
-  private void addEvent(Event event) {
+  private void addEvent(Event event, ReadBounds bounds) {
     long position = event.key() < Rules.ACCOUNT_COUNT ? event.sequence() : event.version();
     if (event.kind() == Event.Kind.COMPLETE && Operations.getOutcome(event) == Outcome.APPLIED) {
       acknowledged.merge(position, Math.ceilDiv(event.endNs(), UNIT_NS), Math::min);
       missed.merge(position, Math.floorDiv(event.startNs(), UNIT_NS), Math::max);
     } else if ((event.kind() == Event.Kind.READ && position != Event.NO_SEQUENCE)
         || (event.kind() == Event.Kind.REGISTER_READ && event.operationId() != 0)) {
-      long timeNs = event.startNs() - ObservedPositions.MAX_STALENESS_NS;
+      long timeNs = event.startNs() - bounds.maxStalenessNs();
+      acknowledged.merge(
+          position, Math.ceilDiv(event.endNs() + bounds.maxReadLeadNs(), UNIT_NS), Math::min);
       missed.merge(position + 1, Math.floorDiv(timeNs, UNIT_NS), Math::max);
     }
   }

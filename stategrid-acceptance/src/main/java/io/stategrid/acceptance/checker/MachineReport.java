@@ -41,7 +41,8 @@ public record MachineReport(
       int hostCount,
       boolean hasPassed,
       List<String> notes,
-      List<Event> events) {
+      List<Event> events,
+      ReadBounds bounds) {
     long journalHash = 0;
     for (Event event : events) {
       if (event.kind() == Event.Kind.JOURNAL) {
@@ -58,7 +59,7 @@ public record MachineReport(
         hasPassed,
         notes,
         journalHash,
-        KeyTimeline.createTimelines(events));
+        KeyTimeline.createTimelines(events, bounds));
   }
 
   public static MachineReport readReport(Path file) throws IOException {

@@ -11,27 +11,23 @@ import java.util.TreeMap;
  * Events must be checked and added in the order of their start times.
  */
 final class ObservedPositions {
-  static final long MAX_STALENESS_NS = 1_000_000;
-
   private final Findings findings;
-  private final LinkSpeed linkSpeed;
+  private final ReadBounds bounds;
   private final NavigableMap<Long, Long> ofAllClients = new TreeMap<>();
   private final NavigableMap<Long, Long> released = new TreeMap<>();
   private final Map<Integer, NavigableMap<Long, Long>> byClient = new HashMap<>();
 
-  ObservedPositions(Findings findings, LinkSpeed linkSpeed) {
-    this.linkSpeed = linkSpeed;
+  ObservedPositions(Findings findings, ReadBounds bounds) {
+    this.bounds = bounds;
     this.findings = findings;
   }
 
   void addObservation(Event event, long position) {
     addPosition(ofAllClients, event.endNs(), position);
     addPosition(getClientPositions(event), event.endNs(), position);
-    if (linkSpeed == LinkSpeed.FAST
-        || event.kind() == Event.Kind.COMPLETE
-        || event.kind() == Event.Kind.JOURNAL) {
-      addPosition(released, event.endNs(), position);
-    }
+    boolean isAcknowledged =
+        event.kind() == Event.Kind.COMPLETE || event.kind() == Event.Kind.JOURNAL;
+    addPosition(released, event.endNs() + (isAcknowledged ? 0 : bounds.maxReadLeadNs()), position);
   }
 
   /** Returns the lowest position that {@code read} may return. */
@@ -58,7 +54,7 @@ final class ObservedPositions {
   }
 
   private long getFreshMinimum(Event read) {
-    return getPositionBefore(released, read.startNs() - MAX_STALENESS_NS);
+    return getPositionBefore(released, read.startNs() - bounds.maxStalenessNs());
   }
 
   private NavigableMap<Long, Long> getClientPositions(Event event) {

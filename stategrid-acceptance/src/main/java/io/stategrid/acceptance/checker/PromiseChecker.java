@@ -10,12 +10,7 @@ import java.util.stream.Collectors;
 public final class PromiseChecker {
   private PromiseChecker() {}
 
-  /** Checks a history that was recorded on loopback. */
-  public static Findings checkHistory(List<Event> events) {
-    return checkHistory(events, LinkSpeed.FAST);
-  }
-
-  public static Findings checkHistory(List<Event> events, LinkSpeed linkSpeed) {
+  public static Findings checkHistory(List<Event> events, ReadBounds bounds) {
     Findings findings = new Findings();
     Operations operations = new Operations(events, findings);
     operations.checkCompletionsAndSessions();
@@ -29,9 +24,9 @@ public final class PromiseChecker {
           List<Event> sorted =
               keyEvents.stream().sorted(Comparator.comparingLong(Event::startNs)).toList();
           if (key < Rules.ACCOUNT_COUNT) {
-            new AccountChecker(operations, findings, linkSpeed).checkEvents(sorted);
+            new AccountChecker(operations, findings, bounds).checkEvents(sorted);
           } else {
-            new RegisterChecker(operations, findings, linkSpeed).checkEvents(sorted);
+            new RegisterChecker(operations, findings, bounds).checkEvents(sorted);
           }
         });
     return findings;

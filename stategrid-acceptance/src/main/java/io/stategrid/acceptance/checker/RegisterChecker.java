@@ -18,10 +18,10 @@ final class RegisterChecker {
   private final TreeMap<Long, Event> deletesByVersion = new TreeMap<>();
   private long firstUnknownDeleteNs = Long.MAX_VALUE;
 
-  RegisterChecker(Operations operations, Findings findings, LinkSpeed linkSpeed) {
+  RegisterChecker(Operations operations, Findings findings, ReadBounds bounds) {
     this.operations = operations;
     this.findings = findings;
-    observed = new ObservedPositions(findings, linkSpeed);
+    observed = new ObservedPositions(findings, bounds);
   }
 
   /** Checks the register's events, which are in the order of their start times. */

@@ -4,6 +4,7 @@ import io.stategrid.Outcome;
 import io.stategrid.acceptance.checker.Findings;
 import io.stategrid.acceptance.checker.MachineReport;
 import io.stategrid.acceptance.checker.PromiseChecker;
+import io.stategrid.acceptance.checker.ReadBounds;
 import io.stategrid.acceptance.checker.ReportMerger;
 import io.stategrid.acceptance.history.Event;
 import java.io.IOException;
@@ -80,7 +81,8 @@ public final class AcceptanceRun {
     try {
       List<Event> events = recordHistory(plan, outputDirectory);
       printProgress("events: " + countEvents(events));
-      Findings findings = PromiseChecker.checkHistory(events);
+      Findings findings =
+          PromiseChecker.checkHistory(events, ReadBounds.parseSettings(plan.settings()));
       IO.println(findings);
       if (findings.getViolatedGuarantees().isEmpty()) {
         Directories.deleteDirectory(outputDirectory);

@@ -1,10 +1,10 @@
 package io.stategrid.acceptance.harness;
 
 import io.stategrid.acceptance.checker.Findings;
-import io.stategrid.acceptance.checker.LinkSpeed;
 import io.stategrid.acceptance.checker.MachineReport;
 import io.stategrid.acceptance.checker.PartialHistory;
 import io.stategrid.acceptance.checker.PromiseChecker;
+import io.stategrid.acceptance.checker.ReadBounds;
 import io.stategrid.acceptance.history.Event;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,10 +57,11 @@ final class MachineRun {
 
   private MachineReport createReport() throws IOException, InterruptedException {
     List<Event> events = List.of();
+    ReadBounds bounds = ReadBounds.parseSettings(getSettings());
     boolean hasPassed = false;
     try {
       events = recordHistory();
-      Findings findings = PromiseChecker.checkHistory(events, LinkSpeed.SLOW);
+      Findings findings = PromiseChecker.checkHistory(events, bounds);
       notes.addAll(findings.toString().lines().toList());
       hasPassed = findings.getViolatedGuarantees().isEmpty();
     } catch (TimeoutException exception) {
@@ -69,7 +70,13 @@ final class MachineRun {
     String runDescription =
         "seed=%d faultCount=%d %s".formatted(plan.seed(), plan.faults().size(), getSettings());
     return MachineReport.summarizeHistory(
-        runDescription, machine.hostIndex(), machine.addresses().size(), hasPassed, notes, events);
+        runDescription,
+        machine.hostIndex(),
+        machine.addresses().size(),
+        hasPassed,
+        notes,
+        events,
+        bounds);
   }
 
   private List<Event> recordHistory() throws IOException, InterruptedException, TimeoutException {

@@ -1,6 +1,7 @@
 package io.stategrid.benchmarks.api;
 
 import io.stategrid.BytesField;
+import io.stategrid.Durability;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.LongField;
@@ -93,6 +94,7 @@ public class LoadedCluster {
             builder ->
                 builder
                     .setPartitionCount(128)
+                    .setDurability(Durability.PROCESS_CRASH) // All members share one disk.
                     .setSharedMemoryDirectory(sharedMemoryDirectory)
                     .addTable(ENTRIES)
                     .addProcessor(INCREMENT));

@@ -7,7 +7,6 @@ import io.stategrid.cli.report.MachineOutput;
 import io.stategrid.cli.report.RunDescription;
 import io.stategrid.cli.report.RunMetrics;
 import io.stategrid.cli.report.RunReport;
-import io.stategrid.cli.scenario.Fault;
 import io.stategrid.cli.scenario.Scenario;
 import io.stategrid.cli.scenario.ScenarioParser;
 import io.stategrid.cli.workload.DataSet;
@@ -80,8 +79,7 @@ public final class ScenarioRunner {
         List<History> histories = loadHistories(directories);
         directories.deleteWorkDirectories();
         CheckResult result =
-            HistoryChecker.check(
-                new DataSet(scenario), histories, createCheckOptions(scenario, launcher));
+            HistoryChecker.check(new DataSet(scenario), histories, createCheckOptions(launcher));
         writeReport(
             directories.getOutputDirectory(),
             run,
@@ -130,7 +128,7 @@ public final class ScenarioRunner {
       }
       boolean hasEarlierHistory = Files.exists(directories.getHistoryDirectory());
       RunDescription run = executeRun(launcher, scenarioText, () -> {});
-      CheckOptions checkOptions = createCheckOptions(scenario, launcher);
+      CheckOptions checkOptions = createCheckOptions(launcher);
       Path file = directories.getOutputDirectory().resolve(RunDirectories.MACHINE_OUTPUT_NAME);
       CheckResult result =
           MachineOutput.write(
@@ -189,15 +187,10 @@ public final class ScenarioRunner {
     return !result.hasViolations();
   }
 
-  private static CheckOptions createCheckOptions(Scenario scenario, Launcher launcher) {
-    long injectedDelayNs =
-        scenario.faults().stream()
-            .filter(fault -> fault.action() == Fault.Action.DELAY)
-            .mapToLong(Fault::latencyNs)
-            .sum();
+  private static CheckOptions createCheckOptions(Launcher launcher) {
     return CheckOptions.DEFAULT
         .withMaxStalenessNs(launcher.getConfig().getMaxStaleness().toNanos())
-        .withRoundTripNs(2 * injectedDelayNs);
+        .withMaxReadLeadNs(launcher.getConfig().getMaxReadLead().toNanos());
   }
 
   private static List<History> loadHistories(RunDirectories directories) {

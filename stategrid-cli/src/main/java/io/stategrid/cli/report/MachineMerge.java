@@ -52,9 +52,7 @@ public record MachineMerge(
       machines.add(new DigestChecker.Machine(output.digest, clock));
     }
 
-    CheckOptions options =
-        reference.options.withRoundTripNs(
-            outputs.stream().mapToLong(output -> output.options.roundTripNs()).max().orElse(0));
+    CheckOptions options = reference.options;
     List<Integer> missingHosts =
         IntStream.range(0, reference.hostCount)
             .filter(index ->
@@ -70,11 +68,13 @@ public record MachineMerge(
     }
     CheckResult result = DigestChecker.check(state, machines, options);
     notes.addAll(result.notes());
+    long roundTripNs =
+        outputs.stream().mapToLong(output -> output.clocks.roundTripNs()).max().orElse(0);
     notes.add(
         "allowed for a clock error of %s between machines; the round trip was %s"
             .formatted(
                 FigureFormat.formatDuration(result.clockErrorNs() / 1e3),
-                FigureFormat.formatDuration(options.roundTripNs() / 1e3)));
+                FigureFormat.formatDuration(roundTripNs / 1e3)));
     RunDescription run = reference.run;
     return new MachineMerge(
         new RunDescription(run.name(), run.scenarioText(), run.timeline(), faults),

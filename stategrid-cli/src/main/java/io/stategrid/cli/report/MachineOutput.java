@@ -38,7 +38,7 @@ import java.util.zip.GZIPOutputStream;
  */
 public final class MachineOutput {
   static final int MAX_LENGTH = 950_000;
-  private static final String FORMAT = "stategrid-machine 2";
+  private static final String FORMAT = "stategrid-machine 3";
   private static final int MAX_METRICS_LENGTH = 200_000;
   private static final int MAX_OUTAGE_COUNT = 2000;
   private static final long FAULT_LAG_NS = 500_000_000;
@@ -84,13 +84,8 @@ public final class MachineOutput {
       RunMetrics metrics,
       ClockMeasurement clocks,
       CheckOptions options) {
-    long roundTripNs = options.roundTripNs() + clocks.roundTripNs();
     DigestBuilder builder =
-        new DigestBuilder(
-            state,
-            histories,
-            options.withRoundTripNs(roundTripNs),
-            timeNs -> isNearFault(run, timeNs));
+        new DigestBuilder(state, histories, options, timeNs -> isNearFault(run, timeNs));
     try {
       byte[] summary = summarizeMetrics(run.timeline(), metrics);
       int sampleCount = DigestBuilder.MAX_SAMPLE_COUNT;
@@ -104,7 +99,7 @@ public final class MachineOutput {
               writeDescription(output, run);
               clocks.writeTo(output);
               output.writeLong(options.maxStalenessNs());
-              output.writeLong(roundTripNs);
+              output.writeLong(options.maxReadLeadNs());
               output.writeBoolean(options.requiresFinalCheck());
               output.writeBoolean(options.hasMissingCallers());
               digest.writeTo(output);

@@ -285,7 +285,8 @@ public final class ReadForwarder {
     long retryTimeoutNs = context.getRetryTimeoutNs();
     return copy.hasAdvancedWithin(retryTimeoutNs)
         && context.getNowNs() - read.startNs < MAX_HOLD_RETRY_TIMEOUTS * retryTimeoutNs
-        && !localReader.isFresh(partitionId, read.startNs);
+        && (!localReader.isFresh(partitionId, read.startNs)
+            || localReader.isReleaseUncertain(partitionId, read.startNs, context.getNowNs()));
   }
 
   private boolean areCopied(Row<?>[] rows) {

@@ -137,6 +137,16 @@ public final class LocalReader {
             <= closedTimestampsNs.getAcquire(partitionId);
   }
 
+  /**
+   * Returns whether a read that began at {@code startNs} can find a row whose release cannot be
+   * proven at {@code nowNs}. That ends by itself, within the width of the clock bounds.
+   */
+  public boolean isReleaseUncertain(int partitionId, long startNs, long nowNs) {
+    CopyView view = views.getAcquire(partitionId);
+    return view != null
+        && view.bounds.getHighNs(startNs) - stalenessNs > view.bounds.getLowNs(nowNs) + maxLeadNs;
+  }
+
   /** Returns how far the most delayed copy may be behind its primary. Agent thread only. */
   public long getMaxLagNs(long nowNs) {
     long lagNs = 0;

@@ -29,6 +29,7 @@ public final class StreamSubscriber {
   private final LocalReader reader;
   private final WriteBatch writeBatch;
   private final PartitionCopy[] copies;
+  private final ReadLeadMonitor readLeadMonitor;
   private final FetchScheduler fetchScheduler = new FetchScheduler();
   private final Long2ObjectHashMap<FrameAgeMonitor> monitors = new Long2ObjectHashMap<>();
   private final List<Section> sections = new ArrayList<>();
@@ -39,6 +40,8 @@ public final class StreamSubscriber {
     writeBatch = memory.getWriteBatch();
     copies = new PartitionCopy[context.getConfig().getPartitionCount()];
     Arrays.setAll(copies, id -> new PartitionCopy(context, id, memory, reader, fetchScheduler));
+    readLeadMonitor = new ReadLeadMonitor(context, reader, copies);
+    context.addProblemSource(readLeadMonitor);
   }
 
   public PartitionCopy getCopy(int partitionId) {
@@ -86,6 +89,7 @@ public final class StreamSubscriber {
 
   public void doWork() {
     fetchScheduler.doWork();
+    readLeadMonitor.doWork();
   }
 
   public int getReadableCount() {

@@ -63,8 +63,7 @@ final class StalenessCheck {
                   .formatted(event, event.ordinal(), nextSequence));
     }
     if (!reportIfStale(event, earliestAcknowledgements[row], options.maxStalenessNs())) {
-      reportIfStale(
-          event, earliestReads[row], Math.max(options.maxStalenessNs(), options.roundTripNs()));
+      reportIfStale(event, earliestReads[row], options.maxStalenessNs() + options.maxReadLeadNs());
     }
   }
 

@@ -221,15 +221,25 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void reportsStaleAfterAnotherReadUnlessTheRoundTripIsLonger() {
+  void reportsStaleAfterAnotherReadBeyondMaxStalenessPlusMaxReadLead() {
     first.beginUpdate(FILL);
     book.applyUpdate(FILL);
     first.runRead(book, ReadKind.POSITION, 0);
     nowNs += 2 * MILLISECOND_NS;
     second.runRead(initialBook, ReadKind.POSITION, 0);
     assertKinds(checkHistory(), STALE);
-    assertKinds(
-        checkHistory(CheckOptions.DEFAULT.withoutFinalCheck().withRoundTripNs(3 * MILLISECOND_NS)));
+    CheckOptions options = CheckOptions.DEFAULT.withoutFinalCheck();
+    assertKinds(checkHistory(options.withMaxReadLeadNs(900_000)), STALE);
+    assertKinds(checkHistory(options.withMaxReadLeadNs(1_100_000)));
+  }
+
+  @Test
+  void maxReadLeadDoesNotExcuseReadThatLacksAcknowledgedUpdate() {
+    first.runUpdate(book, FILL);
+    nowNs += 2 * MILLISECOND_NS;
+    second.runRead(initialBook, ReadKind.POSITION, 0);
+    CheckOptions options = CheckOptions.DEFAULT.withoutFinalCheck();
+    assertKinds(checkHistory(options.withMaxReadLeadNs(100 * MILLISECOND_NS)), STALE);
   }
 
   @Test

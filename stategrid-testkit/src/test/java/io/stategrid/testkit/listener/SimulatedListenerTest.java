@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.Durability;
 import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.ReadStatus;
@@ -152,7 +153,7 @@ final class SimulatedListenerTest {
 
   @Test
   void slowSubscriberOverflowsAndDelaysNobody() {
-    startCluster(1);
+    startCluster(1, Durability.PROCESS_CRASH); // The latency limit below has no term for a sync.
     LedgerMirror fastMirror = startMirror(reader, OptionalLong.empty());
     LedgerMirror slowMirror = subscribeMirror(reader, OptionalLong.empty());
     pollUntilSnapshotsEnd(slowMirror);
@@ -230,6 +231,10 @@ final class SimulatedListenerTest {
   }
 
   private void startCluster(long seed) {
+    startCluster(seed, Durability.FSYNC);
+  }
+
+  private void startCluster(long seed, Durability durability) {
     cluster =
         new SimulatedCluster(
             seed,
@@ -237,6 +242,7 @@ final class SimulatedListenerTest {
                 builder
                     .addProcessor(Ledger.APPEND)
                     .setReleaseDelay(RELEASE_DELAY)
+                    .setDurability(durability)
                     .setPartitionCount(PARTITION_COUNT)
                     .setInitialHostCount(OWNER_COUNT)
                     .setOwnPartitions(!process.equals(writer) && !process.equals(reader)));

@@ -33,7 +33,7 @@ class RestartCasesTest {
 
   @Test
   void powerLossOnEveryHostWithoutFsyncNeedsOperatorToAcceptLoss() {
-    try (CounterCluster grid = new CounterCluster(3)) {
+    try (CounterCluster grid = createWithoutFsync(3)) {
       SimulatedProcess process = grid.getPrimary();
       grid.assertAppliedInOrder(grid.submitIncrements(process, 50), 1);
       grid.cluster.runFor(Duration.ofSeconds(2));
@@ -51,7 +51,7 @@ class RestartCasesTest {
 
   @Test
   void cleanStopLosesNothingAlthoughEveryHostIsPoweredOff() {
-    try (CounterCluster grid = new CounterCluster(3)) {
+    try (CounterCluster grid = createWithoutFsync(3)) {
       grid.assertAppliedInOrder(grid.submitIncrements(grid.getPrimary(), 50), 1);
       grid.getPrimary().stopCluster();
       grid.cluster.runUntil(() -> grid.cluster.getRunningProcesses().isEmpty(), TIMEOUT);
@@ -86,7 +86,7 @@ class RestartCasesTest {
 
   @Test
   void earlierPowerLossOfNewBackupDoesNotBlockColdStart() {
-    try (CounterCluster grid = new CounterCluster(4)) {
+    try (CounterCluster grid = createWithoutFsync(4)) {
       SimulatedProcess newBackup = grid.getNonReplicas().getFirst();
       grid.assertIncrementReturns(newBackup, 1);
       newBackup.getHost().losePower();
@@ -104,7 +104,7 @@ class RestartCasesTest {
 
   @Test
   void earlierPowerLossOfBackupWithoutCheckpointDoesNotBlockColdStart() {
-    try (CounterCluster grid = new CounterCluster(7)) {
+    try (CounterCluster grid = createWithoutFsync(7)) {
       List<SimulatedProcess> replicas = grid.getReplicas();
       grid.assertIncrementReturns(replicas.getFirst(), 1);
       for (SimulatedProcess spare : grid.getNonReplicas()) {
@@ -153,7 +153,7 @@ class RestartCasesTest {
 
   @Test
   void failedSyncIsRepairedWithoutRestart() {
-    try (CounterCluster grid = new CounterCluster(3)) {
+    try (CounterCluster grid = createWithoutFsync(3)) {
       SimulatedProcess caller = grid.getPrimary();
       SimulatedDisk disk = grid.getReplicas().getLast().getDisk();
       disk.setSyncFailing(true);
@@ -172,7 +172,7 @@ class RestartCasesTest {
 
   @Test
   void copiesThatAreAheadOfAcceptedLossReturnToTheAdoptedLog() {
-    try (CounterCluster grid = new CounterCluster(3)) {
+    try (CounterCluster grid = createWithoutFsync(3)) {
       SimulatedProcess caller = grid.addVoterProcesses().getFirst();
       List<SimulatedProcess> replicas = grid.getReplicas();
       grid.assertAppliedInOrder(grid.submitIncrements(caller, 10), 1);
@@ -235,5 +235,10 @@ class RestartCasesTest {
     return process.getClusterStatus().members().stream()
         .filter(MemberInfo::isVoter)
         .anyMatch(voter -> voter.address().equals(process.getAddress()));
+  }
+
+  private static CounterCluster createWithoutFsync(int hostCount) {
+    return new CounterCluster(
+        1, hostCount, config -> config.setDurability(Durability.PROCESS_CRASH));
   }
 }

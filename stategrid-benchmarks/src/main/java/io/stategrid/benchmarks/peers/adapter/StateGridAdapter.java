@@ -3,6 +3,7 @@ package io.stategrid.benchmarks.peers.adapter;
 import io.stategrid.ClusterStatus;
 import io.stategrid.Completion;
 import io.stategrid.CompletionHandler;
+import io.stategrid.Durability;
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
@@ -71,6 +72,7 @@ public final class StateGridAdapter implements GridAdapter {
             .setSharedMemoryDirectory(Path.of(spec.sharedMemoryDirectory()))
             .setCreateCluster(index == 0)
             .setInitialHostCount(Math.ceilDiv(spec.memberCount(), spec.membersPerHost()))
+            .setDurability(Durability.PROCESS_CRASH) // All members share one disk.
             .addTable(POSITIONS)
             .addProcessor(INCREMENT);
     for (int seedIndex = 0; seedIndex < spec.memberCount(); seedIndex++) {

@@ -28,6 +28,9 @@ final class Execution {
   /** The true time at which the primary's clock reached the release time. */
   long releaseTimeNs = UNKNOWN_TIME;
 
+  /** The true time of the release minus {@code max_read_lead}; 0 if the release is unknown. */
+  long earliestReadTimeNs;
+
   /** The first time that a caller received a result that depends on this execution. */
   long acknowledgementTimeNs = UNKNOWN_TIME;
 

@@ -11,6 +11,7 @@ import io.stategrid.internal.schema.ValueBuffer;
 import io.stategrid.testkit.simulation.HostClock;
 import io.stategrid.testkit.simulation.Scheduler;
 import io.stategrid.testkit.simulation.oracle.Behavior.Kind;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 
 /** Checks what the clients of one simulation submit and observe. A violation ends the run. */
@@ -28,13 +30,16 @@ public final class Oracle {
   private record CallerPartition(Observer caller, int partitionId) {}
 
   private final Scheduler scheduler;
+  private final long maxReadLeadNs;
   private final ExecutionTree executions;
   private final Map<Long, KeyHistory> histories = new LinkedHashMap<>();
   private final List<Operation> operations = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
   private final Value<Cell> result = Tables.HEADS.getSchema().newValue();
 
-  public Oracle(Scheduler scheduler) {
+  /** Creates an oracle for members with the default {@code max_staleness} and this lead. */
+  public Oracle(Scheduler scheduler, Duration maxReadLead) {
+    this.maxReadLeadNs = maxReadLead.toNanos();
     this.scheduler = scheduler;
     this.executions = new ExecutionTree(scheduler);
   }
@@ -46,10 +51,10 @@ public final class Oracle {
     return Processor.of("model", 1, Command.class, Cell.class, function);
   }
 
-  /** Registers the model's tables and processor. */
+  /** Registers the model's tables and processor, and sets the lead that is checked. */
   public void configureProcess(GridConfig.Builder builder, HostClock clock) {
     Tables.addTo(builder);
-    builder.addProcessor(createProcessor(clock));
+    builder.addProcessor(createProcessor(clock)).setMaxReadLead(Duration.ofNanos(maxReadLeadNs));
   }
 
   public void addRoutingKey(long routingKey, int partitionId) {
@@ -149,7 +154,7 @@ public final class Oracle {
         read.history.commit(writer, read.observer);
         read.observer.observeVersion(read.history.partitionId, writer.version);
         if (isLocal) {
-          recordReleaseTime(read, writer, rows.get(i));
+          recordReleaseTime(writer, rows.get(i));
         }
       }
     }
@@ -161,18 +166,14 @@ public final class Oracle {
   }
 
   /** A copy knows the release time of a row that its current primary wrote, on that one's clock. */
-  private void recordReleaseTime(Read read, Execution writer, Row<Cell> row) {
+  private void recordReleaseTime(Execution writer, Row<Cell> row) {
     long releaseTimeNs = ((ValueBuffer<?>) row).getData().getReleaseTimeNs();
     if (releaseTimeNs == Long.MIN_VALUE || writer.clock == null) {
       return;
     }
     writer.releaseTimeNs = writer.clock.toTrueTimeNs(releaseTimeNs) - ROUNDING_ERROR_NS;
-    // Only a reader on another host may be early, by the excess width of its clock bounds.
-    if (writer.clock.equals(read.observer.clock) && read.endTimeNs < writer.releaseTimeNs) {
-      throw createFailure(
-          "I8 (read before release): %s, released at %s"
-              .formatted(read, Scheduler.formatTime(writer.releaseTimeNs)));
-    }
+    writer.earliestReadTimeNs =
+        writer.clock.toTrueTimeNs(releaseTimeNs - maxReadLeadNs) - ROUNDING_ERROR_NS;
   }
 
   /** Returns true if {@code read} returned the head row of the last committed update. */
@@ -191,9 +192,11 @@ public final class Oracle {
     Map<Long, ReadChecker> checkers = new HashMap<>();
     histories.forEach(
         (key, history) -> checkers.put(key, new ReadChecker(scheduler, history, isComplete)));
-    for (Read read : reads) {
-      Objects.requireNonNull(checkers.get(read.history.routingKey)).checkRead(read);
-    }
+    Function<Read, ReadChecker> getChecker =
+        read -> Objects.requireNonNull(checkers.get(read.history.routingKey));
+    reads.forEach(read -> getChecker.apply(read).checkRead(read));
+    reads.forEach(read -> getChecker.apply(read).addEvidence(read, maxReadLeadNs));
+    reads.forEach(read -> getChecker.apply(read).checkStaleness(read));
     checkSubmissionOrder();
   }
 

@@ -18,11 +18,19 @@ final class ReadChecker {
   /** By depth, the earliest true time at which the update is known to have taken effect. */
   private final long[] effectTimesNs;
 
+  /** By depth, a true time before which no read may show the update. */
+  private final long[] earliestReadTimesNs;
+
   ReadChecker(Scheduler scheduler, KeyHistory history, boolean isChainComplete) {
     this.scheduler = scheduler;
     this.chain = history.chain;
     this.isChainComplete = isChainComplete;
     effectTimesNs = new long[chain.size()];
+    earliestReadTimesNs = new long[chain.size()];
+    for (int depth = 1; depth < chain.size(); depth++) {
+      earliestReadTimesNs[depth] =
+          Math.max(earliestReadTimesNs[depth - 1], chain.get(depth).earliestReadTimeNs);
+    }
     long effectTimeNs = Execution.UNKNOWN_TIME;
     for (int depth = chain.size() - 1; depth > 0; depth--) {
       Execution execution = chain.get(depth);
@@ -55,6 +63,27 @@ final class ReadChecker {
         read,
         findLastDepth(depth -> hasVersionAtMost(depth, read.minimumVersion)),
         "P3/I10 (read-your-writes or monotonic reads within the partition)");
+    checkStaleness(read);
+  }
+
+  /**
+   * Checks that a checked read was not early, and records that its state was released by {@code
+   * maxReadLeadNs} after it, which binds the later reads of all processes.
+   */
+  void addEvidence(Read read, long maxReadLeadNs) {
+    if (read.endTimeNs < earliestReadTimesNs[read.depth]) {
+      throw scheduler.recordFailure(
+          "I8 (read before release): %s, but max_read_lead allows it only from %s"
+              .formatted(read, Scheduler.formatTime(earliestReadTimesNs[read.depth])),
+          null);
+    }
+    long effectTimeNs = read.endTimeNs + maxReadLeadNs;
+    for (int depth = read.depth; depth > 0 && effectTimesNs[depth] > effectTimeNs; depth--) {
+      effectTimesNs[depth] = effectTimeNs;
+    }
+  }
+
+  void checkStaleness(Read read) {
     raiseDepth(
         read,
         findLastDepth(depth -> effectTimesNs[depth] < read.startTimeNs - MAX_STALENESS_NS),

@@ -44,7 +44,8 @@ record Parameters(
     long readsPerSecond,
     long faultPhaseNs,
     boolean mayExceedFaultModel,
-    boolean hasClusterSecret) {
+    boolean hasClusterSecret,
+    Duration maxReadLead) {
 
   /** Exceeds the silence after which a member is removed and its caller id expires. */
   static final long EXPIRY_PAUSE_NS = 6 * SECOND_NS;
@@ -90,7 +91,11 @@ record Parameters(
         random.drawLogUniform(2_000, 10_000) / loadDivisor,
         faultPhaseNs,
         random.drawBoolean(0.1),
-        random.drawBoolean(0.1));
+        random.drawBoolean(0.1),
+        Duration.ofNanos(
+            random.drawBoolean(0.7)
+                ? 0
+                : random.drawLogUniform(100 * MICROSECOND_NS, 10 * MILLISECOND_NS)));
   }
 
   /**
@@ -119,7 +124,8 @@ record Parameters(
         20_000,
         3 * SECOND_NS,
         false,
-        small.hasClusterSecret);
+        small.hasClusterSecret,
+        small.maxReadLead);
   }
 
   private static NetworkConditions drawNetwork(RandomSource random) {

@@ -48,7 +48,7 @@ public final class SeededSimulation {
             : Parameters.draw(new RandomSource(random));
     cluster = new SimulatedCluster(random.nextLong(), this::configureProcess);
     scheduler = cluster.getScheduler();
-    oracle = new Oracle(scheduler);
+    oracle = new Oracle(scheduler, parameters.maxReadLead());
     workload = new Workload(cluster, oracle, parameters);
     faults = new FaultGenerator(cluster, parameters, options.faultProfile());
     trafficMeter = new TrafficMeter(cluster);

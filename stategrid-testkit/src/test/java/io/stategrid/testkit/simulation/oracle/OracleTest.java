@@ -11,19 +11,23 @@ import io.stategrid.Row;
 import io.stategrid.testkit.simulation.HostClock;
 import io.stategrid.testkit.simulation.Scheduler;
 import io.stategrid.testkit.simulation.oracle.FakeReplica.FakeCompletion;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Shows that the oracle reports each kind of violation, and accepts the nearest legal history. */
 class OracleTest {
+  private static final long MAX_READ_LEAD_NS = 3_000_000;
   private static final Slot ITEM = Slot.ALL.get(1);
   private static final Behavior WRITE_ITEM = new Behavior(Behavior.Kind.WRITE, 0b10, 0, 3);
   private static final Behavior DELETE_ITEM = new Behavior(Behavior.Kind.WRITE, 0, 0b10, 0);
 
   private final Scheduler scheduler = new Scheduler();
-  private final Oracle oracle = new Oracle(scheduler);
+  private final Oracle oracle = new Oracle(scheduler, Duration.ofNanos(MAX_READ_LEAD_NS));
   private final HostClock primaryClock = new HostClock(0, 0);
   private final Observer writer = new Observer("writer", primaryClock);
   private final Observer reader = new Observer("reader", new HostClock(0, 77));
@@ -151,6 +155,37 @@ class OracleTest {
     scheduler.runFor(500);
     readRows(reader, primary, Slot.HEAD);
     assertViolation("early acknowledgement", () -> oracle.checkHistory(true));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "10,true"})
+  void rejectsReadOnAnotherHostThatExceedsMaxReadLead(long excessNs, boolean isViolation) {
+    primary.execute(submitCommand(WRITE_ITEM), MAX_READ_LEAD_NS + excessNs);
+    readRows(reader, primary, Slot.HEAD);
+    assertResult(isViolation, "read before release");
+  }
+
+  /** A deleted row has no release time, so only the earlier read proves the staleness. */
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,true"})
+  void rejectsReadThatLacksDeleteThatAnotherProcessHasRead(long excessNs, boolean isViolation) {
+    applyUpdate(primary, WRITE_ITEM);
+    scheduler.runFor(2_000_000);
+    FakeReplica copy = primary.copy();
+    FakeCompletion delete = executeCommand(primary, submitCommand(DELETE_ITEM));
+    readRows(writer, primary, ITEM);
+    scheduler.runFor(1_000_000 + MAX_READ_LEAD_NS + excessNs);
+    readRows(reader, copy, ITEM);
+    oracle.completeUpdate(delete);
+    assertResult(isViolation, "1 ms stale");
+  }
+
+  private void assertResult(boolean isViolation, String expectedText) {
+    if (isViolation) {
+      assertViolation(expectedText, () -> oracle.checkHistory(true));
+    } else {
+      assertDoesNotThrow(() -> oracle.checkHistory(true));
+    }
   }
 
   private Command submitCommand(Behavior behavior) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.Durability;
 import io.stategrid.PartitionInfo;
 import io.stategrid.testkit.simulation.SimulatedCluster;
 import io.stategrid.testkit.simulation.SimulatedDisk;
@@ -18,7 +19,8 @@ import org.junit.jupiter.api.Test;
 
 /** Each test starts after a cold start with one incomplete log. */
 class UnprovableLogCheckTest {
-  private final SimulatedCluster cluster = new SimulatedCluster(1, (_, _) -> {});
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(1, (_, config) -> config.setDurability(Durability.PROCESS_CRASH));
   private final UnprovableLogCheck check = new UnprovableLogCheck(cluster);
   private SimulatedProcess damaged;
 

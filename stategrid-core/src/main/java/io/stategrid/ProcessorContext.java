@@ -13,6 +13,23 @@ public interface ProcessorContext {
   /** Returns the row with a string key, as {@link #getRow(Table, long)} does. */
   <T> Row<T> getRow(Table<T> table, CharSequence key);
 
+  /**
+   * Returns the time on this partition's clock, for measuring ages: store it in a row, and subtract
+   * it from a later reading under the same routing key. The difference includes failovers and the
+   * time for which the cluster was stopped. A step of a wall clock can lengthen it, but not shorten
+   * it, unless every replica's host has rebooted and stepped back.
+   *
+   * <p>The clock starts at the Unix time, but can get ahead of it, so it is not a date and has no
+   * meaning in another cluster. It is constant during a call.
+   */
+  long getPartitionTimeMs();
+
+  /**
+   * Returns the wall clock of the primary's host, in milliseconds since the Unix epoch. It is for
+   * dates; it can be wrong, and can step in either direction. It is constant during a call.
+   */
+  long getWallTimeMs();
+
   /** Discards all writes of this update, earlier and later. The result is still returned. */
   void reject();
 }

@@ -81,8 +81,27 @@ class ArchitectureTest {
   }
 
   @Test
-  void noClassReadsTheWallClock() {
-    noClasses().should().accessTargetWhere(matchMembers(WALL_CLOCK)).check(CLASSES);
+  void onlyPlatformWallClockReadsTheSystemWallClock() {
+    checkAccessIsLimited(WALL_CLOCK, "platform.SystemWallClock");
+  }
+
+  /** Leases, timeouts and freshness proofs therefore cannot depend on the wall clock. */
+  @Test
+  void wallClockReadingsReachOnlyProcessorsAndRowExpiry() {
+    checkAccessIsLimited(Pattern.compile(".*WallClock\\.getTimeMs"), "time.HostClocks");
+    checkAccessIsLimited(
+        Pattern.compile(".*\\.PartitionTime\\.read\\w+Ms"), "execution.Invocation");
+    List<String> otherReadings =
+        CLASSES.stream()
+            .filter(type -> type.getPackageName().equals("io.stategrid.internal.time"))
+            .filter(type -> type.getModifiers().contains(JavaModifier.PUBLIC))
+            .flatMap(type -> type.getMethods().stream())
+            .filter(method -> method.getModifiers().contains(JavaModifier.PUBLIC))
+            .filter(method -> !method.getRawReturnType().getName().matches("void|boolean"))
+            .map(method -> method.getName())
+            .sorted()
+            .toList();
+    assertEquals(List.of("readPartitionTimeMs", "readWallTimeMs"), otherReadings);
   }
 
   @Test
@@ -129,6 +148,15 @@ class ArchitectureTest {
             .distinct()
             .toList();
     assertEquals(List.of(), unmarkedPackages);
+  }
+
+  private static void checkAccessIsLimited(Pattern members, String allowedInternalClass) {
+    noClasses()
+        .that()
+        .doNotHaveFullyQualifiedName("io.stategrid.internal." + allowedInternalClass)
+        .should()
+        .accessTargetWhere(matchMembers(members))
+        .check(CLASSES);
   }
 
   private static void checkProtocolNeverAccesses(Pattern forbiddenMembers) {

@@ -15,6 +15,7 @@ final class InMemoryBook implements ProcessorContext {
   private final Map<RowKey, Object> records = new HashMap<>();
   private final Map<RowKey, Row<?>> openRows = new HashMap<>();
   private boolean isRejected;
+  private long timeMs = 1_800_000_000_000L;
 
   <A, R> R update(Processor<A, R> processor, A arguments) {
     Value<A> argumentValue = processor.getArgumentSchema().newValue();
@@ -52,6 +53,20 @@ final class InMemoryBook implements ProcessorContext {
   @Override
   public <T> Row<T> getRow(Table<T> table, CharSequence key) {
     return openRow(table, key.toString());
+  }
+
+  void advanceTime(long durationMs) {
+    timeMs += durationMs;
+  }
+
+  @Override
+  public long getPartitionTimeMs() {
+    return timeMs;
+  }
+
+  @Override
+  public long getWallTimeMs() {
+    return timeMs;
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
+import io.stategrid.internal.time.PartitionTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.MutableDirectBuffer;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Invocation implements ProcessorContext {
   private static final int MAX_ROW_COUNT = LogEntry.MAX_WRITE_COUNT;
   private static final int BUCKET_COUNT = 1024;
+  private static final long NOT_READ = Long.MIN_VALUE;
 
   /** A pooled row and its link in the hash chain of the rows that this call has accessed. */
   private static final class Slot {
@@ -51,11 +53,15 @@ final class Invocation implements ProcessorContext {
   private final @Nullable Slot[] buckets = new Slot[BUCKET_COUNT];
   private @Nullable RowSource source;
   private long routingKey;
+  private long partitionTimeMs;
+  private long wallTimeMs;
   private boolean isRejected;
 
   void begin(RowSource source, long routingKey) {
     this.source = source;
     this.routingKey = routingKey;
+    partitionTimeMs = NOT_READ;
+    wallTimeMs = NOT_READ;
     isRejected = false;
   }
 
@@ -124,8 +130,33 @@ final class Invocation implements ProcessorContext {
   }
 
   @Override
+  public long getPartitionTimeMs() {
+    PartitionTime time = getSource().getTime();
+    if (partitionTimeMs == NOT_READ) {
+      partitionTimeMs = time.readPartitionTimeMs();
+    }
+    return partitionTimeMs;
+  }
+
+  @Override
+  public long getWallTimeMs() {
+    PartitionTime time = getSource().getTime();
+    if (wallTimeMs == NOT_READ) {
+      wallTimeMs = time.readWallTimeMs();
+    }
+    return wallTimeMs;
+  }
+
+  @Override
   public void reject() {
     isRejected = true;
+  }
+
+  private RowSource getSource() {
+    if (source == null) {
+      throw new IllegalStateException("a ProcessorContext is valid only during its call");
+    }
+    return source;
   }
 
   private Slot getFreeSlot(Table<?> table) {
@@ -146,9 +177,7 @@ final class Invocation implements ProcessorContext {
   /** Returns the row that this call already has for the slot's key, or else loads the slot. */
   @SuppressWarnings("unchecked") // A pool holds rows of one Table<T> object.
   private <T> Row<T> accessRow(Table<T> table, Slot slot, int keyHash) {
-    if (source == null) {
-      throw new IllegalStateException("a ProcessorContext is valid only during its call");
-    }
+    RowSource rows = getSource();
     RowData data = slot.row.getData();
     int bucket = Hashing.hash(keyHash + table.getId(), BUCKET_COUNT - 1);
     for (Slot other = buckets[bucket]; other != null; other = other.next) {
@@ -159,7 +188,7 @@ final class Invocation implements ProcessorContext {
     if (accessed.size() == MAX_ROW_COUNT) {
       throw new GridException("one update may access at most " + MAX_ROW_COUNT + " rows");
     }
-    source.readRow(routingKey, data);
+    rows.readRow(routingKey, data);
     slot.row.resetModified();
     slot.bucket = bucket;
     slot.next = buckets[bucket];

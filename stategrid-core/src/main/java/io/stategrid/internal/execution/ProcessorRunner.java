@@ -114,6 +114,11 @@ public final class ProcessorRunner {
     callStartNs = context.readClockNs();
   }
 
+  /** Returns the time at which the last call ended, or the batch began. */
+  public long getLastClockReadNs() {
+    return callStartNs;
+  }
+
   /**
    * Executes a request whose arguments are in {@code buffer}, and finishes {@code entry}, on which
    * {@link LogEntry#begin} has been called.

@@ -4,6 +4,7 @@ import io.stategrid.GridConfig;
 import io.stategrid.MemberStatistics;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
+import io.stategrid.Table;
 import io.stategrid.UpdateSession;
 import io.stategrid.internal.caller.GuardedThread;
 import io.stategrid.internal.caller.PooledSession;
@@ -31,6 +32,7 @@ import io.stategrid.internal.stream.ConflationPolicy;
 import io.stategrid.internal.stream.FramePacker;
 import io.stategrid.internal.stream.LocalReader;
 import io.stategrid.internal.stream.StreamSubscriber;
+import io.stategrid.internal.time.HostClocks;
 import io.stategrid.internal.transfer.LogFollower;
 import io.stategrid.internal.transport.HostTransport;
 import io.stategrid.internal.transport.MessageHandler;
@@ -39,6 +41,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +87,15 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       LogMemory logMemory = new LogMemory(rowMemory);
       runner = new ProcessorRunner(context);
       conflation = new ConflationPolicy(context);
-      partitions = new PartitionAgent(context, directory, rowMemory, logMemory, runner, conflation);
+      HostClocks hostClocks =
+          new HostClocks(directory.getNodeId(), platform.clock(), platform.wallClock());
+      partitions =
+          new PartitionAgent(
+              context, hostClocks, directory, rowMemory, logMemory, runner, conflation);
+      partitions.setRetentions(
+          config.getTables().stream()
+              .filter(table -> table.getRetention() != null)
+              .collect(Collectors.toMap(Table::getId, Table::getRetention)));
       localReader = new LocalReader(config, platform.clock());
       subscriber = new StreamSubscriber(context, new CopyMemory(rowMemory), localReader);
       updates = new UpdateAgent(context, subscriber, platform.capacities().requests());

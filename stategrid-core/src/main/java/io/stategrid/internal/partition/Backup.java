@@ -2,7 +2,9 @@ package io.stategrid.internal.partition;
 
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.replication.Replica;
+import io.stategrid.internal.time.HostClocks;
 
 /**
  * The backup or learner side of replication for one partition: grants leases, acknowledges saved
@@ -12,7 +14,14 @@ final class Backup {
   /** How long a proposed primary may stay silent before its first lease request. */
   private static final long FIRST_CONTACT_TIMEOUT_NS = 150_000_000;
 
+  /**
+   * The acknowledgements of an epoch's first such interval all have a sample, and one of each
+   * later.
+   */
+  private static final long SAMPLE_INTERVAL_NS = 1_000_000_000;
+
   private final MemberContext context;
+  private final HostClocks hostClocks;
   private final Replica replica;
   private int epoch;
   private long primaryMemberId;
@@ -21,10 +30,13 @@ final class Backup {
   private long grantedUntilNs;
   private long acknowledgedIndex;
   private boolean isAckDue;
+  private long firstGrantSendTimeNs;
+  private long sampledGrantSendTimeNs;
   private int monitoredEpoch;
   private long suspicionRunTimeNs;
 
-  Backup(MemberContext context, Replica replica) {
+  Backup(MemberContext context, HostClocks hostClocks, Replica replica) {
+    this.hostClocks = hostClocks;
     this.context = context;
     this.replica = replica;
   }
@@ -60,6 +72,9 @@ final class Backup {
     primaryMemberId = memberId;
     isAckDue = true;
     if (sendTimeNs > grantSendTimeNs) {
+      if (grantSendTimeNs == 0) {
+        firstGrantSendTimeNs = sendTimeNs;
+      }
       grantSendTimeNs = sendTimeNs;
       grantDurationNs = durationNs;
       grantedUntilNs =
@@ -77,15 +92,21 @@ final class Backup {
     if (isAckDue || savedIndex > acknowledgedIndex) {
       isAckDue = false;
       acknowledgedIndex = savedIndex;
-      context
-          .getWriter()
-          .begin(MessageType.APPEND_ACK, replica.getPartitionId())
-          .putInt(epoch)
-          .putLong(grantSendTimeNs)
-          .putInt(grantDurationNs)
-          .putLong(savedIndex)
-          .putByte(loadLevel)
-          .sendDirect(primaryMemberId);
+      MessageWriter writer =
+          context
+              .getWriter()
+              .begin(MessageType.APPEND_ACK, replica.getPartitionId())
+              .putInt(epoch)
+              .putLong(grantSendTimeNs)
+              .putInt(grantDurationNs)
+              .putLong(savedIndex)
+              .putByte(loadLevel);
+      if (grantSendTimeNs - firstGrantSendTimeNs < SAMPLE_INTERVAL_NS
+          || grantSendTimeNs - sampledGrantSendTimeNs >= SAMPLE_INTERVAL_NS) {
+        sampledGrantSendTimeNs = grantSendTimeNs;
+        hostClocks.writeSample(writer);
+      }
+      writer.sendDirect(primaryMemberId);
     }
   }
 

@@ -11,6 +11,7 @@ import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.replication.Replica;
+import io.stategrid.internal.time.PartitionTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *             section (empty for a lease renewal)
  * APPEND_ACK: partitionId u16, epoch i32, sendTimeNs i64 and leaseDurationNs i32 of the newest
  *             grant, savedIndex i64 (0 until the follower holds an entry of this epoch),
- *             LoadLevel u8
+ *             LoadLevel u8, at times a sample of HostClocks
  * </pre>
  */
 final class Followers {
@@ -54,6 +55,7 @@ final class Followers {
   private final LeasePolicy leasePolicy;
   private final Replica replica;
   private final ReplicaSet set;
+  private final PartitionTime time;
   private final LogRange range = new LogRange();
 
   /** The backups, in the order of the set, followed by the learners. */
@@ -66,11 +68,17 @@ final class Followers {
   private long leaseEndNs;
   private long leaseStartNs;
 
-  Followers(MemberContext context, LeasePolicy leasePolicy, Replica replica, ReplicaSet set) {
+  Followers(
+      MemberContext context,
+      LeasePolicy leasePolicy,
+      Replica replica,
+      ReplicaSet set,
+      PartitionTime time) {
     this.context = context;
     this.leasePolicy = leasePolicy;
     this.replica = replica;
     this.set = set;
+    this.time = time;
     for (ReplicaId backup : set.backups()) {
       followers.add(new Follower(backup.memberId(), context.getRunTimeNs()));
     }
@@ -137,6 +145,9 @@ final class Followers {
     Follower follower = findFollower(memberId);
     if (follower == null) {
       return;
+    }
+    if (reader.getRemainingLength() > 0) {
+      time.onSample(reader, sendTimeNs);
     }
     follower.lastAckRunTimeNs = context.getRunTimeNs();
     follower.isLight = loadLevel == LoadLevel.LIGHT;

@@ -29,11 +29,6 @@ import org.jspecify.annotations.Nullable;
  * process has a new member id and so belongs to no earlier replica set.
  */
 final class Partition implements LogSource {
-  private static final int SWEEP_SLOTS_PER_ENTRY = 6;
-  private static final int MIN_SWEEP_SLOTS = 256;
-  private static final int MAX_SWEEP_SLOTS = 8192;
-  private static final long IDLE_SWEEP_INTERVAL_NS = 100_000_000;
-
   private final PartitionServices services;
   private final MemberContext context;
   private final int partitionId;
@@ -50,8 +45,6 @@ final class Partition implements LogSource {
   private long knownPublishedIndex;
   private @Nullable Recovery recovery;
   private @Nullable Primary primary;
-  private long sweptIndex;
-  private long nextSweepNs;
 
   Partition(PartitionServices services, Replica replica) {
     this.services = services;
@@ -59,7 +52,7 @@ final class Partition implements LogSource {
     this.partitionId = replica.getPartitionId();
     this.replica = replica;
     follower = new LogFollower(context, services.fetchScheduler(), partitionId, false, replica);
-    backup = new Backup(context, replica);
+    backup = new Backup(context, services.hostClocks(), replica);
     promisedEpoch = replica.getState().getLastEpoch();
   }
 
@@ -190,18 +183,6 @@ final class Partition implements LogSource {
     if (primary.isOpen()) {
       primary.publish(releaseDelayNs, isHeartbeatDue || recovery != null);
       recovery = null;
-    }
-  }
-
-  /** Removes expired rows at a pace that follows the rate of new entries. */
-  void sweepRows() {
-    long lastIndex = replica.getState().getLastIndex();
-    long slotCount = (lastIndex - sweptIndex) * SWEEP_SLOTS_PER_ENTRY;
-    if (slotCount >= MIN_SWEEP_SLOTS || context.getNowNs() > nextSweepNs) {
-      sweptIndex = lastIndex;
-      nextSweepNs = context.getNowNs() + IDLE_SWEEP_INTERVAL_NS + partitionId * 100_000L;
-      int slotBudget = Math.clamp(slotCount, MIN_SWEEP_SLOTS, MAX_SWEEP_SLOTS);
-      services.rowExpiry().removeExpiredRows(replica.getState(), slotBudget);
     }
   }
 

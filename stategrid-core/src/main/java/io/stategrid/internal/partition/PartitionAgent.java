@@ -15,7 +15,6 @@ import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.replication.BackupApplier;
 import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.replication.ReplicaState;
-import io.stategrid.internal.replication.RowExpiry;
 import io.stategrid.internal.storage.DataDirectory;
 import io.stategrid.internal.storage.ReplicaStorage;
 import io.stategrid.internal.store.MemoryPool;
@@ -24,10 +23,15 @@ import io.stategrid.internal.stream.CongestionMonitor;
 import io.stategrid.internal.stream.FramePublisher;
 import io.stategrid.internal.stream.GapRepairer;
 import io.stategrid.internal.stream.ReleaseDelayPolicy;
+import io.stategrid.internal.time.ExpirySweeper;
+import io.stategrid.internal.time.HostClocks;
+import io.stategrid.internal.time.Retentions;
 import io.stategrid.internal.transfer.FetchScheduler;
 import io.stategrid.internal.transfer.FetchServer;
 import io.stategrid.internal.transfer.LogFollower;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -43,6 +47,7 @@ public final class PartitionAgent {
   private final FetchServer fetchServer;
   private final RequestServer requestServer;
   private final ReadServer readServer;
+  private final ExpirySweeper expirySweeper;
   private final AdmissionQueue admissionQueue;
   private final SaturationMeter saturation;
   private final SaturationBackoff relayBackoff = new SaturationBackoff();
@@ -56,6 +61,7 @@ public final class PartitionAgent {
   /** Recovers the replicas that {@code directory} holds. */
   public PartitionAgent(
       MemberContext context,
+      HostClocks hostClocks,
       DataDirectory directory,
       MemoryPool rowMemory,
       LogMemory logMemory,
@@ -76,7 +82,9 @@ public final class PartitionAgent {
             storage,
             new FetchScheduler(),
             new LeasePolicy(context),
-            new RowExpiry(context.getConfig().getTables()),
+            hostClocks,
+            new Retentions(context.getConfig().getTables()),
+            new SystemEntryWriter(),
             new FramePublisher(context, conflation),
             new ResultSender(context),
             new UnsafeBuffer(new byte[LogEntry.MAX_LENGTH]));
@@ -91,6 +99,7 @@ public final class PartitionAgent {
             partitionId -> partitions[partitionId],
             new GapRepairer(context, services.publisher()));
     requestServer = new RequestServer(services, runner, logMemory);
+    expirySweeper = new ExpirySweeper(services.retentions());
     readServer = new ReadServer(context);
     saturation = new SaturationMeter(context);
     admissionQueue =
@@ -133,6 +142,11 @@ public final class PartitionAgent {
     }
   }
 
+  /** Puts the cluster's retentions in force. No row expires before the first call. */
+  public void setRetentions(Map<Integer, Duration> retentionsByTableId) {
+    services.retentions().setRetentions(retentionsByTableId);
+  }
+
   public LogFollower getFollower(int partitionId) {
     return partitions[partitionId].getFollower();
   }
@@ -148,6 +162,7 @@ public final class PartitionAgent {
 
   /** Replicates, acknowledges and publishes whatever the received messages have made possible. */
   public void doWork() {
+    services.hostClocks().detectStep(context.getNowNs());
     admissionQueue.doWork();
     updateRelayRole();
     if (state == null || !hasAssignment()) {
@@ -181,11 +196,7 @@ public final class PartitionAgent {
     backupApplier.applyPendingEntries(assignedReplicas);
     fetchServer.doWork(congestion.isCongested());
     services.storage().doWork(context.getNowNs());
-    if (services.rowExpiry().getTableCount() > 0) {
-      for (Partition partition : assignedPartitions) {
-        partition.sweepRows();
-      }
-    }
+    expirySweeper.sweepRows(assignedReplicas, context.getNowNs());
   }
 
   public void collectReports(ReportSink sink) {

@@ -1,9 +1,10 @@
 package io.stategrid.internal.partition;
 
 import io.stategrid.internal.protocol.MemberContext;
-import io.stategrid.internal.replication.RowExpiry;
 import io.stategrid.internal.storage.ReplicaStorage;
 import io.stategrid.internal.stream.FramePublisher;
+import io.stategrid.internal.time.HostClocks;
+import io.stategrid.internal.time.Retentions;
 import io.stategrid.internal.transfer.FetchScheduler;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -14,7 +15,9 @@ record PartitionServices(
     ReplicaStorage storage,
     FetchScheduler fetchScheduler,
     LeasePolicy leasePolicy,
-    RowExpiry rowExpiry,
+    HostClocks hostClocks,
+    Retentions retentions,
+    SystemEntryWriter systemEntries,
     FramePublisher publisher,
     ResultSender resultSender,
     UnsafeBuffer entry) {}

@@ -11,9 +11,8 @@ import io.stategrid.internal.log.LogTail;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.replication.Replica;
-import io.stategrid.internal.replication.RowExpiry;
 import io.stategrid.internal.store.RowData;
-import io.stategrid.internal.store.RowRecord;
+import io.stategrid.internal.time.PartitionTime;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -33,8 +32,7 @@ final class Primary implements RowSource {
   private final ReplicaSet set;
   private final Followers followers;
   private final long startIndex;
-  private final long[] expiredVersions;
-  private final long[] nextMarkTimesNs;
+  private final PartitionTime time;
   private long publishedIndex;
   private long openTimeNs;
   private long lastReleaseTimeNs;
@@ -53,7 +51,13 @@ final class Primary implements RowSource {
     this.context = services.context();
     this.replica = replica;
     this.set = set;
-    followers = new Followers(context, services.leasePolicy(), replica, set);
+    time =
+        new PartitionTime(
+            services.hostClocks(),
+            services.retentions(),
+            replica.getState().getRows(),
+            1 + set.backups().size());
+    followers = new Followers(context, services.leasePolicy(), replica, set, time);
     long lastIndex = replica.getState().getLastIndex();
     long oldestIndex =
         Math.max(replica.getLog().getBaseIndex(), lastIndex - MAX_REPUBLISHED_ENTRIES);
@@ -62,8 +66,6 @@ final class Primary implements RowSource {
     startIndex = lastIndex + 1;
     sampleIndex = startIndex;
     readyIndex = startIndex;
-    expiredVersions = new long[services.rowExpiry().getTableCount()];
-    nextMarkTimesNs = new long[expiredVersions.length];
     appendControlEntry(EntryKind.EPOCH_START, 0, 0);
   }
 
@@ -115,9 +117,25 @@ final class Primary implements RowSource {
 
   @Override
   public void readRow(long routingKey, RowData row) {
-    if (!replica.getState().getRows().read(routingKey, row) || isExpired(row)) {
+    if (!replica.getState().getRows().read(routingKey, row) || time.isExpired(row)) {
       row.setAbsent();
       row.setVersion(0);
+    }
+  }
+
+  @Override
+  public PartitionTime getTime() {
+    return time;
+  }
+
+  /**
+   * Appends the clock records and expiry marks that must precede an entry of time {@code nowNs}.
+   */
+  void recordTime(long nowNs) {
+    if (time.isWriteDue(nowNs) && isWritable()) {
+      SystemEntryWriter entries = services.systemEntries().begin(replica, set.epoch());
+      time.writeRows(replica.getLastIndex(), entries);
+      entries.flush();
     }
   }
 
@@ -147,7 +165,7 @@ final class Primary implements RowSource {
 
   /** Sends the new entries to the followers and to the storage. */
   void replicate() {
-    markRetention();
+    recordTime(context.getNowNs());
     followers.sendEntries(publishedIndex);
     replica.storeEntries();
   }
@@ -162,9 +180,6 @@ final class Primary implements RowSource {
     openTimeNs = nowNs;
     sampleTimeNs = nowNs;
     context.increment(Counter.EPOCHS_OPENED);
-    for (int tableIndex = 0; tableIndex < expiredVersions.length; tableIndex++) {
-      scheduleMark(tableIndex);
-    }
     closedTimestampNs = nowNs;
     releaseEntries(startIndex);
   }
@@ -248,31 +263,6 @@ final class Primary implements RowSource {
 
   private long getLeaseEndNs() {
     return Math.min(followers.getLeaseEndNs(), timestampLimitNs);
-  }
-
-  private boolean isExpired(RowData row) {
-    int tableIndex = services.rowExpiry().findTableIndex(row.getTableId());
-    return tableIndex >= 0 && row.getVersion() <= expiredVersions[tableIndex];
-  }
-
-  private void markRetention() {
-    for (int tableIndex = 0; tableIndex < nextMarkTimesNs.length; tableIndex++) {
-      if (context.getNowNs() > nextMarkTimesNs[tableIndex] && isWritable()) {
-        UnsafeBuffer entry = services.entry();
-        LogEntry.begin(entry, set.epoch(), 0, 0, 0, RowExpiry.SYSTEM_ROUTING_KEY);
-        RowData mark = services.rowExpiry().createMark(replica.getState(), tableIndex);
-        int length = RowRecord.encode(mark, entry, LogEntry.HEADER_LENGTH);
-        LogEntry.finish(entry, EntryKind.MAINTENANCE, 0, length);
-        appendEntry(entry);
-        scheduleMark(tableIndex);
-      }
-    }
-  }
-
-  private void scheduleMark(int tableIndex) {
-    RowExpiry rowExpiry = services.rowExpiry();
-    expiredVersions[tableIndex] = rowExpiry.readExpiredVersion(replica.getState(), tableIndex);
-    nextMarkTimesNs[tableIndex] = context.readClockNs() + rowExpiry.getMarkIntervalNs(tableIndex);
   }
 
   private void appendControlEntry(byte kind, int callerId, long sequence) {

@@ -79,6 +79,7 @@ final class RequestServer {
     // The caller has given up the sequences below lowestAwaited, so any that are missing never run.
     long expected = Math.max(lowestAwaited, records == null ? 1 : records.getLastSequence() + 1);
     runner.beginBatch();
+    primary.recordTime(runner.getLastClockReadNs());
     for (; reader.getRemainingLength() > 0; sequence++) {
       int processorId = reader.getInt();
       long routingKey = reader.getLong();
@@ -106,6 +107,7 @@ final class RequestServer {
         int awaitedDistance = (int) (sequence - lowestAwaited);
         LogEntry.begin(entry, primary.getEpoch(), callerId, sequence, awaitedDistance, routingKey);
         runner.execute(primary, processorId, reader.getBuffer(), offset, length, entry);
+        primary.recordTime(runner.getLastClockReadNs());
         primary.appendEntry(entry);
         expected++;
       }

@@ -207,14 +207,12 @@ public final class FileHostRings implements HostRings {
    * file, and of the clock. Containers with their own shared memory or time namespace differ.
    */
   private long computeHostInstanceId() throws IOException {
-    Path timeOffsets = Path.of("/proc/self/timens_offsets");
     String identity =
         String.join(
             "\n",
             String.valueOf(directory.getFileName()),
             String.valueOf(Files.readAttributes(directory, BasicFileAttributes.class).fileKey()),
-            Files.readString(Path.of("/proc/sys/kernel/random/boot_id")),
-            Files.exists(timeOffsets) ? Files.readString(timeOffsets) : "");
+            String.valueOf(SystemWallClock.readBootId()));
     return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).getMostSignificantBits();
   }
 

@@ -1,6 +1,7 @@
 package io.stategrid.internal.platform;
 
 import io.stategrid.internal.clock.Clock;
+import io.stategrid.internal.clock.WallClock;
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.storage.Disk;
@@ -14,6 +15,7 @@ import java.util.random.RandomGenerator;
  */
 public record Platform(
     Clock clock,
+    WallClock wallClock,
     RandomGenerator random,
     DatagramEndpoint endpoint,
     HostRings rings,

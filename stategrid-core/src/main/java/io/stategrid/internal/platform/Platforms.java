@@ -37,6 +37,7 @@ public final class Platforms {
       SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
       return new Platform(
           RawMonotonicClock.INSTANCE,
+          new SystemWallClock(),
           random,
           endpoint,
           rings,

@@ -26,6 +26,7 @@ public final class ReplicaState implements StoredReplica {
   private final ReplicaRows rows;
   private final WriteBatch batch;
   private final CallerTable callers = new CallerTable();
+  private long unsweptWriteCount;
   private int lastEpoch;
   private long lastIndex;
   private boolean isSealed;
@@ -79,11 +80,21 @@ public final class ReplicaState implements StoredReplica {
     LogTail log = recoveredLog != null ? recoveredLog : logMemory.createLog(lastEpoch, lastIndex);
     recoveryMemory = null;
     recoveredLog = null;
+    unsweptWriteCount = 0;
     return log;
   }
 
   public ReplicaRows getRows() {
     return rows;
+  }
+
+  /** Returns the number of rows that entries have written since the last sweep of expired rows. */
+  public long getUnsweptWriteCount() {
+    return unsweptWriteCount;
+  }
+
+  public void clearUnsweptWriteCount() {
+    unsweptWriteCount = 0;
   }
 
   public CallerTable getCallers() {
@@ -115,7 +126,9 @@ public final class ReplicaState implements StoredReplica {
       int end = entry + LogEntry.getLength(buffer, entry);
       long index = ++lastIndex;
       long routingKey = LogEntry.getRoutingKey(buffer, entry);
-      for (int record = LogEntry.getWritesOffset(buffer, entry); record < end; ) {
+      for (int record = LogEntry.getWritesOffset(buffer, entry);
+          record < end;
+          unsweptWriteCount++) {
         record = rows.apply(routingKey, buffer, record, index);
       }
       byte kind = LogEntry.getKind(buffer, entry);

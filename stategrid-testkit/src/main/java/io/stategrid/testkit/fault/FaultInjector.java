@@ -1,6 +1,7 @@
 package io.stategrid.testkit.fault;
 
 import io.stategrid.internal.clock.Clock;
+import io.stategrid.internal.clock.WallClock;
 import io.stategrid.internal.platform.Platform;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -43,12 +44,28 @@ public final class FaultInjector {
     Clock clock = () -> baseClock.getTimeNs() + offsetNs;
     return new Platform(
         clock,
+        wrapWallClock(platform.wallClock()),
         platform.random(),
         new FaultyEndpoint(platform.endpoint(), this, clock, platform.random()),
         new FaultyRings(platform.rings(), this, clockOffsetNs),
         platform.disk(),
         platform.failureLatch(),
         platform.capacities());
+  }
+
+  /** A monotonic clock with another offset is that of another boot. */
+  private WallClock wrapWallClock(WallClock wallClock) {
+    return new WallClock() {
+      @Override
+      public long getTimeMs() {
+        return wallClock.getTimeMs();
+      }
+
+      @Override
+      public long getBootId() {
+        return wallClock.getBootId() ^ clockOffsetNs;
+      }
+    };
   }
 
   /** Replaces the addresses from which, and those to which, every packet is dropped. */

@@ -43,6 +43,7 @@ final class Incarnation {
             config,
             new Platform(
                 createClock(host.getClock()),
+                host.openWallClock(),
                 cluster.splitRandom(),
                 new SimulatedEndpoint(cluster, process, this),
                 host.openRings(this),

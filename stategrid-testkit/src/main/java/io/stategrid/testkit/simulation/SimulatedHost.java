@@ -1,5 +1,6 @@
 package io.stategrid.testkit.simulation;
 
+import io.stategrid.internal.clock.WallClock;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import org.agrona.concurrent.AtomicBuffer;
 public final class SimulatedHost {
   private static final int FIRST_PORT = 7400;
   private static final int MAX_CLOCK_OFFSET_BITS = 58;
+  private static final long START_WALL_TIME_MS = 1_800_000_000_000L;
 
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
@@ -21,6 +23,7 @@ public final class SimulatedHost {
   private final List<SimulatedProcess> processes = new ArrayList<>();
   private HostClock clock;
   private long instanceId;
+  private long wallClockErrorMs;
   private Map<Long, AtomicBuffer> ringsByMemberId;
 
   SimulatedHost(SimulatedCluster cluster, int index) {
@@ -58,6 +61,11 @@ public final class SimulatedHost {
     clock.setDriftPpm(cluster.getScheduler().getNowNs(), driftPpm);
   }
 
+  /** Steps the wall clock, which is otherwise exact. The step survives a reboot. */
+  public void stepWallClock(long stepMs) {
+    wallClockErrorMs += stepMs;
+  }
+
   /** Kills every process, drops unsynced writes and shared memory, and boots with a new clock. */
   public void losePower() {
     for (SimulatedProcess process : processes) {
@@ -74,6 +82,23 @@ public final class SimulatedHost {
 
   SimulatedRings openRings(Incarnation incarnation) {
     return new SimulatedRings(instanceId, ringsByMemberId, cluster.getRingCapacity(), incarnation);
+  }
+
+  WallClock openWallClock() {
+    long bootId = instanceId;
+    return new WallClock() {
+      @Override
+      public long getTimeMs() {
+        return START_WALL_TIME_MS
+            + cluster.getScheduler().getNowNs() / 1_000_000
+            + wallClockErrorMs;
+      }
+
+      @Override
+      public long getBootId() {
+        return bootId;
+      }
+    };
   }
 
   private void bootHost() {

@@ -12,6 +12,7 @@ import io.stategrid.internal.platform.Platform;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.internal.platform.RingReader;
 import io.stategrid.internal.platform.RingWriter;
+import io.stategrid.internal.platform.SystemWallClock;
 import io.stategrid.internal.platform.UdpEndpoint;
 import io.stategrid.internal.storage.NativeDisk;
 import java.net.InetAddress;
@@ -46,6 +47,7 @@ class FaultInjectorTest {
         faults.wrapPlatform(
             new Platform(
                 () -> timeNs,
+                new SystemWallClock(),
                 new SplittableRandom(1),
                 new UdpEndpoint(ANY_PORT),
                 new FileHostRings(directory, "test", "host"),

@@ -78,6 +78,7 @@ final class ReleasedDirectories implements AutoCloseable {
     platform.disk().close();
     return new Platform(
         platform.clock(),
+        platform.wallClock(),
         platform.random(),
         platform.endpoint(),
         platform.rings(),

@@ -115,6 +115,16 @@ final class FakeReplica implements ProcessorContext {
   }
 
   @Override
+  public long getPartitionTimeMs() {
+    return version;
+  }
+
+  @Override
+  public long getWallTimeMs() {
+    return version;
+  }
+
+  @Override
   public void reject() {
     throw new UnsupportedOperationException("the tests submit only writing operations");
   }

@@ -1,0 +1,103 @@
+package io.stategrid.internal.time;
+
+import io.stategrid.internal.store.RowData;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reading of one of a partition's clocks, with what its replicas' hosts showed at that instant.
+ * It is the value of a system row.
+ *
+ * <pre>
+ * formatVersion u8, timeMs i64, then for each sample: nodeId, bootId, monotonicMs, wallMs and
+ * uncertaintyMs, each i64
+ * </pre>
+ */
+record ClockRecord(long timeMs, List<ClockSample> samples) {
+  private static final byte FORMAT_VERSION = 1;
+  private static final int HEADER_LENGTH = 1 + Long.BYTES;
+  private static final int SAMPLE_LENGTH = 5 * Long.BYTES;
+
+  static ClockRecord decode(RowData row) {
+    DirectBuffer value = row.getValue();
+    List<ClockSample> samples = new ArrayList<>();
+    for (int offset = HEADER_LENGTH; offset < row.getValueLength(); offset += SAMPLE_LENGTH) {
+      samples.add(
+          new ClockSample(
+              value.getLong(offset),
+              value.getLong(offset + Long.BYTES),
+              value.getLong(offset + 2 * Long.BYTES),
+              value.getLong(offset + 3 * Long.BYTES),
+              value.getLong(offset + 4 * Long.BYTES)));
+    }
+    return new ClockRecord(value.getLong(1), samples);
+  }
+
+  void encode(RowData row) {
+    row.setValueLength(HEADER_LENGTH + samples.size() * SAMPLE_LENGTH);
+    MutableDirectBuffer value = row.getValue();
+    value.putByte(0, FORMAT_VERSION);
+    value.putLong(1, timeMs);
+    int offset = HEADER_LENGTH;
+    for (ClockSample sample : samples) {
+      value.putLong(offset, sample.nodeId());
+      value.putLong(offset + Long.BYTES, sample.bootId());
+      value.putLong(offset + 2 * Long.BYTES, sample.monotonicMs());
+      value.putLong(offset + 3 * Long.BYTES, sample.wallMs());
+      value.putLong(offset + 4 * Long.BYTES, sample.uncertaintyMs());
+      offset += SAMPLE_LENGTH;
+    }
+  }
+
+  /** Returns whether a host of {@code current} has kept its monotonic clock since this record. */
+  boolean hasSameBoot(List<ClockSample> current) {
+    return current.stream().anyMatch(this::isSameBoot);
+  }
+
+  /**
+   * Returns a lower bound of the time from this record to {@code current}. Wall clocks count only
+   * if every host has rebooted, and then the least of at least {@code minWallClockCount} of them.
+   */
+  long getMinElapsedMs(List<ClockSample> current, int minWallClockCount) {
+    boolean hasSameBoot = hasSameBoot(current);
+    long elapsedMs = Long.MAX_VALUE;
+    int clockCount = 0;
+    for (ClockSample sample : current) {
+      ClockSample earlier = findSample(sample.nodeId());
+      if (earlier != null && (!hasSameBoot || isSameBoot(sample))) {
+        elapsedMs = Math.min(elapsedMs, sample.getMinElapsedMs(earlier));
+        clockCount++;
+      }
+    }
+    return hasSameBoot || clockCount >= minWallClockCount ? Math.max(0, elapsedMs) : 0;
+  }
+
+  /**
+   * Returns the greatest time from this record to {@code current} that any host shows. Different
+   * hosts are compared only if none is in both.
+   */
+  long getMaxElapsedMs(List<ClockSample> current) {
+    boolean hasSameNode = current.stream().anyMatch(sample -> findSample(sample.nodeId()) != null);
+    long elapsedMs = 0;
+    for (ClockSample sample : current) {
+      for (ClockSample earlier : samples) {
+        if (!hasSameNode || earlier.nodeId() == sample.nodeId()) {
+          elapsedMs = Math.max(elapsedMs, sample.getMaxElapsedMs(earlier));
+        }
+      }
+    }
+    return elapsedMs;
+  }
+
+  private boolean isSameBoot(ClockSample sample) {
+    ClockSample earlier = findSample(sample.nodeId());
+    return earlier != null && earlier.bootId() == sample.bootId();
+  }
+
+  private @Nullable ClockSample findSample(long nodeId) {
+    return samples.stream().filter(sample -> sample.nodeId() == nodeId).findFirst().orElse(null);
+  }
+}

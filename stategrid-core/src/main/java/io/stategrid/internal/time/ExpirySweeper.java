@@ -1,0 +1,65 @@
+package io.stategrid.internal.time;
+
+import io.stategrid.internal.replication.Replica;
+import io.stategrid.internal.replication.ReplicaState;
+import io.stategrid.internal.store.RowData;
+
+/**
+ * Removes the expired rows of a member's replicas. A replica is swept in proportion to the rows
+ * that it writes, which bounds its expired rows at about a quarter of its live ones. A small,
+ * steady budget besides empties the replicas that have gone idle.
+ */
+public final class ExpirySweeper {
+  private static final int SLOTS_PER_WRITE = 6;
+  private static final int MIN_WRITE_COUNT = 43;
+  private static final int STEADY_SLOT_BUDGET = 1024;
+  private static final long STEADY_INTERVAL_NS = 1_000_000;
+
+  private final Retentions retentions;
+  private final RowData row = new RowData();
+  private int steadyIndex;
+  private long nextSteadyNs;
+
+  public ExpirySweeper(Retentions retentions) {
+    this.retentions = retentions;
+  }
+
+  /** Continues the sweeps of {@code replicas}. */
+  public void sweepRows(Replica[] replicas, long nowNs) {
+    if (retentions.getTableCount() == 0 || replicas.length == 0) {
+      return;
+    }
+    for (Replica replica : replicas) {
+      ReplicaState state = replica.getState();
+      if (state.getUnsweptWriteCount() >= MIN_WRITE_COUNT) {
+        long slotCount = state.getUnsweptWriteCount() * SLOTS_PER_WRITE;
+        state.clearUnsweptWriteCount();
+        removeExpiredRows(state, (int) Math.min(slotCount, Integer.MAX_VALUE));
+      }
+    }
+    if (nowNs >= nextSteadyNs) {
+      nextSteadyNs = nowNs + STEADY_INTERVAL_NS;
+      steadyIndex %= replicas.length;
+      // The budget stays with a replica for as long as most of its rows are expired.
+      if (removeExpiredRows(replicas[steadyIndex].getState(), STEADY_SLOT_BUDGET)
+          < STEADY_SLOT_BUDGET / 4) {
+        steadyIndex++;
+      }
+    }
+  }
+
+  /**
+   * Visits about {@code slotBudget} slots of each table, and returns the number of rows removed.
+   */
+  private int removeExpiredRows(ReplicaState state, int slotBudget) {
+    int removedCount = 0;
+    for (int tableIndex = 0; tableIndex < retentions.getTableCount(); tableIndex++) {
+      int tableId = retentions.getTableId(tableIndex);
+      long expiredVersion = ExpiryMarks.readExpiredVersion(state.getRows(), tableId, row);
+      if (expiredVersion > 0) {
+        removedCount += state.getRows().removeExpired(tableId, expiredVersion, slotBudget);
+      }
+    }
+    return removedCount;
+  }
+}

@@ -1,0 +1,31 @@
+package io.stategrid.internal.time;
+
+import io.stategrid.internal.store.ReplicaRows;
+import io.stategrid.internal.store.RowData;
+
+/** The addresses of the rows that the grid itself keeps in every partition. */
+public final class SystemRows {
+  public static final long ROUTING_KEY = 0;
+
+  /** The keys of the two {@link ClockRecord}s. {@link ExpiryMarks} have their table's id as key. */
+  static final long UPPER_CLOCK_KEY = 0;
+
+  static final long LOWER_CLOCK_KEY = 1;
+
+  private static final int TABLE_ID = 1;
+
+  private SystemRows() {}
+
+  /** Reads the row with {@code key} into {@code row}, and returns whether it is present. */
+  static boolean readRow(ReplicaRows rows, long key, RowData row) {
+    return rows.read(ROUTING_KEY, selectRow(key, row));
+  }
+
+  /** Makes {@code row} the present row with {@code key}, whose value the caller sets. */
+  static RowData selectRow(long key, RowData row) {
+    row.setTableId(TABLE_ID);
+    row.setKey(key);
+    row.setPresent(true);
+    return row;
+  }
+}

@@ -76,7 +76,7 @@ a later `SIGBUS`.
 
 Packets are encrypted with AES-256-GCM, under a key per member id that HKDF derives from the secret,
 and that changes every 2^22 sections ([why](assumptions.md#faults)).
-The secret must be random: HKDF does not slow down guessing. Each source has a replay window. A packet
+The secret is [stretched](encryption.md) first. Each source has a replay window. A packet
 names its target's member id, which is new at every start, so it cannot be replayed to another or a
 restarted process; a sender that knows only an address learns the id from the reply to its first
 packet, whose message is lost.

@@ -12,7 +12,7 @@ final class ChecksumGuard implements SectionGuard {
   private final CRC32C checksum = new CRC32C();
   private final byte[] identityBytes = new byte[2 * Long.BYTES];
   private final UnsafeBuffer identity = new UnsafeBuffer(identityBytes);
-  private final UnsafeBuffer section = new UnsafeBuffer(identityBytes);
+  private final UnsafeBuffer sealed = new UnsafeBuffer(identityBytes);
 
   ChecksumGuard(long localMemberId) {
     this.localMemberId = localMemberId;
@@ -29,16 +29,16 @@ final class ChecksumGuard implements SectionGuard {
   }
 
   @Override
-  public void seal(long sequence, byte[] bytes, int offset, int limit) {
-    section.wrap(bytes);
-    section.putInt(limit, computeTag(localMemberId, sequence, section, offset, limit));
+  public void seal(Section section, long sequence, byte[] bytes, int offset, int limit) {
+    sealed.wrap(bytes);
+    sealed.putInt(limit, computeTag(section, localMemberId, sequence, sealed, offset, limit));
   }
 
   @Override
   public @Nullable DirectBuffer open(
-      long source, long sequence, DirectBuffer packet, int offset, int limit) {
+      Section section, long source, long sequence, DirectBuffer packet, int offset, int limit) {
     int tagOffset = limit - Integer.BYTES;
-    int expectedTag = computeTag(source, sequence, packet, offset, tagOffset);
+    int expectedTag = computeTag(section, source, sequence, packet, offset, tagOffset);
     return packet.getInt(tagOffset) == expectedTag ? packet : null;
   }
 
@@ -47,10 +47,12 @@ final class ChecksumGuard implements SectionGuard {
     return true;
   }
 
-  private int computeTag(long source, long sequence, DirectBuffer buffer, int offset, int limit) {
+  private int computeTag(
+      Section section, long source, long sequence, DirectBuffer buffer, int offset, int limit) {
     identity.putLong(0, source);
     identity.putLong(Long.BYTES, sequence);
     checksum.reset();
+    checksum.update(section.code);
     checksum.update(identityBytes, 0, identityBytes.length);
     byte[] bytes = buffer.byteArray();
     if (bytes != null) {

@@ -75,7 +75,7 @@ public final class HostTransport implements Transport {
     SectionGuard guard =
         secret == null
             ? new ChecksumGuard(memberId)
-            : new CipherGuard(secret, clusterName, memberId);
+            : new CipherGuard(secret, clusterName, memberId, AesGcm.createFactory());
     long hostId = hostRings.getHostInstanceId();
     TransportCounters counters = new TransportCounters(clock);
     this.memberId = memberId;

@@ -1,6 +1,5 @@
 package io.stategrid.internal.transport;
 
-import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
@@ -10,7 +9,6 @@ import javax.crypto.spec.SecretKeySpec;
 
 /** The JDK's implementation. It allocates about 3 KB for each packet. */
 final class JdkAesGcm implements AesGcm {
-  private final ByteBuffer nonce = ByteBuffer.allocate(NONCE_LENGTH);
   private final SecretKey key;
   private final Cipher cipher;
 
@@ -20,26 +18,27 @@ final class JdkAesGcm implements AesGcm {
   }
 
   @Override
-  public void encrypt(long sequence, byte[] bytes, int offset, int limit)
+  public void encrypt(byte[] associatedData, byte[] bytes, int offset, int limit)
       throws GeneralSecurityException {
-    applyCipher(Cipher.ENCRYPT_MODE, sequence, bytes, offset, limit);
+    applyCipher(Cipher.ENCRYPT_MODE, associatedData, bytes, offset, limit);
   }
 
   @Override
-  public boolean decrypt(long sequence, byte[] bytes, int offset, int limit)
+  public boolean decrypt(byte[] associatedData, byte[] bytes, int offset, int limit)
       throws GeneralSecurityException {
     try {
-      applyCipher(Cipher.DECRYPT_MODE, sequence, bytes, offset, limit);
+      applyCipher(Cipher.DECRYPT_MODE, associatedData, bytes, offset, limit);
       return true;
     } catch (AEADBadTagException _) {
       return false;
     }
   }
 
-  private void applyCipher(int mode, long sequence, byte[] bytes, int offset, int limit)
+  private void applyCipher(int mode, byte[] associatedData, byte[] bytes, int offset, int limit)
       throws GeneralSecurityException {
-    nonce.putLong(0, sequence);
-    cipher.init(mode, key, new GCMParameterSpec(TAG_LENGTH * Byte.SIZE, nonce.array()));
+    cipher.init(
+        mode, key, new GCMParameterSpec(TAG_LENGTH * Byte.SIZE, associatedData, 0, NONCE_LENGTH));
+    cipher.updateAAD(associatedData);
     cipher.doFinal(bytes, offset, limit - offset, bytes, offset);
   }
 }

@@ -66,7 +66,8 @@ final class PacketValidator {
     }
     long memberId = packet.getLong(PacketFormat.SOURCE_OFFSET);
     long sequence = packet.getLong(PacketFormat.SEQUENCE_OFFSET);
-    DirectBuffer opened = guard.open(memberId, sequence, packet, PacketFormat.HEAD_OFFSET, headEnd);
+    DirectBuffer opened =
+        guard.open(Section.HEAD, memberId, sequence, packet, PacketFormat.HEAD_OFFSET, headEnd);
     if (opened == null) {
       return guard.getPacketKind() == PacketFormat.KIND_ENCRYPTED
           ? refusePacket(source, packet, Refusal.SECRET_WRONG)
@@ -85,7 +86,7 @@ final class PacketValidator {
         bodySequence == 0
             ? bodyLength == 0
             : bodyLength > tagLength
-                && guard.open(memberId, bodySequence, packet, headEnd, length) != null
+                && guard.open(Section.BODY, memberId, bodySequence, packet, headEnd, length) != null
                 && FrameBuffer.isValid(opened, headEnd, length - tagLength);
     return isBodyValid ? opened : dropMalformed(source, "body of length", bodyLength);
   }

@@ -43,7 +43,7 @@ final class PacketWriter {
   /** Seals a body in place. It must be sent to all its targets before the next one is sealed. */
   void sealBody(FrameBuffer body) {
     bodySequence = ++lastSequence;
-    guard.seal(bodySequence, body.getBytes(), 0, body.getLength());
+    guard.seal(Section.BODY, bodySequence, body.getBytes(), 0, body.getLength());
   }
 
   /** Sends a sealed or empty body, and those frames of the link that fit beside it. */
@@ -134,7 +134,7 @@ final class PacketWriter {
     head.putLong(PacketFormat.RELAY_OFFSET, election.getAnnouncedRelayId());
     head.putLong(PacketFormat.SEND_TIME_OFFSET, sendTimeNs);
     head.putLong(PacketFormat.BODY_SEQUENCE_OFFSET, body.isEmpty() ? 0 : bodySequence);
-    guard.seal(lastSequence, headBytes, PacketFormat.HEAD_OFFSET, tagOffset);
+    guard.seal(Section.HEAD, lastSequence, headBytes, PacketFormat.HEAD_OFFSET, tagOffset);
     endpoint.send(address, headBytes, headEnd, body.getBytes(), bodyLength);
     counters.increment(Counter.PACKETS_SENT);
     counters.add(Counter.BYTES_SENT, headEnd + bodyLength);

@@ -8,11 +8,22 @@ final class ReplayWindow {
   /** One more word than the window needs, so that a word is always cleared as a whole. */
   private final long[] words = new long[WINDOW_SIZE / Long.SIZE + 1];
 
+  private final long expiredSequence;
   private long highestSequence;
 
-  /** Returns whether {@code sequence} is positive and certainly new, and records it. */
+  /** Creates a window that refuses every sequence number up to {@code expiredSequence}. */
+  ReplayWindow(long expiredSequence) {
+    this.expiredSequence = expiredSequence;
+    highestSequence = expiredSequence;
+  }
+
+  long getHighestSequence() {
+    return highestSequence;
+  }
+
+  /** Returns whether {@code sequence} is certainly new, and records it. */
   boolean acceptSequence(long sequence) {
-    if (sequence <= 0 || highestSequence - sequence >= WINDOW_SIZE) {
+    if (sequence <= expiredSequence || highestSequence - sequence >= WINDOW_SIZE) {
       return false;
     }
     long wordNumber = sequence / Long.SIZE;

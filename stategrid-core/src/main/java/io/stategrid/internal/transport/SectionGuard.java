@@ -4,7 +4,8 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Protects the head or the body of a packet with a tag, bound to its source and sequence number.
+ * Protects the head or the body of a packet with a tag, bound to its kind, source and sequence
+ * number.
  */
 interface SectionGuard {
   int MAX_TAG_LENGTH = 16;
@@ -15,7 +16,7 @@ interface SectionGuard {
   int getTagLength();
 
   /** Seals {@code [offset, limit)} in place and appends the tag. No sequence is used twice. */
-  void seal(long sequence, byte[] bytes, int offset, int limit);
+  void seal(Section section, long sequence, byte[] bytes, int offset, int limit);
 
   /**
    * Verifies the section {@code [offset, limit)}, which includes its tag.
@@ -24,7 +25,7 @@ interface SectionGuard {
    *     all sections of a packet; null if the tag is wrong
    */
   @Nullable DirectBuffer open(
-      long source, long sequence, DirectBuffer packet, int offset, int limit);
+      Section section, long source, long sequence, DirectBuffer packet, int offset, int limit);
 
   /** Returns false if a packet whose head was just opened may have been accepted before. */
   boolean acceptSequence(long source, long sequence);

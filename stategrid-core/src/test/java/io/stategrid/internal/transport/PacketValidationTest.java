@@ -80,8 +80,14 @@ class PacketValidationTest {
         bytes[network.random.nextInt(PacketFormat.HEAD_OFFSET, length)] =
             (byte) network.random.nextInt(round % 2 == 0 ? 8 : 256);
       }
-      guard.seal(valid.getLong(PacketFormat.BODY_SEQUENCE_OFFSET), bytes, headEnd, length - 4);
       guard.seal(
+          Section.BODY,
+          valid.getLong(PacketFormat.BODY_SEQUENCE_OFFSET),
+          bytes,
+          headEnd,
+          length - 4);
+      guard.seal(
+          Section.HEAD,
           valid.getLong(PacketFormat.SEQUENCE_OFFSET),
           bytes,
           PacketFormat.HEAD_OFFSET,
@@ -108,6 +114,46 @@ class PacketValidationTest {
     assertEquals(1, packet.target().getCounter("replayed_packets"));
   }
 
+  /** The body's bytes come from applications' rows, so they can have the layout of any head. */
+  @Test
+  void refusesBodyThatIsPresentedAsHead() {
+    TestNetwork network = new TestNetwork(useSecret(SECRET)).startHosts(2, 1);
+    TestProcess source = network.processes.getFirst();
+    TestProcess target = network.processes.getLast();
+    target.socketQueue.clear();
+    source.transport.broadcast(new UnsafeBuffer(new byte[200]), 0, 200);
+    source.transport.flush();
+    Datagram original = target.socketQueue.removeFirst();
+    UnsafeBuffer valid = new UnsafeBuffer(original.bytes());
+    int headEnd = valid.getInt(PacketFormat.HEAD_END_OFFSET);
+    int bodyLength = valid.capacity() - headEnd;
+    byte[] bytes = Arrays.copyOf(original.bytes(), PacketFormat.HEAD_OFFSET + bodyLength);
+    UnsafeBuffer changed = new UnsafeBuffer(bytes);
+    changed.putBytes(PacketFormat.HEAD_OFFSET, valid, headEnd, bodyLength);
+    changed.putLong(PacketFormat.SEQUENCE_OFFSET, valid.getLong(PacketFormat.SEQUENCE_OFFSET) - 1);
+    changed.putInt(PacketFormat.HEAD_END_OFFSET, bytes.length);
+
+    injectPacket(original, bytes);
+
+    // Only a failed authentication of the head counts as foreign.
+    assertEquals(1, target.getCounter("foreign_packets"));
+    assertEquals(List.of(), target.messages);
+  }
+
+  @Test
+  void refusesHeadWithTheBodyOfAnotherPacket() {
+    TestNetwork network = new TestNetwork(useSecret(SECRET)).startHosts(2, 1);
+    Datagram first = capturePacket(network);
+    byte[] bytes = capturePacket(network).bytes();
+    int headEnd = new UnsafeBuffer(bytes).getInt(PacketFormat.HEAD_END_OFFSET);
+    System.arraycopy(first.bytes(), headEnd, bytes, headEnd, bytes.length - headEnd);
+
+    injectPacket(first, bytes);
+
+    assertEquals(1, first.target().getCounter("malformed_packets"));
+    assertEquals(List.of(), first.target().messages);
+  }
+
   @Test
   void commandByAddressCannotBeReplayedToRestartedProcess() {
     TestNetwork network = new TestNetwork(useSecret(SECRET)).startHosts(1, 1);
@@ -129,7 +175,7 @@ class PacketValidationTest {
 
   @Test
   void replayWindowAcceptsReorderedButNotOldSequences() {
-    ReplayWindow window = new ReplayWindow();
+    ReplayWindow window = new ReplayWindow(0);
     long highest = 3L * ReplayWindow.WINDOW_SIZE + 5;
     for (long sequence = 1; sequence <= highest; sequence += 2) {
       assertTrue(window.acceptSequence(sequence));

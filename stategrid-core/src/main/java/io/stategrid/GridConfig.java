@@ -79,12 +79,18 @@ public final class GridConfig {
     return getValue(Setting.BIND_ADDRESS);
   }
 
-  /** Returns the address that other members send to (default: the bind address). */
+  /**
+   * Returns the address that other members send to (default: the bind address). Its {@linkplain
+   * InetSocketAddress#getHostString host string} is the name or IP address as it was configured.
+   */
   public InetSocketAddress getAdvertisedAddress() {
     return requireNonNullElse(findValue(values, Setting.ADVERTISED_ADDRESS), getBindAddress());
   }
 
-  /** Returns the addresses of members to contact when joining. */
+  /**
+   * Returns the members to contact when joining. One that was given as text with a host name is
+   * {@linkplain InetSocketAddress#isUnresolved unresolved}: the member keeps looking the name up.
+   */
   public List<InetSocketAddress> getSeeds() {
     return getValue(Setting.SEEDS);
   }
@@ -97,11 +103,6 @@ public final class GridConfig {
   /** Returns the directory for the host's ring files (default /dev/shm). */
   public Path getSharedMemoryDirectory() {
     return getValue(Setting.SHARED_MEMORY_DIRECTORY);
-  }
-
-  /** Returns whether this member may create a new cluster (default false). */
-  public boolean isCreateCluster() {
-    return getValue(Setting.CREATE_CLUSTER);
   }
 
   /** Returns the hosts that a new cluster waits for (default: required backups + 1). */
@@ -303,9 +304,9 @@ public final class GridConfig {
       return this;
     }
 
-    /** Adds a seed of the form {@code host:port}. */
+    /** Adds a seed of the form {@code host:port}. A host name need not resolve yet. */
     public Builder addSeed(String address) {
-      return addSeed(SettingParser.parseAddress(Setting.SEEDS.name(), address));
+      return addSeed(SettingParser.parseSeed(Setting.SEEDS.name(), address));
     }
 
     public Builder addSeed(InetSocketAddress address) {
@@ -350,10 +351,6 @@ public final class GridConfig {
 
     public Builder setSharedMemoryDirectory(Path sharedMemoryDirectory) {
       return setValue(Setting.SHARED_MEMORY_DIRECTORY, sharedMemoryDirectory);
-    }
-
-    public Builder setCreateCluster(boolean createCluster) {
-      return setValue(Setting.CREATE_CLUSTER, createCluster);
     }
 
     public Builder setInitialHostCount(int initialHostCount) {

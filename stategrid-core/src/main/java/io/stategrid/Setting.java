@@ -50,12 +50,11 @@ record Setting<T>(
       new Setting<>(
           "seeds",
           List.of(),
-          SettingParser::parseAddresses,
-          (name, seeds) -> seeds.forEach(seed -> checkDestination(name, seed)));
+          SettingParser::parseSeeds,
+          (name, seeds) -> seeds.forEach(seed -> checkSeed(name, seed)));
   static final Setting<Path> DATA_DIRECTORY = defineDirectory("data_directory", null);
   static final Setting<Path> SHARED_MEMORY_DIRECTORY =
       defineDirectory("shared_memory_directory", Path.of("/dev/shm"));
-  static final Setting<Boolean> CREATE_CLUSTER = defineBoolean("create_cluster", false);
   static final Setting<Integer> INITIAL_HOST_COUNT = defineInt("initial_host_count", null, 1, 1024);
   static final Setting<Integer> PARTITION_COUNT =
       defineInt("partition_count", 60, 1, Partitioner.MAX_PARTITION_COUNT);
@@ -97,7 +96,6 @@ record Setting<T>(
           SEEDS,
           DATA_DIRECTORY,
           SHARED_MEMORY_DIRECTORY,
-          CREATE_CLUSTER,
           INITIAL_HOST_COUNT,
           PARTITION_COUNT,
           REQUIRED_BACKUPS,
@@ -125,6 +123,12 @@ record Setting<T>(
       if (setting.name.replace("_", "").equalsIgnoreCase(compactName)) {
         return setting;
       }
+    }
+    if (compactName.equalsIgnoreCase("createcluster")) {
+      throw new IllegalArgumentException(
+          "create_cluster is no longer a setting: remove it. An existing cluster needs nothing in"
+              + " its place; a new one is created once, by 'stategrid init' or"
+              + " GridAdmin.createCluster");
     }
     throw createError("setting", name, "be one of " + ALL.stream().map(Setting::name).toList());
   }
@@ -217,7 +221,12 @@ record Setting<T>(
 
   private static void checkDestination(String name, InetSocketAddress address) {
     checkResolved(name, address);
-    if (address.getAddress().isAnyLocalAddress() || address.getPort() == 0) {
+    checkSeed(name, address);
+  }
+
+  private static void checkSeed(String name, InetSocketAddress address) {
+    if (address.getPort() == 0
+        || (!address.isUnresolved() && address.getAddress().isAnyLocalAddress())) {
       throw createError(name, address, "have a specific host and port");
     }
   }

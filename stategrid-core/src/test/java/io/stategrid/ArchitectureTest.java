@@ -29,6 +29,7 @@ class ArchitectureTest {
   private static final List<String> ENVIRONMENT_PREFIXES =
       List.of(
           "platform.",
+          "operator.",
           // The threads around a Node, which the simulation replaces with its scheduler.
           "node.EmbeddedGrid",
           "node.AgentThread",

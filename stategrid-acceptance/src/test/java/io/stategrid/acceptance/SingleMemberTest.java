@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.sun.management.ThreadMXBean;
 import io.stategrid.CompletionHandler;
 import io.stategrid.Grid;
+import io.stategrid.GridAdmin;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.Limits;
@@ -23,6 +24,7 @@ import java.lang.management.ManagementFactory;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,7 +64,6 @@ class SingleMemberTest {
               .setBindAddress("127.0.0.1:" + socket.getLocalPort())
               .setDataDirectory(directory.resolve("data"))
               .setSharedMemoryDirectory(directory)
-              .setCreateCluster(true)
               .setRequiredBackups(0)
               .setPartitionCount(1)
               .set("read_timeout", "30s")
@@ -74,7 +75,7 @@ class SingleMemberTest {
   @Test
   void joinFailsAtItsTimeoutIfNoSeedAnswers() throws IOException {
     try (DatagramSocket seed = openSocket()) {
-      builder.addSeed("127.0.0.1:" + seed.getLocalPort()).setCreateCluster(false);
+      builder.addSeed("127.0.0.1:" + seed.getLocalPort());
       GridConfig config = builder.set("join_timeout", "200ms").build();
       assertThrowsWithMessage(GridException.class, "join_timeout", () -> Grid.join(config).close());
     }
@@ -82,7 +83,7 @@ class SingleMemberTest {
 
   @Test
   void closedMemberAnswersNoReadAndAppliesNoUpdate() {
-    Grid grid = Grid.join(builder.build());
+    Grid grid = createAndJoin(builder.build());
     try (grid) {
       assertEquals(Outcome.APPLIED, grid.put(TEXTS, 0, 0, new Text("a")).outcome());
     }
@@ -94,7 +95,8 @@ class SingleMemberTest {
 
   @Test
   void readBeyondMaxForwardedReadsIsUnavailableAndCounted() {
-    try (Grid grid = Grid.join(builder.set("copied_tables", "").setMaxForwardedReads(0).build())) {
+    try (Grid grid =
+        createAndJoin(builder.set("copied_tables", "").setMaxForwardedReads(0).build())) {
       Row<Text> row = TEXTS.newRow();
       assertEquals(ReadStatus.UNAVAILABLE, grid.read(0, row));
       assertThrows(IllegalStateException.class, row::exists);
@@ -104,7 +106,7 @@ class SingleMemberTest {
 
   @Test
   void updateIsRejectedOnlyBeyondItsLimits() {
-    try (Grid grid = Grid.join(builder.build())) {
+    try (Grid grid = createAndJoin(builder.build())) {
       // A row counts with 7 bytes, its key, and 2 bytes for the length of the string.
       int textLength = Limits.MAX_UPDATE_LENGTH / 4 - 7 - Long.BYTES - 2;
       assertEquals(Outcome.APPLIED, writeRows(grid, 4, textLength));
@@ -116,7 +118,7 @@ class SingleMemberTest {
 
   @Test
   void readOfUncopiedTableThrowsOnlyBeyondItsLimits() {
-    try (Grid grid = Grid.join(builder.set("copied_tables", "").build())) {
+    try (Grid grid = createAndJoin(builder.set("copied_tables", "").build())) {
       for (int key = 0; key < 4; key++) {
         assertEquals(
             Outcome.APPLIED, grid.put(TEXTS, 0, key, new Text("x".repeat(16_000))).outcome());
@@ -133,7 +135,7 @@ class SingleMemberTest {
   void tryReadAndSessionAllocateNothingPerCall() {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     int callCount = 20_000;
-    try (Grid grid = Grid.join(builder.build());
+    try (Grid grid = createAndJoin(builder.build());
         UpdateSession session = grid.openSession(256)) {
       Row<Text> row = TEXTS.newRow();
       Value<Writes> arguments = WRITE.getArgumentSchema().newValue();
@@ -169,6 +171,12 @@ class SingleMemberTest {
       Class<? extends Exception> type, String expected, Runnable call) {
     String message = String.valueOf(assertThrows(type, call::run).getMessage());
     assertTrue(message.contains(expected), message);
+  }
+
+  private static Grid createAndJoin(GridConfig config) {
+    CompletableFuture<Grid> member = CompletableFuture.supplyAsync(() -> Grid.join(config));
+    GridAdmin.createCluster(config);
+    return member.join();
   }
 
   private static DatagramSocket openSocket() throws IOException {

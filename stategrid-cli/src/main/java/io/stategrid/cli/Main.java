@@ -6,6 +6,7 @@ import io.stategrid.cli.operator.AcceptLossCommand;
 import io.stategrid.cli.operator.ExportCommand;
 import io.stategrid.cli.operator.GetCommand;
 import io.stategrid.cli.operator.ImportCommand;
+import io.stategrid.cli.operator.InitCommand;
 import io.stategrid.cli.operator.MemberCommand;
 import io.stategrid.cli.operator.SafeToStopCommand;
 import io.stategrid.cli.operator.StatusCommand;
@@ -30,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       ValidateCommand.class,
       SimulateCommand.class,
       MemberCommand.class,
+      InitCommand.class,
       StatusCommand.class,
       GetCommand.class,
       ImportCommand.class,

@@ -34,6 +34,10 @@ public final class GatewayMain {
   }
 
   static Grid joinGrid(Path propertiesFile) throws IOException {
+    return Grid.join(readConfig(propertiesFile));
+  }
+
+  static GridConfig readConfig(Path propertiesFile) throws IOException {
     Properties properties = new Properties();
     try (Reader reader = Files.newBufferedReader(propertiesFile)) {
       properties.load(reader);
@@ -46,7 +50,7 @@ public final class GatewayMain {
     properties
         .stringPropertyNames()
         .forEach(name -> builder.set(name, properties.getProperty(name)));
-    return Grid.join(builder.build());
+    return builder.build();
   }
 
   static void runGateway(Grid grid, SessionSettings settings) throws ConfigError {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
+import io.stategrid.GridAdmin;
 import io.stategrid.PartitionInfo;
 import io.stategrid.fix.RandomMatcher.PositionKey;
 import io.stategrid.risk.AmountArguments;
@@ -83,6 +84,7 @@ class GatewayLoadTest {
     for (int index = 0; index < MEMBER_COUNT; index++) {
       startMember(index);
     }
+    GridAdmin.createCluster(GatewayMain.readConfig(writeGridProperties(AUDITOR_INDEX)));
     try (TestVenue venue = new TestVenue();
         Grid auditor = GatewayMain.joinGrid(writeGridProperties(AUDITOR_INDEX))) {
       for (long book = 0; book < BOOK_COUNT; book++) {
@@ -192,7 +194,6 @@ class GatewayLoadTest {
             "cluster_secret=a secret for tests only",
             "partition_count=8",
             "initial_host_count=" + MEMBER_COUNT,
-            "create_cluster=" + (index == 0),
             "own_partitions=" + (index < MEMBER_COUNT),
             index == GATEWAY_INDEX ? "" : "copied_tables=*",
             "seeds="

@@ -3,6 +3,8 @@ package io.stategrid.testkit;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.GridAdmin;
+import io.stategrid.GridConfig;
 import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +30,11 @@ class ReadmeExampleTest {
             startExample(directory, "a", "127.0.0.1:7401"),
             startExample(directory, "b", "127.0.0.1:7402"));
     try {
+      GridAdmin.createCluster(
+          GridConfig.builder()
+              .setDataDirectory(directory)
+              .set("seeds", "127.0.0.1:7401,127.0.0.1:7402")
+              .build());
       List<String> lines = new ArrayList<>();
       for (Process process : processes) {
         lines.add(String.valueOf(process.inputReader().readLine()));

@@ -1,6 +1,7 @@
 package io.stategrid.acceptance.client;
 
 import io.stategrid.Grid;
+import io.stategrid.GridAdmin;
 import io.stategrid.GridConfig;
 import io.stategrid.Outcome;
 import io.stategrid.TerminationCause;
@@ -29,6 +30,8 @@ import java.util.stream.IntStream;
 public final class Client {
   /** What the harness asks of a client. */
   public enum Command {
+    /** Creates the cluster, while the member waits to join it. */
+    INIT,
     /** Closes the member while the load is running, and exits. */
     CLOSE,
     /** Starts to overload one primary, for {@link #OVERLOAD_DURATION}. */
@@ -71,7 +74,7 @@ public final class Client {
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> recorder.recordError("thread=" + thread.getName() + " died", failure));
     BlockingQueue<Command> commands = new LinkedBlockingQueue<>();
-    Thread.ofPlatform().daemon().start(() -> readCommands(commands));
+    Thread.ofPlatform().daemon().start(() -> readCommands(config, commands));
 
     Grid grid = Grid.join(config);
     Ledger.LOCAL_GRID.set(grid);
@@ -118,9 +121,14 @@ public final class Client {
     return builder.build();
   }
 
-  private static void readCommands(BlockingQueue<Command> commands) {
+  private static void readCommands(GridConfig config, BlockingQueue<Command> commands) {
     for (String line = IO.readln(); line != null; line = IO.readln()) {
-      commands.add(Command.valueOf(line));
+      Command command = Command.valueOf(line);
+      if (command == Command.INIT) {
+        Thread.ofPlatform().daemon().start(() -> GridAdmin.createCluster(config));
+      } else {
+        commands.add(command);
+      }
     }
     Runtime.getRuntime().halt(1);
   }
@@ -132,6 +140,7 @@ public final class Client {
         recorder.recordMarker(Kind.CLOSING);
         grid.close();
       }
+      case INIT -> throw new IllegalArgumentException("command=INIT precedes the join");
       case OVERLOAD -> workload.startOverload();
       case DRAIN -> workload.stopThreads();
       case AUDIT -> {

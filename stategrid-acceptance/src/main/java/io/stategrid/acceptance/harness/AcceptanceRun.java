@@ -109,6 +109,7 @@ public final class AcceptanceRun {
                 plan, outputDirectory, outputDirectory.resolve("disks"), 1, network::getSettings)) {
       FaultDriver driver = new FaultDriver(plan, cluster, network);
       cluster.startProcesses();
+      cluster.createCluster();
       cluster.awaitHealth();
       for (Fault fault : plan.faults()) {
         driver.injectFault(fault);

@@ -96,6 +96,9 @@ final class MachineRun {
       int memberCount = hostCount * localPlan.getProcessCount();
       cluster.startProcesses();
       if (!state.hasScheduleStarted()) {
+        if (machine.hostIndex() == 0 && state.getStartIndex() == 0) {
+          cluster.createCluster();
+        }
         cluster.awaitHealth(memberCount);
         state.startSchedule();
       }

@@ -11,6 +11,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -36,7 +37,11 @@ final class NetworkProxy implements AutoCloseable {
 
   private final List<DatagramChannel> channels = new ArrayList<>();
   private final List<InetSocketAddress> advertisedAddresses = new ArrayList<>();
-  private final List<InetSocketAddress> bindAddresses = new ArrayList<>();
+  private final List<InetSocketAddress> bindAddresses = new CopyOnWriteArrayList<>();
+
+  /** Stands for the latest sender that is not a process of the run: the creator of the cluster. */
+  private final int operatorIndex;
+
   private final ScheduledExecutorService delays = Executors.newSingleThreadScheduledExecutor();
   private volatile LinkFilter filter = (_, _) -> false;
   private volatile Disturbance disturbance = Disturbance.NONE;
@@ -49,7 +54,7 @@ final class NetworkProxy implements AutoCloseable {
     octets[1] = (byte) ((octets[1] & 0x3F) | 0x80);
     octets[3] = 1; // The JDK refuses to bind a loopback address that ends in 255.
     InetAddress address = InetAddress.getByAddress(octets);
-    for (int index = 0; index < processCount; index++) {
+    for (int index = 0; index <= processCount; index++) {
       bindAddresses.add(new InetSocketAddress(address, 21_000 + index));
       advertisedAddresses.add(new InetSocketAddress(address, 22_000 + index));
       channels.add(
@@ -57,7 +62,8 @@ final class NetworkProxy implements AutoCloseable {
               .setOption(StandardSocketOptions.SO_RCVBUF, 4 << 20)
               .bind(advertisedAddresses.get(index)));
     }
-    for (int index = 0; index < processCount; index++) {
+    operatorIndex = processCount;
+    for (int index = 0; index <= processCount; index++) {
       int targetIndex = index;
       Thread.ofPlatform().daemon().start(() -> forwardDatagrams(targetIndex));
     }
@@ -69,6 +75,7 @@ final class NetworkProxy implements AutoCloseable {
         "bind_address=" + formatAddress(bindAddresses.get(index)),
         "advertised_address=" + formatAddress(advertisedAddresses.get(index)),
         advertisedAddresses.stream()
+            .limit(operatorIndex)
             .map(NetworkProxy::formatAddress)
             .collect(Collectors.joining(",", "seeds=", "")));
   }
@@ -102,10 +109,13 @@ final class NetworkProxy implements AutoCloseable {
     ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_LENGTH);
     try {
       while (true) {
-        int sourceIndex = bindAddresses.indexOf(channels.get(targetIndex).receive(buffer.clear()));
-        if (sourceIndex >= 0) {
-          forwardDatagram(sourceIndex, targetIndex, buffer.flip());
+        var source = (InetSocketAddress) channels.get(targetIndex).receive(buffer.clear());
+        int sourceIndex = bindAddresses.indexOf(source);
+        if (sourceIndex < 0) {
+          sourceIndex = operatorIndex;
+          bindAddresses.set(operatorIndex, source);
         }
+        forwardDatagram(sourceIndex, targetIndex, buffer.flip());
       }
     } catch (ClosedChannelException _) {
       // The proxy was closed.
@@ -133,7 +143,8 @@ final class NetworkProxy implements AutoCloseable {
 
   private int sendDatagram(int sourceIndex, int targetIndex, ByteBuffer datagram)
       throws IOException {
-    return filter.isBlocked(sourceIndex, targetIndex)
+    return Math.max(sourceIndex, targetIndex) < operatorIndex
+            && filter.isBlocked(sourceIndex, targetIndex)
         ? 0
         : channels.get(sourceIndex).send(datagram, bindAddresses.get(targetIndex));
   }

@@ -89,6 +89,11 @@ final class ProcessCluster implements AutoCloseable {
     }
   }
 
+  /** Has the first process create the cluster, and does not wait for it. */
+  void createCluster() throws IOException {
+    getProcess(0).sendCommand(Command.INIT);
+  }
+
   void killProcesses(List<Integer> indexes) throws InterruptedException, TimeoutException {
     indexes.forEach(index -> getProcess(index).killProcess());
     awaitExit(indexes);

@@ -64,7 +64,6 @@ public record RunPlan(
   List<String> getSettings(int processIndex) {
     List<String> all = new ArrayList<>(settings);
     all.add("host_name=host-" + getHostIndex(processIndex));
-    all.add("create_cluster=true");
     all.add("join_timeout=80s"); // Its error, with the cause, precedes the harness's timeout.
     all.add("initial_host_count=" + hostCount);
     if (processIndex == hostCount + 1) {

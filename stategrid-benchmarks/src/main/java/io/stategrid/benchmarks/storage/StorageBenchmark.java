@@ -66,7 +66,6 @@ public final class StorageBenchmark {
     this.keyCount = keyCount;
     config =
         GridConfig.builder()
-            .setCreateCluster(true)
             .setDataDirectory(directory)
             .setDurability(durability)
             .setPartitionCount(PARTITION_COUNT)

@@ -103,7 +103,6 @@ public final class ApplyBenchmark {
     GridConfig config =
         GridConfig.builder()
             .setDataDirectory(Path.of("unused"))
-            .setCreateCluster(true)
             .setPartitionCount(PARTITION_COUNT)
             .build();
     Transport transport =

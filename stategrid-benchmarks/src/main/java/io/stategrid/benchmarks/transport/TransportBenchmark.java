@@ -56,10 +56,7 @@ public class TransportBenchmark {
       UdpEndpoint endpoint =
           new UdpEndpoint(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
       GridConfig.Builder builder =
-          GridConfig.builder()
-              .setClusterName(clusterName)
-              .setCreateCluster(true)
-              .setDataDirectory(Path.of("unused"));
+          GridConfig.builder().setClusterName(clusterName).setDataDirectory(Path.of("unused"));
       GridConfig config = (hasSecret ? builder.setClusterSecret(clusterName) : builder).build();
       FileHostRings rings =
           new FileHostRings(config.getSharedMemoryDirectory(), clusterName, "host" + index / 2);

@@ -106,7 +106,7 @@ final class WorkerFactory {
   GridConfig validateSettings() {
     try {
       int processIndex = layout.getLocalProcesses().getFirst();
-      return WorkerSpec.createConfigBuilder(createGridSettings(processIndex, false)).build();
+      return WorkerSpec.createConfigBuilder(createGridSettings(processIndex)).build();
     } catch (IllegalArgumentException e) {
       throw new ScenarioException("grid: " + e.getMessage(), e);
     }
@@ -120,7 +120,7 @@ final class WorkerFactory {
         processIndex,
         incarnation,
         isRejoining,
-        createGridSettings(processIndex, processIndex == 0 && !isRejoining),
+        createGridSettings(processIndex),
         layout.addresses(),
         new FastRandom(scenario.seed(), SEED_SALT, hostIndex).nextLong(MAX_CLOCK_OFFSET_NS),
         linkFaults,
@@ -231,7 +231,7 @@ final class WorkerFactory {
         layout.getLocalProcesses().size(), Runtime.getRuntime().availableProcessors());
   }
 
-  private Map<String, String> createGridSettings(int processIndex, boolean createsCluster) {
+  private Map<String, String> createGridSettings(int processIndex) {
     Map<String, String> assigned = new LinkedHashMap<>();
     assigned.put("host_name", "host-" + layout.plan().getHostIndex(processIndex));
     assigned.put("bind_address", formatAddress(layout.addresses().get(processIndex)));
@@ -241,7 +241,6 @@ final class WorkerFactory {
         layout.addresses().stream().map(SettingParser::formatAddress).collect(joining(",")));
     assigned.put("data_directory", directories.getDataDirectory(processIndex).toString());
     assigned.put("shared_memory_directory", getHostMemoryDirectory(processIndex).toString());
-    assigned.put("create_cluster", Boolean.toString(createsCluster));
     assigned.put("initial_host_count", Integer.toString(scenario.topology().hostCount()));
     assigned.put("required_backups", Integer.toString(scenario.topology().requiredBackups()));
     Map<String, String> settings = new LinkedHashMap<>();

@@ -55,7 +55,7 @@ public final class AcceptLossCommand extends ClusterCommand {
   private int acceptLoss(ClusterConnection connection, PrintWriter output)
       throws InterruptedException {
     long deadlineNs = System.nanoTime() + getTimeout().toNanos();
-    connection.sendCommand(OperatorCommand.ACCEPT_LOSS, connection.getConfig().getSeeds());
+    connection.sendCommand(OperatorCommand.ACCEPT_LOSS);
     OperatorView view;
     do {
       Thread.sleep(POLL_INTERVAL);

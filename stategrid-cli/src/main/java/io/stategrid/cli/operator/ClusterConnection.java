@@ -7,21 +7,19 @@ import io.stategrid.MemberInfo;
 import io.stategrid.MemberStatistics;
 import io.stategrid.Table;
 import io.stategrid.cli.launcher.FileTrees;
+import io.stategrid.internal.cluster.CreationStatus;
 import io.stategrid.internal.cluster.OperatorClient;
 import io.stategrid.internal.cluster.OperatorCommand;
 import io.stategrid.internal.cluster.OperatorView;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.internal.node.StatisticsMessages;
-import io.stategrid.internal.platform.FileHostRings;
+import io.stategrid.internal.operator.SeedConnection;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.internal.platform.RawMonotonicClock;
-import io.stategrid.internal.platform.UdpEndpoint;
-import io.stategrid.internal.transport.HostTransport;
 import io.stategrid.internal.transport.Transport;
 import io.stategrid.risk.RiskModel;
 import java.io.IOException;
-import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +45,7 @@ final class ClusterConnection implements AutoCloseable {
   private final Duration timeout;
   private final Path directory;
   private final GridConfig config;
+  private final SeedConnection seedConnection;
   private final Thread shutdownHook = new Thread(this::releaseResources);
   private volatile @Nullable EmbeddedGrid member;
 
@@ -58,17 +58,17 @@ final class ClusterConnection implements AutoCloseable {
       throws IOException {
     this.timeout = timeout;
     GridConfig memberConfig = settings.setDataDirectory(Path.of("unused")).build();
+    seedConnection = new SeedConnection(memberConfig, timeout);
     List<InetSocketAddress> seeds = memberConfig.getSeeds();
     seeds = seeds.isEmpty() ? List.of(memberConfig.getAdvertisedAddress()) : seeds;
     InetSocketAddress address =
-        localAddress != null ? localAddress : findLocalAddress(seeds.getFirst());
+        localAddress != null ? localAddress : seedConnection.findLocalAddress();
     config =
         settings
             .setSeeds(seeds)
             .setBindAddress(address)
             .setAdvertisedAddress(address)
             .setHostName("operator-%08x".formatted(random.nextInt()))
-            .setCreateCluster(false)
             .setOwnPartitions(false)
             .setBusySpin(false)
             .setJoinTimeout(timeout)
@@ -85,7 +85,7 @@ final class ClusterConnection implements AutoCloseable {
 
   /** Returns the view of a member that has a coordinator, or failing that of any member. */
   OperatorView fetchView() {
-    return sendCommand(OperatorCommand.GET_STATUS, config.getSeeds());
+    return sendCommand(OperatorCommand.GET_STATUS);
   }
 
   /** Returns a view that is not out of date, or throws. */
@@ -98,9 +98,10 @@ final class ClusterConnection implements AutoCloseable {
   }
 
   /** Sends {@code command} until a member with a coordinator answers, or 2 s after any answer. */
-  OperatorView sendCommand(OperatorCommand command, List<InetSocketAddress> addresses) {
+  OperatorView sendCommand(OperatorCommand command) {
     Transport transport = openTransport();
     try {
+      List<InetSocketAddress> addresses = seedConnection.selectCluster(transport);
       OperatorClient client = new OperatorClient(transport, addresses, command, random.nextLong());
       long deadlineNs = getTimeNs() + timeout.toNanos();
       OperatorView view = null;
@@ -117,6 +118,13 @@ final class ClusterConnection implements AutoCloseable {
       return view;
     } finally {
       transport.close();
+    }
+  }
+
+  /** See {@link SeedConnection#createCluster}. */
+  CreationStatus createCluster(Consumer<String> progressListener) {
+    try (Transport transport = openTransport()) {
+      return seedConnection.createCluster(transport, progressListener);
     }
   }
 
@@ -157,6 +165,7 @@ final class ClusterConnection implements AutoCloseable {
     GridConfig memberConfig =
         new RiskModel()
             .registerWith(config.toBuilder())
+            .setHostName(chooseHostName(view))
             .setDataDirectory(directory.resolve("data"))
             .setSharedMemoryDirectory(directory)
             .setPartitionCount(view.status().partitions().size())
@@ -189,18 +198,21 @@ final class ClusterConnection implements AutoCloseable {
         grid.close();
       }
     } finally {
+      seedConnection.close();
       FileTrees.deleteTree(directory);
     }
   }
 
+  /** A development cluster admits only processes of its voter's host. */
+  private String chooseHostName(OperatorView view) {
+    List<MemberInfo> voters = view.status().members().stream().filter(MemberInfo::isVoter).toList();
+    return view.requiredBackups() == 0 && voters.size() == 1
+        ? voters.getFirst().hostName()
+        : config.getHostName();
+  }
+
   private Transport openTransport() {
-    Platforms.requireSupportedRuntime();
-    return new HostTransport(
-        config,
-        random.nextLong(1, Long.MAX_VALUE),
-        RawMonotonicClock.INSTANCE,
-        new UdpEndpoint(config.getBindAddress()),
-        new FileHostRings(directory, config.getClusterName(), config.getHostName()));
+    return seedConnection.openTransport(config.getBindAddress());
   }
 
   private String describeSilence(List<InetSocketAddress> addresses, @Nullable String refusal) {
@@ -210,14 +222,6 @@ final class ClusterConnection implements AutoCloseable {
             .formatted(
                 addresses.stream().map(SettingParser::formatAddress).toList(),
                 SettingParser.formatDuration(timeout));
-  }
-
-  /** Returns a free port on the interface that leads to {@code seed}. It sends nothing. */
-  private static InetSocketAddress findLocalAddress(InetSocketAddress seed) throws IOException {
-    try (DatagramSocket socket = new DatagramSocket()) {
-      socket.connect(seed);
-      return new InetSocketAddress(socket.getLocalAddress(), socket.getLocalPort());
-    }
   }
 
   private static long getTimeNs() {

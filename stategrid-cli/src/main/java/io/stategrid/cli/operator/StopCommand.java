@@ -22,7 +22,7 @@ public final class StopCommand extends ClusterCommand {
               .filter(MemberInfo::isUp)
               .toList();
       output.printf("Stopping %d members.%n", members.size());
-      connection.sendCommand(OperatorCommand.STOP_CLUSTER, connection.getConfig().getSeeds());
+      connection.sendCommand(OperatorCommand.STOP_CLUSTER);
       long deadlineNs = System.nanoTime() + getTimeout().toNanos();
       for (int runningCount; (runningCount = connection.fetchStatistics(members).size()) > 0; ) {
         if (System.nanoTime() - deadlineNs > 0) {

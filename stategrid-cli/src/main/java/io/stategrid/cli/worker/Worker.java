@@ -111,6 +111,9 @@ public final class Worker {
       EmbeddedGrid grid;
       try {
         grid = EmbeddedGrid.start(config, faultInjector.wrapPlatform(Platforms.openNative(config)));
+        if (!spec.isRejoining()) {
+          grid.requestCreation();
+        }
         if (placer != null) {
           placer.start(grid);
         }

@@ -71,6 +71,9 @@ class DeployLoopTest {
     for (int index = 0; index < PROCESS_COUNT; index++) {
       startApplication("old", index);
     }
+    assertEquals(
+        0,
+        Main.createCommandLine().execute("init", "--settings=" + settingsFile, "--timeout=120s"));
     for (Process process : processes) {
       assertEquals("version=1", process.inputReader().readLine());
     }
@@ -171,7 +174,6 @@ class DeployLoopTest {
   private String[] createOptions(int index) {
     return new String[] {
       "--settings=" + settingsFile,
-      "--set=create_cluster=" + (index == 0),
       "--set=host_name=h" + (index / PROCESSES_PER_HOST + 1),
       "--set=bind_address=" + SettingParser.formatAddress(addresses.get(index)),
       "--set=data_directory=" + directory.resolve("data-" + index),

@@ -15,6 +15,7 @@ import io.stategrid.internal.consensus.ReplicatedRegister;
 import io.stategrid.internal.consensus.Voter;
 import io.stategrid.internal.consensus.WireFormatException;
 import io.stategrid.internal.consensus.WireReader;
+import io.stategrid.internal.platform.AddressResolver;
 import io.stategrid.internal.storage.DurableRegister;
 import io.stategrid.internal.transport.Transport;
 import java.net.InetSocketAddress;
@@ -43,6 +44,8 @@ public final class ClusterAgent {
   private final ReplicatedRegister register;
   private final StateDisseminator disseminator;
   private final HeartbeatSender heartbeats;
+  private final SeedList seeds;
+  private final Bootstrap bootstrap;
   private final Discovery discovery;
   private final Departure departure;
   private final LocalView view;
@@ -69,6 +72,7 @@ public final class ClusterAgent {
       Clock clock,
       RandomGenerator random,
       Transport transport,
+      AddressResolver resolver,
       DurableRegister durableRegister,
       DataPlane dataPlane) {
     this.config = config;
@@ -77,6 +81,7 @@ public final class ClusterAgent {
     self = Member.createLocal(config, memberId, nodeId, transport.getHostInstanceId());
     lastClockNs = clock.getTimeNs();
     channel = new ControlChannel(transport);
+    seeds = new SeedList(config, resolver);
     reportCache = new ReportCache(config.getPartitionCount());
     view = new LocalView(config, self, transport, dataPlane);
     departure = new Departure(self, config.getLeaveTimeout().toNanos());
@@ -86,6 +91,7 @@ public final class ClusterAgent {
             config,
             self,
             random,
+            seeds,
             channel,
             new ReportCollector(dataPlane, reportCache),
             pauseMeter,
@@ -102,11 +108,14 @@ public final class ClusterAgent {
               + e.getMessage(),
           e);
     }
+    bootstrap =
+        new Bootstrap(
+            config, self, random, seeds, channel, register, view, this::recoverSavedState);
     discovery =
         new Discovery(
             config,
             self,
-            random,
+            bootstrap,
             channel,
             register,
             view,
@@ -147,8 +156,10 @@ public final class ClusterAgent {
     if (view.isRefused()) {
       return;
     }
-    discovery.doWork(departure.isDeparting(), activeNs);
+    discovery.doWork(activeNs);
     register.doWork(activeNs);
+    bootstrap.doWork(activeNs);
+    view.logWait(activeNs);
     updateCoordinator();
     disseminator.doWork(activeNs);
     Voter leader = heartbeats.getCoordinator(activeNs);
@@ -156,6 +167,22 @@ public final class ClusterAgent {
     if (!view.isReplaced()) {
       heartbeats.doWork(activeNs);
     }
+  }
+
+  /**
+   * Does what {@code stategrid init} asks of this seed, for a harness that runs it in-process. It
+   * has an effect only on the member with the lowest seed address.
+   *
+   * @param minUptimeNs how long every seed must have listened for an existing cluster; 0 if the
+   *     caller has started all members itself
+   */
+  public void requestCreation(long minUptimeNs) {
+    bootstrap.requestCreation(minUptimeNs);
+  }
+
+  /** Returns the status of the latest {@link #requestCreation}; null until there is one. */
+  public @Nullable CreationStatus getCreationStatus() {
+    return bootstrap.getCreationStatus();
   }
 
   /** Starts to hand over this member's replicas and voter role. */
@@ -234,8 +261,7 @@ public final class ClusterAgent {
     heartbeats.setFlags(
         (departure.isDeparting() ? Heartbeat.LEAVING : 0)
             | operatorFlags
-            | (transport.isHostSlow() ? Heartbeat.SLOW_HOST : 0)
-            | (discovery.isRequestingCreation(activeNs) ? Heartbeat.CREATE_CLUSTER : 0));
+            | (transport.isHostSlow() ? Heartbeat.SLOW_HOST : 0));
     if (departure.isComplete(heartbeats.isCoordinatorSilent(activeNs), activeNs)) {
       register.stop();
       coordinator = null;
@@ -257,7 +283,7 @@ public final class ClusterAgent {
     if (record == null || !register.canPropose()) {
       return;
     }
-    disseminator.notifyAbsentMembers(record.state(), config.getSeeds(), activeNs);
+    disseminator.notifyAbsentMembers(record.state(), seeds, activeNs);
     failoverCount += getCoordinator().doWork(record, activeNs);
   }
 
@@ -281,9 +307,8 @@ public final class ClusterAgent {
 
   private void dispatchMessage(Message message) {
     WireReader body = message.body();
-    if (message.type() == MessageType.CONSENSUS) {
-      discovery.adoptClusterId(message.clusterId());
-    }
+    InetSocketAddress source = transport.getSourceAddress();
+    bootstrap.observeMessage(message, source);
     boolean isOwnCluster =
         message.clusterId() != 0 && message.clusterId() == channel.getClusterId();
     switch (message.type()) {
@@ -299,7 +324,7 @@ public final class ClusterAgent {
           discovery.onHeartbeatReply(message.clusterId(), HeartbeatReply.read(body), activeNs);
       case PROBE -> heartbeats.sendUrgently();
       case STATE -> {
-        if (isOwnCluster || channel.getClusterId() == 0) {
+        if (isOwnCluster) {
           onDelta(Delta.read(body));
         }
       }
@@ -309,7 +334,12 @@ public final class ClusterAgent {
         }
       }
       case OPERATOR_REQUEST -> onOperatorRequest(OperatorMessages.Request.read(body));
-      case OPERATOR_REPLY, FRAGMENT -> malformedMessageCount++;
+      case CLUSTER_QUERY, CLUSTER_ANSWER, CREATION_REQUEST, CREATION_QUERY, SEED_REPORT -> {
+        if (source != null) {
+          bootstrap.onMessage(message, source, activeNs);
+        }
+      }
+      case OPERATOR_REPLY, CREATION_REPLY, FRAGMENT -> malformedMessageCount++;
     }
   }
 

@@ -37,7 +37,13 @@ final class ControlChannel {
     OPERATOR_REPLY,
     FRAGMENT,
     /** Asks for the complete latest state to be sent to the address in the body. */
-    STATE_DELEGATION
+    STATE_DELEGATION,
+    CLUSTER_QUERY,
+    CLUSTER_ANSWER,
+    CREATION_REQUEST,
+    CREATION_REPLY,
+    CREATION_QUERY,
+    SEED_REPORT
   }
 
   /** A complete message; {@code body} is positioned after the header. */
@@ -45,7 +51,7 @@ final class ControlChannel {
 
   private record Assembly(long source, long messageId, List<byte @Nullable []> fragments) {}
 
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final List<MessageType> TYPES = List.of(MessageType.values());
   private static final int FRAGMENT_LENGTH = Transport.MAX_MESSAGE_LENGTH - 100;
   private static final int MAX_FRAGMENT_COUNT = 64;
@@ -125,6 +131,23 @@ final class ControlChannel {
   @Nullable Message decode(long source, DirectBuffer buffer, int offset, int length) {
     Message message = decodeHeader(reusedReader.reset(buffer, offset, length));
     return message.type() == MessageType.FRAGMENT ? addFragment(source, message.body()) : message;
+  }
+
+  /** Polls the transport of a process that is not a member, for messages of {@code type}. */
+  void pollReplies(MessageType type, Consumer<Message> handler) {
+    transport.poll((source, buffer, offset, length) -> {
+      try {
+        Message message = decode(source, buffer, offset, length);
+        if (message != null && message.type() == type) {
+          handler.accept(message);
+        }
+      } catch (WireFormatException e) {
+        System.getLogger(ControlChannel.class.getName())
+            .log(
+                System.Logger.Level.WARNING,
+                "ignored a reply from memberId=" + source + ": " + e.getMessage());
+      }
+    });
   }
 
   private WireWriter startMessage(MessageType type) {

@@ -1,25 +1,22 @@
 package io.stategrid.internal.cluster;
 
 import io.stategrid.GridConfig;
-import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.cluster.ControlChannel.Message;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
+import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.ReplicatedRegister;
 import io.stategrid.internal.consensus.Voter;
 import java.net.InetSocketAddress;
-import java.util.Collections;
-import java.util.List;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 
 /**
  * The exchange of heartbeats and replies between any two processes. Through it they find the
- * coordinator and newer states, detect a foreign cluster, and agree on who creates a new one.
+ * coordinator and newer states, and detect a foreign cluster.
  */
 final class Discovery {
   private final GridConfig config;
   private final Member self;
-  private final RandomGenerator random;
+  private final Bootstrap bootstrap;
   private final ControlChannel channel;
   private final ReplicatedRegister register;
   private final LocalView view;
@@ -28,12 +25,11 @@ final class Discovery {
   private final Consumer<Heartbeat> localCoordinator;
   private final SeedPoll seedPoll;
   private boolean isResuming;
-  private long answeredClusterId;
 
   Discovery(
       GridConfig config,
       Member self,
-      RandomGenerator random,
+      Bootstrap bootstrap,
       ControlChannel channel,
       ReplicatedRegister register,
       LocalView view,
@@ -42,7 +38,7 @@ final class Discovery {
       Consumer<Heartbeat> localCoordinator) {
     this.config = config;
     this.self = self;
-    this.random = random;
+    this.bootstrap = bootstrap;
     this.channel = channel;
     this.register = register;
     this.view = view;
@@ -51,21 +47,6 @@ final class Discovery {
     this.localCoordinator = localCoordinator;
     seedPoll = new SeedPoll(config, self);
     isResuming = register.getAccepted() != null;
-  }
-
-  boolean isRequestingCreation(long nowNs) {
-    return channel.getClusterId() == 0 && seedPoll.isRequestingCreation(nowNs);
-  }
-
-  /**
-   * Handles a voter's message to a member that knows no cluster. Its directory may be a voter's,
-   * from before the first saved state, and a cold start needs its vote before any state can be
-   * committed and sent to it. It takes {@code clusterId} if a member that it asked has the same.
-   */
-  void adoptClusterId(long clusterId) {
-    if (channel.getClusterId() == 0 && clusterId == answeredClusterId) {
-      channel.setClusterId(clusterId);
-    }
   }
 
   /**
@@ -78,20 +59,11 @@ final class Discovery {
     }
   }
 
-  /** Creates the cluster, or lets a restarted sole voter resume it, once the seeds allow that. */
-  void doWork(boolean isDeparting, long nowNs) {
+  /** Lets a restarted sole voter resume the cluster, once the seeds allow that. */
+  void doWork(long nowNs) {
     if (isResuming) {
       isResuming = !view.wasAdmitted();
       register.setSoleVoterBlocked(isResuming && !seedPoll.canResumeAlone(nowNs));
-    } else if (channel.getClusterId() == 0 && !isDeparting && seedPoll.canCreateCluster(nowNs)) {
-      channel.setClusterId(random.nextLong() | 1);
-      List<Assignment> table =
-          Collections.nCopies(config.getPartitionCount(), Assignment.UNASSIGNED);
-      ClusterState state =
-          new ClusterState(
-              0, config.getRequiredBackups(), false, 1, List.of(), table, Catalog.EMPTY);
-      register.createGroup(
-          new ClusterRecord(channel.getClusterId(), state, false, 0, List.of()).encode());
     }
   }
 
@@ -100,12 +72,15 @@ final class Discovery {
     Member sender = heartbeat.sender();
     long clusterId = channel.getClusterId();
     Voter leader = register.getLeader();
+    boolean isOwnCluster = clusterId != 0 && message.clusterId() == clusterId;
+    String refusal = isOwnCluster ? findRefusal(sender) : "";
     boolean isCompatible =
-        (message.clusterId() == 0 || message.clusterId() == clusterId)
+        isOwnCluster
+            && refusal.isEmpty()
             && heartbeat.partitionCount() == config.getPartitionCount()
             && heartbeat.requiredBackups() == config.getRequiredBackups();
-    if (clusterId == 0 && message.clusterId() != 0) {
-      seedPoll.onClusterSeen(nowNs);
+    if (message.clusterId() == 0) {
+      bootstrap.observeWaitingMember(sender);
     }
     if (isCompatible) {
       register.observeNode(sender.nodeId(), sender.address());
@@ -121,14 +96,10 @@ final class Discovery {
       } else if (leader != null && message.type() == MessageType.HEARTBEAT) {
         channel.send(leader.address(), MessageType.FORWARDED_HEARTBEAT, heartbeat::write);
       }
-      if (message.clusterId() != 0) {
-        heartbeats.observeVersion(heartbeat.version());
+      heartbeats.observeVersion(heartbeat.version());
+      if (heartbeat.version() > register.getCommittedVersion()) {
+        heartbeats.setHint(sender.address());
       }
-    }
-    long creatorMemberId = clusterId == 0 ? seedPoll.chooseCreator(heartbeat, nowNs) : 0;
-    if (creatorMemberId == sender.memberId()
-        || (isCompatible && heartbeat.version() > register.getCommittedVersion())) {
-      heartbeats.setHint(sender.address());
     }
     HeartbeatReply reply =
         new HeartbeatReply(
@@ -140,7 +111,7 @@ final class Discovery {
             register.getCommittedVersion(),
             register.getAcceptedVersion(),
             leader != null ? register.getTerm() : heartbeats.getCoordinatorTerm(),
-            creatorMemberId,
+            refusal,
             leader != null ? leader : heartbeats.getConfirmedCoordinator(nowNs));
     channel.send(sender.address(), MessageType.HEARTBEAT_REPLY, reply::write);
   }
@@ -150,19 +121,39 @@ final class Discovery {
       return;
     }
     InetSocketAddress address = reply.sender().address();
-    if (clusterId != 0) {
-      seedPoll.onClusterSeen(nowNs);
-      if (!view.checkClusterId(channel.getClusterId(), clusterId, address)
-          || !view.checkSettings(reply.partitionCount(), reply.requiredBackups(), "the cluster")) {
-        return;
-      }
-    }
-    if (clusterId != 0) {
-      answeredClusterId = clusterId;
-    }
     view.onAnswer();
+    if (clusterId != 0
+        && (!view.checkClusterId(channel.getClusterId(), clusterId, address)
+            || !view.checkSettings(
+                reply.partitionCount(), reply.requiredBackups(), "the cluster"))) {
+      return;
+    }
+    if (!reply.refusal().isEmpty()) {
+      view.refuseJoin(reply.refusal());
+      return;
+    }
     register.observeNode(reply.sender().nodeId(), address);
-    seedPoll.onReply(reply, register.getAcceptedVersion(), nowNs);
+    seedPoll.onReply(reply, register.getAcceptedVersion());
     heartbeats.onReply(reply, nowNs);
+  }
+
+  /**
+   * The single voter of a development cluster restarts by itself, even from an old copy of its
+   * directory. A member on another host could outlive that, and hold a second history.
+   */
+  private String findRefusal(Member sender) {
+    Proposal accepted = register.getAccepted();
+    if (config.getRequiredBackups() > 0
+        || accepted == null
+        || !accepted.hasSoleVoter()
+        || sender.hostName().equals(self.hostName())
+        || view.decodeRecord(accepted).state().members().stream()
+            .anyMatch(member -> member.hostName().equals(sender.hostName()))) {
+      return "";
+    }
+    return ("it is a development cluster (one seed, required_backups=0) on host_name=%s, and admits"
+            + " no member with host_name=%s. Several hosts need a cluster that is created with two"
+            + " or more seeds, or with required_backups=1")
+        .formatted(self.hostName(), sender.hostName());
   }
 }

@@ -40,7 +40,6 @@ record Heartbeat(
   static final int STOP_CLUSTER = 2;
   static final int ACCEPT_LOSS = 4;
   static final int NEEDS_STATE = 8;
-  static final int CREATE_CLUSTER = 16;
   static final int SLOW_HOST = 32;
 
   private static final long MIN_INTERVAL_NS = 40_000_000;

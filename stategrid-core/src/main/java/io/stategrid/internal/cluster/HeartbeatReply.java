@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the sender's committed version, or 0
  * @param acceptedVersion the sender's accepted version, whose commit it may not have saved
  * @param term the term of {@code coordinator}
- * @param creatorMemberId the member that the sender, which knows no cluster, lets create one; or 0
+ * @param refusal why the cluster will never admit the receiver; otherwise empty
  * @param coordinator null unless the sender is in contact with one
  */
 record HeartbeatReply(
@@ -28,7 +28,7 @@ record HeartbeatReply(
     long version,
     long acceptedVersion,
     long term,
-    long creatorMemberId,
+    String refusal,
     @Nullable Voter coordinator) {
 
   void write(WireWriter writer) {
@@ -36,7 +36,7 @@ record HeartbeatReply(
     writer.writeLong(receiverMemberId).writeVarint(sequence);
     writer.writeVarint(partitionCount).writeVarint(requiredBackups);
     writer.writeVarint(version).writeVarint(acceptedVersion).writeVarint(term);
-    writer.writeLong(creatorMemberId).writeBoolean(coordinator != null);
+    writer.writeString(refusal).writeBoolean(coordinator != null);
     if (coordinator != null) {
       coordinator.write(writer);
     }
@@ -52,7 +52,7 @@ record HeartbeatReply(
         reader.readVarint(),
         reader.readVarint(),
         reader.readVarint(),
-        reader.readLong(),
+        reader.readString(),
         reader.readBoolean() ? Voter.read(reader) : null);
   }
 }

@@ -26,10 +26,9 @@ final class HeartbeatSender {
   private static final long RETRY_INTERVAL_NS = 10_000_000;
   private static final long MAX_JOIN_INTERVAL_NS = 50_000_000;
   private static final long COORDINATOR_TIMEOUT_NS = 1_000_000_000;
-  private static final int SEED_BATCHES = 12;
 
   private final Member self;
-  private final List<InetSocketAddress> seeds;
+  private final SeedList seeds;
   private final int partitionCount;
   private final int requiredBackups;
   private final ControlChannel channel;
@@ -61,6 +60,7 @@ final class HeartbeatSender {
       GridConfig config,
       Member self,
       RandomGenerator random,
+      SeedList seeds,
       ControlChannel channel,
       ReportCollector collector,
       PauseMeter pauseMeter,
@@ -68,7 +68,7 @@ final class HeartbeatSender {
     this.self = self;
     this.channel = channel;
     this.localCoordinator = localCoordinator;
-    seeds = config.getSeeds();
+    this.seeds = seeds;
     partitionCount = config.getPartitionCount();
     requiredBackups = config.getRequiredBackups();
     this.collector = collector;
@@ -107,7 +107,7 @@ final class HeartbeatSender {
     }
   }
 
-  /** Names a process that knows more than this member or may create the cluster. */
+  /** Names a process that knows more than this member. */
   void setHint(InetSocketAddress address) {
     hint = address;
   }
@@ -268,7 +268,7 @@ final class HeartbeatSender {
     }
     addNextAddress(addresses, voterAddresses);
     if (!isAdmitted()) {
-      addNextSeeds(addresses);
+      addNextAddress(addresses, seeds.getAddresses());
     }
     if (nowNs - Math.max(coordinatorContactNs, indirectContactNs) > 2 * getIntervalNs()
         || !isAdmitted()) {
@@ -279,14 +279,6 @@ final class HeartbeatSender {
     }
   }
 
-  /** A creator needs unexpired grants from a majority of the seeds, however many there are. */
-  private void addNextSeeds(Set<InetSocketAddress> addresses) {
-    int batchSize = (flags & Heartbeat.CREATE_CLUSTER) == 0 ? 1 : seeds.size() / SEED_BATCHES + 1;
-    for (int i = 0; i < Math.min(batchSize, seeds.size()); i++) {
-      addresses.add(seeds.get(Math.floorMod(contactIndex * batchSize + i, seeds.size())));
-    }
-  }
-
   private void addNextAddress(Set<InetSocketAddress> addresses, List<InetSocketAddress> choices) {
     if (!choices.isEmpty()) {
       addresses.add(choices.get(Math.floorMod(contactIndex, choices.size())));
@@ -294,8 +286,8 @@ final class HeartbeatSender {
   }
 
   private List<InetSocketAddress> getContacts() {
-    if (contacts == null) {
-      Set<InetSocketAddress> addresses = new LinkedHashSet<>(seeds);
+    if (contacts == null || seeds.hasNames()) {
+      Set<InetSocketAddress> addresses = new LinkedHashSet<>(seeds.getAddresses());
       if (state != null) {
         state.members().forEach(member -> addresses.add(member.address()));
       }

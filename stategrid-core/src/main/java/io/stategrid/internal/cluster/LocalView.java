@@ -4,6 +4,7 @@ import io.stategrid.ClusterStatus;
 import io.stategrid.GridConfig;
 import io.stategrid.PartitionInfo;
 import io.stategrid.internal.catalog.Catalog;
+import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.transport.Peer;
 import io.stategrid.internal.transport.Transport;
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * process started, whereas an earlier one might come from an old disk.
  */
 final class LocalView {
-  private static final int MAX_DESCRIBED_SEEDS = 8;
+  private static final System.Logger LOGGER = System.getLogger(LocalView.class.getName());
+  private static final long FIRST_WAIT_LOG_NS = 2_000_000_000;
+  private static final long WAIT_LOG_INTERVAL_NS = 30_000_000_000L;
 
   private record Snapshot(ClusterRecord record, Proposal proposal) {}
 
@@ -36,6 +39,8 @@ final class LocalView {
   private volatile @Nullable CachedStatus cachedStatus;
   private volatile @Nullable String joinError;
   private volatile @Nullable String transportRefusal;
+  private volatile @Nullable String bootstrapProgress;
+  private volatile @Nullable String foreignContact;
   private volatile long coordinatorMemberId;
   private volatile boolean wasAdmitted;
   private volatile boolean wasAnswered;
@@ -43,6 +48,7 @@ final class LocalView {
   private @Nullable Snapshot lastDecoded;
   private @Nullable ClusterState delivered;
   private List<Peer> peers = List.of();
+  private long nextWaitLogNs = FIRST_WAIT_LOG_NS;
 
   LocalView(GridConfig config, Member self, Transport transport, DataPlane dataPlane) {
     this.config = config;
@@ -124,6 +130,23 @@ final class LocalView {
     wasAnswered = true;
   }
 
+  boolean wasAnswered() {
+    return wasAnswered;
+  }
+
+  /** Sets why this member is not in a cluster that has opened, or null if it is. */
+  void setBootstrapProgress(@Nullable String progress) {
+    bootstrapProgress = progress;
+  }
+
+  /** Logs now and then why this member is not admitted yet. */
+  void logWait(long nowNs) {
+    if (!wasAdmitted && nowNs >= nextWaitLogNs) {
+      nextWaitLogNs = nowNs + Math.min(nowNs, WAIT_LOG_INTERVAL_NS);
+      LOGGER.log(System.Logger.Level.WARNING, "waiting to join: " + describeAdmissionProgress());
+    }
+  }
+
   long getCoordinatorMemberId() {
     return coordinatorMemberId;
   }
@@ -143,14 +166,23 @@ final class LocalView {
         && checkSetting("requiredBackups", config.getRequiredBackups(), requiredBackups, source);
   }
 
-  /** Returns whether a remote cluster is this member's; if not, refuses the join. */
+  /**
+   * Returns whether a remote cluster is this member's. Another one is no reason to give up: it may
+   * have taken the address of a seed or a voter, and the own cluster may answer elsewhere.
+   */
   boolean checkClusterId(long localId, long remoteId, InetSocketAddress address) {
-    if (localId == 0 || localId == remoteId) {
+    if (localId == remoteId) {
       return true;
     }
-    refuseJoin(
-        "dataDirectory=%s belongs to clusterId=%x, but the member at %s has clusterId=%x"
-            .formatted(config.getDataDirectory(), localId, address, remoteId));
+    if (localId != 0 && !wasAdmitted) {
+      foreignContact =
+          "dataDirectory=%s belongs to clusterId=%x, but the member at %s has clusterId=%x"
+              .formatted(
+                  config.getDataDirectory(),
+                  localId,
+                  SettingParser.formatAddress(address),
+                  remoteId);
+    }
     return false;
   }
 
@@ -209,16 +241,15 @@ final class LocalView {
     if (refusal != null) {
       return "refused by a member: " + refusal;
     }
-    return (wasAnswered ? "no member knows a coordinator" : "no member has answered")
-        + " (seeds=%s, createCluster=%b). A new cluster needs createCluster=true on one member and a majority of the seeds; a restarted cluster needs its voters"
-            .formatted(describeSeeds(), config.isCreateCluster());
-  }
-
-  private String describeSeeds() {
-    int omittedCount = config.getSeeds().size() - MAX_DESCRIBED_SEEDS;
-    return omittedCount <= 0
-        ? config.getSeeds().toString()
-        : config.getSeeds().subList(0, MAX_DESCRIBED_SEEDS) + " and " + omittedCount + " more";
+    String progress = bootstrapProgress;
+    if (progress == null) {
+      progress =
+          (wasAnswered ? "no member knows a coordinator" : "no member has answered")
+              + " (seeds=%s); a restarted cluster needs its voters"
+                  .formatted(SeedList.describeAddresses(config.getSeeds()));
+    }
+    String foreign = foreignContact;
+    return foreign == null ? progress : foreign + "; " + progress;
   }
 
   private boolean checkSetting(String name, int localValue, int clusterValue, String source) {
@@ -230,7 +261,7 @@ final class LocalView {
   }
 
   /** An admitted member ignores a foreign process, which may have reused a member's address. */
-  private void refuseJoin(String reason) {
+  void refuseJoin(String reason) {
     if (!wasAdmitted) {
       joinError = reason;
     }

@@ -82,7 +82,7 @@ final class StateDisseminator {
 
   private static final long FIRST_NOTICE_DELAY_NS = 3_000_000;
   private static final long LAST_NOTICE_DELAY_NS = 100_000_000;
-  private static final long ABSENCE_NOTICE_INTERVAL_NS = 500_000_000;
+  private static final long ABSENCE_NOTICE_INTERVAL_NS = 250_000_000;
 
   /** Bounds the time that a crowd of lagging members takes from the agent thread. */
   private static final long REPAIR_INTERVAL_NS = 250_000;
@@ -176,12 +176,12 @@ final class StateDisseminator {
    * As the coordinator, sends a notice now and then to each seed and member address at which no
    * member runs. A process there may have saved a state so old that it knows no current voter.
    */
-  void notifyAbsentMembers(ClusterState state, List<InetSocketAddress> seeds, long nowNs) {
+  void notifyAbsentMembers(ClusterState state, SeedList seeds, long nowNs) {
     if (nowNs < nextAbsenceNoticeNs) {
       return;
     }
     nextAbsenceNoticeNs = nowNs + ABSENCE_NOTICE_INTERVAL_NS;
-    Set<InetSocketAddress> addresses = new LinkedHashSet<>(seeds);
+    Set<InetSocketAddress> addresses = new LinkedHashSet<>(seeds.getAddresses());
     state.members().forEach(member -> addresses.add(member.address()));
     state.members().stream()
         .filter(Member::isRunning)

@@ -2,6 +2,7 @@ package io.stategrid.internal.config;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ public final class SettingParser {
       Pattern.compile("(\\d{1,19}(?:\\.\\d{1,9})?)\\s*(ns|us|µs|ms|s|m|min|h|d)");
   private static final Pattern ADDRESS_PATTERN =
       Pattern.compile("(\\[[0-9A-Fa-f:.]+]|[^:\\s]+):(\\d{1,5})");
+  private static final Pattern HOST_NAME_PATTERN = Pattern.compile("(?![\\d.]+$)[\\w.-]+");
   private static final Pattern LIST_SEPARATOR = Pattern.compile("[,;\\s]+");
   private static final int MAX_PORT = 65535;
 
@@ -91,26 +93,51 @@ public final class SettingParser {
 
   /** Parses {@code host:port} or {@code [IPv6]:port}, and resolves the host. */
   public static InetSocketAddress parseAddress(String name, String text) {
-    Matcher matcher = ADDRESS_PATTERN.matcher(text.strip());
-    if (!matcher.matches() || Integer.parseInt(matcher.group(2)) > MAX_PORT) {
-      throw createError(name, text, "have the form host:port, with a port of at most " + MAX_PORT);
-    }
-    var address = new InetSocketAddress(matcher.group(1), Integer.parseInt(matcher.group(2)));
+    InetSocketAddress parsed = parseSeed(name, text);
+    var address =
+        parsed.isUnresolved()
+            ? new InetSocketAddress(parsed.getHostString(), parsed.getPort())
+            : parsed;
     if (address.isUnresolved()) {
       throw createError(name, text, "have a host name that can be resolved");
     }
     return address;
   }
 
-  /** Returns a resolved address in the form that {@link #parseAddress} accepts. */
+  /** Parses as {@link #parseAddress} does, but leaves a host name unresolved. */
+  public static InetSocketAddress parseSeed(String name, String text) {
+    Matcher matcher = ADDRESS_PATTERN.matcher(text.strip());
+    if (!matcher.matches() || Integer.parseInt(matcher.group(2)) > MAX_PORT) {
+      throw createError(name, text, "have the form host:port, with a port of at most " + MAX_PORT);
+    }
+    String host = matcher.group(1);
+    int port = Integer.parseInt(matcher.group(2));
+    if (HOST_NAME_PATTERN.matcher(host).matches()) {
+      return InetSocketAddress.createUnresolved(host, port);
+    }
+    try {
+      return new InetSocketAddress(InetAddress.ofLiteral(host), port);
+    } catch (IllegalArgumentException e) {
+      throw createError(name, text, "have a valid IP address or host name");
+    }
+  }
+
+  /** Returns whether {@code address} was made from a name, which may later resolve differently. */
+  public static boolean hasHostName(InetSocketAddress address) {
+    return address.isUnresolved()
+        || !address.getHostString().equals(address.getAddress().getHostAddress());
+  }
+
+  /** Formats an address, by its IP if it is resolved, as {@link #parseAddress} accepts it. */
   public static String formatAddress(InetSocketAddress address) {
-    String host = address.getAddress().getHostAddress();
+    String host =
+        address.isUnresolved() ? address.getHostString() : address.getAddress().getHostAddress();
     return (host.contains(":") ? "[" + host + "]" : host) + ":" + address.getPort();
   }
 
-  /** Parses addresses that are separated by commas, semicolons or spaces. */
-  public static List<InetSocketAddress> parseAddresses(String name, String text) {
-    return parseList(text).stream().map(item -> parseAddress(name, item)).toList();
+  /** Parses seeds that are separated by commas, semicolons or spaces. */
+  public static List<InetSocketAddress> parseSeeds(String name, String text) {
+    return parseList(text).stream().map(item -> parseSeed(name, item)).toList();
   }
 
   /** Splits {@code text} at commas, semicolons and white space. */

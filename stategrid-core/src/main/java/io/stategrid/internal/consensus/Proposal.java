@@ -45,7 +45,12 @@ public record Proposal(
     return findIndex(voters, nodeId) >= 0 || findIndex(previousVoters, nodeId) >= 0;
   }
 
-  boolean hasSoleVoter() {
+  /** Returns whether this is a group's first content, which no leader has proposed. */
+  public boolean isCreationRecord() {
+    return ballot.equals(Ballot.NONE);
+  }
+
+  public boolean hasSoleVoter() {
     return voters.size() == 1 && !isJoint();
   }
 

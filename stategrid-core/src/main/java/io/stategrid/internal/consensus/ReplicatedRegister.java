@@ -62,6 +62,7 @@ public final class ReplicatedRegister {
   private long nextSendNs;
   private long lossAcceptanceDeadlineNs;
   private boolean isSoleVoterBlocked;
+  private boolean isGroupOpen;
   private long electionCount;
 
   /** Recovers the saved state. Throws {@link WireFormatException} for an unknown format. */
@@ -119,10 +120,23 @@ public final class ReplicatedRegister {
     return role == Role.LEADER && storage.isCommitted();
   }
 
-  /** Creates a new group whose only voter is this member. Nothing may have been accepted before. */
-  public void createGroup(byte[] value) {
-    storage.setAccepted(new Proposal(Ballot.NONE, List.of(self), List.of(), value), false);
-    startElection();
+  /** Saves a new group's first content. Nothing may have been accepted before. */
+  public void acceptCreationRecord(Proposal record) {
+    storage.setAccepted(record, false);
+    storage.requestSync();
+  }
+
+  /** Returns whether any proposal is on the disk. */
+  public boolean hasSyncedProposal() {
+    return storage.hasSyncedProposal();
+  }
+
+  /** Lets this member campaign with the creation record, which every voter must have synced. */
+  public void openGroup() {
+    isGroupOpen = true;
+    if (role == Role.FOLLOWER && leader == null) {
+      startPreVote();
+    }
   }
 
   /** Proposes {@code value} and the configuration {@code voters}; requires {@link #canPropose}. */
@@ -381,7 +395,7 @@ public final class ReplicatedRegister {
   /** A removed voter campaigns until its removal commits: it may hold the newest proposal alone. */
   private boolean canCampaign() {
     Proposal accepted = storage.getAccepted();
-    return !accepted.voters().isEmpty()
+    return (isGroupOpen || !accepted.isCreationRecord())
         && !(accepted.hasSoleVoter() && isSoleVoterBlocked)
         && (accepted.hasNode(self.nodeId()) || !storage.isCommitted());
   }

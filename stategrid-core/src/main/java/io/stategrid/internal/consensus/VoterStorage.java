@@ -65,6 +65,10 @@ final class VoterStorage {
     return synced.accepted().ballot();
   }
 
+  boolean hasSyncedProposal() {
+    return !synced.accepted().voters().isEmpty();
+  }
+
   boolean isVoteSynced() {
     return synced.term() == current.term() && synced.votedMemberId() == current.votedMemberId();
   }

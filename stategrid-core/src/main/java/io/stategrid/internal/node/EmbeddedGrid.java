@@ -73,6 +73,7 @@ public final class EmbeddedGrid implements Grid {
       node = new Node(config, platform);
     } catch (RuntimeException exception) {
       platform.endpoint().close();
+      platform.resolver().close();
       platform.rings().close();
       platform.disk().close();
       throw exception;
@@ -91,6 +92,11 @@ public final class EmbeddedGrid implements Grid {
     if (error != null) {
       throw new GridException("could not join cluster " + config.getClusterName() + ": " + error);
     }
+  }
+
+  /** See {@link ClusterAgent#requestCreation}; the caller must have started all members itself. */
+  public void requestCreation() {
+    node.getClusterAgent().requestCreation(0);
   }
 
   public boolean isRunning() {

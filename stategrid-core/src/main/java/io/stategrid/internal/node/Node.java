@@ -19,6 +19,7 @@ import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.listener.ListenerAgent;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.partition.PartitionAgent;
+import io.stategrid.internal.platform.AddressResolver;
 import io.stategrid.internal.platform.Platform;
 import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
@@ -54,6 +55,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   private final long memberId;
   private final int partitionCount;
   private final HostTransport transport;
+  private final AddressResolver resolver;
   private final MemberContext context;
   private final DataDirectory directory;
   private final MemoryPool rowMemory;
@@ -77,6 +79,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   public Node(GridConfig config, Platform platform) {
     memberId = platform.random().nextLong(1, Long.MAX_VALUE);
     partitionCount = config.getPartitionCount();
+    resolver = platform.resolver();
     directory =
         DataDirectory.open(config, platform.disk(), platform.random(), platform.capacities());
     rowMemory = new MemoryPool(platform.capacities(), memberId);
@@ -112,6 +115,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               platform.clock(),
               platform.random(),
               transport,
+              resolver,
               directory.getClusterRegister(),
               this);
     } catch (RuntimeException exception) {
@@ -263,6 +267,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     forwarder.close();
     listeners.close();
     transport.close();
+    resolver.close();
     directory.close();
     rowMemory.close();
   }

@@ -18,6 +18,7 @@ public record Platform(
     WallClock wallClock,
     RandomGenerator random,
     DatagramEndpoint endpoint,
+    AddressResolver resolver,
     HostRings rings,
     Disk disk,
     FailureLatch failureLatch,

@@ -40,6 +40,7 @@ public final class Platforms {
           new SystemWallClock(),
           random,
           endpoint,
+          new SystemResolver(),
           rings,
           disk,
           failureLatch,

@@ -61,8 +61,7 @@ final class FakeCluster {
               .setSeeds(seeds)
               .setDataDirectory(Path.of("data" + address.getPort()))
               .setPartitionCount(24)
-              .setInitialHostCount(initialHostCount)
-              .setCreateCluster(address.equals(seeds.getFirst()));
+              .setInitialHostCount(initialHostCount);
       commonSettings.andThen(settings).accept(builder);
       memberId = random.nextLong();
       runningByMemberId.put(memberId, this);
@@ -80,8 +79,12 @@ final class FakeCluster {
               FakeCluster.this::getTimeNs,
               random.split(),
               transport,
+              name -> addressesByName.getOrDefault(name.getHostString(), List.of()),
               disk,
               dataPlane);
+      if (isCreationAutomatic && states.isEmpty()) {
+        agent.requestCreation(0);
+      }
     }
 
     void kill() {
@@ -108,11 +111,13 @@ final class FakeCluster {
   final List<Node> processes = new ArrayList<>();
   final List<InetSocketAddress> seeds = new ArrayList<>();
   final Map<InetSocketAddress, FakeTransport> transports = new HashMap<>();
+  final Map<String, List<InetSocketAddress>> addressesByName = new HashMap<>();
   final Set<ReplicaSet> sealedSets = new HashSet<>();
   final Map<Integer, Integer> loads = new HashMap<>();
   Consumer<GridConfig.Builder> commonSettings = _ -> {};
   BiPredicate<Node, Node> isCut = (_, _) -> false;
   Consumer<Datagram> datagramListener = _ -> {};
+  boolean isCreationAutomatic = true;
   int initialHostCount;
   long hostIdMultiplier = 1;
   double lossRate;
@@ -140,7 +145,7 @@ final class FakeCluster {
   }
 
   static InetSocketAddress createAddress(int index) {
-    return new InetSocketAddress(InetAddress.getLoopbackAddress(), 1 + index);
+    return new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 1 + index);
   }
 
   Node addProcess(int hostIndex) {

@@ -15,39 +15,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Cluster creation, admission and the dissemination of states. */
+/** Admission and the dissemination of states. */
 final class JoinTest {
-  @Test
-  void createsOneClusterWhenEveryMemberMayCreateIt() {
-    for (int seed = 0; seed < 30; seed++) {
-      FakeCluster cluster = new FakeCluster(seed, 3, 2);
-      cluster.commonSettings = builder -> builder.setCreateCluster(true);
-      cluster.lossRate = 0.1;
-      for (Node process : cluster.processes.reversed()) {
-        process.start();
-        cluster.runFor(cluster.random.nextInt(seed * 3 + 1));
-      }
-      cluster.waitUntil(
-          () -> cluster.isServing() && cluster.getState().members().size() == 6, 5_000);
-    }
-  }
-
-  @Test
-  void createsNothingUntilMajorityOfSeedsAnswers() {
-    FakeCluster cluster = new FakeCluster(1, 3, 1);
-    Node creator = cluster.processes.getFirst();
-    creator.start();
-    cluster.runFor(10_000);
-    assertNull(creator.dataPlane.state);
-    assertTrue(creator.agent.describeJoinProgress().startsWith("no member has answered"));
-
-    cluster.processes.get(1).start();
-    cluster.runFor(1_000);
-    assertTrue(
-        creator.agent.describeJoinProgress().contains("hostCount=2 is below initialHostCount"));
-    cluster.startAll();
-  }
-
   @Test
   void creatorWithEmptyDirectoryJoinsExistingCluster() {
     FakeCluster cluster = FakeCluster.startCluster(3, 1);
@@ -61,15 +30,15 @@ final class JoinTest {
   }
 
   @Test
-  void soleVoterWithOldDiskDoesNotStartSecondCluster() {
+  void oldDiskWithCreationRecordDoesNotStartSecondCluster() {
     FakeCluster cluster = new FakeCluster(2, 3, 1);
     Node creator = cluster.processes.getFirst();
     cluster.processes.forEach(Node::start);
     cluster.waitUntil(() -> creator.disk.getSyncedValue() != null, 1_000);
-    byte[] soleVoterCopy = creator.disk.getSyncedValue();
+    byte[] creationRecordCopy = creator.disk.getSyncedValue();
     cluster.waitUntilStable();
     creator.kill();
-    creator.savedValue = soleVoterCopy;
+    creator.savedValue = creationRecordCopy;
     cluster.isCut = (source, receiver) -> source.equals(creator) || receiver.equals(creator);
     creator.start();
     cluster.runFor(10_000);
@@ -98,7 +67,8 @@ final class JoinTest {
     joiner.start();
     cluster.runFor(1_000);
 
-    assertTrue(joiner.agent.getJoinError().contains("belongs to clusterId="));
+    assertTrue(joiner.agent.describeJoinProgress().contains("belongs to clusterId="));
+    assertNull(joiner.dataPlane.state);
     assertEquals(3, cluster.getState().members().size());
   }
 

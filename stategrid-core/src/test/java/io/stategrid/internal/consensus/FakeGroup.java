@@ -111,7 +111,10 @@ final class FakeGroup {
       nodes.add(new Node(index));
       nodes.getLast().start();
     }
-    nodes.getFirst().register.createGroup(new byte[0]);
+    ReplicatedRegister creator = nodes.getFirst().register;
+    creator.acceptCreationRecord(
+        new Proposal(Ballot.NONE, getVoters(nodes.subList(0, 1)), List.of(), new byte[0]));
+    creator.openGroup();
     assertTrue(commitValue(getVoters(nodes.subList(0, voterCount)), 1_000));
     runFor(100);
   }

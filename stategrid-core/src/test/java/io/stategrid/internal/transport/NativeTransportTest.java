@@ -82,7 +82,6 @@ class NativeTransportTest {
       GridConfig.Builder builder =
           GridConfig.builder()
               .setClusterName("test")
-              .setCreateCluster(true)
               .setBindAddress(endpoint.getLocalAddress())
               .setDataDirectory(directory);
       if (hasSecret) {

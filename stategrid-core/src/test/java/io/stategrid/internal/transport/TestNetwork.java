@@ -70,7 +70,6 @@ final class TestNetwork {
         GridConfig.builder()
             .setClusterName("test")
             .setHostName("host")
-            .setCreateCluster(true)
             .setBindAddress(address)
             .setDataDirectory(Path.of("unused"));
     TestProcess process = new TestProcess(this, host, settings.apply(builder).build());

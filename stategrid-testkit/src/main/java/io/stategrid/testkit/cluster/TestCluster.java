@@ -51,7 +51,6 @@ public final class TestCluster implements AutoCloseable {
               .setSeeds(addresses)
               .setDataDirectory(directory.resolve("data-" + index))
               .setSharedMemoryDirectory(directory)
-              .setCreateCluster(index == 0)
               .setInitialHostCount(hostCount)
               .setPartitionCount(PARTITION_COUNT)
               .setJoinTimeout(TIMEOUT)
@@ -62,12 +61,17 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
-  /** Starts one member on each of {@code hostCount} hosts, with all files in {@code directory}. */
+  /**
+   * Starts one member on each of {@code hostCount} hosts, with all files in {@code directory}, and
+   * creates their cluster.
+   */
   public static TestCluster start(
       Path directory, int hostCount, Consumer<GridConfig.Builder> configurer) {
     TestCluster cluster = new TestCluster(directory, hostCount, configurer);
     try {
-      cluster.restartStoppedMembers();
+      cluster.startStoppedMembers();
+      cluster.getRunningMembers().forEach(EmbeddedGrid::requestCreation);
+      cluster.awaitAllBackups();
       return cluster;
     } catch (RuntimeException exception) {
       cluster.close();
@@ -115,19 +119,27 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts each stopped member on its old directory, and waits until all backups are in place. */
   public void restartStoppedMembers() {
+    startStoppedMembers();
+    awaitAllBackups();
+  }
+
+  @Override
+  public void close() {
+    getRunningMembers().forEach(EmbeddedGrid::halt);
+  }
+
+  private void startStoppedMembers() {
     for (int index = 0; index < members.length; index++) {
       if (members[index] == null) {
         GridConfig config = configs.get(index);
         members[index] = EmbeddedGrid.start(config, Platforms.openNative(config));
       }
     }
-    getRunningMembers().forEach(EmbeddedGrid::awaitReady);
-    waitUntil("all backups", () -> getRunningMembers().stream().allMatch(this::seesAllBackups));
   }
 
-  @Override
-  public void close() {
-    getRunningMembers().forEach(EmbeddedGrid::halt);
+  private void awaitAllBackups() {
+    getRunningMembers().forEach(EmbeddedGrid::awaitReady);
+    waitUntil("all backups", () -> getRunningMembers().stream().allMatch(this::seesAllBackups));
   }
 
   private GridConfig createConfig(int index, Consumer<GridConfig.Builder> configurer) {

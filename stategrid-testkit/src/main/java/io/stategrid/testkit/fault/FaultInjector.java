@@ -47,6 +47,7 @@ public final class FaultInjector {
         wrapWallClock(platform.wallClock()),
         platform.random(),
         new FaultyEndpoint(platform.endpoint(), this, clock, platform.random()),
+        platform.resolver(),
         new FaultyRings(platform.rings(), this, clockOffsetNs),
         platform.disk(),
         platform.failureLatch(),

@@ -46,6 +46,7 @@ final class Incarnation {
                 host.openWallClock(),
                 cluster.splitRandom(),
                 new SimulatedEndpoint(cluster, process, this),
+                cluster.getNameServer().openResolver(),
                 host.openRings(this),
                 process.getDisk().open(),
                 new FailureLatch(),

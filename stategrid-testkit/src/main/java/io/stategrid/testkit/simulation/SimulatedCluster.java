@@ -30,6 +30,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private static final int MAX_SMALL_PROCESS_COUNT = 24;
 
   private final Scheduler scheduler = new Scheduler();
+  private final SimulatedNameServer nameServer = new SimulatedNameServer();
   private final SplittableRandom random;
   private final SimulatedNetwork network;
   private final BiConsumer<SimulatedProcess, GridConfig.Builder> configurer;
@@ -42,7 +43,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private long maxWakeUpDelayNs = 50_000;
   private int ringCapacity = 256 << 10;
   private long maxDiskLatencyNs = 500_000;
-  private boolean isCreated;
+  private boolean isCreationAutomatic = true;
 
   /**
    * Creates a cluster without hosts.
@@ -175,6 +176,18 @@ public final class SimulatedCluster implements AutoCloseable {
     return network;
   }
 
+  public SimulatedNameServer getNameServer() {
+    return nameServer;
+  }
+
+  /**
+   * Leaves the creation of the cluster to the caller. By default, each process is asked to create
+   * it when it starts, until it has opened; every seed must run for that.
+   */
+  public void disableAutomaticCreation() {
+    isCreationAutomatic = false;
+  }
+
   public void addListener(ProcessListener listener) {
     listeners.add(listener);
   }
@@ -230,6 +243,10 @@ public final class SimulatedCluster implements AutoCloseable {
     processes.forEach(SimulatedProcess::kill);
   }
 
+  boolean isCreationAutomatic() {
+    return isCreationAutomatic;
+  }
+
   int getRingCapacity() {
     return ringCapacity;
   }
@@ -263,7 +280,7 @@ public final class SimulatedCluster implements AutoCloseable {
     memberCounters.forEach((name, value) -> counters.merge(name, value, Long::sum));
   }
 
-  /** The first process that starts creates the cluster; every host's first process is a seed. */
+  /** Every host's first process is a seed. */
   GridConfig createConfig(SimulatedProcess process) {
     GridConfig.Builder builder =
         GridConfig.builder()
@@ -272,9 +289,7 @@ public final class SimulatedCluster implements AutoCloseable {
             .setBindAddress(process.getAddress())
             .setDataDirectory(Path.of(process.toString()))
             .setPartitionCount(4)
-            .setInitialHostCount(hosts.size())
-            .setCreateCluster(!isCreated);
-    isCreated = true;
+            .setInitialHostCount(hosts.size());
     for (SimulatedHost host : hosts) {
       host.getProcesses().stream().limit(1).forEach(seed -> builder.addSeed(seed.getAddress()));
     }

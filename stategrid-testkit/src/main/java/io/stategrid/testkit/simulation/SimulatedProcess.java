@@ -86,6 +86,9 @@ public final class SimulatedProcess {
       disk.killProcess();
       throw e;
     }
+    if (cluster.isCreationAutomatic()) {
+      getNode().getClusterAgent().requestCreation(0);
+    }
     cluster.addMember(getNode().getMemberId(), this);
     scheduler.trace(name + " started as member " + getNode().getMemberId());
     cluster.getListeners().forEach(listener -> listener.onStart(this));
@@ -173,6 +176,9 @@ public final class SimulatedProcess {
   void observeStatus(ClusterStatus status) {
     if (status != lastStatus) {
       lastStatus = status;
+      if (!status.partitions().isEmpty()) {
+        cluster.disableAutomaticCreation();
+      }
       addTraffic(TrafficMetric.STATUS_CHANGES, 1);
       cluster.getListeners().forEach(listener -> listener.onClusterStatus(this, status));
     }

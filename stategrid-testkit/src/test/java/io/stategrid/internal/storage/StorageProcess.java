@@ -46,7 +46,6 @@ final class StorageProcess implements AutoCloseable {
   static GridConfig createConfig(Durability durability) {
     return GridConfig.builder()
         .setClusterName("risk")
-        .setCreateCluster(true)
         .setDataDirectory(Path.of("data"))
         .setPartitionCount(PARTITION_COUNT)
         .setDurability(durability)

@@ -50,6 +50,7 @@ class FaultInjectorTest {
                 new SystemWallClock(),
                 new SplittableRandom(1),
                 new UdpEndpoint(ANY_PORT),
+                _ -> List.of(),
                 new FileHostRings(directory, "test", "host"),
                 NativeDisk.open(directory.resolve("data"), directory, new FailureLatch()),
                 new FailureLatch(),

@@ -81,6 +81,7 @@ final class ReleasedDirectories implements AutoCloseable {
         platform.wallClock(),
         platform.random(),
         platform.endpoint(),
+        platform.resolver(),
         platform.rings(),
         NativeDisk.open(
             config.getDataDirectory(),

@@ -5,6 +5,7 @@ import io.stategrid.Completion;
 import io.stategrid.CompletionHandler;
 import io.stategrid.Durability;
 import io.stategrid.Grid;
+import io.stategrid.GridAdmin;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.LongField;
@@ -70,7 +71,6 @@ public final class StateGridAdapter implements GridAdapter {
             .setBindAddress(getAddress(index))
             .setDataDirectory(Path.of(spec.dataDirectory(), "member-" + index))
             .setSharedMemoryDirectory(Path.of(spec.sharedMemoryDirectory()))
-            .setCreateCluster(index == 0)
             .setInitialHostCount(Math.ceilDiv(spec.memberCount(), spec.membersPerHost()))
             .setDurability(Durability.PROCESS_CRASH) // All members share one disk.
             .addTable(POSITIONS)
@@ -79,7 +79,11 @@ public final class StateGridAdapter implements GridAdapter {
       builder.addSeed(getAddress(seedIndex));
     }
     spec.gridSettings().forEach(builder::set);
-    grid = Grid.join(builder.build());
+    GridConfig config = builder.build();
+    if (index == 0) {
+      Thread.ofPlatform().daemon().start(() -> GridAdmin.createCluster(config));
+    }
+    grid = Grid.join(config);
   }
 
   /** Gives the agent a core of its own, as a deployment would, if every member can have two. */

@@ -1,0 +1,169 @@
+package io.stategrid.internal.operator;
+
+import io.stategrid.GridConfig;
+import io.stategrid.GridException;
+import io.stategrid.internal.cluster.CreationClient;
+import io.stategrid.internal.cluster.CreationStatus;
+import io.stategrid.internal.cluster.SeedList;
+import io.stategrid.internal.cluster.SelectionClient;
+import io.stategrid.internal.config.SettingParser;
+import io.stategrid.internal.platform.Platforms;
+import io.stategrid.internal.platform.RawMonotonicClock;
+import io.stategrid.internal.platform.SystemResolver;
+import io.stategrid.internal.platform.UdpEndpoint;
+import io.stategrid.internal.transport.HostTransport;
+import io.stategrid.internal.transport.Transport;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.agrona.collections.MutableLong;
+
+/**
+ * Contacts the seeds of a member's configuration, or without seeds that member. It uses neither the
+ * member's address nor its directories. Each method throws a {@link GridException} at the timeout,
+ * or if the calling thread is interrupted.
+ */
+public final class SeedConnection implements AutoCloseable {
+  private static final long POLL_INTERVAL_NS = 1_000_000;
+  private static final long PROGRESS_INTERVAL_NS = 1_000_000_000;
+
+  /** How long a refusal or a conflict between seeds may last before it ends the operation. */
+  private static final long OBSTACLE_TIMEOUT_NS = 2_000_000_000;
+
+  private final SecureRandom random = new SecureRandom();
+  private final SystemResolver resolver = new SystemResolver();
+  private final GridConfig config;
+  private final SeedList seeds;
+  private final Duration timeout;
+  private List<InetSocketAddress> clusterAddresses = List.of();
+  private long obstacleDeadlineNs;
+
+  public SeedConnection(GridConfig config, Duration timeout) {
+    Platforms.requireSupportedRuntime();
+    this.config = config;
+    this.timeout = timeout;
+    seeds = new SeedList(config, resolver);
+  }
+
+  /** Returns a free port on the interface that leads to the seeds. It sends nothing to them. */
+  public InetSocketAddress findLocalAddress() {
+    if (!waitUntil(() -> !seeds.getAddresses().isEmpty())) {
+      throw createTimeoutError("none of seeds=" + seeds + " resolves to an address");
+    }
+    InetSocketAddress seed = seeds.getAddresses().getFirst();
+    try (DatagramSocket socket = new DatagramSocket()) {
+      socket.connect(seed);
+      return new InetSocketAddress(socket.getLocalAddress(), socket.getLocalPort());
+    } catch (IOException e) {
+      throw new GridException("cannot reach seed=" + SettingParser.formatAddress(seed), e);
+    }
+  }
+
+  /** Opens a transport on {@code localAddress}, which the caller must close. */
+  public Transport openTransport(InetSocketAddress localAddress) {
+    if (config.getClusterSecret() == null) {
+      // Repeats the check that only a loopback address may be bound without a secret.
+      config.toBuilder().setBindAddress(localAddress).build();
+    }
+    return new HostTransport(
+        config,
+        random.nextLong(1, Long.MAX_VALUE),
+        RawMonotonicClock.INSTANCE,
+        new UdpEndpoint(localAddress),
+        new PrivateRings(random.nextLong() | 1));
+  }
+
+  /**
+   * Returns the seed addresses to which a command may be sent: they answer, and none of them for a
+   * foreign cluster. They may know no cluster at all.
+   */
+  public List<InetSocketAddress> selectCluster(Transport transport) {
+    if (!clusterAddresses.isEmpty()) {
+      return clusterAddresses;
+    }
+    SelectionClient client = new SelectionClient(transport, seeds);
+    waitUntil(() ->
+        client.pollSelection(getTimeNs())
+            || hasLastingObstacle(client.hasAnswer() || transport.getLastRefusal() != null));
+    if (!client.pollSelection(getTimeNs())) {
+      if (client.hasAnswer()) {
+        throw new GridException(client.describeProblem());
+      }
+      String refusal = transport.getLastRefusal();
+      throw new GridException(
+          refusal != null
+              ? refusal
+              : "no member at %s answered within timeout=%s"
+                  .formatted(seeds, SettingParser.formatDuration(timeout)));
+    }
+    if (client.hasCluster()) {
+      clusterAddresses = client.getAnsweringAddresses();
+    }
+    return client.getAnsweringAddresses();
+  }
+
+  /**
+   * Asks the seeds to create a cluster, and returns a final status.
+   *
+   * @param progressListener receives what the creation waits for, once a second
+   */
+  public CreationStatus createCluster(Transport transport, Consumer<String> progressListener) {
+    CreationClient client = new CreationClient(transport, seeds, random.nextLong());
+    MutableLong nextReportNs = new MutableLong(getTimeNs() + PROGRESS_INTERVAL_NS);
+    waitUntil(() -> {
+      CreationStatus status = client.pollStatus(getTimeNs());
+      if (!status.isFinal() && getTimeNs() >= nextReportNs.get()) {
+        nextReportNs.set(getTimeNs() + PROGRESS_INTERVAL_NS);
+        progressListener.accept(status.description());
+      }
+      return status.isFinal() || hasLastingObstacle(transport.getLastRefusal() != null);
+    });
+    CreationStatus status = client.pollStatus(getTimeNs());
+    if (status.isFinal()) {
+      return status;
+    }
+    String refusal = transport.getLastRefusal();
+    throw refusal != null ? new GridException(refusal) : createTimeoutError(status.description());
+  }
+
+  @Override
+  public void close() {
+    resolver.close();
+  }
+
+  private boolean hasLastingObstacle(boolean hasObstacle) {
+    if (!hasObstacle) {
+      obstacleDeadlineNs = getTimeNs() + OBSTACLE_TIMEOUT_NS;
+    }
+    return getTimeNs() > obstacleDeadlineNs;
+  }
+
+  private boolean waitUntil(BooleanSupplier condition) {
+    long deadlineNs = getTimeNs() + timeout.toNanos();
+    obstacleDeadlineNs = getTimeNs() + OBSTACLE_TIMEOUT_NS;
+    while (!condition.getAsBoolean()) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new GridException("interrupted while waiting for seeds=" + seeds);
+      }
+      if (getTimeNs() > deadlineNs) {
+        return false;
+      }
+      Platforms.sleepNs(POLL_INTERVAL_NS);
+    }
+    return true;
+  }
+
+  private GridException createTimeoutError(String cause) {
+    return new GridException(
+        "timeout=%s has passed: %s".formatted(SettingParser.formatDuration(timeout), cause));
+  }
+
+  private static long getTimeNs() {
+    return RawMonotonicClock.INSTANCE.getTimeNs();
+  }
+}

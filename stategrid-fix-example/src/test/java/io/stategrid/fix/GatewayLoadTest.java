@@ -12,6 +12,7 @@ import io.stategrid.fix.RandomMatcher.PositionKey;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
@@ -91,6 +92,10 @@ class GatewayLoadTest {
         auditor
             .update(RiskModel.CREATE_BOOK, book, new AmountArguments(1L << 60))
             .getValueOrThrow();
+        for (long instrument = 0; instrument < 8; instrument++) {
+          auditor.update(
+              RiskModel.MARK, book, new MarkArguments(instrument, TradingFixture.PRICE, 0));
+        }
       }
       sessionFile = venue.writeSessionFile(directory);
       matcher = new RandomMatcher(venue);
@@ -133,7 +138,9 @@ class GatewayLoadTest {
     auditor.scanTable(
         Position.TABLE,
         (book, row) -> {
-          quantities.put(new PositionKey(book, row.getLongKey()), row.get().quantity());
+          if (!row.get().markOnly()) {
+            quantities.put(new PositionKey(book, row.getLongKey()), row.get().quantity());
+          }
           exposures[(int) book] += row.get().quantity() * TradingFixture.PRICE;
         });
     assertEquals(matcher.getQuantities(), quantities);

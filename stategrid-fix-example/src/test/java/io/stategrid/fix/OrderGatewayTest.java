@@ -4,6 +4,8 @@ import static io.stategrid.fix.TestVenue.createFill;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import io.stategrid.risk.MarkArguments;
+import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +35,7 @@ class OrderGatewayTest extends TradingFixture {
 
   @Test
   void sendsOnlyReservedOrders() throws Exception {
+    grid.update(RiskModel.MARK, BOOK, new MarkArguments(INSTRUMENT, PRICE, 0));
     Message buy = sendOrder("buy", 600);
     assertEquals("600", buy.getString(OrderQty.FIELD));
     assertEquals(1.0, buy.getDouble(Price.FIELD));

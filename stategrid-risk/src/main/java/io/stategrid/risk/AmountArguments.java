@@ -1,5 +1,6 @@
 package io.stategrid.risk;
 
+import io.stategrid.DecimalPlaces;
 import io.stategrid.LongField;
 import io.stategrid.Schema;
 
@@ -8,7 +9,7 @@ import io.stategrid.Schema;
  *
  * @param amount a fixed-point amount
  */
-public record AmountArguments(long amount) {
+public record AmountArguments(@DecimalPlaces(RiskModel.DECIMAL_PLACES) long amount) {
   public static final Schema<AmountArguments> SCHEMA = Schema.of(AmountArguments.class);
   public static final LongField<AmountArguments> AMOUNT = SCHEMA.getLongField("amount");
 }

@@ -1,6 +1,8 @@
 package io.stategrid.risk;
 
 import io.stategrid.BooleanField;
+import io.stategrid.DecimalPlaces;
+import io.stategrid.IntField;
 import io.stategrid.LongField;
 import io.stategrid.Schema;
 import io.stategrid.Table;
@@ -13,18 +15,27 @@ import io.stategrid.Table;
  * @param sequence the book's update counter at this row's last write
  * @param checksum {@link RiskModel#computeChecksum} of {@code limit}, {@code used} and {@code
  *     sequence}
- * @param openBuyAmount the value of all open buy orders
- * @param openSellAmount the value of all open sell orders, as a positive amount
+ * @param openBuyAmount the value of the open orders that increase the exposure: the buys, and the
+ *     sells of instruments with a negative mark
+ * @param openSellAmount the value of those that decrease it, as a positive amount
  * @param halted whether new reservations are rejected
+ * @param hasOrders whether the book has had an order, so that its limit covers its exposure
+ * @param unreconciledOrderCount the number of orders whose booked quantity differs from their
+ *     venue's; new reservations are rejected unless it is 0
+ * @param maxMarkAgeSeconds the age at which a mark becomes invalid; 0 for {@link
+ *     RiskModel#DEFAULT_MAX_MARK_AGE}
  */
 public record BookLimit(
-    long limit,
-    long used,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long limit,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long used,
     long sequence,
     long checksum,
-    long openBuyAmount,
-    long openSellAmount,
-    boolean halted) {
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long openBuyAmount,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long openSellAmount,
+    boolean halted,
+    boolean hasOrders,
+    int unreconciledOrderCount,
+    int maxMarkAgeSeconds) {
   public static final Table<BookLimit> TABLE = Table.of("risk.limits", BookLimit.class);
   public static final Schema<BookLimit> SCHEMA = TABLE.getSchema();
   public static final LongField<BookLimit> LIMIT = SCHEMA.getLongField("limit");
@@ -34,6 +45,10 @@ public record BookLimit(
   public static final LongField<BookLimit> OPEN_BUY_AMOUNT = SCHEMA.getLongField("openBuyAmount");
   public static final LongField<BookLimit> OPEN_SELL_AMOUNT = SCHEMA.getLongField("openSellAmount");
   public static final BooleanField<BookLimit> HALTED = SCHEMA.getBooleanField("halted");
+  public static final IntField<BookLimit> UNRECONCILED_ORDER_COUNT =
+      SCHEMA.getIntField("unreconciledOrderCount");
+  static final BooleanField<BookLimit> HAS_ORDERS = SCHEMA.getBooleanField("hasOrders");
+  static final IntField<BookLimit> MAX_MARK_AGE_SECONDS = SCHEMA.getIntField("maxMarkAgeSeconds");
 
   /** The row key. */
   public static final long KEY = 0;

@@ -25,31 +25,10 @@ final class BookRows {
     return Math.max(exposure.getLong(BookExposure.SEQUENCE), limit.getLong(BookLimit.SEQUENCE));
   }
 
-  /** Sets a position's quantity and mark price, and adds the change in value to the exposure. */
-  static void writePosition(
-      Row<Position> position,
-      Row<BookExposure> exposure,
-      long quantity,
-      long markPrice,
-      long sequence) {
-    long oldValue = position.getLong(Position.QUANTITY) * position.getLong(Position.MARK_PRICE);
-    long valueChange = Math.subtractExact(Math.multiplyExact(quantity, markPrice), oldValue);
-    writeExposure(
-        exposure, Math.addExact(exposure.getLong(BookExposure.EXPOSURE), valueChange), sequence);
-    position.setLong(Position.QUANTITY, quantity);
-    position.setLong(Position.MARK_PRICE, markPrice);
-    position.setLong(Position.SEQUENCE, sequence);
-    position.setLong(Position.CHECKSUM, RiskModel.computeChecksum(quantity, markPrice, sequence));
-  }
-
-  /** Adds {@code quantity} to a position at its mark price. */
-  static void addQuantity(
-      Row<Position> position, Row<BookExposure> exposure, long quantity, long sequence) {
-    long newQuantity = Math.addExact(position.getLong(Position.QUANTITY), quantity);
-    writePosition(position, exposure, newQuantity, position.getLong(Position.MARK_PRICE), sequence);
-  }
-
   static void writeExposure(Row<BookExposure> exposure, long amount, long sequence) {
+    if (!exposure.exists()) {
+      exposure.setBoolean(BookExposure.UNTRADED, true);
+    }
     exposure.setLong(BookExposure.EXPOSURE, amount);
     exposure.setLong(BookExposure.SEQUENCE, sequence);
     exposure.setLong(BookExposure.CHECKSUM, RiskModel.computeChecksum(amount, 0, sequence));
@@ -84,6 +63,14 @@ final class BookRows {
     if (status != RiskStatus.APPLIED) {
       context.reject();
     }
+    writeResult(status, exposure, limit, result);
+  }
+
+  static void writeResult(
+      RiskStatus status,
+      Row<BookExposure> exposure,
+      Row<BookLimit> limit,
+      Value<RiskResult> result) {
     result.setEnum(RiskResult.STATUS, status);
     result.setLong(RiskResult.SEQUENCE, getSequence(exposure, limit));
     result.setLong(RiskResult.EXPOSURE, exposure.getLong(BookExposure.EXPOSURE));

@@ -8,7 +8,7 @@ import io.stategrid.Schema;
  *
  * @param instrument the position's row key
  * @param quantity the signed quantity to add
- * @param executionId unique within the book
+ * @param executionId unique within the book for one instrument and side
  */
 public record FillArguments(long instrument, long quantity, long executionId) {
   public static final Schema<FillArguments> SCHEMA = Schema.of(FillArguments.class);

@@ -50,12 +50,20 @@ final class LoadProcessors {
       Row<Position> position = context.getRow(Position.TABLE, items.getLong());
       long quantity = items.getLong();
       long markPrice = items.getLong();
-      if (!position.exists()) {
-        BookRows.writePosition(position, exposure, quantity, markPrice, sequence);
+      if (!position.exists() || position.getBoolean(Position.MARK_ONLY)) {
+        boolean hasTick = Marks.hasValidTick(context, position, BookRows.getLimitRow(context));
+        long price = hasTick ? position.getLong(Position.MARK_PRICE) : markPrice;
+        PositionRows.importPosition(context, position, quantity, price, sequence);
         position.setBytes(Position.PADDING, padding, 0, padding.length);
         createdCount++;
-      } else if (position.getLong(Position.QUANTITY) != quantity) {
-        differingCount++;
+        continue;
+      }
+      long storedQuantity = position.getLong(Position.QUANTITY);
+      differingCount += storedQuantity == quantity ? 0 : 1;
+      if (position.getLong(Position.MARK_PRICE) == markPrice) {
+        PositionRows.importPosition(context, position, storedQuantity, markPrice, sequence);
+      } else {
+        position.setLong(Position.MARK_TIME, 0);
       }
     }
     result.setInt(LoadResult.DIFFERING_COUNT, differingCount);

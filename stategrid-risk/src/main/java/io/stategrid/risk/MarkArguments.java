@@ -1,5 +1,6 @@
 package io.stategrid.risk;
 
+import io.stategrid.DecimalPlaces;
 import io.stategrid.LongField;
 import io.stategrid.Schema;
 
@@ -11,7 +12,8 @@ import io.stategrid.Schema;
  * @param markTime the tick's time or sequence number at its source, not negative; always 0 if ticks
  *     have none
  */
-public record MarkArguments(long instrument, long price, long markTime) {
+public record MarkArguments(
+    long instrument, @DecimalPlaces(RiskModel.DECIMAL_PLACES) long price, long markTime) {
   public static final Schema<MarkArguments> SCHEMA = Schema.of(MarkArguments.class);
   public static final LongField<MarkArguments> INSTRUMENT = SCHEMA.getLongField("instrument");
   public static final LongField<MarkArguments> PRICE = SCHEMA.getLongField("price");

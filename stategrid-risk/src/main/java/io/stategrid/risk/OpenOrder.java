@@ -1,5 +1,6 @@
 package io.stategrid.risk;
 
+import io.stategrid.DecimalPlaces;
 import io.stategrid.LongField;
 import io.stategrid.Schema;
 import io.stategrid.Table;
@@ -8,10 +9,13 @@ import io.stategrid.Table;
  * The reservation of one order, which never expires. The row key is the order id.
  *
  * @param instrument the position's row key
- * @param quantity the unfilled quantity: positive to buy, negative to sell
- * @param price the fixed-point price at which the quantity is reserved
+ * @param quantity the quantity that is unfilled, or filled but not booked: positive to buy,
+ *     negative to sell
+ * @param price the fixed-point price at which the quantity was reserved, positive. A later mark can
+ *     raise its value.
  */
-public record OpenOrder(long instrument, long quantity, long price) {
+public record OpenOrder(
+    long instrument, long quantity, @DecimalPlaces(RiskModel.DECIMAL_PLACES) long price) {
   public static final Table<OpenOrder> TABLE = Table.of("risk.orders", OpenOrder.class);
   public static final Schema<OpenOrder> SCHEMA = TABLE.getSchema();
   public static final LongField<OpenOrder> INSTRUMENT = SCHEMA.getLongField("instrument");

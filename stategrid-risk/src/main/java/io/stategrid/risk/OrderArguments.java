@@ -1,6 +1,7 @@
 package io.stategrid.risk;
 
 import io.stategrid.BytesField;
+import io.stategrid.DecimalPlaces;
 import io.stategrid.LongField;
 import io.stategrid.Schema;
 
@@ -9,10 +10,14 @@ import io.stategrid.Schema;
  *
  * @param instrument the position's row key
  * @param quantity positive to buy, negative to sell
- * @param price the fixed-point limit price, positive
- * @param orderId unique within the book
+ * @param price the fixed-point limit price
+ * @param orderId unique within the book, and not used again within 7 days of its close
  */
-public record OrderArguments(long instrument, long quantity, long price, String orderId) {
+public record OrderArguments(
+    long instrument,
+    long quantity,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long price,
+    String orderId) {
   public static final Schema<OrderArguments> SCHEMA = Schema.of(OrderArguments.class);
   public static final LongField<OrderArguments> INSTRUMENT = SCHEMA.getLongField("instrument");
   public static final LongField<OrderArguments> QUANTITY = SCHEMA.getLongField("quantity");

@@ -1,80 +1,118 @@
 package io.stategrid.risk;
 
-import io.stategrid.LongField;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Value;
 
-/** Reservations that are keyed by order. Only a fill or a close releases one. */
+/** Reservations that are keyed by order. They never expire. */
 final class OrderProcessors {
   private OrderProcessors() {}
 
   static void reserveOrder(
       ProcessorContext context, Value<OrderArguments> arguments, Value<RiskResult> result) {
-    long quantity = arguments.getLong(OrderArguments.QUANTITY);
-    long price = arguments.getLong(OrderArguments.PRICE);
-    if (quantity == 0 || price <= 0) {
-      throw new IllegalArgumentException(
-          "quantity=" + quantity + " must not be 0, and price=" + price + " must be positive");
+    if (arguments.getLong(OrderArguments.QUANTITY) == 0) {
+      throw new IllegalArgumentException("quantity=0 must be positive to buy or negative to sell");
     }
-    Row<OpenOrder> order =
-        StringKeys.getRow(context, OpenOrder.TABLE, arguments, OrderArguments.ORDER_ID);
+    CharSequence orderId = StringKeys.copyKey(arguments, OrderArguments.ORDER_ID);
+    Row<OrderState> order = OrderRows.getState(context, orderId);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
+    RiskStatus status;
     if (order.exists()) {
-      BookRows.finishLimitUpdate(context, RiskStatus.DUPLICATE, limit, result);
-      return;
+      status = OrderRows.isOpen(order) ? RiskStatus.DUPLICATE : RiskStatus.ORDER_CLOSED;
+    } else {
+      status = LimitProcessors.checkBook(limit);
     }
-    LongField<BookLimit> openField = getOpenAmountField(quantity);
-    long openAmount =
-        Math.addExact(limit.getLong(openField), Math.multiplyExact(Math.absExact(quantity), price));
-    long exposure = BookRows.getExposureRow(context).getLong(BookExposure.EXPOSURE);
-    long worstExposure =
-        Math.addExact(quantity > 0 ? exposure : Math.negateExact(exposure), openAmount);
-    RiskStatus status =
-        LimitProcessors.checkReservation(
-            limit, Math.addExact(limit.getLong(BookLimit.USED), worstExposure));
     if (status == RiskStatus.APPLIED) {
-      limit.setLong(openField, openAmount);
-      order.setLong(OpenOrder.INSTRUMENT, arguments.getLong(OrderArguments.INSTRUMENT));
-      order.setLong(OpenOrder.QUANTITY, quantity);
-      order.setLong(OpenOrder.PRICE, price);
+      status = addOrder(context, arguments, orderId, order, limit);
     }
     BookRows.finishLimitUpdate(context, status, limit, result);
   }
 
   static void closeOrder(
       ProcessorContext context, Value<IdArguments> arguments, Value<RiskResult> result) {
-    Row<OpenOrder> order = StringKeys.getRow(context, OpenOrder.TABLE, arguments, IdArguments.ID);
+    CharSequence orderId = StringKeys.copyKey(arguments, IdArguments.ID);
+    Row<OrderState> order = OrderRows.getState(context, orderId);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
-    boolean isReleased = releaseQuantity(order, limit, order.getLong(OpenOrder.QUANTITY));
+    if (!order.exists()) {
+      // Not rejected, because the empty state must be stored to refuse a reservation in transit.
+      order.clear();
+      BookRows.writeResult(
+          RiskStatus.UNKNOWN_ORDER, BookRows.getExposureRow(context), limit, result);
+      return;
+    }
+    order.setLong(OrderState.LEAVES, 0);
+    finishOrderUpdate(context, orderId, order, result);
+  }
+
+  static void acceptOrderQuantity(
+      ProcessorContext context, Value<IdArguments> arguments, Value<RiskResult> result) {
+    CharSequence orderId = StringKeys.copyKey(arguments, IdArguments.ID);
+    Row<OrderState> order = OrderRows.getState(context, orderId);
+    order.setLong(OrderState.BOOKED, order.getLong(OrderState.CUMULATIVE));
+    finishOrderUpdate(context, orderId, order, result);
+  }
+
+  private static void finishOrderUpdate(
+      ProcessorContext context,
+      CharSequence orderId,
+      Row<OrderState> order,
+      Value<RiskResult> result) {
+    boolean isApplied = OrderRows.isOpen(order) && OrderRows.saveState(context, orderId, order);
     BookRows.finishLimitUpdate(
-        context, isReleased ? RiskStatus.APPLIED : RiskStatus.UNKNOWN_ORDER, limit, result);
+        context,
+        isApplied ? RiskStatus.APPLIED : RiskStatus.UNKNOWN_ORDER,
+        BookRows.getLimitRow(context),
+        result);
   }
 
-  /**
-   * Releases {@code quantity} of an order, at most its open quantity. Returns false, and writes
-   * nothing, if the order is absent or on the other side.
-   */
-  static boolean releaseQuantity(Row<OpenOrder> order, Row<BookLimit> limit, long quantity) {
-    long openQuantity = order.getLong(OpenOrder.QUANTITY);
-    if (!order.exists() || Long.signum(quantity) != Long.signum(openQuantity)) {
-      return false;
+  /** Writes the reservation and then checks the totals, since a rejection discards the writes. */
+  private static RiskStatus addOrder(
+      ProcessorContext context,
+      Value<OrderArguments> arguments,
+      CharSequence orderId,
+      Row<OrderState> order,
+      Row<BookLimit> limit) {
+    long instrument = arguments.getLong(OrderArguments.INSTRUMENT);
+    long quantity = arguments.getLong(OrderArguments.QUANTITY);
+    long price = arguments.getLong(OrderArguments.PRICE);
+    Row<Position> position = context.getRow(Position.TABLE, instrument);
+    long markPrice = Marks.getValidPrice(context, position, limit);
+    if (markPrice == 0 && (quantity < 0 || price <= 0)) {
+      // Only a buy's positive limit price bounds the value of its fills.
+      return RiskStatus.NO_VALID_MARK;
     }
-    long releasedQuantity =
-        quantity > 0 ? Math.min(quantity, openQuantity) : Math.max(quantity, openQuantity);
-    LongField<BookLimit> openField = getOpenAmountField(quantity);
-    // This is a part of an amount that was checked for overflow when it was reserved.
-    long releasedAmount = Math.abs(releasedQuantity) * order.getLong(OpenOrder.PRICE);
-    limit.setLong(openField, limit.getLong(openField) - releasedAmount);
-    if (releasedQuantity == openQuantity) {
-      order.delete();
-    } else {
-      order.setLong(OpenOrder.QUANTITY, openQuantity - releasedQuantity);
-    }
-    return true;
+    OrderRows.initializeState(context, order, instrument, quantity > 0, price);
+    order.setLong(OrderState.LEAVES, Math.absExact(quantity));
+    OrderRows.saveState(context, orderId, order);
+
+    long exposure = BookRows.getExposureRow(context).getLong(BookExposure.EXPOSURE);
+    boolean isIncrease = (quantity > 0) == (markPrice >= 0);
+    boolean isWithinLimit =
+        LimitProcessors.isWithinLimit(limit, exposure, isIncrease)
+            && (Marks.hasValidTick(context, position, limit)
+                || isWithinLimitAtPrice(limit, exposure, position, markPrice, quantity, price));
+    return isWithinLimit ? RiskStatus.APPLIED : RiskStatus.LIMIT_EXCEEDED;
   }
 
-  private static LongField<BookLimit> getOpenAmountField(long quantity) {
-    return quantity > 0 ? BookLimit.OPEN_BUY_AMOUNT : BookLimit.OPEN_SELL_AMOUNT;
+  /** Checks the exposure after a fill whose price becomes the mark of the whole position. */
+  private static boolean isWithinLimitAtPrice(
+      Row<BookLimit> limit,
+      long exposure,
+      Row<Position> position,
+      long markPrice,
+      long quantity,
+      long price) {
+    boolean isOppositeSign = (price < 0) != (markPrice < 0);
+    if (price == 0 || (!isOppositeSign && Math.abs(price) <= Math.abs(markPrice))) {
+      return true;
+    }
+    long priceChange = Math.subtractExact(price, position.getLong(Position.MARK_PRICE));
+    long exposureChange =
+        Math.addExact(
+            Math.multiplyExact(position.getLong(Position.QUANTITY), priceChange),
+            // The order itself is reserved on the side of the mark's sign.
+            isOppositeSign ? Math.multiplyExact(quantity, price) : 0);
+    return LimitProcessors.isWithinLimit(
+        limit, Math.addExact(exposure, exposureChange), (quantity > 0) == (price > 0));
   }
 }

@@ -1,6 +1,9 @@
 package io.stategrid.risk;
 
+import io.stategrid.BooleanField;
 import io.stategrid.BytesField;
+import io.stategrid.DecimalPlaces;
+import io.stategrid.IntField;
 import io.stategrid.LongField;
 import io.stategrid.Schema;
 import io.stategrid.Table;
@@ -9,16 +12,28 @@ import io.stategrid.Table;
  * A book's holding of one instrument. The row key is the instrument.
  *
  * @param quantity negative for a short position
- * @param markPrice the fixed-point price of the newest tick
- * @param sequence the book's update counter at this row's last write
+ * @param markPrice the fixed-point price of the newest tick, import or trade; 0 if there is none
+ * @param sequence the book's update counter at the last write of the quantity or the price
  * @param checksum {@link RiskModel#computeChecksum} of {@code quantity}, {@code markPrice} and
  *     {@code sequence}
- * @param markTime the time of the newest tick
+ * @param markTime the source's time of the newest tick since the last import
  * @param padding opaque bytes that every update preserves
+ * @param markWriteSeconds the low 32 bits of the partition's time, in seconds, at the last write of
+ *     {@code markPrice}
+ * @param ticked whether {@code markPrice} is the price of a tick
+ * @param markOnly whether a tick created the row, and nothing has set its quantity since
  */
 @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
 public record Position(
-    long quantity, long markPrice, long sequence, long checksum, long markTime, byte[] padding) {
+    long quantity,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long markPrice,
+    long sequence,
+    long checksum,
+    long markTime,
+    byte[] padding,
+    int markWriteSeconds,
+    boolean ticked,
+    boolean markOnly) {
   public static final Table<Position> TABLE = Table.of("risk.positions", Position.class);
   public static final Schema<Position> SCHEMA = TABLE.getSchema();
   public static final LongField<Position> QUANTITY = SCHEMA.getLongField("quantity");
@@ -27,4 +42,7 @@ public record Position(
   public static final LongField<Position> CHECKSUM = SCHEMA.getLongField("checksum");
   public static final LongField<Position> MARK_TIME = SCHEMA.getLongField("markTime");
   public static final BytesField<Position> PADDING = SCHEMA.getBytesField("padding");
+  static final IntField<Position> MARK_WRITE_SECONDS = SCHEMA.getIntField("markWriteSeconds");
+  static final BooleanField<Position> TICKED = SCHEMA.getBooleanField("ticked");
+  static final BooleanField<Position> MARK_ONLY = SCHEMA.getBooleanField("markOnly");
 }

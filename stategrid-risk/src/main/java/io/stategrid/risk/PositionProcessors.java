@@ -1,15 +1,23 @@
 package io.stategrid.risk;
 
+import io.stategrid.LongField;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
+import io.stategrid.Schema;
 import io.stategrid.Table;
 import io.stategrid.Value;
 import java.time.Duration;
 
 /** Marks and fills. Each writes two copied rows: the position and the book's exposure. */
 final class PositionProcessors {
-  /** The row's key is the execution id, and its presence is all that matters. */
-  record Execution() {}
+  /**
+   * A booked fill. The row key is the execution id, or a string for each further leg of that id.
+   *
+   * @param leg the instrument and the side; 0 in a row that was stored without them
+   */
+  record Execution(long leg) {}
+
+  private static final LongField<Execution> LEG = Schema.of(Execution.class).getLongField("leg");
 
   private final Table<Execution> executionTable;
 
@@ -28,16 +36,17 @@ final class PositionProcessors {
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     long markTime = arguments.getLong(MarkArguments.MARK_TIME);
-    RiskStatus status = RiskStatus.APPLIED;
-    if (!position.exists()) {
-      status = RiskStatus.UNKNOWN_POSITION;
-    } else if (markTime < position.getLong(Position.MARK_TIME)) {
-      status = RiskStatus.LATE_TICK;
-    } else {
-      BookRows.writePosition(
+    if (markTime < 0) {
+      throw new IllegalArgumentException("markTime=" + markTime + " must not be negative");
+    }
+    RiskStatus status = RiskStatus.LATE_TICK;
+    if (!Marks.isLateTick(context, position, limit, markTime)) {
+      status = RiskStatus.APPLIED;
+      PositionRows.applyTick(
+          context,
           position,
           exposure,
-          position.getLong(Position.QUANTITY),
+          limit,
           arguments.getLong(MarkArguments.PRICE),
           BookRows.getSequence(exposure, limit) + 1);
       position.setLong(Position.MARK_TIME, markTime);
@@ -48,10 +57,21 @@ final class PositionProcessors {
 
   void applyFill(
       ProcessorContext context, Value<FillArguments> arguments, Value<RiskResult> result) {
-    Row<Execution> execution =
-        context.getRow(executionTable, arguments.getLong(FillArguments.EXECUTION_ID));
-    Row<Position> position =
-        context.getRow(Position.TABLE, arguments.getLong(FillArguments.INSTRUMENT));
+    long instrument = arguments.getLong(FillArguments.INSTRUMENT);
+    long quantity = arguments.getLong(FillArguments.QUANTITY);
+    long executionId = arguments.getLong(FillArguments.EXECUTION_ID);
+    long leg = (instrument << 2) | (quantity < 0 ? 2 : 1);
+    Row<Execution> execution = context.getRow(executionTable, executionId);
+    long firstLeg = execution.getLong(LEG);
+    if (firstLeg != 0 && firstLeg != leg) {
+      // Further legs are found through the first, so this write extends its retention to theirs.
+      execution.setLong(LEG, firstLeg);
+      execution =
+          context.getRow(
+              executionTable,
+              StringKeys.appendLeg(StringKeys.formatKey(executionId), instrument, quantity));
+    }
+    Row<Position> position = context.getRow(Position.TABLE, instrument);
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     RiskStatus status = RiskStatus.APPLIED;
@@ -60,12 +80,9 @@ final class PositionProcessors {
     } else if (!position.exists()) {
       status = RiskStatus.UNKNOWN_POSITION;
     } else {
-      BookRows.addQuantity(
-          position,
-          exposure,
-          arguments.getLong(FillArguments.QUANTITY),
-          BookRows.getSequence(exposure, limit) + 1);
-      execution.clear();
+      PositionRows.addQuantity(
+          position, exposure, quantity, BookRows.getSequence(exposure, limit) + 1);
+      execution.setLong(LEG, leg);
     }
     BookRows.reportPosition(position, result);
     BookRows.finishUpdate(context, status, exposure, limit, result);

@@ -18,22 +18,30 @@ public final class RiskModel {
   /** A price or amount of 1.5 is stored as 15000. */
   public static final int DECIMAL_PLACES = 4;
 
-  public static final Duration DEFAULT_EXECUTION_RETENTION = Duration.ofHours(24);
+  /** Covers a trading day, a weekend with a holiday on each side, and the next trading day. */
+  public static final Duration DEFAULT_EXECUTION_RETENTION = Duration.ofDays(7);
 
-  /** Sets a position's mark price and adjusts the exposure, unless it has a newer mark. */
+  /** The {@code max_mark_age} of a book for which {@link #SET_MAX_MARK_AGE} has set no other. */
+  public static final Duration DEFAULT_MAX_MARK_AGE = Duration.ofHours(12);
+
+  /**
+   * Sets a position's mark price, and revalues the exposure and the open orders, unless it has a
+   * newer tick. Creates a missing position.
+   */
   public static final Processor<MarkArguments, RiskResult> MARK =
       Processor.of(
-              "risk.mark", 1, MarkArguments.class, RiskResult.class, PositionProcessors::applyMark)
+              "risk.mark", 2, MarkArguments.class, RiskResult.class, PositionProcessors::applyMark)
           .withLowPriority();
 
   /**
-   * Adds a signed amount to {@link BookLimit#used}. A positive amount is rejected if the counter
-   * would exceed the limit or the book is halted; a release always applies.
+   * Adds a signed amount to {@link BookLimit#used}. A positive amount is rejected if the book is
+   * halted or would exceed its limit. In a book that has had an order, that includes the exposure
+   * and the open orders. A release is rejected if it exceeds the counter.
    */
   public static final Processor<AmountArguments, RiskResult> RESERVE =
       Processor.of(
           "risk.reserve",
-          1,
+          2,
           AmountArguments.class,
           RiskResult.class,
           LimitProcessors::reserveAmount);
@@ -48,23 +56,45 @@ public final class RiskModel {
       Processor.of(
           "risk.set_halted", 1, HaltArguments.class, RiskResult.class, LimitProcessors::setHalted);
 
+  /** Sets the age at which the marks of a book become invalid. */
+  public static final Processor<MarkAgeArguments, RiskResult> SET_MAX_MARK_AGE =
+      Processor.of(
+          "risk.set_max_mark_age",
+          1,
+          MarkAgeArguments.class,
+          RiskResult.class,
+          LimitProcessors::setMaxMarkAge);
+
   /**
-   * Reserves an order's value. It is rejected if the book is halted, or if the limit counter plus
-   * the exposure after a fill of every open order on this side would exceed the limit. Open orders
-   * on the other side do not offset it.
+   * Reserves an order's value, at the greater magnitude of its price and the mark, on the side to
+   * which it moves the exposure. It is rejected if the book is halted or unreconciled, or if the
+   * limit counter plus the exposure after a fill of every open order on this side would exceed the
+   * limit. Open orders on the other side do not offset it.
    */
   public static final Processor<OrderArguments, RiskResult> RESERVE_ORDER =
       Processor.of(
           "risk.reserve_order",
-          1,
+          2,
           OrderArguments.class,
           RiskResult.class,
           OrderProcessors::reserveOrder);
 
-  /** Releases the rest of an order's reservation, after the venue cancelled or rejected it. */
+  /** Releases the rest of an order's reservation, and refuses a reservation that arrives later. */
   public static final Processor<IdArguments, RiskResult> CLOSE_ORDER =
       Processor.of(
-          "risk.close_order", 1, IdArguments.class, RiskResult.class, OrderProcessors::closeOrder);
+          "risk.close_order", 2, IdArguments.class, RiskResult.class, OrderProcessors::closeOrder);
+
+  /**
+   * Takes the venue's filled quantity of an order as booked, and changes no position. Use it after
+   * correcting the position in another way than by a trade or a bust that names the order.
+   */
+  public static final Processor<IdArguments, RiskResult> ACCEPT_ORDER_QUANTITY =
+      Processor.of(
+          "risk.accept_order_quantity",
+          1,
+          IdArguments.class,
+          RiskResult.class,
+          OrderProcessors::acceptOrderQuantity);
 
   /** Creates a book with a limit, unless it has one. Safe to repeat. */
   public static final Processor<AmountArguments, LoadResult> CREATE_BOOK =
@@ -79,7 +109,7 @@ public final class RiskModel {
   public static final Processor<LoadArguments, LoadResult> LOAD_POSITIONS =
       Processor.of(
           "risk.load_positions",
-          1,
+          2,
           LoadArguments.class,
           LoadResult.class,
           LoadProcessors::loadPositions);
@@ -87,9 +117,10 @@ public final class RiskModel {
   private final Processor<FillArguments, RiskResult> fillProcessor;
   private final Processor<TradeArguments, RiskResult> tradeProcessor;
   private final Processor<TradeArguments, RiskResult> bustProcessor;
+  private final Processor<ReportArguments, ReportResult> reportProcessor;
   private final List<Table<?>> tables;
 
-  /** Creates a model that remembers execution ids for 24 hours. */
+  /** Creates a model that remembers execution ids for 7 days. */
   public RiskModel() {
     this(DEFAULT_EXECUTION_RETENTION);
   }
@@ -98,21 +129,31 @@ public final class RiskModel {
   public RiskModel(Duration executionRetention) {
     PositionProcessors positions = new PositionProcessors(executionRetention);
     TradeProcessors trades = new TradeProcessors(executionRetention);
+    ReportProcessor reports = new ReportProcessor(executionRetention, trades.getTradeTable());
     fillProcessor =
-        Processor.of("risk.fill", 1, FillArguments.class, RiskResult.class, positions::applyFill);
+        Processor.of("risk.fill", 2, FillArguments.class, RiskResult.class, positions::applyFill);
     tradeProcessor =
-        Processor.of("risk.trade", 1, TradeArguments.class, RiskResult.class, trades::applyTrade);
+        Processor.of("risk.trade", 2, TradeArguments.class, RiskResult.class, trades::applyTrade);
     bustProcessor =
-        Processor.of("risk.bust", 1, TradeArguments.class, RiskResult.class, trades::applyBust);
+        Processor.of("risk.bust", 2, TradeArguments.class, RiskResult.class, trades::applyBust);
+    reportProcessor =
+        Processor.of(
+            "risk.report", 1, ReportArguments.class, ReportResult.class, reports::applyReport);
     tables =
         List.of(
             Position.TABLE,
             BookExposure.TABLE,
             BookLimit.TABLE,
             OpenOrder.TABLE,
+            OrderState.OPEN_TABLE,
+            OrderState.CLOSED_TABLE,
+            OpenAmounts.TABLE,
+            VenueSession.TABLE,
+            VenueSession.Book.TABLE,
             ImportState.TABLE,
             positions.getExecutionTable(),
-            trades.getTradeTable());
+            trades.getTradeTable(),
+            reports.getReportTable());
   }
 
   /** Returns the processor that adds a quantity to an existing position, once per execution id. */
@@ -138,6 +179,15 @@ public final class RiskModel {
     return bustProcessor;
   }
 
+  /**
+   * Returns the processor that applies a venue's report once: it books the trade, the bust or the
+   * correction, and makes the order's reservation cover the quantity that can still be filled. The
+   * book refuses reservations while an order's booked quantity differs from the reported one.
+   */
+  public Processor<ReportArguments, ReportResult> getReportProcessor() {
+    return reportProcessor;
+  }
+
   /** Adds every table and processor to {@code builder}, and returns it. */
   public GridConfig.Builder registerWith(GridConfig.Builder builder) {
     tables.forEach(builder::addTable);
@@ -146,13 +196,16 @@ public final class RiskModel {
             RESERVE,
             SET_LIMIT,
             SET_HALTED,
+            SET_MAX_MARK_AGE,
             RESERVE_ORDER,
             CLOSE_ORDER,
+            ACCEPT_ORDER_QUANTITY,
             CREATE_BOOK,
             LOAD_POSITIONS,
             fillProcessor,
             tradeProcessor,
-            bustProcessor)
+            bustProcessor,
+            reportProcessor)
         .forEach(builder::addProcessor);
     return builder;
   }

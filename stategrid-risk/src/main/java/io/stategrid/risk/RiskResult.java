@@ -1,5 +1,6 @@
 package io.stategrid.risk;
 
+import io.stategrid.DecimalPlaces;
 import io.stategrid.EnumField;
 import io.stategrid.LongField;
 import io.stategrid.Schema;
@@ -15,7 +16,12 @@ import io.stategrid.Schema;
  * @param used the book's limit counter
  */
 public record RiskResult(
-    RiskStatus status, long sequence, long quantity, long markPrice, long exposure, long used) {
+    RiskStatus status,
+    long sequence,
+    long quantity,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long markPrice,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long exposure,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long used) {
   public static final Schema<RiskResult> SCHEMA = Schema.of(RiskResult.class);
   public static final EnumField<RiskResult, RiskStatus> STATUS =
       SCHEMA.getEnumField("status", RiskStatus.class);

@@ -1,6 +1,9 @@
 package io.stategrid.risk;
 
-/** How a risk processor ended. Every status but {@link #APPLIED} comes with a rejection. */
+/**
+ * How a risk processor ended. Every status but {@link #APPLIED} comes with a rejection, except that
+ * the first close of an unknown order is stored.
+ */
 public enum RiskStatus {
   APPLIED,
   /** The execution id was already booked or busted, or the order id is already reserved. */
@@ -14,5 +17,17 @@ public enum RiskStatus {
   /** The order is completely filled or closed, or was never reserved. */
   UNKNOWN_ORDER,
   /** A bust has no quantity, and its execution id was never booked or is past the retention. */
-  UNKNOWN_TRADE
+  UNKNOWN_TRADE,
+  /** The mark is missing, 0 or too old, and the order is not a buy at a positive price. */
+  NO_VALID_MARK,
+  /** The booked quantity of one of the book's orders differs from its venue's. */
+  UNRECONCILED,
+  /** A release is greater than the limit counter, so it has been applied before. */
+  EXCESS_RELEASE,
+  /** The order id was closed or filled before this reservation. */
+  ORDER_CLOSED,
+  /** The execution id was booked with another quantity. This trade is not booked. */
+  EXECUTION_ID_REUSED,
+  /** A rejection names an order that its venue has accepted. The order stays reserved. */
+  ORDER_WORKING
 }

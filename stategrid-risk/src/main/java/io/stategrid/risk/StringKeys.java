@@ -6,7 +6,7 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.Value;
 
-/** Looks up rows by a string argument without allocating. */
+/** Builds string keys without allocating. Each call overwrites the previous call's key. */
 final class StringKeys {
   // Several grids in one JVM run the same processors, each on its own thread.
   private static final ThreadLocal<StringBuilder> KEY = ThreadLocal.withInitial(StringBuilder::new);
@@ -15,6 +15,21 @@ final class StringKeys {
 
   static <T, A> Row<T> getRow(
       ProcessorContext context, Table<T> table, Value<A> arguments, BytesField<A> keyField) {
-    return context.getRow(table, arguments.copyString(keyField, KEY.get()));
+    return context.getRow(table, copyKey(arguments, keyField));
+  }
+
+  static <A> StringBuilder copyKey(Value<A> arguments, BytesField<A> keyField) {
+    return arguments.copyString(keyField, KEY.get());
+  }
+
+  static StringBuilder formatKey(long number) {
+    StringBuilder key = KEY.get();
+    key.setLength(0);
+    return key.append(number);
+  }
+
+  /** Turns an execution id into the key of its leg in {@code instrument} on one side. */
+  static StringBuilder appendLeg(StringBuilder executionId, long instrument, long quantity) {
+    return executionId.append('\0').append(quantity < 0 ? 'S' : 'B').append(instrument);
   }
 }

@@ -1,6 +1,7 @@
 package io.stategrid.risk;
 
 import io.stategrid.BytesField;
+import io.stategrid.DecimalPlaces;
 import io.stategrid.LongField;
 import io.stategrid.Schema;
 
@@ -9,12 +10,17 @@ import io.stategrid.Schema;
  *
  * @param instrument the position's row key
  * @param quantity positive if bought, negative if sold
- * @param price the fixed-point price, which becomes the mark price of a new position
- * @param executionId unique within the book
+ * @param price the fixed-point price, which becomes the mark price of a position without a valid
+ *     tick
+ * @param executionId unique within the book for one instrument and side
  * @param orderId the order whose reservation is reduced; may be empty
  */
 public record TradeArguments(
-    long instrument, long quantity, long price, String executionId, String orderId) {
+    long instrument,
+    long quantity,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long price,
+    String executionId,
+    String orderId) {
   public static final Schema<TradeArguments> SCHEMA = Schema.of(TradeArguments.class);
   public static final LongField<TradeArguments> INSTRUMENT = SCHEMA.getLongField("instrument");
   public static final LongField<TradeArguments> QUANTITY = SCHEMA.getLongField("quantity");

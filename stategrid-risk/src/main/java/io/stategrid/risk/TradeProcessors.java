@@ -11,14 +11,20 @@ import java.time.Duration;
 
 /** Fills and busts that a venue reports. They have happened, so no limit or halt stops them. */
 final class TradeProcessors {
-  /** What a bust needs to know of a trade. The row key is the execution id. */
-  record Trade(long instrument, long quantity, boolean booked, boolean busted) {}
+  /**
+   * What a bust needs to know of a trade. The row key is the execution id, which {@link
+   * StringKeys#appendLeg} extends for each leg but the first.
+   *
+   * @param hasLegs whether further legs share the execution id
+   */
+  record Trade(long instrument, long quantity, boolean booked, boolean busted, boolean hasLegs) {}
 
   private static final Schema<Trade> SCHEMA = Schema.of(Trade.class);
-  private static final LongField<Trade> INSTRUMENT = SCHEMA.getLongField("instrument");
-  private static final LongField<Trade> QUANTITY = SCHEMA.getLongField("quantity");
-  private static final BooleanField<Trade> BOOKED = SCHEMA.getBooleanField("booked");
-  private static final BooleanField<Trade> BUSTED = SCHEMA.getBooleanField("busted");
+  static final LongField<Trade> INSTRUMENT = SCHEMA.getLongField("instrument");
+  static final LongField<Trade> QUANTITY = SCHEMA.getLongField("quantity");
+  static final BooleanField<Trade> BOOKED = SCHEMA.getBooleanField("booked");
+  static final BooleanField<Trade> BUSTED = SCHEMA.getBooleanField("busted");
+  private static final BooleanField<Trade> HAS_LEGS = SCHEMA.getBooleanField("hasLegs");
 
   private final Table<Trade> tradeTable;
 
@@ -34,27 +40,24 @@ final class TradeProcessors {
       ProcessorContext context, Value<TradeArguments> arguments, Value<RiskResult> result) {
     long instrument = arguments.getLong(TradeArguments.INSTRUMENT);
     long quantity = arguments.getLong(TradeArguments.QUANTITY);
-    Row<Trade> trade =
-        StringKeys.getRow(context, tradeTable, arguments, TradeArguments.EXECUTION_ID);
+    Row<Trade> trade = getLeg(context, arguments, quantity);
     Row<Position> position = context.getRow(Position.TABLE, instrument);
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
-    RiskStatus status = trade.getBoolean(BOOKED) ? RiskStatus.DUPLICATE : RiskStatus.APPLIED;
-    if (status == RiskStatus.APPLIED) {
+    RiskStatus status = RiskStatus.APPLIED;
+    if (trade.getBoolean(BOOKED)) {
+      status =
+          trade.getLong(QUANTITY) == quantity
+              ? RiskStatus.DUPLICATE
+              : RiskStatus.EXECUTION_ID_REUSED;
+    } else {
       long sequence = BookRows.getSequence(exposure, limit) + 1;
-      initializeMarkPrice(position, arguments);
-      BookRows.addQuantity(position, exposure, quantity, sequence);
+      addToOrder(context, arguments, instrument, quantity, false, sequence);
+      PositionRows.addTrade(
+          context, position, quantity, arguments.getLong(TradeArguments.PRICE), sequence);
       trade.setLong(INSTRUMENT, instrument);
       trade.setLong(QUANTITY, quantity);
       trade.setBoolean(BOOKED, true);
-      if (arguments.getLength(TradeArguments.ORDER_ID) > 0) {
-        Row<OpenOrder> order =
-            StringKeys.getRow(context, OpenOrder.TABLE, arguments, TradeArguments.ORDER_ID);
-        if (order.getLong(OpenOrder.INSTRUMENT) == instrument
-            && OrderProcessors.releaseQuantity(order, limit, quantity)) {
-          BookRows.writeLimitSequence(limit, sequence);
-        }
-      }
     }
     BookRows.reportPosition(position, result);
     BookRows.finishUpdate(context, status, exposure, limit, result);
@@ -66,8 +69,7 @@ final class TradeProcessors {
    */
   void applyBust(
       ProcessorContext context, Value<TradeArguments> arguments, Value<RiskResult> result) {
-    Row<Trade> trade =
-        StringKeys.getRow(context, tradeTable, arguments, TradeArguments.EXECUTION_ID);
+    Row<Trade> trade = getBustedLeg(context, arguments);
     long instrument =
         trade.exists() ? trade.getLong(INSTRUMENT) : arguments.getLong(TradeArguments.INSTRUMENT);
     long quantity =
@@ -81,22 +83,69 @@ final class TradeProcessors {
     } else if (!trade.exists() && quantity == 0) {
       status = RiskStatus.UNKNOWN_TRADE;
     } else {
-      initializeMarkPrice(position, arguments);
-      BookRows.addQuantity(
-          position,
-          exposure,
-          Math.negateExact(quantity),
-          BookRows.getSequence(exposure, limit) + 1);
+      long sequence = BookRows.getSequence(exposure, limit) + 1;
+      PositionRows.subtractTrade(
+          context, position, quantity, arguments.getLong(TradeArguments.PRICE), sequence);
+      addToOrder(context, arguments, instrument, quantity, true, sequence);
       trade.setLong(INSTRUMENT, instrument);
+      trade.setLong(QUANTITY, quantity);
       trade.setBoolean(BUSTED, true);
     }
     BookRows.reportPosition(position, result);
     BookRows.finishUpdate(context, status, exposure, limit, result);
   }
 
-  private static void initializeMarkPrice(Row<Position> position, Value<TradeArguments> arguments) {
-    if (!position.exists()) {
-      position.setLong(Position.MARK_PRICE, arguments.getLong(TradeArguments.PRICE));
+  /** Returns the row of the execution's leg in the instrument, on the side of {@code quantity}. */
+  private Row<Trade> getLeg(
+      ProcessorContext context, Value<TradeArguments> arguments, long quantity) {
+    long instrument = arguments.getLong(TradeArguments.INSTRUMENT);
+    StringBuilder key = StringKeys.copyKey(arguments, TradeArguments.EXECUTION_ID);
+    Row<Trade> firstLeg = context.getRow(tradeTable, key);
+    if (!firstLeg.exists()
+        || (firstLeg.getLong(INSTRUMENT) == instrument
+            && Long.signum(firstLeg.getLong(QUANTITY)) * Long.signum(quantity) >= 0)) {
+      return firstLeg;
+    }
+    // Further legs are found through the first, so this write extends its retention to theirs.
+    firstLeg.setBoolean(HAS_LEGS, true);
+    return context.getRow(tradeTable, StringKeys.appendLeg(key, instrument, quantity));
+  }
+
+  /** The execution id alone names a trade with one leg. Otherwise the instrument must match. */
+  private Row<Trade> getBustedLeg(ProcessorContext context, Value<TradeArguments> arguments) {
+    long quantity = arguments.getLong(TradeArguments.QUANTITY);
+    Row<Trade> firstLeg =
+        StringKeys.getRow(context, tradeTable, arguments, TradeArguments.EXECUTION_ID);
+    if (!firstLeg.getBoolean(HAS_LEGS)
+        && (quantity == 0
+            || firstLeg.getLong(INSTRUMENT) == arguments.getLong(TradeArguments.INSTRUMENT))) {
+      return firstLeg;
+    }
+    Row<Trade> leg = getLeg(context, arguments, quantity);
+    return quantity != 0 || leg.exists() ? leg : getLeg(context, arguments, -1);
+  }
+
+  private static void addToOrder(
+      ProcessorContext context,
+      Value<TradeArguments> arguments,
+      long instrument,
+      long quantity,
+      boolean isBust,
+      long sequence) {
+    if (arguments.getLength(TradeArguments.ORDER_ID) == 0) {
+      return;
+    }
+    CharSequence orderId = StringKeys.copyKey(arguments, TradeArguments.ORDER_ID);
+    Row<OrderState> order = OrderRows.getState(context, orderId);
+    if (order.getInt(OrderState.SIDE) == 0) {
+      OrderRows.initializeState(
+          context, order, instrument, quantity >= 0, arguments.getLong(TradeArguments.PRICE));
+    }
+    if (order.getLong(OrderState.INSTRUMENT) == instrument) {
+      OrderRows.addUnreportedQuantity(order, isBust ? Math.negateExact(quantity) : quantity);
+    }
+    if (OrderRows.saveState(context, orderId, order)) {
+      BookRows.writeLimitSequence(BookRows.getLimitRow(context), sequence);
     }
   }
 }

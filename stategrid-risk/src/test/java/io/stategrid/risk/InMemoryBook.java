@@ -5,6 +5,9 @@ import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.Value;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -14,6 +17,8 @@ final class InMemoryBook implements ProcessorContext {
 
   private final Map<RowKey, Object> records = new HashMap<>();
   private final Map<RowKey, Row<?>> openRows = new HashMap<>();
+  private final Map<RowKey, Row<?>> writtenRows = new HashMap<>();
+  private final Map<RowKey, Long> writeTimesMs = new HashMap<>();
   private boolean isRejected;
   private long timeMs = 1_800_000_000_000L;
 
@@ -22,11 +27,11 @@ final class InMemoryBook implements ProcessorContext {
     argumentValue.set(arguments);
     Value<R> result = processor.getResultSchema().newValue();
     openRows.clear();
+    writtenRows.clear();
     isRejected = false;
     processor.getFunction().process(this, argumentValue, result);
     if (!isRejected) {
-      openRows.forEach(
-          (key, row) -> records.compute(key, (_, _) -> row.exists() ? row.get() : null));
+      writtenRows.forEach((key, row) -> storeRecord(key, row.exists() ? row.get() : null));
     }
     return result.get();
   }
@@ -34,6 +39,11 @@ final class InMemoryBook implements ProcessorContext {
   /** Returns the committed record, or null. */
   <T> T getRecord(Table<T> table, Object key) {
     return table.getSchema().getRecordType().cast(records.get(new RowKey(table, key)));
+  }
+
+  /** Stores a record without a processor; null deletes the row. */
+  <T> void putRecord(Table<T> table, Object key, T record) {
+    storeRecord(new RowKey(table, key), record);
   }
 
   boolean isRejected() {
@@ -55,8 +65,15 @@ final class InMemoryBook implements ProcessorContext {
     return openRow(table, key.toString());
   }
 
-  void advanceTime(long durationMs) {
-    timeMs += durationMs;
+  /** Also removes the rows whose retention has ended. */
+  void advanceTime(Duration duration) {
+    timeMs += duration.toMillis();
+    records
+        .keySet()
+        .removeIf(key -> {
+          Duration retention = key.table().getRetention();
+          return retention != null && timeMs - writeTimesMs.get(key) > retention.toMillis();
+        });
   }
 
   @Override
@@ -74,6 +91,11 @@ final class InMemoryBook implements ProcessorContext {
     isRejected = true;
   }
 
+  private void storeRecord(RowKey key, Object record) {
+    records.compute(key, (_, _) -> record);
+    writeTimesMs.put(key, timeMs);
+  }
+
   @SuppressWarnings("unchecked") // The key contains the table that created the row.
   private <T> Row<T> openRow(Table<T> table, Object key) {
     return (Row<T>)
@@ -81,11 +103,27 @@ final class InMemoryBook implements ProcessorContext {
             new RowKey(table, key),
             _ -> {
               Row<T> row = table.newRow();
+              if (key instanceof Long number) {
+                row.setKey(number);
+              }
               T record = getRecord(table, key);
               if (record != null) {
                 row.set(record);
               }
-              return row;
+              return trackWrites(new RowKey(table, key), row);
             });
+  }
+
+  private Row<?> trackWrites(RowKey key, Row<?> row) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          String name = method.getName();
+          if (name.startsWith("set") || name.equals("clear") || name.equals("delete")) {
+            writtenRows.put(key, row);
+          }
+          return method.invoke(row, arguments);
+        };
+    return (Row<?>)
+        Proxy.newProxyInstance(Row.class.getClassLoader(), new Class<?>[] {Row.class}, handler);
   }
 }

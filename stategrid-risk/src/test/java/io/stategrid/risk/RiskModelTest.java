@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -76,12 +77,12 @@ class RiskModelTest {
   @Test
   void rejectsUpdatesOfMissingRows() {
     book = new InMemoryBook();
-    assertEquals(UNKNOWN_POSITION, applyMark(1, 0).status());
     assertEquals(UNKNOWN_POSITION, applyFill(1, 1).status());
     assertEquals(UNKNOWN_BOOK, reserveAmount(0).status());
     assertEquals(UNKNOWN_BOOK, reserveOrder("a", 1, 1));
     assertEquals(UNKNOWN_BOOK, updateBook(RiskModel.SET_LIMIT, new AmountArguments(1)).status());
-    assertEquals(UNKNOWN_ORDER, closeOrder("a"));
+    assertEquals(
+        UNKNOWN_BOOK, updateBook(RiskModel.SET_MAX_MARK_AGE, new MarkAgeArguments(1)).status());
   }
 
   @Test
@@ -108,8 +109,8 @@ class RiskModelTest {
       assertThrows(IllegalStateException.class, () -> batch.addPosition(0, 1, 1));
       int rowCount =
           new InMemoryBook().update(RiskModel.LOAD_POSITIONS, batch.takeArguments()).createdCount();
-      // A row has 15 bytes of key and header, and 42 bytes of value before its padding.
-      assertTrue(rowCount > 1 && rowCount * (57 + paddingLength) + 57 < Limits.MAX_UPDATE_LENGTH);
+      // A row has 15 bytes of key and header, and 48 bytes of value before its padding.
+      assertTrue(rowCount > 1 && rowCount * (63 + paddingLength) + 63 < Limits.MAX_UPDATE_LENGTH);
     }
   }
 
@@ -128,9 +129,9 @@ class RiskModelTest {
   @Test
   void tradeConvertsReservationToExposureOnce() {
     reserveOrder("a", -10, 21);
-    assertEquals(new RiskResult(APPLIED, 2, 6, 20, 120, 0), applyTrade("x", "a", INSTRUMENT, -4));
+    assertEquals(new RiskResult(APPLIED, 2, 6, 22, 132, 0), applyTrade("x", "a", INSTRUMENT, -4));
     assertEquals(DUPLICATE, applyTrade("x", "a", INSTRUMENT, -4).status());
-    assertEquals(6 * 21, getLimit().openSellAmount());
+    assertEquals(6 * 22, getLimit().openSellAmount());
     assertEquals(-3, applyTrade("y", "a", INSTRUMENT, -9).quantity());
     assertEquals(0, getLimit().openSellAmount());
     assertNull(book.getRecord(OpenOrder.TABLE, "a"));
@@ -154,7 +155,7 @@ class RiskModelTest {
   void bustAndTradeCancelInEitherOrder() {
     reserveOrder("a", 5, 20);
     assertEquals(new RiskResult(APPLIED, 2, 5, 20, 100, 0), applyBust("x", 5));
-    assertEquals(new RiskResult(APPLIED, 3, 10, 20, 200, 0), applyTrade("x", "a", INSTRUMENT, 5));
+    assertEquals(new RiskResult(APPLIED, 3, 10, 22, 220, 0), applyTrade("x", "a", INSTRUMENT, 5));
     assertEquals(0, getLimit().openBuyAmount());
     assertEquals(DUPLICATE, applyTrade("x", "a", INSTRUMENT, 5).status());
     assertEquals(DUPLICATE, applyBust("x", 5).status());
@@ -174,22 +175,22 @@ class RiskModelTest {
             .setDataDirectory(Path.of("data"))
             .build();
     assertEquals(
-        List.of(retention, retention),
+        List.of(Duration.ofDays(7), retention, retention, retention),
         config.getTables().stream()
             .map(table -> table.getRetention())
             .filter(Objects::nonNull)
             .toList());
-    assertEquals(11, config.getProcessors().size());
+    assertEquals(14, config.getProcessors().size());
   }
 
   @Property(tries = 50)
   void totalsAndChecksumsMatchRowsAfterEveryUpdate(@ForAll long seed) {
     book = createBook();
     Random random = new Random(seed);
-    List<String> orderIds = List.of("a", "b", "c");
+    List<String> orderIds = IntStream.range(0, 23).mapToObj(index -> "order" + index).toList();
     long appliedCount = 0;
     for (int step = 0; step < 200; step++) {
-      String orderId = orderIds.get(random.nextInt(orderIds.size()));
+      String orderId = orderIds.get(step / 10 + random.nextInt(3));
       long quantity = random.nextInt(1, 20) * (random.nextBoolean() ? 1L : -1L);
       int executionId = random.nextInt(50);
       RiskStatus status =
@@ -209,8 +210,8 @@ class RiskModelTest {
       BookLimit limit = getLimit();
       assertEquals(appliedCount, Math.max(exposure.sequence(), limit.sequence()));
       assertEquals(position.quantity() * position.markPrice(), exposure.exposure());
-      assertEquals(sumOpenAmounts(orderIds, 1), limit.openBuyAmount());
-      assertEquals(sumOpenAmounts(orderIds, -1), limit.openSellAmount());
+      assertEquals(sumOpenAmounts(orderIds, 1, position.markPrice()), limit.openBuyAmount());
+      assertEquals(sumOpenAmounts(orderIds, -1, position.markPrice()), limit.openSellAmount());
       assertEquals(
           RiskModel.computeChecksum(position.quantity(), position.markPrice(), position.sequence()),
           position.checksum());
@@ -223,12 +224,17 @@ class RiskModelTest {
     }
   }
 
-  private long sumOpenAmounts(List<String> orderIds, int sign) {
-    return orderIds.stream()
-        .map(orderId -> book.getRecord(OpenOrder.TABLE, orderId))
-        .filter(Objects::nonNull)
-        .mapToLong(order -> Math.max(0, sign * order.quantity()) * order.price())
-        .sum();
+  private long sumOpenAmounts(List<String> orderIds, int sign, long markPrice) {
+    long quantity = 0;
+    long amount = 0;
+    for (String orderId : orderIds) {
+      OpenOrder order = book.getRecord(OpenOrder.TABLE, orderId);
+      if (order != null && Long.signum(order.quantity()) == sign) {
+        quantity += Math.abs(order.quantity());
+        amount += Math.abs(order.quantity()) * order.price();
+      }
+    }
+    return Math.max(amount, quantity * markPrice);
   }
 
   private static InMemoryBook createBook() {
@@ -270,7 +276,7 @@ class RiskModelTest {
   }
 
   private RiskStatus closeOrder(String orderId) {
-    return updateBook(RiskModel.CLOSE_ORDER, new IdArguments(orderId)).status();
+    return book.update(RiskModel.CLOSE_ORDER, new IdArguments(orderId)).status();
   }
 
   private RiskResult applyTrade(

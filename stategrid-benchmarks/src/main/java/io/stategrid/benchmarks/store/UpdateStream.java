@@ -22,9 +22,9 @@ final class UpdateStream {
   static final int EPOCH = 1;
 
   private static final int EXECUTION_TABLE_ID = 17;
-  private static final int POSITION_LENGTH = 42;
-  private static final int EXPOSURE_LENGTH = 24;
-  private static final int LIMIT_LENGTH = 33;
+  private static final int POSITION_LENGTH = 48;
+  private static final int EXPOSURE_LENGTH = 25;
+  private static final int LIMIT_LENGTH = 58;
   private static final int RESULT_LENGTH = 41;
   private static final int AWAITED_DISTANCE = 3;
 
@@ -72,7 +72,7 @@ final class UpdateStream {
   void appendPositionUpdate(int keyNumber, boolean isFill) {
     long index = beginEntry(keyNumber);
     if (isFill) {
-      addRow(index, EXECUTION_TABLE_ID, executionId++, 0);
+      addRow(index, EXECUTION_TABLE_ID, executionId++, Long.BYTES);
     }
     addRow(index, Position.TABLE.getId(), keyNumber % KEYS_PER_BOOK, POSITION_LENGTH);
     addRow(index, BookExposure.TABLE.getId(), BookExposure.KEY, EXPOSURE_LENGTH);

@@ -69,7 +69,7 @@ class ImportExportTest {
               0, "WARNING: 100 kept a quantity that differs from the file's, in books [0]");
       long tradeCount = cluster.stopTrading();
       assertEquals(
-          tradeCount * 15_000,
+          tradeCount * 10_000,
           grid.get(BookExposure.TABLE, 0, BookExposure.KEY).getValueOrThrow().exposure());
     }
   }

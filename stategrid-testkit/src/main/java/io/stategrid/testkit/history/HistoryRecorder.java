@@ -310,7 +310,9 @@ public final class HistoryRecorder implements AutoCloseable {
   private UpdateStatus readResult(int slot, Completion completion) {
     completion.copyResultTo(result);
     RiskStatus status = result.getEnum(RiskResult.STATUS);
-    if (status == RiskStatus.UNKNOWN_BOOK || status == RiskStatus.UNKNOWN_POSITION) {
+    if (status == RiskStatus.UNKNOWN_BOOK
+        || status == RiskStatus.UNKNOWN_POSITION
+        || status == RiskStatus.EXCESS_RELEASE) {
       writer.writeViolation(ViolationKind.LOST, writer.getSlotKey(slot), 0, 0, clock.nanoTime());
     }
     return switch (status) {

@@ -49,6 +49,7 @@ class TradingRulesTest {
   @Test
   void concurrentOrdersShareLimitAndSidesDoNotNet() {
     startCluster(RiskModel.DEFAULT_EXECUTION_RETENTION);
+    updateBook(RiskModel.MARK, new MarkArguments(INSTRUMENT, 10, 0));
     assertEquals(APPLIED, reserveOrder("sell", -100));
     long appliedCount =
         IntStream.range(0, 300)

@@ -1,0 +1,61 @@
+package io.stategrid.risk;
+
+import io.stategrid.ProcessorContext;
+import io.stategrid.Row;
+
+/** The age, validity and order of a position's mark prices. */
+final class Marks {
+  private static final int DEFAULT_MAX_AGE_SECONDS =
+      (int) RiskModel.DEFAULT_MAX_MARK_AGE.toSeconds();
+
+  /** How long a feed must have had no accepted tick before its sequence counts as restarted. */
+  private static final int FEED_RESTART_SECONDS = 60;
+
+  private Marks() {}
+
+  /** Returns the mark price, or 0 if it is missing or has reached the book's maximum age. */
+  static long getValidPrice(
+      ProcessorContext context, Row<Position> position, Row<BookLimit> limit) {
+    int maxAgeSeconds = limit.getInt(BookLimit.MAX_MARK_AGE_SECONDS);
+    return isYoungerThan(
+            context, position, maxAgeSeconds == 0 ? DEFAULT_MAX_AGE_SECONDS : maxAgeSeconds)
+        ? position.getLong(Position.MARK_PRICE)
+        : 0;
+  }
+
+  /** Returns whether the mark is a valid tick, which a trade's price does not replace. */
+  static boolean hasValidTick(
+      ProcessorContext context, Row<Position> position, Row<BookLimit> limit) {
+    return position.getBoolean(Position.TICKED) && getValidPrice(context, position, limit) != 0;
+  }
+
+  /**
+   * Returns whether the position has a newer tick than {@code markTime}. A timestamp never halves,
+   * so a value that has, and is followed by nothing newer, belongs to a restarted sequence.
+   */
+  static boolean isLateTick(
+      ProcessorContext context, Row<Position> position, Row<BookLimit> limit, long markTime) {
+    long newestMarkTime = position.getLong(Position.MARK_TIME);
+    return markTime < newestMarkTime
+        && hasValidTick(context, position, limit)
+        && (markTime > newestMarkTime / 2
+            || isYoungerThan(context, position, FEED_RESTART_SECONDS));
+  }
+
+  /** Records that the mark price was written now. */
+  static void resetAge(ProcessorContext context, Row<Position> position, boolean isTick) {
+    position.setInt(Position.MARK_WRITE_SECONDS, getTimeSeconds(context));
+    position.setBoolean(Position.TICKED, isTick);
+  }
+
+  /** A row without a write time reads as 0, which is decades ago. */
+  private static boolean isYoungerThan(
+      ProcessorContext context, Row<Position> position, int ageSeconds) {
+    int elapsedSeconds = getTimeSeconds(context) - position.getInt(Position.MARK_WRITE_SECONDS);
+    return elapsedSeconds >= 0 && elapsedSeconds < ageSeconds;
+  }
+
+  private static int getTimeSeconds(ProcessorContext context) {
+    return (int) (context.getPartitionTimeMs() / 1000);
+  }
+}

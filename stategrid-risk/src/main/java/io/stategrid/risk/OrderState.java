@@ -1,0 +1,59 @@
+package io.stategrid.risk;
+
+import io.stategrid.BooleanField;
+import io.stategrid.DecimalPlaces;
+import io.stategrid.IntField;
+import io.stategrid.LongField;
+import io.stategrid.Schema;
+import io.stategrid.Table;
+import java.time.Duration;
+
+/**
+ * What is booked of an order, and what its venue has reported. The row key is the order id.
+ * Quantities are positive on either side.
+ *
+ * @param instrument the position's row key
+ * @param side 1 to buy, -1 to sell; 0 if nothing but the order's close is known
+ * @param price the fixed-point price at which the order is reserved, positive
+ * @param leavesQuantity the quantity that can still be filled
+ * @param bookedQuantity the sum of the order's trades, less its busts
+ * @param cumulativeQuantity the filled quantity according to the venue's newest report
+ * @param counted whether {@code bookedQuantity} covers the order's whole history
+ * @param acknowledged whether the venue has reported the order as accepted
+ * @param unreconciled whether the order counts in {@link BookLimit#unreconciledOrderCount}
+ * @param fixedValue whether the reservation ignores marks, because it was stored without a state
+ * @param tradeDay the epoch day of the newest reported trade, or 0
+ */
+public record OrderState(
+    long instrument,
+    byte side,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long price,
+    long leavesQuantity,
+    long bookedQuantity,
+    long cumulativeQuantity,
+    boolean counted,
+    boolean acknowledged,
+    boolean unreconciled,
+    boolean fixedValue,
+    int tradeDay) {
+  /** The orders that have an {@link OpenOrder} row. */
+  public static final Table<OrderState> OPEN_TABLE =
+      Table.ofReplicasOnly("risk.order_states", OrderState.class);
+
+  /** The other orders, for late reservations, late reports and busts. */
+  public static final Table<OrderState> CLOSED_TABLE =
+      Table.ofReplicasOnly("risk.closed_orders", OrderState.class, Duration.ofDays(7));
+
+  private static final Schema<OrderState> SCHEMA = OPEN_TABLE.getSchema();
+  static final LongField<OrderState> INSTRUMENT = SCHEMA.getLongField("instrument");
+  static final IntField<OrderState> SIDE = SCHEMA.getIntField("side");
+  static final LongField<OrderState> PRICE = SCHEMA.getLongField("price");
+  static final LongField<OrderState> LEAVES = SCHEMA.getLongField("leavesQuantity");
+  static final LongField<OrderState> BOOKED = SCHEMA.getLongField("bookedQuantity");
+  static final LongField<OrderState> CUMULATIVE = SCHEMA.getLongField("cumulativeQuantity");
+  static final BooleanField<OrderState> COUNTED = SCHEMA.getBooleanField("counted");
+  static final BooleanField<OrderState> ACKNOWLEDGED = SCHEMA.getBooleanField("acknowledged");
+  static final BooleanField<OrderState> UNRECONCILED = SCHEMA.getBooleanField("unreconciled");
+  static final BooleanField<OrderState> FIXED_VALUE = SCHEMA.getBooleanField("fixedValue");
+  static final IntField<OrderState> TRADE_DAY = SCHEMA.getIntField("tradeDay");
+}

@@ -1,0 +1,71 @@
+package io.stategrid.risk;
+
+import io.stategrid.BooleanField;
+import io.stategrid.BytesField;
+import io.stategrid.DecimalPlaces;
+import io.stategrid.EnumField;
+import io.stategrid.IntField;
+import io.stategrid.LongField;
+import io.stategrid.Schema;
+
+/**
+ * A venue's report on an order. Quantities are positive on either side, or {@link #UNREPORTED}.
+ *
+ * @param type what the report says
+ * @param instrument the position's row key
+ * @param buy whether the order or the leg buys
+ * @param summary whether the trade is a spread's, which fills the order but changes no position
+ * @param tradeQuantity the quantity of the trade, the corrected trade or the busted trade
+ * @param tradePrice its fixed-point price, or 0
+ * @param tradeDay its epoch day, or 0
+ * @param orderPrice the fixed-point price at which to reserve an order that is unknown
+ * @param orderQuantity the order's total quantity
+ * @param cumulativeQuantity the order's filled quantity after this report
+ * @param leavesQuantity the quantity that can still be filled after this report
+ * @param orderId the order; empty for the leg of a spread
+ * @param reportId the same in each copy of this report; may be empty unless a trade is involved
+ * @param referenceId the {@code reportId} of the trade or correction that is busted or corrected
+ * @param executionId the id with which {@link RiskModel#getTradeProcessor} may have booked this
+ *     report; may be empty
+ * @param referenceExecutionId the same for the trade that is busted or corrected
+ */
+public record ReportArguments(
+    ReportType type,
+    long instrument,
+    boolean buy,
+    boolean summary,
+    long tradeQuantity,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long tradePrice,
+    int tradeDay,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long orderPrice,
+    long orderQuantity,
+    long cumulativeQuantity,
+    long leavesQuantity,
+    String orderId,
+    String reportId,
+    String referenceId,
+    String executionId,
+    String referenceExecutionId) {
+  /** Stands for a quantity that the report does not give. */
+  public static final long UNREPORTED = -1;
+
+  private static final Schema<ReportArguments> SCHEMA = Schema.of(ReportArguments.class);
+  static final EnumField<ReportArguments, ReportType> TYPE =
+      SCHEMA.getEnumField("type", ReportType.class);
+  static final LongField<ReportArguments> INSTRUMENT = SCHEMA.getLongField("instrument");
+  static final BooleanField<ReportArguments> BUY = SCHEMA.getBooleanField("buy");
+  static final BooleanField<ReportArguments> SUMMARY = SCHEMA.getBooleanField("summary");
+  static final LongField<ReportArguments> TRADE_QUANTITY = SCHEMA.getLongField("tradeQuantity");
+  static final LongField<ReportArguments> TRADE_PRICE = SCHEMA.getLongField("tradePrice");
+  static final IntField<ReportArguments> TRADE_DAY = SCHEMA.getIntField("tradeDay");
+  static final LongField<ReportArguments> ORDER_PRICE = SCHEMA.getLongField("orderPrice");
+  static final LongField<ReportArguments> ORDER_QUANTITY = SCHEMA.getLongField("orderQuantity");
+  static final LongField<ReportArguments> CUMULATIVE = SCHEMA.getLongField("cumulativeQuantity");
+  static final LongField<ReportArguments> LEAVES = SCHEMA.getLongField("leavesQuantity");
+  static final BytesField<ReportArguments> ORDER_ID = SCHEMA.getBytesField("orderId");
+  static final BytesField<ReportArguments> REPORT_ID = SCHEMA.getBytesField("reportId");
+  static final BytesField<ReportArguments> REFERENCE_ID = SCHEMA.getBytesField("referenceId");
+  static final BytesField<ReportArguments> EXECUTION_ID = SCHEMA.getBytesField("executionId");
+  static final BytesField<ReportArguments> REFERENCE_EXECUTION_ID =
+      SCHEMA.getBytesField("referenceExecutionId");
+}

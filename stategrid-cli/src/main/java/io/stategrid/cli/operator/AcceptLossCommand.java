@@ -86,13 +86,17 @@ public final class AcceptLossCommand extends ClusterCommand {
               + " directory would be given up. With them, recent ownership changes may be missing,"
               + " and so may the updates, or all rows, of any partition that they held.");
     }
-    List<StatusReport.Unavailability> losses =
-        StatusReport.listUnavailablePartitions(view.status()).stream()
-            .filter(partition -> partition.reason().startsWith(OperatorView.POSSIBLE_LOSS_PREFIX))
-            .toList();
+    List<String> losses =
+        PartitionReasons.groupReasons(
+            view.status().partitions(),
+            partition ->
+                partition.unavailableReason() instanceof String reason
+                        && reason.startsWith(OperatorView.POSSIBLE_LOSS_PREFIX)
+                    ? reason
+                    : null);
     if (!losses.isEmpty()) {
       writer.println("Acknowledged updates may be lost:");
-      StatusPrinter.printReasons(losses, writer);
+      losses.forEach(line -> writer.println("  " + line));
     }
     return text.toString();
   }

@@ -30,7 +30,9 @@ abstract class ClusterCommand implements Callable<Integer> {
   @Option(
       names = "--local-address",
       paramLabel = "HOST:PORT",
-      description = "The UDP address of this command (default: a free port).")
+      description =
+          "The UDP address of this command (default: a free port). Behind a port mapping, also set"
+              + " advertised_address.")
   @Nullable String localAddress;
 
   /** Returns the exit code. It writes to {@code output}, which is flushed at each line. */

@@ -4,7 +4,6 @@ import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.MemberInfo;
-import io.stategrid.MemberStatistics;
 import io.stategrid.Table;
 import io.stategrid.cli.launcher.FileTrees;
 import io.stategrid.internal.cluster.CreationStatus;
@@ -13,7 +12,6 @@ import io.stategrid.internal.cluster.OperatorCommand;
 import io.stategrid.internal.cluster.OperatorView;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.node.EmbeddedGrid;
-import io.stategrid.internal.node.StatisticsMessages;
 import io.stategrid.internal.operator.SeedConnection;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.internal.platform.RawMonotonicClock;
@@ -26,10 +24,9 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,16 +35,21 @@ final class ClusterConnection implements AutoCloseable {
   /** How long a member may take to answer before it counts as silent. */
   private static final long REPLY_TIMEOUT_NS = 2_000_000_000;
 
-  private static final long RETRY_INTERVAL_NS = 50_000_000;
+  private static final String HOST_NAME_PREFIX = "operator-";
   private static final long POLL_INTERVAL_NS = 1_000_000;
 
   private final SecureRandom random = new SecureRandom();
   private final Duration timeout;
   private final Path directory;
+  private final GridConfig userConfig;
+  private final @Nullable InetSocketAddress localAddress;
+  private final CommandAddress directAddress;
   private final GridConfig config;
   private final SeedConnection seedConnection;
   private final Thread shutdownHook = new Thread(this::releaseResources);
   private volatile @Nullable EmbeddedGrid member;
+  private @Nullable Transport transport;
+  private CommandAddress memberAddress;
 
   /**
    * Prepares to contact the seeds of {@code settings}, or else the address of the member that they
@@ -57,18 +59,18 @@ final class ClusterConnection implements AutoCloseable {
       GridConfig.Builder settings, @Nullable InetSocketAddress localAddress, Duration timeout)
       throws IOException {
     this.timeout = timeout;
-    GridConfig memberConfig = settings.setDataDirectory(Path.of("unused")).build();
-    seedConnection = new SeedConnection(memberConfig, timeout);
-    List<InetSocketAddress> seeds = memberConfig.getSeeds();
-    seeds = seeds.isEmpty() ? List.of(memberConfig.getAdvertisedAddress()) : seeds;
-    InetSocketAddress address =
-        localAddress != null ? localAddress : seedConnection.findLocalAddress();
+    userConfig = settings.setDataDirectory(Path.of("unused")).build();
+    seedConnection = new SeedConnection(userConfig, timeout);
+    List<InetSocketAddress> seeds = userConfig.getSeeds();
+    seeds = seeds.isEmpty() ? List.of(userConfig.getAdvertisedAddress()) : seeds;
+    this.localAddress = localAddress;
+    directAddress = CommandAddress.findDirectAddress(localAddress, seedConnection);
+    memberAddress = directAddress;
     config =
-        settings
+        directAddress
+            .applyTo(settings)
             .setSeeds(seeds)
-            .setBindAddress(address)
-            .setAdvertisedAddress(address)
-            .setHostName("operator-%08x".formatted(random.nextInt()))
+            .setHostName(HOST_NAME_PREFIX + "%08x".formatted(random.nextInt()))
             .setOwnPartitions(false)
             .setBusySpin(false)
             .setJoinTimeout(timeout)
@@ -88,72 +90,37 @@ final class ClusterConnection implements AutoCloseable {
     return sendCommand(OperatorCommand.GET_STATUS);
   }
 
-  /** Returns a view that is not out of date, or throws. */
-  OperatorView fetchCurrentView() {
-    OperatorView view = fetchView();
-    if (!view.hasCoordinator()) {
-      throw new GridException("the cluster has no coordinator; see 'stategrid status'");
-    }
-    return view;
+  /** Returns the view of the member at {@code address}, or null after {@code replyTimeout}. */
+  @Nullable OperatorView findView(InetSocketAddress address, Duration replyTimeout) {
+    return pollView(OperatorCommand.GET_STATUS, List.of(address), replyTimeout.toNanos(), 0);
+  }
+
+  /** Returns the cluster's state as its members confirm it now. */
+  ClusterSurvey surveyCluster() throws InterruptedException {
+    return ClusterSurveyor.surveyCluster(this);
   }
 
   /** Sends {@code command} until a member with a coordinator answers, or 2 s after any answer. */
   OperatorView sendCommand(OperatorCommand command) {
-    Transport transport = openTransport();
-    try {
-      List<InetSocketAddress> addresses = seedConnection.selectCluster(transport);
-      OperatorClient client = new OperatorClient(transport, addresses, command, random.nextLong());
-      long deadlineNs = getTimeNs() + timeout.toNanos();
-      OperatorView view = null;
-      while (getTimeNs() < deadlineNs && (view == null || !view.hasCoordinator())) {
-        Platforms.sleepNs(POLL_INTERVAL_NS);
-        view = client.pollView(getTimeNs());
-        if (view != null || transport.getLastRefusal() != null) {
-          deadlineNs = Math.min(deadlineNs, getTimeNs() + REPLY_TIMEOUT_NS);
-        }
-      }
-      if (view == null) {
-        throw new GridException(describeSilence(addresses, transport.getLastRefusal()));
-      }
-      return view;
-    } finally {
-      transport.close();
+    List<InetSocketAddress> addresses = seedConnection.selectCluster(getTransport());
+    OperatorView view = pollView(command, addresses, timeout.toNanos(), REPLY_TIMEOUT_NS);
+    if (view == null) {
+      throw new GridException(describeSilence(addresses, getTransport().getLastRefusal()));
     }
+    return view;
   }
 
   /** See {@link SeedConnection#createCluster}. */
   CreationStatus createCluster(Consumer<String> progressListener) {
-    try (Transport transport = openTransport()) {
-      return seedConnection.createCluster(transport, progressListener);
-    }
+    return seedConnection.createCluster(getTransport(), progressListener);
   }
 
-  /** Returns the statistics, by member id, of those {@code members} that answer. */
-  Map<Long, MemberStatistics> fetchStatistics(List<MemberInfo> members) {
-    Map<Long, MemberStatistics> statistics = new HashMap<>();
-    List<MemberInfo> silentMembers = new ArrayList<>(members);
-    Transport transport = openTransport();
-    try {
-      long deadlineNs = getTimeNs() + REPLY_TIMEOUT_NS;
-      for (long nextSendNs = 0; !silentMembers.isEmpty() && getTimeNs() < deadlineNs; ) {
-        if (getTimeNs() >= nextSendNs) {
-          nextSendNs = getTimeNs() + RETRY_INTERVAL_NS;
-          silentMembers.forEach(
-              silent -> StatisticsMessages.sendRequest(transport, silent.address()));
-        }
-        transport.flush();
-        Platforms.sleepNs(POLL_INTERVAL_NS);
-        transport.poll((memberId, buffer, offset, length) -> {
-          MemberStatistics reply = StatisticsMessages.decodeReply(buffer, offset, length);
-          if (reply != null && silentMembers.removeIf(silent -> silent.memberId() == memberId)) {
-            statistics.put(memberId, reply);
-          }
-        });
-      }
-      return statistics;
-    } finally {
-      transport.close();
+  /** Returns the transport of this command. It is closed while the command runs a member. */
+  Transport getTransport() {
+    if (transport == null) {
+      transport = seedConnection.openTransport(config.getBindAddress());
     }
+    return transport;
   }
 
   /**
@@ -161,10 +128,19 @@ final class ClusterConnection implements AutoCloseable {
    * for its admission. It leaves when this connection closes.
    */
   EmbeddedGrid startMember(Table<?>... copiedTables) {
-    OperatorView view = fetchCurrentView();
+    OperatorView view = fetchView();
+    if (!view.hasCoordinator()) {
+      throw new GridException("the cluster has no coordinator; see 'stategrid status'");
+    }
+    closeTransport();
+    List<InetSocketAddress> memberAddresses = new ArrayList<>(config.getSeeds());
+    view.status().members().stream()
+        .filter(other -> !other.hostName().startsWith(HOST_NAME_PREFIX))
+        .forEach(other -> memberAddresses.add(other.address()));
+    memberAddress = directAddress.applyPortMapping(userConfig, localAddress, memberAddresses);
     GridConfig memberConfig =
         new RiskModel()
-            .registerWith(config.toBuilder())
+            .registerWith(memberAddress.applyTo(config.toBuilder()))
             .setHostName(chooseHostName(view))
             .setDataDirectory(directory.resolve("data"))
             .setSharedMemoryDirectory(directory)
@@ -179,24 +155,56 @@ final class ClusterConnection implements AutoCloseable {
   }
 
   /** Starts a member as {@link #startMember} does, and waits until every partition is readable. */
-  Grid joinCluster(Table<?>... copiedTables) {
+  Grid joinCluster(Table<?>... copiedTables) throws InterruptedException {
     EmbeddedGrid grid = startMember(copiedTables);
-    grid.awaitReady();
+    try {
+      grid.awaitReady();
+    } catch (GridException e) {
+      throw grid.isRefused() ? e : diagnoseTimeout("could not join the cluster", _ -> true);
+    }
     return grid;
+  }
+
+  /**
+   * Closes the member, and returns an error that says why it could not read in time.
+   *
+   * @param isNeeded selects the ids of the partitions that it tried to read
+   */
+  GridException diagnoseTimeout(String failure, IntPredicate isNeeded) throws InterruptedException {
+    closeMember();
+    ClusterSurvey survey = surveyCluster();
+    List<String> reasons =
+        PartitionReasons.groupReasons(
+            survey.partitions(),
+            partition ->
+                isNeeded.test(partition.partitionId()) ? partition.unavailableReason() : null);
+    String cause;
+    if (!reasons.isEmpty()) {
+      cause = String.join("; ", reasons) + "; see 'stategrid status'";
+    } else if (!survey.view().hasCoordinator()) {
+      cause = "the cluster has no coordinator; see 'stategrid status'";
+    } else {
+      cause =
+          ("the cluster is available, so either the timeout is too short or its members cannot send"
+               + " to this command at %s. Behind a firewall or a port mapping, pass --local-address"
+               + " and --set advertised_address with a port that no member uses")
+              .formatted(SettingParser.formatAddress(memberAddress.advertisedAddress()));
+    }
+    return new GridException(
+        "%s within timeout=%s: %s"
+            .formatted(failure, SettingParser.formatDuration(timeout), cause));
   }
 
   @Override
   public void close() {
+    closeTransport();
     releaseResources();
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
   }
 
   private synchronized void releaseResources() {
     try {
-      EmbeddedGrid grid = member;
-      if (grid != null) {
-        grid.close();
-      }
+      closeMember();
     } finally {
       seedConnection.close();
       FileTrees.deleteTree(directory);
@@ -211,8 +219,35 @@ final class ClusterConnection implements AutoCloseable {
         : config.getHostName();
   }
 
-  private Transport openTransport() {
-    return seedConnection.openTransport(config.getBindAddress());
+  private void closeMember() {
+    EmbeddedGrid grid = member;
+    if (grid != null) {
+      grid.close();
+    }
+  }
+
+  private void closeTransport() {
+    if (transport != null) {
+      transport.close();
+      transport = null;
+    }
+  }
+
+  /** After the first answer, waits for at most {@code graceNs} for one with a coordinator. */
+  private @Nullable OperatorView pollView(
+      OperatorCommand command, List<InetSocketAddress> addresses, long timeoutNs, long graceNs) {
+    OperatorClient client =
+        new OperatorClient(getTransport(), addresses, command, random.nextLong());
+    long deadlineNs = getTimeNs() + timeoutNs;
+    OperatorView view = null;
+    while (getTimeNs() < deadlineNs && (view == null || !view.hasCoordinator())) {
+      Platforms.sleepNs(POLL_INTERVAL_NS);
+      view = client.pollView(getTimeNs());
+      if (view != null) {
+        deadlineNs = Math.min(deadlineNs, getTimeNs() + graceNs);
+      }
+    }
+    return view;
   }
 
   private String describeSilence(List<InetSocketAddress> addresses, @Nullable String refusal) {

@@ -32,7 +32,7 @@ public final class ExportCommand extends ClusterCommand {
   Path path;
 
   @Override
-  int execute(PrintWriter output) throws IOException {
+  int execute(PrintWriter output) throws IOException, InterruptedException {
     if (Files.isDirectory(path) || !Files.isWritable(path.toAbsolutePath().resolveSibling("."))) {
       throw new IllegalArgumentException(path + " must name a file in a writable directory");
     }

@@ -3,7 +3,6 @@ package io.stategrid.cli.operator;
 import static io.stategrid.cli.csv.PositionWriter.formatAmount;
 
 import io.stategrid.Grid;
-import io.stategrid.GridException;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.risk.BookExposure;
@@ -32,7 +31,7 @@ public final class GetCommand extends ClusterCommand {
   List<Long> instruments = new ArrayList<>();
 
   @Override
-  int execute(PrintWriter output) throws IOException {
+  int execute(PrintWriter output) throws IOException, InterruptedException {
     Row<BookLimit> limit = BookLimit.TABLE.newRow().setKey(BookLimit.KEY);
     Row<BookExposure> exposure = BookExposure.TABLE.newRow().setKey(BookExposure.KEY);
     List<Row<Position>> positions =
@@ -44,9 +43,9 @@ public final class GetCommand extends ClusterCommand {
       Grid grid = connection.startMember();
       int partitionId = grid.getPartitionId(book);
       if (grid.read(book, rows) == ReadStatus.UNAVAILABLE) {
-        throw new GridException(
-            "book=%d is in partitionId=%d, which did not answer within timeout=%s; see 'stategrid status'"
-                .formatted(book, partitionId, timeoutText));
+        throw connection.diagnoseTimeout(
+            "book=%d is in partitionId=%d, which did not answer".formatted(book, partitionId),
+            id -> id == partitionId);
       }
       output.printf("book=%d partition=%d%n", book, partitionId);
     }

@@ -29,10 +29,10 @@ public final class SafeToStopCommand extends ClusterCommand {
   int execute(PrintWriter output) throws IOException, InterruptedException {
     long deadlineNs = System.nanoTime() + getTimeout().toNanos();
     try (ClusterConnection connection = openConnection()) {
-      List<String> reasons = connection.fetchView().findUnsafeStopReasons(hostName);
+      List<String> reasons = StopSafety.findUnsafeReasons(connection.surveyCluster(), hostName);
       while (isWaiting && !reasons.isEmpty() && System.nanoTime() - deadlineNs < 0) {
         Thread.sleep(POLL_INTERVAL);
-        reasons = connection.fetchView().findUnsafeStopReasons(hostName);
+        reasons = StopSafety.findUnsafeReasons(connection.surveyCluster(), hostName);
       }
       output.printf("It is %s to stop %s.%n", reasons.isEmpty() ? "safe" : "NOT safe", hostName);
       reasons.stream().limit(MAX_LISTED_COUNT).forEach(reason -> output.println("  " + reason));

@@ -1,6 +1,5 @@
 package io.stategrid.cli.operator;
 
-import io.stategrid.internal.cluster.OperatorView;
 import java.io.IOException;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;
@@ -10,27 +9,24 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description =
-        "Shows members, partitions and load. Exits with 1 if any partition or the coordinator is"
-            + " unavailable.")
+        "Shows members, partitions and load. Exits with 1 if updates are failing, and names the"
+            + " cause.")
 public final class StatusCommand extends ClusterCommand {
   @Option(names = "--json", description = "Prints JSON, with every counter.")
   boolean isJson;
 
   @Override
-  int execute(PrintWriter output) throws IOException {
+  int execute(PrintWriter output) throws IOException, InterruptedException {
     try (ClusterConnection connection = openConnection()) {
-      OperatorView view = connection.fetchView();
       StatusReport report =
           StatusReport.createReport(
-              connection.getConfig().getClusterName(),
-              view,
-              connection.fetchStatistics(view.status().members()));
+              connection.getConfig().getClusterName(), connection.surveyCluster());
       if (isJson) {
         output.println(report.formatJson());
       } else {
         StatusPrinter.printReport(report, output);
       }
-      return view.hasCoordinator() && report.unavailablePartitions().isEmpty() ? 0 : EXIT_NEGATIVE;
+      return report.hasFailingUpdates() ? EXIT_NEGATIVE : 0;
     }
   }
 }

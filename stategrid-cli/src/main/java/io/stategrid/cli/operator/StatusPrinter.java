@@ -1,13 +1,15 @@
 package io.stategrid.cli.operator;
 
+import static io.stategrid.cli.operator.PartitionReasons.formatIds;
+
 import io.stategrid.HotKey;
+import io.stategrid.cli.operator.ClusterProblems.Problem;
 import io.stategrid.cli.operator.StatusReport.Figures;
 import io.stategrid.cli.operator.StatusReport.MemberReport;
 import io.stategrid.cli.operator.StatusReport.Unavailability;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -41,15 +43,12 @@ final class StatusPrinter {
         report.members().size(),
         report.members().stream().filter(member -> member.state().equals("down")).count(),
         report.partitionCount());
-    if (report.coordinatorMemberId() == null) {
-      output.println(
-          "NO COORDINATOR: a majority of the voters must run. The owners may be out of date.");
-    }
-    List<Unavailability> unavailable = report.unavailablePartitions();
+    printProblems(report, true, "UPDATES ARE FAILING:", output);
+    printProblems(report, false, "Warnings:", output);
     output.println(
         "Unavailable: "
-            + formatIds(unavailable.stream().map(Unavailability::partitionId).toList()));
-    printReasons(unavailable, output);
+            + formatIds(
+                report.unavailablePartitions().stream().map(Unavailability::partitionId).toList()));
     output.println("Changing owners: " + formatIds(report.changingPartitions()));
     output.println("Without a backup: " + formatIds(report.partitionsWithoutBackup()));
     output.println("Missing some backups: " + formatIds(report.partitionsMissingBackups()));
@@ -61,29 +60,14 @@ final class StatusPrinter {
     printLoad(report.members(), output);
   }
 
-  /** Prints each distinct reason once, with its partitions. */
-  static void printReasons(List<Unavailability> partitions, PrintWriter output) {
-    partitions.stream()
-        .collect(
-            Collectors.groupingBy(
-                Unavailability::reason,
-                LinkedHashMap::new,
-                Collectors.mapping(Unavailability::partitionId, Collectors.toList())))
-        .forEach((reason, ids) -> output.println("  " + formatIds(ids) + ": " + reason));
-  }
-
-  /** Formats ascending ids with ranges, as in {@code partitions 0-3, 7}. */
-  private static String formatIds(List<Integer> ids) {
-    List<String> ranges = new ArrayList<>();
-    for (int start = 0, end = 1; start < ids.size(); end++) {
-      if (end == ids.size() || ids.get(end) != ids.get(end - 1) + 1) {
-        ranges.add(ids.get(start) + (end - start > 1 ? "-" + ids.get(end - 1) : ""));
-        start = end;
-      }
+  private static void printProblems(
+      StatusReport report, boolean updatesFail, String title, PrintWriter output) {
+    List<Problem> problems =
+        report.problems().stream().filter(problem -> problem.updatesFail() == updatesFail).toList();
+    if (!problems.isEmpty()) {
+      output.println(title);
+      problems.forEach(problem -> output.println("  " + problem.formatLine()));
     }
-    return ids.isEmpty()
-        ? "none"
-        : (ids.size() == 1 ? "partition " : "partitions ") + String.join(", ", ranges);
   }
 
   private static void printMembers(StatusReport report, PrintWriter output) {

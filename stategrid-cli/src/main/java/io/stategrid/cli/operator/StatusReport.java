@@ -5,13 +5,13 @@ import static io.stategrid.internal.config.SettingParser.formatAddress;
 import io.stategrid.ClusterStatus;
 import io.stategrid.HotKey;
 import io.stategrid.MemberInfo;
-import io.stategrid.MemberProblem;
 import io.stategrid.MemberStatistics;
 import io.stategrid.PartitionInfo;
-import io.stategrid.internal.cluster.OperatorView;
-import java.util.Comparator;
+import io.stategrid.cli.operator.ClusterProblems.Problem;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -21,15 +21,16 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * What {@code status} shows. The components are the JSON fields.
  *
+ * @param problems the causes of failing updates, followed by the warnings
  * @param coordinatorMemberId null if there is none; the other figures may then be out of date
  * @param changingPartitions those whose new primary has not completed its takeover
  * @param partitionsMissingBackups those with fewer backups than the hosts allow
- * @param hostsUnsafeToStop those for which {@code safe-to-stop} would exit with 1. A failed member
- *     is soon removed, and then nothing else shows that the cluster cannot lose another host.
+ * @param hostsUnsafeToStop those for which {@code safe-to-stop} would exit with 1
  */
 record StatusReport(
     int formatVersion,
     String clusterName,
+    List<Problem> problems,
     @Nullable String coordinatorMemberId,
     int partitionCount,
     List<Unavailability> unavailablePartitions,
@@ -61,8 +62,7 @@ record StatusReport(
       long refusedReadCount,
       List<HotKey> hotKeys,
       Map<String, Long> slowProcessorCalls,
-      Map<String, Long> counters,
-      List<MemberProblem> problems) {
+      Map<String, Long> counters) {
     static Figures copyOf(MemberStatistics statistics) {
       return new Figures(
           statistics.primaryPartitionCount(),
@@ -73,45 +73,45 @@ record StatusReport(
           statistics.getRefusedReadCount(),
           statistics.hotKeys(),
           statistics.getSlowCallCounts(),
-          statistics.counters(),
-          statistics.problems());
+          statistics.counters());
     }
   }
 
-  static StatusReport createReport(
-      String clusterName, OperatorView view, Map<Long, MemberStatistics> statistics) {
-    ClusterStatus status =
-        view.hasCoordinator()
-            ? view.status()
-            : SilentMembers.markDown(view.status(), statistics.keySet(), view.requiredBackups());
+  static StatusReport createReport(String clusterName, ClusterSurvey survey) {
+    ClusterStatus status = survey.getStatus();
+    Set<Long> upMemberIds =
+        survey.members().stream()
+            .filter(survey::isUp)
+            .map(SurveyedMember::memberId)
+            .collect(Collectors.toSet());
     return new StatusReport(
         FORMAT_VERSION,
         clusterName,
+        ClusterProblems.listProblems(survey),
         status.coordinatorMemberId() == 0 ? null : formatMemberId(status.coordinatorMemberId()),
         status.partitions().size(),
-        listUnavailablePartitions(status),
-        listIds(status.partitions().stream().filter(partition -> !partition.isActive())),
-        listIds(status.getPartitionsWithoutBackup().stream()),
-        listIds(status.partitions().stream().filter(partition -> !partition.hasAllBackups())),
-        status.members().stream()
-            .filter(MemberInfo::isUp)
-            .map(MemberInfo::hostName)
-            .distinct()
-            .sorted()
-            .filter(hostName -> !view.findUnsafeStopReasons(hostName).isEmpty())
+        status.getUnavailablePartitions().stream()
+            .map(partition ->
+                new Unavailability(
+                    partition.partitionId(), String.valueOf(partition.unavailableReason())))
             .toList(),
-        status.members().stream()
-            .sorted(Comparator.comparing(MemberInfo::hostName))
-            .map(member -> describeMember(member, statistics.get(member.memberId())))
-            .toList());
+        listIds(status.partitions().stream().filter(partition -> !partition.isActive())),
+        listIds(
+            status.partitions().stream()
+                .filter(partition ->
+                    partition.backupMemberIds().stream().noneMatch(upMemberIds::contains))),
+        listIds(status.partitions().stream().filter(partition -> !partition.hasAllBackups())),
+        survey.members().stream()
+            .filter(survey::isUp)
+            .map(SurveyedMember::hostName)
+            .distinct()
+            .filter(hostName -> !StopSafety.findUnsafeReasons(survey, hostName).isEmpty())
+            .toList(),
+        survey.members().stream().map(member -> describeMember(survey, member)).toList());
   }
 
-  static List<Unavailability> listUnavailablePartitions(ClusterStatus status) {
-    return status.getUnavailablePartitions().stream()
-        .map(partition ->
-            new Unavailability(
-                partition.partitionId(), String.valueOf(partition.unavailableReason())))
-        .toList();
+  boolean hasFailingUpdates() {
+    return problems.stream().anyMatch(Problem::updatesFail);
   }
 
   String formatJson() {
@@ -122,15 +122,16 @@ record StatusReport(
         .writeValueAsString(this);
   }
 
-  private static MemberReport describeMember(
-      MemberInfo member, @Nullable MemberStatistics statistics) {
+  private static MemberReport describeMember(ClusterSurvey survey, SurveyedMember member) {
     String runningState = member.isLeaving() ? "leaving" : "up";
+    MemberInfo info = member.info();
+    MemberStatistics statistics = member.statistics();
     return new MemberReport(
         formatMemberId(member.memberId()),
         member.hostName(),
         formatAddress(member.address()),
-        member.isUp() ? runningState : "down",
-        member.isVoter(),
+        survey.isUp(member) ? runningState : "down",
+        info != null && info.isVoter(),
         statistics == null ? null : Figures.copyOf(statistics));
   }
 

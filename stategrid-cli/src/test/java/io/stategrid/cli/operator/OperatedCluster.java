@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
-/** Three members with a secret and the risk model, and the commands that operate them. */
+/** Members with a secret and the risk model, and the commands that operate them. */
 final class OperatedCluster implements AutoCloseable {
   static final RiskModel MODEL = new RiskModel();
 
@@ -46,9 +46,15 @@ final class OperatedCluster implements AutoCloseable {
   private CompletableFuture<Long> trading = CompletableFuture.completedFuture(0L);
 
   OperatedCluster(Path directory) throws IOException {
+    this(directory, 3);
+  }
+
+  OperatedCluster(Path directory, int memberCount) throws IOException {
     members =
         TestCluster.start(
-            directory, 3, builder -> MODEL.registerWith(builder).setClusterSecret(SECRET));
+            directory,
+            memberCount,
+            builder -> MODEL.registerWith(builder).setClusterSecret(SECRET));
     secretFile = Files.writeString(directory.resolve("secret"), SECRET + "\n");
     settingsFile =
         Files.writeString(

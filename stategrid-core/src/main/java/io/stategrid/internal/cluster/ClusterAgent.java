@@ -226,6 +226,16 @@ public final class ClusterAgent {
     return view.getStatus();
   }
 
+  /** Returns the id of this member's cluster, or 0. Agent thread only. */
+  public long getClusterId() {
+    return channel.getClusterId();
+  }
+
+  /** Returns the version of the newest committed state that is known. Agent thread only. */
+  public long getCommittedVersion() {
+    return register.getCommittedVersion();
+  }
+
   /** Passes each counter's name and value to {@code consumer}. */
   public void collectCounters(ObjLongConsumer<String> consumer) {
     consumer.accept("cluster_elections", register.getElectionCount());

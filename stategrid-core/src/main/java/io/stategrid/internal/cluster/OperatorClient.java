@@ -1,15 +1,19 @@
 package io.stategrid.internal.cluster;
 
+import static io.stategrid.internal.protocol.MessageType.FIRST_DATA_PLANE_TYPE;
+
 import io.stategrid.ClusterStatus;
 import io.stategrid.internal.cluster.ControlChannel.Message;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
 import io.stategrid.internal.cluster.OperatorMessages.Reply;
 import io.stategrid.internal.cluster.OperatorMessages.Request;
 import io.stategrid.internal.consensus.Proposal;
+import io.stategrid.internal.consensus.Voter;
 import io.stategrid.internal.consensus.WireFormatException;
 import io.stategrid.internal.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +59,9 @@ public final class OperatorClient {
   }
 
   private void onMessage(long source, DirectBuffer buffer, int offset, int length) {
+    if (buffer.getByte(offset) >= FIRST_DATA_PLANE_TYPE) {
+      return; // A late answer to another request on this transport.
+    }
     try {
       Message message = channel.decode(source, buffer, offset, length);
       if (message != null && message.type() == MessageType.OPERATOR_REPLY) {
@@ -74,14 +81,34 @@ public final class OperatorClient {
     }
     Proposal committed = reply.committed();
     if (committed != null) {
-      ClusterState state = ClusterRecord.decode(committed).state();
+      if (view != null
+          && reply.coordinatorMemberId() == 0
+          && committed.ballot().version() < view.version()) {
+        return;
+      }
+      ClusterRecord record = ClusterRecord.decode(committed);
+      ClusterState state = record.state();
       view =
           new OperatorView(
               Availability.createStatus(
                   reply.memberId(), reply.coordinatorMemberId(), state, committed),
-              state.requiredBackups());
+              state.requiredBackups(),
+              record.clusterId(),
+              committed.ballot().version(),
+              state.isStopping(),
+              Stream.of(committed.voters(), committed.previousVoters())
+                  .filter(voters -> !voters.isEmpty())
+                  .map(voters -> voters.stream().map(Voter::memberId).toList())
+                  .toList());
     } else if (view == null) {
-      view = new OperatorView(new ClusterStatus(reply.memberId(), 0, List.of(), List.of()), 0);
+      view =
+          new OperatorView(
+              new ClusterStatus(reply.memberId(), 0, List.of(), List.of()),
+              0,
+              0,
+              0,
+              false,
+              List.of());
     }
   }
 }

@@ -73,6 +73,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   private final IntConsumer primaryListener;
   private final MessageReader reader;
   private final FramePacker framePacker = new FramePacker();
+  private final RemovedMembers removedMembers = new RemovedMembers();
   private boolean isAdmitted;
 
   /** Opens the data directory, recovers its replicas, and prepares to join. */
@@ -199,6 +200,17 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
         context.collectProblems());
   }
 
+  private MemberReply createReply(long requestId) {
+    return new MemberReply(
+        requestId,
+        cluster.getClusterId(),
+        cluster.getCommittedVersion(),
+        cluster.getStatus().coordinatorMemberId(),
+        partitions.listWritableLogs(),
+        removedMembers.listMembers(context.getNowNs()),
+        getStatistics());
+  }
+
   // Any thread may call the methods from here to getPartitionId.
 
   public UpdateSession openSession(int maxInFlight) {
@@ -249,6 +261,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     Member self = state.findMember(memberId);
     isAdmitted = self != null && self.hasCallerId();
     tickPolicy.setMembers(state.members());
+    removedMembers.onClusterState(state, context.getNowNs());
     partitions.onClusterState(state);
     subscriber.onClusterState(state);
     updates.onClusterState(state);
@@ -292,7 +305,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
           subscriber.onFrame(sourceId, framePacker.unpack(reader), primaryListener);
       case MessageType.FRAME_AGE -> partitions.getReleaseDelayPolicy().onReport(sourceId, reader);
       case MessageType.STATISTICS_REQUEST ->
-          StatisticsMessages.sendReply(transport, getStatistics());
+          StatisticsMessages.sendReply(transport, createReply(reader.getLong()));
       case MessageType.READ_RESULT -> forwarder.onResult(sourceId, reader);
       case MessageType.EVERY_CHANGE -> conflation.onAnnouncement();
       case MessageType.RESULTS -> updates.onResults(sourceId, reader);

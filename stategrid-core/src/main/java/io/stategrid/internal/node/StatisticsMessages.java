@@ -7,6 +7,8 @@ import io.stategrid.MemberProblem.Severity;
 import io.stategrid.MemberStatistics;
 import io.stategrid.internal.consensus.WireReader;
 import io.stategrid.internal.consensus.WireWriter;
+import io.stategrid.internal.node.MemberReply.RemovedMember;
+import io.stategrid.internal.partition.WritableLog;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.transport.Transport;
 import java.net.InetSocketAddress;
@@ -21,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * An operator's request for one member's statistics, by address, and the reply.
  *
  * <pre>
- * STATISTICS_REQUEST: nothing
- * STATISTICS_REPLY:   formatVersion u8, then the components of {@link MemberStatistics} in order
+ * STATISTICS_REQUEST: requestId i64
+ * STATISTICS_REPLY:   formatVersion u8, then the components of {@link MemberReply} in order
  * </pre>
  */
 public final class StatisticsMessages {
@@ -37,12 +39,15 @@ public final class StatisticsMessages {
   private StatisticsMessages() {}
 
   /** Asks the member at {@code address}. The request or its reply may be lost. */
-  public static void sendRequest(Transport transport, InetSocketAddress address) {
-    sendMessage(transport, address, new WireWriter().writeByte(MessageType.STATISTICS_REQUEST));
+  public static void sendRequest(Transport transport, InetSocketAddress address, long requestId) {
+    sendMessage(
+        transport,
+        address,
+        new WireWriter().writeByte(MessageType.STATISTICS_REQUEST).writeLong(requestId));
   }
 
   /** Answers the request that {@code transport} is delivering. */
-  static void sendReply(Transport transport, MemberStatistics statistics) {
+  static void sendReply(Transport transport, MemberReply reply) {
     InetSocketAddress address = transport.getSourceAddress();
     if (address == null) {
       return;
@@ -51,6 +56,31 @@ public final class StatisticsMessages {
     writer
         .writeByte(MessageType.STATISTICS_REPLY)
         .writeByte(FORMAT_VERSION)
+        .writeLong(reply.requestId())
+        .writeLong(reply.clusterId())
+        .writeVarint(reply.stateVersion())
+        .writeLong(reply.coordinatorMemberId())
+        .writeList(
+            reply.writableLogs(),
+            log ->
+                writer
+                    .writeVarint(log.partitionId())
+                    .writeVarint(log.commitIndex())
+                    .writeBoolean(log.hasUncommittedEntries()))
+        .writeList(
+            reply.removedMembers(),
+            member ->
+                writer
+                    .writeLong(member.memberId())
+                    .writeString(member.hostName())
+                    .writeAddress(member.address())
+                    .writeVarint(member.elapsedNs()));
+    writeStatistics(writer, reply.statistics());
+    sendMessage(transport, address, writer);
+  }
+
+  private static void writeStatistics(WireWriter writer, MemberStatistics statistics) {
+    writer
         .writeLong(statistics.releaseDelayNs())
         .writeVarint(statistics.primaryPartitionCount())
         .writeVarint(statistics.readablePartitionCount())
@@ -64,7 +94,6 @@ public final class StatisticsMessages {
         .writeList(
             statistics.problems().stream().limit(MAX_PROBLEM_COUNT).toList(),
             problem -> writeProblem(writer, problem));
-    sendMessage(transport, address, writer);
   }
 
   /**
@@ -72,8 +101,7 @@ public final class StatisticsMessages {
    *
    * @throws WireFormatException if the reply is malformed or has another version
    */
-  public static @Nullable MemberStatistics decodeReply(
-      DirectBuffer buffer, int offset, int length) {
+  public static @Nullable MemberReply decodeReply(DirectBuffer buffer, int offset, int length) {
     byte[] bytes = new byte[length];
     buffer.getBytes(offset, bytes);
     WireReader reader = new WireReader(bytes);
@@ -81,6 +109,20 @@ public final class StatisticsMessages {
       return null;
     }
     reader.readFormatVersion(FORMAT_VERSION);
+    return new MemberReply(
+        reader.readLong(),
+        reader.readLong(),
+        reader.readVarint(),
+        reader.readLong(),
+        reader.readList(
+            () -> new WritableLog(reader.readInt(), reader.readVarint(), reader.readBoolean())),
+        reader.readList(() ->
+            new RemovedMember(
+                reader.readLong(), reader.readString(), reader.readAddress(), reader.readVarint())),
+        readStatistics(reader));
+  }
+
+  private static MemberStatistics readStatistics(WireReader reader) {
     return new MemberStatistics(
         reader.readLong(),
         reader.readInt(),

@@ -31,6 +31,7 @@ import io.stategrid.internal.transfer.FetchServer;
 import io.stategrid.internal.transfer.LogFollower;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -213,6 +214,15 @@ public final class PartitionAgent {
 
   public int getPrimaryCount() {
     return (int) Arrays.stream(partitions).filter(p -> p.getOpenPrimary() != null).count();
+  }
+
+  /** Returns the progress of each partition for which this member may append entries. */
+  public List<WritableLog> listWritableLogs() {
+    return Arrays.stream(partitions)
+        .map(Partition::getOpenPrimary)
+        .filter(primary -> primary != null && primary.isWritable())
+        .map(primary -> primary.describeLog())
+        .toList();
   }
 
   public void collectCounters(ObjLongConsumer<String> consumer) {

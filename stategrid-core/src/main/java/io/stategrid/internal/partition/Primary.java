@@ -104,6 +104,13 @@ final class Primary implements RowSource {
     return hasLeaseAt(context.getNowNs()) && !replica.getState().isSealed();
   }
 
+  WritableLog describeLog() {
+    return new WritableLog(
+        replica.getPartitionId(),
+        publishedIndex,
+        publishedIndex < replica.getState().getLastIndex());
+  }
+
   /** Returns the release time of the published entry {@code index}, or a slightly later time. */
   long getReleaseTimeNs(long index) {
     if (index <= startIndex) {

@@ -185,19 +185,6 @@ final class RestartTest {
     cluster.waitUntilStable();
   }
 
-  @Test
-  void hostIsSafeToStopOnlyWithFullRedundancy() {
-    FakeCluster cluster = FakeCluster.startCluster(3, 1);
-    OperatorView view = sendCommand(cluster, OperatorCommand.GET_STATUS);
-    assertEquals(List.of(), view.findUnsafeStopReasons("host0"));
-    assertEquals(List.of("no member has hostName=host9"), view.findUnsafeStopReasons("host9"));
-
-    cluster.processes.getLast().kill();
-    cluster.waitUntilStable();
-    assertEquals(
-        25, sendCommand(cluster, OperatorCommand.GET_STATUS).findUnsafeStopReasons("host0").size());
-  }
-
   private static OperatorView sendCommand(FakeCluster cluster, OperatorCommand command) {
     try (FakeTransport transport =
         new FakeTransport(cluster, 1, FakeCluster.createAddress(9_000), 1)) {

@@ -1,0 +1,96 @@
+package io.stategrid.cli.operator;
+
+import io.stategrid.MemberProblem;
+import io.stategrid.MemberProblem.Severity;
+import io.stategrid.PartitionInfo;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Names every cause of failing updates, and every warning, that a survey has found. */
+final class ClusterProblems {
+  /**
+   * For this long after its removal, a silent member counts as a process whose updates fail. After
+   * that it is taken for a host that has been retired.
+   */
+  private static final Duration SILENT_MEMBER_TIMEOUT = Duration.ofHours(1);
+
+  /**
+   * One problem. The components are the JSON fields.
+   *
+   * @param kind a {@link MemberProblem.Kind} in lower case, or a problem of the whole cluster
+   * @param member the host name and address, if it is the problem of one member
+   */
+  record Problem(String kind, boolean updatesFail, @Nullable String member, String message) {
+    String formatLine() {
+      return (member == null ? "" : member + ": ") + message;
+    }
+  }
+
+  private ClusterProblems() {}
+
+  /** Returns the failures first. */
+  static List<Problem> listProblems(ClusterSurvey survey) {
+    List<Problem> problems = new ArrayList<>();
+    if (!survey.view().hasCoordinator()) {
+      problems.add(new Problem("no_coordinator", true, null, describeMissingCoordinator(survey)));
+    }
+    for (SurveyedMember member : survey.members()) {
+      for (MemberProblem problem : member.getProblems()) {
+        problems.add(
+            new Problem(
+                problem.kind().name().toLowerCase(Locale.ROOT),
+                problem.severity() == Severity.UPDATES_FAIL,
+                member.formatName(),
+                problem.message()));
+      }
+      if (!member.isRunning()) {
+        problems.add(describeAbsence(survey, member));
+      }
+    }
+    for (String line :
+        PartitionReasons.groupReasons(survey.partitions(), PartitionInfo::unavailableReason)) {
+      problems.add(new Problem("partitions_unavailable", true, null, line));
+    }
+    problems.sort(Comparator.comparing(problem -> !problem.updatesFail()));
+    return problems;
+  }
+
+  private static String describeMissingCoordinator(ClusterSurvey survey) {
+    return survey.view().version() == 0
+        ? "NO COORDINATOR: the members that answered have not joined a cluster"
+        : "NO COORDINATOR: too few voters run, or reach each other";
+  }
+
+  private static Problem describeAbsence(ClusterSurvey survey, SurveyedMember member) {
+    String name = member.formatName();
+    return switch (member.contact()) {
+      case EXITED -> new Problem("member_exited", false, name, "the process has exited");
+      case RESTARTED ->
+          new Problem(
+              "member_restarted",
+              false,
+              name,
+              "the process has restarted, and has not been admitted");
+      case ANSWERS ->
+          new Problem(
+              "member_cut_off",
+              true,
+              name,
+              "the process runs, but the coordinator does not hear it");
+      case SILENT ->
+          new Problem(
+              "member_silent",
+              member.timeSinceRemoval().compareTo(SILENT_MEMBER_TIMEOUT) < 0,
+              name,
+              survey.isUp(member)
+                  ? "does not answer this command, although the coordinator hears it; a firewall"
+                      + " may be in between"
+                  : "does not answer: its agent is blocked, the process is paused, or the host is"
+                      + " down or cut off");
+    };
+  }
+}

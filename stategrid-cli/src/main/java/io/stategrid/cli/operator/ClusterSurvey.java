@@ -1,0 +1,113 @@
+package io.stategrid.cli.operator;
+
+import io.stategrid.ClusterStatus;
+import io.stategrid.PartitionInfo;
+import io.stategrid.cli.operator.SurveyedMember.Contact;
+import io.stategrid.internal.cluster.OperatorView;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest cluster state, corrected by the members' own answers.
+ *
+ * @param view as a member has stored it
+ * @param members by host name, including the failed ones that the state no longer has
+ * @param partitions with an unavailable reason also for each that no primary was seen to serve
+ */
+record ClusterSurvey(
+    OperatorView view, List<SurveyedMember> members, List<PartitionInfo> partitions) {
+
+  static ClusterSurvey createSurvey(
+      OperatorView view, List<SurveyedMember> members, Set<Integer> servedPartitionIds) {
+    Map<Long, SurveyedMember> membersById =
+        members.stream().collect(Collectors.toMap(SurveyedMember::memberId, Function.identity()));
+    return new ClusterSurvey(
+        view,
+        List.copyOf(members),
+        view.status().partitions().stream()
+            .map(partition ->
+                correctPartition(
+                    view,
+                    membersById,
+                    partition,
+                    servedPartitionIds.contains(partition.partitionId())))
+            .toList());
+  }
+
+  /** Returns the state's members with the corrected partitions. */
+  ClusterStatus getStatus() {
+    ClusterStatus status = view.status();
+    return new ClusterStatus(
+        status.localMemberId(), status.coordinatorMemberId(), status.members(), partitions);
+  }
+
+  /** Returns whether {@code member} runs, as far as can be told. */
+  boolean isUp(SurveyedMember member) {
+    return isUp(view, member);
+  }
+
+  /** A silent member is up if the coordinator hears it: a firewall may block only this command. */
+  private static boolean isUp(OperatorView view, @Nullable SurveyedMember member) {
+    return member != null
+        && (member.isRunning()
+            || (member.isRecordedUp()
+                && member.contact() == Contact.SILENT
+                && view.hasCoordinator()));
+  }
+
+  private static PartitionInfo correctPartition(
+      OperatorView view,
+      Map<Long, SurveyedMember> membersById,
+      PartitionInfo partition,
+      boolean isServed) {
+    long backupCount =
+        partition.backupMemberIds().stream().filter(id -> isUp(view, membersById.get(id))).count();
+    String reason = partition.unavailableReason();
+    if (reason == null && !isServed) {
+      reason =
+          describeOutage(
+              view, partition, membersById.get(partition.primaryMemberId()), backupCount);
+    }
+    return new PartitionInfo(
+        partition.partitionId(),
+        partition.epoch(),
+        partition.primaryMemberId(),
+        partition.backupMemberIds(),
+        partition.isActive(),
+        partition.hasAllBackups() && backupCount == partition.backupMemberIds().size(),
+        reason);
+  }
+
+  /** Returns null if nothing can be told, because the primary is up and out of reach. */
+  private static @Nullable String describeOutage(
+      OperatorView view,
+      PartitionInfo partition,
+      @Nullable SurveyedMember primary,
+      long backupCount) {
+    if (view.isStopping()) {
+      return "the cluster has been stopped, and has not started again";
+    }
+    if (primary == null || !isUp(view, primary)) {
+      return "the primary %sis not running, and %s"
+          .formatted(
+              primary == null ? "" : primary.formatName() + " ",
+              view.hasCoordinator()
+                  ? "has not been replaced"
+                  : "there is no coordinator to replace it");
+    }
+    if (backupCount < view.requiredBackups()) {
+      return "fewer than required_backups=" + view.requiredBackups() + " backups are running";
+    }
+    if (!partition.isActive()) {
+      return "the new primary " + primary.formatName() + " has not completed its takeover";
+    }
+    return primary.isRunning()
+        ? "the primary %s has committed nothing for %d s: its disk or its backups do not acknowledge"
+            .formatted(primary.formatName(), ClusterSurveyor.DURATION.toSeconds())
+        : null;
+  }
+}

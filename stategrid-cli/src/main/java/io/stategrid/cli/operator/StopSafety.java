@@ -1,0 +1,101 @@
+package io.stategrid.cli.operator;
+
+import io.stategrid.MemberProblem.Kind;
+import io.stategrid.MemberProblem.Severity;
+import io.stategrid.PartitionInfo;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether the cluster stays available if every process of one host is killed. */
+final class StopSafety {
+  /** A member with such a problem cannot take over a vote or a replica's acknowledgements. */
+  private static final Set<Kind> DISABLING_KINDS =
+      Set.of(Kind.DISK_FULL, Kind.DISK_FAILING, Kind.DATA_DIRECTORY_LOST, Kind.AGENT_BLOCKED);
+
+  private StopSafety() {}
+
+  /** Returns why it is not safe to stop {@code hostName}; an empty list if it is safe. */
+  static List<String> findUnsafeReasons(ClusterSurvey survey, String hostName) {
+    if (!survey.view().hasCoordinator()) {
+      return List.of("the cluster has no coordinator");
+    }
+    if (survey.members().stream().noneMatch(member -> member.hostName().equals(hostName))) {
+      return List.of("no member has hostName=" + hostName);
+    }
+    List<String> reasons = new ArrayList<>();
+    if (survey.view().isStopping()) {
+      reasons.add("the cluster is stopping");
+    }
+    Set<Long> survivorIds = new HashSet<>();
+    List<String> impairments = new ArrayList<>();
+    for (SurveyedMember member : survey.members()) {
+      if (member.hostName().equals(hostName)) {
+        continue;
+      }
+      String impairment = describeImpairment(member);
+      if (impairment.isEmpty()) {
+        survivorIds.add(member.memberId());
+      } else {
+        impairments.add(member.formatName() + " " + impairment);
+      }
+    }
+    for (List<Long> voters : survey.view().voterGroups()) {
+      // A voter that has restarted has another member id, and counts again once that is recorded.
+      long survivorCount = voters.stream().filter(survivorIds::contains).count();
+      if (survivorCount <= voters.size() / 2) {
+        reasons.add(
+            "survivingVoterCount=%d is no majority of voterCount=%d"
+                .formatted(survivorCount, voters.size()));
+      }
+    }
+    reasons.addAll(
+        PartitionReasons.groupReasons(
+            survey.partitions(),
+            partition ->
+                findUnsafeReason(partition, survivorIds, survey.view().requiredBackups())));
+    if (!reasons.isEmpty()) {
+      reasons.addAll(impairments);
+    }
+    return reasons;
+  }
+
+  /** Returns an empty text if the cluster can rely on {@code member}. */
+  private static String describeImpairment(SurveyedMember member) {
+    if (!member.isRunning()) {
+      return member.isRecordedUp() ? "does not answer" : "is down";
+    }
+    return member.isLeaving()
+        ? "is leaving"
+        : member.getProblems().stream()
+            .filter(problem ->
+                problem.severity() == Severity.UPDATES_FAIL
+                    && DISABLING_KINDS.contains(problem.kind()))
+            .map(problem -> "reports: " + problem.message())
+            .findFirst()
+            .orElse("");
+  }
+
+  private static @Nullable String findUnsafeReason(
+      PartitionInfo partition, Set<Long> survivorIds, int requiredBackups) {
+    if (partition.unavailableReason() != null) {
+      return "unavailable: " + partition.unavailableReason();
+    }
+    if (!partition.isActive()) {
+      return "changing owners";
+    }
+    boolean hasPrimary = survivorIds.contains(partition.primaryMemberId());
+    if (!hasPrimary && requiredBackups == 0) {
+      return "with required_backups=0, only the primary has every update";
+    }
+    long replicaCount =
+        partition.backupMemberIds().stream().filter(survivorIds::contains).count()
+            + (hasPrimary ? 1 : 0);
+    return replicaCount > requiredBackups
+        ? null
+        : "would keep replicaCount=%d with requiredBackups=%d"
+            .formatted(replicaCount, requiredBackups);
+  }
+}

@@ -1,0 +1,59 @@
+package io.stategrid.cli.operator;
+
+import io.stategrid.MemberInfo;
+import io.stategrid.MemberProblem;
+import io.stategrid.MemberStatistics;
+import io.stategrid.internal.config.SettingParser;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member, and what was found at its address.
+ *
+ * @param info null if the member has failed and was removed from the cluster state
+ * @param timeSinceRemoval zero while it is in the cluster state
+ * @param statistics of the process at the address, if one answered
+ */
+record SurveyedMember(
+    long memberId,
+    String hostName,
+    InetSocketAddress address,
+    @Nullable MemberInfo info,
+    Duration timeSinceRemoval,
+    Contact contact,
+    @Nullable MemberStatistics statistics) {
+
+  enum Contact {
+    ANSWERS,
+    /** Another process answers at the address, and has not been admitted in its stead. */
+    RESTARTED,
+    /** No process has the address, or one of another cluster. */
+    EXITED,
+    /** The process is paused or blocked, or its host is down or cut off. */
+    SILENT
+  }
+
+  /** Returns whether the cluster state counts the member as running. */
+  boolean isRecordedUp() {
+    return info != null && info.isUp();
+  }
+
+  /** Returns whether the cluster state and the member itself agree that it runs. */
+  boolean isRunning() {
+    return isRecordedUp() && contact == Contact.ANSWERS;
+  }
+
+  boolean isLeaving() {
+    return info != null && info.isLeaving();
+  }
+
+  List<MemberProblem> getProblems() {
+    return statistics == null ? List.of() : statistics.problems();
+  }
+
+  String formatName() {
+    return hostName + " " + SettingParser.formatAddress(address);
+  }
+}

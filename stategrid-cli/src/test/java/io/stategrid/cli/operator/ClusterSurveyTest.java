@@ -1,0 +1,167 @@
+package io.stategrid.cli.operator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.stategrid.ClusterStatus;
+import io.stategrid.MemberInfo;
+import io.stategrid.MemberProblem;
+import io.stategrid.MemberProblem.Kind;
+import io.stategrid.MemberStatistics;
+import io.stategrid.PartitionInfo;
+import io.stategrid.cli.operator.ClusterProblems.Problem;
+import io.stategrid.cli.operator.SurveyedMember.Contact;
+import io.stategrid.internal.cluster.OperatorView;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Five hosts, and one partition whose primary is on h1 and whose backups are on h2 and h3. */
+class ClusterSurveyTest {
+  private final Map<Long, Contact> contacts = new HashMap<>();
+  private final Map<Long, MemberProblem> problems = new HashMap<>();
+  private final Map<Long, Duration> timesSinceRemoval = new HashMap<>();
+  private List<List<Long>> voterGroups = List.of(List.of(1L, 2L, 3L, 4L, 5L));
+  private @Nullable String unavailableReason;
+  private boolean isServed = true;
+  private boolean isStopping;
+
+  @Test
+  void healthyClusterHasNoProblemAndCanLoseAnyHost() {
+    assertEquals(List.of(), ClusterProblems.listProblems(createSurvey()));
+    for (int index = 1; index <= 5; index++) {
+      assertEquals(List.of(), findUnsafeReasons("h" + index));
+    }
+    assertEquals(List.of("no member has hostName=h9"), findUnsafeReasons("h9"));
+  }
+
+  @Test
+  void unavailablePartitionMakesEveryHostUnsafe() {
+    unavailableReason = "its log is in doubt";
+    assertEquals(List.of("partition 0: unavailable: its log is in doubt"), findUnsafeReasons("h5"));
+    assertEquals(List.of("partition 0: its log is in doubt"), listFailures());
+  }
+
+  @Test
+  void partitionThatCommitsNothingIsUnavailable() {
+    isServed = false;
+    String reason =
+        "the primary h1 127.0.0.1:7401 has committed nothing for 2 s: its disk or its backups do"
+            + " not acknowledge";
+    assertEquals(List.of("partition 0: " + reason), listFailures());
+    assertEquals(List.of("partition 0: unavailable: " + reason), findUnsafeReasons("h5"));
+  }
+
+  @Test
+  void stateOfStoppedClusterIsNeverSafe() {
+    isStopping = true;
+    isServed = false;
+    assertEquals("the cluster is stopping", findUnsafeReasons("h5").getFirst());
+    assertEquals(
+        List.of("partition 0: the cluster has been stopped, and has not started again"),
+        listFailures());
+  }
+
+  @Test
+  void replicaCountsOnlyIfItsRecordedProcessAnswers() {
+    for (Contact contact : List.of(Contact.RESTARTED, Contact.EXITED, Contact.SILENT)) {
+      contacts.put(3L, contact);
+      assertEquals(
+          List.of(
+              "partition 0: would keep replicaCount=1 with requiredBackups=1",
+              "h3 127.0.0.1:7403 does not answer"),
+          findUnsafeReasons("h1"));
+      assertEquals(List.of(), findUnsafeReasons("h3"));
+    }
+  }
+
+  @Test
+  void votersOutsideTheMemberListAndPreviousVotersCount() {
+    voterGroups = List.of(List.of(1L, 2L, 3L, 98L, 99L));
+    assertEquals(
+        List.of("survivingVoterCount=2 is no majority of voterCount=5"), findUnsafeReasons("h1"));
+    voterGroups = List.of(List.of(1L, 2L, 3L), List.of(1L, 2L, 99L));
+    assertEquals(
+        List.of("survivingVoterCount=1 is no majority of voterCount=3"), findUnsafeReasons("h1"));
+    assertEquals(List.of(), findUnsafeReasons("h3"));
+  }
+
+  @Test
+  void memberWithFailingDiskIsNoSurvivorButMayBeStopped() {
+    problems.put(2L, MemberProblem.createFailure(Kind.DISK_FULL, "the disk is full"));
+    assertEquals(List.of("h2 127.0.0.1:7402: the disk is full"), listFailures());
+    assertEquals("h2 127.0.0.1:7402 reports: the disk is full", findUnsafeReasons("h1").getLast());
+    assertEquals(List.of(), findUnsafeReasons("h2"));
+  }
+
+  @Test
+  void warningIsListedButIsNoFailure() {
+    problems.put(2L, MemberProblem.createWarning(Kind.NETWORK_TOO_SLOW, "set max_read_lead"));
+    assertEquals(
+        List.of(new Problem("network_too_slow", false, "h2 127.0.0.1:7402", "set max_read_lead")),
+        ClusterProblems.listProblems(createSurvey()));
+  }
+
+  @Test
+  void removedMemberIsFailureWhileItMayStillRun() {
+    timesSinceRemoval.put(5L, Duration.ofMinutes(1));
+    assertEquals(
+        List.of("h5 127.0.0.1:7405: the process runs, but the coordinator does not hear it"),
+        listFailures());
+    contacts.put(5L, Contact.SILENT);
+    assertEquals(1, listFailures().size());
+    timesSinceRemoval.put(5L, Duration.ofHours(2));
+    assertEquals(List.of(), listFailures());
+  }
+
+  private List<String> findUnsafeReasons(String hostName) {
+    return StopSafety.findUnsafeReasons(createSurvey(), hostName);
+  }
+
+  private List<String> listFailures() {
+    return ClusterProblems.listProblems(createSurvey()).stream()
+        .filter(Problem::updatesFail)
+        .map(Problem::formatLine)
+        .toList();
+  }
+
+  private ClusterSurvey createSurvey() {
+    PartitionInfo partition =
+        new PartitionInfo(0, 1, 1, List.of(2L, 3L), true, true, unavailableReason);
+    OperatorView view =
+        new OperatorView(
+            new ClusterStatus(1, 1, List.of(), List.of(partition)),
+            1,
+            5,
+            7,
+            isStopping,
+            voterGroups);
+    return ClusterSurvey.createSurvey(
+        view,
+        LongStream.rangeClosed(1, 5).mapToObj(this::createMember).toList(),
+        isServed ? Set.of(0) : Set.of());
+  }
+
+  private SurveyedMember createMember(long id) {
+    InetSocketAddress address =
+        new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 7400 + (int) id);
+    List<MemberProblem> memberProblems =
+        problems.containsKey(id) ? List.of(problems.get(id)) : List.of();
+    return new SurveyedMember(
+        id,
+        "h" + id,
+        address,
+        timesSinceRemoval.containsKey(id)
+            ? null
+            : new MemberInfo(id, "h" + id, address, true, true, false),
+        timesSinceRemoval.getOrDefault(id, Duration.ZERO),
+        contacts.getOrDefault(id, Contact.ANSWERS),
+        new MemberStatistics(-1, 0, 0, 0, List.of(), Map.of(), memberProblems));
+  }
+}

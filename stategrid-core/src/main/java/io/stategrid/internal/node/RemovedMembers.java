@@ -1,0 +1,62 @@
+package io.stategrid.internal.node;
+
+import io.stategrid.internal.cluster.ClusterState;
+import io.stategrid.internal.cluster.Member;
+import io.stategrid.internal.cluster.MemberState;
+import io.stategrid.internal.node.MemberReply.RemovedMember;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * Remembers the members that failed, after the cluster state has dropped them, until a member with
+ * the same directory or address is admitted. Non-owners are left out: they may be short-lived
+ * clients that never return.
+ */
+final class RemovedMembers {
+  private static final int MAX_REMOVAL_COUNT = 64;
+
+  private record Removal(Member member, long timeNs) {}
+
+  private final ArrayDeque<Removal> removals = new ArrayDeque<>();
+  private final LongHashSet leavingMemberIds = new LongHashSet();
+  private List<Member> members = List.of();
+
+  void onClusterState(ClusterState state, long nowNs) {
+    for (Member member : members) {
+      if (state.findMember(member.memberId()) == null) {
+        boolean hasLeft = leavingMemberIds.remove(member.memberId());
+        if (!hasLeft && member.ownPartitions()) {
+          removals.addLast(new Removal(member, nowNs));
+        }
+      }
+    }
+    members = state.members();
+    for (Member member : members) {
+      if (member.state() == MemberState.LEAVING) {
+        leavingMemberIds.add(member.memberId());
+      }
+    }
+    removals.removeIf(removal -> hasSuccessor(removal.member()));
+    while (removals.size() > MAX_REMOVAL_COUNT) {
+      removals.removeFirst();
+    }
+  }
+
+  List<RemovedMember> listMembers(long nowNs) {
+    return removals.stream()
+        .map(removal ->
+            new RemovedMember(
+                removal.member().memberId(),
+                removal.member().hostName(),
+                removal.member().address(),
+                nowNs - removal.timeNs()))
+        .toList();
+  }
+
+  private boolean hasSuccessor(Member removed) {
+    return members.stream()
+        .anyMatch(member ->
+            member.nodeId() == removed.nodeId() || member.address().equals(removed.address()));
+  }
+}

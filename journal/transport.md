@@ -72,6 +72,16 @@ A ring has 8 MiB: 20 ms of the fastest stream, and six processes fit in a contai
 `/dev/shm` of 64 MiB. Its pages are reserved at the start, so a full file system is an error and not
 a later `SIGBUS`.
 
+## Deleted ring files
+
+Siblings kept their mappings of a deleted file, so nothing failed until a member expired and was admitted again. They then found no
+ring, took it for a dead process's, and never tried again. Ending the member as `FAILED` would be simple, but one logout would then stop every
+process of a host. An unlinked file cannot be linked again. So the writer checks its path four times a second, with one system call,
+and moves to a new file. Its last heartbeat in the old ring tells readers to reopen, and a missing ring is retried. Records in between
+are lost, which the protocol repairs like any loss. Only a file that cannot be created for 2 s ends the member.
+
+A process that starts after the directory was replaced has another host instance id, and reaches the older ones through UDP.
+
 ## Cluster secret
 
 Packets are encrypted with AES-256-GCM, under a key per member id that HKDF derives from the secret,

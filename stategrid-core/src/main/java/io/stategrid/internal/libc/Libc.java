@@ -45,8 +45,10 @@ public final class Libc {
   public enum SystemCall {
     BIND(49, 200),
     CLOSE(3, 57),
+    FACCESSAT(269, 48),
     FALLOCATE(285, 47),
     FLOCK(73, 32),
+    GETEUID(107, 175),
     GETPRIORITY(140, 141),
     GETSOCKNAME(51, 204),
     GETSOCKOPT(55, 209),
@@ -117,6 +119,11 @@ public final class Libc {
       long name = arena.allocateFrom(file.toString()).address();
       return invoke(SystemCall.OPENAT, AT_FDCWD, name, flags | O_CLOEXEC, OWNER_READ_WRITE, 0);
     }
+  }
+
+  /** Returns whether the file with the zero-terminated path {@code name} exists. */
+  public boolean isExistingFile(MemorySegment name) {
+    return invoke(SystemCall.FACCESSAT, AT_FDCWD, name.address(), 0, 0, 0) == 0;
   }
 
   /** Takes an exclusive {@code flock} without waiting. Returns 0 or the negated error number. */

@@ -11,11 +11,21 @@ import org.jspecify.annotations.Nullable;
  * and {@link BroadcastRing#createReader} of that buffer.
  */
 public interface HostRings extends AutoCloseable {
+  /** The last heartbeat status of a ring whose writer has moved to a new one: open it again. */
+  int REPLACED_STATUS = -1;
+
   /** Returns a non-zero id that is equal exactly for processes with the same rings and clock. */
   long getHostInstanceId();
 
   /** Creates the ring of the local member. It is called once. */
   RingWriter createRing(long memberId);
+
+  /**
+   * Replaces the local member's ring if siblings can no longer open it. Its writer stays valid.
+   *
+   * @throws io.stategrid.GridException if that has failed in several consecutive calls
+   */
+  default void restoreRing() {}
 
   /** Opens a sibling's ring at its current end, or returns null if there is no such ring. */
   @Nullable RingReader openRing(long memberId);

@@ -170,6 +170,7 @@ public final class HostTransport implements Transport {
       return 0;
     }
     pollTimeNs = context.clock().getTimeNs();
+    rings.repairRings(pollTimeNs);
     if (election.electRelay(pollTimeNs)) {
       takeOverRelay();
     }

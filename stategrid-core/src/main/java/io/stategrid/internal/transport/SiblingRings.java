@@ -29,12 +29,17 @@ final class SiblingRings {
 
   private static final int BACKLOG_RECORD_COUNT = 1000;
 
+  private static final long REPAIR_INTERVAL_NS = 250_000_000;
+
   record Sibling(long memberId, RingReader reader) {}
 
   private final HostRings rings;
   private final TransportContext context;
   private final RingWriter writer;
   private List<Sibling> siblings = new ArrayList<>();
+  private List<Peer> peers = List.of();
+  private boolean hasMissingRing;
+  private long nextRepairNs = Long.MIN_VALUE;
   private boolean hadBacklog;
 
   /** Includes former siblings until the next poll, because one may be removed while it is read. */
@@ -47,12 +52,33 @@ final class SiblingRings {
   }
 
   void setPeers(List<Peer> peers) {
+    this.peers = peers;
+    hasMissingRing = false;
     siblings = new ArrayList<>();
     for (Peer peer : peers) {
       if (peer.hostInstanceId() == context.hostInstanceId()
           && peer.memberId() != context.memberId()) {
         addSibling(peer.memberId());
       }
+    }
+  }
+
+  /** Recovers from the deletion of ring files. It must not be called during a {@link #poll}. */
+  void repairRings(long nowNs) {
+    boolean needsReopening = false;
+    if (nowNs >= nextRepairNs) {
+      nextRepairNs = nowNs + REPAIR_INTERVAL_NS;
+      rings.restoreRing();
+      needsReopening = hasMissingRing;
+    }
+    for (int index = openSiblings.size() - 1; index >= 0; index--) {
+      if (openSiblings.get(index).reader().getStatus() == HostRings.REPLACED_STATUS) {
+        rings.closeRing(openSiblings.remove(index).memberId());
+        needsReopening = true;
+      }
+    }
+    if (needsReopening) {
+      setPeers(peers);
     }
   }
 
@@ -102,8 +128,10 @@ final class SiblingRings {
         return;
       }
     }
-    // A member creates its ring before it joins, so a missing ring belongs to a dead process.
+    // A member creates its ring before it joins. If it is missing, the process has died or the file
+    // was deleted.
     RingReader reader = rings.openRing(memberId);
+    hasMissingRing |= reader == null;
     if (reader != null) {
       openSiblings.add(new Sibling(memberId, reader));
       siblings.add(openSiblings.getLast());

@@ -8,13 +8,17 @@ import io.stategrid.GridConfig;
 import io.stategrid.internal.platform.FileHostRings;
 import io.stategrid.internal.platform.RawMonotonicClock;
 import io.stategrid.internal.platform.UdpEndpoint;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -38,7 +42,33 @@ class NativeTransportTest {
   @ValueSource(booleans = {false, true})
   void broadcastsBetweenAllProcesses(boolean hasSecret, @TempDir Path directory) {
     startProcesses(directory, hasSecret);
-    int length = 20_000;
+    awaitBroadcastsBetweenAllProcesses(20_000);
+    assertEquals(2, peers.stream().map(Peer::hostInstanceId).distinct().count());
+  }
+
+  /**
+   * A member that pauses for 7 s expires and is admitted again, so its siblings reopen its ring.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void broadcastsResumeAfterRingFilesAreDeleted(boolean isReadmitted, @TempDir Path directory)
+      throws IOException {
+    startProcesses(directory, false);
+    IoUtil.delete(directory.toFile(), false);
+    if (isReadmitted) {
+      for (HostTransport transport : transports) {
+        transport.setPeers(List.of());
+        transport.poll((_, _, _, _) -> {});
+        transport.setPeers(peers);
+      }
+    }
+    awaitBroadcastsBetweenAllProcesses(8);
+    try (Stream<Path> files = Files.walk(directory)) {
+      assertEquals(4, files.filter(Files::isRegularFile).count());
+    }
+  }
+
+  private void awaitBroadcastsBetweenAllProcesses(int length) {
     Set<List<Long>> connectedPairs = new HashSet<>();
     while (connectedPairs.size() < 16) {
       for (int index = 0; index < transports.size(); index++) {
@@ -52,7 +82,6 @@ class NativeTransportTest {
         transport.flush();
       }
     }
-    assertEquals(2, peers.stream().map(Peer::hostInstanceId).distinct().count());
   }
 
   @Test

@@ -64,6 +64,11 @@ final class FaultyRings implements HostRings {
   }
 
   @Override
+  public void restoreRing() {
+    delegate.restoreRing();
+  }
+
+  @Override
   public void closeRing(long memberId) {
     delegate.closeRing(memberId);
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.stategrid.internal.config.JvmOptions;
 import io.stategrid.internal.config.SettingParser;
+import io.stategrid.internal.config.TimingLimits;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -169,6 +170,14 @@ public final class GridConfig {
     return getValue(Setting.BUSY_SPIN);
   }
 
+  /**
+   * Returns whether the grid's thread spins while it executes updates and is pinned to one core
+   * (default false).
+   */
+  public boolean isPollWhenPinned() {
+    return getValue(Setting.POLL_WHEN_PINNED);
+  }
+
   /** Returns how change streams travel between hosts (default automatic). */
   public FanOut getFanOut() {
     return getValue(Setting.FAN_OUT);
@@ -227,16 +236,7 @@ public final class GridConfig {
         throw createError("copied_tables", name, "be a registered table that is not replicas-only");
       }
     }
-    Duration leaseDuration = getLeaseDuration();
-    Duration renewalLead =
-        requireNonNullElse(getReleaseDelay(), Duration.ZERO)
-            .plus(requireNonNullElse(getTickInterval(), Duration.ZERO));
-    if (leaseDuration != null && leaseDuration.compareTo(renewalLead) <= 0) {
-      throw createError(
-          "lease_duration",
-          leaseDuration,
-          "exceed release_delay + tick_interval=" + SettingParser.formatDuration(renewalLead));
-    }
+    TimingLimits.checkLease(this);
   }
 
   private <T> T getValue(Setting<T> setting) {
@@ -399,6 +399,10 @@ public final class GridConfig {
 
     public Builder setBusySpin(boolean busySpin) {
       return setValue(Setting.BUSY_SPIN, busySpin);
+    }
+
+    public Builder setPollWhenPinned(boolean pollWhenPinned) {
+      return setValue(Setting.POLL_WHEN_PINNED, pollWhenPinned);
     }
 
     public Builder setFanOut(FanOut fanOut) {

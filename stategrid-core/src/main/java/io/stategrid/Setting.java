@@ -75,8 +75,9 @@ record Setting<T>(
   static final Setting<Duration> LEASE_DURATION =
       defineDuration("lease_duration", null, "1ms", "1s");
   static final Setting<Duration> TICK_INTERVAL =
-      defineDuration("tick_interval", null, "1us", "100ms");
+      defineDuration("tick_interval", null, "100us", "20ms");
   static final Setting<Boolean> BUSY_SPIN = defineBoolean("busy_spin", false);
+  static final Setting<Boolean> POLL_WHEN_PINNED = defineBoolean("poll_when_pinned", false);
   static final Setting<FanOut> FAN_OUT = defineEnum("fan_out", FanOut.AUTOMATIC);
   static final Setting<Durability> DURABILITY = defineEnum("durability", Durability.FSYNC);
   static final Setting<Duration> UPDATE_TIMEOUT = defineTimeout("update_timeout", "10s");
@@ -108,6 +109,7 @@ record Setting<T>(
           LEASE_DURATION,
           TICK_INTERVAL,
           BUSY_SPIN,
+          POLL_WHEN_PINNED,
           FAN_OUT,
           DURABILITY,
           UPDATE_TIMEOUT,

@@ -89,6 +89,8 @@ final class WorkerFactory {
   /** On a packed machine, the tick grows by this for each worker that shares a core. */
   private static final long PACKED_TICK_US_PER_PROCESS = 1600;
 
+  private static final long MAX_TICK_US = 20_000;
+
   private final Scenario scenario;
   private final MachineLayout layout;
   private final RunDirectories directories;
@@ -249,7 +251,7 @@ final class WorkerFactory {
           PACKED_TICK_US_PER_PROCESS
               * layout.getLocalProcesses().size()
               / Runtime.getRuntime().availableProcessors();
-      settings.put("tick_interval", tickUs + "us");
+      settings.put("tick_interval", Math.min(tickUs, MAX_TICK_US) + "us");
     }
     settings.putAll(scenario.gridSettings());
     settings.putAll(options.gridOverrides());

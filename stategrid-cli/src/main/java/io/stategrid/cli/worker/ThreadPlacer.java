@@ -91,7 +91,7 @@ final class ThreadPlacer {
     ThreadScheduling.setNiceness(0, niceness + LOAD_NICENESS_INCREMENT);
   }
 
-  private boolean isPinning() {
+  boolean isPinning() {
     return assignment.loadCore() != CoreAssignment.ANY_CORE;
   }
 

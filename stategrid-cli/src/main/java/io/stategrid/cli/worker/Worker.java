@@ -27,7 +27,9 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -74,12 +76,15 @@ public final class Worker {
     scenario = spec.scenario();
     plan = new FaultPlan(scenario);
     dataSet = new DataSet(scenario);
-    GridConfig.Builder builder = WorkerSpec.createConfigBuilder(spec.gridSettings());
+    placer = ThreadPlacer.create(spec);
+    Map<String, String> settings = new LinkedHashMap<>();
+    settings.put("poll_when_pinned", Boolean.toString(placer != null && placer.isPinning()));
+    settings.putAll(spec.gridSettings());
+    GridConfig.Builder builder = WorkerSpec.createConfigBuilder(settings);
     model = new RiskModel(computeExecutionRetention(builder.build()));
     config = model.registerWith(builder).addTable(Reporter.MARKERS).build();
     faultInjector = new FaultInjector(spec.clockOffsetNs());
     applyLinkFaults(spec.linkFaults());
-    placer = ThreadPlacer.create(spec);
   }
 
   /** Runs a worker; the only argument is the path of the launcher's control socket. */

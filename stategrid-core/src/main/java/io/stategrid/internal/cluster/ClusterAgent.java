@@ -9,6 +9,7 @@ import io.stategrid.internal.cluster.ControlChannel.Message;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
 import io.stategrid.internal.cluster.StateDisseminator.Delegation;
 import io.stategrid.internal.cluster.StateDisseminator.Delta;
+import io.stategrid.internal.config.TimingLimits;
 import io.stategrid.internal.consensus.ConsensusMessage;
 import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.ReplicatedRegister;
@@ -34,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  * still while this process is not scheduled, so a member that was paused suspects nobody.
  */
 public final class ClusterAgent {
-  private static final long MAX_ACTIVE_STEP_NS = 12_000_000;
   private static final long STOP_MARKER_TIMEOUT_NS = 1_000_000_000;
 
   private final GridConfig config;
@@ -58,6 +58,7 @@ public final class ClusterAgent {
   private @Nullable Coordinator coordinator;
 
   private long lastClockNs;
+  private final long maxActiveStepNs;
   private long activeNs;
   private long stateChangeNs;
   private long exitDeadlineNs = Long.MAX_VALUE;
@@ -80,6 +81,7 @@ public final class ClusterAgent {
     this.transport = transport;
     self = Member.createLocal(config, memberId, nodeId, transport.getHostInstanceId());
     lastClockNs = clock.getTimeNs();
+    maxActiveStepNs = TimingLimits.getMaxControlStepNs(config);
     channel = new ControlChannel(transport);
     seeds = new SeedList(config, resolver);
     reportCache = new ReportCache(config.getPartitionCount());
@@ -136,13 +138,13 @@ public final class ClusterAgent {
     }
   }
 
-  /** Runs one duty cycle. Call it at least every 10 ms. */
+  /** Runs one duty cycle. Call it at least once per tick. */
   public void doWork(long nowNs) {
     long gapNs = Math.max(0, nowNs - lastClockNs);
     if (activeNs > 0) {
       pauseMeter.recordGap(gapNs); // The first gap is the start of the process.
     }
-    activeNs += Math.min(gapNs, MAX_ACTIVE_STEP_NS);
+    activeNs += Math.min(gapNs, maxActiveStepNs);
     lastClockNs = nowNs;
     if (exitDeadlineNs != Long.MAX_VALUE) {
       register.doWork(activeNs);

@@ -22,6 +22,7 @@ import io.stategrid.internal.cluster.ClusterAgent;
 import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.platform.Platform;
 import io.stategrid.internal.platform.Platforms;
+import io.stategrid.internal.platform.StartupThread;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +69,10 @@ public final class EmbeddedGrid implements Grid {
 
   /** Starts a member without waiting for its admission. */
   public static EmbeddedGrid start(GridConfig config, Platform platform) {
+    return StartupThread.runTask(() -> startThreads(config, platform));
+  }
+
+  private static EmbeddedGrid startThreads(GridConfig config, Platform platform) {
     Node node;
     try {
       node = new Node(config, platform);

@@ -6,9 +6,11 @@ import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
 
 /**
- * Chooses how the agent waits between duty cycles. It normally sleeps. A primary that is executing
- * requests and has been pinned to one core polls instead, which halves the update latency on a fast
- * network; see journal/polling.md.
+ * Chooses how the agent waits between duty cycles. It normally sleeps. With {@code
+ * poll_when_pinned}, a primary that is executing requests and has been pinned to one core polls
+ * instead. That halves the update latency on a fast network (journal/polling.md). It is off by
+ * default because it starves any other thread on that core; turn it on when the core is reserved
+ * for the agent.
  */
 final class IdlePolicy {
   /** Each duty cycle sends a packet to each neighbour for which anything is waiting. */
@@ -42,6 +44,7 @@ final class IdlePolicy {
     if (context.getConfig().isBusySpin()) {
       Thread.onSpinWait();
     } else if (updatesPerMs > 0
+        && context.getConfig().isPollWhenPinned()
         && context.getTickIntervalNs() < MAX_POLLING_TICK_NS
         && isPinned(startNs)) {
       long cycleNs = Math.max(MIN_POLLING_CYCLE_NS, updatesPerMs * CYCLE_NS_PER_UPDATE_PER_MS);

@@ -3,6 +3,7 @@ package io.stategrid.internal.node;
 import io.stategrid.GridConfig;
 import io.stategrid.internal.cluster.Member;
 import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.config.TimingLimits;
 import io.stategrid.internal.transport.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.List;
 final class TickPolicy {
   private static final long SPINNING_INTERVAL_NS = 100_000;
   private static final long MAX_ROUND_TRIP_INTERVAL_NS = 2_000_000;
-  private static final long MAX_INTERVAL_NS = 5_000_000;
+  private static final long MAX_INTERVAL_NS = TimingLimits.MAX_AUTOMATIC_TICK.toNanos();
   private static final long INTERVAL_PER_MEMBER_NS = 20_000;
   private static final long INTERVAL_PER_NEIGHBOUR_NS = 45_000;
   private static final int MAX_NEIGHBOUR_COUNT = 16;

@@ -44,7 +44,7 @@ public final class Platforms {
           rings,
           disk,
           failureLatch,
-          Capacities.selectForCoreCount(Runtime.getRuntime().availableProcessors()));
+          Capacities.selectForCoreCount(StartupThread.countProcessCores()));
     } catch (RuntimeException failure) {
       endpoint.close();
       if (rings != null) {

@@ -15,6 +15,8 @@ public final class ThreadPinner {
 
   public ThreadPinner(List<Integer> sharedCores) {
     this.sharedCores = List.copyOf(sharedCores);
+    // It only waits, and a member takes its cores and priority for those of the process.
+    knownThreadIds.add(ThreadScheduling.getInitialThreadId());
   }
 
   /**

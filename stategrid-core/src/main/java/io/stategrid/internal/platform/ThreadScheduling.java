@@ -22,6 +22,7 @@ public final class ThreadScheduling {
   // The layout of struct sched_attr.
   private static final int ATTRIBUTES_LENGTH = 48;
   private static final long POLICY_OFFSET = 4;
+  private static final long NICENESS_OFFSET = 16;
   private static final long RUNTIME_OFFSET = 24;
   private static final int SCHED_OTHER = 0;
 
@@ -65,10 +66,15 @@ public final class ThreadScheduling {
 
   /** Returns the cores on which the current thread may run, in ascending order. */
   public static List<Integer> getAllowedCores() {
+    return getAllowedCores(0);
+  }
+
+  private static List<Integer> getAllowedCores(int threadId) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment mask = arena.allocate(CORE_MASK_LENGTH, Long.BYTES);
       new Libc()
-          .invoke(Libc.SystemCall.SCHED_GETAFFINITY, 0, CORE_MASK_LENGTH, mask.address(), 0, 0);
+          .invoke(
+              Libc.SystemCall.SCHED_GETAFFINITY, threadId, CORE_MASK_LENGTH, mask.address(), 0, 0);
       return BitSet.valueOf(mask.toArray(ValueLayout.JAVA_BYTE)).stream().boxed().toList();
     }
   }
@@ -82,6 +88,46 @@ public final class ThreadScheduling {
       new Libc()
           .invoke(
               Libc.SystemCall.SCHED_SETAFFINITY, threadId, mask.byteSize(), mask.address(), 0, 0);
+    }
+  }
+
+  /**
+   * Returns the kernel's id of the thread that stands for the process. The {@code java} launcher
+   * runs no Java code on it, so it keeps what {@code taskset}, {@code nice} and {@code chrt} set.
+   */
+  static int getInitialThreadId() {
+    return (int) ProcessHandle.current().pid();
+  }
+
+  /** Gives the current thread the cores of the process. */
+  static void adoptProcessCores() {
+    setAllowedCores(0, getAllowedCores(getInitialThreadId()));
+  }
+
+  /**
+   * Gives the current thread the policy and niceness of the process. Returns false if it keeps a
+   * lower priority for lack of privilege.
+   */
+  static boolean adoptProcessPriority() {
+    Libc libc = new Libc();
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_LENGTH, Long.BYTES);
+      long address = attributes.address();
+      if (libc.invoke(
+                  Libc.SystemCall.SCHED_GETATTR,
+                  getInitialThreadId(),
+                  address,
+                  ATTRIBUTES_LENGTH,
+                  0,
+                  0)
+              != 0
+          || libc.invoke(Libc.SystemCall.SCHED_SETATTR, 0, address, 0, 0, 0) == 0) {
+        return true;
+      }
+      int processNiceness = attributes.get(ValueLayout.JAVA_INT, NICENESS_OFFSET);
+      attributes.set(ValueLayout.JAVA_INT, NICENESS_OFFSET, getNiceness());
+      libc.invoke(Libc.SystemCall.SCHED_SETATTR, 0, address, 0, 0, 0); // At least the policy.
+      return getNiceness() <= processNiceness;
     }
   }
 

@@ -4,6 +4,7 @@ import io.stategrid.GridConfig;
 import io.stategrid.MemberProblem;
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.config.TimingLimits;
 import io.stategrid.internal.transport.Transport;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -16,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class MemberContext {
   private static final Logger LOGGER = System.getLogger(MemberContext.class.getName());
   private static final long WARNING_INTERVAL_NS = 1_000_000_000;
-
-  /** A longer gap between two duty cycles, beyond two ticks, is a pause of this process. */
-  private static final long PAUSE_THRESHOLD_NS = 2_000_000;
 
   private final long memberId;
   private final GridConfig config;
@@ -49,7 +47,7 @@ public final class MemberContext {
   /** Reads the clock for the next step of a duty cycle, and returns the time. */
   public long advanceTime(long tickIntervalNs) {
     long timeNs = clock.getTimeNs();
-    runTimeNs += Math.min(timeNs - nowNs, 2 * tickIntervalNs + PAUSE_THRESHOLD_NS);
+    runTimeNs += Math.min(timeNs - nowNs, TimingLimits.getMaxCycleGapNs(tickIntervalNs));
     nowNs = timeNs;
     this.tickIntervalNs = tickIntervalNs;
     retryTimeoutNs = 3_000_000 + 8 * tickIntervalNs + 4 * transport.getRoundTripNs();

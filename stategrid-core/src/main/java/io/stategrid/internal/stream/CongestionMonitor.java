@@ -9,7 +9,13 @@ public final class CongestionMonitor {
   private static final int CONGESTED_TICK_COUNT = 4;
   private static final long CONGESTION_MEMORY_NS = 100_000_000;
   private static final long MIN_OVERLOAD_DURATION_NS = 400_000_000;
-  private static final long MAX_COUNTED_GAP_NS = 10_000_000;
+
+  /**
+   * One long gap counts as the larger of these, so that it alone is no congestion of a long tick.
+   */
+  private static final int MAX_COUNTED_GAP_TICK_COUNT = CONGESTED_TICK_COUNT + 1;
+
+  private static final long MIN_GAP_LIMIT_NS = 10_000_000;
 
   private final MemberContext context;
   private long heartbeatTimeNs;
@@ -23,14 +29,16 @@ public final class CongestionMonitor {
 
   /** Records that a heartbeat is being sent. */
   public void recordHeartbeat() {
-    long gapNs = Math.min(context.getNowNs() - heartbeatTimeNs, MAX_COUNTED_GAP_NS);
+    long gapLimitNs =
+        Math.max(MIN_GAP_LIMIT_NS, MAX_COUNTED_GAP_TICK_COUNT * context.getTickIntervalNs());
+    long gapNs = Math.min(context.getNowNs() - heartbeatTimeNs, gapLimitNs);
     heartbeatTimeNs = context.getNowNs();
     smoothedGapNs += (gapNs - smoothedGapNs) / 4;
     if (smoothedGapNs > CONGESTED_TICK_COUNT * context.getTickIntervalNs()) {
       if (!isCongested()) {
         congestionStartNs = context.getNowNs();
       }
-      congestionEndNs = context.getNowNs() + CONGESTION_MEMORY_NS;
+      congestionEndNs = context.getNowNs() + Math.max(CONGESTION_MEMORY_NS, 2 * gapLimitNs);
     }
   }
 

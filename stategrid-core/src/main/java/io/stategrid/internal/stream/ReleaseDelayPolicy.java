@@ -33,6 +33,7 @@ public final class ReleaseDelayPolicy {
   private final MemberContext context;
   private final CongestionMonitor congestion;
   private final boolean isAdaptive;
+  private final long fixedLeaseNs;
   private final Long2LongHashMap neededDelaysNs = new Long2LongHashMap(-1);
   private long[] sortedDelaysNs = new long[0];
   private long delayNs;
@@ -42,6 +43,8 @@ public final class ReleaseDelayPolicy {
     this.context = context;
     this.congestion = congestion;
     Duration fixed = context.getConfig().getReleaseDelay();
+    Duration lease = context.getConfig().getLeaseDuration();
+    fixedLeaseNs = lease == null ? Long.MAX_VALUE : lease.toNanos();
     isAdaptive = fixed == null;
     delayNs = fixed == null ? 0 : fixed.toNanos();
   }
@@ -65,10 +68,12 @@ public final class ReleaseDelayPolicy {
   }
 
   private long getMaxDelayNs() {
-    return Math.clamp(
-        MAX_DELAY_TICK_COUNT * context.getTickIntervalNs(),
-        MAX_ADAPTIVE_DELAY_NS,
-        4 * MAX_ADAPTIVE_DELAY_NS);
+    long maxDelayNs =
+        Math.clamp(
+            MAX_DELAY_TICK_COUNT * context.getTickIntervalNs(),
+            MAX_ADAPTIVE_DELAY_NS,
+            4 * MAX_ADAPTIVE_DELAY_NS);
+    return Math.min(maxDelayNs, fixedLeaseNs - 2 * context.getTickIntervalNs());
   }
 
   private void updateDelay() {

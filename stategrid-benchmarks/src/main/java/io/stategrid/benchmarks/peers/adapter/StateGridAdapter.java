@@ -73,6 +73,7 @@ public final class StateGridAdapter implements GridAdapter {
             .setSharedMemoryDirectory(Path.of(spec.sharedMemoryDirectory()))
             .setInitialHostCount(Math.ceilDiv(spec.memberCount(), spec.membersPerHost()))
             .setDurability(Durability.PROCESS_CRASH) // All members share one disk.
+            .setPollWhenPinned(cores.size() >= 2 * spec.memberCount())
             .addTable(POSITIONS)
             .addProcessor(INCREMENT);
     for (int seedIndex = 0; seedIndex < spec.memberCount(); seedIndex++) {

@@ -37,11 +37,8 @@ public final class Table<T> {
   /** Declares a replicas-only table whose rows expire at least {@code retention} after a write. */
   public static <T extends Record> Table<T> ofReplicasOnly(
       String name, Class<T> rowType, Duration retention) {
-    if (!retention.isPositive() || retention.toDays() > 3650) {
-      throw new IllegalArgumentException(
-          "retention=" + retention + " of table " + name + " must be positive, at most 3650 days");
-    }
-    return new Table<>(name, Schema.of(rowType), false, retention);
+    return new Table<>(
+        name, Schema.of(rowType), false, Identifiers.checkRetention(name, retention));
   }
 
   /** Returns a hash of the name, at least 16. Bit 0 is set for a replicas-only table. */

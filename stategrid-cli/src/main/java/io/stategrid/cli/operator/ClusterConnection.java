@@ -6,6 +6,7 @@ import io.stategrid.GridException;
 import io.stategrid.MemberInfo;
 import io.stategrid.Table;
 import io.stategrid.cli.launcher.FileTrees;
+import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.cluster.CreationStatus;
 import io.stategrid.internal.cluster.OperatorClient;
 import io.stategrid.internal.cluster.OperatorCommand;
@@ -16,6 +17,7 @@ import io.stategrid.internal.operator.SeedConnection;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.internal.platform.RawMonotonicClock;
 import io.stategrid.internal.transport.Transport;
+import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -125,7 +127,8 @@ final class ClusterConnection implements AutoCloseable {
 
   /**
    * Starts a member that owns no partitions and copies only {@code copiedTables}, without waiting
-   * for its admission. It leaves when this connection closes.
+   * for its admission. It takes the cluster's settings and declares no retention, so it fits any
+   * retention. It leaves when this connection closes.
    */
   EmbeddedGrid startMember(Table<?>... copiedTables) {
     OperatorView view = fetchView();
@@ -139,8 +142,8 @@ final class ClusterConnection implements AutoCloseable {
         .forEach(other -> memberAddresses.add(other.address()));
     memberAddress = directAddress.applyPortMapping(userConfig, localAddress, memberAddresses);
     GridConfig memberConfig =
-        new RiskModel()
-            .registerWith(memberAddress.applyTo(config.toBuilder()))
+        memberAddress
+            .applyTo(createBuilder(view.catalog()))
             .setHostName(chooseHostName(view))
             .setDataDirectory(directory.resolve("data"))
             .setSharedMemoryDirectory(directory)
@@ -209,6 +212,18 @@ final class ClusterConnection implements AutoCloseable {
       seedConnection.close();
       FileTrees.deleteTree(directory);
     }
+  }
+
+  /** Returns this command's settings, with the cluster's own and the risk model's copied tables. */
+  private GridConfig.Builder createBuilder(Catalog catalog) {
+    if (!catalog.hasTable(Position.TABLE.getId())) {
+      throw new GridException("no member of the cluster has registered the risk model");
+    }
+    GridConfig.Builder builder = config.toBuilder();
+    catalog.getSettings().forEach(builder::set);
+    List<Table<?>> tables = new RiskModel().registerWith(config.toBuilder()).build().getTables();
+    tables.stream().filter(Table::isCopied).forEach(builder::addTable);
+    return builder;
   }
 
   /** A development cluster admits only processes of its voter's host. */

@@ -35,10 +35,18 @@ public final class MemberCommand implements Callable<Integer> {
       description = "Serves /metrics to Prometheus at this TCP address, without authentication.")
   @Nullable String metricsAddress;
 
+  @Option(
+      names = "--execution-retention",
+      paramLabel = "DURATION",
+      description =
+          "How long execution ids are remembered; the same on every member (default: that of the"
+              + " risk model).")
+  @Nullable String executionRetention;
+
   @Override
   public Integer call() {
     PrintWriter output = new PrintWriter(spec.commandLine().getOut(), true);
-    GridConfig config = new RiskModel().registerWith(settings.createBuilder()).build();
+    GridConfig config = createModel().registerWith(settings.createBuilder()).build();
     output.printf(
         "Joining cluster %s as %s at %s.%n",
         config.getClusterName(),
@@ -55,6 +63,12 @@ public final class MemberCommand implements Callable<Integer> {
       output.println("Stopped: " + cause);
       return cause == TerminationCause.FAILED ? Main.EXIT_FAILURE : 0;
     }
+  }
+
+  private RiskModel createModel() {
+    return executionRetention == null
+        ? new RiskModel()
+        : new RiskModel(SettingParser.parseDuration("--execution-retention", executionRetention));
   }
 
   private @Nullable MetricsEndpoint openMetricsEndpoint(Grid grid) {

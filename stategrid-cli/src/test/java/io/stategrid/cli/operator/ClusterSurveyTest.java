@@ -10,6 +10,7 @@ import io.stategrid.MemberStatistics;
 import io.stategrid.PartitionInfo;
 import io.stategrid.cli.operator.ClusterProblems.Problem;
 import io.stategrid.cli.operator.SurveyedMember.Contact;
+import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.cluster.OperatorView;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -141,7 +142,8 @@ class ClusterSurveyTest {
             5,
             7,
             isStopping,
-            voterGroups);
+            voterGroups,
+            Catalog.EMPTY);
     return ClusterSurvey.createSurvey(
         view,
         LongStream.rangeClosed(1, 5).mapToObj(this::createMember).toList(),

@@ -57,6 +57,7 @@ public final class PooledSession implements UpdateSession {
 
   @Override
   public boolean tryPut(long routingKey, Row<?> row, long correlationId) {
+    agent.requireDeclared(row);
     if (!hasCapacity()) {
       return false;
     }

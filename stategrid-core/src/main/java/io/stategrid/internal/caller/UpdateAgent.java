@@ -2,6 +2,7 @@ package io.stategrid.internal.caller;
 
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
+import io.stategrid.Row;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.Member;
@@ -13,7 +14,6 @@ import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.protocol.ResultRecord;
 import io.stategrid.internal.stream.StreamSubscriber;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -33,7 +33,7 @@ public final class UpdateAgent {
   private final long[] dueTimesNs;
 
   private final Long2ObjectHashMap<SendWindow> windows = new Long2ObjectHashMap<>();
-  private volatile ProcessorGate processorGate = new ProcessorGate(List.of());
+  private final ProcessorGate processorGate;
   private int callerId;
   private int memberCount;
   private int firstPartitionId;
@@ -42,6 +42,7 @@ public final class UpdateAgent {
   public UpdateAgent(
       MemberContext context, StreamSubscriber subscriber, Capacities.Requests capacities) {
     this.context = context;
+    processorGate = new ProcessorGate(context);
     queueCapacity = capacities.queueCapacity();
     cycleBudgetBytes = capacities.cycleBudgetBytes();
     submissions =
@@ -61,13 +62,18 @@ public final class UpdateAgent {
     return submissions.offer(update);
   }
 
+  /** Throws unless the table of {@code row} is declared. Any thread may call this. */
+  public void requireDeclared(Row<?> row) {
+    context.getDeclarationGate().requireDeclared(row);
+  }
+
   /** Returns whether calls of {@code processor} are accepted. Any thread may call this. */
   public boolean isCallable(Processor<?, ?> processor) {
     return processorGate.isCallable(processor);
   }
 
   public void onClusterState(ClusterState state) {
-    processorGate = new ProcessorGate(state.members());
+    processorGate.setMembers(state.members());
     Member self = state.findMember(context.getMemberId());
     int newCallerId = self == null ? 0 : self.callerId();
     if (newCallerId != callerId) {
@@ -208,8 +214,9 @@ public final class UpdateAgent {
       return;
     }
     Processor<?, ?> processor = update.getProcessor();
-    if (processor != null && !isCallable(processor)) {
-      update.setFailure(Outcome.NOT_APPLIED, processorGate.describeRefusal(processor));
+    String refusal = processor == null ? null : processorGate.checkCall(processor);
+    if (refusal != null) {
+      update.setFailure(Outcome.NOT_APPLIED, refusal);
       update.deliver();
       return;
     }

@@ -37,6 +37,10 @@ public record ProcessorDeclaration(
         && result.includes(other.result);
   }
 
+  ProcessorDeclaration withRetired(boolean isNowRetired) {
+    return new ProcessorDeclaration(name, version, arguments, result, isNowRetired);
+  }
+
   boolean hasSameName(ProcessorDeclaration other) {
     return name.equals(other.name) && version == other.version;
   }

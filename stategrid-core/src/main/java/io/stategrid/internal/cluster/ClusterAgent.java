@@ -3,7 +3,7 @@ package io.stategrid.internal.cluster;
 import io.stategrid.ClusterStatus;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
-import io.stategrid.internal.catalog.Catalog;
+import io.stategrid.MemberProblem;
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.cluster.ControlChannel.Message;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
@@ -21,6 +21,7 @@ import io.stategrid.internal.storage.DurableRegister;
 import io.stategrid.internal.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
@@ -49,6 +50,7 @@ public final class ClusterAgent {
   private final Discovery discovery;
   private final Departure departure;
   private final LocalView view;
+  private final Admission admission;
   private final ReportCache reportCache;
   private final PauseMeter pauseMeter = new PauseMeter();
   private final OperatorRequests operatorRequests = new OperatorRequests();
@@ -86,6 +88,7 @@ public final class ClusterAgent {
     seeds = new SeedList(config, resolver);
     reportCache = new ReportCache(config.getPartitionCount());
     view = new LocalView(config, self, transport, dataPlane);
+    admission = new Admission(config, memberId, dataPlane.findStoredTableIds());
     departure = new Departure(self, config.getLeaveTimeout().toNanos());
     disseminator = new StateDisseminator(channel, self.toVoter());
     heartbeats =
@@ -97,6 +100,7 @@ public final class ClusterAgent {
             channel,
             new ReportCollector(dataPlane, reportCache),
             pauseMeter,
+            admission,
             this::coordinateHeartbeat);
     try {
       register =
@@ -155,6 +159,7 @@ public final class ClusterAgent {
       return;
     }
     pollRequests();
+    pollRefusal();
     if (view.isRefused()) {
       return;
     }
@@ -220,7 +225,13 @@ public final class ClusterAgent {
 
   /** Returns what this member's join is waiting for. */
   public String describeJoinProgress() {
-    return view.describeJoinProgress();
+    String obstacle = admission.describeObstacle();
+    return view.describeJoinProgress() + (obstacle == null ? "" : "; " + obstacle);
+  }
+
+  /** Passes this member's current problems to {@code consumer}. */
+  public void collectProblems(Consumer<MemberProblem> consumer) {
+    admission.collectProblems(consumer);
   }
 
   /** Returns this member's view of the cluster. */
@@ -256,6 +267,7 @@ public final class ClusterAgent {
     ClusterState state = record.state();
     channel.setClusterId(record.clusterId());
     view.checkSettings(state.assignments().size(), state.requiredBackups(), "the data directory");
+    admission.onState(state, activeNs);
     heartbeats.setState(state, accepted.getAllVoters(), register.getCommittedVersion());
     if (register.getCommitted() != null) {
       disseminator.setLatest(accepted);
@@ -278,6 +290,15 @@ public final class ClusterAgent {
       register.stop();
       coordinator = null;
       exitDeadlineNs = activeNs + STOP_MARKER_TIMEOUT_NS;
+    }
+  }
+
+  private void pollRefusal() {
+    Proposal accepted = register.getAccepted();
+    String refusal =
+        admission.pollRefusal(accepted != null && accepted.hasNode(self.nodeId()), activeNs);
+    if (refusal != null) {
+      view.refuseJoin(refusal);
     }
   }
 
@@ -312,6 +333,7 @@ public final class ClusterAgent {
               register,
               channel,
               detector,
+              new CatalogPlanner(self.memberId(), this::sendAdmissionNotice),
               record == null ? List.of() : record.partitionWeights());
     }
     return coordinator;
@@ -331,7 +353,9 @@ public final class ClusterAgent {
       }
       case HEARTBEAT, FORWARDED_HEARTBEAT ->
           discovery.onHeartbeat(
-              message, Heartbeat.read(body, reportCache, Catalog.EMPTY), activeNs);
+              message,
+              Heartbeat.read(body, reportCache, admission.getRequest().declarations()),
+              activeNs);
       case HEARTBEAT_REPLY ->
           discovery.onHeartbeatReply(message.clusterId(), HeartbeatReply.read(body), activeNs);
       case PROBE -> heartbeats.sendUrgently();
@@ -343,6 +367,12 @@ public final class ClusterAgent {
       case STATE_DELEGATION -> {
         if (isOwnCluster) {
           disseminator.addDelegation(Delegation.read(body));
+        }
+      }
+      case ADMISSION_NOTICE -> admission.onNotice(AdmissionNotice.read(body), activeNs);
+      case CATALOG_REQUEST -> {
+        if (isOwnCluster) {
+          onCatalogRequest(CatalogRequest.read(body));
         }
       }
       case OPERATOR_REQUEST -> onOperatorRequest(OperatorMessages.Request.read(body));
@@ -391,6 +421,23 @@ public final class ClusterAgent {
     }
   }
 
+  private void sendAdmissionNotice(Member receiver, AdmissionNotice notice) {
+    if (receiver.memberId() == self.memberId()) {
+      admission.onNotice(notice, activeNs);
+    } else {
+      channel.send(receiver.address(), MessageType.ADMISSION_NOTICE, notice::write);
+    }
+  }
+
+  private void onCatalogRequest(CatalogRequest request) {
+    Voter leader = heartbeats.getCoordinator(activeNs);
+    if (register.isLeader()) {
+      getCoordinator().onCatalogRequest(request, activeNs);
+    } else if (leader != null && !request.isForwarded()) {
+      channel.send(leader.address(), MessageType.CATALOG_REQUEST, request.toForwarded()::write);
+    }
+  }
+
   private void onOperatorRequest(OperatorMessages.Request request) {
     InetSocketAddress address = transport.getSourceAddress();
     operatorRequests.addCommand(request.command());
@@ -424,6 +471,7 @@ public final class ClusterAgent {
         disseminator.setLatest(proposal);
       }
       heartbeats.setState(record.state(), proposal.getAllVoters(), proposal.ballot().version());
+      admission.onState(record.state(), activeNs);
       departure.onCommitted(record, proposal, activeNs);
       if (view.deliverState()) {
         stateChangeNs = activeNs;

@@ -39,6 +39,7 @@ final class ClusterPlanner {
   private final long localMemberId;
   private final int initialHostCount;
   private final FailureDetector detector;
+  private final CatalogPlanner catalogPlanner;
   private final PlacementTracker placement;
   private final Map<Long, Long> handoffEndTimesNs = new HashMap<>();
   private final int[] newestEpochs;
@@ -54,9 +55,11 @@ final class ClusterPlanner {
       int initialHostCount,
       int ownersPerHost,
       FailureDetector detector,
+      CatalogPlanner catalogPlanner,
       List<Integer> partitionWeights) {
     this.localMemberId = localMemberId;
     this.detector = detector;
+    this.catalogPlanner = catalogPlanner;
     this.initialHostCount = initialHostCount;
     placement =
         new PlacementTracker(
@@ -72,7 +75,9 @@ final class ClusterPlanner {
     if (committed.isStopping() && !isRestarted) {
       return new Plan(planStop(record, nowNs), voters, true, 0, false, List.of());
     }
-    ClusterState state = MembershipPlanner.planMembers(committed, voters, detector);
+    ClusterState state =
+        OwnerEligibility.planOwnership(
+            committed, MembershipPlanner.planMembers(committed, voters, detector, catalogPlanner));
     updateRestartWait(state, isRestarted, nowNs);
     ReportIndex reports = new ReportIndex(state, detector);
     placement.updateTargets(state, voters, detector, reports);

@@ -126,6 +126,11 @@ public final class ClusterState {
             catalog);
   }
 
+  ClusterState withMembers(List<Member> newMembers) {
+    return new ClusterState(
+        version, requiredBackups, isStopping, nextCallerId, newMembers, assignments, catalog);
+  }
+
   /** Returns whether everything but the version is equal. */
   boolean hasSameContent(ClusterState other) {
     return requiredBackups == other.requiredBackups

@@ -43,7 +43,9 @@ final class ControlChannel {
     CREATION_REQUEST,
     CREATION_REPLY,
     CREATION_QUERY,
-    SEED_REPORT
+    SEED_REPORT,
+    ADMISSION_NOTICE,
+    CATALOG_REQUEST
   }
 
   /** A complete message; {@code body} is positioned after the header. */

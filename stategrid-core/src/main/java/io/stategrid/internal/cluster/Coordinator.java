@@ -36,6 +36,7 @@ final class Coordinator {
   private final ControlChannel channel;
   private final long term;
   private final FailureDetector detector;
+  private final CatalogPlanner catalogPlanner;
   private final ClusterPlanner planner;
   private long plannedVersion;
   private long lastPlanNs = -MIN_PLAN_GAP_NS;
@@ -50,8 +51,10 @@ final class Coordinator {
       ReplicatedRegister register,
       ControlChannel channel,
       FailureDetector detector,
+      CatalogPlanner catalogPlanner,
       List<Integer> partitionWeights) {
     this.detector = detector;
+    this.catalogPlanner = catalogPlanner;
     this.register = register;
     this.channel = channel;
     term = register.getTerm();
@@ -62,6 +65,7 @@ final class Coordinator {
             config.getInitialHostCount(),
             config.getOwnersPerHost(),
             detector,
+            catalogPlanner,
             partitionWeights);
   }
 
@@ -74,9 +78,13 @@ final class Coordinator {
       lastNonRoutineNs = nowNs;
     }
     if (detector.addHeartbeat(heartbeat, nowNs)) {
-      lastNewsNs = nowNs;
-      nextPlanNs = Math.min(nextPlanNs, lastPlanNs + MIN_PLAN_GAP_NS);
+      schedulePlan(nowNs);
     }
+  }
+
+  void onCatalogRequest(CatalogRequest request, long nowNs) {
+    catalogPlanner.setOperatorRequest(request);
+    schedulePlan(nowNs);
   }
 
   /**
@@ -119,6 +127,11 @@ final class Coordinator {
     return plan.failoverCount();
   }
 
+  private void schedulePlan(long nowNs) {
+    lastNewsNs = nowNs;
+    nextPlanNs = Math.min(nextPlanNs, lastPlanNs + MIN_PLAN_GAP_NS);
+  }
+
   private long getQuietIntervalNs(long nowNs) {
     return nowNs - Math.max(lastNewsNs, lastNonRoutineNs) > DORMANT_THRESHOLD_NS
         ? DORMANT_PLAN_INTERVAL_NS
@@ -135,6 +148,8 @@ final class Coordinator {
         return false;
       }
     }
-    return heartbeat.flags() == 0 && updatesPerSecond < LoadMonitor.HIGH_UPDATES_PER_SECOND;
+    return heartbeat.flags() == 0
+        && heartbeat.joinRequest() == null
+        && updatesPerSecond < LoadMonitor.HIGH_UPDATES_PER_SECOND;
   }
 }

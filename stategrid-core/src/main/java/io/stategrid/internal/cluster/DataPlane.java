@@ -1,9 +1,14 @@
 package io.stategrid.internal.cluster;
 
+import java.util.List;
+
 /** The part of a member that holds replicas and copies. Called on the agent thread. */
 public interface DataPlane {
   /** Delivers a committed state. Versions rise, and some may be skipped. */
   void onClusterState(ClusterState state);
+
+  /** Returns the ids of the application's tables of which the recovered replicas hold rows. */
+  List<Integer> findStoredTableIds();
 
   /** Adds every condition that holds now. Reports are level-triggered: repeat them on each call. */
   void collectReports(ReportSink sink);

@@ -106,6 +106,7 @@ final class FailureDetector {
         || wasSilent
         || previous == null
         || previous.flags() != heartbeat.flags()
+        || (previous.joinRequest() == null && heartbeat.joinRequest() != null)
         || previous.nextCallerId() != heartbeat.nextCallerId();
   }
 

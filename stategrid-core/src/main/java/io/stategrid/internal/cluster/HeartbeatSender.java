@@ -34,6 +34,7 @@ final class HeartbeatSender {
   private final ControlChannel channel;
   private final ReportCollector collector;
   private final PauseMeter pauseMeter;
+  private final Admission admission;
   private final Consumer<Heartbeat> localCoordinator;
   private List<Voter> voters = List.of();
   private @Nullable ClusterState state;
@@ -64,6 +65,7 @@ final class HeartbeatSender {
       ControlChannel channel,
       ReportCollector collector,
       PauseMeter pauseMeter,
+      Admission admission,
       Consumer<Heartbeat> localCoordinator) {
     this.self = self;
     this.channel = channel;
@@ -73,6 +75,7 @@ final class HeartbeatSender {
     requiredBackups = config.getRequiredBackups();
     this.collector = collector;
     this.pauseMeter = pauseMeter;
+    this.admission = admission;
     contactIndex = random.nextInt(Integer.MAX_VALUE);
   }
 
@@ -241,7 +244,7 @@ final class HeartbeatSender {
         pauseMeter.getLongestPauseNs(),
         flags | (needsState ? Heartbeat.NEEDS_STATE : 0),
         collector.collectReports(),
-        null);
+        isAdmitted() || getCoordinator(nowNs) == null ? null : admission.getRequest());
   }
 
   /** Retries back off with the coordinator's silence, so that a long outage causes no storm. */

@@ -14,26 +14,34 @@ import org.jspecify.annotations.Nullable;
 final class MembershipPlanner {
   private final ClusterState state;
   private final FailureDetector detector;
+  private final CatalogPlanner catalogPlanner;
   private final Map<Long, Member> membersByNodeId = new LinkedHashMap<>();
   private final Map<InetSocketAddress, Long> admittedNodeIdsByAddress = new HashMap<>();
   private int nextCallerId;
 
-  private MembershipPlanner(ClusterState state, FailureDetector detector) {
+  private MembershipPlanner(
+      ClusterState state, FailureDetector detector, CatalogPlanner catalogPlanner) {
     this.state = state;
     this.detector = detector;
-
+    this.catalogPlanner = catalogPlanner;
     nextCallerId = state.nextCallerId();
   }
 
-  /** Returns {@code state} with the next member list, and not stopping. */
+  /** Returns {@code state} with the next member list and catalog, and not stopping. */
   static ClusterState planMembers(
-      ClusterState state, List<Voter> voters, FailureDetector detector) {
-    MembershipPlanner planner = new MembershipPlanner(state, detector);
+      ClusterState state,
+      List<Voter> voters,
+      FailureDetector detector,
+      CatalogPlanner catalogPlanner) {
+    catalogPlanner.beginPlan(state, voters, detector);
+    MembershipPlanner planner = new MembershipPlanner(state, detector, catalogPlanner);
     state.members().forEach(member -> planner.putMember(planner.updateMember(member)));
     detector.getFreshHeartbeats().forEach(planner::admitSender);
     planner.removeUnusedMembers(voters);
     List<Member> members = List.copyOf(planner.membersByNodeId.values());
-    if (!state.isStopping() && members.equals(state.members())) {
+    if (!state.isStopping()
+        && members.equals(state.members())
+        && catalogPlanner.getCatalog().equals(state.catalog())) {
       return state;
     }
     return new ClusterState(
@@ -43,7 +51,7 @@ final class MembershipPlanner {
         planner.nextCallerId,
         members,
         state.assignments(),
-        state.catalog());
+        catalogPlanner.getCatalog());
   }
 
   private Member updateMember(Member member) {
@@ -77,7 +85,9 @@ final class MembershipPlanner {
     }
     Member onNode = membersByNodeId.get(sender.nodeId());
     Member atAddress = findMemberAt(sender.address());
-    if (isUnseenBy(heartbeat, onNode) || isUnseenBy(heartbeat, atAddress)) {
+    if (isUnseenBy(heartbeat, onNode)
+        || isUnseenBy(heartbeat, atAddress)
+        || !catalogPlanner.tryAddDeclarations(heartbeat)) {
       return;
     }
     if (atAddress != null) {

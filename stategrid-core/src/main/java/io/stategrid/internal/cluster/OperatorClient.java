@@ -3,6 +3,7 @@ package io.stategrid.internal.cluster;
 import static io.stategrid.internal.protocol.MessageType.FIRST_DATA_PLANE_TYPE;
 
 import io.stategrid.ClusterStatus;
+import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.cluster.ControlChannel.Message;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
 import io.stategrid.internal.cluster.OperatorMessages.Reply;
@@ -99,7 +100,8 @@ public final class OperatorClient {
               Stream.of(committed.voters(), committed.previousVoters())
                   .filter(voters -> !voters.isEmpty())
                   .map(voters -> voters.stream().map(Voter::memberId).toList())
-                  .toList());
+                  .toList(),
+              state.catalog());
     } else if (view == null) {
       view =
           new OperatorView(
@@ -108,7 +110,8 @@ public final class OperatorClient {
               0,
               0,
               false,
-              List.of());
+              List.of(),
+              Catalog.EMPTY);
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.stategrid.internal.cluster;
 
 import io.stategrid.ClusterStatus;
+import io.stategrid.internal.catalog.Catalog;
 import java.util.List;
 
 /**
@@ -16,7 +17,8 @@ public record OperatorView(
     long clusterId,
     long version,
     boolean isStopping,
-    List<List<Long>> voterGroups) {
+    List<List<Long>> voterGroups,
+    Catalog catalog) {
   /** Starts the unavailable reason of each partition that accepting the loss would open. */
   public static final String POSSIBLE_LOSS_PREFIX = "the log cannot be proven complete";
 

@@ -44,7 +44,14 @@ final class PlannerWarmUp {
     List<Voter> voters = List.of(members.getFirst().toVoter());
     FailureDetector detector = new FailureDetector(0, 0);
     ClusterPlanner planner =
-        new ClusterPlanner(1, PARTITION_COUNT, HOST_COUNT, 1, detector, List.of());
+        new ClusterPlanner(
+            1,
+            PARTITION_COUNT,
+            HOST_COUNT,
+            1,
+            detector,
+            new CatalogPlanner(1, (_, _) -> {}),
+            List.of());
     for (int step = 1; step <= STEP_COUNT; step++) {
       long failedId = step > 2 ? HOST_COUNT : 0;
       for (Member member : members) {

@@ -5,6 +5,7 @@ import io.stategrid.Limits;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
+import io.stategrid.internal.catalog.DeclarationGate;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowData;
@@ -48,6 +49,7 @@ final class Invocation implements ProcessorContext {
     }
   }
 
+  private final DeclarationGate declarations;
   private final Int2ObjectHashMap<RowPool> pools = new Int2ObjectHashMap<>();
   private final List<Slot> accessed = new ArrayList<>();
   private final @Nullable Slot[] buckets = new Slot[BUCKET_COUNT];
@@ -56,6 +58,10 @@ final class Invocation implements ProcessorContext {
   private long partitionTimeMs;
   private long wallTimeMs;
   private boolean isRejected;
+
+  Invocation(DeclarationGate declarations) {
+    this.declarations = declarations;
+  }
 
   void begin(RowSource source, long routingKey) {
     this.source = source;
@@ -162,6 +168,7 @@ final class Invocation implements ProcessorContext {
   private Slot getFreeSlot(Table<?> table) {
     RowPool pool = pools.get(table.getId());
     if (pool == null || (pool.table != table && pool.usedCount == 0)) {
+      declarations.requireRetained(table);
       pool = new RowPool(table);
       pools.put(table.getId(), pool);
     } else if (pool.table != table) {

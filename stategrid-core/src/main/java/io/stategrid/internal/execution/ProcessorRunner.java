@@ -67,7 +67,7 @@ public final class ProcessorRunner {
   private final MemberContext context;
   private final List<Registration<?, ?>> registrations = new ArrayList<>();
   private final Int2ObjectHashMap<Registration<?, ?>> registrationsById = new Int2ObjectHashMap<>();
-  private final Invocation invocation = new Invocation();
+  private final Invocation invocation;
   private final HotKeySampler hotKeys = new HotKeySampler();
 
   /** The id of the running processor, or 0; for a watchdog on another thread. */
@@ -78,6 +78,7 @@ public final class ProcessorRunner {
 
   public ProcessorRunner(MemberContext context) {
     this.context = context;
+    invocation = new Invocation(context.getDeclarationGate());
     for (Processor<?, ?> processor : context.getConfig().getProcessors()) {
       Registration<?, ?> registration = new Registration<>(processor);
       registrations.add(registration);

@@ -63,6 +63,7 @@ public final class ListenerAgent {
   /** Subscribes to one routing key of {@code table}, or else to all. Any thread may call this. */
   public <T> Subscription<T> subscribe(Table<T> table, OptionalLong routingKey, int bufferSize) {
     GuardedThread.checkCallingThread();
+    context.getDeclarationGate().requireDeclared(table);
     tableFilter.requireCopied(table);
     if (bufferSize < Subscription.MIN_BUFFER_SIZE || bufferSize > MAX_BUFFER_SIZE) {
       throw new IllegalArgumentException(

@@ -154,11 +154,13 @@ public final class EmbeddedGrid implements Grid {
 
   @Override
   public ScanResult scan(long routingKey, Table<?>... tables) {
+    node.requireDeclared(tables);
     return scanner.scan(getPartitionId(routingKey), OptionalLong.of(routingKey), tables);
   }
 
   @Override
   public ScanResult scanPartition(int partitionId, Table<?>... tables) {
+    node.requireDeclared(tables);
     return scanner.scan(partitionId, OptionalLong.empty(), tables);
   }
 

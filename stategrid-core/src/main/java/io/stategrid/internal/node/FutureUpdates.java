@@ -109,6 +109,7 @@ public final class FutureUpdates {
 
   /** Creates a write of {@code row}, which is a delete if the row does not exist. */
   public Update<Void> createWrite(long routingKey, Row<?> row) {
+    agent.requireDeclared(row);
     Update<Void> update = new Update<>(null);
     update.setWrite(routingKey, row, 0, new UnsafeBuffer());
     return update;

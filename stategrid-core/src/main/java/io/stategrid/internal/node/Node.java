@@ -10,6 +10,7 @@ import io.stategrid.internal.caller.GuardedThread;
 import io.stategrid.internal.caller.PooledSession;
 import io.stategrid.internal.caller.ReadForwarder;
 import io.stategrid.internal.caller.UpdateAgent;
+import io.stategrid.internal.catalog.DeclarationGate;
 import io.stategrid.internal.cluster.ClusterAgent;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.DataPlane;
@@ -38,11 +39,11 @@ import io.stategrid.internal.transfer.LogFollower;
 import io.stategrid.internal.transport.HostTransport;
 import io.stategrid.internal.transport.MessageHandler;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
-import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   private final HostTransport transport;
   private final AddressResolver resolver;
   private final MemberContext context;
+  private final DeclarationGate declarations;
   private final DataDirectory directory;
   private final MemoryPool rowMemory;
 
@@ -88,6 +90,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       transport = new HostTransport(config, memberId, platform);
       transport.setBroadcastExpander(framePacker);
       context = new MemberContext(memberId, config, platform.clock(), transport);
+      declarations = context.getDeclarationGate();
       LogMemory logMemory = new LogMemory(rowMemory);
       runner = new ProcessorRunner(context);
       conflation = new ConflationPolicy(context);
@@ -96,10 +99,6 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       partitions =
           new PartitionAgent(
               context, hostClocks, directory, rowMemory, logMemory, runner, conflation);
-      partitions.setRetentions(
-          config.getTables().stream()
-              .filter(table -> table.getRetention() != null)
-              .collect(Collectors.toMap(Table::getId, Table::getRetention)));
       localReader = new LocalReader(config, platform.clock());
       subscriber = new StreamSubscriber(context, new CopyMemory(rowMemory), localReader);
       updates = new UpdateAgent(context, subscriber, platform.capacities().requests());
@@ -119,6 +118,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               resolver,
               directory.getClusterRegister(),
               this);
+      context.addProblemSource(cluster::collectProblems);
     } catch (RuntimeException exception) {
       directory.close();
       rowMemory.close();
@@ -219,11 +219,13 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
 
   public ReadStatus tryRead(long routingKey, Row<?> row) {
     GuardedThread.checkCallingThread();
+    declarations.requireDeclared(row);
     return localReader.read(routingKey, row);
   }
 
   public ReadStatus tryRead(long routingKey, Row<?>[] rows) {
     GuardedThread.checkCallingThread();
+    declarations.requireDeclared(rows);
     return localReader.read(routingKey, rows);
   }
 
@@ -234,6 +236,12 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
 
   CompletableFuture<ReadStatus> forwardRead(long routingKey, Row<?>[] rows, Executor executor) {
     return forwarder.submit(routingKey, rows, executor);
+  }
+
+  void requireDeclared(Table<?>[] tables) {
+    for (Table<?> table : tables) {
+      declarations.requireDeclared(table);
+    }
   }
 
   public ListenerAgent getListenerAgent() {
@@ -260,11 +268,17 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   public void onClusterState(ClusterState state) {
     Member self = state.findMember(memberId);
     isAdmitted = self != null && self.hasCallerId();
+    declarations.updateCatalog(state.catalog());
     tickPolicy.setMembers(state.members());
     removedMembers.onClusterState(state, context.getNowNs());
     partitions.onClusterState(state);
     subscriber.onClusterState(state);
     updates.onClusterState(state);
+  }
+
+  @Override
+  public List<Integer> findStoredTableIds() {
+    return partitions.findStoredTableIds();
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.replication.BackupApplier;
 import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.replication.ReplicaState;
+import io.stategrid.internal.schema.Identifiers;
 import io.stategrid.internal.storage.DataDirectory;
 import io.stategrid.internal.storage.ReplicaStorage;
 import io.stategrid.internal.store.MemoryPool;
@@ -29,10 +30,8 @@ import io.stategrid.internal.time.Retentions;
 import io.stategrid.internal.transfer.FetchScheduler;
 import io.stategrid.internal.transfer.FetchServer;
 import io.stategrid.internal.transfer.LogFollower;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -112,6 +111,9 @@ public final class PartitionAgent {
 
   public void onClusterState(ClusterState newState) {
     boolean wasOwner = hasAssignment();
+    if (state == null || !state.catalog().equals(newState.catalog())) {
+      services.retentions().setRetentions(newState.catalog().getRetentions());
+    }
     state = newState;
     services.resultSender().onClusterState(newState);
 
@@ -141,11 +143,6 @@ public final class PartitionAgent {
       case MessageType.FETCH -> fetchServer.onFetch(memberId, partitionId, reader);
       default -> throw new MalformedMessageException("message type=" + type + " is unknown");
     }
-  }
-
-  /** Puts the cluster's retentions in force. No row expires before the first call. */
-  public void setRetentions(Map<Integer, Duration> retentionsByTableId) {
-    services.retentions().setRetentions(retentionsByTableId);
   }
 
   public LogFollower getFollower(int partitionId) {
@@ -210,6 +207,17 @@ public final class PartitionAgent {
         sink.addReport(ReportKind.SATURATED, partitionId, primary.getEpoch(), 0, permille);
       }
     }
+  }
+
+  /** Returns the ids of the application's tables of which the replicas hold rows. */
+  public List<Integer> findStoredTableIds() {
+    return Arrays.stream(partitions)
+        .flatMapToInt(partition -> partition.getReplica().getState().getRows().findTableIds())
+        .filter(tableId -> tableId >= Identifiers.FIRST_USER_ID)
+        .distinct()
+        .sorted()
+        .boxed()
+        .toList();
   }
 
   public int getPrimaryCount() {

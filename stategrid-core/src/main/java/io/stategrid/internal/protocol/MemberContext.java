@@ -2,6 +2,7 @@ package io.stategrid.internal.protocol;
 
 import io.stategrid.GridConfig;
 import io.stategrid.MemberProblem;
+import io.stategrid.internal.catalog.DeclarationGate;
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.config.TimingLimits;
@@ -21,6 +22,7 @@ public final class MemberContext {
   private final long memberId;
   private final GridConfig config;
   private final TableFilter tableFilter;
+  private final DeclarationGate declarationGate;
   private final Clock clock;
   private final Transport transport;
   private final MessageWriter writer;
@@ -37,6 +39,7 @@ public final class MemberContext {
     this.memberId = memberId;
     this.config = config;
     this.tableFilter = TableFilter.of(config);
+    this.declarationGate = new DeclarationGate(config);
     this.clock = clock;
     this.transport = transport;
     this.writer = new MessageWriter(transport);
@@ -97,6 +100,11 @@ public final class MemberContext {
 
   public TableFilter getTableFilter() {
     return tableFilter;
+  }
+
+  /** Returns the check of tables and processors against the catalog, which any thread may use. */
+  public DeclarationGate getDeclarationGate() {
+    return declarationGate;
   }
 
   public Transport getTransport() {

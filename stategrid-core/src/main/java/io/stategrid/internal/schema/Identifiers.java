@@ -1,6 +1,7 @@
 package io.stategrid.internal.schema;
 
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
@@ -32,6 +33,16 @@ public final class Identifiers {
           parameter + "=" + name + " must have 1 to 100 ASCII letters, digits, '_', '.' or '-'");
     }
     return name;
+  }
+
+  /** Returns {@code retention} if a table may have it. */
+  public static Duration checkRetention(String tableName, Duration retention) {
+    if (!retention.isPositive() || retention.toDays() > 3650) {
+      throw new IllegalArgumentException(
+          "retention=%s of table %s must be positive, at most 3650 days"
+              .formatted(retention, tableName));
+    }
+    return retention;
   }
 
   private static int computeId(String text) {

@@ -30,6 +30,7 @@ public final class RecordSchema<T> implements Schema<T> {
   private final RecordComponent[] components;
   private final List<FieldLayout<T, ?>> fields = new ArrayList<>();
   private final RecordLayout layout;
+  private final long fingerprint;
   private final int emptyLength;
   private final RecordCodec<T> codec;
 
@@ -41,6 +42,7 @@ public final class RecordSchema<T> implements Schema<T> {
     this.recordType = recordType;
     components = recordType.getRecordComponents();
     layout = new RecordLayout(Arrays.stream(components).map(ComponentLayout::of).toList());
+    fingerprint = Fingerprints.computeForLayout(layout);
     FieldLayout<T, ?> predecessor = null;
     int offset = 0;
     for (RecordComponent component : components) {
@@ -103,6 +105,10 @@ public final class RecordSchema<T> implements Schema<T> {
 
   RecordLayout getLayout() {
     return layout;
+  }
+
+  long getFingerprint() {
+    return fingerprint;
   }
 
   List<FieldLayout<T, ?>> getFields() {

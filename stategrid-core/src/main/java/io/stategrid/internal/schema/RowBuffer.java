@@ -8,11 +8,13 @@ import java.nio.charset.StandardCharsets;
 /** A {@link ValueBuffer} whose data also holds a table id, a key and a version. */
 public final class RowBuffer<T> extends ValueBuffer<T> implements Row<T> {
   private final Table<T> table;
+  private final long tableFingerprint;
 
   /** Creates an absent row with long key 0. */
   public RowBuffer(Table<T> table) {
     super(table.getSchema());
     this.table = table;
+    tableFingerprint = Fingerprints.computeForTable(table);
     getData().setTableId(table.getId());
     getData().setAbsent();
   }
@@ -22,6 +24,10 @@ public final class RowBuffer<T> extends ValueBuffer<T> implements Row<T> {
     for (Row<?> row : rows) {
       ((RowBuffer<?>) row).getData().invalidate();
     }
+  }
+
+  public long getTableFingerprint() {
+    return tableFingerprint;
   }
 
   @Override

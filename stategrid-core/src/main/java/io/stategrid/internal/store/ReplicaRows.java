@@ -1,6 +1,7 @@
 package io.stategrid.internal.store;
 
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
 /**
@@ -86,6 +87,14 @@ public final class ReplicaRows extends PartitionRows {
     return table == null
         ? 0
         : writer.getSweeper().sweepTable(table, maxVersion, slotBudget, expiryPolicy);
+  }
+
+  /** Returns the ids of the tables that have rows. */
+  public IntStream findTableIds() {
+    flushWrites();
+    return tables.getTables().stream()
+        .filter(table -> !table.isEmpty())
+        .mapToInt(RowTable::getTableId);
   }
 
   public long getRowCount() {

@@ -105,6 +105,18 @@ final class RowTable {
     }
   }
 
+  /** Returns whether the table has no row. Writer thread only. */
+  boolean isEmpty() {
+    for (int position = 0; position < END_POSITION; ) {
+      long segment = getSegment(position);
+      if (Segment.getRowCount(pool.getAddress(segment)) > 0) {
+        return false;
+      }
+      position = getRangeEnd(segment, position);
+    }
+    return true;
+  }
+
   /** Frees all memory. The caller has made the table unreachable for new reads. */
   void free() {
     invalidateReads();

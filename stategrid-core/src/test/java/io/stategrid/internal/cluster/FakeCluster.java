@@ -36,6 +36,7 @@ final class FakeCluster {
     Consumer<GridConfig.Builder> settings = _ -> {};
     long nodeId = random.nextLong();
     long memberId;
+    List<Integer> storedTableIds = List.of();
     byte[] savedValue;
     FakeDisk disk;
     FakeTransport transport;

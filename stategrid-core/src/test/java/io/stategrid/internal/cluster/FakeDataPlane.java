@@ -71,6 +71,11 @@ final class FakeDataPlane implements DataPlane {
   }
 
   @Override
+  public List<Integer> findStoredTableIds() {
+    return process.storedTableIds;
+  }
+
+  @Override
   public void collectReports(ReportSink sink) {
     for (Role role : roles.values()) {
       if (process.isStorageStalled) {

@@ -127,10 +127,10 @@ final class RestartTest {
     FakeCluster cluster = FakeCluster.startCluster(3, 1);
     Node client = cluster.addProcess(0);
     client.settings = builder -> builder.setOwnPartitions(false);
-    cluster.startAll();
+    client.start();
     long predecessorId = client.memberId;
-    client.agent.requestAcceptLoss(); // A new flag causes a heartbeat at once.
-    cluster.runFor(3);
+    // Its last heartbeat then still asks for admission.
+    cluster.waitUntil(() -> cluster.getState().findMember(predecessorId) != null, 100);
     client.kill();
     client.start();
     ClusterAgent agent = client.agent;

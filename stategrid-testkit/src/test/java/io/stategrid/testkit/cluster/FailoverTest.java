@@ -42,7 +42,9 @@ class FailoverTest {
 
   @BeforeEach
   void startCluster(@TempDir Path directory) {
-    cluster = TestCluster.start(directory, 3, builder -> builder.addProcessor(INCREMENT));
+    cluster =
+        TestCluster.start(
+            directory, 3, builder -> builder.addTable(COUNTS).addProcessor(INCREMENT));
   }
 
   @AfterEach

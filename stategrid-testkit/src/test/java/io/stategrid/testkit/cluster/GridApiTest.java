@@ -68,7 +68,16 @@ class GridApiTest {
   @BeforeAll
   void startCluster(@TempDir Path directory) {
     cluster =
-        TestCluster.start(directory, 3, b -> b.addProcessor(TRANSFER).addProcessor(reentrant));
+        TestCluster.start(
+            directory,
+            3,
+            b ->
+                b.addTable(ACCOUNTS)
+                    .addTable(PRIVATE_ACCOUNTS)
+                    .addTable(BLOBS)
+                    .addTable(PRIVATE_BLOBS)
+                    .addProcessor(TRANSFER)
+                    .addProcessor(reentrant));
   }
 
   @AfterAll

@@ -44,7 +44,11 @@ final class RollingDeployTest {
 
   @BeforeEach
   void startCluster(@TempDir Path directory) {
-    cluster = TestCluster.start(directory, HOST_COUNT, builder -> builder.addProcessor(ADD_V1));
+    cluster =
+        TestCluster.start(
+            directory,
+            HOST_COUNT,
+            builder -> builder.addTable(OLD_COUNTS).addTable(OTHER_COUNTS).addProcessor(ADD_V1));
   }
 
   @AfterEach

@@ -40,13 +40,23 @@ import org.junit.jupiter.api.io.TempDir;
 /** Subscriptions, scans and version tokens through the public API, on real threads and sockets. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class GridListenerTest {
+  private static final Table<Entry> REPLICAS_ONLY = Table.ofReplicasOnly("hidden", Entry.class);
   private static final int ROUTING_KEY_COUNT = 50;
 
   private TestCluster cluster;
 
   @BeforeEach
   void startCluster(@TempDir Path directory) {
-    cluster = TestCluster.start(directory, 3, builder -> builder.addProcessor(APPEND));
+    cluster =
+        TestCluster.start(
+            directory,
+            3,
+            builder ->
+                builder
+                    .addTable(ENTRIES)
+                    .addTable(TOTALS)
+                    .addTable(REPLICAS_ONLY)
+                    .addProcessor(APPEND));
   }
 
   @AfterEach
@@ -122,8 +132,7 @@ final class GridListenerTest {
   @Test
   void invalidCallsAndAClosedMemberFailAtOnce() {
     Grid grid = cluster.getMember(2);
-    Table<Entry> replicasOnly = Table.ofReplicasOnly("hidden", Entry.class);
-    assertThrows(IllegalArgumentException.class, () -> grid.scan(0, replicasOnly));
+    assertThrows(IllegalArgumentException.class, () -> grid.scan(0, REPLICAS_ONLY));
     assertThrows(IllegalArgumentException.class, () -> grid.scan(0, ENTRIES, ENTRIES));
     assertThrows(IllegalArgumentException.class, () -> grid.scanPartition(-1, ENTRIES));
     assertThrows(IllegalArgumentException.class, () -> collectRows(grid.scan(0, ENTRIES), TOTALS));

@@ -240,6 +240,8 @@ final class SimulatedListenerTest {
             seed,
             (process, builder) ->
                 builder
+                    .addTable(Ledger.ENTRIES)
+                    .addTable(Ledger.TOTALS)
                     .addProcessor(Ledger.APPEND)
                     .setReleaseDelay(RELEASE_DELAY)
                     .setDurability(durability)

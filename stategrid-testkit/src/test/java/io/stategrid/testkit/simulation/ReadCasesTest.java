@@ -149,8 +149,10 @@ class ReadCasesTest {
 
   @Test
   void copyThatLacksForwardedValueRefusesAlthoughItIsWithinMaxStaleness() {
+    Table<?> uncopied = Table.ofReplicasOnly("uncopied", CounterCluster.Counter.class);
     try (CounterCluster grid =
-        new CounterCluster(1, 4, config -> config.setMaxStaleness(Duration.ofMillis(500)))) {
+        new CounterCluster(
+            1, 4, config -> config.addTable(uncopied).setMaxStaleness(Duration.ofMillis(500)))) {
       SimulatedProcess reader = grid.getNonReplicas().getFirst();
       grid.assertIncrementReturns(reader, 1);
       CounterCluster.dropFrames(reader);
@@ -159,7 +161,7 @@ class ReadCasesTest {
       assertEquals(ReadStatus.PRESENT, reader.getClient().tryRead(KEY, newRow()));
 
       Row<CounterCluster.Counter> row = newRow();
-      Row<?> uncopiedRow = Table.ofReplicasOnly("uncopied", CounterCluster.Counter.class).newRow();
+      Row<?> uncopiedRow = uncopied.newRow();
       assertEquals(ReadStatus.PRESENT, reader.getClient().read(KEY, row, uncopiedRow));
       assertEquals(2, row.get().value());
 

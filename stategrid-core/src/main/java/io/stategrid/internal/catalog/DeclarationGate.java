@@ -1,0 +1,152 @@
+package io.stategrid.internal.catalog;
+
+import io.stategrid.GridConfig;
+import io.stategrid.Processor;
+import io.stategrid.Row;
+import io.stategrid.Table;
+import io.stategrid.internal.schema.Fingerprints;
+import io.stategrid.internal.schema.RowBuffer;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the {@link Table} and {@link Processor} objects that an application passes against the
+ * catalog. Admission checks only those of the {@link GridConfig}, and a call may use any others.
+ *
+ * <p>Any thread may call it. An object that has passed costs one lookup of its fingerprint, with no
+ * lock and no allocation.
+ */
+public final class DeclarationGate {
+  /** A catalog, and the fingerprints that have passed it. The set is copied on write. */
+  private record Snapshot(Catalog catalog, LongHashSet fingerprints) {}
+
+  private final GridConfig config;
+  private final Catalog ownDeclarations;
+  private final AtomicReference<Snapshot> snapshot = new AtomicReference<>();
+
+  /** Creates a gate that accepts the declarations of {@code config} until its admission. */
+  public DeclarationGate(GridConfig config) {
+    this.config = config;
+    ownDeclarations = Catalog.of(config);
+    replaceCatalog(ownDeclarations);
+  }
+
+  public Catalog getCatalog() {
+    return getSnapshot().catalog();
+  }
+
+  /** Makes later checks use {@code catalog}. Agent thread only. */
+  public void updateCatalog(Catalog catalog) {
+    if (!catalog.equals(getCatalog())) {
+      replaceCatalog(catalog);
+    }
+  }
+
+  /** Throws an IllegalArgumentException unless the catalog includes the table of {@code row}. */
+  public void requireDeclared(Row<?> row) {
+    if (!getSnapshot().fingerprints().contains(((RowBuffer<?>) row).getTableFingerprint())) {
+      requireDeclared(row.getTable());
+    }
+  }
+
+  public void requireDeclared(Row<?>[] rows) {
+    for (Row<?> row : rows) {
+      requireDeclared(row);
+    }
+  }
+
+  /** Throws an IllegalArgumentException unless the catalog includes {@code table}. */
+  public void requireDeclared(Table<?> table) {
+    String error = findError(table);
+    if (error != null) {
+      throw new IllegalArgumentException(error);
+    }
+  }
+
+  /**
+   * Checks a table that a processor uses, which also relies on its retention. That may be the
+   * registered one after an operator has changed it, but no longer one that was never declared.
+   */
+  public void requireRetained(Table<?> table) {
+    requireDeclared(table);
+    TableDeclaration used = TableDeclaration.of(table);
+    TableDeclaration registered = ownDeclarations.findTable(table.getId());
+    TableDeclaration known =
+        Objects.requireNonNull(
+            registered != null ? registered : getCatalog().findTable(table.getId()));
+    if (used.outlasts(known)) {
+      throw new IllegalArgumentException(
+          "the call uses %s, but the cluster keeps its rows for less time: %s"
+              .formatted(used, known));
+    }
+  }
+
+  /** Returns why the catalog does not allow calls of {@code processor}, or null. */
+  public @Nullable String findError(Processor<?, ?> processor) {
+    Snapshot current = getSnapshot();
+    long fingerprint = Fingerprints.computeForProcessor(processor);
+    if (current.fingerprints().contains(fingerprint)) {
+      return null;
+    }
+    ProcessorDeclaration used = ProcessorDeclaration.of(processor);
+    ProcessorDeclaration known = current.catalog().findProcessor(processor.getId());
+    if (known == null) {
+      return "processor " + used.formatName() + " is not registered by any member";
+    }
+    if (!known.includes(used)) {
+      return describeMismatch(used, known, "addProcessor");
+    }
+    if (known.isRetired()) {
+      return "processor %s is retired; 'stategrid catalog reinstate' reverses that"
+          .formatted(used.formatName());
+    }
+    addFingerprint(current, fingerprint);
+    return null;
+  }
+
+  private @Nullable String findError(Table<?> table) {
+    Snapshot current = getSnapshot();
+    long fingerprint = Fingerprints.computeForTable(table);
+    if (current.fingerprints().contains(fingerprint)) {
+      return null;
+    }
+    TableDeclaration used = TableDeclaration.of(table);
+    TableDeclaration known = current.catalog().findTable(table.getId());
+    if (known == null) {
+      return "table=%s is not declared: pass it to GridConfig.Builder.addTable. The declared tables are %s"
+          .formatted(
+              table, current.catalog().getTables().stream().map(TableDeclaration::name).toList());
+    }
+    if (!known.includes(used)) {
+      return describeMismatch(used, known, "addTable");
+    }
+    addFingerprint(current, fingerprint);
+    return null;
+  }
+
+  private Snapshot getSnapshot() {
+    return Objects.requireNonNull(snapshot.get());
+  }
+
+  /** Checks the registered objects in advance, so that their first use allocates nothing. */
+  private void replaceCatalog(Catalog catalog) {
+    snapshot.set(new Snapshot(catalog, new LongHashSet()));
+    config.getTables().forEach(this::findError);
+    config.getProcessors().forEach(this::findError);
+  }
+
+  /** If the snapshot has been replaced meanwhile, the next use repeats the check. */
+  private void addFingerprint(Snapshot current, long fingerprint) {
+    LongHashSet fingerprints = new LongHashSet(current.fingerprints().capacity());
+    current.fingerprints().forEachLong(fingerprints::add);
+    fingerprints.add(fingerprint);
+    snapshot.compareAndSet(current, new Snapshot(current.catalog(), fingerprints));
+  }
+
+  private static String describeMismatch(Object used, Object known, String methodName) {
+    return "the call uses %s, but the catalog has %s. Only appending is compatible, and GridConfig.Builder.%s declares it"
+        .formatted(used, known, methodName);
+  }
+}

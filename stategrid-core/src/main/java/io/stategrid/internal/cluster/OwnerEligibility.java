@@ -1,0 +1,109 @@
+package io.stategrid.internal.cluster;
+
+import io.stategrid.internal.catalog.Catalog;
+import io.stategrid.internal.catalog.ProcessorDeclaration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which members with {@code own_partitions} become owners (I17). A processor is callable
+ * only while every owner has it, so a member that lacks a <em>required</em> one is admitted as
+ * {@link Ownership#INELIGIBLE}. Of each processor, the newest version that all owners have and that
+ * is not retired is required.
+ *
+ * <p>Owners that are absent count while too few others are admitted to serve calls, so a cluster
+ * that restarts remembers its processors. A cluster with no owner left, or with no partition
+ * assigned, requires what at least half of its would-be owners have.
+ */
+final class OwnerEligibility {
+  private OwnerEligibility() {}
+
+  /** Returns {@code next} with the ownership of its new and its ineligible members decided. */
+  static ClusterState planOwnership(ClusterState committed, ClusterState next) {
+    Predicate<Member> isUndecided =
+        member ->
+            member.ownership() != Ownership.NONE
+                && member.hasCallerId()
+                && (!member.ownPartitions()
+                    || member.callerId() >= committed.nextCallerId()
+                    || isUnassigned(next));
+    if (next.members().stream().noneMatch(isUndecided)) {
+      return next;
+    }
+    boolean hasRemainingOwner =
+        next.members().stream().anyMatch(isUndecided.negate().and(Member::ownPartitions));
+    List<ProcessorDeclaration> required = findRequired(hasRemainingOwner ? committed : null, next);
+    return next.withMembers(
+        next.members().stream()
+            .map(member ->
+                isUndecided.test(member)
+                    ? member.withOwnership(
+                        findMissing(required, member).isEmpty()
+                            ? Ownership.OWNER
+                            : Ownership.INELIGIBLE)
+                    : member)
+            .toList());
+  }
+
+  /** Returns why {@code member} of {@code state} is ineligible, or null if it is not. */
+  static @Nullable String describeIneligibility(ClusterState state, Member member) {
+    if (member.ownership() != Ownership.INELIGIBLE) {
+      return null;
+    }
+    boolean hasOwner = state.members().stream().anyMatch(Member::ownPartitions);
+    List<String> names =
+        findMissing(findRequired(hasOwner ? state : null, state), member).stream()
+            .map(ProcessorDeclaration::formatName)
+            .toList();
+    return names.isEmpty()
+        ? null
+        : "it has own_partitions=true, but is not an owner because it lacks the processors %s. Register them, set own_partitions=false, or run 'stategrid catalog retire' if nobody calls them"
+            .formatted(names);
+  }
+
+  /** {@code owned} has the owners that set the requirement; it is null if there are none. */
+  private static List<ProcessorDeclaration> findRequired(
+      @Nullable ClusterState owned, ClusterState state) {
+    if (owned == null || isUnassigned(state)) {
+      List<Member> candidates =
+          state.members().stream()
+              .filter(member -> member.ownership() != Ownership.NONE && member.hasCallerId())
+              .toList();
+      return findNewest(state.catalog(), candidates, Math.ceilDiv(candidates.size(), 2));
+    }
+    List<Member> owners = owned.members().stream().filter(Member::ownPartitions).toList();
+    List<Member> admitted = owners.stream().filter(Member::hasCallerId).toList();
+    long admittedHostCount = admitted.stream().map(Member::hostName).distinct().count();
+    List<Member> counted = admittedHostCount > owned.requiredBackups() ? admitted : owners;
+    return findNewest(state.catalog(), counted, counted.size());
+  }
+
+  /** Returns each processor's newest version that at least {@code minCount} members have. */
+  private static List<ProcessorDeclaration> findNewest(
+      Catalog catalog, List<Member> members, int minCount) {
+    Map<String, ProcessorDeclaration> newestByName = new LinkedHashMap<>();
+    for (ProcessorDeclaration processor : catalog.getProcessors()) {
+      Integer id = processor.computeId();
+      if (!processor.isRetired()
+          && members.stream().filter(member -> member.processorIds().contains(id)).count()
+              >= minCount) {
+        newestByName.put(processor.name(), processor);
+      }
+    }
+    return List.copyOf(newestByName.values());
+  }
+
+  private static List<ProcessorDeclaration> findMissing(
+      List<ProcessorDeclaration> required, Member member) {
+    return required.stream()
+        .filter(processor -> !member.processorIds().contains(processor.computeId()))
+        .toList();
+  }
+
+  private static boolean isUnassigned(ClusterState state) {
+    return state.assignments().stream().allMatch(assignment -> assignment.getNewest() == null);
+  }
+}

@@ -44,6 +44,11 @@ public record MemberStatistics(
     return counters.getOrDefault("reads_refused", 0L);
   }
 
+  /** Returns the number of calls of {@link Grid#tryRead} that have returned {@code STALE}. */
+  public long getStaleReadCount() {
+    return counters.getOrDefault("reads_stale", 0L);
+  }
+
   /** Returns the number of calls of 10 ms or longer, for each processor that has had one. */
   public Map<String, Long> getSlowCallCounts() {
     Map<String, Long> counts = new TreeMap<>();

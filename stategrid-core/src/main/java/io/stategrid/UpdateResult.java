@@ -12,10 +12,20 @@ import org.jspecify.annotations.Nullable;
  */
 public record UpdateResult<R>(
     Outcome outcome, @Nullable R value, long version, @Nullable String error) {
-  /** Returns the value, or throws a {@link GridException} that names the outcome and the error. */
+  /**
+   * Returns the value of an applied update, which is null only for a put or a delete. After a
+   * rejection, use {@link #value}.
+   *
+   * @throws GridException unless the outcome is {@link Outcome#APPLIED}, or if the result of an
+   *     applied update could not be decoded. The message has the outcome and the error.
+   */
+  @SuppressWarnings("NullAway") // Null is the only value of Void.
   public R getValueOrThrow() {
-    if (value == null) {
-      throw new GridException("the update has no value: outcome=" + outcome + ", error=" + error);
+    if (outcome != Outcome.APPLIED || error != null) {
+      throw new GridException(
+          "the update has outcome="
+              + outcome
+              + (error == null ? ", value=" + value : ", error=" + error));
     }
     return value;
   }

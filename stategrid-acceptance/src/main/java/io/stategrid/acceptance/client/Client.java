@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
@@ -168,7 +169,8 @@ public final class Client {
       UpdateResult<Ledger.JournalPage> result =
           grid.update(Ledger.AUDIT, key, new Ledger.Id(sequence));
       if (result.outcome() == Outcome.APPLIED || result.outcome() == Outcome.REJECTED) {
-        ByteBuffer page = ByteBuffer.wrap(result.getValueOrThrow().entries());
+        ByteBuffer page =
+            ByteBuffer.wrap(Objects.requireNonNull(result.value(), result.error()).entries());
         if (!page.hasRemaining()) {
           return;
         }

@@ -53,12 +53,14 @@ public abstract class PendingUpdate implements Completion {
   /** Makes this a call of {@code processor}. */
   public final void setCall(
       Processor<?, ?> processor, long routingKey, Value<?> arguments, long correlationId) {
-    RowData data = ((ValueBuffer<?>) arguments).getData();
+    ValueBuffer<?> value = (ValueBuffer<?>) arguments;
     this.processor = processor;
     this.routingKey = routingKey;
     this.correlationId = correlationId;
-    setPayloadLength(data.isPresent() ? data.getValueLength() : 0);
-    System.arraycopy(data.getValueBytes(), 0, payload, 0, payloadLength);
+    long stamp = value.beginCopy();
+    setPayloadLength(value.getEncodedLength());
+    System.arraycopy(value.getData().getValueBytes(), 0, payload, 0, payloadLength);
+    value.endRead(stamp);
   }
 
   /**
@@ -66,15 +68,27 @@ public abstract class PendingUpdate implements Completion {
    */
   public final void setWrite(
       long routingKey, Row<?> row, long correlationId, UnsafeBuffer encoder) {
-    RowData data = ((RowBuffer<?>) row).getData();
+    RowBuffer<?> source = (RowBuffer<?>) row;
+    RowData data = source.getData();
     this.processor = null;
     this.routingKey = routingKey;
     this.correlationId = correlationId;
-    // exists() throws for the row of a refused read, which would otherwise become a delete.
-    setPayloadLength(
-        row.exists() ? RowRecord.getEncodedLength(data) : RowRecord.getEncodedKeyLength(data));
+    long stamp = source.beginCopy();
+    // This throws for the row of a refused read, which would otherwise become a delete.
+    int valueLength = source.getEncodedLength();
+    setPayloadLength(RowRecord.getEncodedKeyLength(data) + valueLength);
     encoder.wrap(payload);
     RowRecord.encode(data, encoder, 0);
+    source.endRead(stamp);
+  }
+
+  /** Lets the agent take this update from its queue. Returns false if it has been withdrawn. */
+  protected boolean tryTake() {
+    return true;
+  }
+
+  final void setCorrelationId(long correlationId) {
+    this.correlationId = correlationId;
   }
 
   /** Returns null for a put or delete. */
@@ -150,10 +164,20 @@ public abstract class PendingUpdate implements Completion {
 
   @Override
   public final <R> void copyResultTo(Value<R> target) {
-    if (!hasResult()) {
+    if (!hasResult || processor == null) {
       throw new GridException("the update has no result: outcome=" + outcome + ", " + getError());
     }
-    ((ValueBuffer<R>) target).getData().setValue(payload, payloadLength);
+    ValueBuffer<R> value = (ValueBuffer<R>) target;
+    Class<?> resultType = processor.getResultSchema().getRecordType();
+    if (value.getSchema().getRecordType() != resultType) {
+      throw new IllegalArgumentException(
+          "target has type=%s, but processor %s returns type=%s"
+              .formatted(
+                  value.getSchema().getRecordType().getName(),
+                  processor.getName(),
+                  resultType.getName()));
+    }
+    value.fill(payload, payloadLength);
   }
 
   @Override

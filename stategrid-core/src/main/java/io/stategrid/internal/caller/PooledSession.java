@@ -1,20 +1,38 @@
 package io.stategrid.internal.caller;
 
 import io.stategrid.CompletionHandler;
+import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.Row;
 import io.stategrid.UpdateSession;
 import io.stategrid.Value;
+import io.stategrid.internal.schema.HandleRing;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** An update session whose updates are preallocated, so that no queue of it can overflow. */
+/**
+ * An update session whose updates are preallocated, so that no queue of it can overflow. One thread
+ * at a time is inside it; any other gets back pressure, or no completions, instead of waiting.
+ */
 public final class PooledSession implements UpdateSession {
   private static final int MAX_IN_FLIGHT_LIMIT = 1 << 20;
+  private static final long NO_THREAD = 0;
 
   private final class SessionUpdate extends PendingUpdate {
+    final int index;
+
+    /** It has been submitted, and its handler has not been called yet. */
+    boolean isOutstanding;
+
+    SessionUpdate(int index) {
+      this.index = index;
+    }
+
     @Override
     protected void deliver() {
       completions.add(this);
@@ -23,15 +41,22 @@ public final class PooledSession implements UpdateSession {
 
   private final UpdateAgent agent;
   private final OneToOneConcurrentArrayQueue<PendingUpdate> completions;
+  private final SessionUpdate[] updates;
 
   /** A stack, so that a light load reuses a few updates that stay in the cache. */
-  private final PendingUpdate[] freeUpdates;
+  private final SessionUpdate[] freeUpdates;
 
+  private final HandleRing<CompletionHandle> handles;
   private final UnsafeBuffer encoder = new UnsafeBuffer();
   private final UpdateBatch completedBatch = new UpdateBatch();
   private final Consumer<PendingUpdate> batchAdder = completedBatch::add;
+  private final AtomicLong activeThreadId = new AtomicLong(NO_THREAD);
+
+  /** Replaces {@link #completions} once the member has failed. */
+  private @Nullable ArrayDeque<PendingUpdate> finalCompletions;
+
   private int freeCount;
-  private boolean isClosed;
+  private volatile boolean isClosed;
 
   public PooledSession(UpdateAgent agent, int maxInFlight) {
     if (maxInFlight < 1 || maxInFlight > MAX_IN_FLIGHT_LIMIT) {
@@ -40,53 +65,64 @@ public final class PooledSession implements UpdateSession {
     }
     this.agent = agent;
     completions = new OneToOneConcurrentArrayQueue<>(maxInFlight);
-    freeUpdates = new PendingUpdate[maxInFlight];
-    Arrays.setAll(freeUpdates, _ -> new SessionUpdate());
+    updates = new SessionUpdate[maxInFlight];
+    Arrays.setAll(updates, SessionUpdate::new);
+    freeUpdates = updates.clone();
     freeCount = maxInFlight;
+    handles = new HandleRing<>(() -> new CompletionHandle(updates));
   }
 
   @Override
   public <A> boolean trySubmit(
       Processor<A, ?> processor, long routingKey, Value<A> arguments, long correlationId) {
-    if (!hasCapacity()) {
+    boolean isNested = isActiveThread();
+    if (!tryBeginSubmission(isNested)) {
       return false;
     }
-    freeUpdates[freeCount - 1].setCall(processor, routingKey, arguments, correlationId);
-    return submitTopUpdate();
+    try {
+      freeUpdates[freeCount - 1].setCall(processor, routingKey, arguments, correlationId);
+      return submitTopUpdate();
+    } finally {
+      exit(isNested);
+    }
   }
 
   @Override
   public boolean tryPut(long routingKey, Row<?> row, long correlationId) {
     agent.requireDeclared(row);
-    if (!hasCapacity()) {
+    boolean isNested = isActiveThread();
+    if (!tryBeginSubmission(isNested)) {
       return false;
     }
-    freeUpdates[freeCount - 1].setWrite(routingKey, row, correlationId, encoder);
-    return submitTopUpdate();
+    try {
+      freeUpdates[freeCount - 1].setWrite(routingKey, row, correlationId, encoder);
+      return submitTopUpdate();
+    } finally {
+      exit(isNested);
+    }
   }
 
   @Override
   public int poll(CompletionHandler handler) {
-    int count = 0;
-    for (int limit = getInFlightCount(); count < limit; count++) {
-      if (completedBatch.isEmpty()) {
-        if (completions.drain(batchAdder, UpdateBatch.CAPACITY) == 0) {
-          break;
-        }
-        completedBatch.prefetch();
-      }
-      PendingUpdate update = completedBatch.remove();
-      try {
-        handler.onCompletion(update);
-      } finally {
-        freeUpdates[freeCount++] = update;
-      }
+    boolean isNested = isActiveThread();
+    if ((completions.isEmpty() && completedBatch.isEmpty() && !agent.isAbandoned())
+        || !tryEnter(isNested)) {
+      return 0;
     }
-    return count;
+    try {
+      int count = 0;
+      for (int limit = getInFlightCount(); count < limit && deliverNext(handler); ) {
+        count++;
+      }
+      return count;
+    } finally {
+      exit(isNested);
+    }
   }
 
   @Override
   public int getInFlightCount() {
+    var _ = activeThreadId.get(); // Makes another thread's calls visible.
     return freeUpdates.length - freeCount;
   }
 
@@ -95,19 +131,108 @@ public final class PooledSession implements UpdateSession {
     isClosed = true;
   }
 
-  private boolean hasCapacity() {
+  /** Returns whether the call comes from a handler of this session. */
+  private boolean isActiveThread() {
+    return activeThreadId.get() == Thread.currentThread().threadId();
+  }
+
+  private boolean tryEnter(boolean isNested) {
+    return isNested || activeThreadId.compareAndSet(NO_THREAD, Thread.currentThread().threadId());
+  }
+
+  private void exit(boolean isNested) {
+    if (!isNested) {
+      activeThreadId.setRelease(NO_THREAD);
+    }
+  }
+
+  private boolean tryBeginSubmission(boolean isNested) {
     GuardedThread.checkCallingThread();
     if (isClosed) {
       throw new IllegalStateException("the update session is closed");
     }
-    return freeCount > 0;
+    // A submitter that spins on a full session must not keep a poller out.
+    if (freeCount == 0 || !tryEnter(isNested)) {
+      return false;
+    }
+    if (freeCount == 0) {
+      exit(isNested);
+      return false;
+    }
+    return true;
   }
 
   private boolean submitTopUpdate() {
-    boolean isSubmitted = agent.trySubmit(freeUpdates[freeCount - 1]);
-    if (isSubmitted) {
-      freeCount--;
+    SessionUpdate update = freeUpdates[freeCount - 1];
+    if (agent.isAbandoned()) {
+      update.setFailure(Outcome.NOT_APPLIED, UpdateAgent.FAILURE_ERROR);
+      getFinalCompletions().add(update);
+    } else if (!agent.trySubmit(update)) {
+      return false;
     }
-    return isSubmitted;
+    update.isOutstanding = true;
+    freeCount--;
+    return true;
+  }
+
+  private boolean deliverNext(CompletionHandler handler) {
+    CompletionHandle handle = handles.lend();
+    SessionUpdate update = null;
+    try {
+      update = (SessionUpdate) removeCompletion();
+      if (update != null) {
+        update.isOutstanding = false;
+        handle.setIndex(update.index);
+        handler.onCompletion(handle);
+      }
+    } finally {
+      handle.revoke();
+      if (update != null) {
+        freeUpdates[freeCount++] = update;
+      }
+    }
+    return update != null;
+  }
+
+  private @Nullable PendingUpdate removeCompletion() {
+    return agent.isAbandoned() ? getFinalCompletions().poll() : removeDelivered();
+  }
+
+  private @Nullable PendingUpdate removeDelivered() {
+    if (completedBatch.isEmpty()) {
+      if (completions.drain(batchAdder, UpdateBatch.CAPACITY) == 0) {
+        return null;
+      }
+      completedBatch.prefetch();
+    }
+    return completedBatch.remove();
+  }
+
+  /**
+   * Ends the updates that the agent of a failed member still has. It may yet change them, so they
+   * are replaced. The method can be repeated after an {@link OutOfMemoryError}.
+   */
+  private ArrayDeque<PendingUpdate> getFinalCompletions() {
+    if (finalCompletions != null) {
+      return finalCompletions;
+    }
+    ArrayDeque<PendingUpdate> queue = new ArrayDeque<>(updates.length);
+    for (PendingUpdate update; (update = removeDelivered()) != null; ) {
+      queue.add(update);
+    }
+    boolean[] isDelivered = new boolean[updates.length];
+    queue.forEach(update -> isDelivered[((SessionUpdate) update).index] = true);
+    for (SessionUpdate update : updates) {
+      if (update.isOutstanding && !isDelivered[update.index]) {
+        SessionUpdate replacement = new SessionUpdate(update.index);
+        replacement.isOutstanding = true;
+        replacement.setCorrelationId(update.getCorrelationId());
+        replacement.setFailure(Outcome.UNKNOWN, UpdateAgent.FAILURE_ERROR);
+        updates[update.index] = replacement;
+        queue.add(replacement);
+      }
+    }
+    finalCompletions = queue;
+    return queue;
   }
 }

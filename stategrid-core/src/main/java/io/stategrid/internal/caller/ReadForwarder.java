@@ -23,7 +23,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -53,8 +52,7 @@ public final class ReadForwarder {
   private static final class PendingRead {
     final long routingKey;
     final Row<?>[] rows;
-    final Consumer<ReadStatus> onAnswer;
-    final Consumer<GridException> onError;
+    final CompletableFuture<ReadStatus> answer = new CompletableFuture<>();
     long readId;
     long startNs;
     long deadlineNs;
@@ -71,16 +69,10 @@ public final class ReadForwarder {
     /** The request or the answer does not fit one message. */
     boolean isOversized;
 
-    PendingRead(
-        long routingKey,
-        Row<?>[] rows,
-        Consumer<ReadStatus> onAnswer,
-        Consumer<GridException> onError) {
+    PendingRead(long routingKey, Row<?>[] rows) {
       this.routingKey = routingKey;
       this.rows = rows;
       isOversized = rows.length > MAX_ROW_COUNT;
-      this.onAnswer = onAnswer;
-      this.onError = onError;
     }
   }
 
@@ -122,10 +114,10 @@ public final class ReadForwarder {
   }
 
   /**
-   * Starts a read, from any thread. The future is completed through {@code executor}, unless the
-   * read is refused at once for exceeding the limit of reads in flight.
+   * Starts a read, from any thread. The agent writes to {@code rows} and completes the future,
+   * unless the read is refused at once for exceeding the limit of reads in flight.
    */
-  public CompletableFuture<ReadStatus> submit(long routingKey, Row<?>[] rows, Executor executor) {
+  public CompletableFuture<ReadStatus> submit(long routingKey, Row<?>[] rows) {
     if (rows.length == 0 || (rows.length > MAX_ROW_COUNT && !areCopied(rows))) {
       throw new IllegalArgumentException(
           "rowCount="
@@ -133,19 +125,19 @@ public final class ReadForwarder {
               + " of a read without a local copy must be between 1 and "
               + MAX_ROW_COUNT);
     }
-    CompletableFuture<ReadStatus> future = new CompletableFuture<>();
-    PendingRead read =
-        new PendingRead(
-            routingKey,
-            Arrays.copyOf(rows, rows.length, RowBuffer[].class),
-            status -> executor.execute(() -> future.complete(status)),
-            error -> executor.execute(() -> future.completeExceptionally(error)));
+    PendingRead read = new PendingRead(routingKey, rows);
     if (readCount.incrementAndGet() > maxReadCount || !submissions.offer(read)) {
       readCount.decrementAndGet();
-      refusedCount.increment();
-      future.complete(ReadStatus.UNAVAILABLE);
+      refuseRead(read.answer);
     }
-    return future;
+    return read.answer;
+  }
+
+  /** Ends a read as UNAVAILABLE, unless it has ended. Any thread may call this. */
+  public void refuseRead(CompletableFuture<ReadStatus> answer) {
+    if (answer.complete(ReadStatus.UNAVAILABLE)) {
+      refusedCount.increment();
+    }
   }
 
   /** Handles READ_RESULT. */
@@ -311,7 +303,7 @@ public final class ReadForwarder {
     if (read.isOversized) {
       readCount.decrementAndGet();
       RowBuffer.invalidateRows(read.rows);
-      read.onError.accept(
+      read.answer.completeExceptionally(
           new GridException(
               "the rows of one forwarded read exceed " + Transport.MAX_MESSAGE_LENGTH + " bytes"));
     } else if (Objects.requireNonNull(read.bounds).getLowNs(context.getNowNs())
@@ -345,10 +337,11 @@ public final class ReadForwarder {
   private void completeRead(PendingRead read, ReadStatus status) {
     readCount.decrementAndGet();
     if (status == ReadStatus.UNAVAILABLE) {
-      refusedCount.increment();
       RowBuffer.invalidateRows(read.rows);
+      refuseRead(read.answer);
+    } else {
+      read.answer.complete(status);
     }
-    read.onAnswer.accept(status);
   }
 
   private static RowData getData(Row<?> row) {

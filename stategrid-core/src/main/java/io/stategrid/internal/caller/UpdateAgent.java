@@ -20,6 +20,9 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /** Takes the updates of all threads of this process, and routes their results back. */
 public final class UpdateAgent {
+  /** The error of a call that ends because its member has failed. */
+  public static final String FAILURE_ERROR = "the member has failed";
+
   private final MemberContext context;
   private final int queueCapacity;
   private final int cycleBudgetBytes;
@@ -38,6 +41,7 @@ public final class UpdateAgent {
   private int memberCount;
   private int firstPartitionId;
   private boolean isClosing;
+  private volatile boolean isAbandoned;
 
   public UpdateAgent(
       MemberContext context, StreamSubscriber subscriber, Capacities.Requests capacities) {
@@ -165,8 +169,23 @@ public final class UpdateAgent {
     isClosing = true;
   }
 
-  /** Completes every update, now and from now on. */
+  /**
+   * Leaves it to the submitters to end their updates, because the member has failed: the agent may
+   * never run again, or may have stopped halfway through a change. Any thread may call this.
+   */
+  public void abandon() {
+    isAbandoned = true;
+  }
+
+  public boolean isAbandoned() {
+    return isAbandoned;
+  }
+
+  /** Completes every update, now and from now on, unless they have been abandoned. */
   public void close() {
+    if (isAbandoned) {
+      return;
+    }
     Arrays.stream(channels).forEach(RequestChannel::close);
     submissions.close();
   }
@@ -208,8 +227,10 @@ public final class UpdateAgent {
   }
 
   private void addUpdate(PendingUpdate update) {
-    if (isClosing) {
-      update.setFailure(Outcome.NOT_APPLIED, "the member is closing");
+    if (isClosing || !update.tryTake()) {
+      update.setFailure(
+          Outcome.NOT_APPLIED,
+          isClosing ? "the member is closing" : "the caller has stopped waiting");
       update.deliver();
       return;
     }

@@ -7,6 +7,7 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.internal.catalog.DeclarationGate;
 import io.stategrid.internal.log.LogEntry;
+import io.stategrid.internal.schema.HandleRing;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
@@ -29,6 +30,7 @@ final class Invocation implements ProcessorContext {
   /** A pooled row and its link in the hash chain of the rows that this call has accessed. */
   private static final class Slot {
     final RowBuffer<?> row;
+    final HandleRing<? extends RowBuffer<?>> handles;
     final RowPool pool;
     int bucket;
     @Nullable Slot next;
@@ -36,6 +38,7 @@ final class Invocation implements ProcessorContext {
     Slot(RowPool pool) {
       this.pool = pool;
       this.row = new RowBuffer<>(pool.table);
+      handles = row.createRowHandles(true);
     }
   }
 
@@ -75,6 +78,7 @@ final class Invocation implements ProcessorContext {
   void end() {
     for (int i = 0; i < accessed.size(); i++) {
       Slot slot = accessed.get(i);
+      slot.handles.getLastLent().revoke();
       buckets[slot.bucket] = null;
       slot.pool.usedCount = 0;
     }
@@ -189,7 +193,7 @@ final class Invocation implements ProcessorContext {
     int bucket = Hashing.hash(keyHash + table.getId(), BUCKET_COUNT - 1);
     for (Slot other = buckets[bucket]; other != null; other = other.next) {
       if (other.row.getData().hasSameKey(data)) {
-        return (Row<T>) other.row;
+        return (Row<T>) other.handles.getLastLent();
       }
     }
     if (accessed.size() == MAX_ROW_COUNT) {
@@ -197,11 +201,12 @@ final class Invocation implements ProcessorContext {
     }
     rows.readRow(routingKey, data);
     slot.row.resetModified();
+    Row<T> handle = (Row<T>) slot.handles.lend();
     slot.bucket = bucket;
     slot.next = buckets[bucket];
     buckets[bucket] = slot;
     slot.pool.usedCount++;
     accessed.add(slot);
-    return (Row<T>) slot.row;
+    return handle;
   }
 }

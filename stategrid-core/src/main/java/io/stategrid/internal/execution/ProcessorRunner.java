@@ -8,6 +8,7 @@ import io.stategrid.internal.log.EntryKind;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.schema.HandleRing;
 import io.stategrid.internal.schema.ValueBuffer;
 import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.internal.store.RowData;
@@ -44,23 +45,38 @@ public final class ProcessorRunner {
     final Processor<A, R> processor;
     final ValueBuffer<A> arguments;
     final ValueBuffer<R> result;
+    final HandleRing<ValueBuffer<A>> argumentHandles;
+    final HandleRing<ValueBuffer<R>> resultHandles;
+    final HandleRing<ContextHandle> contextHandles;
     final String name;
     final List<KeyPredictor> predictors = new ArrayList<>();
     int callsUntilSample;
     long slowCallCount;
     long nextWarningNs;
 
-    Registration(Processor<A, R> processor) {
+    Registration(Processor<A, R> processor, Invocation invocation) {
       this.processor = processor;
       arguments = new ValueBuffer<>(processor.getArgumentSchema());
       result = new ValueBuffer<>(processor.getResultSchema());
+      argumentHandles = arguments.createValueHandles();
+      resultHandles = result.createValueHandles();
+      contextHandles = new HandleRing<>(() -> new ContextHandle(invocation));
       name = processor.getName() + " version " + processor.getVersion();
     }
 
-    void call(Invocation invocation, DirectBuffer buffer, int offset, int length) {
+    void call(DirectBuffer buffer, int offset, int length) {
       arguments.getData().setValue(buffer, offset, length);
       result.getData().setValueLength(0);
-      processor.getFunction().process(invocation, arguments, result);
+      ContextHandle contextHandle = contextHandles.lend();
+      ValueBuffer<A> argumentHandle = argumentHandles.lend();
+      ValueBuffer<R> resultHandle = resultHandles.lend();
+      try {
+        processor.getFunction().process(contextHandle, argumentHandle, resultHandle);
+      } finally {
+        contextHandle.revoke();
+        argumentHandle.revoke();
+        resultHandle.revoke();
+      }
     }
   }
 
@@ -80,7 +96,7 @@ public final class ProcessorRunner {
     this.context = context;
     invocation = new Invocation(context.getDeclarationGate());
     for (Processor<?, ?> processor : context.getConfig().getProcessors()) {
-      Registration<?, ?> registration = new Registration<>(processor);
+      Registration<?, ?> registration = new Registration<>(processor, invocation);
       registrations.add(registration);
       registrationsById.put(processor.getId(), registration);
     }
@@ -145,7 +161,7 @@ public final class ProcessorRunner {
     invocation.begin(source, LogEntry.getRoutingKey(entry, 0));
     runningProcessorId.setOpaque(processorId);
     try {
-      registration.call(invocation, buffer, offset, length);
+      registration.call(buffer, offset, length);
       encodeEffects(registration.result.getData(), entry);
       if (registration.callsUntilSample-- == 0) {
         learnKeys(registration, buffer, offset, length);

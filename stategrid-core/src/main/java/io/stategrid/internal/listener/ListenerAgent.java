@@ -81,7 +81,7 @@ public final class ListenerAgent {
             partitionIds,
             BitUtil.findNextPositivePowerOfTwo(bufferSize));
     addClient(newChannels, channel);
-    return new SubscriptionReader<>(channel, localReader, table);
+    return new SubscriptionReader<>(channel, localReader, table, () -> isClosed);
   }
 
   /**
@@ -105,10 +105,14 @@ public final class ListenerAgent {
     }
   }
 
+  /** Ends every subscription, and every later wait. Any thread may call this. */
+  public void abandon() {
+    isClosed = true;
+  }
+
   /** Ends every subscription and wait, now and from now on. */
   public void close() {
-    isClosed = true;
-    writers.forEach(writer -> writer.getChannel().isClosed = true);
+    abandon();
     waits.forEach(VersionWait::cancel);
     cancelQueuedClients();
   }
@@ -126,9 +130,7 @@ public final class ListenerAgent {
   }
 
   private void cancelQueuedClients() {
-    for (SubscriptionChannel channel; (channel = newChannels.poll()) != null; ) {
-      channel.isClosed = true;
-    }
+    newChannels.clear();
     for (VersionWait wait; (wait = newWaits.poll()) != null; ) {
       wait.cancel();
     }

@@ -5,6 +5,7 @@ import io.stategrid.GridException;
 import io.stategrid.Subscription;
 import io.stategrid.Table;
 import io.stategrid.internal.listener.SubscriptionChannel.ScanStatus;
+import io.stategrid.internal.schema.HandleRing;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowRecord;
 import io.stategrid.internal.stream.CopyScan;
@@ -13,6 +14,8 @@ import io.stategrid.internal.stream.CopySnapshot.ReadPoint;
 import io.stategrid.internal.stream.LocalReader;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.MessageHandler;
@@ -28,7 +31,9 @@ final class SubscriptionReader<T> implements Subscription<T> {
   private final SubscriptionChannel channel;
   private final LocalReader localReader;
   private final Table<T> table;
+  private final BooleanSupplier isMemberClosed;
   private final RowBuffer<T> row;
+  private final HandleRing<RowBuffer<T>> rowHandles;
   private final MessageHandler messageHandler = this::onMessage;
 
   /** The snapshot of each partition whose changes are being delivered. */
@@ -37,22 +42,30 @@ final class SubscriptionReader<T> implements Subscription<T> {
   /** Not null during a poll. */
   private @Nullable ChangeListener<T> currentListener;
 
-  private boolean isClosed;
+  private final AtomicBoolean isPolling = new AtomicBoolean();
+  private volatile boolean hasAllSnapshots;
 
-  SubscriptionReader(SubscriptionChannel channel, LocalReader localReader, Table<T> table) {
+  SubscriptionReader(
+      SubscriptionChannel channel,
+      LocalReader localReader,
+      Table<T> table,
+      BooleanSupplier isMemberClosed) {
+    this.isMemberClosed = isMemberClosed;
     this.channel = channel;
     this.localReader = localReader;
     this.table = table;
     row = new RowBuffer<>(table);
+    rowHandles = row.createRowHandles(false);
   }
 
   @Override
   public int poll(ChangeListener<T> listener) {
-    if (isClosed || currentListener != null) {
+    boolean isClosed = channel.isClosed;
+    if (isClosed || !isPolling.compareAndSet(false, true)) {
       throw new IllegalStateException(
           "the subscription to table=" + table + (isClosed ? " is closed" : " is being polled"));
     }
-    boolean hasMemberClosed = channel.isClosed;
+    boolean hasMemberClosed = isMemberClosed.getAsBoolean();
     int count = -1;
     currentListener = listener;
     try {
@@ -62,6 +75,7 @@ final class SubscriptionReader<T> implements Subscription<T> {
       if (count < 0) {
         close();
       }
+      isPolling.setRelease(false);
     }
     if (hasMemberClosed && count == 0) {
       throw new GridException("the member has closed");
@@ -71,12 +85,11 @@ final class SubscriptionReader<T> implements Subscription<T> {
 
   @Override
   public boolean hasAllSnapshots() {
-    return readPoints.size() == channel.partitionIds.size();
+    return hasAllSnapshots;
   }
 
   @Override
   public void close() {
-    isClosed = true;
     channel.isClosed = true;
   }
 
@@ -87,7 +100,7 @@ final class SubscriptionReader<T> implements Subscription<T> {
   }
 
   private void onMessage(int type, DirectBuffer buffer, int offset, int length) {
-    if (isClosed) {
+    if (channel.isClosed) {
       return;
     }
     ChangeListener<T> listener = Objects.requireNonNull(currentListener);
@@ -97,6 +110,7 @@ final class SubscriptionReader<T> implements Subscription<T> {
     } else if (type == ChangeRecord.SNAPSHOT_TYPE) {
       deliverSnapshot(listener, partitionId);
     } else if (readPoints.remove(partitionId) != null) {
+      hasAllSnapshots = false;
       listener.onOverflow(partitionId);
     }
   }
@@ -107,6 +121,7 @@ final class SubscriptionReader<T> implements Subscription<T> {
     if (snapshot != null) {
       snapshot.forEachRow(table, listener::onSnapshotRow);
       readPoints.put(partitionId, snapshot.getReadPoint());
+      hasAllSnapshots = readPoints.size() == channel.partitionIds.size();
       listener.onSnapshotEnd(partitionId);
     }
     channel.scanStatus = snapshot == null ? ScanStatus.FAILED : ScanStatus.SUCCEEDED;
@@ -128,7 +143,12 @@ final class SubscriptionReader<T> implements Subscription<T> {
     for (int record = offset + ChangeRecord.HEADER_LENGTH; record < offset + length; ) {
       record = RowRecord.decode(buffer, record, row.getData());
       row.getData().setVersion(version);
-      listener.onChange(routingKey, row);
+      RowBuffer<T> handle = rowHandles.lend();
+      try {
+        listener.onChange(routingKey, handle);
+      } finally {
+        handle.revoke();
+      }
     }
   }
 }

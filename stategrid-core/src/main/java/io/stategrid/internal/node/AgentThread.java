@@ -1,15 +1,13 @@
 package io.stategrid.internal.node;
 
 import io.stategrid.GridException;
-import io.stategrid.TerminationCause;
 import io.stategrid.internal.caller.GuardedThread;
 import io.stategrid.internal.failure.FailureLatch;
+import io.stategrid.internal.node.CallTracker.Call;
 import io.stategrid.internal.platform.ThreadScheduling;
-import java.lang.System.Logger;
-import java.lang.System.Logger.Level;
+import java.lang.ref.Reference;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -17,102 +15,138 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Node} on its own thread, and lets other threads run tasks on it. */
 final class AgentThread {
-  private static final Logger LOGGER = System.getLogger(AgentThread.class.getName());
-  private static final long WATCHDOG_INTERVAL_MS = 250;
-  private static final long THREAD_RELEASE_INTERVAL_MS = 60_000;
-  private static final long LIVENESS_CHECK_INTERVAL_NS = 50_000_000;
+  /** More than closing a node allocates. */
+  private static final int CLOSE_HEAP_LENGTH = 2 << 20;
+
+  private static final long POLL_INTERVAL_NS = 2_000_000;
+  private static final long HEAP_RETRY_INTERVAL_NS = 100_000_000;
 
   private final Node node;
   private final CallbackExecutor callbacks;
+  private final CallTracker calls;
   private final FailureLatch failureLatch;
   private final IdlePolicy idlePolicy;
-  private final Thread thread;
   private final ConcurrentLinkedQueue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final AtomicLong cycleCount = new AtomicLong();
-  private volatile boolean isRunning = true;
+  private volatile boolean isStopRequested;
+  private volatile boolean isClosing;
+  private volatile boolean hasEnded;
 
-  AgentThread(Node node, CallbackExecutor callbacks, FailureLatch failureLatch) {
-    this.failureLatch = failureLatch;
-    this.callbacks = callbacks;
+  AgentThread(Node node, CallbackExecutor callbacks, CallTracker calls, FailureLatch failureLatch) {
     this.node = node;
+    this.callbacks = callbacks;
+    this.calls = calls;
+    this.failureLatch = failureLatch;
     idlePolicy = new IdlePolicy(node.getContext());
-    thread = new GuardedThread(ThreadScheduling.AGENT_THREAD_NAME, this::run);
   }
 
-  void start() {
-    callbacks.start();
+  /** Starts the thread, which unparks {@code watchdog} when it has ended. */
+  void start(Thread watchdog) {
+    Thread thread = new GuardedThread(ThreadScheduling.AGENT_THREAD_NAME, () -> run(watchdog));
+    thread.setUncaughtExceptionHandler(failureLatch);
     thread.start();
-    Thread.ofPlatform()
-        .name("stategrid-watchdog")
-        .daemon()
-        .uncaughtExceptionHandler(failureLatch)
-        .start(this::runWatchdog);
   }
 
   /**
    * Runs {@code task} between two duty cycles and returns its result.
    *
-   * @throws GridException if the member has stopped
+   * @param deadlineNs on the clock of {@link System#nanoTime}
+   * @throws GridException if the deadline passes, the thread is interrupted or the member stops.
+   *     The task may still run if it had been started.
    */
-  <T extends @Nullable Object> T call(Supplier<T> task) {
+  <T extends @Nullable Object> T call(Supplier<T> task, long deadlineNs) {
     GuardedThread.checkCallingThread();
     CompletableFuture<T> result = new CompletableFuture<>();
-    Thread caller = Thread.currentThread();
-    tasks.add(() -> {
-      result.complete(task.get());
-      LockSupport.unpark(caller);
-    });
-    while (!result.isDone() && thread.isAlive()) {
-      LockSupport.parkNanos(LIVENESS_CHECK_INTERVAL_NS);
-    }
-    if (!result.isDone()) {
-      throw new GridException("the member has closed", termination.handle((_, e) -> e).join());
-    }
-    return result.join();
-  }
-
-  boolean isAlive() {
-    return !termination.isDone();
-  }
-
-  /** Returns a future that completes, on another thread than the agent, once the node is closed. */
-  CompletableFuture<TerminationCause> getTermination() {
-    return termination.handleAsync(
-        (_, failure) -> {
-          if (failure != null) {
-            return TerminationCause.FAILED;
+    Runnable runner =
+        () -> {
+          try {
+            result.complete(task.get());
+          } catch (OutOfMemoryError error) { // A query is no reason to stop the member.
+            result.completeExceptionally(error);
           }
-          return node.getClusterAgent().hasStopped()
-              ? TerminationCause.CLUSTER_STOPPED
-              : TerminationCause.CLOSED;
+        };
+    tasks.add(runner);
+    return calls.await(
+        new Call<>(
+            result,
+            deadlineNs,
+            "the member's agent thread is blocked",
+            error -> {
+              tasks.remove(runner);
+              result.completeExceptionally(new GridException(error, failureLatch.getFailure()));
+            }));
+  }
+
+  /** Runs {@code task}, and throws as {@link #waitUntil} does. */
+  void execute(Runnable task, long deadlineNs) {
+    waitUntil(
+        () -> {
+          task.run();
+          return true;
         },
-        Thread.ofPlatform().name("stategrid-termination").daemon(false)::start);
+        deadlineNs);
   }
 
-  /** Closes the node and waits until that is done. */
-  void stop() {
-    isRunning = false;
-    termination.exceptionally(_ -> null).join();
+  /**
+   * Evaluates {@code condition} on the agent thread until it holds, or returns false at the
+   * deadline. It throws as {@link #call} does, but not for an agent that is only a little late.
+   */
+  boolean waitUntil(Supplier<Boolean> condition, long deadlineNs) {
+    while (!call(condition, deadlineNs + Watchdog.BLOCKED_THRESHOLD_NS)) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new GridException(CallTracker.INTERRUPT_ERROR);
+      }
+      if (System.nanoTime() - deadlineNs > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL_NS);
+    }
+    return true;
   }
 
-  private void run() {
-    try (node) {
+  /** Makes the thread close the node after its current duty cycle. */
+  void requestStop() {
+    isStopRequested = true;
+  }
+
+  boolean isStopRequested() {
+    return isStopRequested;
+  }
+
+  long getCycleCount() {
+    return cycleCount.getOpaque();
+  }
+
+  /** Returns whether the last duty cycle has ended. */
+  boolean isClosing() {
+    return isClosing;
+  }
+
+  /** Returns whether the node is closed, as far as that was possible. */
+  boolean hasEnded() {
+    return hasEnded;
+  }
+
+  private void run(Thread watchdog) {
+    try {
       ThreadScheduling.requestShortTimeSlice();
-      while (isRunning && !node.getClusterAgent().hasStopped()) {
-        Throwable failure = failureLatch.getFailure();
-        if (failure != null) {
-          throw failure;
-        }
+      while (!isStopRequested
+          && failureLatch.getFailure() == null
+          && !node.getClusterAgent().hasStopped()) {
         runDutyCycle();
       }
     } catch (Throwable failure) {
       // The application shares this process and keeps running. To the cluster, this is a crash.
-      LOGGER.log(Level.ERROR, "the member has stopped because of an internal error", failure);
-      termination.completeExceptionally(failure);
+      failureLatch.report(failure);
     }
-    callbacks.close();
-    termination.complete(null);
+    isClosing = true;
+    try {
+      closeNode();
+    } catch (Throwable failure) {
+      failureLatch.report(failure);
+    }
+    hasEnded = true;
+    LockSupport.unpark(watchdog);
   }
 
   private void runDutyCycle() {
@@ -128,28 +162,25 @@ final class AgentThread {
     idlePolicy.awaitNextCycle(startNs, node.getPollIntervalNs());
   }
 
-  /**
-   * Does what the agent cannot do itself: it names a processor that does not return, and has the
-   * extra callback threads released.
-   */
-  private void runWatchdog() {
-    long lastCycleCount = -1;
-    long reportedCycleCount = -1;
-    for (long iteration = 1; isAlive(); iteration++) {
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(WATCHDOG_INTERVAL_MS));
-      if (iteration % (THREAD_RELEASE_INTERVAL_MS / WATCHDOG_INTERVAL_MS) == 0) {
-        callbacks.releaseExtraThreads();
+  private void closeNode() {
+    var _ = Thread.interrupted();
+    if (failureLatch.getFailure() != null) {
+      node.abandonCalls();
+      awaitFreeHeap();
+    }
+    node.close();
+    callbacks.flush();
+  }
+
+  /** A close that failed halfway would keep the port and the data directory from a new member. */
+  private static void awaitFreeHeap() {
+    while (true) {
+      try {
+        Reference.reachabilityFence(new byte[CLOSE_HEAP_LENGTH]);
+        return;
+      } catch (OutOfMemoryError _) {
+        LockSupport.parkNanos(HEAP_RETRY_INTERVAL_NS);
       }
-      long count = cycleCount.getOpaque();
-      String name = node.getRunningProcessorName();
-      if (count == lastCycleCount && count != reportedCycleCount && name != null) {
-        reportedCycleCount = count;
-        LOGGER.log(
-            Level.ERROR,
-            "processor %s has blocked this member for over %d ms"
-                .formatted(name, WATCHDOG_INTERVAL_MS));
-      }
-      lastCycleCount = count;
     }
   }
 }

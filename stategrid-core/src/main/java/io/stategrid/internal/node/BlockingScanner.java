@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 
 /** Repeats a scan on the application's thread until the copy is fresh enough. Thread-safe. */
 final class BlockingScanner {
@@ -21,13 +20,13 @@ final class BlockingScanner {
   private final GridConfig config;
   private final TableFilter tableFilter;
   private final LocalReader reader;
-  private final BooleanSupplier isRunning;
+  private final CallTracker calls;
 
-  BlockingScanner(GridConfig config, LocalReader reader, BooleanSupplier isRunning) {
+  BlockingScanner(GridConfig config, LocalReader reader, CallTracker calls) {
     this.config = config;
     this.tableFilter = TableFilter.of(config);
     this.reader = reader;
-    this.isRunning = isRunning;
+    this.calls = calls;
   }
 
   ScanResult scan(int partitionId, OptionalLong routingKey, Table<?>[] tables) {
@@ -46,8 +45,12 @@ final class BlockingScanner {
     long deadlineNs = System.nanoTime() + config.getReadTimeout().toNanos();
     ScanResult result;
     while ((result = scan.tryFreshScan()) == null) {
-      if (!isRunning.getAsBoolean()) {
-        throw new GridException("the member has closed");
+      String error =
+          Thread.currentThread().isInterrupted()
+              ? CallTracker.INTERRUPT_ERROR
+              : calls.getStopError();
+      if (error != null) {
+        throw new GridException(error);
       }
       if (System.nanoTime() - deadlineNs > 0) {
         throw new GridException(

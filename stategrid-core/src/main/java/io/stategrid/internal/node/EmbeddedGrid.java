@@ -20,38 +20,48 @@ import io.stategrid.VersionToken;
 import io.stategrid.internal.caller.GuardedThread;
 import io.stategrid.internal.cluster.ClusterAgent;
 import io.stategrid.internal.failure.FailureLatch;
+import io.stategrid.internal.node.CallTracker.Call;
 import io.stategrid.internal.platform.Platform;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.internal.platform.StartupThread;
-import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link Grid} of an application: a {@link Node}, its thread, and the convenient API. */
 public final class EmbeddedGrid implements Grid {
-  private static final long POLL_INTERVAL_NS = 2_000_000;
-
   private final GridConfig config;
   private final Node node;
+  private final CallTracker calls;
   private final AgentThread agent;
+  private final Watchdog watchdog;
   private final FutureUpdates updates;
+  private final UpdateSubmitter submitter;
+  private final ForwardedReads forwardedReads;
   private final BlockingScanner scanner;
-  private final Object closeLock = new Object();
-  private final CallbackExecutor callbacks = new CallbackExecutor();
+  private final StatisticsReader statistics;
+  private final MemberCloser closer;
 
   private EmbeddedGrid(GridConfig config, Node node, FailureLatch failureLatch) {
     this.config = config;
     this.node = node;
-    agent = new AgentThread(node, callbacks, failureLatch);
-    scanner = new BlockingScanner(config, node.getLocalReader(), agent::isAlive);
-    updates = new FutureUpdates(node.getUpdateAgent(), callbacks, config.getUpdateTimeout());
+    CallbackExecutor callbacks = new CallbackExecutor(failureLatch);
+    calls = new CallTracker(callbacks);
+    agent = new AgentThread(node, callbacks, calls, failureLatch);
+    watchdog = new Watchdog(node, agent, callbacks, calls, failureLatch);
+    updates = new FutureUpdates(node.getUpdateAgent());
+    submitter = new UpdateSubmitter(calls, config.getUpdateTimeout());
+    forwardedReads = new ForwardedReads(node.getReadForwarder(), calls, config.getReadTimeout());
+    scanner = new BlockingScanner(config, node.getLocalReader(), calls);
+    statistics = new StatisticsReader(node, agent, calls, watchdog);
+    closer = new MemberCloser(node, agent, watchdog, failureLatch);
   }
 
   /** Implements {@link Grid#join}. */
   public static EmbeddedGrid join(GridConfig config) {
+    if (Thread.currentThread().isInterrupted()) {
+      throw createJoinError(config, CallTracker.INTERRUPT_ERROR, null);
+    }
     return join(config, Platforms.openNative(config));
   }
 
@@ -61,7 +71,7 @@ public final class EmbeddedGrid implements Grid {
     try {
       grid.awaitReady();
       return grid;
-    } catch (RuntimeException exception) {
+    } catch (RuntimeException | Error exception) {
       grid.halt();
       throw exception;
     }
@@ -76,7 +86,7 @@ public final class EmbeddedGrid implements Grid {
     Node node;
     try {
       node = new Node(config, platform);
-    } catch (RuntimeException exception) {
+    } catch (RuntimeException | Error exception) {
       platform.endpoint().close();
       platform.resolver().close();
       platform.rings().close();
@@ -84,18 +94,28 @@ public final class EmbeddedGrid implements Grid {
       throw exception;
     }
     EmbeddedGrid grid = new EmbeddedGrid(config, node, platform.failureLatch());
-    grid.agent.start();
+    grid.watchdog.startThreads();
     return grid;
   }
 
   /** Waits until every partition is readable, for at most the join timeout. */
   public void awaitReady() {
     ClusterAgent cluster = node.getClusterAgent();
-    boolean hasEnded =
-        waitUntil(() -> node.isReady() || cluster.getJoinError() != null, config.getJoinTimeout());
-    String error = agent.call(hasEnded ? cluster::getJoinError : this::describeJoinTimeout);
+    long deadlineNs = System.nanoTime() + config.getJoinTimeout().toNanos();
+    String error;
+    try {
+      boolean hasEnded =
+          agent.waitUntil(() -> node.isReady() || cluster.getJoinError() != null, deadlineNs);
+      error =
+          hasEnded
+              ? cluster.getJoinError()
+              : agent.call(
+                  this::describeJoinTimeout, System.nanoTime() + Watchdog.BLOCKED_THRESHOLD_NS);
+    } catch (GridException exception) {
+      throw createJoinError(config, exception.getMessage(), exception.getCause());
+    }
     if (error != null) {
-      throw new GridException("could not join cluster " + config.getClusterName() + ": " + error);
+      throw createJoinError(config, error, null);
     }
   }
 
@@ -105,7 +125,7 @@ public final class EmbeddedGrid implements Grid {
   }
 
   public boolean isRunning() {
-    return agent.isAlive();
+    return !watchdog.getTermination().isDone();
   }
 
   /** Returns whether this member can never join, so that {@link #awaitReady} fails for good. */
@@ -126,30 +146,25 @@ public final class EmbeddedGrid implements Grid {
   @Override
   public ReadStatus read(long routingKey, Row<?>... rows) {
     ReadStatus status = node.tryRead(routingKey, rows);
-    try {
-      // No callback can be attached to this future, so the agent may complete it.
-      return status == ReadStatus.STALE ? node.forwardRead(routingKey, rows).join() : status;
-    } catch (CompletionException exception) {
-      throw exception.getCause() instanceof GridException cause ? cause : exception;
-    }
+    return status == ReadStatus.STALE ? forwardedReads.read(routingKey, rows) : status;
   }
 
   @Override
   public CompletableFuture<ReadStatus> readAsync(long routingKey, Row<?>... rows) {
     ReadStatus status = node.tryRead(routingKey, rows);
     return status == ReadStatus.STALE
-        ? node.forwardRead(routingKey, rows, callbacks)
+        ? forwardedReads.readAsync(routingKey, rows)
         : CompletableFuture.completedFuture(status);
   }
 
   @Override
   public ReadStatus tryRead(long routingKey, Row<?> row) {
-    return node.tryRead(routingKey, row);
+    return node.countIfStale(node.tryRead(routingKey, row));
   }
 
   @Override
   public ReadStatus tryRead(long routingKey, Row<?>[] rows) {
-    return node.tryRead(routingKey, rows);
+    return node.countIfStale(node.tryRead(routingKey, rows));
   }
 
   @Override
@@ -184,7 +199,10 @@ public final class EmbeddedGrid implements Grid {
   @Override
   public boolean awaitVersion(VersionToken token) {
     GuardedThread.checkCallingThread();
-    return node.getListenerAgent().awaitVersion(token).join();
+    long deadlineNs = System.nanoTime() + config.getReadTimeout().toNanos();
+    CompletableFuture<Boolean> answer = node.getListenerAgent().awaitVersion(token);
+    return calls.await(
+        new Call<>(answer, deadlineNs, "read_timeout has passed", _ -> answer.complete(false)));
   }
 
   @Override
@@ -194,57 +212,57 @@ public final class EmbeddedGrid implements Grid {
 
   @Override
   public <A, R> UpdateResult<R> update(Processor<A, R> processor, long routingKey, A arguments) {
-    return updates.createCall(processor, routingKey, arguments).run();
+    return submitter.run(updates.createCall(processor, routingKey, arguments));
   }
 
   @Override
   public <A, R> CompletableFuture<UpdateResult<R>> updateAsync(
       Processor<A, R> processor, long routingKey, A arguments) {
-    return updates.createCall(processor, routingKey, arguments).start();
+    return submitter.start(updates.createCall(processor, routingKey, arguments));
   }
 
   @Override
   public <T> UpdateResult<Void> put(Table<T> table, long routingKey, long key, T value) {
-    return updates.createPut(routingKey, table.newRow().setKey(key), value).run();
+    return submitter.run(updates.createPut(routingKey, table.newRow().setKey(key), value));
   }
 
   @Override
   public <T> UpdateResult<Void> put(Table<T> table, long routingKey, String key, T value) {
-    return updates.createPut(routingKey, table.newRow().setKey(key), value).run();
+    return submitter.run(updates.createPut(routingKey, table.newRow().setKey(key), value));
   }
 
   @Override
   public <T> CompletableFuture<UpdateResult<Void>> putAsync(
       Table<T> table, long routingKey, long key, T value) {
-    return updates.createPut(routingKey, table.newRow().setKey(key), value).start();
+    return submitter.start(updates.createPut(routingKey, table.newRow().setKey(key), value));
   }
 
   @Override
   public <T> CompletableFuture<UpdateResult<Void>> putAsync(
       Table<T> table, long routingKey, String key, T value) {
-    return updates.createPut(routingKey, table.newRow().setKey(key), value).start();
+    return submitter.start(updates.createPut(routingKey, table.newRow().setKey(key), value));
   }
 
   @Override
   public UpdateResult<Void> delete(Table<?> table, long routingKey, long key) {
-    return updates.createWrite(routingKey, table.newRow().setKey(key)).run();
+    return submitter.run(updates.createWrite(routingKey, table.newRow().setKey(key)));
   }
 
   @Override
   public UpdateResult<Void> delete(Table<?> table, long routingKey, String key) {
-    return updates.createWrite(routingKey, table.newRow().setKey(key)).run();
+    return submitter.run(updates.createWrite(routingKey, table.newRow().setKey(key)));
   }
 
   @Override
   public CompletableFuture<UpdateResult<Void>> deleteAsync(
       Table<?> table, long routingKey, long key) {
-    return updates.createWrite(routingKey, table.newRow().setKey(key)).start();
+    return submitter.start(updates.createWrite(routingKey, table.newRow().setKey(key)));
   }
 
   @Override
   public CompletableFuture<UpdateResult<Void>> deleteAsync(
       Table<?> table, long routingKey, String key) {
-    return updates.createWrite(routingKey, table.newRow().setKey(key)).start();
+    return submitter.start(updates.createWrite(routingKey, table.newRow().setKey(key)));
   }
 
   @Override
@@ -264,63 +282,34 @@ public final class EmbeddedGrid implements Grid {
 
   @Override
   public MemberStatistics getStatistics() {
-    return agent.call(node::getStatistics);
+    return statistics.getStatistics();
   }
 
   @Override
   public CompletableFuture<TerminationCause> getTermination() {
-    return agent.getTermination();
+    return watchdog.getTermination().createFuture();
   }
 
   @Override
   public void close() {
     GuardedThread.checkCallingThread();
-    synchronized (closeLock) {
-      try {
-        if (agent.isAlive()) {
-          leaveCluster();
-        }
-      } catch (GridException exception) {
-        // A cluster stop closes the node, also while it is leaving.
-        if (!node.getClusterAgent().hasStopped()) {
-          throw exception;
-        }
-      } finally {
-        halt();
-      }
-    }
+    closer.close();
   }
 
   /** Stops at once and hands nothing over. To the cluster, this is a crash. */
   public void halt() {
-    agent.stop();
+    watchdog.stopMember();
   }
 
-  /** Lets the updates in flight finish, and then hands over the replicas and the voter role. */
-  private void leaveCluster() {
-    ClusterAgent cluster = node.getClusterAgent();
-    agent.call(() -> {
-      node.getUpdateAgent().refuseNewUpdates();
-      return true;
-    });
-    waitUntil(node::hasNoPendingUpdates, config.getLeaveTimeout());
-    agent.call(() -> {
-      cluster.requestLeave();
-      return true;
-    });
-    waitUntil(() -> cluster.hasLeft() || cluster.hasStopped(), config.getLeaveTimeout());
-  }
-
-  /** Evaluates {@code condition} on the agent thread until it holds or the timeout passes. */
-  private boolean waitUntil(Supplier<Boolean> condition, Duration timeout) {
-    long deadlineNs = System.nanoTime() + timeout.toNanos();
-    while (!agent.call(condition)) {
-      if (System.nanoTime() - deadlineNs > 0) {
-        return false;
-      }
-      LockSupport.parkNanos(POLL_INTERVAL_NS);
-    }
-    return true;
+  private static GridException createJoinError(
+      GridConfig config, @Nullable String error, @Nullable Throwable cause) {
+    return new GridException(
+        "could not join cluster "
+            + config.getClusterName()
+            + ": "
+            + error
+            + (cause == null ? "" : ": " + cause),
+        cause);
   }
 
   private String describeJoinTimeout() {

@@ -6,69 +6,56 @@ import io.stategrid.Row;
 import io.stategrid.Schema;
 import io.stategrid.UpdateResult;
 import io.stategrid.Value;
-import io.stategrid.internal.caller.GuardedThread;
 import io.stategrid.internal.caller.PendingUpdate;
 import io.stategrid.internal.caller.UpdateAgent;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Submits the updates of the convenient API: blocking ones, and those that return a future. */
+/** Creates the updates of the convenient API, each of which has a future. */
 public final class FutureUpdates {
-  /** Above this, a submission waits. It leaves room in the agent's queue for sessions. */
-  private static final int MAX_IN_FLIGHT = 16_384;
 
-  private static final long QUEUE_RETRY_NS = 100_000;
-
-  /** An update that is ready for one call of {@link #run} or {@link #start}. */
-  public final class Update<R> extends PendingUpdate {
+  /** An update for one submission. Its arguments have been copied. */
+  public final class Update<R> extends PendingUpdate implements Supplier<UpdateResult<R>> {
     private final @Nullable Schema<R> resultSchema;
+    private final CompletableFuture<Supplier<UpdateResult<R>>> answer = new CompletableFuture<>();
+
+    /** Set by the agent when it takes the update, or by a caller that withdraws it first. */
+    private final AtomicBoolean isClaimed = new AtomicBoolean();
+
     private Runnable onDelivery = () -> {};
 
     private Update(@Nullable Schema<R> resultSchema) {
       this.resultSchema = resultSchema;
     }
 
-    /** Submits the update and waits. The agent wakes this thread directly. */
-    UpdateResult<R> run() {
-      CompletableFuture<Update<R>> delivery = new CompletableFuture<>();
-      submit(() -> delivery.complete(this));
-      return delivery.join().decodeResult();
+    /**
+     * Queues the update, unless the queue is full. The agent runs {@code onDelivery} when it is
+     * done with it, also after {@link #abort}.
+     */
+    public boolean trySubmit(Runnable onDelivery) {
+      this.onDelivery = onDelivery;
+      return agent.trySubmit(this);
     }
 
-    public CompletableFuture<UpdateResult<R>> start() {
-      CompletableFuture<UpdateResult<R>> future = new CompletableFuture<>();
-      submit(() -> executor.execute(() -> future.complete(decodeResult())));
-      return future;
+    /** Returns a future of the undecoded result. The agent thread completes it. */
+    public CompletableFuture<Supplier<UpdateResult<R>>> getAnswer() {
+      return answer;
     }
 
+    /** Ends the update without the agent. It is withdrawn if the agent has not taken it yet. */
+    void abort(String error) {
+      if (!answer.isDone()) {
+        Outcome outcome = isClaimed.getAndSet(true) ? Outcome.UNKNOWN : Outcome.NOT_APPLIED;
+        answer.complete(() -> new UpdateResult<>(outcome, null, 0, error));
+      }
+    }
+
+    /** Decodes the result that the agent has delivered. */
     @Override
-    protected void deliver() {
-      permits.release();
-      onDelivery.run();
-    }
-
-    private void submit(Runnable deliveryHandler) {
-      GuardedThread.checkCallingThread();
-      onDelivery = deliveryHandler;
-      if (!acquirePermit()) {
-        setFailure(
-            Outcome.NOT_APPLIED,
-            MAX_IN_FLIGHT + " updates stayed in flight until an interrupt or update_timeout");
-        onDelivery.run();
-        return;
-      }
-      while (!agent.trySubmit(this)) {
-        LockSupport.parkNanos(QUEUE_RETRY_NS); // The agent empties its queue in each duty cycle.
-      }
-    }
-
-    private UpdateResult<R> decodeResult() {
+    public UpdateResult<R> get() {
       if (resultSchema == null || !hasResult()) {
         return new UpdateResult<>(getOutcome(), null, getVersion(), getError());
       }
@@ -81,17 +68,23 @@ public final class FutureUpdates {
         return new UpdateResult<>(getOutcome(), null, getVersion(), error);
       }
     }
+
+    @Override
+    protected boolean tryTake() {
+      return !isClaimed.getAndSet(true);
+    }
+
+    @Override
+    protected void deliver() {
+      onDelivery.run();
+      answer.complete(this);
+    }
   }
 
   private final UpdateAgent agent;
-  private final Executor executor;
-  private final long timeoutNs;
-  private final Semaphore permits = new Semaphore(MAX_IN_FLIGHT);
 
-  public FutureUpdates(UpdateAgent agent, Executor executor, Duration timeout) {
+  public FutureUpdates(UpdateAgent agent) {
     this.agent = agent;
-    this.executor = executor;
-    this.timeoutNs = timeout.toNanos();
   }
 
   public <A, R> Update<R> createCall(Processor<A, R> processor, long routingKey, A arguments) {
@@ -113,14 +106,5 @@ public final class FutureUpdates {
     Update<Void> update = new Update<>(null);
     update.setWrite(routingKey, row, 0, new UnsafeBuffer());
     return update;
-  }
-
-  private boolean acquirePermit() {
-    try {
-      return permits.tryAcquire() || permits.tryAcquire(timeoutNs, TimeUnit.NANOSECONDS);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      return false;
-    }
   }
 }

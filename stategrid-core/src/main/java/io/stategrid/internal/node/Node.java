@@ -27,6 +27,7 @@ import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.Partitioner;
+import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.storage.DataDirectory;
 import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.MemoryPool;
@@ -42,8 +43,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
+import java.util.function.ObjLongConsumer;
+import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +79,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   private final MessageReader reader;
   private final FramePacker framePacker = new FramePacker();
   private final RemovedMembers removedMembers = new RemovedMembers();
+  private final LongAdder staleReadCount = new LongAdder();
   private boolean isAdmitted;
 
   /** Opens the data directory, recovers its replicas, and prepares to join. */
@@ -119,7 +123,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               directory.getClusterRegister(),
               this);
       context.addProblemSource(cluster::collectProblems);
-    } catch (RuntimeException exception) {
+    } catch (RuntimeException | Error exception) {
       directory.close();
       rowMemory.close();
       throw exception;
@@ -186,7 +190,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     cluster.collectCounters(counters::put);
     partitions.collectCounters(counters::put);
     runner.collectCounters(counters::put);
-    forwarder.collectCounters(counters::put);
+    collectReadCounters(counters::put);
     counters.put("tick_interval_us", tickPolicy.getIntervalNs() / 1000);
     int primaryCount = partitions.getPrimaryCount();
     long releaseDelayNs = primaryCount == 0 ? -1 : partitions.getReleaseDelayPolicy().getDelayNs();
@@ -220,22 +224,56 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   public ReadStatus tryRead(long routingKey, Row<?> row) {
     GuardedThread.checkCallingThread();
     declarations.requireDeclared(row);
-    return localReader.read(routingKey, row);
+    RowBuffer<?> target = (RowBuffer<?>) row;
+    ReadStatus status = ReadStatus.STALE;
+    target.beginReadInto();
+    try {
+      status = localReader.read(routingKey, row);
+    } finally {
+      target.endReadInto(status);
+    }
+    return status;
   }
 
   public ReadStatus tryRead(long routingKey, Row<?>[] rows) {
     GuardedThread.checkCallingThread();
     declarations.requireDeclared(rows);
-    return localReader.read(routingKey, rows);
+    ReadStatus status = ReadStatus.STALE;
+    RowBuffer.beginReadInto(rows);
+    try {
+      status = localReader.read(routingKey, rows);
+    } finally {
+      RowBuffer.endReadInto(rows, status);
+    }
+    return status;
+  }
+
+  /** Counts a status that the application receives from {@code tryRead}, and returns it. */
+  ReadStatus countIfStale(ReadStatus status) {
+    if (status == ReadStatus.STALE) {
+      staleReadCount.increment();
+    }
+    return status;
+  }
+
+  void collectReadCounters(ObjLongConsumer<String> consumer) {
+    consumer.accept("reads_stale", staleReadCount.sum());
+    forwarder.collectCounters(consumer);
+  }
+
+  /** Makes sessions and subscriptions end without the agent, because the member has failed. */
+  void abandonCalls() {
+    updates.abandon();
+    listeners.abandon();
   }
 
   /** Starts a forwarded read whose future is completed inside {@link #doWork}. */
   public CompletableFuture<ReadStatus> forwardRead(long routingKey, Row<?>[] rows) {
-    return forwardRead(routingKey, rows, Runnable::run);
+    return forwarder.submit(routingKey, rows);
   }
 
-  CompletableFuture<ReadStatus> forwardRead(long routingKey, Row<?>[] rows, Executor executor) {
-    return forwarder.submit(routingKey, rows, executor);
+  ReadForwarder getReadForwarder() {
+    return forwarder;
   }
 
   void requireDeclared(Table<?>[] tables) {
@@ -286,17 +324,21 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     partitions.collectReports(sink);
   }
 
-  /** Stops without handing anything over. Open updates and reads are completed. */
+  /**
+   * Stops without handing anything over. Open updates and reads are completed. A step that throws
+   * keeps no later one from running.
+   */
   @Override
   public void close() {
-    subscriber.close();
-    updates.close();
-    forwarder.close();
-    listeners.close();
-    transport.close();
-    resolver.close();
-    directory.close();
-    rowMemory.close();
+    CloseHelper.closeAll(
+        subscriber::close,
+        updates::close,
+        forwarder::close,
+        listeners::close,
+        transport::close,
+        resolver::close,
+        directory::close,
+        rowMemory);
   }
 
   @Override

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the component's name
  * @param kind the component's type
+ * @param index the component's index in its record
  * @param predecessor the nearest earlier variable-length component, or null
  * @param offset bytes from the end of {@code predecessor}, or else from the start of the value
  * @param enumConstants the constants by ordinal; empty for other kinds
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 record FieldLayout<T, E>(
     String name,
     FieldKind kind,
+    int index,
     @Nullable FieldLayout<T, ?> predecessor,
     int offset,
     List<E> enumConstants)
@@ -31,6 +33,11 @@ record FieldLayout<T, E>(
         BooleanField<T>,
         BytesField<T>,
         EnumField<T, E> {
+  /** Returns the bit that stands for this component in an {@link AccessGuard}. */
+  int getPart() {
+    return AccessGuard.READ_RESULT << (1 + index % (Integer.SIZE - 2));
+  }
+
   @Override
   public String getName() {
     return name;

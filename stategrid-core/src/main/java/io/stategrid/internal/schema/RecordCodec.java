@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Converts between a record and a {@link ValueBuffer}. Each direction is one composed method
+ * Converts between a record and a {@link FieldAccessor}. Each direction is one composed method
  * handle, which the JIT compiler turns into straight-line code without boxing.
  */
 final class RecordCodec<T> {
@@ -29,7 +29,7 @@ final class RecordCodec<T> {
         Arrays.stream(components).map(RecordComponent::getType).toArray(Class[]::new);
     MethodHandle[] readers = new MethodHandle[components.length];
     MethodHandle writers =
-        MethodHandles.empty(methodType(void.class, ValueBuffer.class, recordType));
+        MethodHandles.empty(methodType(void.class, FieldAccessor.class, recordType));
     try {
       RecordCodec.class.getModule().addReads(recordType.getModule());
       // foldArguments runs its second handle first, so the last component is added first.
@@ -45,17 +45,17 @@ final class RecordCodec<T> {
       decoder =
           MethodHandles.permuteArguments(
                   MethodHandles.filterArguments(constructor, 0, readers),
-                  methodType(recordType, ValueBuffer.class),
+                  methodType(recordType, FieldAccessor.class),
                   new int[components.length])
-              .asType(methodType(Object.class, ValueBuffer.class));
+              .asType(methodType(Object.class, FieldAccessor.class));
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("cannot access record=" + recordType.getName(), e);
     }
-    encoder = writers.asType(methodType(void.class, ValueBuffer.class, Object.class));
+    encoder = writers.asType(methodType(void.class, FieldAccessor.class, Object.class));
   }
 
   @SuppressWarnings("unchecked") // The decoder ends in the constructor of T.
-  T decode(ValueBuffer<T> source) {
+  T decode(FieldAccessor<T> source) {
     try {
       return (T) decoder.invokeExact(source);
     } catch (RuntimeException | Error e) {
@@ -65,7 +65,7 @@ final class RecordCodec<T> {
     }
   }
 
-  void encode(T record, ValueBuffer<T> target) {
+  void encode(T record, FieldAccessor<T> target) {
     try {
       encoder.invokeExact(target, record);
     } catch (RuntimeException | Error e) {
@@ -75,14 +75,14 @@ final class RecordCodec<T> {
     }
   }
 
-  /** Returns a handle of type {@code (ValueBuffer) componentType}. */
+  /** Returns a handle of type {@code (FieldAccessor) componentType}. */
   private static MethodHandle createReader(FieldLayout<?, ?> field, Class<?> componentType)
       throws IllegalAccessException {
     return MethodHandles.explicitCastArguments(
-        bindAccessor("get", 1, field), methodType(componentType, ValueBuffer.class));
+        bindAccessor("get", 1, field), methodType(componentType, FieldAccessor.class));
   }
 
-  /** Returns a handle of type {@code (ValueBuffer, record) void}. */
+  /** Returns a handle of type {@code (FieldAccessor, record) void}. */
   private static MethodHandle createWriter(FieldLayout<?, ?> field, RecordComponent component)
       throws ReflectiveOperationException {
     Class<?> recordType = component.getDeclaringRecord();
@@ -97,16 +97,16 @@ final class RecordCodec<T> {
       getter = MethodHandles.filterReturnValue(getter, check.asType(methodType(type, type)));
     }
     MethodHandle setter =
-        bindAccessor("set", 2, field).asType(methodType(void.class, ValueBuffer.class, type));
+        bindAccessor("set", 2, field).asType(methodType(void.class, FieldAccessor.class, type));
     return MethodHandles.filterArguments(setter, 1, getter);
   }
 
-  /** Finds the getter or setter of {@link ValueBuffer} for {@code field}, and binds the field. */
+  /** Finds the getter or setter of {@link FieldAccessor} for {@code field}, and binds the field. */
   private static MethodHandle bindAccessor(
       String prefix, int parameterCount, FieldLayout<?, ?> field) throws IllegalAccessException {
     String name = prefix + field.kind().getAccessorSuffix();
     Method accessor =
-        Arrays.stream(ValueBuffer.class.getMethods())
+        Arrays.stream(FieldAccessor.class.getDeclaredMethods())
             .filter(m -> m.getName().equals(name) && m.getParameterCount() == parameterCount)
             .findAny()
             .orElseThrow();

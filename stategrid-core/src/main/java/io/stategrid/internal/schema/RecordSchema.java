@@ -50,7 +50,8 @@ public final class RecordSchema<T> implements Schema<T> {
       List<?> constants =
           kind == FieldKind.ENUM ? List.of(component.getType().getEnumConstants()) : List.of();
       FieldLayout<T, ?> field =
-          new FieldLayout<>(component.getName(), kind, predecessor, offset, constants);
+          new FieldLayout<>(
+              component.getName(), kind, fields.size(), predecessor, offset, constants);
       fields.add(field);
       offset += kind.getWidth();
       if (kind.isVariableLength()) {

@@ -1,22 +1,70 @@
 package io.stategrid.internal.schema;
 
 import io.stategrid.Limits;
+import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** A {@link ValueBuffer} whose data also holds a table id, a key and a version. */
 public final class RowBuffer<T> extends ValueBuffer<T> implements Row<T> {
   private final Table<T> table;
   private final long tableFingerprint;
+  private final boolean isKeyFixed;
 
   /** Creates an absent row with long key 0. */
   public RowBuffer(Table<T> table) {
     super(table.getSchema());
     this.table = table;
     tableFingerprint = Fingerprints.computeForTable(table);
+    isKeyFixed = false;
     getData().setTableId(table.getId());
     getData().setAbsent();
+  }
+
+  private RowBuffer(RowBuffer<T> source, boolean isKeyFixed) {
+    super(source.accessor, true);
+    table = source.table;
+    tableFingerprint = source.tableFingerprint;
+    this.isKeyFixed = isKeyFixed;
+  }
+
+  /** Returns borrowed rows that share the key and the content of this one. */
+  public HandleRing<RowBuffer<T>> createRowHandles(boolean isKeyFixed) {
+    return new HandleRing<>(() -> new RowBuffer<>(this, isKeyFixed));
+  }
+
+  /** Starts a read of the grid into this row. {@link #endReadInto(ReadStatus)} must follow. */
+  public void beginReadInto() {
+    beginFill(getThreadId());
+  }
+
+  /** Ends that read. Without an answer, the key is still to be used, by a forwarded read. */
+  public void endReadInto(ReadStatus status) {
+    endFill(status == ReadStatus.PRESENT ? READ_RESULT : status == ReadStatus.ABSENT ? 0 : KEY);
+  }
+
+  /** Starts a read of the grid into all of {@code rows}, or throws and starts none. */
+  public static void beginReadInto(Row<?>[] rows) {
+    beginReadInto(rows, getThreadId());
+  }
+
+  static void beginReadInto(Row<?>[] rows, long readerId) {
+    for (int index = 0; index < rows.length; index++) {
+      try {
+        ((RowBuffer<?>) rows[index]).beginFill(readerId);
+      } catch (RuntimeException exception) {
+        endReadInto(Arrays.copyOf(rows, index), ReadStatus.STALE);
+        throw exception;
+      }
+    }
+  }
+
+  public static void endReadInto(Row<?>[] rows, ReadStatus status) {
+    for (Row<?> row : rows) {
+      ((RowBuffer<?>) row).endReadInto(status);
+    }
   }
 
   /** Discards the content of the rows of a refused read. */
@@ -37,55 +85,92 @@ public final class RowBuffer<T> extends ValueBuffer<T> implements Row<T> {
 
   @Override
   public RowBuffer<T> setKey(long key) {
+    beginKeyChange();
     getData().setKey(key);
+    endWrite();
     return this;
   }
 
   @Override
   public RowBuffer<T> setKey(CharSequence key) {
-    Utf8Codec codec = getUtf8Codec();
-    int length = codec.encode("key", key, Limits.MAX_KEY_LENGTH);
-    getData().setKey(codec.getBytes(), length);
+    beginKeyChange();
+    try {
+      Utf8Codec codec = accessor.getUtf8Codec();
+      int length = codec.encode("key", key, Limits.MAX_KEY_LENGTH);
+      getData().setKey(codec.getBytes(), length);
+    } finally {
+      endWrite();
+    }
     return this;
   }
 
   @Override
   public boolean hasStringKey() {
-    return getData().getKeyLength() > 0;
+    long stamp = beginRead();
+    int keyLength = getData().getKeyLength();
+    endRead(stamp);
+    return keyLength > 0;
   }
 
   @Override
   public long getLongKey() {
-    if (hasStringKey()) {
+    long stamp = beginRead();
+    if (getData().getKeyLength() > 0) {
       throw new IllegalStateException("key=" + getStringKey() + " is a string, not a long");
     }
-    return getData().getLongKey();
+    long key = getData().getLongKey();
+    endRead(stamp);
+    return key;
   }
 
   @Override
   public String getStringKey() {
-    if (!hasStringKey()) {
+    long stamp = beginRead();
+    int keyLength = getData().getKeyLength();
+    if (keyLength == 0) {
       throw new IllegalStateException("key=" + getLongKey() + " is a long, not a string");
     }
-    return new String(getData().getKeyBytes(), 0, getData().getKeyLength(), StandardCharsets.UTF_8);
+    String key = new String(getData().getKeyBytes(), 0, keyLength, StandardCharsets.UTF_8);
+    endRead(stamp);
+    return key;
   }
 
   @Override
   public boolean exists() {
-    if (getData().isPresent()) {
-      return true;
+    long stamp = beginRead();
+    boolean isPresent = getData().isPresent();
+    if (!isPresent) {
+      accessor.requireValid();
     }
-    requireValid();
-    return false;
+    endRead(stamp);
+    return isPresent;
   }
 
   @Override
   public long getVersion() {
-    return getData().getVersion();
+    long stamp = beginRead();
+    long version = getData().getVersion();
+    endRead(stamp);
+    return version;
   }
 
   @Override
   public void delete() {
-    markAbsent();
+    beginWrite(CONTENT);
+    accessor.markAbsent();
+    endWrite();
+  }
+
+  @Override
+  protected String getTypeName() {
+    return "Row";
+  }
+
+  private void beginKeyChange() {
+    if (isKeyFixed) {
+      throw new IllegalStateException(
+          "an entry processor must not change the key of a row; call getRow for the other key");
+    }
+    beginWrite(KEY | READ_RESULT);
   }
 }

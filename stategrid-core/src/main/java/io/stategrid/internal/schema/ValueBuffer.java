@@ -1,375 +1,256 @@
 package io.stategrid.internal.schema;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
 import io.stategrid.BooleanField;
 import io.stategrid.BytesField;
 import io.stategrid.DoubleField;
 import io.stategrid.EnumField;
 import io.stategrid.Field;
-import io.stategrid.GridException;
 import io.stategrid.IntField;
-import io.stategrid.Limits;
 import io.stategrid.LongField;
 import io.stategrid.Schema;
 import io.stategrid.Value;
 import io.stategrid.internal.store.RowData;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Typed access to the value bytes of a {@link RowData}, laid out by a {@link RecordSchema}.
- *
- * <p>Any bytes are acceptable: a component that the value does not contain reads as zero or empty,
- * as does every component while the data is not {@linkplain RowData#isPresent present}.
- */
-public class ValueBuffer<T> implements Value<T> {
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
-  private static final VarHandle INTS =
-      MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
-  private static final VarHandle SHORTS =
-      MethodHandles.byteArrayViewVarHandle(short[].class, LITTLE_ENDIAN);
-  private static final int PREFIX_LENGTH = Short.BYTES;
-
-  private final RowData data = new RowData();
-  private final RecordSchema<T> schema;
-  private @Nullable Utf8Codec utf8Codec;
-  private boolean modified;
+/** A {@link FieldAccessor} as the application sees it: behind an {@link AccessGuard}. */
+public class ValueBuffer<T> extends AccessGuard implements Value<T> {
+  final FieldAccessor<T> accessor;
 
   /** Creates a present value whose components are all zero or empty. */
   public ValueBuffer(Schema<T> schema) {
-    this.schema = (RecordSchema<T>) schema;
-    data.setPresent(true);
+    this(new FieldAccessor<>(schema), false);
   }
 
+  ValueBuffer(FieldAccessor<T> accessor, boolean isBorrowed) {
+    super(isBorrowed);
+    this.accessor = accessor;
+  }
+
+  /** Returns borrowed values that share the content of this one. */
+  public final HandleRing<ValueBuffer<T>> createValueHandles() {
+    return new HandleRing<>(() -> new ValueBuffer<>(accessor, true));
+  }
+
+  /** Returns the content, without any guard. */
   public final RowData getData() {
-    return data;
+    return accessor.getData();
+  }
+
+  public final Schema<T> getSchema() {
+    return accessor.getSchema();
   }
 
   /** Returns whether a setter, {@code clear} or {@code delete} ran since {@link #resetModified}. */
   public final boolean isModified() {
-    return modified;
+    return accessor.isModified();
   }
 
   public final void resetModified() {
-    modified = false;
+    accessor.resetModified();
+  }
+
+  /** Returns the length of the encoded value. Throws for the row of a refused read. */
+  public final int getEncodedLength() {
+    accessor.requireValid();
+    return getData().isPresent() ? getData().getValueLength() : 0;
+  }
+
+  /** Replaces the content with an update's result: the first {@code length} {@code bytes}. */
+  public final void fill(byte[] bytes, int length) {
+    beginFill(getThreadId());
+    try {
+      getData().setValue(bytes, length);
+    } finally {
+      endFill(READ_RESULT);
+    }
   }
 
   @Override
   public final long getLong(LongField<T> field) {
-    int offset = findOffset(field);
-    return hasBytes(offset, Long.BYTES) ? data.getValue().getLong(offset) : 0;
+    long stamp = beginRead();
+    long result = accessor.getLong(field);
+    endRead(stamp);
+    return result;
   }
 
   @Override
   public final void setLong(LongField<T> field, long value) {
-    int offset = prepareWrite(field, Long.BYTES);
-    data.getValue().putLong(offset, value);
+    beginWrite(getPart(field));
+    try {
+      accessor.setLong(field, value);
+    } finally {
+      endWrite();
+    }
   }
 
   @Override
   public final int getInt(IntField<T> field) {
-    return (int) readNumber(field);
+    long stamp = beginRead();
+    int result = accessor.getInt(field);
+    endRead(stamp);
+    return result;
   }
 
   @Override
   public final void setInt(IntField<T> field, int value) {
-    FieldKind kind = getLayout(field).kind();
-    if ((kind == FieldKind.SHORT && value != (short) value)
-        || (kind == FieldKind.BYTE && value != (byte) value)) {
-      throw new IllegalArgumentException(
-          field.getName() + "=" + value + " is outside the range of type " + kind);
+    beginWrite(getPart(field));
+    try {
+      accessor.setInt(field, value);
+    } finally {
+      endWrite();
     }
-    writeNumber(field, value);
   }
 
   @Override
   public final double getDouble(DoubleField<T> field) {
-    long bits = readNumber(field);
-    return getLayout(field).kind() == FieldKind.FLOAT
-        ? Float.intBitsToFloat((int) bits)
-        : Double.longBitsToDouble(bits);
+    long stamp = beginRead();
+    double result = accessor.getDouble(field);
+    endRead(stamp);
+    return result;
   }
 
   @Override
   public final void setDouble(DoubleField<T> field, double value) {
-    writeNumber(
-        field,
-        getLayout(field).kind() == FieldKind.FLOAT
-            ? Float.floatToRawIntBits((float) value)
-            : Double.doubleToRawLongBits(value));
+    beginWrite(getPart(field));
+    try {
+      accessor.setDouble(field, value);
+    } finally {
+      endWrite();
+    }
   }
 
   @Override
   public final boolean getBoolean(BooleanField<T> field) {
-    return readByte(field) != 0;
+    long stamp = beginRead();
+    boolean result = accessor.getBoolean(field);
+    endRead(stamp);
+    return result;
   }
 
   @Override
   public final void setBoolean(BooleanField<T> field, boolean value) {
-    writeByte(field, value ? 1 : 0);
+    beginWrite(getPart(field));
+    try {
+      accessor.setBoolean(field, value);
+    } finally {
+      endWrite();
+    }
   }
 
   @Override
   public final <E extends Enum<E>> E getEnum(EnumField<T, E> field) {
-    List<E> constants = ((FieldLayout<T, E>) field).enumConstants();
-    int ordinal = Byte.toUnsignedInt(readByte(field));
-    if (ordinal >= constants.size()) {
-      throw new GridException(
-          field.getName() + " has ordinal=" + ordinal + ", but the constants are " + constants);
-    }
-    return constants.get(ordinal);
+    long stamp = beginRead();
+    E result = accessor.getEnum(field);
+    endRead(stamp);
+    return result;
   }
 
   @Override
   public final <E extends Enum<E>> void setEnum(EnumField<T, E> field, E value) {
-    writeByte(field, value.ordinal());
+    beginWrite(getPart(field));
+    try {
+      accessor.setEnum(field, value);
+    } finally {
+      endWrite();
+    }
   }
 
   @Override
   public final int getLength(BytesField<T> field) {
-    return readContentLength(findOffset(field));
+    long stamp = beginRead();
+    int result = accessor.getLength(field);
+    endRead(stamp);
+    return result;
   }
 
   @Override
   public final byte[] getBytes(BytesField<T> field) {
-    byte[] bytes = new byte[getLength(field)];
-    copyBytes(field, bytes, 0);
-    return bytes;
+    long stamp = beginRead();
+    byte[] result = accessor.getBytes(field);
+    endRead(stamp);
+    return result;
   }
 
   @Override
   public final int copyBytes(BytesField<T> field, byte[] target, int offset) {
-    int length = getLength(field);
-    System.arraycopy(data.getValueBytes(), findContentOffset(field), target, offset, length);
-    return length;
-  }
-
-  /** Sets the component to all of {@code source}. */
-  public final void setBytes(BytesField<T> field, byte[] source) {
-    setBytes(field, source, 0, source.length);
+    long stamp = beginRead();
+    int result = accessor.copyBytes(field, target, offset);
+    endRead(stamp);
+    return result;
   }
 
   @Override
   public final void setBytes(BytesField<T> field, byte[] source, int offset, int length) {
-    Objects.checkFromIndexSize(offset, length, source.length);
-    int contentOffset = resizeContent(field, length);
-    System.arraycopy(source, offset, data.getValueBytes(), contentOffset, length);
+    beginWrite(getPart(field));
+    try {
+      accessor.setBytes(field, source, offset, length);
+    } finally {
+      endWrite();
+    }
   }
 
   @Override
   public final String getString(BytesField<T> field) {
-    return new String(
-        data.getValueBytes(), findContentOffset(field), getLength(field), StandardCharsets.UTF_8);
+    long stamp = beginRead();
+    String result = accessor.getString(field);
+    endRead(stamp);
+    return result;
   }
 
   @Override
   public final StringBuilder copyString(BytesField<T> field, StringBuilder target) {
-    target.setLength(0);
-    getUtf8Codec().decode(data.getValueBytes(), findContentOffset(field), getLength(field), target);
-    return target;
+    beginRead();
+    beginWrite(0); // The decoder's buffers change.
+    try {
+      return accessor.copyString(field, target);
+    } finally {
+      endWrite();
+    }
   }
 
   @Override
   public final void setString(BytesField<T> field, CharSequence value) {
-    Utf8Codec codec = getUtf8Codec();
-    int length = codec.encode(field.getName(), value, Limits.MAX_VALUE_LENGTH);
-    setBytes(field, codec.getBytes(), 0, length);
+    beginWrite(getPart(field));
+    try {
+      accessor.setString(field, value);
+    } finally {
+      endWrite();
+    }
   }
 
   @Override
   public final T get() {
-    return schema.getCodec().decode(this);
+    long stamp = beginRead();
+    T result = accessor.get();
+    endRead(stamp);
+    return result;
   }
 
   @Override
   public final void set(T record) {
-    Objects.requireNonNull(record, "record must not be null");
-    if (getValueLength() > schema.getEmptyLength()) {
-      // Old content must not count towards the length limit while components are replaced.
-      List<FieldLayout<T, ?>> fields = schema.getFields();
-      for (int index = 0; index < fields.size(); index++) {
-        if (fields.get(index).kind().isVariableLength()) {
-          resizeContent(fields.get(index), 0);
-        }
-      }
-    } else if (getValueLength() < schema.getEmptyLength() || data.isInvalid()) {
-      clear();
+    beginWrite(CONTENT);
+    try {
+      accessor.set(record);
+    } finally {
+      endWrite();
     }
-    data.setPresent(true);
-    modified = true;
-    schema.getCodec().encode(record, this);
   }
 
   @Override
   public final void clear() {
-    data.setValueLength(schema.getEmptyLength());
-    Arrays.fill(data.getValueBytes(), 0, schema.getEmptyLength(), (byte) 0);
-    data.setPresent(true);
-    modified = true;
-  }
-
-  final void markAbsent() {
-    data.setAbsent();
-    modified = true;
-  }
-
-  /** Keeps a refused read from passing for an absent row, whose components read as zero. */
-  final void requireValid() {
-    if (data.isInvalid()) {
-      throw new IllegalStateException(
-          "the row has no content: its last read returned STALE or UNAVAILABLE");
+    beginWrite(CONTENT);
+    try {
+      accessor.clear();
+    } finally {
+      endWrite();
     }
   }
 
-  final Utf8Codec getUtf8Codec() {
-    if (utf8Codec == null) {
-      utf8Codec = new Utf8Codec();
-    }
-    return utf8Codec;
+  @Override
+  protected String getTypeName() {
+    return "Value";
   }
 
-  private static FieldLayout<?, ?> getLayout(Field<?> field) {
-    return (FieldLayout<?, ?>) field;
-  }
-
-  private int getValueLength() {
-    return data.isPresent() ? data.getValueLength() : 0;
-  }
-
-  private boolean hasBytes(int offset, int length) {
-    if (offset + length <= data.getValueLength() && data.isPresent()) {
-      return true;
-    }
-    requireValid();
-    return false;
-  }
-
-  private int findOffset(Field<?> field) {
-    FieldLayout<?, ?> layout = getLayout(field);
-    FieldLayout<?, ?> predecessor = layout.predecessor();
-    return predecessor == null ? layout.offset() : findEnd(predecessor) + layout.offset();
-  }
-
-  private int findEnd(FieldLayout<?, ?> variableField) {
-    int offset = findOffset(variableField);
-    return offset + PREFIX_LENGTH + readContentLength(offset);
-  }
-
-  /** Returns the offset after the length prefix, or 0 if the value ends before it. */
-  private int findContentOffset(Field<?> field) {
-    int offset = findOffset(field);
-    return hasBytes(offset, PREFIX_LENGTH) ? offset + PREFIX_LENGTH : 0;
-  }
-
-  /** Reads the length prefix at {@code offset}, limited to the bytes that follow it. */
-  private int readContentLength(int offset) {
-    if (!hasBytes(offset, PREFIX_LENGTH)) {
-      return 0;
-    }
-    int length = Short.toUnsignedInt((short) SHORTS.get(data.getValueBytes(), offset));
-    return Math.min(length, data.getValueLength() - offset - PREFIX_LENGTH);
-  }
-
-  private byte readByte(Field<?> field) {
-    int offset = findOffset(field);
-    return hasBytes(offset, Byte.BYTES) ? data.getValueBytes()[offset] : 0;
-  }
-
-  private void writeByte(Field<?> field, int value) {
-    int offset = prepareWrite(field, Byte.BYTES);
-    data.getValueBytes()[offset] = (byte) value;
-  }
-
-  private long readNumber(Field<?> field) {
-    int width = getLayout(field).kind().getWidth();
-    int offset = findOffset(field);
-    if (!hasBytes(offset, width)) {
-      return 0;
-    }
-    byte[] bytes = data.getValueBytes();
-    return switch (width) {
-      case Long.BYTES -> (long) LONGS.get(bytes, offset);
-      case Integer.BYTES -> (int) INTS.get(bytes, offset);
-      case Short.BYTES -> (short) SHORTS.get(bytes, offset);
-      default -> bytes[offset];
-    };
-  }
-
-  private void writeNumber(Field<?> field, long value) {
-    int width = getLayout(field).kind().getWidth();
-    int offset = prepareWrite(field, width);
-    byte[] bytes = data.getValueBytes();
-    switch (width) {
-      case Long.BYTES -> LONGS.set(bytes, offset, value);
-      case Integer.BYTES -> INTS.set(bytes, offset, (int) value);
-      case Short.BYTES -> SHORTS.set(bytes, offset, (short) value);
-      default -> bytes[offset] = (byte) value;
-    }
-  }
-
-  /** Makes the value contain the first {@code width} bytes of {@code field}; returns its offset. */
-  private int prepareWrite(Field<?> field, int width) {
-    int offset = findOffset(field);
-    if (!hasBytes(offset, width)) {
-      appendMissingFields();
-    }
-    modified = true;
-    return offset;
-  }
-
-  /** Extends a short or absent value to all components, without changing what any reads as. */
-  private void appendMissingFields() {
-    int oldLength = getValueLength();
-    if (oldLength == 0) {
-      clear();
-      return;
-    }
-    int end = 0;
-    int validLength = 0;
-    List<FieldLayout<T, ?>> fields = schema.getFields();
-    for (int index = 0; index < fields.size(); index++) {
-      FieldKind kind = fields.get(index).kind();
-      int offset = end;
-      end += kind.getWidth();
-      if (end <= oldLength) {
-        if (kind.isVariableLength()) {
-          int contentLength = readContentLength(offset);
-          SHORTS.set(data.getValueBytes(), offset, (short) contentLength);
-          end += contentLength;
-        }
-        validLength = end;
-      }
-    }
-    setCheckedLength(end);
-    Arrays.fill(data.getValueBytes(), validLength, end, (byte) 0);
-  }
-
-  /** Moves the bytes after {@code field} to fit {@code length}; returns the content's offset. */
-  private int resizeContent(Field<?> field, int length) {
-    int offset = prepareWrite(field, PREFIX_LENGTH);
-    int contentOffset = offset + PREFIX_LENGTH;
-    int oldEnd = contentOffset + readContentLength(offset);
-    int tailLength = data.getValueLength() - oldEnd;
-    setCheckedLength((long) contentOffset + length + tailLength);
-    byte[] bytes = data.getValueBytes();
-    System.arraycopy(bytes, oldEnd, bytes, contentOffset + length, tailLength);
-    SHORTS.set(bytes, offset, (short) length);
-    return contentOffset;
-  }
-
-  private void setCheckedLength(long length) {
-    if (length > Limits.MAX_VALUE_LENGTH) {
-      throw new IllegalArgumentException(
-          "value length=%d of %s exceeds the limit of %d bytes"
-              .formatted(length, schema.getRecordType().getSimpleName(), Limits.MAX_VALUE_LENGTH));
-    }
-    data.setValueLength((int) length);
+  private static int getPart(Field<?> field) {
+    return ((FieldLayout<?, ?>) field).getPart();
   }
 }

@@ -60,6 +60,23 @@ public final class RowData {
     buffer.getBytes(offset, prepareByteKey(length), 0, length);
   }
 
+  /** Selects the key of {@code source}. */
+  public void copyKey(RowData source) {
+    int length = source.keyLength;
+    if (length == 0) {
+      setKey(source.longKey);
+    } else {
+      setKey(source.keyBytes, length);
+    }
+  }
+
+  /** Copies the presence, the value and the version of {@code source}. */
+  public void copyContent(RowData source) {
+    setValue(source.valueBytes, source.valueLength);
+    present = source.present;
+    version = source.version;
+  }
+
   /** Returns the length of the byte key, or 0 for a long key. */
   public int getKeyLength() {
     return keyLength;

@@ -1,5 +1,6 @@
 package io.stategrid.internal.store;
 
+import java.util.Objects;
 import org.agrona.BufferUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
@@ -31,6 +32,8 @@ final class Words {
   }
 
   static void copy(long source, byte[] target, int length) {
+    // Another thread that misuses the same row may have replaced the array with a shorter one.
+    Objects.checkIndex(pad(length), target.length + 1);
     long base = BufferUtil.ARRAY_BASE_OFFSET;
     if (length > MAX_LOOP_LENGTH) {
       UnsafeApi.copyMemory(null, source, target, base, pad(length));

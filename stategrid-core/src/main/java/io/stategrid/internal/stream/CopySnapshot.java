@@ -1,9 +1,9 @@
 package io.stategrid.internal.stream;
 
-import io.stategrid.Row;
 import io.stategrid.RowHandler;
 import io.stategrid.ScanResult;
 import io.stategrid.Table;
+import io.stategrid.internal.schema.HandleRing;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowCursor;
 import io.stategrid.internal.store.RowData;
@@ -40,14 +40,20 @@ public final class CopySnapshot implements ScanResult {
     if (tables.stream().noneMatch(scanned -> scanned.getId() == table.getId())) {
       throw new IllegalArgumentException("table=" + table + " is not among the scanned " + tables);
     }
-    Row<T> row = table.newRow();
-    RowData data = ((RowBuffer<T>) row).getData();
+    RowBuffer<T> row = new RowBuffer<>(table);
+    HandleRing<RowBuffer<T>> handles = row.createRowHandles(false);
+    RowData data = row.getData();
     for (int item = 0; item < length; ) {
       int record = item + RowCursor.ITEM_HEADER_LENGTH;
       if (RowRecord.getTableId(items, record) == table.getId()) {
         RowRecord.decode(items, record, data);
         data.setVersion(items.getLong(item + Long.BYTES));
-        handler.onRow(items.getLong(item), row);
+        RowBuffer<T> handle = handles.lend();
+        try {
+          handler.onRow(items.getLong(item), handle);
+        } finally {
+          handle.revoke();
+        }
       }
       item = RowRecord.skip(items, record);
     }

@@ -1,24 +1,23 @@
 package io.stategrid.internal.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotSame;
-import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.time.Duration;
-import java.util.List;
+import io.stategrid.internal.failure.FailureLatch;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinTask;
-import java.util.concurrent.Phaser;
-import java.util.stream.Stream;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class CallbackExecutorTest {
-  private static final int BLOCKED_CALLBACK_COUNT = 16;
+  private static final int BLOCKED_CALLBACK_COUNT = 200;
 
-  private final CallbackExecutor executor = new CallbackExecutor();
+  private final CallbackExecutor executor = new CallbackExecutor(new FailureLatch());
 
   @BeforeEach
   void startExecutor() {
@@ -31,39 +30,31 @@ class CallbackExecutorTest {
   }
 
   @Test
-  void extraThreadsEndOnceTheirCallbacksHaveReturned() throws InterruptedException {
-    ForkJoinPool grownPool = getCurrentPool();
-    Phaser barrier = new Phaser(BLOCKED_CALLBACK_COUNT + 1);
-    List<CompletableFuture<Thread>> threads =
-        Stream.generate(() -> submitBlockingCallback(barrier))
-            .limit(BLOCKED_CALLBACK_COUNT)
-            .toList();
-    barrier.arriveAndAwaitAdvance();
-    executor.releaseExtraThreads();
-    assertSame(grownPool, getCurrentPool());
-
-    barrier.arriveAndAwaitAdvance();
-    for (CompletableFuture<Thread> thread : threads) {
-      do {
-        executor.releaseExtraThreads();
-      } while (!thread.join().join(Duration.ofMillis(10)));
+  void blockedCallbacksAllStartOnBoundedPlatformThreads() throws InterruptedException {
+    Set<Thread> threads = ConcurrentHashMap.newKeySet();
+    CountDownLatch started = new CountDownLatch(BLOCKED_CALLBACK_COUNT);
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    for (int i = 0; i < BLOCKED_CALLBACK_COUNT; i++) {
+      executor.execute(() -> {
+        threads.add(Thread.currentThread());
+        started.countDown();
+        release.join();
+      });
     }
-    assertNotSame(grownPool, getCurrentPool());
-    assertEquals(2, getCurrentPool().getPoolSize());
+    while (!started.await(10, TimeUnit.MILLISECONDS)) {
+      executor.startDelayedTasks();
+    }
+    release.complete(null);
+    assertEquals(BLOCKED_CALLBACK_COUNT, threads.size());
+    long platformCount = threads.stream().filter(thread -> !thread.isVirtual()).count();
+    assertTrue(platformCount <= CallbackExecutor.MAX_THREAD_COUNT, "count=" + platformCount);
   }
 
-  /** The callback returns its thread after two phases of {@code barrier}. */
-  private CompletableFuture<Thread> submitBlockingCallback(Phaser barrier) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          barrier.arriveAndAwaitAdvance();
-          barrier.arriveAndAwaitAdvance();
-          return Thread.currentThread();
-        },
-        executor);
-  }
-
-  private ForkJoinPool getCurrentPool() {
-    return CompletableFuture.supplyAsync(ForkJoinTask::getPool, executor).join();
+  @Test
+  void interruptFlagOfOneCallbackDoesNotReachTheNext() {
+    for (int i = 0; i < 1000; i++) {
+      executor.execute(() -> Thread.currentThread().interrupt());
+      assertFalse(CompletableFuture.supplyAsync(Thread::interrupted, executor).join());
+    }
   }
 }

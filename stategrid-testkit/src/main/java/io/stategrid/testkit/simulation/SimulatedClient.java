@@ -6,7 +6,6 @@ import io.stategrid.Row;
 import io.stategrid.UpdateResult;
 import io.stategrid.internal.node.FutureUpdates;
 import io.stategrid.internal.node.Node;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -27,7 +26,7 @@ public final class SimulatedClient {
   SimulatedClient(SimulatedCluster cluster, Node node) {
     this.cluster = cluster;
     this.node = node;
-    this.updates = new FutureUpdates(node.getUpdateAgent(), Runnable::run, Duration.ZERO);
+    this.updates = new FutureUpdates(node.getUpdateAgent());
   }
 
   public <A, R> UpdateResult<R> update(Processor<A, R> processor, long routingKey, A arguments) {
@@ -36,12 +35,12 @@ public final class SimulatedClient {
 
   public <A, R> CompletableFuture<UpdateResult<R>> updateAsync(
       Processor<A, R> processor, long routingKey, A arguments) {
-    return submitCall(() -> updates.createCall(processor, routingKey, arguments).start());
+    return submitCall(updates.createCall(processor, routingKey, arguments));
   }
 
   /** Writes {@code row}, or deletes it if it does not exist. */
   public UpdateResult<Void> write(long routingKey, Row<?> row) {
-    return cluster.awaitResult(submitCall(() -> updates.createWrite(routingKey, row).start()));
+    return cluster.awaitResult(submitCall(updates.createWrite(routingKey, row)));
   }
 
   /** Reads the local copy, and returns STALE if it cannot prove its freshness. */
@@ -64,13 +63,12 @@ public final class SimulatedClient {
     return node.getPartitionId(routingKey);
   }
 
-  private <R> CompletableFuture<R> submitCall(Supplier<CompletableFuture<R>> submission) {
-    if (inFlightCount == MAX_IN_FLIGHT) {
+  private <R> CompletableFuture<UpdateResult<R>> submitCall(FutureUpdates.Update<R> update) {
+    if (inFlightCount == MAX_IN_FLIGHT || !update.trySubmit(() -> inFlightCount--)) {
       throw new IllegalStateException(
           "MAX_IN_FLIGHT=" + MAX_IN_FLIGHT + " updates are in flight; run the cluster first");
     }
-    CompletableFuture<R> future = submission.get();
     inFlightCount++;
-    return future.whenComplete((_, _) -> inFlightCount--);
+    return update.getAnswer().thenApply(Supplier::get);
   }
 }

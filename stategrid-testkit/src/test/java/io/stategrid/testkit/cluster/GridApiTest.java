@@ -2,6 +2,7 @@ package io.stategrid.testkit.cluster;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -91,6 +92,7 @@ class GridApiTest {
     assertEquals(ReadStatus.ABSENT, grid.get(ACCOUNTS, 1, "alpha").status());
     UpdateResult<Void> put = grid.put(ACCOUNTS, 1, "alpha", new Account(5, "desk"));
     assertEquals(Outcome.APPLIED, put.outcome());
+    assertNull(put.getValueOrThrow());
     assertEquals(
         new ReadResult<>(ReadStatus.PRESENT, new Account(5, "desk"), put.version()),
         grid.get(ACCOUNTS, 1, "alpha"));
@@ -113,7 +115,8 @@ class GridApiTest {
     grid.put(ACCOUNTS, 3, 2, new Account(Long.MAX_VALUE, "b"));
     UpdateResult<Account> rejected = grid.update(TRANSFER, 3, new Transfer(1, 7, 11));
     assertEquals(Outcome.REJECTED, rejected.outcome());
-    assertEquals(-1, rejected.getValueOrThrow().balance());
+    assertEquals(-1, rejected.value().balance());
+    assertThrows(GridException.class, rejected::getValueOrThrow);
     UpdateResult<Account> failed = grid.update(TRANSFER, 3, new Transfer(1, 2, 1));
     assertEquals(Outcome.REJECTED, failed.outcome());
     assertTrue(

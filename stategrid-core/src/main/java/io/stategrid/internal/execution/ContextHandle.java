@@ -1,0 +1,56 @@
+package io.stategrid.internal.execution;
+
+import io.stategrid.ProcessorContext;
+import io.stategrid.Row;
+import io.stategrid.Table;
+import io.stategrid.internal.schema.AccessGuard;
+
+/** The reusable context, as one call of a processor sees it. */
+final class ContextHandle extends AccessGuard implements ProcessorContext {
+  private final Invocation invocation;
+
+  ContextHandle(Invocation invocation) {
+    super(true);
+    this.invocation = invocation;
+  }
+
+  @Override
+  public long getRoutingKey() {
+    return getInvocation().getRoutingKey();
+  }
+
+  @Override
+  public long getPartitionTimeMs() {
+    return getInvocation().getPartitionTimeMs();
+  }
+
+  @Override
+  public long getWallTimeMs() {
+    return getInvocation().getWallTimeMs();
+  }
+
+  @Override
+  public <T> Row<T> getRow(Table<T> table, long key) {
+    return getInvocation().getRow(table, key);
+  }
+
+  @Override
+  public <T> Row<T> getRow(Table<T> table, CharSequence key) {
+    return getInvocation().getRow(table, key);
+  }
+
+  @Override
+  public void reject() {
+    getInvocation().reject();
+  }
+
+  @Override
+  protected String getTypeName() {
+    return "ProcessorContext";
+  }
+
+  private Invocation getInvocation() {
+    requireLent();
+    return invocation;
+  }
+}

@@ -1,0 +1,256 @@
+package io.stategrid.internal.schema;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects the misuse of a reusable object that the application holds, before a call returns a wrong
+ * result. See journal/shared-objects.md.
+ *
+ * <p>A <em>borrowed</em> object is valid on one thread while a {@link HandleRing} has lent it. Any
+ * other object may pass between threads, and many may read it at once. Each call on it is atomic:
+ * if a write overlaps another call, the object is <em>broken</em>, and throws from then on.
+ *
+ * <p>The first thread that writes is the owner. It marks its writes in {@link #ownerSequence} with
+ * plain stores, and checks after each call that it still is the owner. The first write of another
+ * thread ends the ownership for good; every write then takes the {@link Handover}'s atomic flag. An
+ * owner's write that started unseen is still detected, because its sequence store precedes its
+ * other stores.
+ */
+public abstract class AccessGuard {
+  // The parts of an object, as bits. A component has one of the higher bits.
+  static final int KEY = 1;
+  static final int READ_RESULT = 2;
+  static final int CONTENT = ~KEY;
+  static final int ALL_PARTS = -1;
+
+  private static final long NO_OWNER = 0;
+  private static final long HANDED_OVER = -1;
+  private static final long BROKEN = -2;
+
+  /** Equals no stamp, so that an owner's read fails if the ownership has ended meanwhile. */
+  private static final long OWNER_STAMP = Long.MIN_VALUE;
+
+  private static final VarHandle OWNER_ID = findField("ownerId", long.class);
+  private static final VarHandle OWNER_SEQUENCE = findField("ownerSequence", int.class);
+  private static final VarHandle HANDOVER = findField("handover", Handover.class);
+
+  private final boolean isBorrowed;
+  private volatile long ownerId;
+
+  /** Odd during a write of the owner. No other thread changes it. */
+  private int ownerSequence;
+
+  /** The parts that have been written, and not been used since. */
+  private int pendingParts;
+
+  private volatile @Nullable Handover handover;
+
+  /** The application has used this borrowed object outside its call, and so has kept it. */
+  private boolean isKept;
+
+  protected AccessGuard(boolean isBorrowed) {
+    this.isBorrowed = isBorrowed;
+  }
+
+  /** Starts a read of the content, and returns the argument of {@link #endRead}. */
+  protected final long beginRead() {
+    return beginUse(READ_RESULT, KEY);
+  }
+
+  /** Starts a read whose result the grid acts on: that of a key, or of an update's payload. */
+  public final long beginCopy() {
+    return beginUse(ALL_PARTS, 0);
+  }
+
+  /** Throws unless the loads since the start of the read saw one state of this object. */
+  public final void endRead(long stamp) {
+    VarHandle.acquireFence();
+    if (ownerId != getThreadId() && stamp != getStamp()) {
+      throw markBroken();
+    }
+  }
+
+  /** Returns a number that every write changes. Throws during a write. */
+  final long getStamp() {
+    int sequence = (int) OWNER_SEQUENCE.getAcquire(this);
+    Handover current = handover;
+    long sharedSequence = current == null ? 0 : current.getSequence();
+    if (ownerId == BROKEN
+        || ((sequence | sharedSequence) & 1) != 0
+        || (sharedSequence != 0 && current != null && !current.isLastOwnerSequence(sequence))) {
+      throw markBroken();
+    }
+    return Integer.toUnsignedLong(sequence) + sharedSequence;
+  }
+
+  /** Starts a write of {@code parts}. {@link #endWrite} must follow, also after an exception. */
+  final void beginWrite(int parts) {
+    long threadId = getThreadId();
+    beginWrite(threadId, threadId, 0, parts);
+    pendingParts = (pendingParts | parts) & ~READ_RESULT;
+  }
+
+  /**
+   * Starts to replace the content with the result of a read that the thread with {@code readerId}
+   * has requested. {@link #endFill} must follow. It may be repeated before that.
+   */
+  final void beginFill(long readerId) {
+    beginWrite(getThreadId(), readerId, KEY, CONTENT);
+  }
+
+  /** Ends a fill after which {@code parts} are still to be used. */
+  final void endFill(int parts) {
+    pendingParts = (pendingParts | READ_RESULT) & parts;
+    endWrite();
+  }
+
+  /** Returns whether the current write is the first since {@link #getStamp} gave {@code stamp}. */
+  final boolean isFirstWriteSince(long stamp) {
+    Handover current = handover;
+    return Integer.toUnsignedLong(ownerSequence) + (current == null ? 0 : current.getSequence())
+        == stamp + 1;
+  }
+
+  final void endWrite() {
+    VarHandle.acquireFence();
+    long threadId = getThreadId();
+    if (ownerId == threadId) {
+      OWNER_SEQUENCE.setRelease(this, (ownerSequence | 1) + 1);
+    } else {
+      endSharedWrite(threadId);
+    }
+  }
+
+  /** Ends the loan of a borrowed object. */
+  public final void revoke() {
+    OWNER_ID.setRelease(this, NO_OWNER);
+  }
+
+  /** Lends this borrowed object to the current thread, unless the application may still use it. */
+  final boolean tryLend() {
+    if (isKept || ownerId != NO_OWNER) {
+      return false;
+    }
+    OWNER_ID.setRelease(this, getThreadId());
+    return true;
+  }
+
+  /** Throws unless this borrowed object is lent to the current thread. */
+  protected final void requireLent() {
+    if (ownerId != getThreadId()) {
+      throw markKept();
+    }
+  }
+
+  /** Returns the name of the public type, for error messages. */
+  protected abstract String getTypeName();
+
+  static long getThreadId() {
+    return Thread.currentThread().threadId();
+  }
+
+  private long beginUse(int usedParts, int stillPendingParts) {
+    long threadId = getThreadId();
+    if (ownerId == threadId) {
+      pendingParts &= stillPendingParts;
+      return OWNER_STAMP;
+    }
+    return beginSharedUse(threadId, usedParts, stillPendingParts);
+  }
+
+  private long beginSharedUse(long threadId, int usedParts, int stillPendingParts) {
+    if (isBorrowed) {
+      throw markKept();
+    }
+    long stamp = getStamp();
+    Handover current = handover;
+    if (current != null && current.hasLost(threadId, usedParts)) {
+      throw markBroken();
+    }
+    if ((pendingParts & ~stillPendingParts) != 0) { // Concurrent readers share the cache line.
+      pendingParts &= stillPendingParts;
+    }
+    return stamp;
+  }
+
+  private void beginWrite(long threadId, long writerId, int usedParts, int parts) {
+    if (ownerId == threadId) {
+      beginOwnerWrite();
+    } else {
+      beginSharedWrite(threadId, writerId, usedParts, parts);
+    }
+  }
+
+  private void beginOwnerWrite() {
+    OWNER_SEQUENCE.setOpaque(this, ownerSequence | 1);
+    VarHandle.storeStoreFence();
+  }
+
+  private void beginSharedWrite(long threadId, long writerId, int usedParts, int parts) {
+    if (isBorrowed) {
+      throw markKept();
+    }
+    if (ownerId == NO_OWNER && OWNER_ID.compareAndSet(this, NO_OWNER, threadId)) {
+      beginOwnerWrite();
+      return;
+    }
+    Handover current = getOrCreateHandover();
+    if (!current.tryBeginWrite(threadId)) {
+      throw markBroken();
+    }
+    long previousOwnerId = ownerId;
+    if (previousOwnerId > 0 && OWNER_ID.compareAndSet(this, previousOwnerId, HANDED_OVER)) {
+      current.recordOwner(previousOwnerId, (int) OWNER_SEQUENCE.getVolatile(this));
+    }
+    int sequence = (int) OWNER_SEQUENCE.getAcquire(this);
+    if (ownerId != HANDED_OVER
+        || (sequence & 1) != 0
+        || !current.isLastOwnerSequence(sequence)
+        || current.hasLost(writerId, usedParts)) {
+      throw markBroken();
+    }
+    current.recordWrite(writerId, parts, pendingParts);
+  }
+
+  private void endSharedWrite(long threadId) {
+    Handover current = handover;
+    if (current == null
+        || ownerId != HANDED_OVER
+        || !current.isLastOwnerSequence((int) OWNER_SEQUENCE.getAcquire(this))) {
+      throw markBroken();
+    }
+    current.endWrite(threadId);
+  }
+
+  private Handover getOrCreateHandover() {
+    Handover current;
+    while ((current = handover) == null) {
+      HANDOVER.compareAndSet(this, (Handover) null, new Handover());
+    }
+    return current;
+  }
+
+  private IllegalStateException markBroken() {
+    ownerId = BROKEN;
+    return new IllegalStateException(
+        "several threads have used this %s at the same time, so it is unusable; give each thread its own"
+            .formatted(getTypeName()));
+  }
+
+  private IllegalStateException markKept() {
+    isKept = true;
+    return new IllegalStateException(
+        "this %s is valid only during the call that received it, and on that thread; copy its content instead"
+            .formatted(getTypeName()));
+  }
+
+  private static VarHandle findField(String name, Class<?> type) {
+    try {
+      return MethodHandles.lookup().findVarHandle(AccessGuard.class, name, type);
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("cannot access field=" + name, exception);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.stategrid.internal.schema;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lends small handles of one reusable object to the application, a different one for each call. If
+ * the object itself were lent, a reference that was kept from one call would be valid in the next,
+ * with other content. A handle that is used outside its call is never lent again. For one thread at
+ * a time.
+ */
+public final class HandleRing<H extends AccessGuard> {
+  /** A prime, so that a workload that repeats itself is unlikely to have the same period. */
+  private static final int CAPACITY = 31;
+
+  private final Supplier<H> factory;
+  private final @Nullable AccessGuard[] handles = new AccessGuard[CAPACITY];
+  private int index;
+
+  public HandleRing(Supplier<H> factory) {
+    this.factory = factory;
+  }
+
+  /** Returns a handle that is valid on this thread until its {@link AccessGuard#revoke}. */
+  @SuppressWarnings("unchecked") // Each handle has come from the factory.
+  public H lend() {
+    index = index == CAPACITY - 1 ? 0 : index + 1;
+    AccessGuard handle = handles[index];
+    while (handle == null || !handle.tryLend()) {
+      handle = handles[index] = factory.get();
+    }
+    return (H) handle;
+  }
+
+  /** Returns the result of the last {@link #lend}. */
+  @SuppressWarnings({"unchecked", "NullAway"}) // That call has stored a handle from the factory.
+  public H getLastLent() {
+    return (H) handles[index];
+  }
+}

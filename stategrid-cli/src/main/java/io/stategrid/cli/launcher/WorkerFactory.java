@@ -238,9 +238,13 @@ final class WorkerFactory {
     assigned.put("host_name", "host-" + layout.plan().getHostIndex(processIndex));
     assigned.put("bind_address", formatAddress(layout.addresses().get(processIndex)));
     assigned.put("advertised_address", formatAddress(layout.addresses().get(processIndex)));
+    // A cluster is created only once every seed runs, so the processes that join later are none.
     assigned.put(
         "seeds",
-        layout.addresses().stream().map(SettingParser::formatAddress).collect(joining(",")));
+        layout.addresses().stream()
+            .limit(scenario.topology().getProcessCount())
+            .map(SettingParser::formatAddress)
+            .collect(joining(",")));
     assigned.put("data_directory", directories.getDataDirectory(processIndex).toString());
     assigned.put("shared_memory_directory", getHostMemoryDirectory(processIndex).toString());
     assigned.put("initial_host_count", Integer.toString(scenario.topology().hostCount()));

@@ -19,6 +19,7 @@ final class ReadLeadMonitor implements ProblemSource {
   /** The problem begins or ends when this many consecutive samples, 3 s, agree. */
   private static final int CONFIRMATION_SAMPLE_COUNT = 12;
 
+  private static final long MIN_LOG_INTERVAL_NS = 10_000_000_000L;
   private static final long MILLISECOND_NS = 1_000_000;
 
   private final MemberContext context;
@@ -26,6 +27,8 @@ final class ReadLeadMonitor implements ProblemSource {
   private final PartitionCopy[] copies;
   private long nextSampleRunTimeNs;
   private long widthNs;
+  private long loggedLeadMs;
+  private long nextLogRunTimeNs;
   private boolean isTooWide;
   private int contradictingSampleCount;
 
@@ -51,7 +54,15 @@ final class ReadLeadMonitor implements ProblemSource {
     } else if (++contradictingSampleCount == CONFIRMATION_SAMPLE_COUNT) {
       contradictingSampleCount = 0;
       isTooWide = isSampleTooWide;
-      collectProblems(problem -> LOGGER.log(Logger.Level.WARNING, problem.message()));
+      loggedLeadMs = 0;
+    }
+    // After a link has become slower, its bounds widen gradually, and so does the needed lead.
+    if (isTooWide
+        && getNeededLeadMs() > loggedLeadMs
+        && context.getRunTimeNs() >= nextLogRunTimeNs) {
+      loggedLeadMs = getNeededLeadMs();
+      nextLogRunTimeNs = context.getRunTimeNs() + MIN_LOG_INTERVAL_NS;
+      LOGGER.log(Logger.Level.WARNING, describeProblem());
     }
   }
 
@@ -77,6 +88,10 @@ final class ReadLeadMonitor implements ProblemSource {
     return maxWidthNs;
   }
 
+  private long getNeededLeadMs() {
+    return Math.ceilDiv(widthNs, MILLISECOND_NS);
+  }
+
   private String describeProblem() {
     return ("the round trip to a primary is %s, including waits for a core, which is too long for"
             + " max_staleness=%s with max_read_lead=%s. Reads stay correct, but for a row that has"
@@ -86,6 +101,6 @@ final class ReadLeadMonitor implements ProblemSource {
             SettingParser.formatDuration(Duration.ofNanos(widthNs / 100_000 * 100_000)),
             SettingParser.formatDuration(context.getConfig().getMaxStaleness()),
             SettingParser.formatDuration(context.getConfig().getMaxReadLead()),
-            SettingParser.formatDuration(Duration.ofMillis(Math.ceilDiv(widthNs, MILLISECOND_NS))));
+            SettingParser.formatDuration(Duration.ofMillis(getNeededLeadMs())));
   }
 }

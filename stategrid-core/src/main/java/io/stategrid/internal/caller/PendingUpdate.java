@@ -42,6 +42,7 @@ public abstract class PendingUpdate implements Completion {
   long deadlineNs;
   long sendRunTimeNs;
   boolean isResolved;
+  boolean isCancelled;
   @Nullable SendWindow window;
   int epoch;
   long releaseTimeNs;
@@ -116,8 +117,9 @@ public abstract class PendingUpdate implements Completion {
 
   /** Encodes the request as an element of a REQUESTS message. */
   final void writeRequest(MessageWriter writer) {
+    int processorId = processor == null ? ProcessorRunner.WRITE_PROCESSOR_ID : processor.getId();
     writer
-        .putInt(processor == null ? ProcessorRunner.WRITE_PROCESSOR_ID : processor.getId())
+        .putInt(isCancelled ? ProcessorRunner.CANCELLED_PROCESSOR_ID : processorId)
         .putLong(routingKey)
         .putShort(payloadLength)
         .putBytes(payload, payloadLength);

@@ -32,6 +32,7 @@ final class RequestChannel {
   private final PartitionCopy copy;
   private final long updateTimeoutNs;
   private final OverloadDetector overloadDetector = new OverloadDetector();
+  private final LongCall longCall = new LongCall();
   private @Nullable PendingUpdate[] updates = new PendingUpdate[16];
 
   // deliverSequence <= awaitedSequence <= sendSequence <= unsentSequence <= nextSequence
@@ -96,6 +97,7 @@ final class RequestChannel {
       updates = grown;
     }
     update.isResolved = false;
+    update.isCancelled = false;
     updates[(int) nextSequence++ & (updates.length - 1)] = update;
   }
 
@@ -131,6 +133,7 @@ final class RequestChannel {
       while (sendSequence > awaitedSequence && getUpdate(--sendSequence).isResolved) {}
     }
     long limit = Math.min(nextSequence, awaitedSequence + MAX_SENT_COUNT);
+    limit = Math.min(limit, longCall.getSendLimit(awaitedSequence, sendEpoch, runTimeNs));
     int remainingBytes = budgetBytes;
     while (sendSequence < limit && remainingBytes > 0 && sendMessage(callerId, window, limit)) {
       unsentSequence = Math.max(unsentSequence, sendSequence);
@@ -144,6 +147,24 @@ final class RequestChannel {
     if (context.getRunTimeNs() >= nextRewindRunTimeNs) {
       nextRewindRunTimeNs = context.getRunTimeNs() + retryTimeoutNs / 2;
       sendSequence = Math.clamp(sequence, awaitedSequence, sendSequence);
+    }
+  }
+
+  /**
+   * Holds back a request whose call is still running on the primary of {@code epoch}, and cancels
+   * it if that lasts. A cancellation takes the request's sequence, so it gets the recorded result
+   * if there is one, and otherwise is committed as a failure.
+   */
+  void onCallRunning(long sequence, int epoch, long durationNs) {
+    if (sequence < awaitedSequence || sequence >= unsentSequence) {
+      return;
+    }
+    PendingUpdate update = getUpdate(sequence);
+    if (!update.isResolved
+        && !update.isCancelled
+        && longCall.recordReport(sequence, epoch, durationNs, context.getRunTimeNs())) {
+      update.isCancelled = true;
+      context.increment(Counter.CANCELLED_PROCESSOR_CALLS);
     }
   }
 

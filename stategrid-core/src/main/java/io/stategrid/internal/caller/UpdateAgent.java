@@ -133,6 +133,14 @@ public final class UpdateAgent {
     }
   }
 
+  /** Handles CALL_RUNNING, after its partition id. */
+  public void onCallRunning(int partitionId, MessageReader reader) {
+    if (reader.getInt() == callerId) {
+      activateChannel(partitionId)
+          .onCallRunning(reader.getLong(), reader.getInt(), reader.getLong());
+    }
+  }
+
   /** Sends what has been submitted, and delivers what has been released. */
   public void doWork() {
     takeSubmissions();

@@ -61,6 +61,7 @@ final class Invocation implements ProcessorContext {
   private long partitionTimeMs;
   private long wallTimeMs;
   private boolean isRejected;
+  private volatile boolean isAborted;
 
   Invocation(DeclarationGate declarations) {
     this.declarations = declarations;
@@ -84,6 +85,25 @@ final class Invocation implements ProcessorContext {
     }
     accessed.clear();
     source = null;
+  }
+
+  /** Drops the pooled rows, so that later calls get new ones. */
+  void discardRows() {
+    pools.clear();
+  }
+
+  /** Makes every further use of this context throw. Any thread may call this during a call. */
+  void abort() {
+    isAborted = true;
+  }
+
+  /** Returns whether the call that has ended was aborted. */
+  boolean clearAbort() {
+    boolean wasAborted = isAborted;
+    if (wasAborted) {
+      isAborted = false;
+    }
+    return wasAborted;
   }
 
   int getAccessedCount() {
@@ -166,6 +186,9 @@ final class Invocation implements ProcessorContext {
     if (source == null) {
       throw new IllegalStateException("a ProcessorContext is valid only during its call");
     }
+    if (isAborted) {
+      throw new GridException("the call has run for too long, and was aborted");
+    }
     return source;
   }
 
@@ -202,11 +225,12 @@ final class Invocation implements ProcessorContext {
     rows.readRow(routingKey, data);
     slot.row.resetModified();
     Row<T> handle = (Row<T>) slot.handles.lend();
+    // No method is called after this one, so a StackOverflowError cannot leave half a link.
+    accessed.add(slot);
     slot.bucket = bucket;
     slot.next = buckets[bucket];
     buckets[bucket] = slot;
     slot.pool.usedCount++;
-    accessed.add(slot);
     return handle;
   }
 }

@@ -18,7 +18,6 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ObjLongConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -30,8 +29,15 @@ public final class ProcessorRunner {
   /** The processor id of a put or delete, whose arguments are one RowRecord. */
   public static final int WRITE_PROCESSOR_ID = 1;
 
+  /** The processor id of a request that its caller has cancelled; see {@link CallWatchdog}. */
+  public static final int CANCELLED_PROCESSOR_ID = 2;
+
   private static final Logger LOGGER = System.getLogger(ProcessorRunner.class.getName());
   private static final int MAX_ERROR_CHARACTERS = 300;
+  private static final String CANCELLATION_ERROR =
+      "it blocked its primary for over "
+          + CallWatchdog.CANCEL_DURATION_NS / 1_000_000
+          + " ms, so it was cancelled and had no effect";
   private static final long SLOW_CALL_NS = 10_000_000;
   private static final long WARNING_INTERVAL_NS = 10_000_000_000L;
 
@@ -86,15 +92,20 @@ public final class ProcessorRunner {
   private final Invocation invocation;
   private final HotKeySampler hotKeys = new HotKeySampler();
 
-  /** The id of the running processor, or 0; for a watchdog on another thread. */
-  private final AtomicInteger runningProcessorId = new AtomicInteger();
-
+  private final RunningCall runningCall = new RunningCall();
+  private final CallWatchdog watchdog;
   private final RowData predictedKey = new RowData();
   private long callStartNs;
+
+  // For the watchdog, which reads them while it has locked the running call.
+  private int runningProcessorId;
+  private long callerMemberId;
+  private @Nullable DirectBuffer runningEntry;
 
   public ProcessorRunner(MemberContext context) {
     this.context = context;
     invocation = new Invocation(context.getDeclarationGate());
+    watchdog = new CallWatchdog(context, this, runningCall);
     for (Processor<?, ?> processor : context.getConfig().getProcessors()) {
       Registration<?, ?> registration = new Registration<>(processor, invocation);
       registrations.add(registration);
@@ -126,8 +137,13 @@ public final class ProcessorRunner {
     }
   }
 
-  /** Starts the timing of consecutive calls. Each call then costs one clock read, not two. */
-  public void beginBatch() {
+  /**
+   * Starts consecutive calls for one caller, whose entries are built in {@code entry}. Each call
+   * then costs one clock read, not two.
+   */
+  public void beginBatch(long memberId, DirectBuffer entry) {
+    callerMemberId = memberId;
+    runningEntry = entry;
     callStartNs = context.readClockNs();
   }
 
@@ -153,13 +169,18 @@ public final class ProcessorRunner {
       executeWrite(buffer, offset, length, entry);
       return;
     }
+    if (processorId == CANCELLED_PROCESSOR_ID) {
+      writeFailure(entry, CANCELLATION_ERROR);
+      return;
+    }
     Registration<?, ?> registration = registrationsById.get(processorId);
     if (registration == null) {
       writeFailure(entry, "it is not registered on host " + context.getConfig().getHostName());
       return;
     }
     invocation.begin(source, LogEntry.getRoutingKey(entry, 0));
-    runningProcessorId.setOpaque(processorId);
+    runningProcessorId = processorId;
+    runningCall.begin();
     try {
       registration.call(buffer, offset, length);
       encodeEffects(registration.result.getData(), entry);
@@ -168,17 +189,40 @@ public final class ProcessorRunner {
       }
     } catch (Throwable failure) { // Errors too: a retry would raise them on every next primary.
       writeFailure(entry, describeFailure(failure));
+      if (failure instanceof VirtualMachineError) {
+        invocation.discardRows(); // It can strike in the middle of any change to a buffer.
+      }
     } finally {
-      runningProcessorId.setOpaque(0);
+      runningCall.end();
       invocation.end();
+    }
+    // The flag would affect the next processor, and close any file channel that the agent uses.
+    var _ = Thread.interrupted();
+    if (invocation.clearAbort()) {
+      writeFailure(entry, CANCELLATION_ERROR);
     }
     checkDuration(registration);
   }
 
-  /** Returns the name of the processor that is running now, or null. Any thread may call this. */
-  public @Nullable String getRunningProcessorName() {
-    Registration<?, ?> registration = registrationsById.get(runningProcessorId.getOpaque());
-    return registration == null ? null : registration.name;
+  public CallWatchdog getWatchdog() {
+    return watchdog;
+  }
+
+  String getRunningProcessorName() {
+    return Objects.requireNonNull(registrationsById.get(runningProcessorId)).name;
+  }
+
+  DirectBuffer getRunningEntry() {
+    return Objects.requireNonNull(runningEntry);
+  }
+
+  long getCallerMemberId() {
+    return callerMemberId;
+  }
+
+  /** Makes the running call fail, however it ends. */
+  void abortCall() {
+    invocation.abort();
   }
 
   public List<HotKey> getHotKeys() {

@@ -2,19 +2,22 @@ package io.stategrid.internal.node;
 
 import io.stategrid.GridException;
 import io.stategrid.internal.caller.GuardedThread;
+import io.stategrid.internal.execution.CallWatchdog;
 import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.node.CallTracker.Call;
 import io.stategrid.internal.platform.ThreadScheduling;
 import java.lang.ref.Reference;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Node} on its own thread, and lets other threads run tasks on it. */
-final class AgentThread {
+final class AgentThread implements CallWatchdog.AgentControl {
   /** More than closing a node allocates. */
   private static final int CLOSE_HEAP_LENGTH = 2 << 20;
 
@@ -28,6 +31,8 @@ final class AgentThread {
   private final IdlePolicy idlePolicy;
   private final ConcurrentLinkedQueue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicLong cycleCount = new AtomicLong();
+  private final AtomicBoolean hasCloseStarted = new AtomicBoolean();
+  private volatile @Nullable Thread thread;
   private volatile boolean isStopRequested;
   private volatile boolean isClosing;
   private volatile boolean hasEnded;
@@ -42,9 +47,32 @@ final class AgentThread {
 
   /** Starts the thread, which unparks {@code watchdog} when it has ended. */
   void start(Thread watchdog) {
-    Thread thread = new GuardedThread(ThreadScheduling.AGENT_THREAD_NAME, () -> run(watchdog));
-    thread.setUncaughtExceptionHandler(failureLatch);
-    thread.start();
+    Thread agent = new GuardedThread(ThreadScheduling.AGENT_THREAD_NAME, () -> run(watchdog));
+    agent.setUncaughtExceptionHandler(failureLatch);
+    thread = agent;
+    agent.start();
+  }
+
+  @Override
+  public StackTraceElement[] getStackTrace() {
+    return Objects.requireNonNull(thread).getStackTrace();
+  }
+
+  @Override
+  public void interruptThread() {
+    Objects.requireNonNull(thread).interrupt();
+  }
+
+  @Override
+  public void failMember(GridException cause) {
+    failureLatch.report(cause);
+  }
+
+  /** Frees the port and the directory of a failed member whose agent is stuck in a processor. */
+  void closeNodeIfInProcessor() {
+    if (node.getCallWatchdog().tryAbandonCall()) {
+      closeNode();
+    }
   }
 
   /**
@@ -152,8 +180,6 @@ final class AgentThread {
   private void runDutyCycle() {
     long startNs = node.getContext().readClockNs();
     node.doWork();
-    // An entry processor may have set the flag, which would close any file channel of this thread.
-    var _ = Thread.interrupted();
     callbacks.flush();
     for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
       task.run();
@@ -163,6 +189,9 @@ final class AgentThread {
   }
 
   private void closeNode() {
+    if (hasCloseStarted.getAndSet(true)) {
+      return;
+    }
     var _ = Thread.interrupted();
     if (failureLatch.getFailure() != null) {
       node.abandonCalls();

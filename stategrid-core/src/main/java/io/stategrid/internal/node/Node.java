@@ -16,6 +16,7 @@ import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.DataPlane;
 import io.stategrid.internal.cluster.Member;
 import io.stategrid.internal.cluster.ReportSink;
+import io.stategrid.internal.execution.CallWatchdog;
 import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.listener.ListenerAgent;
 import io.stategrid.internal.log.LogMemory;
@@ -48,7 +49,6 @@ import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One member, without any thread: whoever calls {@link #doWork} is its agent. Production and the
@@ -294,8 +294,8 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     return updates;
   }
 
-  @Nullable String getRunningProcessorName() {
-    return runner.getRunningProcessorName();
+  public CallWatchdog getCallWatchdog() {
+    return runner.getWatchdog();
   }
 
   public int getPartitionId(long routingKey) {
@@ -366,6 +366,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       case MessageType.EVERY_CHANGE -> conflation.onAnnouncement();
       case MessageType.RESULTS -> updates.onResults(sourceId, reader);
       case MessageType.REQUEST_GAP -> updates.onGap(reader.getPartitionId(), reader);
+      case MessageType.CALL_RUNNING -> updates.onCallRunning(reader.getPartitionId(), reader);
       case MessageType.FETCH_ENTRIES, MessageType.FETCH_CHUNK -> {
         int partitionId = reader.getPartitionId();
         LogFollower follower =

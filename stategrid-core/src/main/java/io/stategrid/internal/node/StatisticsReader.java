@@ -42,7 +42,7 @@ final class StatisticsReader {
   /** Such a member serves no partition, and its copies fall behind by the time of the stall. */
   private MemberStatistics describeBlockedAgent() {
     long stallNs = Math.max(watchdog.getStallNs(), Watchdog.BLOCKED_THRESHOLD_NS);
-    String processorName = node.getRunningProcessorName();
+    String processorName = node.getCallWatchdog().getRunningProcessorName();
     String message =
         "the agent thread has completed no duty cycle for %d ms; %s"
             .formatted(

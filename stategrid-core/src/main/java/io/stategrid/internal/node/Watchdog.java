@@ -3,6 +3,7 @@ package io.stategrid.internal.node;
 import io.stategrid.GridException;
 import io.stategrid.TerminationCause;
 import io.stategrid.internal.caller.UpdateAgent;
+import io.stategrid.internal.execution.CallWatchdog;
 import io.stategrid.internal.failure.FailureLatch;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -19,7 +20,7 @@ final class Watchdog {
 
   private static final Logger LOGGER = System.getLogger(Watchdog.class.getName());
   private static final long TICK_NS = 50_000_000;
-  private static final int TICKS_PER_PROCESSOR_CHECK = 5;
+  private static final int TICKS_PER_DEADLINE_CHECK = 5;
 
   private final Node node;
   private final AgentThread agent;
@@ -30,7 +31,6 @@ final class Watchdog {
   private final long stopTimeoutNs;
   private volatile long stallNs;
   private long lastCycleCount = -1;
-  private long reportedCycleCount = -1;
   private long tickCount;
   private long stoppingNs;
   private boolean isFailureLogged;
@@ -89,8 +89,7 @@ final class Watchdog {
   private void run() {
     while (true) {
       try {
-        LockSupport.parkNanos(TICK_NS);
-        var _ = Thread.interrupted();
+        awaitNextTick();
         if (!runTick()) {
           return;
         }
@@ -99,6 +98,18 @@ final class Watchdog {
       } catch (Throwable failure) {
         failureLatch.report(failure);
       }
+    }
+  }
+
+  /** Polls the running processor call meanwhile, which cannot wait for a whole tick. */
+  private void awaitNextTick() {
+    for (long elapsedNs = 0; elapsedNs < TICK_NS; elapsedNs += CallWatchdog.POLL_INTERVAL_NS) {
+      LockSupport.parkNanos(CallWatchdog.POLL_INTERVAL_NS);
+      var _ = Thread.interrupted();
+      if (agent.hasEnded()) {
+        return;
+      }
+      node.getCallWatchdog().pollCall(agent);
     }
   }
 
@@ -113,9 +124,8 @@ final class Watchdog {
       callbacks.close();
       return false;
     }
-    if (++tickCount % TICKS_PER_PROCESSOR_CHECK == 0 && !hasTerminated) {
+    if (++tickCount % TICKS_PER_DEADLINE_CHECK == 0 && !hasTerminated) {
       calls.abortOverdueCalls();
-      checkProcessor();
     }
     return true;
   }
@@ -137,6 +147,7 @@ final class Watchdog {
         logFailure(failure);
       }
       if (hasAgentEnded || isOverdue || (isAgentBlocked() && !agent.isClosing())) {
+        agent.closeNodeIfInProcessor();
         terminate(TerminationCause.FAILED);
       }
     } else if (hasAgentEnded) {
@@ -160,18 +171,5 @@ final class Watchdog {
   private void terminate(TerminationCause cause) {
     termination.complete(cause);
     hasTerminated = true;
-  }
-
-  /** Names a processor that does not return. */
-  private void checkProcessor() {
-    String name = node.getRunningProcessorName();
-    long blockedNs = TICKS_PER_PROCESSOR_CHECK * TICK_NS;
-    if (stallNs >= blockedNs && lastCycleCount != reportedCycleCount && name != null) {
-      reportedCycleCount = lastCycleCount;
-      LOGGER.log(
-          Level.ERROR,
-          "processor %s has blocked this member for over %d ms"
-              .formatted(name, blockedNs / 1_000_000));
-    }
   }
 }

@@ -78,7 +78,7 @@ final class RequestServer {
                     && state.findMemberByCallerId(callerId) != null));
     // The caller has given up the sequences below lowestAwaited, so any that are missing never run.
     long expected = Math.max(lowestAwaited, records == null ? 1 : records.getLastSequence() + 1);
-    runner.beginBatch();
+    runner.beginBatch(memberId, entry);
     primary.recordTime(runner.getLastClockReadNs());
     for (; reader.getRemainingLength() > 0; sequence++) {
       int processorId = reader.getInt();
@@ -87,7 +87,8 @@ final class RequestServer {
       int offset = reader.skip(length);
       if (sequence < expected) {
         repeatResult(primary, callerId, records, sequence);
-      } else if (!canExecute) {
+      } else if (!canExecute || !primary.hasLeaseAt(runner.getLastClockReadNs())) {
+        // After a long call, the rest of the message may already be running on the next primary.
         context.increment(
             storage.isStalled() ? Counter.REQUESTS_STALLED_BY_DISK : Counter.REQUESTS_DROPPED);
         return;

@@ -24,6 +24,7 @@ public final class MessageType {
   public static final byte READ_RESULT = 77;
   public static final byte PACKED_FRAME = 78;
   public static final byte EVERY_CHANGE = 79;
+  public static final byte CALL_RUNNING = 90;
 
   public static final byte STATISTICS_REQUEST = 126;
   public static final byte STATISTICS_REPLY = 127;

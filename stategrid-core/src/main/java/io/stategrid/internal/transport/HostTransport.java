@@ -127,6 +127,15 @@ public final class HostTransport implements Transport {
   }
 
   @Override
+  public void sendWhileBlocked(long targetId, DirectBuffer buffer, int offset, int length) {
+    election.setBlocked(true);
+    sendDirect(targetId, buffer, offset, length);
+    outbox.sendPackets();
+    context.endpoint().flush();
+    election.setBlocked(false);
+  }
+
+  @Override
   public void sendToHost(long targetId, DirectBuffer buffer, int offset, int length) {
     Link link = resolveTarget(FrameBuffer.DIRECT, targetId, buffer, offset, length);
     if (link != null) {

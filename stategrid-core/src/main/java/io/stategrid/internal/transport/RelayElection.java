@@ -34,6 +34,7 @@ final class RelayElection {
   private long relayMemberId;
   private long lastHeartbeatNs;
   private long lastConnectedNs;
+  private boolean isBlocked;
 
   RelayElection(long memberId, SiblingRings rings, long nowNs) {
     this.memberId = memberId;
@@ -49,7 +50,7 @@ final class RelayElection {
 
   /** Returns false from when this process, as the relay, heard no other host until it hears one. */
   boolean isConnected() {
-    return (status & CONNECTED) != 0;
+    return (status & CONNECTED) != 0 && !isBlocked;
   }
 
   /** Returns the member that other hosts should send to, or 0 if this process cannot tell. */
@@ -63,6 +64,11 @@ final class RelayElection {
 
   void setAvoided(boolean isAvoided) {
     setStatus(UNSATURATED, !isAvoided);
+  }
+
+  /** A blocked process hears nobody, and cannot tell whether a sibling has taken over. */
+  void setBlocked(boolean isBlocked) {
+    this.isBlocked = isBlocked;
   }
 
   void setHasPeers(boolean hasPeers) {

@@ -24,6 +24,15 @@ public interface Transport extends AutoCloseable {
   /** Sends from the local socket to the member's socket, independently of rings and relays. */
   void sendDirect(long memberId, DirectBuffer buffer, int offset, int length);
 
+  /**
+   * Transmits to the member's socket at once, without announcing this process as a relay. Another
+   * thread may call this while it keeps the agent from using the transport.
+   */
+  default void sendWhileBlocked(long memberId, DirectBuffer buffer, int offset, int length) {
+    sendDirect(memberId, buffer, offset, length);
+    flush();
+  }
+
   /** Sends to a member's socket, and from there to the other members of its host. */
   void sendToHost(long memberId, DirectBuffer buffer, int offset, int length);
 

@@ -83,6 +83,10 @@ final class Incarnation {
     return thread;
   }
 
+  boolean isAgentRunning() {
+    return threads.getFirst().equals(currentThread);
+  }
+
   void setCurrentThread(@Nullable SimulatedThread thread) {
     currentThread = thread;
   }

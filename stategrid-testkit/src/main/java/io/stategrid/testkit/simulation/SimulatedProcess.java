@@ -114,6 +114,19 @@ public final class SimulatedProcess {
     getThreads().forEach(thread -> thread.pause(durationNs));
   }
 
+  /**
+   * Keeps the agent inside the entry processor that calls this, for {@code durationNs} or until the
+   * watchdog interrupts it. The watchdog and the rest of the cluster run meanwhile.
+   */
+  public void blockProcessorCall(long durationNs, boolean isInterruptible) {
+    new BlockedCall(scheduler, this, getIncarnation()).awaitEnd(durationNs, isInterruptible);
+  }
+
+  /** Returns whether the agent is inside its duty cycle, and no other thread runs on top of it. */
+  public boolean isAgentRunning() {
+    return incarnation != null && incarnation.isAgentRunning();
+  }
+
   /** Adds {@code delayNs} to each duty cycle, like a saturated agent, until it is set to 0. */
   public void setCycleDelayNs(long delayNs) {
     cycleDelayNs = delayNs;

@@ -91,7 +91,7 @@ public final class SimulatedThread {
     incarnation.setCurrentThread(this);
   }
 
-  private boolean isPaused() {
+  boolean isPaused() {
     return scheduler.getNowNs() < pauseEndNs;
   }
 

@@ -1,0 +1,154 @@
+package io.stategrid.internal.execution;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.stategrid.GridException;
+import io.stategrid.internal.log.LogEntry;
+import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.MessageWriter;
+import io.stategrid.internal.protocol.Partitioner;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches the agent's processor calls from another thread. The agent is silent during a call, so a
+ * long one starts a failover. The watchdog tells the caller before that, so that it does not repeat
+ * the request on the next primary. Later it interrupts the call, and then ends the member.
+ *
+ * <pre>
+ * CALL_RUNNING: partitionId u16, callerId i32, sequence i64, epoch i32, durationNs i64
+ * </pre>
+ */
+public final class CallWatchdog {
+  /** Two polls, and the message, must take less time than the shortest failover. */
+  public static final long POLL_INTERVAL_NS = 5_000_000;
+
+  /** A caller cancels a request whose calls have run for this long without a committed result. */
+  public static final long CANCEL_DURATION_NS = 500_000_000;
+
+  /** The reports to the caller end here. Only then is the call logged, since a logger can block. */
+  private static final long LOG_DURATION_NS = 750_000_000;
+
+  private static final long INTERRUPT_DURATION_NS = 4_000_000_000L;
+  private static final long FAILURE_DURATION_NS = 8_000_000_000L;
+
+  /** The rest of a longer time between two polls is a pause of the process, not of the call. */
+  private static final long MAX_POLL_GAP_NS = 50_000_000;
+
+  /** What the watchdog does to the agent's thread. */
+  public interface AgentControl {
+    StackTraceElement[] getStackTrace();
+
+    void interruptThread();
+
+    /** Ends the member as {@code FAILED}. */
+    void failMember(GridException cause);
+  }
+
+  private static final Logger LOGGER = System.getLogger(CallWatchdog.class.getName());
+
+  private final MemberContext context;
+  private final ProcessorRunner runner;
+  private final RunningCall call;
+  private final MessageWriter writer;
+  private long callNumber;
+  private long pollTimeNs;
+  private long durationNs;
+
+  CallWatchdog(MemberContext context, ProcessorRunner runner, RunningCall call) {
+    this.context = context;
+    this.runner = runner;
+    this.call = call;
+    writer = new MessageWriter(context.getTransport());
+  }
+
+  /** Checks the running call. One thread, which is not the agent, calls this at every interval. */
+  public void pollCall(AgentControl agent) {
+    long previousCallNumber = callNumber;
+    callNumber = call.getCallNumber();
+    if (callNumber == RunningCall.NONE) {
+      return;
+    }
+    long previousDurationNs = durationNs;
+    long nowNs = context.readClockNs();
+    durationNs += Math.min(nowNs - pollTimeNs, MAX_POLL_GAP_NS);
+    pollTimeNs = nowNs;
+    if (callNumber != previousCallNumber) {
+      durationNs = 0;
+      return;
+    }
+    if (!call.tryLock(callNumber)) {
+      return;
+    }
+    String processorName;
+    long routingKey;
+    try {
+      processorName = runner.getRunningProcessorName();
+      routingKey = LogEntry.getRoutingKey(runner.getRunningEntry(), 0);
+      if (previousDurationNs < LOG_DURATION_NS) {
+        notifyCaller(routingKey);
+      }
+      if (hasReached(INTERRUPT_DURATION_NS, previousDurationNs)) {
+        runner.abortCall();
+        agent.interruptThread();
+      }
+    } finally {
+      call.unlock(callNumber);
+    }
+    if (hasReached(LOG_DURATION_NS, previousDurationNs)) {
+      GridException report = describeCall(processorName, routingKey, agent);
+      LOGGER.log(Level.ERROR, report.getMessage(), report);
+    }
+    if (hasReached(FAILURE_DURATION_NS, previousDurationNs)) {
+      agent.failMember(describeCall(processorName, routingKey, agent));
+    }
+  }
+
+  /** Returns the name of the processor that is running now, or null. Any thread may call this. */
+  public @Nullable String getRunningProcessorName() {
+    return call.isRunning() ? runner.getRunningProcessorName() : null;
+  }
+
+  /**
+   * Returns true if the agent is in a call, from which it then never returns to the node. The
+   * thread that polls may thus close the node.
+   */
+  public boolean tryAbandonCall() {
+    boolean isAbandoned = call.tryAbandon();
+    if (isAbandoned) {
+      runner.abortCall();
+    }
+    return isAbandoned;
+  }
+
+  private boolean hasReached(long thresholdNs, long previousDurationNs) {
+    return previousDurationNs < thresholdNs && durationNs >= thresholdNs;
+  }
+
+  private void notifyCaller(long routingKey) {
+    DirectBuffer entry = runner.getRunningEntry();
+    int partitionCount = context.getConfig().getPartitionCount();
+    writer
+        .begin(MessageType.CALL_RUNNING, Partitioner.getPartitionId(routingKey, partitionCount))
+        .putInt(LogEntry.getCallerId(entry, 0))
+        .putLong(LogEntry.getSequence(entry, 0))
+        .putInt(LogEntry.getEpoch(entry, 0))
+        .putLong(durationNs);
+    context
+        .getTransport()
+        .sendWhileBlocked(runner.getCallerMemberId(), writer.getBuffer(), 0, writer.getPosition());
+  }
+
+  /** Returns an exception whose stack trace is the agent's. */
+  private GridException describeCall(String processorName, long routingKey, AgentControl agent) {
+    GridException exception =
+        new GridException(
+            "processor %s has blocked this member for %d ms, in a call with routingKey=%d"
+                .formatted(processorName, NANOSECONDS.toMillis(durationNs), routingKey));
+    exception.setStackTrace(agent.getStackTrace());
+    return exception;
+  }
+}

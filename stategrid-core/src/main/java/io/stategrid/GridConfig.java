@@ -208,6 +208,14 @@ public final class GridConfig {
     return getValue(Setting.LEAVE_TIMEOUT);
   }
 
+  /**
+   * Returns the limit of this member's rows in bytes, or null for the default: half of its share of
+   * the machine's memory, and at most 48 GiB.
+   */
+  public @Nullable Long getMaxRowMemory() {
+    return findValue(values, Setting.MAX_ROW_MEMORY);
+  }
+
   /** Returns how many forwarded reads may be in flight (default 1024). */
   public int getMaxForwardedReads() {
     return getValue(Setting.MAX_FORWARDED_READS);
@@ -427,6 +435,10 @@ public final class GridConfig {
 
     public Builder setLeaveTimeout(Duration leaveTimeout) {
       return setValue(Setting.LEAVE_TIMEOUT, leaveTimeout);
+    }
+
+    public Builder setMaxRowMemory(long byteCount) {
+      return setValue(Setting.MAX_ROW_MEMORY, byteCount);
     }
 
     public Builder setMaxForwardedReads(int maxForwardedReads) {

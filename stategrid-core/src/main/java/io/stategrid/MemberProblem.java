@@ -20,8 +20,6 @@ public record MemberProblem(Kind kind, Severity severity, String message) {
     DATA_DIRECTORY_LOST,
     /** The rows have reached, or are close to, the limit of their memory. */
     ROW_MEMORY_FULL,
-    /** A call of an entry processor has not returned. */
-    PROCESSOR_STUCK,
     /** A processor cannot be called, because an owner does not have it. */
     PROCESSOR_MISSING,
     /** The member is configured to own partitions, but was admitted as a non-owner. */

@@ -86,6 +86,12 @@ record Setting<T>(
   static final Setting<Duration> LEAVE_TIMEOUT = defineTimeout("leave_timeout", "10s");
   static final Setting<Integer> MAX_FORWARDED_READS =
       defineInt("max_forwarded_reads", 1024, 0, 1 << 20);
+  static final Setting<Long> MAX_ROW_MEMORY =
+      new Setting<>(
+          "max_row_memory",
+          null,
+          (name, text) -> isAdaptive(text) ? null : SettingParser.parseByteCount(name, text),
+          Setting::checkRowMemory);
 
   static final List<Setting<?>> ALL =
       List.of(
@@ -116,6 +122,7 @@ record Setting<T>(
           READ_TIMEOUT,
           JOIN_TIMEOUT,
           LEAVE_TIMEOUT,
+          MAX_ROW_MEMORY,
           MAX_FORWARDED_READS);
 
   /** Finds a setting by its name in snake_case, kebab-case or camelCase. */
@@ -205,6 +212,13 @@ record Setting<T>(
   private static void checkSecret(String name, String secret) {
     if (secret.length() < MIN_SECRET_LENGTH) {
       throw createError(name + " length", secret.length(), "be at least " + MIN_SECRET_LENGTH);
+    }
+  }
+
+  private static void checkRowMemory(String name, long byteCount) {
+    if (byteCount < 1 << 20 || byteCount > 48L << 30) {
+      throw createError(
+          name, SettingParser.formatByteCount(byteCount), "be between 1MiB and 48GiB");
     }
   }
 

@@ -32,6 +32,7 @@ final class RequestChannel {
   private final PartitionCopy copy;
   private final long updateTimeoutNs;
   private final OverloadDetector overloadDetector = new OverloadDetector();
+  private final ResultReceipt receipt = new ResultReceipt();
   private final LongCall longCall = new LongCall();
   private @Nullable PendingUpdate[] updates = new PendingUpdate[16];
 
@@ -136,10 +137,31 @@ final class RequestChannel {
     limit = Math.min(limit, longCall.getSendLimit(awaitedSequence, sendEpoch, runTimeNs));
     int remainingBytes = budgetBytes;
     while (sendSequence < limit && remainingBytes > 0 && sendMessage(callerId, window, limit)) {
-      unsentSequence = Math.max(unsentSequence, sendSequence);
+      if (sendSequence > unsentSequence) {
+        unsentSequence = sendSequence;
+        receipt.clear();
+      }
       remainingBytes -= context.getWriter().getPosition();
     }
     return remainingBytes;
+  }
+
+  /**
+   * Lets the replicas free a burst of results that no later request follows. Returns the local time
+   * at which this must be called again.
+   */
+  long sendReceipt(int callerId, long nowNs) {
+    if (hasUnresolvedUpdates()) {
+      return Long.MAX_VALUE;
+    }
+    if (nowNs >= receipt.getDueTimeNs()) {
+      receipt.recordSend(nowNs);
+      long primaryMemberId = getReachablePrimaryId();
+      if (primaryMemberId != 0 && callerId != 0) {
+        beginRequests(callerId, nextSequence).send(primaryMemberId);
+      }
+    }
+    return receipt.getDueTimeNs();
   }
 
   /** Repeats the requests from {@code sequence} on, unless that was done a moment ago. */
@@ -170,7 +192,7 @@ final class RequestChannel {
 
   /** Returns the update that awaits the result of {@code sequence}, ready to take it, or null. */
   @Nullable PendingUpdate resolve(
-      long sequence, int epoch, ClockBounds bounds, long releaseTimeNs) {
+      long sequence, int epoch, ClockBounds bounds, long releaseTimeNs, int resultLength) {
     if (sequence < awaitedSequence || sequence >= unsentSequence) {
       return null;
     }
@@ -184,6 +206,7 @@ final class RequestChannel {
     if (update.window != null && timeoutCount == 0) {
       update.window.recordLatency(context.getRunTimeNs() - update.sendRunTimeNs);
     }
+    receipt.addResult(resultLength);
     update.epoch = epoch;
     update.bounds = bounds;
     update.releaseTimeNs = releaseTimeNs;
@@ -256,8 +279,7 @@ final class RequestChannel {
       sendSequence++;
     }
     long firstSequence = sendSequence;
-    MessageWriter writer = context.getWriter().begin(MessageType.REQUESTS, partitionId);
-    writer.putInt(callerId).putLong(awaitedSequence).putLong(firstSequence);
+    MessageWriter writer = beginRequests(callerId, firstSequence);
     for (long end = Math.min(limit, firstSequence + MAX_REQUESTS_PER_MESSAGE);
         sendSequence < end;
         sendSequence++) {
@@ -274,6 +296,11 @@ final class RequestChannel {
       writer.send(window.primaryMemberId);
     }
     return sendSequence > firstSequence;
+  }
+
+  private MessageWriter beginRequests(int callerId, long firstSequence) {
+    MessageWriter writer = context.getWriter().begin(MessageType.REQUESTS, partitionId);
+    return writer.putInt(callerId).putLong(awaitedSequence).putLong(firstSequence);
   }
 
   private void failOldest(String error) {

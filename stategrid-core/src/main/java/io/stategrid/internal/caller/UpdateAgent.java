@@ -114,7 +114,8 @@ public final class UpdateAgent {
                   ResultRecord.getSequence(buffer, result),
                   ResultRecord.getEpoch(buffer, result),
                   bounds,
-                  ResultRecord.getReleaseTimeNs(buffer, result));
+                  ResultRecord.getReleaseTimeNs(buffer, result),
+                  ResultRecord.getResultLength(buffer, result));
       if (update != null) {
         update.setResult(
             ResultRecord.getKind(buffer, result),
@@ -160,7 +161,8 @@ public final class UpdateAgent {
         if (channel.hasUnsentUpdates()) {
           channel.checkOverload(); // The detector must know when the backlog began.
         }
-        dueTimesNs[id] = channel.deliverCompletions(nowNs);
+        dueTimesNs[id] =
+            Math.min(channel.deliverCompletions(nowNs), channel.sendReceipt(callerId, nowNs));
       }
       id = id + 1 == channels.length ? 0 : id + 1;
     }

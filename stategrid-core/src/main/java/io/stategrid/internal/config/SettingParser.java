@@ -20,6 +20,8 @@ public final class SettingParser {
       Pattern.compile("(\\[[0-9A-Fa-f:.]+]|[^:\\s]+):(\\d{1,5})");
   private static final Pattern HOST_NAME_PATTERN = Pattern.compile("(?![\\d.]+$)[\\w.-]+");
   private static final Pattern LIST_SEPARATOR = Pattern.compile("[,;\\s]+");
+  private static final Pattern BYTE_COUNT_PATTERN =
+      Pattern.compile("(\\d{1,15}(?:\\.\\d{1,9})?)\\s*(?:([kmgt])(?:i?b)?|b)");
   private static final int MAX_PORT = 65535;
 
   private SettingParser() {}
@@ -89,6 +91,24 @@ public final class SettingParser {
       return nanos / 1_000_000 + "ms";
     }
     return nanos % 1000 == 0 ? nanos / 1000 + "us" : nanos + "ns";
+  }
+
+  /** Parses a decimal number with a unit, such as {@code 1.5GiB}. All units are powers of 1024. */
+  public static long parseByteCount(String name, String text) {
+    Matcher matcher = BYTE_COUNT_PATTERN.matcher(text.strip().toLowerCase(Locale.ROOT));
+    if (!matcher.matches()) {
+      throw createError(name, text, "be a size with a unit (B, KiB, MiB, GiB or TiB)");
+    }
+    int exponent = matcher.group(2) == null ? 0 : 1 + "kmgt".indexOf(matcher.group(2));
+    return (long) Math.scalb(Double.parseDouble(matcher.group(1)), 10 * exponent);
+  }
+
+  /** Formats a size for a message, with at most one decimal place. */
+  public static String formatByteCount(long byteCount) {
+    int exponent = Math.clamp((Long.SIZE - 1 - Long.numberOfLeadingZeros(byteCount)) / 10, 0, 3);
+    String number =
+        String.format(Locale.ROOT, "%.1f", Math.scalb((double) byteCount, -10 * exponent));
+    return number.replace(".0", "") + List.of("B", "KiB", "MiB", "GiB").get(exponent);
   }
 
   /** Parses {@code host:port} or {@code [IPv6]:port}, and resolves the host. */

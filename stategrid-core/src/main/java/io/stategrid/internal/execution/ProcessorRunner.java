@@ -289,7 +289,8 @@ public final class ProcessorRunner {
     }
   }
 
-  private void writeFailure(MutableDirectBuffer entry, String error) {
+  /** Finishes {@code entry} as a failure without writes, in place of any other outcome. */
+  public void writeFailure(MutableDirectBuffer entry, String error) {
     context.increment(Counter.UPDATES_FAILED);
     String text = error.substring(0, Math.min(error.length(), MAX_ERROR_CHARACTERS));
     int length = entry.putStringWithoutLengthUtf8(LogEntry.HEADER_LENGTH, text);

@@ -22,6 +22,12 @@ public final class EntryKind {
   /** The last entry of its epoch, written when the whole cluster stops. */
   public static final byte SEAL = 6;
 
+  /** Frees the results that a caller has received. The sequence is the lowest that it awaits. */
+  public static final byte RESULTS_RECEIVED = 7;
+
+  /** The highest valid kind. */
+  static final byte MAX_KIND = RESULTS_RECEIVED;
+
   private EntryKind() {}
 
   /** Returns whether an entry of {@code kind} completes a request. */

@@ -137,7 +137,7 @@ public final class LogEntry {
     if (end > limit
         || getResultLength(buffer, offset) > Limits.MAX_RESULT_LENGTH
         || end - writesOffset > Limits.MAX_UPDATE_LENGTH
-        || Byte.toUnsignedInt(getKind(buffer, offset)) > EntryKind.SEAL) {
+        || Byte.toUnsignedInt(getKind(buffer, offset)) > EntryKind.MAX_KIND) {
       return false;
     }
     int record = writesOffset;

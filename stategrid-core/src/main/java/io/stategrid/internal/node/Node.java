@@ -20,6 +20,7 @@ import io.stategrid.internal.execution.CallWatchdog;
 import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.listener.ListenerAgent;
 import io.stategrid.internal.log.LogMemory;
+import io.stategrid.internal.memory.RowMemoryMonitor;
 import io.stategrid.internal.partition.PartitionAgent;
 import io.stategrid.internal.platform.AddressResolver;
 import io.stategrid.internal.platform.Platform;
@@ -64,6 +65,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   private final DeclarationGate declarations;
   private final DataDirectory directory;
   private final MemoryPool rowMemory;
+  private final RowMemoryMonitor rowMemoryMonitor;
 
   private final ProcessorRunner runner;
   private final PartitionAgent partitions;
@@ -95,6 +97,8 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       transport.setBroadcastExpander(framePacker);
       context = new MemberContext(memberId, config, platform.clock(), transport);
       declarations = context.getDeclarationGate();
+      rowMemoryMonitor = new RowMemoryMonitor(context, rowMemory, platform.memory());
+      context.addProblemSource(rowMemoryMonitor);
       LogMemory logMemory = new LogMemory(rowMemory);
       runner = new ProcessorRunner(context);
       conflation = new ConflationPolicy(context);
@@ -148,6 +152,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       return messageCount;
     }
     subscriber.doWork();
+    rowMemoryMonitor.doWork();
     partitions.doWork();
     transport.flush();
     listeners.doWork();
@@ -182,6 +187,11 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     return cluster;
   }
 
+  /** Returns what counts towards {@code max_row_memory}. Agent thread only. */
+  public long getRowBytes() {
+    return rowMemory.getRowBytes();
+  }
+
   /** Returns the current figures. Agent thread only. */
   public MemberStatistics getStatistics() {
     Map<String, Long> counters = new HashMap<>();
@@ -189,6 +199,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     transport.collectCounters(counters::put);
     cluster.collectCounters(counters::put);
     partitions.collectCounters(counters::put);
+    rowMemoryMonitor.collectCounters(counters::put);
     runner.collectCounters(counters::put);
     collectReadCounters(counters::put);
     counters.put("tick_interval_us", tickPolicy.getIntervalNs() / 1000);
@@ -310,6 +321,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     tickPolicy.setMembers(state.members());
     removedMembers.onClusterState(state, context.getNowNs());
     partitions.onClusterState(state);
+    rowMemoryMonitor.onClusterState(state, partitions.isOwner());
     subscriber.onClusterState(state);
     updates.onClusterState(state);
   }
@@ -364,6 +376,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
           StatisticsMessages.sendReply(transport, createReply(reader.getLong()));
       case MessageType.READ_RESULT -> forwarder.onResult(sourceId, reader);
       case MessageType.EVERY_CHANGE -> conflation.onAnnouncement();
+      case MessageType.ROW_MEMORY -> partitions.onRowMemory(sourceId, reader);
       case MessageType.RESULTS -> updates.onResults(sourceId, reader);
       case MessageType.REQUEST_GAP -> updates.onGap(reader.getPartitionId(), reader);
       case MessageType.CALL_RUNNING -> updates.onCallRunning(reader.getPartitionId(), reader);

@@ -106,7 +106,7 @@ final class Watchdog {
     for (long elapsedNs = 0; elapsedNs < TICK_NS; elapsedNs += CallWatchdog.POLL_INTERVAL_NS) {
       LockSupport.parkNanos(CallWatchdog.POLL_INTERVAL_NS);
       var _ = Thread.interrupted();
-      if (agent.hasEnded()) {
+      if (agent.hasEnded() && !hasTerminated) {
         return;
       }
       node.getCallWatchdog().pollCall(agent);

@@ -8,6 +8,7 @@ import io.stategrid.internal.cluster.SaturationBackoff;
 import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.log.LogMemory;
+import io.stategrid.internal.memory.GrowthGate;
 import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives this member's replicas: routes their messages, and runs their duty cycle in order. */
 public final class PartitionAgent {
+  private static final long TRIM_PERIOD_NS = 2_000_000_000;
 
   private final MemberContext context;
   private final BackupApplier backupApplier;
@@ -47,6 +49,7 @@ public final class PartitionAgent {
   private final FetchServer fetchServer;
   private final RequestServer requestServer;
   private final ReadServer readServer;
+  private final GrowthGate growthGate;
   private final ExpirySweeper expirySweeper;
   private final AdmissionQueue admissionQueue;
   private final SaturationMeter saturation;
@@ -57,6 +60,8 @@ public final class PartitionAgent {
   private Partition[] assignedPartitions = {};
   private Replica[] assignedReplicas = {};
   private long nextHeartbeatNs;
+  private long nextTrimNs;
+  private int trimIndex;
 
   /** Recovers the replicas that {@code directory} holds. */
   public PartitionAgent(
@@ -98,7 +103,8 @@ public final class PartitionAgent {
             context,
             partitionId -> partitions[partitionId],
             new GapRepairer(context, services.publisher()));
-    requestServer = new RequestServer(services, runner, logMemory);
+    growthGate = new GrowthGate(context);
+    requestServer = new RequestServer(services, runner, logMemory, growthGate);
     expirySweeper = new ExpirySweeper(services.retentions());
     readServer = new ReadServer(context);
     saturation = new SaturationMeter(context);
@@ -145,6 +151,13 @@ public final class PartitionAgent {
     }
   }
 
+  /** Handles ROW_MEMORY. */
+  public void onRowMemory(long memberId, MessageReader reader) {
+    if (state != null) {
+      growthGate.onAnnouncement(memberId, state, reader);
+    }
+  }
+
   public LogFollower getFollower(int partitionId) {
     return partitions[partitionId].getFollower();
   }
@@ -156,6 +169,11 @@ public final class PartitionAgent {
   /** Returns whether this member holds replicas, or is about to. */
   public boolean hasAssignment() {
     return assignedPartitions.length > 0;
+  }
+
+  /** Returns whether this member has an assignment, or a replica that may still be needed. */
+  public boolean isOwner() {
+    return hasAssignment() || Arrays.stream(partitions).anyMatch(p -> p.getReplica().isAttached());
   }
 
   /** Replicates, acknowledges and publishes whatever the received messages have made possible. */
@@ -195,6 +213,7 @@ public final class PartitionAgent {
     fetchServer.doWork(congestion.isCongested());
     services.storage().doWork(context.getNowNs());
     expirySweeper.sweepRows(assignedReplicas, context.getNowNs());
+    trimResults();
   }
 
   public void collectReports(ReportSink sink) {
@@ -235,7 +254,21 @@ public final class PartitionAgent {
 
   public void collectCounters(ObjLongConsumer<String> consumer) {
     services.storage().collectCounters(consumer);
+    consumer.accept(
+        "result_memory_bytes",
+        Arrays.stream(assignedReplicas)
+            .mapToLong(replica -> replica.getState().getCallers().getCapacity())
+            .sum());
     consumer.accept("lease_duration_us", services.leasePolicy().getDurationNs() / 1000);
+  }
+
+  /** Shrinks the completion records of one replica at a time. */
+  private void trimResults() {
+    if (context.getNowNs() >= nextTrimNs && hasAssignment()) {
+      nextTrimNs = context.getNowNs() + TRIM_PERIOD_NS / assignedReplicas.length;
+      trimIndex = (trimIndex + 1) % assignedReplicas.length;
+      assignedReplicas[trimIndex].getState().getCallers().trimRecords();
+    }
   }
 
   /** A saturated relay would make every copy on its host stale. */

@@ -73,6 +73,10 @@ final class Primary implements RowSource {
     return set.epoch();
   }
 
+  ReplicaSet getSet() {
+    return set;
+  }
+
   Replica getReplica() {
     return replica;
   }
@@ -160,6 +164,13 @@ final class Primary implements RowSource {
         appendControlEntry(EntryKind.CALLER_EXPIRY, callerId, state.version());
       }
     }
+  }
+
+  /**
+   * Frees the results that a caller has received, which are those below {@code awaitedSequence}.
+   */
+  void releaseResults(int callerId, long awaitedSequence) {
+    appendControlEntry(EntryKind.RESULTS_RECEIVED, callerId, awaitedSequence);
   }
 
   /** Ends the epoch's log. The lease is not extended, so that a restart can wait it out. */

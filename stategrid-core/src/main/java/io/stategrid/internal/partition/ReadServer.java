@@ -24,6 +24,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class ReadServer {
   private static final int MAX_WAITING_READS = 16_384;
+  private static final int MAX_WAITING_BYTES = 16 << 20;
   private static final int SEND_TIME_OFFSET = 13;
   private static final int RELEASE_TIME_OFFSET = 21;
   private static final int ROWS_OFFSET = 29;
@@ -35,6 +36,7 @@ final class ReadServer {
   private final MemberContext context;
   private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>();
   private final RowData row = new RowData();
+  private int waitingBytes;
 
   ReadServer(MemberContext context) {
     this.context = context;
@@ -70,8 +72,8 @@ final class ReadServer {
     }
     if (index <= primary.getPublishedIndex()) {
       sendAnswer(writer, memberId, primary, index);
-    } else if (waitingReads.size() < MAX_WAITING_READS) {
-      waitingReads.add(new WaitingRead(memberId, primary, index, writer.toByteArray()));
+    } else if (waitingReads.size() < MAX_WAITING_READS && waitingBytes < MAX_WAITING_BYTES) {
+      addWaitingRead(new WaitingRead(memberId, primary, index, writer.toByteArray()));
     }
   }
 
@@ -79,14 +81,20 @@ final class ReadServer {
   void doWork() {
     for (int count = waitingReads.size(); count > 0; count--) {
       WaitingRead read = waitingReads.remove();
+      waitingBytes -= read.message().length;
       if (read.index() <= read.primary().getPublishedIndex()) {
         MessageWriter writer =
             context.getWriter().restore(new UnsafeBuffer(read.message()), 0, read.message().length);
         sendAnswer(writer, read.memberId(), read.primary(), read.index());
       } else if (read.primary().hasLeaseAt(context.getNowNs())) {
-        waitingReads.add(read);
+        addWaitingRead(read);
       }
     }
+  }
+
+  private void addWaitingRead(WaitingRead read) {
+    waitingReads.add(read);
+    waitingBytes += read.message().length;
   }
 
   private void sendAnswer(MessageWriter writer, long memberId, Primary primary, long index) {

@@ -4,6 +4,7 @@ import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.log.LogMemory;
+import io.stategrid.internal.memory.GrowthGate;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs each request of a caller once, in sequence order (I6). A repeated request gets the recorded
- * result.
+ * result. A message without requests frees the results that the caller has received.
  *
  * <pre>
  * REQUESTS:    partitionId u16, callerId i32, lowestAwaitedSequence i64, firstSequence i64, then for
@@ -32,11 +33,17 @@ final class RequestServer {
   private final MemberContext context;
   private final ProcessorRunner runner;
   private final LogMemory logMemory;
+  private final GrowthGate growthGate;
   private final ReplicaStorage storage;
   private final ResultSender resultSender;
   private final UnsafeBuffer entry;
 
-  RequestServer(PartitionServices services, ProcessorRunner runner, LogMemory logMemory) {
+  RequestServer(
+      PartitionServices services,
+      ProcessorRunner runner,
+      LogMemory logMemory,
+      GrowthGate growthGate) {
+    this.growthGate = growthGate;
     this.context = services.context();
     this.runner = runner;
     this.logMemory = logMemory;
@@ -78,6 +85,13 @@ final class RequestServer {
                     && state.findMemberByCallerId(callerId) != null));
     // The caller has given up the sequences below lowestAwaited, so any that are missing never run.
     long expected = Math.max(lowestAwaited, records == null ? 1 : records.getLastSequence() + 1);
+    if (reader.getRemainingLength() == 0) {
+      if (canExecute && records != null && records.canRelease(lowestAwaited)) {
+        primary.releaseResults(callerId, lowestAwaited);
+      }
+      return;
+    }
+    ReplicaRows rows = primary.getReplica().getState().getRows();
     runner.beginBatch(memberId, entry);
     primary.recordTime(runner.getLastClockReadNs());
     for (; reader.getRemainingLength() > 0; sequence++) {
@@ -108,6 +122,10 @@ final class RequestServer {
         int awaitedDistance = (int) (sequence - lowestAwaited);
         LogEntry.begin(entry, primary.getEpoch(), callerId, sequence, awaitedDistance, routingKey);
         runner.execute(primary, processorId, reader.getBuffer(), offset, length, entry);
+        String refusal = growthGate.findRefusal(entry, rows, primary.getSet());
+        if (refusal != null) {
+          runner.writeFailure(entry, refusal);
+        }
         primary.recordTime(runner.getLastClockReadNs());
         primary.appendEntry(entry);
         expected++;

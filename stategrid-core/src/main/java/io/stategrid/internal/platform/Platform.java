@@ -21,5 +21,6 @@ public record Platform(
     AddressResolver resolver,
     HostRings rings,
     Disk disk,
+    MachineMemory memory,
     FailureLatch failureLatch,
     Capacities capacities) {}

@@ -43,6 +43,7 @@ public final class Platforms {
           new SystemResolver(),
           rings,
           disk,
+          new SystemMemory(),
           failureLatch,
           Capacities.selectForCoreCount(StartupThread.countProcessCores()));
     } catch (RuntimeException failure) {

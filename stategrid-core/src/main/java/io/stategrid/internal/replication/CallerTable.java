@@ -46,6 +46,25 @@ public final class CallerTable {
     return records;
   }
 
+  /** Shrinks the records that have been mostly unused since the last call. */
+  public void trimRecords() {
+    for (CompletionRecords records : recordsByCaller.values()) {
+      records.trimBuffers();
+    }
+  }
+
+  /** Returns the heap bytes of all records' buffers. */
+  public long getCapacity() {
+    return recordsByCaller.values().stream().mapToLong(CompletionRecords::getCapacity).sum();
+  }
+
+  void releaseResults(int callerId, long awaitedSequence) {
+    CompletionRecords records = recordsByCaller.get(callerId);
+    if (records != null) {
+      records.release(awaitedSequence);
+    }
+  }
+
   void expireCaller(int callerId, long stateVersion) {
     recordsByCaller.remove(callerId);
     expiryStateVersion = Math.max(expiryStateVersion, stateVersion);

@@ -28,6 +28,9 @@ public final class CompletionRecords {
   /** This much free space for each slot amortizes the scan of the slots in a compaction. */
   private static final int SPARE_BYTES_PER_SLOT = 16;
 
+  /** A buffer of up to this length is never shrunk, so ordinary bursts allocate nothing. */
+  private static final int MAX_UNTRIMMED_LENGTH = 16 << 10;
+
   private final UnsafeBuffer slots =
       new UnsafeBuffer(new byte[INITIAL_SLOT_COUNT * INITIAL_SLOT_LENGTH]);
   private int slotCount = INITIAL_SLOT_COUNT;
@@ -40,6 +43,9 @@ public final class CompletionRecords {
 
   private int longResultsEnd;
 
+  /** The highest distance from the first to the last sequence since the last trim. */
+  private long peakDistance;
+
   /** Returns the highest sequence that has run. No sequence at or below it may run again. */
   public long getLastSequence() {
     return lastSequence;
@@ -47,6 +53,11 @@ public final class CompletionRecords {
 
   public boolean hasRecord(long sequence) {
     return sequence >= firstSequence && sequence <= lastSequence;
+  }
+
+  /** Returns whether {@link #release} would free a result. */
+  public boolean canRelease(long awaitedSequence) {
+    return Math.min(awaitedSequence, lastSequence) > firstSequence;
   }
 
   /** Returns the log index of the entry that completed {@code sequence}. */
@@ -96,6 +107,22 @@ public final class CompletionRecords {
     slots.putByte(offset + KIND_OFFSET, LogEntry.getKind(buffer, entryOffset));
   }
 
+  /** Frees the results below {@code awaitedSequence}, except the last one. */
+  void release(long awaitedSequence) {
+    firstSequence = Math.max(firstSequence, Math.min(awaitedSequence, lastSequence));
+    trimLongResults();
+  }
+
+  /** Shrinks the buffers, but keeps the slots that have been needed since the last call. */
+  void trimBuffers() {
+    int neededCount = BitUtil.findNextPositivePowerOfTwo((int) peakDistance + 1);
+    if (slotCount > Math.max(MAX_UNTRIMMED_LENGTH / slotLength, 4 * neededCount)) {
+      resizeSlots(Math.max(neededCount, INITIAL_SLOT_COUNT), slotLength, lastSequence + 1);
+    }
+    peakDistance = lastSequence - firstSequence;
+    trimLongResults();
+  }
+
   /** Writes firstSequence i64, lastSequence i64 and the records, and returns the end offset. */
   int encode(MutableDirectBuffer buffer, int offset) {
     buffer.putLong(offset, firstSequence);
@@ -131,13 +158,14 @@ public final class CompletionRecords {
       growBuffer(sequence, recordLength);
     }
     lastSequence = sequence;
+    peakDistance = Math.max(peakDistance, sequence - firstSequence);
     int offset = getOffset(sequence);
     slots.putShort(offset + RESULT_LENGTH_OFFSET, (short) resultLength);
     if (isInline) {
       slots.putBytes(offset + RESULT_OFFSET, buffer, resultOffset, resultLength);
     } else {
       if (longResultsEnd + resultLength > longResults.capacity()) {
-        compactLongResults(resultLength);
+        reserveLongResult(resultLength);
       }
       longResults.putBytes(longResultsEnd, buffer, resultOffset, resultLength);
       slots.putInt(offset + RESULT_OFFSET, longResultsEnd);
@@ -146,11 +174,29 @@ public final class CompletionRecords {
     return offset;
   }
 
-  /** Drops the freed long results, and makes space for the last sequence's {@code newLength}. */
-  private void compactLongResults(int newLength) {
+  /** Makes space for the last sequence's long result of {@code newLength}. */
+  private void reserveLongResult(int newLength) {
+    compactLongResults(lastSequence);
+    int neededLength = longResultsEnd + newLength + slotCount * SPARE_BYTES_PER_SLOT;
+    if (neededLength + longResultsEnd / 2 > longResults.capacity()) {
+      resizeLongResults(2 * neededLength);
+    }
+  }
+
+  private void trimLongResults() {
+    if (longResults.capacity() > MAX_UNTRIMMED_LENGTH) {
+      compactLongResults(lastSequence + 1);
+      if (longResults.capacity() > 4 * (longResultsEnd + slotCount * SPARE_BYTES_PER_SLOT)) {
+        resizeLongResults(longResultsEnd);
+      }
+    }
+  }
+
+  /** Drops the freed long results, and moves those before {@code endSequence} to the front. */
+  private void compactLongResults(long endSequence) {
     byte[] bytes = Objects.requireNonNull(longResults.byteArray());
     longResultsEnd = 0;
-    for (long sequence = firstSequence; sequence < lastSequence; sequence++) {
+    for (long sequence = firstSequence; sequence < endSequence; sequence++) {
       if (!isInline(sequence)) {
         int length = getResultLength(sequence);
         System.arraycopy(bytes, getResultOffset(sequence), bytes, longResultsEnd, length);
@@ -158,17 +204,22 @@ public final class CompletionRecords {
         longResultsEnd += length;
       }
     }
-    int neededLength = longResultsEnd + newLength + slotCount * SPARE_BYTES_PER_SLOT;
-    if (neededLength + longResultsEnd / 2 > bytes.length) {
-      longResults.wrap(Arrays.copyOf(bytes, 2 * neededLength));
-    }
+  }
+
+  private void resizeLongResults(int length) {
+    longResults.wrap(Arrays.copyOf(Objects.requireNonNull(longResults.byteArray()), length));
   }
 
   private void growBuffer(long newSequence, int recordLength) {
     int newCount = newSequence - firstSequence >= slotCount ? 2 * slotCount : slotCount;
     int newLength = Math.max(slotLength, BitUtil.align(recordLength, INITIAL_SLOT_LENGTH));
+    resizeSlots(newCount, newLength, newSequence);
+  }
+
+  /** Moves the records before {@code endSequence} to a new ring. */
+  private void resizeSlots(int newCount, int newLength, long endSequence) {
     byte[] bytes = new byte[newCount * newLength];
-    for (long sequence = firstSequence; sequence < newSequence; sequence++) {
+    for (long sequence = firstSequence; sequence < endSequence; sequence++) {
       int newOffset = (int) (sequence & (newCount - 1)) * newLength;
       slots.getBytes(getOffset(sequence), bytes, newOffset, slotLength);
     }

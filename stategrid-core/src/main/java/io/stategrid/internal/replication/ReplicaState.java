@@ -138,12 +138,16 @@ public final class ReplicaState implements StoredReplica {
         } else {
           callers.addResult(index, buffer, entry);
         }
-      } else if (kind == EntryKind.CALLER_EXPIRY) {
+      } else if (kind == EntryKind.CALLER_EXPIRY || kind == EntryKind.RESULTS_RECEIVED) {
         if (applier != null) {
           applier.flushResults();
         }
-        callers.expireCaller(
-            LogEntry.getCallerId(buffer, entry), LogEntry.getSequence(buffer, entry));
+        int callerId = LogEntry.getCallerId(buffer, entry);
+        if (kind == EntryKind.CALLER_EXPIRY) {
+          callers.expireCaller(callerId, LogEntry.getSequence(buffer, entry));
+        } else {
+          callers.releaseResults(callerId, LogEntry.getSequence(buffer, entry));
+        }
       }
       lastEpoch = LogEntry.getEpoch(buffer, entry);
       isSealed = kind == EntryKind.SEAL;

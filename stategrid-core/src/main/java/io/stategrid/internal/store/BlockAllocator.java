@@ -58,7 +58,8 @@ final class BlockAllocator {
                 + length
                 + ": the pool is full at "
                 + (end - start)
-                + " bytes");
+                + " bytes. The member holds more rows than one process can; add hosts, or limit its"
+                + " copied_tables");
       }
       block = top;
       top += blockLength;

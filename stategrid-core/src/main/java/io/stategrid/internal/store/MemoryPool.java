@@ -29,6 +29,7 @@ public final class MemoryPool implements AutoCloseable {
   private final RowWriter writer;
   private final WriteBatch writeBatch;
   private @Nullable ExpandableArrayBuffer spareKeyBuffer;
+  private long rowBytes;
   private volatile boolean closed;
 
   /**
@@ -59,6 +60,15 @@ public final class MemoryPool implements AutoCloseable {
    */
   public UnsafeBuffer allocateBuffer(int length) {
     return new UnsafeBuffer(getAddress(allocate(length)), length);
+  }
+
+  /** Returns the sum of the {@link RowCharge}s of all stores' rows. Writer thread only. */
+  public long getRowBytes() {
+    return rowBytes;
+  }
+
+  void addRowBytes(long byteCount) {
+    rowBytes += byteCount;
   }
 
   /** Returns the number of bytes that the pool's stores hold now. Writer thread only. */

@@ -72,6 +72,8 @@ final class RowSweeper {
 
   /** Removes one row. {@link #finishRemovals} must follow before the next insert. */
   void removeSlot(RowTable table, long segment, long slot) {
+    long header = Slot.getHeader(slot);
+    table.chargeRow(Slot.getKeyLength(header), Slot.getValueLength(header), Slot.ABSENT);
     Segment.unpublishSlot(pool.getAddress(segment), segment, slot);
     if (Slot.hasBlocks(slot, Segment.getStride(segment))) {
       table.invalidateReads();

@@ -23,6 +23,7 @@ final class RowTable {
   private volatile long directory;
 
   private volatile long structureVersion;
+  private long rowBytes;
 
   /** The progress of a table's incremental sweep; see {@link RowSweeper}. Writer thread only. */
   static final class SweepState {
@@ -117,6 +118,15 @@ final class RowTable {
     return true;
   }
 
+  /** Accounts for a row whose value length changes. Either length may be {@link Slot#ABSENT}. */
+  void chargeRow(int keyLength, int previousLength, int valueLength) {
+    int byteCount =
+        RowCharge.computeBytes(keyLength, valueLength)
+            - RowCharge.computeBytes(keyLength, previousLength);
+    rowBytes += byteCount;
+    pool.addRowBytes(byteCount);
+  }
+
   /** Frees all memory. The caller has made the table unreachable for new reads. */
   void free() {
     invalidateReads();
@@ -127,6 +137,7 @@ final class RowTable {
       position = getRangeEnd(segment, position);
     }
     pool.free(directory);
+    pool.addRowBytes(-rowBytes);
   }
 
   /** Frees {@code segment}, and the blocks that a copy with {@code newStride} does not need. */

@@ -94,6 +94,9 @@ final class RowWriter {
       Words.copyUnpadded(write.buffer, write.valueOffset, target, valueLength);
     }
     Slot.setHeaderRelease(slot, header);
+    if (valueLength != previousLength) {
+      write.table.chargeRow(write.keyLength, previousLength, valueLength);
+    }
     if (isResized
         && previousLength != Slot.ABSENT
         && valueLength != Slot.ABSENT

@@ -50,6 +50,7 @@ public final class FaultInjector {
         platform.resolver(),
         new FaultyRings(platform.rings(), this, clockOffsetNs),
         platform.disk(),
+        platform.memory(),
         platform.failureLatch(),
         platform.capacities());
   }

@@ -49,6 +49,7 @@ final class Incarnation {
                 cluster.getNameServer().openResolver(),
                 host.openRings(this),
                 process.getDisk().open(),
+                process.getMemory(),
                 new FailureLatch(),
                 Capacities.SMALL));
     this.client = new SimulatedClient(cluster, node);

@@ -18,6 +18,7 @@ public final class SimulatedProcess {
   private final InetSocketAddress address;
   private final ReceiveQueue receiveQueue = new ReceiveQueue();
   private final long[] trafficCounts = new long[TrafficMetric.values().length];
+  private final SimulatedMemory memory = new SimulatedMemory(this);
   private SimulatedDisk disk;
   private long cycleDelayNs;
   private @Nullable Incarnation incarnation;
@@ -39,6 +40,10 @@ public final class SimulatedProcess {
 
   public InetSocketAddress getAddress() {
     return address;
+  }
+
+  public SimulatedMemory getMemory() {
+    return memory;
   }
 
   public SimulatedDisk getDisk() {

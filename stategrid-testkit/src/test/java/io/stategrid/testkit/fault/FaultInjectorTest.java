@@ -12,6 +12,7 @@ import io.stategrid.internal.platform.Platform;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.internal.platform.RingReader;
 import io.stategrid.internal.platform.RingWriter;
+import io.stategrid.internal.platform.SystemMemory;
 import io.stategrid.internal.platform.SystemWallClock;
 import io.stategrid.internal.platform.UdpEndpoint;
 import io.stategrid.internal.storage.NativeDisk;
@@ -53,6 +54,7 @@ class FaultInjectorTest {
                 _ -> List.of(),
                 new FileHostRings(directory, "test", "host"),
                 NativeDisk.open(directory.resolve("data"), directory, new FailureLatch()),
+                new SystemMemory(),
                 new FailureLatch(),
                 Capacities.STANDARD));
   }

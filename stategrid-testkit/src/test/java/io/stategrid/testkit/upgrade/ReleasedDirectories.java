@@ -88,6 +88,7 @@ final class ReleasedDirectories implements AutoCloseable {
             directory,
             platform.failureLatch(),
             directory.resolve("boot_id")),
+        platform.memory(),
         platform.failureLatch(),
         platform.capacities());
   }

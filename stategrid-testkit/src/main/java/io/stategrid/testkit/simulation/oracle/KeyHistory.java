@@ -1,6 +1,5 @@
 package io.stategrid.testkit.simulation.oracle;
 
-import io.stategrid.Outcome;
 import io.stategrid.testkit.simulation.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,9 +50,10 @@ final class KeyHistory {
               .formatted(operation, operation.committedExecution, execution),
           null);
     }
-    if (operation.outcome == Outcome.NOT_APPLIED) {
+    if (operation.isRefused) {
       throw scheduler.recordFailure(
-          "P2 (NOT_APPLIED has no effect): %s took effect as %s".formatted(operation, execution),
+          "P2 (a refused update has no effect): %s took effect as %s"
+              .formatted(operation, execution),
           null);
     }
     operation.committedExecution = execution;

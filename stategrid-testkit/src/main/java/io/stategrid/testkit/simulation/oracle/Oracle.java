@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 
@@ -37,6 +38,9 @@ public final class Oracle {
   private final List<Read> reads = new ArrayList<>();
   private final Value<Cell> result = Tables.HEADS.getSchema().newValue();
 
+  private BooleanSupplier callBlocker = () -> false;
+  private boolean mayRejectGrowth;
+
   /** Creates an oracle for members with the default {@code max_staleness} and this lead. */
   public Oracle(Scheduler scheduler, Duration maxReadLead) {
     this.maxReadLeadNs = maxReadLead.toNanos();
@@ -47,7 +51,12 @@ public final class Oracle {
   /** Returns the model's processor for a process on a host that has {@code clock}. */
   public Processor<Command, Cell> createProcessor(HostClock clock) {
     ModelProcessor function =
-        new ModelProcessor(scheduler, executions, id -> operations.get((int) id), clock);
+        new ModelProcessor(
+            scheduler,
+            executions,
+            id -> operations.get((int) id),
+            () -> callBlocker.getAsBoolean(),
+            clock);
     return Processor.of("model", 1, Command.class, Cell.class, function);
   }
 
@@ -55,6 +64,18 @@ public final class Oracle {
   public void configureProcess(GridConfig.Builder builder, HostClock clock) {
     Tables.addTo(builder);
     builder.addProcessor(createProcessor(clock)).setMaxReadLead(Duration.ofNanos(maxReadLeadNs));
+  }
+
+  /**
+   * Runs {@code callBlocker} in each processor call. It returns whether it has blocked the call.
+   */
+  public void setCallBlocker(BooleanSupplier callBlocker) {
+    this.callBlocker = callBlocker;
+  }
+
+  /** Accepts that writing updates are rejected, because a member's row memory has been full. */
+  public void allowGrowthRejections() {
+    mayRejectGrowth = true;
   }
 
   public void addRoutingKey(long routingKey, int partitionId) {
@@ -84,6 +105,10 @@ public final class Oracle {
     Operation operation = operations.get((int) completion.getCorrelationId());
     Outcome outcome = completion.getOutcome();
     assignOutcome(operation, outcome);
+    if (isAllowedRefusal(operation, completion)) {
+      markRefused(operation);
+      return;
+    }
     if (outcome == Outcome.NOT_APPLIED || outcome == Outcome.UNKNOWN) {
       return;
     }
@@ -110,9 +135,27 @@ public final class Oracle {
       throw createFailure("P2 (second completion): %s ended as %s".formatted(operation, outcome));
     }
     operation.outcome = outcome;
-    if (outcome == Outcome.NOT_APPLIED && operation.committedExecution != null) {
+    if (outcome == Outcome.NOT_APPLIED) {
+      markRefused(operation);
+    }
+  }
+
+  /** Returns whether the grid has rejected the update because of an injected fault. */
+  private boolean isAllowedRefusal(Operation operation, Completion completion) {
+    String error = completion.getError();
+    return completion.getOutcome() == Outcome.REJECTED
+        && error != null
+        && ((operation.wasBlocked && error.contains("was cancelled"))
+            || (mayRejectGrowth
+                && operation.behavior.kind() == Kind.WRITE
+                && error.contains("max_row_memory")));
+  }
+
+  private void markRefused(Operation operation) {
+    operation.isRefused = true;
+    if (operation.committedExecution != null) {
       throw createFailure(
-          "P2 (NOT_APPLIED has no effect): %s took effect as %s"
+          "P2 (a refused update has no effect): %s took effect as %s"
               .formatted(operation, operation.committedExecution));
     }
   }

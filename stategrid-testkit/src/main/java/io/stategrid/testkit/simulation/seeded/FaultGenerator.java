@@ -9,6 +9,7 @@ import io.stategrid.PartitionInfo;
 import io.stategrid.testkit.simulation.ProcessListener;
 import io.stategrid.testkit.simulation.SimulatedCluster;
 import io.stategrid.testkit.simulation.SimulatedProcess;
+import io.stategrid.testkit.simulation.oracle.Oracle;
 import io.stategrid.testkit.simulation.seeded.SimulationOptions.FaultProfile;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,6 +34,7 @@ final class FaultGenerator implements ProcessListener {
   private final RandomSource random;
   private final CrashFaults crashes;
   private final NetworkFaults network;
+  private final OwnerFaults owners;
   private final double ownershipTriggerRate;
   private final MembershipFaults membership;
   private final List<Consumer<SimulatedProcess>> enabledFaults = new ArrayList<>();
@@ -43,13 +45,15 @@ final class FaultGenerator implements ProcessListener {
   private boolean isAcknowledgementTriggerArmed;
   private int healthyCheckCount;
 
-  FaultGenerator(SimulatedCluster cluster, Parameters parameters, FaultProfile profile) {
+  FaultGenerator(
+      SimulatedCluster cluster, Parameters parameters, FaultProfile profile, Oracle oracle) {
     this.context = new FaultContext(cluster, parameters);
     this.cluster = cluster;
     this.random = context.random;
     this.membership = new MembershipFaults(context);
     this.crashes = new CrashFaults(context, membership::startProcess);
     this.network = new NetworkFaults(context);
+    this.owners = new OwnerFaults(context, oracle);
     this.ownershipTriggerRate = random.drawElement(List.of(0.2, 0.5, 0.95));
     boolean favorsRestarts = profile == FaultProfile.RESTARTS;
     this.meanGapNs =
@@ -101,6 +105,9 @@ final class FaultGenerator implements ProcessListener {
         network::slowDownLinks,
         _ -> network.degradeNetwork(),
         network::changeClockDrift,
+        owners::stepWallClock,
+        owners::blockProcessorCall,
+        owners::fillRowMemory,
         pauses::pauseProcess,
         pauses::pauseHost,
         pauses::pauseInDutyCycle,

@@ -50,7 +50,7 @@ public final class SeededSimulation {
     scheduler = cluster.getScheduler();
     oracle = new Oracle(scheduler, parameters.maxReadLead());
     workload = new Workload(cluster, oracle, parameters);
-    faults = new FaultGenerator(cluster, parameters, options.faultProfile());
+    faults = new FaultGenerator(cluster, parameters, options.faultProfile(), oracle);
     trafficMeter = new TrafficMeter(cluster);
     unprovableLogCheck = new UnprovableLogCheck(cluster);
     cluster.addListener(unprovableLogCheck);

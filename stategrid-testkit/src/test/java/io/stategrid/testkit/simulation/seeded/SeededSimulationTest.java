@@ -17,6 +17,7 @@ class SeededSimulationTest {
   private static final List<String> RARE_PATH_COUNTERS =
       List.of(
           "node.callers_expired",
+          "node.cancelled_processor_calls",
           "node.cold_starts",
           "node.copy_repairs",
           "node.copy_snapshots",
@@ -28,6 +29,7 @@ class SeededSimulationTest {
           "node.recoveries_superseded",
           "node.replica_snapshots",
           "node.request_gaps",
+          "node.row_memory_rejections",
           "node.saturated_windows",
           "node.sealed_starts",
           "node.stale_epoch_appends",

@@ -1,0 +1,164 @@
+package io.stategrid.internal.memory;
+
+import static io.stategrid.internal.config.SettingParser.formatByteCount;
+
+import io.stategrid.GridException;
+import io.stategrid.MemberProblem;
+import io.stategrid.MemberProblem.Kind;
+import io.stategrid.internal.cluster.ClusterState;
+import io.stategrid.internal.platform.MachineMemory;
+import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.ProblemSource;
+import io.stategrid.internal.store.MemoryPool;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares this member's rows with its {@code max_row_memory}. A member must store whatever has
+ * been committed, so a full owner asks every primary's {@link GrowthGate} to commit no more. A
+ * member without replicas must not stop the others: it fails alone, well beyond its limit.
+ *
+ * <pre>
+ * ROW_MEMORY: isFull u8
+ * </pre>
+ */
+public final class RowMemoryMonitor implements ProblemSource {
+  static final long ANNOUNCEMENT_INTERVAL_NS = 100_000_000;
+
+  private static final Logger LOGGER = System.getLogger(RowMemoryMonitor.class.getName());
+  private static final long LOG_INTERVAL_NS = 60_000_000_000L;
+  private static final int RECOVERY_ANNOUNCEMENT_COUNT = 5;
+
+  /** More than the log tails and the older row versions take from the pool. */
+  private static final long OTHER_ALLOCATIONS_BYTES = 256L << 20;
+
+  private enum Usage {
+    NORMAL,
+    HIGH,
+    FULL
+  }
+
+  private final MemberContext context;
+  private final MemoryPool pool;
+  private final MachineMemory machine;
+  private final @Nullable Long configuredLimitBytes;
+  private final long[] nextLogTimesNs = new long[Usage.values().length];
+  private int hostMemberCount = 1;
+  private boolean isOwner = true;
+  private Usage usage = Usage.NORMAL;
+  private int remainingAnnouncementCount;
+  private long nextAnnouncementNs;
+
+  public RowMemoryMonitor(MemberContext context, MemoryPool pool, MachineMemory machine) {
+    this.context = context;
+    this.pool = pool;
+    this.machine = machine;
+    configuredLimitBytes = context.getConfig().getMaxRowMemory();
+  }
+
+  /** Takes the members of this host from {@code state}. An owner holds replicas, or is about to. */
+  public void onClusterState(ClusterState state, boolean isOwner) {
+    this.isOwner = isOwner;
+    String hostName = context.getConfig().getHostName();
+    long otherMemberCount =
+        state.members().stream()
+            .filter(member -> member.hostName().equals(hostName) && member.hasCallerId())
+            .filter(member -> member.memberId() != context.getMemberId())
+            .count();
+    hostMemberCount = 1 + (int) otherMemberCount;
+  }
+
+  /**
+   * Announces and logs the usage.
+   *
+   * @throws GridException if the member must stop
+   */
+  public void doWork() {
+    long nowNs = context.getNowNs();
+    long limitBytes = getLimitBytes();
+    if (!isOwner && pool.getRowBytes() > limitBytes + limitBytes / 2) {
+      throw new GridException(describeUsage() + ", so this member stops. " + describeRemedy());
+    }
+    Usage previous = usage;
+    usage = classifyUsage(limitBytes);
+    if (usage != Usage.NORMAL && nowNs >= nextLogTimesNs[usage.ordinal()]) {
+      nextLogTimesNs[usage.ordinal()] = nowNs + LOG_INTERVAL_NS;
+      LOGGER.log(Level.WARNING, createProblem().message());
+    }
+    if (isRejectingGrowth()) {
+      remainingAnnouncementCount = RECOVERY_ANNOUNCEMENT_COUNT;
+    }
+    if (remainingAnnouncementCount > 0 && (usage != previous || nowNs >= nextAnnouncementNs)) {
+      remainingAnnouncementCount--;
+      nextAnnouncementNs = nowNs + ANNOUNCEMENT_INTERVAL_NS;
+      context.getWriter().begin(MessageType.ROW_MEMORY).putBoolean(isRejectingGrowth()).broadcast();
+    }
+  }
+
+  @Override
+  public void collectProblems(Consumer<MemberProblem> consumer) {
+    if (usage != Usage.NORMAL) {
+      consumer.accept(createProblem());
+    }
+  }
+
+  public void collectCounters(ObjLongConsumer<String> consumer) {
+    consumer.accept("row_memory_bytes", pool.getRowBytes());
+    consumer.accept("row_memory_limit_bytes", getLimitBytes());
+    consumer.accept("off_heap_bytes", pool.getFootprintByteCount());
+  }
+
+  /** The last quarter of the pool is for the replicas that a failure adds, and for free slots. */
+  private long getLimitBytes() {
+    long limitBytes =
+        configuredLimitBytes != null
+            ? configuredLimitBytes
+            : Math.min(machine.getContainerBytes(), machine.getHostBytes() / hostMemberCount) / 2;
+    return Math.min(limitBytes, pool.getCapacities().poolLength() / 4 * 3);
+  }
+
+  private Usage classifyUsage(long limitBytes) {
+    // Rows that expire free a little at a time, which must not look like a recovery.
+    long fullBytes = usage == Usage.FULL ? limitBytes - limitBytes / 64 : limitBytes;
+    // After many deletes, the free slots of one table are of no use to another.
+    long allocatedBytes = pool.getAllocatedByteCount() - OTHER_ALLOCATIONS_BYTES;
+    if (pool.getRowBytes() >= fullBytes || allocatedBytes >= fullBytes + fullBytes / 4) {
+      return Usage.FULL;
+    }
+    return pool.getRowBytes() >= limitBytes / 5 * 4 ? Usage.HIGH : Usage.NORMAL;
+  }
+
+  private boolean isRejectingGrowth() {
+    return isOwner && usage == Usage.FULL;
+  }
+
+  private MemberProblem createProblem() {
+    if (isRejectingGrowth()) {
+      return MemberProblem.createFailure(
+          Kind.ROW_MEMORY_FULL,
+          describeUsage()
+              + ", so updates that add rows or bytes are rejected. "
+              + describeRemedy());
+    }
+    String consequence =
+        isOwner
+            ? "; at the limit, updates that add rows or bytes are rejected. "
+            : "; at 1.5 times the limit, this member stops. ";
+    return MemberProblem.createWarning(
+        Kind.ROW_MEMORY_FULL, describeUsage() + consequence + describeRemedy());
+  }
+
+  private String describeUsage() {
+    return "rows take %s of max_row_memory=%s"
+        .formatted(formatByteCount(pool.getRowBytes()), formatByteCount(getLimitBytes()));
+  }
+
+  private String describeRemedy() {
+    return "Delete rows, or restart this member with a higher max_row_memory"
+        + (isOwner ? "" : " or fewer copied_tables");
+  }
+}

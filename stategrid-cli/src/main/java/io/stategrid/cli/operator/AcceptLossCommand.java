@@ -1,13 +1,19 @@
 package io.stategrid.cli.operator;
 
-import io.stategrid.PartitionInfo;
+import io.stategrid.GridException;
+import io.stategrid.MemberInfo;
 import io.stategrid.internal.cluster.OperatorCommand;
 import io.stategrid.internal.cluster.OperatorView;
+import io.stategrid.internal.cluster.RecoveryClient;
+import io.stategrid.internal.cluster.RecoveryOrder;
+import io.stategrid.internal.cluster.RecoveryReport;
+import io.stategrid.internal.cluster.VoterRecovery;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -18,7 +24,8 @@ import picocli.CommandLine.Option;
     description =
         "Says which acknowledged updates may be missing and, if confirmed, continues without them.")
 public final class AcceptLossCommand extends ClusterCommand {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration MESSAGE_POLL_INTERVAL = Duration.ofMillis(1);
+  private static final Duration VIEW_POLL_INTERVAL = Duration.ofMillis(200);
 
   @Option(
       names = "--confirm",
@@ -30,74 +37,116 @@ public final class AcceptLossCommand extends ClusterCommand {
   int execute(PrintWriter output) throws IOException, InterruptedException {
     try (ClusterConnection connection = openConnection()) {
       OperatorView view = connection.fetchView();
-      String description = describeLoss(view);
-      if (description.isEmpty()) {
-        output.println("No partition waits for a loss to be accepted.");
-        return 0;
-      }
-      output.print(description);
-      // The code ties the confirmation to the loss that the operator has read about.
-      String expectedCode = "%08x".formatted(description.hashCode());
-      if (!expectedCode.equals(confirmationCode)) {
-        if (confirmationCode != null) {
-          output.printf("--confirm=%s is not the code of this loss.%n", confirmationCode);
+      if (view.hasCoordinator()) {
+        List<String> description = describeLoss(view);
+        if (description.isEmpty()) {
+          output.println("No partition waits for a loss to be accepted.");
+          return 0;
         }
-        output.printf(
-            "Nothing has changed. Start the absent members if their disks survive. To give up their"
-                + " data for good, repeat this command with --confirm %s%n",
-            expectedCode);
+        if (!isConfirmed(description, output)) {
+          return EXIT_NEGATIVE;
+        }
+      } else if (!recoverVoters(connection, output)) {
         return EXIT_NEGATIVE;
       }
-      return acceptLoss(connection, output);
-    }
-  }
-
-  private int acceptLoss(ClusterConnection connection, PrintWriter output)
-      throws InterruptedException {
-    long deadlineNs = System.nanoTime() + getTimeout().toNanos();
-    connection.sendCommand(OperatorCommand.ACCEPT_LOSS);
-    OperatorView view;
-    do {
-      Thread.sleep(POLL_INTERVAL);
-      view = connection.fetchView();
-      if (view.hasCoordinator()
-          && view.status().partitions().stream().allMatch(AcceptLossCommand::isServing)) {
+      connection.sendCommand(OperatorCommand.ACCEPT_LOSS);
+      if (waitUntil(() -> isServing(connection.fetchView()), VIEW_POLL_INTERVAL)) {
         output.println("Every partition is available again.");
         return 0;
       }
-    } while (System.nanoTime() - deadlineNs < 0);
-    output.printf(
-        "After timeout=%s, the cluster is still not available; see 'stategrid status'.%n",
-        timeoutText);
-    return EXIT_NEGATIVE;
-  }
-
-  private static boolean isServing(PartitionInfo partition) {
-    return partition.isActive() && partition.unavailableReason() == null;
-  }
-
-  /** Returns an empty text if accepting a loss would change nothing. */
-  private static String describeLoss(OperatorView view) {
-    StringWriter text = new StringWriter();
-    PrintWriter writer = new PrintWriter(text);
-    if (!view.hasCoordinator()) {
-      writer.println(
-          "The cluster has no coordinator. Voters that were started again with an empty data"
-              + " directory would be given up. With them, recent ownership changes may be missing,"
-              + " and so may the updates, or all rows, of any partition that they held.");
+      output.printf(
+          "After timeout=%s, the cluster is still not available; see 'stategrid status'.%n",
+          timeoutText);
+      return EXIT_NEGATIVE;
     }
-    List<String> losses =
-        PartitionReasons.groupReasons(
+  }
+
+  /** Returns whether the recovery was confirmed. Its members have then joined. */
+  private boolean recoverVoters(ClusterConnection connection, PrintWriter output)
+      throws InterruptedException {
+    RecoveryClient client = new RecoveryClient(connection.getTransport(), connection.selectSeeds());
+    List<RecoveryReport> reports;
+    while ((reports = client.pollReports(System.nanoTime())) == null) {
+      Thread.sleep(MESSAGE_POLL_INTERVAL);
+    }
+    VoterRecovery recovery = new VoterRecovery(reports);
+    if (!isConfirmed(recovery.describeLoss(), output)) {
+      return false;
+    }
+    RecoveryOrder order = recovery.createOrder();
+    if (!waitUntil(
+        () -> client.pollOrder(order, System.nanoTime()).isEmpty(), MESSAGE_POLL_INTERVAL)) {
+      throw new GridException(
+          "the members at %s have not accepted the recovery within timeout=%s; see 'stategrid status'"
+              .formatted(client.pollOrder(order, System.nanoTime()), timeoutText));
+    }
+    // A partition that opened earlier could miss the best log.
+    if (!waitUntil(() -> hasAdmitted(connection.fetchView(), order), VIEW_POLL_INTERVAL)) {
+      throw new GridException(
+          ("the voters were replaced, but not every listed member has joined within timeout=%s. No"
+                  + " update was given up; see 'stategrid status', and repeat this command")
+              .formatted(timeoutText));
+    }
+    return true;
+  }
+
+  /** The code ties the confirmation to the loss that the operator has read about. */
+  private boolean isConfirmed(List<String> description, PrintWriter output) {
+    description.forEach(output::println);
+    String expectedCode = "%08x".formatted(description.hashCode());
+    if (expectedCode.equals(confirmationCode)) {
+      return true;
+    }
+    if (confirmationCode != null) {
+      output.printf("--confirm=%s is not the code of this loss.%n", confirmationCode);
+    }
+    output.printf(
+        "Nothing has changed. Start the absent members if their disks survive. To give up their"
+            + " data for good, repeat this command with --confirm %s%n",
+        expectedCode);
+    return false;
+  }
+
+  private boolean waitUntil(BooleanSupplier condition, Duration pollInterval)
+      throws InterruptedException {
+    long deadlineNs = System.nanoTime() + getTimeout().toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadlineNs >= 0) {
+        return false;
+      }
+      Thread.sleep(pollInterval);
+    }
+    return true;
+  }
+
+  private static boolean hasAdmitted(OperatorView view, RecoveryOrder order) {
+    return view.hasCoordinator()
+        && view.status().members().stream()
+            .map(MemberInfo::memberId)
+            .toList()
+            .containsAll(order.memberIds());
+  }
+
+  private static boolean isServing(OperatorView view) {
+    return view.hasCoordinator()
+        && view.status().partitions().stream()
+            .allMatch(partition -> partition.isActive() && partition.unavailableReason() == null);
+  }
+
+  /** Returns no line if accepting a loss would change nothing. */
+  private static List<String> describeLoss(OperatorView view) {
+    List<String> lines = new ArrayList<>();
+    PartitionReasons.groupReasons(
             view.status().partitions(),
             partition ->
                 partition.unavailableReason() instanceof String reason
                         && reason.startsWith(OperatorView.POSSIBLE_LOSS_PREFIX)
                     ? reason
-                    : null);
-    if (!losses.isEmpty()) {
-      writer.println("Acknowledged updates may be lost:");
-      losses.forEach(line -> writer.println("  " + line));
+                    : null)
+        .forEach(loss -> lines.add("  " + loss));
+    if (!lines.isEmpty()) {
+      lines.addFirst("Acknowledged updates may be lost:");
     }
-    return text.toString();
+    return lines;
   }
 }

@@ -104,7 +104,7 @@ final class ClusterConnection implements AutoCloseable {
 
   /** Sends {@code command} until a member with a coordinator answers, or 2 s after any answer. */
   OperatorView sendCommand(OperatorCommand command) {
-    List<InetSocketAddress> addresses = seedConnection.selectCluster(getTransport());
+    List<InetSocketAddress> addresses = selectSeeds();
     OperatorView view = pollView(command, addresses, timeout.toNanos(), REPLY_TIMEOUT_NS);
     if (view == null) {
       throw new GridException(describeSilence(addresses, getTransport().getLastRefusal()));
@@ -115,6 +115,11 @@ final class ClusterConnection implements AutoCloseable {
   /** See {@link SeedConnection#createCluster}. */
   CreationStatus createCluster(Consumer<String> progressListener) {
     return seedConnection.createCluster(getTransport(), progressListener);
+  }
+
+  /** Returns the addresses of the seeds that answer, none of them for a foreign cluster. */
+  List<InetSocketAddress> selectSeeds() {
+    return seedConnection.selectCluster(getTransport());
   }
 
   /** Returns the transport of this command. It is closed while the command runs a member. */

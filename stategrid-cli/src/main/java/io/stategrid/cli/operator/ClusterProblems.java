@@ -3,6 +3,7 @@ package io.stategrid.cli.operator;
 import io.stategrid.MemberProblem;
 import io.stategrid.MemberProblem.Severity;
 import io.stategrid.PartitionInfo;
+import io.stategrid.internal.cluster.OperatorView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -61,8 +62,10 @@ final class ClusterProblems {
 
   private static String describeMissingCoordinator(ClusterSurvey survey) {
     return survey.view().version() == 0
-        ? "NO COORDINATOR: the members that answered have not joined a cluster"
-        : "NO COORDINATOR: too few voters run, or reach each other";
+        ? "NO COORDINATOR: the members that answered have not joined a cluster. Their data"
+            + " directories are empty, or were moved or copied; their logs say which"
+        : "NO COORDINATOR: too few voters run, or reach each other: "
+            + OperatorView.describeQuorum(survey.view().voterGroups().getFirst().size());
   }
 
   private static Problem describeAbsence(ClusterSurvey survey, SurveyedMember member) {

@@ -46,7 +46,7 @@ final class Availability {
 
   /** Returns whether a process runs on {@code replica}'s data directory. */
   static boolean isNodeRunning(ClusterState state, ReplicaId replica) {
-    Member member = state.findMemberByNodeId(replica.nodeId());
+    Member member = state.findHolder(replica.nodeId());
     return member != null && member.isRunning();
   }
 
@@ -133,6 +133,10 @@ final class Availability {
             .map(replica -> describeNode(state, replica))
             .distinct()
             .toList();
+    if (absentReplicas.isEmpty()) {
+      return "%s: %s may be missing; every replica runs, but a log is damaged or was not synced, or several directories have moved. Accept the loss"
+          .formatted(OperatorView.POSSIBLE_LOSS_PREFIX, missing);
+    }
     return "%s: %s may be missing; absentReplicas=%s. Start them, or accept the loss"
         .formatted(OperatorView.POSSIBLE_LOSS_PREFIX, missing, absentReplicas);
   }

@@ -17,7 +17,6 @@ import io.stategrid.internal.consensus.Voter;
 import io.stategrid.internal.consensus.WireFormatException;
 import io.stategrid.internal.consensus.WireReader;
 import io.stategrid.internal.platform.AddressResolver;
-import io.stategrid.internal.storage.DurableRegister;
 import io.stategrid.internal.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -36,9 +35,11 @@ import org.jspecify.annotations.Nullable;
  * still while this process is not scheduled, so a member that was paused suspects nobody.
  */
 public final class ClusterAgent {
-  private static final long STOP_MARKER_TIMEOUT_NS = 1_000_000_000;
+  private static final long FINAL_SAVE_TIMEOUT_NS = 1_000_000_000;
+  private static final long WAIT_DESCRIPTION_INTERVAL_NS = 100_000_000;
 
   private final GridConfig config;
+  private final NodeIdentity identity;
   private final Member self;
   private final Transport transport;
   private final ControlChannel channel;
@@ -48,6 +49,7 @@ public final class ClusterAgent {
   private final SeedList seeds;
   private final Bootstrap bootstrap;
   private final Discovery discovery;
+  private final RecoveryAgent recovery;
   private final Departure departure;
   private final LocalView view;
   private final Admission admission;
@@ -59,6 +61,10 @@ public final class ClusterAgent {
   private volatile boolean hasStopped;
   private @Nullable Coordinator coordinator;
 
+  /** A moved directory keeps its saved state to itself, so that a copy never finds the original. */
+  private boolean isIsolated;
+
+  private long nextWaitDescriptionNs;
   private long lastClockNs;
   private final long maxActiveStepNs;
   private long activeNs;
@@ -71,17 +77,19 @@ public final class ClusterAgent {
   public ClusterAgent(
       GridConfig config,
       long memberId,
-      long nodeId,
+      NodeIdentity identity,
       Clock clock,
       RandomGenerator random,
       Transport transport,
       AddressResolver resolver,
-      DurableRegister durableRegister,
       DataPlane dataPlane) {
     this.config = config;
     PlannerWarmUp.ensureComplete();
     this.transport = transport;
-    self = Member.createLocal(config, memberId, nodeId, transport.getHostInstanceId());
+    this.identity = identity;
+    self =
+        Member.createLocal(config, memberId, identity.getNodeId(), transport.getHostInstanceId())
+            .withFormerNodeId(identity.getFormerNodeId());
     lastClockNs = clock.getTimeNs();
     maxActiveStepNs = TimingLimits.getMaxControlStepNs(config);
     channel = new ControlChannel(transport);
@@ -104,16 +112,20 @@ public final class ClusterAgent {
             this::coordinateHeartbeat);
     try {
       register =
-          new ReplicatedRegister(self.toVoter(), random, durableRegister, new RegisterListener());
+          new ReplicatedRegister(
+              self.toVoter(),
+              config.getRequiredBackups() == 0,
+              random,
+              identity,
+              new RegisterListener());
+      register.setFormerNodeId(self.formerNodeId());
+      isIsolated = self.formerNodeId() != 0;
       recoverSavedState();
     } catch (WireFormatException e) {
-      throw new GridException(
-          "cannot read the cluster state in dataDirectory="
-              + config.getDataDirectory()
-              + ": "
-              + e.getMessage(),
-          e);
+      throw NodeIdentity.createReadFailure(config, e);
     }
+    Sightings sightings = new Sightings();
+    recovery = new RecoveryAgent(channel, register, heartbeats, sightings);
     bootstrap =
         new Bootstrap(
             config, self, random, seeds, channel, register, view, this::recoverSavedState);
@@ -127,14 +139,16 @@ public final class ClusterAgent {
             view,
             heartbeats,
             disseminator,
-            this::coordinateHeartbeat);
+            this::coordinateHeartbeat,
+            sightings,
+            this::endIsolation);
   }
 
   /** Handles a message whose first byte is below {@code MessageType.FIRST_DATA_PLANE_TYPE}. */
   public void onMessage(long source, DirectBuffer buffer, int offset, int length) {
     try {
       Message message = channel.decode(source, buffer, offset, length);
-      if (message != null && !view.isRefused()) {
+      if (message != null && !view.isRefused() && identity.pollSave()) {
         dispatchMessage(message);
       }
     } catch (WireFormatException e) {
@@ -160,12 +174,15 @@ public final class ClusterAgent {
     }
     pollRequests();
     pollRefusal();
-    if (view.isRefused()) {
+    if (view.isRefused() || !identity.pollSave()) {
       return;
     }
-    discovery.doWork(activeNs);
     register.doWork(activeNs);
     bootstrap.doWork(activeNs);
+    if (!view.wasAdmitted() && activeNs >= nextWaitDescriptionNs) {
+      nextWaitDescriptionNs = activeNs + WAIT_DESCRIPTION_INTERVAL_NS;
+      view.setQuorumProgress(recovery.describeWait(identity, activeNs));
+    }
     view.logWait(activeNs);
     updateCoordinator();
     disseminator.doWork(activeNs);
@@ -212,9 +229,21 @@ public final class ClusterAgent {
     return hasStopped;
   }
 
-  /** For the next 5 s, accepts the loss of whatever cannot be proven complete. */
+  /** For the next 5 s, lets the coordinator open the partitions that cannot be proven complete. */
   public void requestAcceptLoss() {
     operatorRequests.addCommand(OperatorCommand.ACCEPT_LOSS);
+  }
+
+  /** Returns this member's input to a {@link VoterRecovery}. Agent thread only. */
+  public RecoveryReport createRecoveryReport() {
+    return recovery.createReport(activeNs);
+  }
+
+  /** Carries out this member's part of a {@link VoterRecovery}. Agent thread only. */
+  public void applyRecoveryOrder(RecoveryOrder order) {
+    if (isValid(order.proposal())) {
+      recovery.applyOrder(order, activeNs);
+    }
   }
 
   /** Returns why this member can never join, or null. */
@@ -268,9 +297,30 @@ public final class ClusterAgent {
     channel.setClusterId(record.clusterId());
     view.checkSettings(state.assignments().size(), state.requiredBackups(), "the data directory");
     admission.onState(state, activeNs);
+    isIsolated &=
+        state.findMemberByNodeId(self.nodeId()) == null && !accepted.hasNode(self.nodeId());
+    if (isIsolated) {
+      return;
+    }
     heartbeats.setState(state, accepted.getAllVoters(), register.getCommittedVersion());
     if (register.getCommitted() != null) {
       disseminator.setLatest(accepted);
+    }
+  }
+
+  private void endIsolation() {
+    if (isIsolated) {
+      isIsolated = false;
+      recoverSavedState();
+    }
+  }
+
+  private void forgetFormerNodeIdIfCleared(ClusterState state) {
+    Member admitted = state.findMember(self.memberId());
+    if (admitted != null && admitted.formerNodeId() == 0 && identity.getFormerNodeId() != 0) {
+      identity.forgetFormerNodeId();
+      register.setFormerNodeId(0);
+      heartbeats.clearFormerNodeId();
     }
   }
 
@@ -278,18 +328,14 @@ public final class ClusterAgent {
     if (isLeaveRequested) {
       departure.startLeave(activeNs);
     }
-    int operatorFlags = operatorRequests.pollFlags(activeNs);
-    if ((operatorFlags & Heartbeat.ACCEPT_LOSS) != 0) {
-      discovery.acceptLossOfVoters(activeNs);
-    }
     heartbeats.setFlags(
         (departure.isDeparting() ? Heartbeat.LEAVING : 0)
-            | operatorFlags
+            | operatorRequests.pollFlags(activeNs)
             | (transport.isHostSlow() ? Heartbeat.SLOW_HOST : 0));
     if (departure.isComplete(heartbeats.isCoordinatorSilent(activeNs), activeNs)) {
       register.stop();
       coordinator = null;
-      exitDeadlineNs = activeNs + STOP_MARKER_TIMEOUT_NS;
+      exitDeadlineNs = activeNs + FINAL_SAVE_TIMEOUT_NS;
     }
   }
 
@@ -344,7 +390,7 @@ public final class ClusterAgent {
     InetSocketAddress source = transport.getSourceAddress();
     bootstrap.observeMessage(message, source);
     boolean isOwnCluster =
-        message.clusterId() != 0 && message.clusterId() == channel.getClusterId();
+        !isIsolated && message.clusterId() != 0 && message.clusterId() == channel.getClusterId();
     switch (message.type()) {
       case CONSENSUS -> {
         if (isOwnCluster) {
@@ -381,7 +427,15 @@ public final class ClusterAgent {
           bootstrap.onMessage(message, source, activeNs);
         }
       }
-      case OPERATOR_REPLY, CREATION_REPLY, FRAGMENT -> malformedMessageCount++;
+      case RECOVERY_QUERY, RECOVERY_ORDER -> {
+        if (message.type() == MessageType.RECOVERY_ORDER) {
+          applyRecoveryOrder(RecoveryOrder.read(body));
+        }
+        if (source != null) {
+          channel.send(source, MessageType.RECOVERY_REPORT, createRecoveryReport()::write);
+        }
+      }
+      case RECOVERY_REPORT, OPERATOR_REPLY, CREATION_REPLY, FRAGMENT -> malformedMessageCount++;
     }
   }
 
@@ -390,7 +444,7 @@ public final class ClusterAgent {
     if (proposal != null && !isValid(proposal)) {
       return;
     }
-    register.observeNode(message.sender().nodeId(), message.sender().address());
+    register.observeNode(message.getSenderLocation());
     register.onMessage(message);
   }
 
@@ -447,7 +501,7 @@ public final class ClusterAgent {
               request.requestId(),
               self.memberId(),
               view.getCoordinatorMemberId(),
-              register.getCommitted());
+              isIsolated ? null : register.getCommitted());
       channel.send(address, MessageType.OPERATOR_REPLY, reply::write);
     }
   }
@@ -455,7 +509,9 @@ public final class ClusterAgent {
   private final class RegisterListener implements ReplicatedRegister.Listener {
     @Override
     public void send(InetSocketAddress address, ConsensusMessage message) {
-      channel.send(address, MessageType.CONSENSUS, message::write);
+      if (!isIsolated) {
+        channel.send(address, MessageType.CONSENSUS, message::write);
+      }
     }
 
     @Override
@@ -463,6 +519,8 @@ public final class ClusterAgent {
       ClusterRecord previous = view.getRecord();
       ClusterRecord record = view.decodeRecord(proposal);
       channel.setClusterId(record.clusterId());
+      isIsolated = false;
+      forgetFormerNodeIdIfCleared(record.state());
       view.updateRecord(record, proposal);
       if (register.isLeader()) {
         disseminator.publish(

@@ -180,7 +180,11 @@ final class ClusterPlanner {
       placement.getTargets().forEach(ownerNodeIds::addAll);
     }
     return VoterPlanner.planVoters(
-        state, voters, detector, member -> ownerNodeIds.contains(member.nodeId()));
+        state,
+        voters,
+        detector,
+        isAwaitingRestarts,
+        member -> ownerNodeIds.contains(member.nodeId()));
   }
 
   private void updateRestartWait(ClusterState state, boolean isRestarted, long nowNs) {
@@ -200,7 +204,7 @@ final class ClusterPlanner {
   private boolean hasAbsentReplica(ClusterState state) {
     for (Assignment assignment : state.assignments()) {
       for (ReplicaId replica : assignment.getAllReplicas()) {
-        Member member = state.findMemberByNodeId(replica.nodeId());
+        Member member = state.findHolder(replica.nodeId());
         if (member == null || !detector.isResponsive(member.memberId())) {
           return true;
         }

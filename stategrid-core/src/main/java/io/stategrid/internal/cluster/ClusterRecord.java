@@ -20,7 +20,7 @@ import org.agrona.collections.Long2LongHashMap;
  * <pre>
  * formatVersion u8 | clusterId i64 | requiredBackups | catalog (absent in format version 2)
  * (1 | member identity)* | 0
- * (state | callerId) for each member
+ * (state | callerId | formerNodeId (absent in format version 2)) for each member
  * nextCallerId | isStopping u8 | isStopped u8 | falseSuspicionScore | count | weight*
  * partitionCount | assignment*
  *
@@ -58,7 +58,10 @@ record ClusterRecord(
     }
     writer.writeBoolean(false);
     for (Member member : state.members()) {
-      writer.writeVarint(MEMBER_STATES.indexOf(member.state())).writeVarint(member.callerId());
+      writer
+          .writeVarint(MEMBER_STATES.indexOf(member.state()))
+          .writeVarint(member.callerId())
+          .writeVarint(member.formerNodeId());
     }
     writer.writeVarint(state.nextCallerId()).writeBoolean(state.isStopping());
     writer.writeBoolean(isStopped).writeVarint(falseSuspicionScore);
@@ -74,12 +77,7 @@ record ClusterRecord(
   /** Decodes a record, but not its catalog if that equals {@code knownCatalog}. */
   static ClusterRecord decode(Proposal proposal, Catalog knownCatalog) {
     WireReader reader = new WireReader(proposal.value());
-    int formatVersion = reader.readByte();
-    if (formatVersion < OLDEST_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
-      throw new WireFormatException(
-          "formatVersion=%d is not between %d and %d"
-              .formatted(formatVersion, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
-    }
+    int formatVersion = reader.readFormatVersion(OLDEST_FORMAT_VERSION, FORMAT_VERSION);
     boolean isOldestFormat = formatVersion == OLDEST_FORMAT_VERSION;
     long clusterId = reader.readLong();
     int requiredBackups = reader.readInt();
@@ -89,8 +87,10 @@ record ClusterRecord(
     while (reader.readBoolean()) {
       members.add(readIdentity(reader, processorSets));
     }
-    members.replaceAll(
-        member -> member.withState(reader.readChoice(MEMBER_STATES), reader.readInt()));
+    members.replaceAll(member ->
+        member
+            .withState(reader.readChoice(MEMBER_STATES), reader.readInt())
+            .withFormerNodeId(isOldestFormat ? 0 : reader.readVarint()));
     int nextCallerId = reader.readInt();
     boolean isStopping = reader.readBoolean();
     boolean isStopped = reader.readBoolean();
@@ -115,16 +115,27 @@ record ClusterRecord(
         partitionWeights);
   }
 
+  /** Writes what a process says about itself. */
+  static void writeSender(WireWriter writer, Member sender) {
+    writeIdentity(writer, sender, new ProcessorSetCodec());
+    writer.writeVarint(sender.formerNodeId());
+  }
+
+  /** Reads what {@link #writeSender} wrote, as a member that is up and has no caller id. */
+  static Member readSender(WireReader reader) {
+    return readIdentity(reader, new ProcessorSetCodec()).withFormerNodeId(reader.readVarint());
+  }
+
   /** Writes the components of {@code member} that never change. */
-  static void writeIdentity(WireWriter writer, Member member, ProcessorSetCodec processorSets) {
+  private static void writeIdentity(
+      WireWriter writer, Member member, ProcessorSetCodec processorSets) {
     writer.writeLong(member.memberId()).writeLong(member.nodeId()).writeString(member.hostName());
     writer.writeLong(member.hostInstanceId()).writeAddress(member.address());
     processorSets.write(
         writer.writeVarint(OWNERSHIPS.indexOf(member.ownership())), member.processorIds());
   }
 
-  /** Returns a member that is up and has no caller id. */
-  static Member readIdentity(WireReader reader, ProcessorSetCodec processorSets) {
+  private static Member readIdentity(WireReader reader, ProcessorSetCodec processorSets) {
     return new Member(
         reader.readLong(),
         reader.readLong(),
@@ -134,7 +145,8 @@ record ClusterRecord(
         0,
         reader.readChoice(OWNERSHIPS),
         processorSets.read(reader),
-        MemberState.UP);
+        MemberState.UP,
+        0);
   }
 
   private static void writeAssignment(

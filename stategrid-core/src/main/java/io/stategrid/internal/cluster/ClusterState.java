@@ -22,6 +22,7 @@ public final class ClusterState {
   private final Catalog catalog;
   private final Long2ObjectHashMap<Member> membersById = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<Member> membersByNodeId = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<Member> movedMembersByFormerId = new Long2ObjectHashMap<>();
   private final Int2ObjectHashMap<Member> membersByCallerId = new Int2ObjectHashMap<>();
 
   /** Creates a state. No two {@code members} share a member id or a node id. */
@@ -43,6 +44,9 @@ public final class ClusterState {
     for (Member member : members) {
       membersById.put(member.memberId(), member);
       membersByNodeId.put(member.nodeId(), member);
+      if (member.formerNodeId() != 0 && member.isRunning()) {
+        movedMembersByFormerId.put(member.formerNodeId(), member);
+      }
       if (member.hasCallerId()) {
         membersByCallerId.put(member.callerId(), member);
       }
@@ -92,6 +96,13 @@ public final class ClusterState {
   /** Returns the latest member that was started on the data directory {@code nodeId}. */
   public @Nullable Member findMemberByNodeId(long nodeId) {
     return membersByNodeId.get(nodeId);
+  }
+
+  /** Returns the member of {@code nodeId} or, unless that runs, the one that has moved from it. */
+  public @Nullable Member findHolder(long nodeId) {
+    Member member = membersByNodeId.get(nodeId);
+    Member moved = movedMembersByFormerId.get(nodeId);
+    return moved == null || (member != null && member.isRunning()) ? member : moved;
   }
 
   /** Returns the member that holds {@code callerId}; null if that id is expired or unassigned. */

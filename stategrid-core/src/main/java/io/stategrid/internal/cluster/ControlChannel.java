@@ -45,7 +45,10 @@ final class ControlChannel {
     CREATION_QUERY,
     SEED_REPORT,
     ADMISSION_NOTICE,
-    CATALOG_REQUEST
+    CATALOG_REQUEST,
+    RECOVERY_QUERY,
+    RECOVERY_ORDER,
+    RECOVERY_REPORT
   }
 
   /** A complete message; {@code body} is positioned after the header. */

@@ -49,8 +49,9 @@ final class Departure {
     if (member != null && member.state() == MemberState.LEAVING) {
       int hostCount = Availability.countOwnerHosts(state);
       isHandoverImpossible =
-          hostCount <= state.requiredBackups()
-              && (hostCount == 0 || !proposal.hasNode(self.nodeId()));
+          hostCount == 0
+              || (hostCount <= state.requiredBackups()
+                  && !VoterPlanner.hasTransferableVote(state, proposal.voters(), member));
     }
   }
 

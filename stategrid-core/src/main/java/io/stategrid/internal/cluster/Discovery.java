@@ -3,6 +3,7 @@ package io.stategrid.internal.cluster;
 import io.stategrid.GridConfig;
 import io.stategrid.internal.cluster.ControlChannel.Message;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
+import io.stategrid.internal.consensus.NodeLocation;
 import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.ReplicatedRegister;
 import io.stategrid.internal.consensus.Voter;
@@ -23,9 +24,10 @@ final class Discovery {
   private final HeartbeatSender heartbeats;
   private final StateDisseminator disseminator;
   private final Consumer<Heartbeat> localCoordinator;
-  private final SeedPoll seedPoll;
-  private boolean isResuming;
+  private final Sightings sightings;
+  private final Runnable contactListener;
 
+  /** {@code contactListener} runs on contact with a member that has a state of this cluster. */
   Discovery(
       GridConfig config,
       Member self,
@@ -35,7 +37,9 @@ final class Discovery {
       LocalView view,
       HeartbeatSender heartbeats,
       StateDisseminator disseminator,
-      Consumer<Heartbeat> localCoordinator) {
+      Consumer<Heartbeat> localCoordinator,
+      Sightings sightings,
+      Runnable contactListener) {
     this.config = config;
     this.self = self;
     this.bootstrap = bootstrap;
@@ -45,26 +49,8 @@ final class Discovery {
     this.heartbeats = heartbeats;
     this.disseminator = disseminator;
     this.localCoordinator = localCoordinator;
-    seedPoll = new SeedPoll(config, self);
-    isResuming = register.getAccepted() != null;
-  }
-
-  /**
-   * Applies an operator's request. An ordinary election in progress is no reason to weaken the
-   * quorum rule.
-   */
-  void acceptLossOfVoters(long nowNs) {
-    if (heartbeats.isCoordinatorSilent(nowNs)) {
-      register.acceptLoss();
-    }
-  }
-
-  /** Lets a restarted sole voter resume the cluster, once the seeds allow that. */
-  void doWork(long nowNs) {
-    if (isResuming) {
-      isResuming = !view.wasAdmitted();
-      register.setSoleVoterBlocked(isResuming && !seedPoll.canResumeAlone(nowNs));
-    }
+    this.sightings = sightings;
+    this.contactListener = contactListener;
   }
 
   /** Answers any process, and passes a compatible one's heartbeat on to the coordinator. */
@@ -82,10 +68,12 @@ final class Discovery {
     if (message.clusterId() == 0) {
       bootstrap.observeWaitingMember(sender);
     }
+    if (isCompatible || message.clusterId() == 0) {
+      observeNode(sender.toLocation(), nowNs);
+    }
     if (isCompatible) {
-      register.observeNode(sender.nodeId(), sender.address());
-      if (heartbeat.hasFlag(Heartbeat.ACCEPT_LOSS)) {
-        acceptLossOfVoters(nowNs);
+      if (!heartbeat.hasFlag(Heartbeat.NO_STATE)) {
+        contactListener.run();
       }
       if (heartbeat.hasFlag(Heartbeat.NEEDS_STATE)
           && heartbeat.version() < register.getCommittedVersion()) {
@@ -104,15 +92,17 @@ final class Discovery {
     HeartbeatReply reply =
         new HeartbeatReply(
             self.toVoter(),
+            heartbeats.getSender().formerNodeId(),
             sender.memberId(),
             heartbeat.sequence(),
             config.getPartitionCount(),
             config.getRequiredBackups(),
             register.getCommittedVersion(),
-            register.getAcceptedVersion(),
+            heartbeats.hasState(),
             leader != null ? register.getTerm() : heartbeats.getCoordinatorTerm(),
             refusal,
-            leader != null ? leader : heartbeats.getConfirmedCoordinator(nowNs));
+            leader != null ? leader : heartbeats.getConfirmedCoordinator(nowNs),
+            sightings.listVoters(register.getAccepted(), nowNs));
     channel.send(sender.address(), MessageType.HEARTBEAT_REPLY, reply::write);
   }
 
@@ -132,9 +122,19 @@ final class Discovery {
       view.refuseJoin(reply.refusal());
       return;
     }
-    register.observeNode(reply.sender().nodeId(), address);
-    seedPoll.onReply(reply, register.getAcceptedVersion());
+    if (clusterId != 0 && reply.hasState()) {
+      contactListener.run();
+    }
+    reply.voterLocations().forEach(register::observeNode);
+    observeNode(new NodeLocation(reply.sender().nodeId(), reply.formerNodeId(), address), nowNs);
     heartbeats.onReply(reply, nowNs);
+  }
+
+  private void observeNode(NodeLocation location, long nowNs) {
+    register.observeNode(location);
+    if (heartbeats.getCoordinator(nowNs) == null) {
+      sightings.addSighting(location, nowNs);
+    }
   }
 
   /**

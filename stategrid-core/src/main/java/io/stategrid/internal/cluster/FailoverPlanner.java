@@ -205,7 +205,7 @@ final class FailoverPlanner {
       int partitionId, Assignment assignment, ReplicaSet newest, boolean acceptLoss) {
     List<Member> candidates = new ArrayList<>();
     for (ReplicaId holder : assignment.getSetReplicas()) {
-      Member member = findUsableMember(holder.nodeId());
+      Member member = keepIfUsable(state.findHolder(holder.nodeId()));
       if (member != null
           && !candidates.contains(member)
           && (acceptLoss || member.memberId() != newest.primary().memberId())) {
@@ -292,7 +292,7 @@ final class FailoverPlanner {
     int minReplicaCount = state.requiredBackups() + 1;
     if (replicas.size() < minReplicaCount) {
       for (long nodeId : getSpareNodeIds(partitionId, assignment)) {
-        Member member = findUsableMember(nodeId);
+        Member member = keepIfUsable(state.findMemberByNodeId(nodeId));
         if (member != null
             && member.state() == MemberState.UP
             && !excluded.contains(member.toReplicaId())) {
@@ -331,18 +331,20 @@ final class FailoverPlanner {
     return Availability.findUnfenceableSet(assignment, this::isNodeResponsive) == null;
   }
 
-  private @Nullable Member findUsableMember(long nodeId) {
-    Member member = state.findMemberByNodeId(nodeId);
+  private @Nullable Member keepIfUsable(@Nullable Member member) {
     return member != null && member.ownPartitions() && detector.isUsable(member) ? member : null;
   }
 
   private boolean isNodeResponsive(ReplicaId replica) {
-    Member member = state.findMemberByNodeId(replica.nodeId());
+    return isResponsive(state.findHolder(replica.nodeId()));
+  }
+
+  private boolean isResponsive(@Nullable Member member) {
     return member != null && member.isRunning() && detector.isResponsive(member.memberId());
   }
 
   private boolean isMemberResponsive(ReplicaId replica) {
-    return state.findMember(replica.memberId()) != null && isNodeResponsive(replica);
+    return isResponsive(state.findMember(replica.memberId()));
   }
 
   private boolean isRecent(@Nullable TimedReport report) {

@@ -42,6 +42,12 @@ record Heartbeat(
   static final int NEEDS_STATE = 8;
   static final int SLOW_HOST = 32;
 
+  /** Nothing has reached the sender at its advertised address yet, so that may be another's. */
+  static final int NEVER_ANSWERED = 16;
+
+  /** The sender has no cluster state, or withholds it because its directory has moved. */
+  static final int NO_STATE = 64;
+
   private static final long MIN_INTERVAL_NS = 40_000_000;
 
   /** Limits the coordinator to 1,250 heartbeats and as many replies per second. */
@@ -57,7 +63,7 @@ record Heartbeat(
   }
 
   void write(WireWriter writer) {
-    ClusterRecord.writeIdentity(writer, sender, new ProcessorSetCodec());
+    ClusterRecord.writeSender(writer, sender);
     writer.writeVarint(partitionCount).writeVarint(requiredBackups).writeVarint(sequence);
     writer.writeVarint(version).writeVarint(nextCallerId).writeVarint(unansweredNs);
     writer
@@ -71,7 +77,7 @@ record Heartbeat(
   }
 
   static Heartbeat read(WireReader reader, ReportCache reportCache, Catalog knownDeclarations) {
-    Member sender = ClusterRecord.readIdentity(reader, new ProcessorSetCodec());
+    Member sender = ClusterRecord.readSender(reader);
     int partitionCount = reader.readInt();
     return new Heartbeat(
         sender,

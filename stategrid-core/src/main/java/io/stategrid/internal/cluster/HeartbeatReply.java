@@ -1,58 +1,67 @@
 package io.stategrid.internal.cluster;
 
+import io.stategrid.internal.consensus.NodeLocation;
 import io.stategrid.internal.consensus.Voter;
 import io.stategrid.internal.consensus.WireReader;
 import io.stategrid.internal.consensus.WireWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Any member's answer to a {@link Heartbeat}, encoded in the order of its components.
  *
  * @param sender who answers; it need not be a voter
+ * @param formerNodeId the id for which the sender's moved directory also answers, or 0
  * @param receiverMemberId the heartbeat's sender
  * @param sequence the heartbeat's sequence
  * @param partitionCount the sender's setting
  * @param requiredBackups the sender's setting
  * @param version the sender's committed version, or 0
- * @param acceptedVersion the sender's accepted version, whose commit it may not have saved
+ * @param hasState the opposite of {@link Heartbeat#NO_STATE}
  * @param term the term of {@code coordinator}
  * @param refusal why the cluster will never admit the receiver; otherwise empty
  * @param coordinator null unless the sender is in contact with one
+ * @param voterLocations the sender's {@link Sightings} of voters
  */
 record HeartbeatReply(
     Voter sender,
+    long formerNodeId,
     long receiverMemberId,
     long sequence,
     int partitionCount,
     int requiredBackups,
     long version,
-    long acceptedVersion,
+    boolean hasState,
     long term,
     String refusal,
-    @Nullable Voter coordinator) {
+    @Nullable Voter coordinator,
+    List<NodeLocation> voterLocations) {
 
   void write(WireWriter writer) {
     sender.write(writer);
-    writer.writeLong(receiverMemberId).writeVarint(sequence);
+    writer.writeVarint(formerNodeId).writeLong(receiverMemberId).writeVarint(sequence);
     writer.writeVarint(partitionCount).writeVarint(requiredBackups);
-    writer.writeVarint(version).writeVarint(acceptedVersion).writeVarint(term);
+    writer.writeVarint(version).writeBoolean(hasState).writeVarint(term);
     writer.writeString(refusal).writeBoolean(coordinator != null);
     if (coordinator != null) {
       coordinator.write(writer);
     }
+    writer.writeList(voterLocations, location -> location.write(writer));
   }
 
   static HeartbeatReply read(WireReader reader) {
     return new HeartbeatReply(
         Voter.read(reader),
+        reader.readVarint(),
         reader.readLong(),
         reader.readVarint(),
         reader.readInt(),
         reader.readInt(),
         reader.readVarint(),
-        reader.readVarint(),
+        reader.readBoolean(),
         reader.readVarint(),
         reader.readString(),
-        reader.readBoolean() ? Voter.read(reader) : null);
+        reader.readBoolean() ? Voter.read(reader) : null,
+        reader.readList(() -> NodeLocation.read(reader)));
   }
 }

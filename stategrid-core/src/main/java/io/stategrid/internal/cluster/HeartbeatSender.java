@@ -27,7 +27,6 @@ final class HeartbeatSender {
   private static final long MAX_JOIN_INTERVAL_NS = 50_000_000;
   private static final long COORDINATOR_TIMEOUT_NS = 1_000_000_000;
 
-  private final Member self;
   private final SeedList seeds;
   private final int partitionCount;
   private final int requiredBackups;
@@ -36,6 +35,7 @@ final class HeartbeatSender {
   private final PauseMeter pauseMeter;
   private final Admission admission;
   private final Consumer<Heartbeat> localCoordinator;
+  private Member self;
   private List<Voter> voters = List.of();
   private @Nullable ClusterState state;
   private @Nullable List<InetSocketAddress> contacts;
@@ -45,6 +45,7 @@ final class HeartbeatSender {
   private long committedVersion;
   private long highestSeenVersion;
   private boolean isConfirmed;
+  private boolean wasAnswered;
   private int flags;
   private long sequence;
   private long answeredSequence;
@@ -87,6 +88,19 @@ final class HeartbeatSender {
   /** Returns the coordinator if this member has recent direct evidence of it. */
   @Nullable Voter getConfirmedCoordinator(long nowNs) {
     return nowNs - coordinatorContactNs > 2 * getIntervalNs() || !isConfirmed ? null : coordinator;
+  }
+
+  /** Returns this member as its heartbeats describe it. */
+  Member getSender() {
+    return self;
+  }
+
+  void clearFormerNodeId() {
+    self = self.withFormerNodeId(0);
+  }
+
+  boolean hasState() {
+    return state != null;
   }
 
   long getCoordinatorTerm() {
@@ -138,6 +152,7 @@ final class HeartbeatSender {
 
   /** Records direct evidence that {@code leader} is the coordinator of {@code term}. */
   void observeCoordinator(Voter leader, long term, long nowNs) {
+    wasAnswered |= leader.memberId() == self.memberId();
     if (adoptCoordinator(leader, term, nowNs)) {
       coordinatorContactNs = nowNs;
       isConfirmed = true;
@@ -145,6 +160,7 @@ final class HeartbeatSender {
   }
 
   void onReply(HeartbeatReply reply, long nowNs) {
+    wasAnswered = true;
     firstUnansweredNs = -1;
     observeVersion(reply.version());
     Voter leader = reply.coordinator();
@@ -171,7 +187,7 @@ final class HeartbeatSender {
     if (nowNs < nextSendNs) {
       return;
     }
-    boolean wasAnswered = answeredSequence == sequence;
+    boolean wasLastAnswered = answeredSequence == sequence;
     Heartbeat heartbeat = createHeartbeat(nowNs);
     scheduleNextSend(nowNs);
     Voter leader = getCoordinator(nowNs);
@@ -180,7 +196,7 @@ final class HeartbeatSender {
       localCoordinator.accept(heartbeat);
       return;
     }
-    if (leader != null && wasAnswered && !leader.address().equals(self.address())) {
+    if (leader != null && wasLastAnswered && !leader.address().equals(self.address())) {
       channel.send(leader.address(), MessageType.HEARTBEAT, heartbeat::write);
       return;
     }
@@ -189,7 +205,7 @@ final class HeartbeatSender {
     if (leader != null) {
       addresses.add(leader.address());
     }
-    if (leader == null || !wasAnswered) {
+    if (leader == null || !wasLastAnswered) {
       addAlternativeAddresses(addresses, nowNs);
     }
     addresses.remove(self.address());
@@ -242,7 +258,10 @@ final class HeartbeatSender {
         state == null || committedVersion == 0 ? 0 : state.nextCallerId(),
         nowNs - firstUnansweredNs,
         pauseMeter.getLongestPauseNs(),
-        flags | (needsState ? Heartbeat.NEEDS_STATE : 0),
+        flags
+            | (needsState ? Heartbeat.NEEDS_STATE : 0)
+            | (hasState() ? 0 : Heartbeat.NO_STATE)
+            | (wasAnswered ? 0 : Heartbeat.NEVER_ANSWERED),
         collector.collectReports(),
         isAdmitted() || getCoordinator(nowNs) == null ? null : admission.getRequest());
   }
@@ -288,7 +307,8 @@ final class HeartbeatSender {
     }
   }
 
-  private List<InetSocketAddress> getContacts() {
+  /** Returns the addresses of the seeds and of the members in the state. */
+  List<InetSocketAddress> getContacts() {
     if (contacts == null || seeds.hasNames()) {
       Set<InetSocketAddress> addresses = new LinkedHashSet<>(seeds.getAddresses());
       if (state != null) {

@@ -41,6 +41,7 @@ final class LocalView {
   private volatile @Nullable String transportRefusal;
   private volatile @Nullable String bootstrapProgress;
   private volatile @Nullable String foreignContact;
+  private volatile String quorumProgress = "";
   private volatile long coordinatorMemberId;
   private volatile boolean wasAdmitted;
   private volatile boolean wasAnswered;
@@ -137,6 +138,11 @@ final class LocalView {
   /** Sets why this member is not in a cluster that has opened, or null if it is. */
   void setBootstrapProgress(@Nullable String progress) {
     bootstrapProgress = progress;
+  }
+
+  /** Sets which voters this member waits for. */
+  void setQuorumProgress(String progress) {
+    quorumProgress = progress;
   }
 
   /** Logs now and then why this member is not admitted yet. */
@@ -245,8 +251,8 @@ final class LocalView {
     if (progress == null) {
       progress =
           (wasAnswered ? "no member knows a coordinator" : "no member has answered")
-              + " (seeds=%s); a restarted cluster needs its voters"
-                  .formatted(SeedList.describeAddresses(config.getSeeds()));
+              + " (seeds=%s); %s"
+                  .formatted(SeedList.describeAddresses(config.getSeeds()), quorumProgress);
     }
     String foreign = foreignContact;
     return foreign == null ? progress : foreign + "; " + progress;

@@ -2,6 +2,7 @@ package io.stategrid.internal.cluster;
 
 import io.stategrid.GridConfig;
 import io.stategrid.Processor;
+import io.stategrid.internal.consensus.NodeLocation;
 import io.stategrid.internal.consensus.Voter;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -18,6 +19,8 @@ import java.util.List;
  * @param ownership whether the member may hold replicas
  * @param processorIds the sorted ids of its processors; empty with {@link Ownership#NONE}
  * @param state the coordinator's view of the member
+ * @param formerNodeId the id for which its moved directory also answers, or 0; see {@link
+ *     NodeIdentity}
  */
 public record Member(
     long memberId,
@@ -28,7 +31,8 @@ public record Member(
     int callerId,
     Ownership ownership,
     List<Integer> processorIds,
-    MemberState state) {
+    MemberState state,
+    long formerNodeId) {
 
   /** Describes this process before its admission. */
   static Member createLocal(GridConfig config, long memberId, long nodeId, long hostInstanceId) {
@@ -43,7 +47,8 @@ public record Member(
         config.isOwnPartitions()
             ? config.getProcessors().stream().map(Processor::getId).sorted().toList()
             : List.of(),
-        MemberState.UP);
+        MemberState.UP,
+        0);
   }
 
   /** Returns whether the member may be given replicas and a vote. */
@@ -66,6 +71,17 @@ public record Member(
     return new ReplicaId(memberId, nodeId);
   }
 
+  /**
+   * Returns whether the member runs on the directory {@code directoryId}, or on one moved from it.
+   */
+  boolean answersFor(long directoryId) {
+    return nodeId == directoryId || formerNodeId == directoryId;
+  }
+
+  NodeLocation toLocation() {
+    return new NodeLocation(nodeId, formerNodeId, address);
+  }
+
   Voter toVoter() {
     return new Voter(nodeId, memberId, address);
   }
@@ -80,7 +96,8 @@ public record Member(
         callerId,
         newOwnership,
         processorIds,
-        state);
+        state,
+        formerNodeId);
   }
 
   Member withState(MemberState newState, int newCallerId) {
@@ -93,6 +110,23 @@ public record Member(
         newCallerId,
         ownership,
         processorIds,
-        newState);
+        newState,
+        formerNodeId);
+  }
+
+  Member withFormerNodeId(long newFormerNodeId) {
+    return newFormerNodeId == formerNodeId
+        ? this
+        : new Member(
+            memberId,
+            nodeId,
+            hostName,
+            hostInstanceId,
+            address,
+            callerId,
+            ownership,
+            processorIds,
+            state,
+            newFormerNodeId);
   }
 }

@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the next member list: admissions, replacements, state changes and removals. */
 final class MembershipPlanner {
+  /**
+   * A directory that is heard this long after its moved successor's start was copied, not moved.
+   */
+  private static final long COPY_DETECTION_DELAY_NS = 500_000_000;
+
   private final ClusterState state;
   private final FailureDetector detector;
   private final CatalogPlanner catalogPlanner;
@@ -37,6 +42,7 @@ final class MembershipPlanner {
     MembershipPlanner planner = new MembershipPlanner(state, detector, catalogPlanner);
     state.members().forEach(member -> planner.putMember(planner.updateMember(member)));
     detector.getFreshHeartbeats().forEach(planner::admitSender);
+    planner.clearFormerNodeIds(voters);
     planner.removeUnusedMembers(voters);
     List<Member> members = List.copyOf(planner.membersByNodeId.values());
     if (!state.isStopping()
@@ -72,14 +78,15 @@ final class MembershipPlanner {
 
   /**
    * A sender replaces the member with its directory or address only if it has seen that member's
-   * admission. A delayed heartbeat of a dead predecessor therefore replaces nobody.
+   * admission. A delayed heartbeat of a dead predecessor therefore replaces nobody. Nor does a
+   * process that only claims an address: it must have received an answer there.
    */
   private void admitSender(Heartbeat heartbeat) {
     Member sender = heartbeat.sender();
     Member known = state.findMember(sender.memberId());
     if ((known != null && known.hasCallerId())
         || heartbeat.version() == 0
-        || heartbeat.hasFlag(Heartbeat.LEAVING)
+        || heartbeat.hasFlag(Heartbeat.LEAVING | Heartbeat.NEVER_ANSWERED)
         || detector.isDown(sender.memberId())) {
       return;
     }
@@ -89,6 +96,9 @@ final class MembershipPlanner {
         || isUnseenBy(heartbeat, atAddress)
         || !catalogPlanner.tryAddDeclarations(heartbeat)) {
       return;
+    }
+    if (onNode != null && onNode.isRunning() && !onNode.address().equals(sender.address())) {
+      return; // Its DNS name has a new IP address, or it is a copy under another DNS server.
     }
     if (atAddress != null) {
       putMember(atAddress.withState(MemberState.DOWN, 0));
@@ -117,19 +127,44 @@ final class MembershipPlanner {
     }
   }
 
+  /** A moved directory answers for its former id until that is heard, or is no longer named. */
+  private void clearFormerNodeIds(List<Voter> voters) {
+    if (membersByNodeId.values().stream().allMatch(member -> member.formerNodeId() == 0)) {
+      return;
+    }
+    LongHashSet namedNodeIds = getReplicaNodeIds();
+    voters.forEach(voter -> namedNodeIds.add(voter.nodeId()));
+    membersByNodeId.replaceAll((_, member) ->
+        namedNodeIds.contains(member.formerNodeId()) && !isCopy(member)
+            ? member
+            : member.withFormerNodeId(0));
+  }
+
+  private boolean isCopy(Member moved) {
+    Member original = membersByNodeId.get(moved.formerNodeId());
+    return original != null
+        && detector.isResponsive(original.memberId())
+        && detector.getContactDurationNs(moved.memberId()) >= COPY_DETECTION_DELAY_NS;
+  }
+
+  private LongHashSet getReplicaNodeIds() {
+    LongHashSet nodeIds = new LongHashSet();
+    for (Assignment assignment : state.assignments()) {
+      assignment.getAllReplicas().forEach(replica -> nodeIds.add(replica.nodeId()));
+    }
+    return nodeIds;
+  }
+
   private void removeUnusedMembers(List<Voter> voters) {
     Collection<Member> members = membersByNodeId.values();
     if (members.stream().noneMatch(MembershipPlanner::isRemovable)) {
       return;
     }
-    LongHashSet usedNodeIds = new LongHashSet();
-    for (Assignment assignment : state.assignments()) {
-      assignment.getAllReplicas().forEach(replica -> usedNodeIds.add(replica.nodeId()));
-    }
+    LongHashSet usedNodeIds = getReplicaNodeIds();
     members.removeIf(member ->
         isRemovable(member)
             && !usedNodeIds.contains(member.nodeId())
-            && !(member.isRunning() && voters.contains(member.toVoter())));
+            && !(member.isRunning() && VoterPlanner.hasTransferableVote(state, voters, member)));
   }
 
   private static boolean isRemovable(Member member) {

@@ -2,6 +2,7 @@ package io.stategrid.internal.cluster;
 
 import io.stategrid.ClusterStatus;
 import io.stategrid.internal.catalog.Catalog;
+import io.stategrid.internal.consensus.QuorumTracker;
 import java.util.List;
 
 /**
@@ -25,5 +26,12 @@ public record OperatorView(
   /** Returns whether the answering member is in contact with a coordinator. */
   public boolean hasCoordinator() {
     return status.coordinatorMemberId() != 0;
+  }
+
+  /** Says how many of {@code voterCount} voters a coordinator needs. */
+  public static String describeQuorum(int voterCount) {
+    int restartCount = Math.min(voterCount, QuorumTracker.getRestartQuorumSize(voterCount));
+    return "a coordinator needs %d of the %d voters, and %d once one of those has restarted"
+        .formatted(voterCount / 2 + 1, voterCount, restartCount);
   }
 }

@@ -5,15 +5,18 @@ public record Ballot(long term, long version) {
   /** Precedes every proposal. */
   public static final Ballot NONE = new Ballot(0, 0);
 
-  boolean isAfter(Ballot other) {
+  /** Compares by term, and then by version. */
+  public boolean isAfter(Ballot other) {
     return term != other.term ? term > other.term : version > other.version;
   }
 
-  void write(WireWriter writer) {
+  /** Appends both components as varints. */
+  public void write(WireWriter writer) {
     writer.writeVarint(term).writeVarint(version);
   }
 
-  static Ballot read(WireReader reader) {
+  /** Reads what {@link #write} wrote. */
+  public static Ballot read(WireReader reader) {
     return new Ballot(reader.readVarint(), reader.readVarint());
   }
 }

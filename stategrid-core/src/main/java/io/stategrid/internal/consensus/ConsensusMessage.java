@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kind what the message asks or answers
  * @param sender also the address for the reply
- * @param predecessorMemberId the sender's previous start, if that one stopped cleanly; else 0
+ * @param formerNodeId the id for which the sender's moved directory also answers, or 0
  * @param term the sender's term; in a pre-vote request and its grant, the term to be started
  * @param ballot the sender's accepted ballot; in an accept reply, its synced one
  * @param isPositive in a vote reply, whether it is granted; in an accept request, whether {@code
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record ConsensusMessage(
     MessageKind kind,
     Voter sender,
-    long predecessorMemberId,
+    long formerNodeId,
     long term,
     Ballot ballot,
     boolean isPositive,
@@ -38,11 +38,16 @@ public record ConsensusMessage(
 
   private static final List<MessageKind> KINDS = List.of(MessageKind.values());
 
+  /** Returns where the sender runs. */
+  public NodeLocation getSenderLocation() {
+    return new NodeLocation(sender.nodeId(), formerNodeId, sender.address());
+  }
+
   /** Appends this message. */
   public void write(WireWriter writer) {
     writer.writeVarint(KINDS.indexOf(kind));
     sender.write(writer);
-    writer.writeVarint(predecessorMemberId).writeVarint(term);
+    writer.writeVarint(formerNodeId).writeVarint(term);
     ballot.write(writer);
     writer.writeBoolean(isPositive).writeBoolean(proposal != null);
     if (proposal != null) {

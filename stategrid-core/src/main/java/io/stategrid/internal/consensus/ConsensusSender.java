@@ -14,7 +14,9 @@ final class ConsensusSender {
   private final Voter self;
   private final VoterStorage storage;
   private final QuorumTracker quorum;
+  private final VoterLocations locations = new VoterLocations();
   private final BiConsumer<InetSocketAddress, ConsensusMessage> channel;
+  private long formerNodeId;
 
   ConsensusSender(
       Voter self,
@@ -27,10 +29,22 @@ final class ConsensusSender {
     this.channel = channel;
   }
 
+  long getFormerNodeId() {
+    return formerNodeId;
+  }
+
+  void setFormerNodeId(long formerNodeId) {
+    this.formerNodeId = formerNodeId;
+  }
+
+  void observeNode(NodeLocation location) {
+    locations.observeNode(location, storage.getAccepted());
+  }
+
   /** Sends a leader's heartbeats, with the accepted proposal for each voter that may lack it. */
   void sendAcceptRequests() {
     Proposal accepted = storage.getAccepted();
-    for (Voter voter : accepted.getAllVoters()) {
+    for (NodeLocation voter : locations.listReceivers(accepted)) {
       Reply reply = quorum.findReply(voter.nodeId());
       boolean isPayloadNeeded =
           storage.isCommitted()
@@ -43,7 +57,7 @@ final class ConsensusSender {
 
   /** Asks each voter that has not replied for its vote or its pre-vote. */
   void sendVoteRequests(MessageKind kind, long term) {
-    for (Voter voter : storage.getAccepted().getAllVoters()) {
+    for (NodeLocation voter : locations.listReceivers(storage.getAccepted())) {
       if (quorum.findReply(voter.nodeId()) == null) {
         sendRequest(voter, kind, term, null);
       }
@@ -64,24 +78,20 @@ final class ConsensusSender {
     return createReply(kind, storage.getTerm(), true);
   }
 
-  private void sendRequest(Voter voter, MessageKind kind, long term, @Nullable Proposal proposal) {
+  private void sendRequest(
+      NodeLocation voter, MessageKind kind, long term, @Nullable Proposal proposal) {
     if (voter.nodeId() == self.nodeId()) {
       return;
     }
     Ballot ballot = storage.getAccepted().ballot();
     channel.accept(
-        quorum.getAddress(voter),
-        new ConsensusMessage(kind, self, 0, term, ballot, storage.isCommitted(), proposal));
+        voter.address(),
+        new ConsensusMessage(
+            kind, self, formerNodeId, term, ballot, storage.isCommitted(), proposal));
   }
 
   private ConsensusMessage createReply(MessageKind kind, long term, boolean isPositive) {
     return new ConsensusMessage(
-        kind,
-        self,
-        storage.getPredecessorMemberId(),
-        term,
-        storage.getSyncedBallot(),
-        isPositive,
-        null);
+        kind, self, formerNodeId, term, storage.getSyncedBallot(), isPositive, null);
   }
 }

@@ -54,7 +54,8 @@ public record Proposal(
     return voters.size() == 1 && !isJoint();
   }
 
-  boolean isJoint() {
+  /** Returns whether a change of voters is in progress. */
+  public boolean isJoint() {
     return !previousVoters.isEmpty();
   }
 

@@ -1,22 +1,21 @@
 package io.stategrid.internal.consensus;
 
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds each voter's latest reply in the current round, and decides whether they form a quorum.
+ * Holds each node's latest reply in the current round, and decides whether they form a quorum.
  *
- * <p>One rule serves elections and commits. A reply from the member id that the configuration names
- * is trusted. A reply from a later start on the same directory may rest on an old disk, so the
- * replies must still be a majority after any one such reply is removed. There are three exceptions:
- * every voter has replied; at least two repliers directly follow a clean stop of their named
- * member; or an operator has accepted a loss.
+ * <p>One rule serves elections and commits (I16). A node id belongs to one address, so a reply
+ * under a voter's node id comes from its recorded address, and a majority must reply that way:
+ * copies that run elsewhere never form a quorum. A process that the configuration does not name may
+ * have an old disk. If one replies, there must be {@link #getRestartQuorumSize} replies in all, so
+ * that any two quorums share a voter besides that one. A moved directory counts towards that total.
  */
-final class QuorumTracker {
-  /** A voter's latest reply and when it arrived. */
+public final class QuorumTracker {
+  /** A node's latest reply and when it arrived. */
   record Reply(ConsensusMessage message, long timeNs) {
     boolean hasSynced(Proposal proposal) {
       return message.ballot().equals(proposal.ballot());
@@ -24,9 +23,16 @@ final class QuorumTracker {
   }
 
   private final Long2ObjectHashMap<Reply> repliesByNodeId = new Long2ObjectHashMap<>();
-  private final Long2ObjectHashMap<InetSocketAddress> addressesByNodeId =
-      new Long2ObjectHashMap<>();
-  private boolean isLossAccepted;
+  private final boolean isSoleVoterTrusted;
+
+  QuorumTracker(boolean isSoleVoterTrusted) {
+    this.isSoleVoterTrusted = isSoleVoterTrusted;
+  }
+
+  /** Returns how many of {@code voterCount} voters must reply if any replier has restarted. */
+  public static int getRestartQuorumSize(int voterCount) {
+    return Math.ceilDiv(voterCount, 2) + 1;
+  }
 
   void clearReplies() {
     repliesByNodeId.clear();
@@ -40,82 +46,41 @@ final class QuorumTracker {
     return repliesByNodeId.get(nodeId);
   }
 
-  void setLossAccepted(boolean isLossAccepted) {
-    this.isLossAccepted = isLossAccepted;
-  }
-
-  boolean isLossAccepted() {
-    return isLossAccepted;
-  }
-
-  /** Records where a node runs, if it is one of {@code voters} or has taken the address of one. */
-  void observeNode(long nodeId, InetSocketAddress address, List<Voter> voters) {
-    for (Voter voter : voters) {
-      if (voter.nodeId() == nodeId || voter.address().equals(address)) {
-        addressesByNodeId.values().removeIf(address::equals);
-        addressesByNodeId.put(nodeId, address);
-        return;
-      }
-    }
-  }
-
-  /** Returns where {@code voter}'s directory was last seen running. */
-  InetSocketAddress getAddress(Voter voter) {
-    InetSocketAddress observed = addressesByNodeId.get(voter.nodeId());
-    return observed == null ? voter.address() : observed;
-  }
-
   /** Returns whether the replies that pass {@code filter} are a quorum of each configuration. */
   boolean hasQuorum(Proposal proposal, Predicate<Reply> filter) {
-    Proposal remaining = removeLostConfiguration(proposal);
-    return hasQuorumOf(remaining.voters(), filter)
-        && (!remaining.isJoint() || hasQuorumOf(remaining.previousVoters(), filter));
-  }
-
-  /**
-   * While a loss is accepted, drops the half of a joint configuration that has no directory left.
-   */
-  Proposal removeLostConfiguration(Proposal proposal) {
-    if (!isLossAccepted || !proposal.isJoint()) {
-      return proposal;
-    }
-    if (proposal.previousVoters().stream().allMatch(this::isReplaced)) {
-      return new Proposal(proposal.ballot(), proposal.voters(), List.of(), proposal.value());
-    }
-    return proposal.voters().stream().allMatch(this::isReplaced)
-        ? new Proposal(proposal.ballot(), proposal.previousVoters(), List.of(), proposal.value())
-        : proposal;
+    return hasQuorumOf(proposal.voters(), filter)
+        && (!proposal.isJoint() || hasQuorumOf(proposal.previousVoters(), filter));
   }
 
   private boolean hasQuorumOf(List<Voter> voters, Predicate<Reply> filter) {
-    int replyCount = 0;
-    int cleanRestartCount = 0;
-    int otherRestartCount = 0;
-    int replacedCount = 0;
+    int recordedCount = 0;
+    int restartedCount = 0;
+    int movedCount = 0;
     for (Voter voter : voters) {
       Reply reply = repliesByNodeId.get(voter.nodeId());
-      if (reply == null || !filter.test(reply)) {
-        replacedCount += isReplaced(voter) ? 1 : 0;
-        continue;
-      }
-      replyCount++;
-      if (reply.message().predecessorMemberId() == voter.memberId()) {
-        cleanRestartCount++;
-      } else if (reply.message().sender().memberId() != voter.memberId()) {
-        otherRestartCount++;
+      if (reply != null && filter.test(reply)) {
+        recordedCount++;
+        restartedCount += reply.message().sender().memberId() == voter.memberId() ? 0 : 1;
+      } else if (hasMovedReply(voter, voters, filter)) {
+        movedCount++;
       }
     }
-    if (isLossAccepted) {
-      return replyCount > (voters.size() - replacedCount) / 2;
-    }
-    int untrustedCount = otherRestartCount > 0 || cleanRestartCount == 1 ? 1 : 0;
-    return replyCount - untrustedCount > voters.size() / 2
-        || (replyCount > 0 && replyCount == voters.size());
+    return recordedCount - restartedCount > voters.size() / 2
+        || (recordedCount > voters.size() / 2
+            && (recordedCount + movedCount >= getRestartQuorumSize(voters.size())
+                || (isSoleVoterTrusted && voters.size() == 1)));
   }
 
-  /** Returns whether another directory runs at {@code voter}'s address: the voter's is gone. */
-  private boolean isReplaced(Voter voter) {
-    return !addressesByNodeId.containsKey(voter.nodeId())
-        && addressesByNodeId.containsValue(voter.address());
+  /** A directory counts once, so one whose new node id is among {@code voters} is not moved. */
+  private boolean hasMovedReply(Voter voter, List<Voter> voters, Predicate<Reply> filter) {
+    for (Reply reply : repliesByNodeId.values()) {
+      ConsensusMessage message = reply.message();
+      if (message.formerNodeId() == voter.nodeId()
+          && Proposal.findIndex(voters, message.sender().nodeId()) < 0
+          && filter.test(reply)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -25,10 +25,8 @@ public final class ReplicatedRegister {
   /** Even the new version rounded down to a multiple of that count is above every lost version. */
   private static final long VERSION_GAP_AFTER_LOSS = 2 * MAX_LOST_VERSION_COUNT;
 
-  /** No other voter can tell a restarted sole voter which terms its old disk has forgotten. */
-  private static final long TERM_GAP_AFTER_SOLE_RESTART = 1 << 10;
-
-  private static final long LOSS_ACCEPTANCE_DURATION_NS = 3_000_000_000L;
+  /** Exceeds the terms that absent voters have used, or that an old disk has forgotten. */
+  private static final long TERM_GAP_AFTER_LOSS = 1 << 10;
 
   /** The register's connection to its member. Neither method may call back into the register. */
   public interface Listener {
@@ -50,7 +48,7 @@ public final class ReplicatedRegister {
   private final Voter self;
   private final Listener listener;
   private final VoterStorage storage;
-  private final QuorumTracker quorum = new QuorumTracker();
+  private final QuorumTracker quorum;
   private final ElectionTimer timer;
   private final ConsensusSender sender;
   private Role role = Role.FOLLOWER;
@@ -60,14 +58,22 @@ public final class ReplicatedRegister {
   private long nowNs;
   private long leaderContactNs;
   private long nextSendNs;
-  private long lossAcceptanceDeadlineNs;
-  private boolean isSoleVoterBlocked;
   private boolean isGroupOpen;
   private long electionCount;
 
-  /** Recovers the saved state. Throws {@link WireFormatException} for an unknown format. */
+  /**
+   * Recovers the saved state. Throws {@link WireFormatException} for an unknown format.
+   *
+   * @param isSoleVoterTrusted whether a group of one resumes after a restart, on a disk that may be
+   *     old
+   */
   public ReplicatedRegister(
-      Voter self, RandomGenerator random, DurableRegister register, Listener listener) {
+      Voter self,
+      boolean isSoleVoterTrusted,
+      RandomGenerator random,
+      DurableRegister register,
+      Listener listener) {
+    quorum = new QuorumTracker(isSoleVoterTrusted);
     this.self = self;
     this.listener = listener;
     storage = new VoterStorage(register);
@@ -75,6 +81,27 @@ public final class ReplicatedRegister {
     sender = new ConsensusSender(self, storage, quorum, listener::send);
     committed = storage.isCommitted() ? storage.getAccepted() : null;
     resetElectionDeadline();
+  }
+
+  /** Returns the accepted proposal in {@code savedValue}, which a register has saved. */
+  public static Proposal readAccepted(byte[] savedValue) {
+    return VoterStorage.readAccepted(savedValue);
+  }
+
+  /** Returns {@code savedValue} with {@code voters} as its configuration, for a migration. */
+  public static byte[] replaceVoters(byte[] savedValue, List<Voter> voters) {
+    return VoterStorage.replaceVoters(savedValue, voters);
+  }
+
+  /**
+   * Returns the ballot with which an operator overrides the voters. It follows everything that
+   * absent voters may hold.
+   *
+   * @param newest the newest ballot that a remaining member has accepted
+   * @param term the highest term of the remaining members
+   */
+  public static Ballot createBallotAfterLoss(Ballot newest, long term) {
+    return new Ballot(term + TERM_GAP_AFTER_LOSS, newest.version() + VERSION_GAP_AFTER_LOSS);
   }
 
   /** Returns the latest accepted proposal, which may be uncommitted; null if there is none. */
@@ -90,11 +117,6 @@ public final class ReplicatedRegister {
   /** Returns the version of {@link #getCommitted}, or 0. */
   public long getCommittedVersion() {
     return committed == null ? 0 : committed.ballot().version();
-  }
-
-  /** Returns the version of {@link #getAccepted}, or 0. */
-  public long getAcceptedVersion() {
-    return storage.getAccepted().ballot().version();
   }
 
   /** Returns the current term's leader, if this member is it or receives its heartbeats. */
@@ -145,7 +167,7 @@ public final class ReplicatedRegister {
       throw new IllegalStateException("cannot propose with role=" + role + ", voters=" + voters);
     }
     List<Voter> currentVoters = storage.getAccepted().voters();
-    replicate(1, voters, voters.equals(currentVoters) ? List.of() : currentVoters, value);
+    replicate(voters, voters.equals(currentVoters) ? List.of() : currentVoters, value);
   }
 
   /** Adopts a proposal that another member knows to be committed. */
@@ -169,38 +191,26 @@ public final class ReplicatedRegister {
     listener.onCommitted(proposal);
   }
 
-  /** Records that {@code nodeId} runs at {@code address}, which a restart may have changed. */
-  public void observeNode(long nodeId, InetSocketAddress address) {
-    Proposal accepted = storage.getAccepted();
-    quorum.observeNode(
-        nodeId, address, accepted.isJoint() ? accepted.getAllVoters() : accepted.voters());
+  /** Records where a node runs, which a restart may have changed. */
+  public void observeNode(NodeLocation location) {
+    sender.observeNode(location);
   }
 
-  /**
-   * For a few seconds, trusts restarted voters and ignores voters whose address another directory
-   * has taken. This can lose commits, so only an operator may ask for it.
-   */
-  public void acceptLoss() {
-    if (leader == null) {
-      lossAcceptanceDeadlineNs = nowNs + LOSS_ACCEPTANCE_DURATION_NS;
-    }
+  /** Sets the id for which this member's moved directory also answers, or 0 for none. */
+  public void setFormerNodeId(long formerNodeId) {
+    sender.setFormerNodeId(formerNodeId);
   }
 
-  /** Keeps a sole voter from electing itself while other members may hold a newer proposal. */
-  public void setSoleVoterBlocked(boolean isBlocked) {
-    isSoleVoterBlocked = isBlocked;
-  }
-
-  /** Ends participation for good, and marks the directory as stopped cleanly. */
+  /** Ends participation for good, and saves what is unsaved. */
   public void stop() {
     if (role != Role.STOPPED) {
       role = Role.STOPPED;
       leader = null;
-      storage.setStoppedMemberId(self.memberId());
+      storage.requestSync();
     }
   }
 
-  /** Returns whether the marker of {@link #stop} is synced. */
+  /** Returns whether the save of {@link #stop} is synced. */
   public boolean hasStopped() {
     return role == Role.STOPPED && storage.isSynced();
   }
@@ -208,7 +218,7 @@ public final class ReplicatedRegister {
   /** Advances timers and saves. {@code nowNs} starts at 0 and never decreases. */
   public void doWork(long nowNs) {
     this.nowNs = nowNs;
-    quorum.setLossAccepted(nowNs < lossAcceptanceDeadlineNs);
+
     if (storage.pollSave(nowNs)) {
       onSynced();
     }
@@ -306,9 +316,8 @@ public final class ReplicatedRegister {
       leader = self;
       leaderContactNs = nowNs;
       quorum.clearReplies();
-      Proposal inherited = quorum.removeLostConfiguration(storage.getAccepted());
-      long versionStep = quorum.isLossAccepted() ? VERSION_GAP_AFTER_LOSS : 1;
-      replicate(versionStep, inherited.voters(), inherited.previousVoters(), inherited.value());
+      Proposal inherited = storage.getAccepted();
+      replicate(inherited.voters(), inherited.previousVoters(), inherited.value());
     }
   }
 
@@ -347,7 +356,7 @@ public final class ReplicatedRegister {
     Proposal proposal = storage.getAccepted();
     learn(proposal);
     if (proposal.isJoint()) {
-      replicate(1, proposal.voters(), List.of(), proposal.value());
+      replicate(proposal.voters(), List.of(), proposal.value());
     } else if (!proposal.hasNode(self.nodeId())) {
       transferLeadership();
     }
@@ -396,8 +405,9 @@ public final class ReplicatedRegister {
   private boolean canCampaign() {
     Proposal accepted = storage.getAccepted();
     return (isGroupOpen || !accepted.isCreationRecord())
-        && !(accepted.hasSoleVoter() && isSoleVoterBlocked)
-        && (accepted.hasNode(self.nodeId()) || !storage.isCommitted());
+        && (accepted.hasNode(self.nodeId())
+            || accepted.hasNode(sender.getFormerNodeId())
+            || !storage.isCommitted());
   }
 
   private void startPreVote() {
@@ -411,7 +421,7 @@ public final class ReplicatedRegister {
     electionCount++;
     boolean isSoleRestart =
         storage.getAccepted().hasSoleVoter() && !storage.getAccepted().voters().contains(self);
-    storage.setVote(getTerm() + (isSoleRestart ? TERM_GAP_AFTER_SOLE_RESTART : 1), self.memberId());
+    storage.setVote(getTerm() + (isSoleRestart ? TERM_GAP_AFTER_LOSS : 1), self.memberId());
     storage.requestSync();
     awaitingCandidate = null;
     becomeFollower();
@@ -426,8 +436,8 @@ public final class ReplicatedRegister {
     countVotes();
   }
 
-  private void replicate(long versionStep, List<Voter> voters, List<Voter> previous, byte[] value) {
-    Ballot ballot = new Ballot(getTerm(), storage.getAccepted().ballot().version() + versionStep);
+  private void replicate(List<Voter> voters, List<Voter> previous, byte[] value) {
+    Ballot ballot = new Ballot(getTerm(), storage.getAccepted().ballot().version() + 1);
     if (!previous.isEmpty()) {
       leaderContactNs = nowNs; // New voters get a full check-quorum period to reply.
     }

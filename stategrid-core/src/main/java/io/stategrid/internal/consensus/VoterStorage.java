@@ -1,30 +1,29 @@
 package io.stategrid.internal.consensus;
 
 import io.stategrid.internal.storage.DurableRegister;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A voter's persistent state. Term, vote and accepted proposal are saved together, in one sync.
  *
  * <pre>
- * formatVersion u8 | term varint | votedMemberId i64 | stoppedMemberId i64 | isCommitted u8 | Proposal
+ * formatVersion u8 | term varint | votedMemberId i64 | isCommitted u8 | Proposal
  * </pre>
+ *
+ * <p>Version 1 has an i64 before {@code isCommitted}, which is ignored.
  */
 final class VoterStorage {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int OLDEST_FORMAT_VERSION = 1;
 
   /** Changes that no reply waits for are saved at most this often. */
   private static final long LAZY_SAVE_INTERVAL_NS = 500_000_000;
 
-  private record Content(
-      long term,
-      long votedMemberId,
-      long stoppedMemberId,
-      boolean isCommitted,
-      Proposal accepted) {}
+  private record Content(long term, long votedMemberId, boolean isCommitted, Proposal accepted) {}
 
   private final DurableRegister register;
-  private final long predecessorMemberId;
+
   private Content current;
   private Content synced;
   private @Nullable Content saving;
@@ -36,12 +35,21 @@ final class VoterStorage {
   VoterStorage(DurableRegister register) {
     this.register = register;
     byte[] bytes = register.load();
-    synced = bytes == null ? new Content(0, 0, 0, false, Proposal.NONE) : decode(bytes);
+    synced = bytes == null ? new Content(0, 0, false, Proposal.NONE) : decode(bytes);
     current = synced;
-    predecessorMemberId = synced.stoppedMemberId();
-    if (predecessorMemberId != 0) {
-      setStoppedMemberId(0);
-    }
+  }
+
+  /** Returns the proposal in the saved {@code bytes}. */
+  static Proposal readAccepted(byte[] bytes) {
+    return decode(bytes).accepted();
+  }
+
+  /** Returns the saved {@code bytes} with {@code voters} as the configuration. */
+  static byte[] replaceVoters(byte[] bytes, List<Voter> voters) {
+    Content saved = decode(bytes);
+    Proposal accepted =
+        new Proposal(saved.accepted().ballot(), voters, List.of(), saved.accepted().value());
+    return encode(new Content(saved.term(), saved.votedMemberId(), saved.isCommitted(), accepted));
   }
 
   long getTerm() {
@@ -77,25 +85,12 @@ final class VoterStorage {
     return !isDirty && saving == null;
   }
 
-  /** Returns the previous start's member id once its clean stop marker is erased; otherwise 0. */
-  long getPredecessorMemberId() {
-    return synced.stoppedMemberId() == predecessorMemberId ? 0 : predecessorMemberId;
-  }
-
   void setVote(long term, long votedMemberId) {
-    update(
-        new Content(term, votedMemberId, current.stoppedMemberId(), isCommitted(), getAccepted()));
+    update(new Content(term, votedMemberId, isCommitted(), getAccepted()));
   }
 
   void setAccepted(Proposal accepted, boolean isCommitted) {
-    update(
-        new Content(
-            getTerm(), getVotedMemberId(), current.stoppedMemberId(), isCommitted, accepted));
-  }
-
-  void setStoppedMemberId(long memberId) {
-    update(new Content(getTerm(), getVotedMemberId(), memberId, isCommitted(), getAccepted()));
-    requestSync();
+    update(new Content(getTerm(), getVotedMemberId(), isCommitted, accepted));
   }
 
   /** Saves the changes made so far without the lazy delay. */
@@ -128,19 +123,19 @@ final class VoterStorage {
 
   private static byte[] encode(Content content) {
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION).writeVarint(content.term());
-    writer.writeLong(content.votedMemberId()).writeLong(content.stoppedMemberId());
+    writer.writeLong(content.votedMemberId());
     content.accepted().write(writer.writeBoolean(content.isCommitted()));
     return writer.toByteArray();
   }
 
   private static Content decode(byte[] bytes) {
     WireReader reader = new WireReader(bytes);
-    reader.readFormatVersion(FORMAT_VERSION);
-    return new Content(
-        reader.readVarint(),
-        reader.readLong(),
-        reader.readLong(),
-        reader.readBoolean(),
-        Proposal.read(reader));
+    int version = reader.readFormatVersion(OLDEST_FORMAT_VERSION, FORMAT_VERSION);
+    long term = reader.readVarint();
+    long votedMemberId = reader.readLong();
+    if (version == OLDEST_FORMAT_VERSION) {
+      reader.readLong();
+    }
+    return new Content(term, votedMemberId, reader.readBoolean(), Proposal.read(reader));
   }
 }

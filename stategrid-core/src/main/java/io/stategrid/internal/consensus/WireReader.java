@@ -50,6 +50,17 @@ public final class WireReader {
     }
   }
 
+  /** Reads the version of a stored format, and fails unless it is within the given bounds. */
+  public int readFormatVersion(int oldestVersion, int newestVersion) {
+    int version = readByte();
+    if (version < oldestVersion || version > newestVersion) {
+      throw new WireFormatException(
+          "formatVersion=%d is not between %d and %d"
+              .formatted(version, oldestVersion, newestVersion));
+    }
+    return version;
+  }
+
   /** Reads one byte as a flag. */
   public boolean readBoolean() {
     return readByte() != 0;

@@ -15,6 +15,7 @@ import io.stategrid.internal.cluster.ClusterAgent;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.DataPlane;
 import io.stategrid.internal.cluster.Member;
+import io.stategrid.internal.cluster.NodeIdentity;
 import io.stategrid.internal.cluster.ReportSink;
 import io.stategrid.internal.execution.CallWatchdog;
 import io.stategrid.internal.execution.ProcessorRunner;
@@ -93,6 +94,9 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
         DataDirectory.open(config, platform.disk(), platform.random(), platform.capacities());
     rowMemory = new MemoryPool(platform.capacities(), memberId);
     try {
+      NodeIdentity identity =
+          new NodeIdentity(
+              config, directory.getClusterRegister(), directory.getNodeId(), platform.random());
       transport = new HostTransport(config, memberId, platform);
       transport.setBroadcastExpander(framePacker);
       context = new MemberContext(memberId, config, platform.clock(), transport);
@@ -106,7 +110,14 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
           new HostClocks(directory.getNodeId(), platform.clock(), platform.wallClock());
       partitions =
           new PartitionAgent(
-              context, hostClocks, directory, rowMemory, logMemory, runner, conflation);
+              context,
+              hostClocks,
+              directory,
+              identity.getNodeId(),
+              rowMemory,
+              logMemory,
+              runner,
+              conflation);
       localReader = new LocalReader(config, platform.clock());
       subscriber = new StreamSubscriber(context, new CopyMemory(rowMemory), localReader);
       updates = new UpdateAgent(context, subscriber, platform.capacities().requests());
@@ -119,12 +130,11 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
           new ClusterAgent(
               config,
               memberId,
-              directory.getNodeId(),
+              identity,
               platform.clock(),
               platform.random(),
               transport,
               resolver,
-              directory.getClusterRegister(),
               this);
       context.addProblemSource(cluster::collectProblems);
     } catch (RuntimeException | Error exception) {

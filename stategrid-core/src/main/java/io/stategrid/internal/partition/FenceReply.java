@@ -9,10 +9,11 @@ import io.stategrid.internal.protocol.MessageWriter;
  *
  * <pre>
  * FENCE:       partitionId u16, epoch i32
- * FENCE_REPLY: partitionId u16, epoch i32, nodeId i64, lastEpoch i32, lastIndex i64, isComplete u8,
- *              isSealed u8, then the three times as i64 durations from now
+ * FENCE_REPLY: partitionId u16, epoch i32, nodeId i64, formerNodeId i64, lastEpoch i32,
+ *              lastIndex i64, isComplete u8, isSealed u8, then the three times as i64 durations from now
  * </pre>
  *
+ * @param formerNodeId the id for which a moved directory also answers, or 0
  * @param isComplete whether the log still has every entry that an earlier process saved in it
  * @param issuedUntilNs the highest timestamp that the member has issued as a primary
  * @param grantedUntilNs the end of the leases that it has granted as a backup
@@ -21,6 +22,7 @@ import io.stategrid.internal.protocol.MessageWriter;
 record FenceReply(
     long memberId,
     long nodeId,
+    long formerNodeId,
     int lastEpoch,
     long lastIndex,
     boolean isComplete,
@@ -34,6 +36,7 @@ record FenceReply(
     return new FenceReply(
         memberId,
         reader.getLong(),
+        reader.getLong(),
         reader.getInt(),
         reader.getLong(),
         reader.getBoolean(),
@@ -46,6 +49,7 @@ record FenceReply(
   MessageWriter encode(MessageWriter writer, long nowNs) {
     return writer
         .putLong(nodeId)
+        .putLong(formerNodeId)
         .putInt(lastEpoch)
         .putLong(lastIndex)
         .putBoolean(isComplete)

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>its primary, or N - A + 1 of its backups, in the very processes that the set names;
  *   <li>a cold start: replicas with complete logs that remain such a quorum without any one
- *       restarted replica, whose disk may be old;
+ *       restarted replica, whose disk may be old. At most one of them may have moved, since a copy
+ *       stops nothing at its original;
  *   <li>a log that ends in the set's seal;
  *   <li>a log with an entry of a later epoch, whose primary must have fenced the set and adopted
  *       its log. How long the set's lease had left is then unknown.
@@ -91,6 +92,17 @@ final class FenceTally {
   }
 
   private long getRestartFenceTimeNs(ReplicaSet set) {
+    long timeNs = getRestartFenceTimeNs(set, null);
+    for (FenceReply reply : replies) {
+      if (reply.formerNodeId() != 0
+          && set.getReplicas().stream().noneMatch(id -> id.nodeId() == reply.nodeId())) {
+        timeNs = Math.min(timeNs, getRestartFenceTimeNs(set, reply));
+      }
+    }
+    return timeNs;
+  }
+
+  private long getRestartFenceTimeNs(ReplicaSet set, @Nullable FenceReply moved) {
     boolean hasRestartedPrimary = false;
     boolean hasRestartedBackup = false;
     boolean isSealed = false;
@@ -99,12 +111,15 @@ final class FenceTally {
     for (ReplicaId replica : set.getReplicas()) {
       FenceReply live = findReply(replica.memberId());
       FenceReply reply = live != null ? live : findRestartedReply(replica.nodeId());
+      boolean isMoved = reply == null && moved != null && moved.formerNodeId() == replica.nodeId();
+      reply = isMoved ? moved : reply;
       if (reply == null) {
         continue;
       }
       timeNs = Math.max(timeNs, live != null ? reply.grantedUntilNs() : reply.restartedUntilNs());
       isSealed |= live == null && reply.isSealed() && reply.lastEpoch() == set.epoch();
-      if (live == null && !reply.isComplete()) {
+      // Without a required backup, the original of a moved primary can go on alone.
+      if ((live == null && !reply.isComplete()) || (isMoved && set.requiredAcks() == 0)) {
         continue;
       }
       if (replica.equals(set.primary())) {

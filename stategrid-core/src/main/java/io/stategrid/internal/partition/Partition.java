@@ -2,6 +2,7 @@ package io.stategrid.internal.partition;
 
 import io.stategrid.internal.cluster.Assignment;
 import io.stategrid.internal.cluster.ClusterState;
+import io.stategrid.internal.cluster.Member;
 import io.stategrid.internal.cluster.ReplicaSet;
 import io.stategrid.internal.cluster.ReportKind;
 import io.stategrid.internal.cluster.ReportSink;
@@ -37,6 +38,7 @@ final class Partition implements LogSource {
   private final Backup backup;
   private final LogRange range = new LogRange();
   private Assignment assignment = Assignment.UNASSIGNED;
+  private long formerNodeId;
   private boolean isAssigned;
   private int promisedEpoch;
   private long promisedMemberId;
@@ -81,7 +83,9 @@ final class Partition implements LogSource {
 
   void onClusterState(ClusterState state) {
     assignment = state.assignments().get(partitionId);
-    isAssigned = assignment.hasNode(services.nodeId());
+    Member self = state.findMember(context.getMemberId());
+    formerNodeId = self == null ? formerNodeId : self.formerNodeId();
+    isAssigned = assignment.hasNode(services.nodeId()) || assignment.hasNode(formerNodeId);
     ReplicaSet newest = assignment.getNewest();
     if (newest == null) {
       return;
@@ -117,7 +121,8 @@ final class Partition implements LogSource {
   }
 
   void onFence(long memberId, int epoch) {
-    if (acceptEpoch(epoch, memberId)) {
+    // Only the first reply counts, and only the cluster state says for which ids it answers.
+    if (assignment.getNewest() != null && acceptEpoch(epoch, memberId)) {
       if (replica.getState().getLastEpoch() < epoch) {
         backup.expectContact(epoch);
       }
@@ -296,7 +301,9 @@ final class Partition implements LogSource {
   /** Returns whether a replica set names an earlier process on this member's data directory. */
   private boolean namesEarlierProcess() {
     return assignment.getSetReplicas().stream()
-        .anyMatch(id -> id.nodeId() == services.nodeId() && id.memberId() != context.getMemberId());
+        .anyMatch(id ->
+            id.nodeId() == formerNodeId
+                || (id.nodeId() == services.nodeId() && id.memberId() != context.getMemberId()));
   }
 
   private boolean isActiveEpoch() {
@@ -308,6 +315,7 @@ final class Partition implements LogSource {
     return new FenceReply(
         context.getMemberId(),
         services.nodeId(),
+        formerNodeId,
         state.getLastEpoch(),
         state.getLastIndex(),
         services.storage().isComplete(partitionId),

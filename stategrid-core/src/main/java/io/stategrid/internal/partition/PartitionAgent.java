@@ -68,6 +68,7 @@ public final class PartitionAgent {
       MemberContext context,
       HostClocks hostClocks,
       DataDirectory directory,
+      long nodeId,
       MemoryPool rowMemory,
       LogMemory logMemory,
       ProcessorRunner runner,
@@ -83,7 +84,7 @@ public final class PartitionAgent {
     services =
         new PartitionServices(
             context,
-            directory.getNodeId(),
+            nodeId,
             storage,
             new FetchScheduler(),
             new LeasePolicy(context),

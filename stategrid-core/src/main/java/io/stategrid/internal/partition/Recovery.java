@@ -13,7 +13,9 @@ import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.replication.ReplicaState;
 import io.stategrid.internal.transfer.LogFollower;
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * the old primary ends the wait sooner than its lease does.
  */
 final class Recovery {
-  /** How long an accepted loss still waits for replies, to lose as little as possible. */
+  /** How long an accepted loss still waits for members to join, to lose as little as possible. */
   private static final long ACCEPT_LOSS_DELAY_NS = 500_000_000;
 
   private static final long ADOPTION_TIMEOUT_NS = 500_000_000;
@@ -35,6 +37,7 @@ final class Recovery {
   private final ReplicaSet set;
   private final FenceTally tally;
   private final long startRunTimeNs;
+  private long[] receiverIds = {};
   private long nextFenceNs;
   private long openTimeNs;
   private @Nullable FenceReply source;
@@ -86,13 +89,20 @@ final class Recovery {
     nextFenceNs = context.getNowNs() + context.getRetryTimeoutNs();
     MessageWriter fence =
         context.getWriter().begin(MessageType.FENCE, replica.getPartitionId()).putInt(set.epoch());
-    assignment.getSetReplicas().stream()
-        .map(replicaId -> state.findMemberByNodeId(replicaId.nodeId()))
-        .filter(Objects::nonNull)
-        .mapToLong(Member::memberId)
-        .filter(memberId -> memberId != context.getMemberId())
-        .distinct()
-        .forEach(fence::sendDirect);
+    // An accepted loss takes the best log that is left, also from outside the recorded sets.
+    Stream<Member> receivers =
+        set.acceptLoss()
+            ? state.members().stream().filter(Member::isRunning)
+            : assignment.getSetReplicas().stream()
+                .map(id -> state.findHolder(id.nodeId()))
+                .filter(Objects::nonNull);
+    receiverIds =
+        receivers
+            .mapToLong(Member::memberId)
+            .filter(memberId -> memberId != context.getMemberId())
+            .distinct()
+            .toArray();
+    Arrays.stream(receiverIds).forEach(fence::sendDirect);
   }
 
   /** Continues the adoption, and returns whether the replica now holds every committed entry. */
@@ -156,6 +166,10 @@ final class Recovery {
   }
 
   private boolean isFenced() {
+    if (set.acceptLoss()
+        && Arrays.stream(receiverIds).anyMatch(memberId -> tally.findReply(memberId) == null)) {
+      return false;
+    }
     if (openTimeNs == FenceTally.NEVER && set.acceptLoss() && getAgeNs() > ACCEPT_LOSS_DELAY_NS) {
       context.increment(Counter.LOSSES_ACCEPTED);
       openTimeNs = context.readClockNs() + LeasePolicy.addDrift(LeasePolicy.MAX_LEASE_NS);

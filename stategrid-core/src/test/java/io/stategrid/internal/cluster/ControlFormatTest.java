@@ -108,7 +108,8 @@ final class ControlFormatTest {
               i,
               Ownership.values()[i % 3],
               IntStream.range(-5, 45 + i % 2).map(id -> id << 24).boxed().toList(),
-              state));
+              state,
+              i % 5 == 0 ? -i : 0));
     }
     List<Assignment> assignments = new ArrayList<>(List.of(Assignment.UNASSIGNED));
     for (int i = 1; i < 128; i++) {

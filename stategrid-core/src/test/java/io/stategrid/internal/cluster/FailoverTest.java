@@ -44,7 +44,7 @@ final class FailoverTest {
     assertEquals(List.of(4L, 4L, 4L, 6L, 6L), primaryCounts);
     cluster.waitUntilStable();
     assertEquals(0, cluster.countReplicas(faultyNode));
-    assertEquals(3, cluster.getVoters().stream().filter(Objects::nonNull).count());
+    assertEquals(5, cluster.getVoters().stream().filter(Objects::nonNull).count());
   }
 
   @Test
@@ -55,7 +55,7 @@ final class FailoverTest {
     System.out.println("simulated coordinator crash: outageMs=" + outageMs);
 
     cluster.waitUntilStable();
-    assertEquals(3, cluster.getVoters().stream().filter(Objects::nonNull).count());
+    assertEquals(5, cluster.getVoters().stream().filter(Objects::nonNull).count());
   }
 
   @Test

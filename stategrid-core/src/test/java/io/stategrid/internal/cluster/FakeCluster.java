@@ -72,16 +72,18 @@ final class FakeCluster {
               FakeCluster.this, memberId, address, (hostIndex + 1) * hostIdMultiplier);
       dataPlane = new FakeDataPlane(FakeCluster.this, this);
       pauseEndMs = 0;
+      GridConfig config = builder.build();
+      NodeIdentity identity = new NodeIdentity(config, disk, nodeId, random);
+      nodeId = identity.getNodeId();
       agent =
           new ClusterAgent(
-              builder.build(),
+              config,
               memberId,
-              nodeId,
+              identity,
               FakeCluster.this::getTimeNs,
               random.split(),
               transport,
               name -> addressesByName.getOrDefault(name.getHostString(), List.of()),
-              disk,
               dataPlane);
       if (isCreationAutomatic && states.isEmpty()) {
         agent.requestCreation(0);
@@ -95,6 +97,14 @@ final class FakeCluster {
         runningByMemberId.remove(memberId);
         agent = null;
       }
+    }
+
+    /**
+     * Gives this stopped process a copy of the directory of {@code source}, as it is synced now.
+     */
+    void copyDirectoryFrom(Node source) {
+      savedValue = source.agent == null ? source.savedValue : source.disk.getSyncedValue();
+      nodeId = source.nodeId;
     }
 
     void eraseDirectory() {
@@ -157,6 +167,25 @@ final class FakeCluster {
   void startAll() {
     processes.stream().filter(process -> process.agent == null).forEach(Node::start);
     waitUntilStable();
+  }
+
+  /** Does what {@code stategrid accept-loss} does without a coordinator, and returns its text. */
+  String recoverVoters(List<InetSocketAddress> seedAddresses) {
+    try (FakeTransport transport = new FakeTransport(this, 1, createAddress(9_000), 1)) {
+      RecoveryClient client = new RecoveryClient(transport, seedAddresses);
+      waitUntil(() -> client.pollReports(getTimeNs()) != null, 10_000);
+      VoterRecovery recovery = new VoterRecovery(client.pollReports(getTimeNs()));
+      RecoveryOrder order = recovery.createOrder();
+      waitUntil(() -> client.pollOrder(order, getTimeNs()).isEmpty(), 1_000);
+      Node voter = runningByMemberId.get(order.proposal().voters().getFirst().memberId());
+      waitUntil(
+          () ->
+              order.memberIds().stream()
+                  .allMatch(id -> runningByMemberId.get(id).dataPlane.state != null),
+          2_000);
+      voter.agent.requestAcceptLoss();
+      return String.join("\n", recovery.describeLoss());
+    }
   }
 
   long getTimeNs() {
@@ -308,7 +337,11 @@ final class FakeCluster {
         assertTrue(set.backups().size() >= set.requiredAcks(), set::toString);
         long hostCount =
             set.getReplicas().stream()
-                .map(replica -> state.getMemberByNodeId(replica.nodeId()).hostName())
+                // A new cluster id drops the absent members, but not the sets that name them.
+                .map(replica ->
+                    state.findMemberByNodeId(replica.nodeId()) instanceof Member member
+                        ? member.hostName()
+                        : replica)
                 .distinct()
                 .count();
         assertEquals(set.backups().size() + 1, hostCount, set::toString);

@@ -168,7 +168,7 @@ final class FakeDataPlane implements DataPlane {
   private boolean isFenced(ReplicaSet set) {
     long restartedCount =
         set.getReplicas().stream()
-            .map(replica -> state.findMemberByNodeId(replica.nodeId()))
+            .map(replica -> state.findHolder(replica.nodeId()))
             .filter(member -> member != null && isReachable(member.memberId()))
             .count();
     return isReachable(set.primary().memberId())

@@ -2,7 +2,6 @@ package io.stategrid.internal.cluster;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -63,7 +62,7 @@ final class JoinTest {
   void refusesDirectoryOfAnotherCluster() {
     FakeCluster cluster = FakeCluster.startCluster(3, 1);
     Node joiner = cluster.addProcess(3);
-    joiner.savedValue = FakeCluster.startCluster(4, 1).processes.getLast().disk.getSyncedValue();
+    joiner.copyDirectoryFrom(FakeCluster.startCluster(4, 1).processes.getLast());
     joiner.start();
     cluster.runFor(1_000);
 
@@ -91,19 +90,6 @@ final class JoinTest {
     cluster.waitUntilStable();
     assertNull(cluster.getState().findMember(oldMemberId));
     assertEquals(callerId, cluster.getState().findMember(process.memberId).callerId());
-  }
-
-  @Test
-  void copiedDirectoryIsReportedAndDoesNotFlap() {
-    FakeCluster cluster = FakeCluster.startCluster(3, 1);
-    Node original = cluster.addProcess(0);
-    cluster.startAll();
-    Node copy = cluster.addProcess(0);
-    copy.nodeId = original.nodeId;
-    cluster.startAll();
-
-    assertNotNull(original.agent.getJoinError());
-    assertNull(copy.agent.getJoinError());
   }
 
   @Test

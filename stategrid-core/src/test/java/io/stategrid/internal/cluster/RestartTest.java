@@ -53,14 +53,23 @@ final class RestartTest {
   }
 
   @Test
-  void restartsAfterCleanStopWithoutOneHost() {
+  void restartAfterCleanStopWaitsForThirdVoterAndNamesIt() {
     FakeCluster cluster = FakeCluster.startCluster(3, 1);
     List<ClusterAgent> agents = cluster.processes.stream().map(process -> process.agent).toList();
     sendCommand(cluster, OperatorCommand.STOP_CLUSTER);
     cluster.waitUntil(() -> agents.stream().allMatch(ClusterAgent::hasStopped), 500);
 
     cluster.processes.subList(1, 3).forEach(Node::start);
-    cluster.waitUntil(cluster::isServing, 5_000);
+    cluster.runFor(5_000);
+
+    Node waiting = cluster.processes.getLast();
+    assertNull(waiting.dataPlane.state);
+    String progress = waiting.agent.describeJoinProgress();
+    assertTrue(
+        progress.contains(
+            "needs 2 of the 3 voters, and 3 once one of those has restarted. The voters'"
+                + " directories at [127.0.0.1:1] do not answer"),
+        progress);
     cluster.startAll();
   }
 
@@ -97,29 +106,6 @@ final class RestartTest {
     voters.forEach(Node::start);
 
     cluster.waitUntil(cluster::isServing, 5_000);
-  }
-
-  @Test
-  void oldDiskOfSoleVoterDoesNotResumeBesideVoterOfLaterGroup() {
-    FakeCluster cluster = FakeCluster.startCluster(3, 1);
-    Node sole = cluster.processes.getFirst();
-    for (Node process : cluster.processes.subList(1, 3)) {
-      process.agent.requestLeave();
-      cluster.waitUntil(() -> process.agent == null, 1_500);
-    }
-    cluster.runFor(1_000);
-    assertEquals(List.of(sole), cluster.getVoters());
-    byte[] oldValue = sole.disk.getSyncedValue();
-    cluster.processes.subList(1, 3).forEach(Node::start);
-    cluster.waitUntil(() -> cluster.getVoters().size() == 3, 1_000);
-    cluster.runFor(50);
-    cluster.processes.forEach(Node::kill);
-    sole.savedValue = oldValue;
-
-    cluster.processes.subList(0, 2).forEach(Node::start);
-    cluster.runFor(3_000);
-    assertEquals(0, sole.agent.getStatus().coordinatorMemberId());
-    cluster.startAll();
   }
 
   @Test
@@ -181,8 +167,9 @@ final class RestartTest {
     cluster.runFor(5_000);
     assertFalse(sendCommand(cluster, OperatorCommand.GET_STATUS).hasCoordinator());
 
-    cluster.processes.getLast().agent.requestAcceptLoss();
+    String description = cluster.recoverVoters(cluster.seeds);
     cluster.waitUntilStable();
+    assertTrue(description.contains("gets a new id"), description);
   }
 
   private static OperatorView sendCommand(FakeCluster cluster, OperatorCommand command) {

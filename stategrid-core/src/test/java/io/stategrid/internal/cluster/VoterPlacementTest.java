@@ -40,11 +40,11 @@ final class VoterPlacementTest {
   }
 
   @Test
-  void stalledVoterStaysIfNoMemberCanReplaceIt() {
+  void stalledVoterIsDroppedIfNoMemberCanReplaceIt() {
     FakeCluster cluster = FakeCluster.startCluster(3, 1);
     stallStorage(cluster, cluster.processes.getLast());
 
-    assertEquals(Set.copyOf(cluster.processes), Set.copyOf(cluster.getVoters()));
+    assertEquals(Set.copyOf(cluster.processes.subList(0, 2)), Set.copyOf(cluster.getVoters()));
   }
 
   @Test
@@ -55,7 +55,7 @@ final class VoterPlacementTest {
     stallStorage(cluster, cluster.processes.get(2));
 
     assertEquals(
-        List.of(0, 1, 2),
+        List.of(0, 1),
         cluster.getVoters().stream().map(voter -> voter.hostIndex).sorted().toList());
   }
 
@@ -68,8 +68,24 @@ final class VoterPlacementTest {
     cluster.runFor(3_000);
 
     assertEquals(
-        List.of(0, 1, 2),
+        List.of(0, 1),
         cluster.getVoters().stream().map(voter -> voter.hostIndex).sorted().toList());
+  }
+
+  @Test
+  void fiveHostsHaveFiveVotersAndKeepFourWhileTwoAreSilent() {
+    FakeCluster cluster = FakeCluster.startCluster(5, 1);
+    assertEquals(5, cluster.getVoters().size());
+
+    cluster.processes.get(4).kill();
+    cluster.runFor(1_000);
+    assertEquals(4, cluster.getVoters().size());
+    cluster.processes.get(3).kill();
+    cluster.runFor(1_000);
+    assertEquals(4, cluster.getVoters().size());
+
+    cluster.runFor(5_000);
+    assertEquals(Set.copyOf(cluster.getRunning()), Set.copyOf(cluster.getVoters()));
   }
 
   @Test

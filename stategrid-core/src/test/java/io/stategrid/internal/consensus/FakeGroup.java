@@ -48,7 +48,7 @@ final class FakeGroup {
               ++lastMemberId,
               new InetSocketAddress(InetAddress.getLoopbackAddress(), index));
       disk = new FakeDisk(savedValue, () -> nowNs, () -> random.nextLong(minSyncNs, maxSyncNs + 1));
-      register = new ReplicatedRegister(voter, random.split(), disk, this);
+      register = new ReplicatedRegister(voter, isSoleVoterTrusted, random.split(), disk, this);
       activeNs = 0;
       pauseEndNs = 0;
     }
@@ -96,6 +96,7 @@ final class FakeGroup {
   long maxSyncNs = 2 * MILLISECOND_NS;
   double lossRate;
   double lateRate;
+  boolean isSoleVoterTrusted;
   private final Map<Long, Long> leaderIdsByTerm = new HashMap<>();
   private final PriorityQueue<Delivery> deliveries =
       new PriorityQueue<>(

@@ -2,51 +2,88 @@ package io.stategrid.internal.consensus;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.internal.consensus.ConsensusMessage.MessageKind;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class QuorumTrackerTest {
-  private static final List<Voter> LOST_VOTERS =
-      List.of(createVoter(1), createVoter(2), createVoter(3));
-  private static final Voter SURVIVOR = createVoter(4);
-  private static final List<Voter> REMAINING_VOTERS =
-      List.of(createVoter(2), createVoter(3), SURVIVOR);
-
-  @Test
-  void acceptedLossDropsLostPreviousConfiguration() {
-    assertSurvivorIsQuorumAfterLoss(
-        new Proposal(Ballot.NONE, REMAINING_VOTERS, LOST_VOTERS, new byte[0]));
-  }
-
-  @Test
-  void acceptedLossDropsLostNextConfiguration() {
-    assertSurvivorIsQuorumAfterLoss(
-        new Proposal(Ballot.NONE, LOST_VOTERS, REMAINING_VOTERS, new byte[0]));
-  }
-
-  private static void assertSurvivorIsQuorumAfterLoss(Proposal joint) {
-    QuorumTracker quorum = new QuorumTracker();
-    for (Voter lost : LOST_VOTERS) {
-      quorum.observeNode(100 + lost.nodeId(), lost.address(), joint.getAllVoters());
+  /** One letter for each voter: Live, Restarted, Moved, Erased, or - for silent. */
+  @ParameterizedTest
+  @CsvSource({
+    "L,true",
+    "R,false",
+    "M,false",
+    "LL,true",
+    "RR,true",
+    "L-,false",
+    "RM,false",
+    "LE,false",
+    "LL-,true",
+    "LLM,true",
+    "LR-,false",
+    "RR-,false",
+    "RRE,false",
+    "RRR,true",
+    "RRM,true",
+    "LM-,false",
+    "LMM,false",
+    "MMM,false",
+    "LL--,false",
+    "RRR-,true",
+    "RRMM,false",
+    "LLL--,true",
+    "LLR--,false",
+    "LLLR-,true",
+    "RRRR-,true",
+    "RRRM-,true",
+    "RRMMM,false"
+  })
+  void decidesQuorumFromKindsOfReply(String replies, boolean isQuorum) {
+    QuorumTracker quorum = new QuorumTracker(false);
+    List<Voter> voters = new ArrayList<>();
+    for (int id = 1; id <= replies.length(); id++) {
+      voters.add(createVoter(id, id));
+      switch (replies.charAt(id - 1)) {
+        case 'L' -> addReply(quorum, createVoter(id, id), 0);
+        case 'R' -> addReply(quorum, createVoter(id, 100 + id), 0);
+        case 'M' -> addReply(quorum, createVoter(100 + id, 100 + id), id);
+        case 'E' -> addReply(quorum, createVoter(100 + id, 100 + id), 0);
+        default -> {}
+      }
     }
-    quorum.setLossAccepted(true);
-    assertFalse(quorum.hasQuorum(joint, _ -> true));
 
-    quorum.addReply(
-        new ConsensusMessage(MessageKind.VOTE_REPLY, SURVIVOR, 0, 1, Ballot.NONE, true, null), 0);
-    assertTrue(quorum.hasQuorum(joint, _ -> true));
-    assertEquals(REMAINING_VOTERS, quorum.removeLostConfiguration(joint).getAllVoters());
-
-    quorum.setLossAccepted(false);
-    assertFalse(quorum.hasQuorum(joint, _ -> true));
+    assertEquals(isQuorum, quorum.hasQuorum(createProposal(voters), _ -> true));
   }
 
-  private static Voter createVoter(int id) {
-    return new Voter(id, id, new InetSocketAddress(InetAddress.getLoopbackAddress(), id));
+  @Test
+  void copyThatIsVoterDoesNotAlsoCountForItsOriginal() {
+    QuorumTracker quorum = new QuorumTracker(false);
+    addReply(quorum, createVoter(1, 101), 0);
+    addReply(quorum, createVoter(2, 102), 3);
+
+    List<Voter> voters = List.of(createVoter(1, 1), createVoter(2, 2), createVoter(3, 3));
+    assertFalse(quorum.hasQuorum(createProposal(voters), _ -> true));
+  }
+
+  private static void addReply(QuorumTracker quorum, Voter sender, long formerNodeId) {
+    quorum.addReply(
+        new ConsensusMessage(
+            MessageKind.VOTE_REPLY, sender, formerNodeId, 1, Ballot.NONE, true, null),
+        0);
+  }
+
+  private static Proposal createProposal(List<Voter> voters) {
+    return new Proposal(Ballot.NONE, voters, List.of(), new byte[0]);
+  }
+
+  private static Voter createVoter(int nodeId, int memberId) {
+    return new Voter(
+        nodeId, memberId, new InetSocketAddress(InetAddress.getLoopbackAddress(), nodeId));
   }
 }

@@ -135,15 +135,24 @@ final class ReplicatedRegisterTest {
   }
 
   @Test
-  void coldStartNeedsAllThreeVotersUnlessLossIsAccepted() {
+  void coldStartNeedsAllThreeVoters() {
     FakeGroup group = new FakeGroup(8, 3, 3);
     group.nodes.forEach(Node::crash);
     List<Node> survivors = group.nodes.subList(1, 3);
     survivors.forEach(Node::start);
     assertFalse(group.commitValue(null, 3_000));
 
-    survivors.forEach(node -> node.register.acceptLoss());
-    assertTrue(group.commitValue(FakeGroup.getVoters(survivors), 2_000));
+    group.nodes.getFirst().start();
+    assertTrue(group.commitValue(null, 3_000));
+  }
+
+  @Test
+  void restartedSoleVoterWaitsUnlessItIsTrusted() {
+    FakeGroup group = new FakeGroup(11, 1, 1);
+    group.nodes.getFirst().crash();
+    group.nodes.getFirst().start();
+
+    assertFalse(group.commitValue(null, 3_000));
   }
 
   @Test
@@ -152,6 +161,7 @@ final class ReplicatedRegisterTest {
     Node sole = group.nodes.getFirst();
     long term = sole.register.getTerm();
     sole.crash();
+    group.isSoleVoterTrusted = true;
     sole.start();
 
     assertTrue(group.commitValue(null, 1_000));
@@ -159,7 +169,7 @@ final class ReplicatedRegisterTest {
   }
 
   @Test
-  void twoCleanlyStoppedVotersRestartOnlyOnce() {
+  void twoCleanlyStoppedVotersAreNoQuorum() {
     FakeGroup group = new FakeGroup(9, 3, 3);
     group.nodes.forEach(node -> node.register.stop());
     assertTrue(
@@ -168,10 +178,7 @@ final class ReplicatedRegisterTest {
     group.nodes.forEach(Node::crash);
     List<Node> survivors = group.nodes.subList(1, 3);
     survivors.forEach(Node::start);
-    assertTrue(group.commitValue(null, 1_000));
 
-    survivors.forEach(Node::crash);
-    survivors.forEach(Node::start);
     assertFalse(group.commitValue(null, 3_000));
   }
 
@@ -192,6 +199,6 @@ final class ReplicatedRegisterTest {
     node.savedValue[0] = 9;
 
     WireFormatException failure = assertThrows(WireFormatException.class, node::start);
-    assertEquals("formatVersion=9 differs from expected=1", failure.getMessage());
+    assertEquals("formatVersion=9 is not between 1 and 2", failure.getMessage());
   }
 }

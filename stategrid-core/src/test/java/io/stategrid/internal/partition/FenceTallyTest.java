@@ -74,6 +74,46 @@ class FenceTallyTest {
   }
 
   @Test
+  void coldStartCountsOneMovedReplicaButNotTwo() {
+    assertEquals(
+        RESTARTED_NS,
+        getOpenTimeNs(
+            List.of(ACTIVE),
+            createMovedReply(11, 1),
+            createRestartedReply(2),
+            createRestartedReply(3)));
+    assertEquals(
+        FenceTally.NEVER,
+        getOpenTimeNs(
+            List.of(ACTIVE),
+            createMovedReply(11, 1),
+            createMovedReply(12, 2),
+            createRestartedReply(3)));
+  }
+
+  @Test
+  void copyOfBackupDoesNotFenceWithOtherBackup() {
+    assertEquals(
+        FenceTally.NEVER,
+        getOpenTimeNs(List.of(ACTIVE), createLiveReply(2), createMovedReply(13, 3)));
+  }
+
+  @Test
+  void copyThatIsReplicaDoesNotAlsoCountForItsOriginal() {
+    assertEquals(
+        FenceTally.NEVER,
+        getOpenTimeNs(List.of(ACTIVE), createRestartedReply(1), createMovedReply(2, 3)));
+  }
+
+  @Test
+  void copyOfPrimaryWithoutRequiredBackupDoesNotFence() {
+    ReplicaSet unreplicated = new ReplicaSet(1, new ReplicaId(1, 1), List.of(), 0, false);
+
+    assertEquals(RESTARTED_NS, getOpenTimeNs(List.of(unreplicated), createRestartedReply(1)));
+    assertEquals(FenceTally.NEVER, getOpenTimeNs(List.of(unreplicated), createMovedReply(11, 1)));
+  }
+
+  @Test
   void incompleteLogDoesNotCountInAColdStart() {
     FenceReply incomplete = createReply(103, 3, 1, false, false);
     assertEquals(
@@ -112,9 +152,9 @@ class FenceTallyTest {
   @Test
   void higherEpochBeatsLongerLog() {
     FenceTally tally = createTally(List.of(ACTIVE));
-    tally.add(new FenceReply(1, 1, 1, 900, true, false, 0, 0, 0), 0);
-    tally.add(new FenceReply(2, 2, 2, 5, true, false, 0, 0, 0), 0);
-    tally.add(new FenceReply(3, 3, 2, 4, true, false, 0, 0, 0), 0);
+    tally.add(new FenceReply(1, 1, 0, 1, 900, true, false, 0, 0, 0), 0);
+    tally.add(new FenceReply(2, 2, 0, 2, 5, true, false, 0, 0, 0), 0);
+    tally.add(new FenceReply(3, 3, 0, 2, 4, true, false, 0, 0, 0), 0);
     assertEquals(2, tally.getBestReply().memberId());
   }
 
@@ -144,9 +184,23 @@ class FenceTallyTest {
     return createReply(100 + nodeId, nodeId, 1, true, false);
   }
 
+  private static FenceReply createMovedReply(long nodeId, long formerNodeId) {
+    return new FenceReply(
+        100 + nodeId, nodeId, formerNodeId, 1, 7, true, false, ISSUED_NS, GRANTED_NS, RESTARTED_NS);
+  }
+
   private static FenceReply createReply(
       long memberId, long nodeId, int lastEpoch, boolean isComplete, boolean isSealed) {
     return new FenceReply(
-        memberId, nodeId, lastEpoch, 7, isComplete, isSealed, ISSUED_NS, GRANTED_NS, RESTARTED_NS);
+        memberId,
+        nodeId,
+        0,
+        lastEpoch,
+        7,
+        isComplete,
+        isSealed,
+        ISSUED_NS,
+        GRANTED_NS,
+        RESTARTED_NS);
   }
 }

@@ -73,6 +73,10 @@ public final class SimulatedNetwork {
     processesByAddress.put(process.getAddress(), process);
   }
 
+  void removeAddress(InetSocketAddress address) {
+    processesByAddress.remove(address);
+  }
+
   void send(SimulatedProcess source, InetSocketAddress targetAddress, byte[] payload) {
     packetCount++;
     trafficHash = (trafficHash * 31 + scheduler.getNowNs()) * 31 + Arrays.hashCode(payload);

@@ -11,14 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /** An address and a data directory on a simulated host, and the process that may run on them. */
 public final class SimulatedProcess {
+  /** Exceeds the number of processes on a host, so that no moved process takes a used port. */
+  private static final int MOVE_PORT_STEP = 100;
+
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final SimulatedHost host;
   private final String name;
-  private final InetSocketAddress address;
+
   private final ReceiveQueue receiveQueue = new ReceiveQueue();
   private final long[] trafficCounts = new long[TrafficMetric.values().length];
   private final SimulatedMemory memory = new SimulatedMemory(this);
+  private InetSocketAddress address;
   private SimulatedDisk disk;
   private long cycleDelayNs;
   private @Nullable Incarnation incarnation;
@@ -54,6 +58,19 @@ public final class SimulatedProcess {
   public void replaceDisk(SimulatedDisk replacement) {
     requireStopped();
     disk = replacement;
+  }
+
+  /** Gives a stopped process a port that nothing has used. It keeps its data directory. */
+  public void moveToNewAddress() {
+    moveToAddress(new InetSocketAddress(address.getAddress(), address.getPort() + MOVE_PORT_STEP));
+  }
+
+  /** Gives a stopped process {@code newAddress}, which must be free. */
+  public void moveToAddress(InetSocketAddress newAddress) {
+    requireStopped();
+    cluster.getNetwork().removeAddress(address);
+    address = newAddress;
+    cluster.getNetwork().addProcess(this);
   }
 
   /** Returns true from a start until the process is killed or exits; also while it is paused. */

@@ -225,7 +225,7 @@ class RestartCasesTest {
 
   private static void acceptLoss(CounterCluster grid) {
     for (int attempt = 0; attempt < 10 && !grid.cluster.isHealthy(); attempt++) {
-      grid.cluster.getProcesses().forEach(p -> p.getNode().getClusterAgent().requestAcceptLoss());
+      SimulatedOperator.continueLossAcceptance(grid.cluster.getRunningProcesses());
       grid.cluster.runFor(Duration.ofSeconds(1));
     }
     grid.cluster.awaitHealth();

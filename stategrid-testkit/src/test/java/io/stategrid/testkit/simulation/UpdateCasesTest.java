@@ -181,7 +181,8 @@ class UpdateCasesTest {
 
   /** Makes the primary leave while a process without replicas submits an update per tick. */
   private static SimulatedProcess beginMove(CounterCluster grid, List<Outcome> outcomes) {
-    SimulatedProcess caller = grid.cluster.getHosts().getFirst().addProcess();
+    // On the primary's host, the caller would become the destination and be killed.
+    SimulatedProcess caller = grid.getNonReplicas().getFirst().getHost().addProcess();
     grid.cluster.startAll();
     UpdateSession session = caller.getNode().openSession(400);
     caller.startThread(() -> {

@@ -29,7 +29,7 @@ final class CrashFaults {
   private final RandomSource random;
   private final FaultModel model;
   private final List<Long> memberIdsWithLostBytes = new ArrayList<>();
-  private final Set<SimulatedProcess> damagedProcesses = new HashSet<>();
+
   private final Set<SimulatedProcess> processesWithLostData = new HashSet<>();
   private final Set<SimulatedProcess> processesWithRestoredLoss = new HashSet<>();
   private final Consumer<SimulatedProcess> restarter;
@@ -103,7 +103,7 @@ final class CrashFaults {
     Damage damage = getUnsyncedDamage();
     if (target.isRunning() && model.tryAddFailure(target.getHost(), damage)) {
       if (damage == Damage.LOSS) {
-        damagedProcesses.add(target);
+
         processesWithLostData.add(target);
         memberIdsWithLostBytes.add(target.getNode().getMemberId());
       }
@@ -173,10 +173,9 @@ final class CrashFaults {
         () -> context.cluster.resetDiskLatency(disk));
   }
 
-  /** Copies the disks of some processes, for {@link #restartWithOldDisk}. */
+  /** Copies the disks of some running or stopped processes, for {@link #restartWithOldDisk}. */
   void copyDisks() {
-    List<SimulatedProcess> processes = context.cluster.getRunningProcesses();
-    for (SimulatedProcess process : processes) {
+    for (SimulatedProcess process : context.cluster.getProcesses()) {
       if (!oldDisks.containsKey(process) || random.drawBoolean(0.3)) {
         boolean hasLostData = processesWithLostData.contains(process);
         // A copy of the files alone lacks the unsynced end of the log, and shows it.
@@ -209,8 +208,8 @@ final class CrashFaults {
     return processesWithRestoredLoss;
   }
 
-  boolean wasDiskDamaged(SimulatedProcess process) {
-    return damagedProcesses.contains(process);
+  void discardOldDisk(SimulatedProcess process) {
+    oldDisks.remove(process);
   }
 
   private void eraseDisk(SimulatedProcess target) {
@@ -240,9 +239,7 @@ final class CrashFaults {
         || !model.tryAddFailure(target.getHost(), damage)) {
       return false;
     }
-    if (damage != Damage.NONE) {
-      damagedProcesses.add(target);
-    }
+
     if (damage == Damage.ROLLBACK_OR_LOSS) {
       processesWithLostData.add(target);
     }

@@ -8,12 +8,12 @@ import io.stategrid.MemberInfo;
 import io.stategrid.PartitionInfo;
 import io.stategrid.testkit.simulation.ProcessListener;
 import io.stategrid.testkit.simulation.SimulatedCluster;
+import io.stategrid.testkit.simulation.SimulatedOperator;
 import io.stategrid.testkit.simulation.SimulatedProcess;
 import io.stategrid.testkit.simulation.oracle.Oracle;
 import io.stategrid.testkit.simulation.seeded.SimulationOptions.FaultProfile;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,8 +37,9 @@ final class FaultGenerator implements ProcessListener {
   private final OwnerFaults owners;
   private final double ownershipTriggerRate;
   private final MembershipFaults membership;
+  private final DirectoryFaults directories;
   private final List<Consumer<SimulatedProcess>> enabledFaults = new ArrayList<>();
-  private final Map<SimulatedProcess, Boolean> isVoterByProcess = new HashMap<>();
+
   private final long meanGapNs;
   private final @Nullable PartitionInfo[] newestPartitions;
   private boolean isOwnershipTriggerArmed;
@@ -52,6 +53,7 @@ final class FaultGenerator implements ProcessListener {
     this.random = context.random;
     this.membership = new MembershipFaults(context);
     this.crashes = new CrashFaults(context, membership::startProcess);
+    this.directories = new DirectoryFaults(context, crashes, membership);
     this.network = new NetworkFaults(context);
     this.owners = new OwnerFaults(context, oracle);
     this.ownershipTriggerRate = random.drawElement(List.of(0.2, 0.5, 0.95));
@@ -85,6 +87,8 @@ final class FaultGenerator implements ProcessListener {
         crashes::restartWithOldDisk,
         crashes::restartWithOldDisk,
         crashes::restartWithOldDisk,
+        directories::moveDirectory,
+        directories::startCopy,
         crashes::restartWithCorruptFile,
         crashes::restartWithTruncatedFile,
         crashes::fillDisk,
@@ -123,6 +127,9 @@ final class FaultGenerator implements ProcessListener {
         _ -> crashes.cutAllPower(),
         crashes::restartWithEmptyDisk,
         crashes::restartWithOldDisk,
+        directories::moveDirectory,
+        _ -> directories.moveAllDirectories(),
+        directories::startCopy,
         crashes::restartWithTruncatedFile,
         crashes::restartWithCorruptFile,
         crashes::fillDisk,
@@ -137,6 +144,7 @@ final class FaultGenerator implements ProcessListener {
   /** Sometimes disturbs the formation of the cluster, which has no data to lose yet. */
   void injectFormationFault() {
     SimulatedProcess target = random.drawElement(cluster.getProcesses());
+    context.scheduler.schedule(random.drawDelayNs(50 * MILLISECOND_NS), crashes::copyDisks);
     switch (random.drawInt(0, 9)) {
       case 0 -> network.splitSymmetrically(target);
       case 1 -> network.degradeNetwork();
@@ -145,11 +153,24 @@ final class FaultGenerator implements ProcessListener {
     }
   }
 
-  /** Returns true if a voter's directory survives. Without one, only a new cluster can start. */
-  boolean hasIntactVoter() {
+  /**
+   * Returns true if a running process has a cluster state. Without one, only a new cluster can
+   * start.
+   */
+  boolean hasClusterState() {
     return cluster.getRunningProcesses().stream()
-        .filter(process -> !crashes.wasDiskDamaged(process))
-        .anyMatch(process -> isVoterByProcess.getOrDefault(process, false));
+        .anyMatch(process ->
+            process.getNode().getClusterAgent().createRecoveryReport().accepted() != null);
+  }
+
+  /** Returns whether an operator can restore service with every acknowledged update. */
+  boolean isDataIntact() {
+    return context.model.isDataIntact();
+  }
+
+  /** Makes a lasting unavailability a failure from now on. */
+  void requireService() {
+    context.model.requireService();
   }
 
   /** Restarts every process, with empty members in place of those that are gone. */
@@ -210,11 +231,6 @@ final class FaultGenerator implements ProcessListener {
 
   @Override
   public void onClusterStatus(SimulatedProcess process, ClusterStatus status) {
-    for (MemberInfo member : status.members()) {
-      if (member.address().equals(process.getAddress())) {
-        isVoterByProcess.put(process, member.isVoter());
-      }
-    }
     for (PartitionInfo partition : status.partitions()) {
       PartitionInfo previous = newestPartitions[partition.partitionId()];
       if (previous == null || partition.epoch() > previous.epoch()) {
@@ -299,12 +315,14 @@ final class FaultGenerator implements ProcessListener {
     boolean isHealthy =
         !context.hasActiveFaults()
             && !crashes.hasUnrepairedLog()
-            && findRedundancyProblem() == null;
+            && findRedundancyProblem() == null
+            && !SimulatedOperator.hasMovedDirectory(cluster.getRunningProcesses());
     healthyCheckCount = isHealthy ? healthyCheckCount + 1 : 0;
     if (healthyCheckCount == HEALTHY_CHECKS_PER_RECOVERY) {
       context.scheduler.trace("the cluster has recovered");
       context.model.reset();
       crashes.resetLosses();
+      directories.resetMoves();
     }
     if (random.drawBoolean(0.2)) {
       crashes.copyDisks();

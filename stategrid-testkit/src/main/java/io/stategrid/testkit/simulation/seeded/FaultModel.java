@@ -1,6 +1,7 @@
 package io.stategrid.testkit.simulation.seeded;
 
 import io.stategrid.testkit.simulation.SimulatedHost;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -8,16 +9,20 @@ import java.util.Map;
  * Decides which combinations of failures may happen within one recovery, that is, between two
  * moments at which the cluster is healthy.
  *
- * <p>The grid must regain service after any number of crashes with at most one old disk, or after
- * the loss of one host's data while no other host crashes. Beyond that it may stay unavailable, but
- * it must never answer wrongly. The exception is a rollback on two hosts, which no protocol can
- * tell from the true state; it is never injected.
+ * <p>The grid must regain service after any number of crashes with at most one old disk or one
+ * moved host, or after the loss of one host's data while no other host crashes. Only the loss or
+ * move of one of two voters needs an operator. Beyond that it may stay unavailable, but it must
+ * never answer wrongly, and an operator loses nothing while one host at most has lost data. The
+ * exception is a rollback on two hosts, which no protocol can tell from the true state; it is never
+ * injected.
  */
 final class FaultModel {
   /** What a failure does to the data of a host. */
   enum Damage {
     /** A crash; the disk keeps everything. */
     NONE(false, false),
+    /** The directory keeps everything, and starts at another address. */
+    MOVE(false, false),
     /** The disk returns to an earlier state. */
     ROLLBACK(true, false),
     /** The member can tell that data is missing: an empty disk, or a log that was not synced. */
@@ -67,6 +72,24 @@ final class FaultModel {
     return true;
   }
 
+  /** Records that every directory moves, if that is allowed now, and returns whether it is. */
+  boolean tryAddMoveOfAllHosts() {
+
+    isServiceGuaranteed &= !mayExceedModel;
+    return mayExceedModel;
+  }
+
+  /** Returns whether every acknowledged update is on some disk, so that an operator loses none. */
+  boolean isDataIntact() {
+    return damageByHost.values().stream().filter(each -> each.isLoss || each.isRollback).count()
+        <= 1;
+  }
+
+  /** Records that an operator recovers the cluster, which must then serve again. */
+  void requireService() {
+    isServiceGuaranteed = true;
+  }
+
   /** Records a crash that has already happened. */
   void addCrash(SimulatedHost host) {
     damageByHost.putIfAbsent(host, Damage.NONE);
@@ -88,7 +111,11 @@ final class FaultModel {
   }
 
   private static boolean isSurvivable(Map<SimulatedHost, Damage> damageByHost) {
-    return damageByHost.size() <= 1
-        || damageByHost.values().stream().noneMatch(each -> each.isLoss);
+    Collection<Damage> damages = damageByHost.values();
+    boolean hasMoveAndOtherDamage =
+        damages.contains(Damage.MOVE)
+            && damages.stream().filter(each -> each != Damage.NONE).count() > 1;
+    return damages.size() <= 1
+        || (damages.stream().noneMatch(each -> each.isLoss) && !hasMoveAndOtherDamage);
   }
 }

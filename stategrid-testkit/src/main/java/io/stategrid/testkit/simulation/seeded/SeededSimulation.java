@@ -7,6 +7,7 @@ import io.stategrid.GridConfig;
 import io.stategrid.testkit.simulation.NetworkConditions;
 import io.stategrid.testkit.simulation.Scheduler;
 import io.stategrid.testkit.simulation.SimulatedCluster;
+import io.stategrid.testkit.simulation.SimulatedOperator;
 import io.stategrid.testkit.simulation.SimulatedProcess;
 import io.stategrid.testkit.simulation.oracle.Oracle;
 import java.util.NavigableMap;
@@ -22,6 +23,9 @@ public final class SeededSimulation {
 
   /** How long a cluster that may stay unavailable is watched for wrong answers. */
   private static final long UNAVAILABLE_OBSERVATION_NS = SECOND_NS;
+
+  /** Exceeds the time after which a member gives up a silent coordinator. */
+  private static final long OPERATOR_DELAY_NS = 3 * SECOND_NS / 2;
 
   private static final long POLL_INTERVAL_NS = 5 * MILLISECOND_NS;
 
@@ -109,7 +113,9 @@ public final class SeededSimulation {
     scheduler.schedule(parameters.faultPhaseNs(), this::stopFaults);
     scheduler.runFor(parameters.faultPhaseNs());
 
-    if (faults.isServiceGuaranteed() && !faults.getProcessesWithUnprovableLog().isEmpty()) {
+    if (faults.isDataIntact() && waitForOperatorCase()) {
+      recoverWithoutLoss();
+    } else if (faults.isServiceGuaranteed() && !faults.getProcessesWithUnprovableLog().isEmpty()) {
       acceptUnprovableLog();
     }
     boolean hasRecovered = waitUntilResolved("recovery", faults::findHealthProblem);
@@ -124,9 +130,30 @@ public final class SeededSimulation {
     }
     oracle.checkHistory(hasRecovered);
     counters.put(hasRecovered ? "run.recovered" : "run.unavailable_beyond_fault_model", 1L);
-    if (!hasRecovered && faults.hasIntactVoter()) {
+    if (!hasRecovered && faults.hasClusterState()) {
       acceptLoss();
     }
+  }
+
+  /** Returns true if the cluster stays unavailable where the fault model allows that. */
+  private boolean waitForOperatorCase() {
+    long deadlineNs = scheduler.getNowNs() + OPERATOR_DELAY_NS;
+    while (faults.findHealthProblem() != null) {
+      if (scheduler.getNowNs() > deadlineNs) {
+        return !faults.isServiceGuaranteed()
+            || SimulatedOperator.hasLostOneOfTwoVoters(cluster.getRunningProcesses());
+      }
+      scheduler.runFor(POLL_INTERVAL_NS);
+    }
+    return false;
+  }
+
+  /** One host at most has lost data, so the history continues with every acknowledged update. */
+  private void recoverWithoutLoss() {
+    scheduler.trace("the operator recovers the cluster");
+    counters.put("run.recovered_by_operator", 1L);
+    faults.requireService();
+    acceptLossUntilHealthy();
   }
 
   /**
@@ -157,14 +184,17 @@ public final class SeededSimulation {
     counters.put("run.loss_accepted", 1L);
     cluster.removeListener(workload);
     faults.restartForLossAcceptance();
+    scheduler.runFor(OPERATOR_DELAY_NS);
+    acceptLossUntilHealthy();
+  }
+
+  private void acceptLossUntilHealthy() {
     for (long elapsedNs = 0; faults.findHealthProblem() != null; elapsedNs += SECOND_NS) {
       if (elapsedNs > RECOVERY_TIMEOUT_NS) {
         throw scheduler.recordFailure(
             "liveness (accepted loss): " + faults.findHealthProblem(), null);
       }
-      cluster
-          .getRunningProcesses()
-          .forEach(process -> process.getNode().getClusterAgent().requestAcceptLoss());
+      SimulatedOperator.continueLossAcceptance(cluster.getRunningProcesses());
       scheduler.runFor(SECOND_NS);
     }
   }

@@ -23,7 +23,7 @@ final class UnprovableLogCheck implements ProcessListener {
   private static final Pattern EXPECTED_REASON =
       Pattern.compile(
           "cannot be proven complete: updates after epoch=\\d+ index=\\d+ may be missing;"
-              + " absentReplicas=\\[]");
+              + " every replica runs");
 
   private final SimulatedCluster cluster;
   private final Map<Long, SimulatedProcess> processesByMemberId = new HashMap<>();

@@ -18,6 +18,8 @@ public record MemberProblem(Kind kind, Severity severity, String message) {
     DISK_FAILING,
     /** The data directory, or a file of it, was deleted or replaced while in use. */
     DATA_DIRECTORY_LOST,
+    /** The data directory holds files that a start could not read, and has set aside. */
+    DAMAGED_FILES,
     /** The rows have reached, or are close to, the limit of their memory. */
     ROW_MEMORY_FULL,
     /** A processor cannot be called, because an owner does not have it. */

@@ -74,6 +74,11 @@ final class RowReplica implements StoredReplica {
   }
 
   @Override
+  public int countEntries(DirectBuffer buffer, int offset, int length) {
+    return length / ENTRY_LENGTH;
+  }
+
+  @Override
   public boolean isConsistent() {
     return true;
   }

@@ -23,7 +23,10 @@ public enum ReportKind {
    * {@link LoadLevel}.
    */
   LEARNER_READY,
-  /** By any replica: its disk is full or stuck, so its roles should move away. */
+  /**
+   * By any member that may own partitions, for partition 0 and epoch 0: it cannot save entries or
+   * votes, so its roles should move away.
+   */
   STORAGE_STALLED,
   /** By the primary of a stopping cluster: the final entry is on every reachable replica. */
   SEALED,

@@ -17,12 +17,15 @@ import java.nio.file.Path;
  * holds {@code errno}, so it serves one thread at a time.
  */
 public final class Libc {
+  public static final int ENOENT = 2;
   public static final int EINTR = 4;
   public static final int EWOULDBLOCK = 11;
+  public static final int ENOTDIR = 20;
   public static final int EADDRINUSE = 98;
+  public static final int O_RDONLY = 0x0;
   public static final int O_RDWR = 0x2;
+  public static final int AT_FDCWD = -100;
 
-  private static final int AT_FDCWD = -100;
   private static final int O_CLOEXEC = 0x80000;
   private static final int OWNER_READ_WRITE = 0x180;
   private static final int LOCK_EX_NB = 0x2 | 0x4;
@@ -53,6 +56,7 @@ public final class Libc {
     GETSOCKNAME(51, 204),
     GETSOCKOPT(55, 209),
     GETTID(186, 178),
+    NEWFSTATAT(262, 79),
     OPENAT(257, 56),
     PPOLL(271, 73),
     PRCTL(157, 167),

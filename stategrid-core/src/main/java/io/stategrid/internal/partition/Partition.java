@@ -207,9 +207,6 @@ final class Partition implements LogSource {
       sink.addReport(ReportKind.PRIMARY_EXPIRED, partitionId, epoch, 0, 0);
     }
     ReplicaStorage storage = services.storage();
-    if (storage.isStalled()) {
-      sink.addReport(ReportKind.STORAGE_STALLED, partitionId, epoch, 0, 0);
-    }
     // A saved entry of an epoch that names this process follows everything committed before it.
     if (!storage.isComplete(partitionId)
         && replica.getLog().containsPosition(epoch, replica.getSavedIndex())) {

@@ -81,6 +81,7 @@ public final class PartitionAgent {
         directory.openReplicaStorage(
             partitionId -> ReplicaState.createForRecovery(partitionId, rowMemory, logMemory),
             replica -> recovered.put(replica.getPartitionId(), replica));
+    context.addProblemSource(directory::collectProblems);
     services =
         new PartitionServices(
             context,
@@ -218,6 +219,9 @@ public final class PartitionAgent {
   }
 
   public void collectReports(ReportSink sink) {
+    if (services.storage().isImpaired() && context.getConfig().isOwnPartitions()) {
+      sink.addReport(ReportKind.STORAGE_STALLED, 0, 0, 0, 0);
+    }
     for (Partition partition : assignedPartitions) {
       partition.collectReports(sink);
       Primary primary = partition.getOpenPrimary();

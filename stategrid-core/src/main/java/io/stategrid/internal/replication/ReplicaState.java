@@ -206,6 +206,15 @@ public final class ReplicaState implements StoredReplica {
   }
 
   @Override
+  public int countEntries(DirectBuffer buffer, int offset, int length) {
+    int entryCount = 0;
+    for (int entry = offset; entry < offset + length; entry += LogEntry.getLength(buffer, entry)) {
+      entryCount++;
+    }
+    return entryCount;
+  }
+
+  @Override
   public boolean isConsistent() {
     return lastIndex >= snapshotEndIndex;
   }

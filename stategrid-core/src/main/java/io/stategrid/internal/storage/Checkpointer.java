@@ -3,6 +3,7 @@ package io.stategrid.internal.storage;
 import io.stategrid.internal.storage.PartitionLog.OpenCheckpoint;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,10 +11,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Replicas without a checkpoint come first, smallest first, because their acknowledgements wait.
  * Otherwise, while the log is longer than {@link #LOG_TO_LIVE_RATIO} times the replicas, the oldest
- * checkpoint is replaced, which makes the start of the log obsolete.
+ * checkpoint is replaced, which makes the start of the log obsolete. A small disk lowers that
+ * length, because a full one has no room for the checkpoints that would free it.
  */
 final class Checkpointer {
   private static final int LOG_TO_LIVE_RATIO = 4;
+  private static final int MIN_LOG_TO_LIVE_RATIO = 2;
+
+  /** Leaves room for an overdue log, for one round of checkpoints and for undeleted segments. */
+  private static final int CAPACITY_TO_LOG_RATIO = 3;
+
+  private static final int REQUIRED_CAPACITY_TO_LIVE_RATIO = 8;
+  private static final int REQUIRED_SPARE_SEGMENT_COUNT = 16;
   private static final long URGENT_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(200);
   private static final long MAX_URGENT_STEP_NS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long COMPACTION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -26,6 +35,7 @@ final class Checkpointer {
 
   private final PartitionLog[] partitions;
   private final LogSettings settings;
+  private final LongSupplier capacitySupplier;
   private final Runnable completionHandler;
   private @Nullable PartitionLog selected;
   private long nextSelectionPosition;
@@ -39,9 +49,14 @@ final class Checkpointer {
   private long completedCount;
   private long damagedPosition;
 
-  Checkpointer(PartitionLog[] partitions, LogSettings settings, Runnable completionHandler) {
+  Checkpointer(
+      PartitionLog[] partitions,
+      LogSettings settings,
+      LongSupplier capacitySupplier,
+      Runnable completionHandler) {
     this.partitions = partitions;
     this.settings = settings;
+    this.capacitySupplier = capacitySupplier;
     this.completionHandler = completionHandler;
   }
 
@@ -62,6 +77,29 @@ final class Checkpointer {
 
   long getCompletedCount() {
     return completedCount;
+  }
+
+  /** Returns the length of one checkpoint of every replica. */
+  long getLiveLength() {
+    long liveLength = 0;
+    for (PartitionLog partition : partitions) {
+      if (partition.replica != null) {
+        liveLength +=
+            getSnapshotLength(partition, partition.replica)
+                + LogRecord.HEADER_LENGTH
+                + LogRecord.CHECKPOINT_PAYLOAD_LENGTH;
+      }
+    }
+    return liveLength;
+  }
+
+  /** Returns the disk space in which the log stays, or 0 without a replica. */
+  long getRequiredCapacity() {
+    long liveLength = getLiveLength();
+    return liveLength == 0
+        ? 0
+        : REQUIRED_CAPACITY_TO_LIVE_RATIO * liveLength
+            + (long) REQUIRED_SPARE_SEGMENT_COUNT * settings.segmentLength();
   }
 
   void doWork(LogAppender appender, long nowNs) {
@@ -114,11 +152,13 @@ final class Checkpointer {
       if (length > 0) {
         appender.publishRecord(LogRecord.CHUNK, partition, length);
         checkpoint.length += length;
+        checkpoint.chunkCount++;
       }
       return length;
     }
     record.getBuffer().putLong(record.getPayloadOffset(), checkpoint.position);
-    appender.publishRecord(LogRecord.CHECKPOINT, partition, Long.BYTES);
+    record.getBuffer().putInt(record.getPayloadOffset() + Long.BYTES, checkpoint.chunkCount);
+    appender.publishRecord(LogRecord.CHECKPOINT, partition, LogRecord.CHECKPOINT_PAYLOAD_LENGTH);
     partition.openCheckpoint = null;
     partition.hasCheckpoint = true;
     partition.checkpointPosition = checkpoint.position;
@@ -127,7 +167,20 @@ final class Checkpointer {
     completedCount++;
     resetSelection();
     completionHandler.run();
-    return Long.BYTES;
+    return LogRecord.CHECKPOINT_PAYLOAD_LENGTH;
+  }
+
+  private static long getSnapshotLength(PartitionLog partition, StoredReplica replica) {
+    return Math.max(replica.getByteCount(), partition.checkpointLength);
+  }
+
+  /** Returns the log length at which compaction starts. */
+  private long getTargetLength() {
+    long liveLength = getLiveLength();
+    long preferredLength = Math.max(settings.minCompactionLength(), LOG_TO_LIVE_RATIO * liveLength);
+    return Math.max(
+        MIN_LOG_TO_LIVE_RATIO * liveLength,
+        Math.min(preferredLength, capacitySupplier.getAsLong() / CAPACITY_TO_LOG_RATIO));
   }
 
   private @Nullable PartitionLog selectPartition(LogAppender appender) {
@@ -141,13 +194,11 @@ final class Checkpointer {
     PartitionLog oldest = null;
     long smallestLength = Long.MAX_VALUE;
     long startPosition = tailPosition;
-    long liveLength = 0;
     for (PartitionLog partition : partitions) {
       if (partition.replica == null) {
         continue;
       }
-      long length = Math.max(partition.replica.getByteCount(), partition.checkpointLength);
-      liveLength += length + LogRecord.HEADER_LENGTH + Long.BYTES;
+      long length = getSnapshotLength(partition, partition.replica);
       if (!partition.hasCheckpoint && length < smallestLength) {
         smallestUnsaved = partition;
         smallestLength = length;
@@ -159,7 +210,7 @@ final class Checkpointer {
     }
 
     long logLength = tailPosition - startPosition;
-    long targetLength = Math.max(settings.minCompactionLength(), LOG_TO_LIVE_RATIO * liveLength);
+    long targetLength = getTargetLength();
     isOverdue = logLength > targetLength + targetLength / 2;
     if (smallestUnsaved != null) {
       selected = smallestUnsaved;

@@ -3,6 +3,7 @@ package io.stategrid.internal.storage;
 import io.stategrid.Durability;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
+import io.stategrid.MemberProblem;
 import io.stategrid.internal.config.Capacities;
 import java.io.Closeable;
 import java.io.IOException;
@@ -13,53 +14,49 @@ import java.util.Deque;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that a member keeps across restarts. Opening and closing block on the disk. */
 public final class DataDirectory implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(DataDirectory.class.getName());
 
   private final GridConfig config;
-  private final Deque<Closeable> resources;
+  private final Disk disk;
+  private final RandomGenerator random;
+  private final LogSettings settings;
+  private final Deque<Closeable> resources = new ArrayDeque<>();
+  private final MirroredFile nodeFile;
+  private final MirroredFile manifestFile;
   private final NodeRegister register;
-  private final LogRecovery recovery;
-  private boolean isLogOpen;
+  private @Nullable MemberLog log;
 
-  private DataDirectory(
-      GridConfig config,
-      Disk disk,
-      RandomGenerator random,
-      Capacities capacities,
-      Deque<Closeable> resources)
+  private DataDirectory(GridConfig config, Disk disk, RandomGenerator random, Capacities capacities)
       throws IOException {
     this.config = config;
-    this.resources = resources;
-    MirroredFile nodeFile = MirroredFile.open(disk, NodeRegister.FILE_NAME);
+    this.disk = disk;
+    this.random = random;
+    settings = LogSettings.create(config.getDurability() == Durability.FSYNC, capacities.diskLog());
+    nodeFile = MirroredFile.read(disk, NodeRegister.FILE_NAME);
+    register =
+        new NodeRegister(nodeFile, config.getClusterName(), settings.getCheckIntervalNs(), random);
+    manifestFile = MirroredFile.read(disk, Manifest.FILE_NAME);
+    resources.push(disk::close);
     resources.push(nodeFile);
-    register = new NodeRegister(nodeFile, config.getClusterName(), random);
-    MirroredFile manifestFile = MirroredFile.open(disk, Manifest.FILE_NAME);
     resources.push(manifestFile);
-    LogSettings settings =
-        LogSettings.create(config.getDurability() == Durability.FSYNC, capacities.diskLog());
-    // The manifest is saved before a new identity, so an identity without a manifest is damage.
-    recovery =
-        new LogRecovery(disk, settings, manifestFile, !register.hasRecoveredIdentity(), random);
-    register.start(disk);
     resources.push(register);
   }
 
   /**
-   * Opens or initializes the directory, and takes ownership of {@code disk}.
+   * Reads the directory's identity without changing anything, and takes ownership of {@code disk}.
    *
-   * @throws GridException if it is of another cluster or format version, or cannot be written
+   * @throws GridException if it is of another cluster or format version, or cannot be read
    */
   public static DataDirectory open(
       GridConfig config, Disk disk, RandomGenerator random, Capacities capacities) {
-    Deque<Closeable> resources = new ArrayDeque<>();
-    resources.push(disk::close);
     try {
-      return new DataDirectory(config, disk, random, capacities, resources);
+      return new DataDirectory(config, disk, random, capacities);
     } catch (IOException | GridException e) {
-      closeResources(config, resources);
+      disk.close();
       throw createOpenFailure(config, e);
     }
   }
@@ -74,26 +71,40 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   /**
-   * Recovers the replicas. Call it once.
+   * Recovers the replicas, and then makes the first changes to the directory. Call it once, before
+   * the cluster register is saved.
    *
    * @param emptyReplicaFactory creates an empty replica of a partition, for loading
    * @param recoveredHandler receives each recovered replica, which is consistent and attached
-   * @throws GridException if the disk fails, in which case this directory is closed
+   * @throws GridException if the log is refused or the disk fails; this directory is then closed
    */
   public <S extends StoredReplica> ReplicaStorage openReplicaStorage(
       IntFunction<S> emptyReplicaFactory, Consumer<S> recoveredHandler) {
-    if (isLogOpen) {
+    if (log != null) {
       throw new IllegalStateException("openReplicaStorage was called already");
     }
-    isLogOpen = true;
     try {
-      MemberLog log =
-          recovery.recoverLog(config.getPartitionCount(), emptyReplicaFactory, recoveredHandler);
-      resources.push(log);
-      return log;
+      boolean isNewNode = !register.hasRecoveredIdentity();
+      LogRecovery<S> recovery =
+          new LogRecovery<>(
+              disk, settings, manifestFile, isNewNode, config.getPartitionCount(), random);
+      MemberLog recoveredLog = recoverLog(recovery, emptyReplicaFactory);
+      log = recoveredLog;
+      resources.push(recoveredLog);
+      recovery.getReplicas().forEach(recoveredHandler);
+      return recoveredLog;
     } catch (IOException | GridException e) {
       close();
       throw createOpenFailure(config, e);
+    }
+  }
+
+  /** Passes each condition that needs an operator to {@code consumer}. Agent thread only. */
+  public void collectProblems(Consumer<MemberProblem> consumer) {
+    if (log != null) {
+      StorageProblems problems = new StorageProblems(config);
+      log.collectProblems(problems);
+      problems.forEachProblem(consumer);
     }
   }
 
@@ -102,13 +113,27 @@ public final class DataDirectory implements AutoCloseable {
   public void close() {
     // An interrupted thread cannot use file channels.
     boolean isInterrupted = Thread.interrupted();
-    closeResources(config, resources);
+    closeResources();
     if (isInterrupted) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private static void closeResources(GridConfig config, Deque<Closeable> resources) {
+  private <S extends StoredReplica> MemberLog recoverLog(
+      LogRecovery<S> recovery, IntFunction<S> emptyReplicaFactory) throws IOException {
+    try {
+      recovery.readLog(emptyReplicaFactory);
+      SetAsideFiles setAside = new SetAsideFiles(disk, random.nextInt());
+      nodeFile.openForWriting(setAside);
+      manifestFile.openForWriting(setAside);
+      return recovery.openLog(register, setAside);
+    } catch (IOException | RuntimeException e) {
+      recovery.getReplicas().forEach(StoredReplica::close);
+      throw e;
+    }
+  }
+
+  private void closeResources() {
     while (!resources.isEmpty()) {
       try {
         resources.pop().close();

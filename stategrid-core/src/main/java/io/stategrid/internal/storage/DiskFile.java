@@ -6,6 +6,9 @@ import java.nio.ByteBuffer;
 
 /** An open file of a {@link Disk}. Every operation may block. */
 public interface DiskFile extends Closeable {
+  /** Throws a {@link FileLostException} unless the file's path still leads to this file. */
+  void verifyPath() throws IOException;
+
   long getLength() throws IOException;
 
   /** Reads from {@code fileOffset} until {@code destination} is full or the file ends. */

@@ -1,12 +1,14 @@
 package io.stategrid.internal.storage;
 
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 
 /** The agent thread's side of the staging ring: writes records, and reports them once saved. */
 final class LogAppender {
   private final StagingRing ring;
   private final int capacity;
-  private final boolean savesInRing;
+  private final AtomicLongArray appliedPositions;
+  private boolean savesInRing;
   private long tailPosition;
 
   /** The end of the records that were reported as saved. Later ones must stay in the ring. */
@@ -15,8 +17,9 @@ final class LogAppender {
   /** A cached bound below which the ring may be overwritten. */
   private long releasedPosition;
 
-  LogAppender(StagingRing ring, LogSettings settings) {
+  LogAppender(StagingRing ring, LogSettings settings, AtomicLongArray appliedPositions) {
     this.ring = ring;
+    this.appliedPositions = appliedPositions;
     this.capacity = settings.ringCapacity();
     this.savesInRing = settings.savesInRing(ring);
     this.tailPosition = ring.getTailPosition();
@@ -35,6 +38,13 @@ final class LogAppender {
   /** Returns the end of the records that are as durable as the mode requires. */
   long getSavedPosition() {
     return savesInRing ? tailPosition : ring.getWrittenPosition();
+  }
+
+  /** Returns true once, when records stop being saved in the ring because its file is gone. */
+  boolean pollRingDeletion() {
+    boolean isDeleted = savesInRing && !ring.survivesKill();
+    savesInRing &= !isDeleted;
+    return isDeleted;
   }
 
   /** Returns the number of bytes in the ring that the segments do not hold yet. */
@@ -64,6 +74,11 @@ final class LogAppender {
         partition.generation,
         partition.appendedIndex,
         payloadLength);
+    if (type == LogRecord.ENTRIES
+        ? partition.hasCheckpoint
+        : type == LogRecord.CHECKPOINT || type == LogRecord.DISCARD) {
+      appliedPositions.setRelease(partition.partitionId, tailPosition + record.getLength());
+    }
     ring.publishRecord(tailPosition, record.getLength());
     tailPosition += record.getLength();
   }

@@ -1,31 +1,36 @@
 package io.stategrid.internal.storage;
 
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
+import java.util.List;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The agent thread's handle on the log's two background workers, and on their health. */
 final class LogPipeline {
-  private static final long WRITE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
-
   private final LogSettings settings;
   private final SegmentWriter writer;
   private final LogSyncer syncer;
+  private final NodeRegister register;
+  private final ProgressTimer writeTimer = new ProgressTimer();
+  private final ProgressTimer registerTimer = new ProgressTimer();
   private final DiskWorker writerWorker;
   private final DiskWorker syncerWorker;
   private @Nullable LogAppender appender;
   private boolean isRingRequested;
   private long retainedPosition;
   private long submittedPosition;
-  private long observedWrittenPosition;
-  private long progressTimeNs;
-  private boolean isWriteOverdue;
+  private boolean isClosed;
 
-  LogPipeline(Disk disk, LogSettings settings, SegmentWriter writer, LogSyncer syncer) {
+  LogPipeline(
+      Disk disk,
+      LogSettings settings,
+      SegmentWriter writer,
+      LogSyncer syncer,
+      NodeRegister register) {
     this.settings = settings;
     this.writer = writer;
     this.syncer = syncer;
+    this.register = register;
     this.writerWorker = disk.startWorker("log-writer", writer);
     this.syncerWorker = disk.startWorker("log-syncer", syncer);
   }
@@ -39,12 +44,12 @@ final class LogPipeline {
     }
   }
 
-  /** Returns null until the ring exists. */
+  /** Returns null until the ring exists, and once it is unmapped. */
   @Nullable LogAppender getAppender() {
-    if (appender == null) {
+    if (appender == null && !isClosed) {
       StagingRing ring = syncer.getRing();
       if (ring != null) {
-        appender = new LogAppender(ring, settings);
+        appender = new LogAppender(ring, settings, syncer.getAppliedPositions());
         writerWorker.wake();
       }
     }
@@ -69,16 +74,16 @@ final class LogPipeline {
   }
 
   void observeProgress(long nowNs) {
-    boolean isWaiting =
-        appender == null
-            ? isRingRequested
-            : appender.getBacklogLength() > 0
-                && appender.getWrittenPosition() == observedWrittenPosition;
-    if (!isWaiting || progressTimeNs == 0) {
-      progressTimeNs = nowNs;
-      observedWrittenPosition = appender == null ? 0 : appender.getWrittenPosition();
+    registerTimer.observeProgress(register.getStepCount(), true, nowNs);
+    if (appender == null) {
+      writeTimer.observeProgress(-1, isRingRequested, nowNs);
+      return;
     }
-    isWriteOverdue = nowNs - progressTimeNs > WRITE_TIMEOUT_NS;
+    writeTimer.observeProgress(
+        appender.getWrittenPosition(), appender.getBacklogLength() > 0, nowNs);
+    if (appender.pollRingDeletion()) {
+      syncer.setRingSavedPosition(appender.getTailPosition());
+    }
   }
 
   /** Returns whether obsolete segments have waited for their deletion beyond the limit. */
@@ -86,17 +91,45 @@ final class LogPipeline {
     return retainedPosition - syncer.getManifest().startPosition() > settings.maxObsoleteLength();
   }
 
-  /** Returns the position before which the log may have a gap, because a sync failed. */
+  /** Returns the position before which the log may have a gap, or 0. */
   long getDamagedPosition() {
     return syncer.getDamagedPosition();
   }
 
   boolean isStalled() {
-    return isWriteOverdue
-        || writer.isFailing()
-        || syncer.isFailing()
+    return writeTimer.isOverdue()
+        || writer.getFailure() != null
+        || syncer.getFailure() != null
+        || hasLostFiles()
         || isOverSpaceLimit()
         || (appender != null && appender.getBacklogLength() > settings.ringCapacity() * 3L / 4);
+  }
+
+  /** Returns whether a file was deleted or replaced, so that a restart would not find the log. */
+  boolean hasLostFiles() {
+    return writer.getFailure() instanceof FileLostException
+        || syncer.getFailure() instanceof FileLostException
+        || register.getFailure() instanceof FileLostException;
+  }
+
+  boolean isRegisterStalled() {
+    return register.getFailure() != null || registerTimer.isOverdue();
+  }
+
+  /** Returns the length that the log could reach on its file system. */
+  long getCapacity() {
+    Manifest manifest = syncer.getManifest();
+    return manifest.syncedPosition() - manifest.startPosition() + syncer.getUsableLength();
+  }
+
+  void collectProblems(StorageProblems problems) {
+    problems.addFailures(List.of(writer, syncer, register));
+    if (writeTimer.isOverdue() || registerTimer.isOverdue() || isOverSpaceLimit()) {
+      problems.addTimeout();
+    }
+    if (syncer.hasSetAsideFiles()) {
+      problems.addSetAsideFiles();
+    }
   }
 
   void collectCounters(ObjLongConsumer<String> counters) {
@@ -113,6 +146,8 @@ final class LogPipeline {
   void close() throws IOException {
     writerWorker.stop();
     syncerWorker.stop();
+    isClosed = true;
+    appender = null;
     try (writer) {
       StagingRing ring = syncer.getRing();
       if (ring != null) {

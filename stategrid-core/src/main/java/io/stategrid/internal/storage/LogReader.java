@@ -1,12 +1,13 @@
 package io.stategrid.internal.storage;
 
+import io.stategrid.GridException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the log in order, from the segments and then the staging ring, to its first defect. */
+/** Reads the log in order, from the segments and then the staging ring. */
 final class LogReader {
   private final Segments segments;
   private final Set<Long> segmentStarts;
@@ -33,10 +34,19 @@ final class LogReader {
     endPosition = position;
   }
 
-  /** Returns the next record, or null if it is missing or invalid. */
+  /**
+   * Returns the next record, or null if it is missing or corrupt.
+   *
+   * @throws GridException if it is intact and of an unknown version or type
+   */
   @Nullable LogRecord readRecord() throws IOException {
     if (!isNextRecordValid()) {
       fillWindow();
+      if (record.moveTo(0).isOfUnknownFormat(endPosition, window.position())) {
+        throw new GridException(
+            "its log has a record of formatVersion=%d and type=%d at position=%d, which this release cannot read"
+                .formatted(record.getFormatVersion(), record.getType(), endPosition));
+      }
       if (!isNextRecordValid()) {
         return null;
       }
@@ -44,6 +54,30 @@ final class LogReader {
     recordPosition = endPosition;
     endPosition += record.getLength();
     return record;
+  }
+
+  /**
+   * Moves from a defect to the next valid record that starts before {@code limitPosition}, or else
+   * to that position. Returns whether there is such a record.
+   */
+  boolean skipDefect(long limitPosition) throws IOException {
+    long position = endPosition + 1;
+    while (position < limitPosition) {
+      seek(position);
+      fillWindow();
+      int length = window.position();
+      // Only a record that starts in the window's first half is sure to fit it.
+      long offsetCount = Math.min(Math.min(length, LogRecord.MAX_LENGTH), limitPosition - position);
+      for (int offset = 0; offset < offsetCount; offset++) {
+        if (record.moveTo(offset).isValid(position + offset, length - offset)) {
+          endPosition = position + offset;
+          return true;
+        }
+      }
+      position = length > 0 ? position + offsetCount : getNextSourcePosition(position);
+    }
+    seek(limitPosition);
+    return false;
   }
 
   /** Returns the position of the last record that was read. */
@@ -61,6 +95,14 @@ final class LogReader {
     return record.moveTo(offset).isValid(endPosition, window.position() - offset);
   }
 
+  /** Returns where the next segment or the ring's part of the log starts. */
+  private long getNextSourcePosition(long position) {
+    long segmentEnd = segments.getSegmentEnd(position);
+    return ring != null && position < ring.getWrittenPosition()
+        ? Math.min(segmentEnd, ring.getWrittenPosition())
+        : segmentEnd;
+  }
+
   private void fillWindow() throws IOException {
     window.flip().position((int) (endPosition - windowPosition)).compact();
     windowPosition = endPosition;
@@ -75,7 +117,7 @@ final class LogReader {
     long limit = segments.getSegmentEnd(position);
     if (ring != null) {
       if (position >= ring.getWrittenPosition()) {
-        long length = Math.min(window.remaining(), ring.getTailPosition() - position);
+        long length = Math.clamp(ring.getTailPosition() - position, 0, window.remaining());
         window.put(ring.getBytes(position, length));
         return;
       }

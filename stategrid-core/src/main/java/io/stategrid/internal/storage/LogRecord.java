@@ -30,7 +30,8 @@ final class LogRecord {
 
   /**
    * Completes the checkpoint whose snapshot was opened at the log position in the payload (i64).
-   * The entries up to the index precede this record.
+   * The number of chunks (i32) follows, except in logs of the first release. The entries up to the
+   * index precede this record.
    */
   static final byte CHECKPOINT = 3;
 
@@ -41,6 +42,7 @@ final class LogRecord {
   static final byte COMPLETE = 5;
 
   static final int HEADER_LENGTH = 24;
+  static final int CHECKPOINT_PAYLOAD_LENGTH = Long.BYTES + Integer.BYTES;
   static final int MAX_LENGTH = HEADER_LENGTH + ReplicaStorage.MAX_APPEND_LENGTH;
 
   private static final byte FORMAT_VERSION = 1;
@@ -78,13 +80,23 @@ final class LogRecord {
     buffer.putInt(offset, computeChecksum(position));
   }
 
-  /** Returns whether the next {@code availableLength} bytes start with an intact record. */
+  /** Returns whether the next {@code availableLength} bytes start with an intact, known record. */
   boolean isValid(long position, int availableLength) {
+    return availableLength >= HEADER_LENGTH && isKnown() && isIntact(position, availableLength);
+  }
+
+  /**
+   * Returns whether they start with an intact record that only another release can have written.
+   */
+  boolean isOfUnknownFormat(long position, int availableLength) {
     return availableLength >= HEADER_LENGTH
-        && getPayloadLength() >= 0
-        && getPayloadLength() <= Math.min(availableLength, MAX_LENGTH) - HEADER_LENGTH
-        && buffer.getByte(offset + VERSION_OFFSET) == FORMAT_VERSION
-        && buffer.getInt(offset) == computeChecksum(position);
+        && getFormatVersion() != 0
+        && !isKnown()
+        && isIntact(position, availableLength);
+  }
+
+  int getFormatVersion() {
+    return Byte.toUnsignedInt(buffer.getByte(offset + VERSION_OFFSET));
   }
 
   byte getType() {
@@ -117,6 +129,16 @@ final class LogRecord {
 
   int getPayloadLength() {
     return buffer.getInt(offset + LENGTH_OFFSET);
+  }
+
+  private boolean isKnown() {
+    return getFormatVersion() == FORMAT_VERSION && getType() >= ENTRIES && getType() <= COMPLETE;
+  }
+
+  private boolean isIntact(long position, int availableLength) {
+    return getPayloadLength() >= 0
+        && getPayloadLength() <= Math.min(availableLength, MAX_LENGTH) - HEADER_LENGTH
+        && buffer.getInt(offset) == computeChecksum(position);
   }
 
   /** Includes the position, so that an intact record at the wrong position is invalid. */

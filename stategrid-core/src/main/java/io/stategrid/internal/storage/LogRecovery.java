@@ -7,19 +7,20 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens the log at start-up.
+ * Opens the log at start-up, in two phases: the constructor and {@link #readLog} change nothing, so
+ * they may refuse the directory, and {@link #openLog} repairs it.
  *
- * <p>The log ends at its first defect. That is a harmless torn end if nothing beyond it can have
- * been reported as saved. Otherwise it is damage, which makes every partition incomplete, because
- * the lost records may have belonged to any of them.
+ * <p>A defect beyond everything that is known to have been written is a harmless torn end, unless
+ * entries were reported as saved before they were synced. An earlier defect is a gap: reading goes
+ * on behind it, and the manifest's applied positions tell which partitions have lost a record.
  */
-final class LogRecovery {
+final class LogRecovery<S extends StoredReplica> {
   private static final System.Logger LOGGER = System.getLogger(LogRecovery.class.getName());
 
   private final Disk disk;
@@ -28,9 +29,15 @@ final class LogRecovery {
   private final MirroredFile manifestFile;
   private final Manifest manifest;
   private final long nextStagingId;
+  private final @Nullable RecoveredRing recoveredRing;
+  private final @Nullable StagingRing ring;
+  private final LogReader reader;
+  private final LogScan scan;
+  private final PartitionLog[] partitions;
+  private final ReplicaLoader<S> loader;
 
   /**
-   * Reads the manifest, or replaces a missing one along with the log.
+   * Reads the manifest and scans the log.
    *
    * @param isNewNode whether the node id is new, so that it has reported nothing as saved
    */
@@ -39,6 +46,7 @@ final class LogRecovery {
       LogSettings settings,
       MirroredFile manifestFile,
       boolean isNewNode,
+      int partitionCount,
       RandomGenerator random)
       throws IOException {
     this.disk = disk;
@@ -47,118 +55,180 @@ final class LogRecovery {
     this.manifestFile = manifestFile;
     this.nextStagingId = random.nextLong();
     ByteBuffer content = manifestFile.getRecoveredValue();
-    if (content != null) {
-      manifest = Manifest.decode(content);
-      return;
+    manifest = content != null ? Manifest.decode(content) : createManifest(isNewNode);
+    recoveredRing = RecoveredRing.find(disk, manifest, settings.ringCapacity());
+    ring = recoveredRing == null ? null : recoveredRing.ring();
+    reader = new LogReader(segments, ring);
+    long writtenPosition = ring == null ? manifest.syncedPosition() : ring.getTailPosition();
+    scan = new LogScan(reader, manifest, writtenPosition, partitionCount);
+    partitions = new PartitionLog[partitionCount];
+    Arrays.setAll(partitions, PartitionLog::new);
+    loader = new ReplicaLoader<>(reader, scan, partitions);
+  }
+
+  /** Loads the replicas. */
+  void readLog(IntFunction<S> emptyReplicaFactory) throws IOException {
+    loader.loadReplicas(emptyReplicaFactory);
+  }
+
+  /** Returns the loaded replicas, which the caller must close if the start fails. */
+  List<S> getReplicas() {
+    return loader.getLoadedReplicas();
+  }
+
+  /** Repairs the log, starts the register and then the log's workers. */
+  MemberLog openLog(NodeRegister register, SetAsideFiles setAside) throws IOException {
+    BitSet damagedPartitions = findDamagedPartitions();
+    boolean hasUnreadableRecords = scan.hasGaps() || !loader.getFailedPartitions().isEmpty();
+    setAsideUnreadableRecords(hasUnreadableRecords, damagedPartitions, setAside);
+    long intactPosition = hasUnreadableRecords ? scan.getEndPosition() : 0;
+    RecoveredRing reusedRing =
+        recoveredRing != null && recoveredRing.isReusable() ? recoveredRing : null;
+    Manifest repaired = repairLog(reusedRing != null, damagedPartitions, intactPosition);
+    // The manifest is saved before a new identity, so an identity without a manifest is damage.
+    register.start(disk);
+    LogSyncer syncer =
+        new LogSyncer(disk, segments, settings, manifestFile, repaired, reusedRing, intactPosition);
+    if (reusedRing != null || !getReplicas().isEmpty()) {
+      syncer.openRing();
     }
+    SegmentWriter writer =
+        new SegmentWriter(disk, segments, settings, syncer::getRing, intactPosition);
+    damagedPartitions.or(scan.getIncompletePartitions());
+    return new MemberLog(
+        settings,
+        new LogPipeline(disk, settings, writer, syncer, register),
+        partitions,
+        damagedPartitions,
+        loader.getTruncatedPartitions(),
+        scan);
+  }
+
+  /** Describes whatever segments exist, for a directory without a valid manifest. */
+  private Manifest createManifest(boolean isNewNode) throws IOException {
+    List<Long> segmentStarts = segments.listSegments();
     BitSet incompletePartitions = new BitSet();
-    if (!isNewNode) {
-      LOGGER.log(Level.WARNING, "the manifest files are corrupt; all replicas are incomplete");
+    if (!isNewNode || !segmentStarts.isEmpty()) {
+      LOGGER.log(Level.WARNING, "no manifest file is valid; all replicas are incomplete");
       incompletePartitions.set(0, Partitioner.MAX_PARTITION_COUNT);
     }
-    manifest =
-        new Manifest(disk.getBootId(), nextStagingId, false, 0, 0, 0, 0, incompletePartitions);
-    segments.truncate(0);
-    manifestFile.write(manifest.encode());
+    long endPosition = segments.getEndPosition();
+    return new Manifest(
+        disk.getBootId(),
+        nextStagingId,
+        false,
+        segmentStarts.isEmpty() ? 0 : segmentStarts.getFirst(),
+        endPosition,
+        0,
+        endPosition,
+        incompletePartitions,
+        List.of());
   }
 
-  <S extends StoredReplica> MemberLog recoverLog(
-      int partitionCount, IntFunction<S> emptyReplicaFactory, Consumer<S> recoveredHandler)
-      throws IOException {
-    StagingRing ring = findRing();
-    LogReader reader = new LogReader(segments, ring);
-    LogScan scan = new LogScan(reader, manifest, partitionCount);
-    PartitionLog[] partitions = new PartitionLog[partitionCount];
-    Arrays.setAll(partitions, PartitionLog::new);
-    ReplicaLoader<S> loader = new ReplicaLoader<>(reader, scan, partitions);
-    List<S> replicas;
-    MemberLog log;
-    try {
-      loader.loadReplicas(emptyReplicaFactory);
-      replicas = loader.getLoadedReplicas();
-      BitSet damagedPartitions = (BitSet) loader.getFailedPartitions().clone();
-      if (isLogDamaged(scan.getEndPosition(), ring)) {
-        damagedPartitions.set(0, Partitioner.MAX_PARTITION_COUNT);
-      }
-      Manifest repaired = repairLog(scan.getEndPosition(), ring, damagedPartitions);
-      LogSyncer syncer = new LogSyncer(disk, segments, settings, manifestFile, repaired, ring);
-      if (ring != null || !replicas.isEmpty()) {
-        syncer.openRing();
-      }
-      damagedPartitions.or(scan.getIncompletePartitions());
-      SegmentWriter writer = new SegmentWriter(disk, segments, settings, syncer::getRing);
-      LogPipeline pipeline = new LogPipeline(disk, settings, writer, syncer);
-      log = new MemberLog(settings, pipeline, partitions, damagedPartitions, scan);
-    } catch (IOException | RuntimeException e) {
-      loader.getLoadedReplicas().forEach(StoredReplica::close);
-      throw e;
+  /** Returns the partitions that may lack a saved entry. */
+  private BitSet findDamagedPartitions() {
+    BitSet damaged = (BitSet) loader.getFailedPartitions().clone();
+    damaged.or(loader.getTruncatedPartitions());
+    List<Long> expectedPositions = manifest.appliedPositions();
+    if (isEndMissing()
+        || scan.getLastGapEnd() > manifest.syncedPosition()
+        || (scan.hasGaps() && expectedPositions.size() != partitions.length)) {
+      damaged.set(0, Partitioner.MAX_PARTITION_COUNT);
+    } else if (scan.hasGaps()) {
+      List<Long> appliedPositions = loader.getAppliedPositions();
+      IntStream.range(0, partitions.length)
+          .filter(id ->
+              expectedPositions.get(id)
+                  > Math.max(appliedPositions.get(id), manifest.startPosition()))
+          .forEach(damaged::set);
     }
-    replicas.forEach(recoveredHandler);
-    return log;
+    return damaged;
   }
 
-  private @Nullable StagingRing findRing() throws IOException {
-    ByteBuffer memory =
-        manifest.isStaged() && manifest.bootId() == disk.getBootId()
-            ? disk.findStagingMemory(manifest.stagingId())
-            : null;
-    return memory == null
-        ? null
-        : StagingRing.recover(memory, settings.ringCapacity(), manifest.startPosition());
-  }
-
-  private boolean isLogDamaged(long endPosition, @Nullable StagingRing ring) {
-    long requiredPosition = manifest.syncedPosition();
-    String cause = "a segment is missing, truncated or corrupt";
+  /** Returns whether entries beyond the log's end may have been reported as saved. */
+  private boolean isEndMissing() {
     boolean isSameBoot = manifest.bootId() == disk.getBootId();
-    if (ring != null) {
-      requiredPosition = Math.max(requiredPosition, ring.getTailPosition());
-    } else if (endPosition >= requiredPosition && (manifest.isStaged() || !isSameBoot)) {
-      requiredPosition = manifest.unsyncedLimit();
-      cause =
-          isSameBoot
-              ? "its end is missing from sharedMemoryDirectory"
-              : "the machine restarted before the log was closed";
-    }
-    if (endPosition >= requiredPosition) {
+    if (ring != null
+        || (isSameBoot && !manifest.isStaged())
+        || scan.getEndPosition() >= manifest.unsyncedLimit()) {
       return false;
     }
     LOGGER.log(
         Level.WARNING,
         "the log may lack saved entries after position=%d, because %s; all replicas are incomplete"
-            .formatted(endPosition, cause));
+            .formatted(
+                scan.getEndPosition(),
+                isSameBoot
+                    ? "its end is missing from sharedMemoryDirectory"
+                    : "the machine restarted before the log was closed"));
     return true;
   }
 
-  /** Records the damage before removing its evidence, so a crash in between hides nothing. */
-  private Manifest repairLog(long endPosition, @Nullable StagingRing ring, BitSet damagedPartitions)
+  /** Keeps a log with unreadable records whole, because compaction will delete its segments. */
+  private void setAsideUnreadableRecords(
+      boolean hasUnreadableRecords, BitSet damagedPartitions, SetAsideFiles setAside)
       throws IOException {
-    long writtenPosition =
-        ring == null ? endPosition : Math.min(endPosition, ring.getWrittenPosition());
-    segments.syncRange(manifest.syncedPosition(), writtenPosition);
-    if (ring == null) {
-      disk.deleteStagingMemory(manifest.stagingId());
+    long endPosition = scan.getEndPosition();
+    reader.seek(endPosition);
+    // A power loss may leave valid records behind a torn one, but so does damage to the log's end.
+    boolean hasLaterRecords = ring == null && reader.skipDefect(segments.getEndPosition());
+    if (!hasUnreadableRecords && !hasLaterRecords) {
+      return;
     }
+    long cutPosition = ring == null ? endPosition : ring.getWrittenPosition();
+    for (long segmentStart : segments.listSegments()) {
+      String name = Segments.getName(segmentStart);
+      if (hasLaterRecords && segmentStart == segments.getSegmentStart(cutPosition)) {
+        setAside.tryCopyFile(name);
+      } else if (hasUnreadableRecords || segmentStart > cutPosition) {
+        setAside.linkFile(name);
+      }
+    }
+    disk.syncDirectory();
+    LOGGER.log(
+        Level.WARNING,
+        "the log is damaged at position=%d and is set aside as %s; incompletePartitionIds=%s"
+            .formatted(
+                scan.hasGaps() ? scan.getFirstGapPosition() : endPosition,
+                setAside.getPattern(),
+                damagedPartitions.get(0, partitions.length)));
+  }
+
+  /** Records the damage before cutting off a torn end, so a crash in between hides nothing. */
+  private Manifest repairLog(boolean reusesRing, BitSet damagedPartitions, long intactPosition)
+      throws IOException {
+    long endPosition = scan.getEndPosition();
+    long writtenPosition = ring != null && reusesRing ? ring.getWrittenPosition() : endPosition;
+    if (ring != null && reusesRing) {
+      ring.setDirectoryId(disk.getDirectoryId());
+    } else if (ring != null) {
+      try (SegmentWriter writer =
+          new SegmentWriter(disk, segments, settings, () -> null, intactPosition)) {
+        writer.copyRecords(ring);
+      }
+    }
+    segments.syncRange(manifest.syncedPosition(), writtenPosition);
     BitSet incompletePartitions = (BitSet) damagedPartitions.clone();
     incompletePartitions.or(manifest.incompletePartitions());
     Manifest repaired =
         new Manifest(
             disk.getBootId(),
-            ring == null ? nextStagingId : manifest.stagingId(),
-            ring != null,
+            reusesRing ? manifest.stagingId() : nextStagingId,
+            reusesRing,
             manifest.startPosition(),
             writtenPosition,
-            ring == null ? 0 : Math.min(endPosition, manifest.unsyncedLimit()),
+            reusesRing ? Math.min(endPosition, manifest.unsyncedLimit()) : 0,
             damagedPartitions.isEmpty()
                 ? Math.min(endPosition, manifest.damagePosition())
                 : endPosition,
-            incompletePartitions);
+            incompletePartitions,
+            loader.getAppliedPositions());
+    if (recoveredRing != null && !reusesRing) {
+      recoveredRing.release();
+    }
     manifestFile.write(repaired.encode());
     manifestFile.syncMirror();
     segments.truncate(writtenPosition);
-    if (ring != null) {
-      ring.truncate(endPosition);
-    }
     return repaired;
   }
 }

@@ -2,42 +2,62 @@ package io.stategrid.internal.storage;
 
 import io.stategrid.GridException;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** The first pass of recovery: verifies the log and finds each partition's newest checkpoint. */
+/**
+ * The first pass of recovery: verifies the log, and finds its gaps and each partition's newest
+ * whole checkpoint. A gap is a range without a valid record inside the part of the log that is
+ * known to have been written.
+ */
 final class LogScan {
-  /** A whole checkpoint: its chunks are in [position, endPosition). */
-  record Checkpoint(long position, long endPosition, int generation) {}
+  /** A whole checkpoint: its chunks are in [position, endPosition), its entries end at index. */
+  record Checkpoint(long position, long endPosition, int generation, long index) {}
 
+  private final long startPosition;
   private final @Nullable Checkpoint[] checkpoints;
+
+  /** For each partition, the end of its checkpoint or of the record that left it without one. */
+  private final long[] basePositions;
+
+  /** For each partition, the positions of its chunks since its last CHECKPOINT record. */
+  private final LongArrayList[] chunkPositions;
+
+  private final NavigableMap<Long, Long> gapEndsByStart = new TreeMap<>();
+  private final BitSet partitionsWithLostCheckpoint = new BitSet();
   private final BitSet incompletePartitions;
   private final long endPosition;
   private int maxGeneration;
 
-  LogScan(LogReader reader, Manifest manifest, int partitionCount) throws IOException {
+  /**
+   * Reads the log to its first defect at or after {@code writtenPosition}.
+   *
+   * @param writtenPosition a record boundary up to which the log is known to have been written
+   */
+  LogScan(LogReader reader, Manifest manifest, long writtenPosition, int partitionCount)
+      throws IOException {
+    startPosition = manifest.startPosition();
     checkpoints = new Checkpoint[partitionCount];
+    basePositions = new long[partitionCount];
+    chunkPositions = new LongArrayList[partitionCount];
+    Arrays.setAll(chunkPositions, _ -> new LongArrayList());
     incompletePartitions = (BitSet) manifest.incompletePartitions().clone();
-    reader.seek(manifest.startPosition());
-    for (LogRecord record = reader.readRecord(); record != null; record = reader.readRecord()) {
-      int partitionId = record.getPartitionId();
-      if (partitionId >= partitionCount) {
-        throw new GridException(
-            "its log holds partitionId=%d, but this member has partitionCount=%d"
-                .formatted(partitionId, partitionCount));
-      }
-      maxGeneration = Math.max(maxGeneration, record.getGeneration());
-      if (record.getType() == LogRecord.CHECKPOINT) {
-        long position = record.getBuffer().getLong(record.getPayloadOffset());
-        checkpoints[partitionId] =
-            position < manifest.startPosition()
-                ? null
-                : new Checkpoint(position, reader.getEndPosition(), record.getGeneration());
-      } else if (record.getType() == LogRecord.DISCARD) {
-        checkpoints[partitionId] = null;
-      } else if (record.getType() == LogRecord.COMPLETE
-          && reader.getRecordPosition() >= manifest.damagePosition()) {
-        incompletePartitions.clear(partitionId);
+    reader.seek(startPosition);
+    while (true) {
+      long position = reader.getEndPosition();
+      LogRecord record = reader.readRecord();
+      if (record != null) {
+        addRecord(record, position, manifest.damagePosition());
+      } else if (position < writtenPosition) {
+        reader.skipDefect(writtenPosition);
+        gapEndsByStart.put(position, reader.getEndPosition());
+      } else {
+        break;
       }
     }
     endPosition = reader.getEndPosition();
@@ -47,17 +67,98 @@ final class LogScan {
     return checkpoints[partitionId];
   }
 
+  /** Returns the end of a partition's last CHECKPOINT or DISCARD record that takes effect, or 0. */
+  long getBasePosition(int partitionId) {
+    return basePositions[partitionId];
+  }
+
+  /** Returns the partitions whose newest checkpoint has lost a chunk to a gap. */
+  BitSet getPartitionsWithLostCheckpoint() {
+    return partitionsWithLostCheckpoint;
+  }
+
   /** Returns the manifest's incomplete partitions without those that were marked complete since. */
   BitSet getIncompletePartitions() {
     return incompletePartitions;
   }
 
-  /** Returns the end of the last record before the first defect. */
+  /** Returns the position at which the log continues. */
   long getEndPosition() {
     return endPosition;
   }
 
   int getMaxGeneration() {
     return maxGeneration;
+  }
+
+  boolean hasGaps() {
+    return !gapEndsByStart.isEmpty();
+  }
+
+  /** Returns the start of the first gap, which must exist. */
+  long getFirstGapPosition() {
+    return gapEndsByStart.firstKey();
+  }
+
+  /** Returns the end of the last gap so far, or 0. */
+  long getLastGapEnd() {
+    return hasGaps() ? gapEndsByStart.lastEntry().getValue() : 0;
+  }
+
+  /** Returns the end of the gap that contains {@code position}, or that position if none does. */
+  long getGapEnd(long position) {
+    Map.Entry<Long, Long> gap = gapEndsByStart.floorEntry(position);
+    return gap == null ? position : Math.max(position, gap.getValue());
+  }
+
+  private void addRecord(LogRecord record, long position, long damagePosition) {
+    int partitionId = record.getPartitionId();
+    if (partitionId >= checkpoints.length) {
+      throw new GridException(
+          "its log holds partitionId=%d, but this member has partitionCount=%d"
+              .formatted(partitionId, checkpoints.length));
+    }
+    maxGeneration = Math.max(maxGeneration, record.getGeneration());
+    long recordEnd = position + record.getLength();
+    if (record.getType() == LogRecord.CHUNK) {
+      chunkPositions[partitionId].addLong(position);
+    } else if (record.getType() == LogRecord.CHECKPOINT) {
+      addCheckpoint(record, recordEnd);
+    } else if (record.getType() == LogRecord.DISCARD) {
+      setBase(partitionId, null, recordEnd);
+    } else if (record.getType() == LogRecord.COMPLETE && position >= damagePosition) {
+      incompletePartitions.clear(partitionId);
+    }
+  }
+
+  private void addCheckpoint(LogRecord record, long recordEnd) {
+    int partitionId = record.getPartitionId();
+    long position = record.getBuffer().getLong(record.getPayloadOffset());
+    if (position < startPosition) {
+      setBase(partitionId, null, recordEnd);
+    } else if (getLastGapEnd() <= position || hasAllChunks(record, position)) {
+      setBase(
+          partitionId,
+          new Checkpoint(position, recordEnd, record.getGeneration(), record.getIndex()),
+          recordEnd);
+    } else {
+      partitionsWithLostCheckpoint.set(partitionId);
+    }
+    chunkPositions[partitionId].clear();
+  }
+
+  private boolean hasAllChunks(LogRecord checkpoint, long position) {
+    return checkpoint.getPayloadLength() >= LogRecord.CHECKPOINT_PAYLOAD_LENGTH
+        && checkpoint.getBuffer().getInt(checkpoint.getPayloadOffset() + Long.BYTES)
+            == chunkPositions[checkpoint.getPartitionId()]
+                .longStream()
+                .filter(chunkPosition -> chunkPosition >= position)
+                .count();
+  }
+
+  private void setBase(int partitionId, @Nullable Checkpoint checkpoint, long recordEnd) {
+    checkpoints[partitionId] = checkpoint;
+    basePositions[partitionId] = recordEnd;
+    partitionsWithLostCheckpoint.clear(partitionId);
   }
 }

@@ -26,6 +26,11 @@ record LogSettings(
         capacities.syncIntervalNs());
   }
 
+  /** Returns how often the files that are not being written are checked. */
+  long getCheckIntervalNs() {
+    return 5 * syncIntervalNs;
+  }
+
   /** Returns whether a record is saved as soon as it is in the ring, rather than when written. */
   boolean savesInRing(StagingRing ring) {
     return !syncsBeforeSaving && ring.survivesKill();

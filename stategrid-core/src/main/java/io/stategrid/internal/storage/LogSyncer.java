@@ -3,42 +3,64 @@ package io.stategrid.internal.storage;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Owns the manifest: creates the staging ring on demand, syncs the segments and deletes obsolete
- * ones. It is separate from the {@link SegmentWriter}, so a slow sync does not fill the ring.
+ * Owns the manifest: creates the staging ring on demand, syncs the segments, deletes obsolete ones,
+ * and verifies that the others still exist. It is separate from the {@link SegmentWriter}, so a
+ * slow sync does not fill the ring.
  */
 final class LogSyncer extends RetryingTask {
   private static final System.Logger LOGGER = System.getLogger(LogSyncer.class.getName());
+  private static final long UNKNOWN_USABLE_LENGTH = Long.MAX_VALUE / 2;
 
   private final Disk disk;
   private final Segments segments;
   private final LogSettings settings;
   private final MirroredFile manifestFile;
+  private final long intactPosition;
+  private final AtomicLongArray appliedPositions;
   private volatile Manifest manifest;
   private volatile @Nullable StagingRing ring;
   private volatile boolean isRingRequested;
   private volatile @Nullable Retention newestRetention;
   private volatile long damagedPosition;
+  private volatile long ringSavedPosition = Long.MAX_VALUE;
+  private volatile long usableLength = UNKNOWN_USABLE_LENGTH;
+  private volatile boolean hasSetAsideFiles;
   private @Nullable Retention earlierRetention;
+  private @Nullable StagingMemory memory;
   private @Nullable StagingRing preparedRing;
   private long deletedPosition;
+  private long checkTimeNs;
 
+  /** The log may have unreadable records before {@code intactPosition}. */
   LogSyncer(
       Disk disk,
       Segments segments,
       LogSettings settings,
       MirroredFile manifestFile,
       Manifest manifest,
-      @Nullable StagingRing recoveredRing) {
+      @Nullable RecoveredRing recoveredRing,
+      long intactPosition) {
     super("syncing the log");
     this.disk = disk;
     this.segments = segments;
     this.settings = settings;
     this.manifestFile = manifestFile;
     this.manifest = manifest;
-    this.preparedRing = recoveredRing;
+    this.intactPosition = intactPosition;
+    this.damagedPosition = intactPosition;
+    this.appliedPositions =
+        new AtomicLongArray(
+            manifest.appliedPositions().stream().mapToLong(Long::longValue).toArray());
+    if (recoveredRing != null) {
+      memory = recoveredRing.memory();
+      preparedRing = recoveredRing.ring();
+    }
   }
 
   /** Any thread: returns the ring once the manifest describes it. */
@@ -51,9 +73,29 @@ final class LogSyncer extends RetryingTask {
     return manifest;
   }
 
-  /** Any thread: returns the end of the bytes that a failed sync may have dropped, or 0. */
+  /** Any thread: returns the position before which the log may have a gap, or 0. */
   long getDamagedPosition() {
     return damagedPosition;
+  }
+
+  /** Any thread: returns the free space of the file system. */
+  long getUsableLength() {
+    return usableLength;
+  }
+
+  /** Any thread: returns whether the directory has {@link SetAsideFiles}. */
+  boolean hasSetAsideFiles() {
+    return hasSetAsideFiles;
+  }
+
+  /** Returns the source of {@link Manifest#appliedPositions}, which the agent thread writes. */
+  AtomicLongArray getAppliedPositions() {
+    return appliedPositions;
+  }
+
+  /** Records that nothing beyond {@code position} is reported as saved before it is written. */
+  void setRingSavedPosition(long position) {
+    ringSavedPosition = position;
   }
 
   void requestRing() {
@@ -66,11 +108,20 @@ final class LogSyncer extends RetryingTask {
 
   @Override
   long tryStep(long nowNs) throws IOException {
+    manifestFile.verifyPaths();
+    manifestFile.verifyContent();
+    if (nowNs - checkTimeNs >= settings.getCheckIntervalNs() || checkTimeNs == 0) {
+      verifySegments();
+      hasSetAsideFiles = SetAsideFiles.containsAny(disk.listFiles());
+      checkTimeNs = nowNs;
+    }
+    usableLength = Math.min(disk.getUsableLength(), UNKNOWN_USABLE_LENGTH);
     if (isRingRequested && ring == null) {
       openRing();
     }
+    verifyRing();
     syncLog();
-    return ring == null ? UNTIL_WOKEN : settings.syncIntervalNs();
+    return ring == null ? settings.getCheckIntervalNs() : settings.syncIntervalNs();
   }
 
   /** Publishes the ring, after the manifest records that the log may have an unsynced end. */
@@ -87,27 +138,59 @@ final class LogSyncer extends RetryingTask {
 
   /** Records a clean close. The ring must be empty, and the workers stopped. */
   void closeLog() throws IOException {
+    manifestFile.verifyPaths();
+    manifestFile.verifyContent();
     syncLog();
     writeManifest(manifest.withStaging(false, 0));
     manifestFile.syncMirror();
-    disk.deleteStagingMemory(manifest.stagingId());
+    if (memory != null) {
+      memory.delete();
+    }
+  }
+
+  private void verifySegments() throws IOException {
+    long writtenPosition = ring == null ? manifest.syncedPosition() : ring.getWrittenPosition();
+    segments.verifyRange(Math.max(intactPosition, manifest.startPosition()), writtenPosition);
+  }
+
+  /**
+   * If the ring's file is deleted, records are saved only once they are written. When the earlier
+   * ones are written too, the manifest stops naming the ring, and a kill again loses nothing.
+   */
+  private void verifyRing() throws IOException {
+    StagingRing currentRing = ring;
+    if (currentRing == null || memory == null) {
+      return;
+    }
+    if (settings.savesInRing(currentRing)) {
+      try {
+        memory.verifyPath();
+      } catch (FileLostException e) {
+        LOGGER.log(Level.WARNING, "{0}, so updates wait for log writes", e.getMessage());
+        currentRing.markDeleted();
+      }
+    } else if (manifest.isStaged() && currentRing.getWrittenPosition() >= ringSavedPosition) {
+      writeManifest(manifest.withStaging(false, manifest.unsyncedLimit()));
+    }
   }
 
   private StagingRing createRing() throws IOException {
     int capacity = settings.ringCapacity();
     int length = StagingRing.getMemoryLength(capacity);
     try {
-      ByteBuffer memory = disk.createStagingMemory(manifest.stagingId(), length);
-      return StagingRing.create(memory, capacity, true, manifest.syncedPosition());
+      memory = disk.createStagingMemory(manifest.stagingId(), length);
+      StagingRing created =
+          StagingRing.create(memory.getBuffer(), capacity, true, manifest.syncedPosition());
+      created.setDirectoryId(disk.getDirectoryId());
+      return created;
     } catch (IOException e) {
       LOGGER.log(
           Level.WARNING,
           "cannot allocate {0} bytes in sharedMemoryDirectory, so updates wait for log writes: {1}",
           length,
           e);
-      disk.deleteStagingMemory(manifest.stagingId());
-      ByteBuffer memory = ByteBuffer.allocateDirect(length);
-      return StagingRing.create(memory, capacity, false, manifest.syncedPosition());
+      return StagingRing.create(
+          ByteBuffer.allocateDirect(length), capacity, false, manifest.syncedPosition());
     }
   }
 
@@ -116,9 +199,13 @@ final class LogSyncer extends RetryingTask {
     long writtenPosition = ring == null ? previous.syncedPosition() : ring.getWrittenPosition();
     Retention retention = selectRetention(writtenPosition);
     long startPosition = Math.min(retention.startPosition(), writtenPosition);
+    // Read after the written position, so that they cover every record before it.
+    List<Long> positions =
+        IntStream.range(0, appliedPositions.length()).mapToObj(appliedPositions::get).toList();
     Manifest next =
-        previous.withProgress(startPosition, writtenPosition, retention.incompletePartitions());
-    if (!next.equals(previous)) {
+        previous.withProgress(
+            startPosition, writtenPosition, retention.incompletePartitions(), positions);
+    if (!next.equals(previous) || !manifestFile.isContentKnown()) {
       if (!settings.syncsBeforeSaving()) {
         // Skipping what is already obsolete bounds the work when the disk is slower than the log.
         syncSegments(Math.max(startPosition, previous.syncedPosition()), writtenPosition);

@@ -1,10 +1,15 @@
 package io.stategrid.internal.storage;
 
+import io.stategrid.internal.protocol.Partitioner;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /**
- * What recovery must find in the log. Encoded as the i64 components in order, then the bit set.
+ * What recovery must find in the log. Encoded as the i64 components in order, the bit set in 128
+ * bytes, and the applied positions. Version 1 ends with a bit set of any length.
  *
  * @param bootId the boot in which this was written
  * @param stagingId the name of this log's staging memory
@@ -15,6 +20,8 @@ import java.util.BitSet;
  *     synced: {@link #NO_LIMIT} while a member runs in PROCESS_CRASH mode
  * @param damagePosition the log's end when damage was last found; earlier COMPLETE records are void
  * @param incompletePartitions the incomplete partitions, unless a COMPLETE record says otherwise
+ * @param appliedPositions for each partition, the end of its last record that recovery must apply.
+ *     They cover at least the log up to {@code syncedPosition}. Empty if they are unknown.
  */
 record Manifest(
     long bootId,
@@ -24,11 +31,21 @@ record Manifest(
     long syncedPosition,
     long unsyncedLimit,
     long damagePosition,
-    BitSet incompletePartitions) {
+    BitSet incompletePartitions,
+    List<Long> appliedPositions) {
   static final String FILE_NAME = "manifest";
   static final long NO_LIMIT = Long.MAX_VALUE;
 
+  private static final int FIXED_FIELD_COUNT = 7;
+  private static final int BIT_SET_LENGTH = Partitioner.MAX_PARTITION_COUNT / Byte.SIZE;
+
   static Manifest decode(ByteBuffer source) {
+    int bitSetOffset = FIXED_FIELD_COUNT * Long.BYTES;
+    int bitSetLength = Math.min(BIT_SET_LENGTH, source.limit() - bitSetOffset);
+    List<Long> appliedPositions = new ArrayList<>();
+    for (int offset = bitSetOffset + bitSetLength; offset < source.limit(); offset += Long.BYTES) {
+      appliedPositions.add(source.getLong(offset));
+    }
     return new Manifest(
         source.getLong(),
         source.getLong(),
@@ -37,21 +54,24 @@ record Manifest(
         source.getLong(),
         source.getLong(),
         source.getLong(),
-        BitSet.valueOf(source));
+        BitSet.valueOf(source.slice(bitSetOffset, bitSetLength)),
+        appliedPositions);
   }
 
   ByteBuffer encode() {
-    byte[] bits = incompletePartitions.toByteArray();
-    return MirroredFile.allocateBuffer(7 * Long.BYTES + bits.length)
-        .putLong(bootId)
-        .putLong(stagingId)
-        .putLong(isStaged ? 1 : 0)
-        .putLong(startPosition)
-        .putLong(syncedPosition)
-        .putLong(unsyncedLimit)
-        .putLong(damagePosition)
-        .put(bits)
-        .flip();
+    ByteBuffer content =
+        MirroredFile.allocateBuffer(
+                (FIXED_FIELD_COUNT + appliedPositions.size()) * Long.BYTES + BIT_SET_LENGTH)
+            .putLong(bootId)
+            .putLong(stagingId)
+            .putLong(isStaged ? 1 : 0)
+            .putLong(startPosition)
+            .putLong(syncedPosition)
+            .putLong(unsyncedLimit)
+            .putLong(damagePosition)
+            .put(Arrays.copyOf(incompletePartitions.toByteArray(), BIT_SET_LENGTH));
+    appliedPositions.forEach(content::putLong);
+    return content.flip();
   }
 
   Manifest withStaging(boolean newIsStaged, long newUnsyncedLimit) {
@@ -63,10 +83,15 @@ record Manifest(
         syncedPosition,
         newUnsyncedLimit,
         damagePosition,
-        incompletePartitions);
+        incompletePartitions,
+        appliedPositions);
   }
 
-  Manifest withProgress(long newStartPosition, long newSyncedPosition, BitSet newIncomplete) {
+  Manifest withProgress(
+      long newStartPosition,
+      long newSyncedPosition,
+      BitSet newIncomplete,
+      List<Long> newAppliedPositions) {
     return new Manifest(
         bootId,
         stagingId,
@@ -75,6 +100,7 @@ record Manifest(
         newSyncedPosition,
         unsyncedLimit,
         damagePosition,
-        newIncomplete);
+        newIncomplete,
+        newAppliedPositions);
   }
 }

@@ -33,15 +33,19 @@ final class MemberLog implements ReplicaStorage, Closeable {
       LogPipeline pipeline,
       PartitionLog[] partitions,
       BitSet incompletePartitions,
+      BitSet truncatedPartitions,
       LogScan scan) {
     this.pipeline = pipeline;
     this.partitions = partitions;
-    this.checkpointer = new Checkpointer(partitions, settings, this::onCheckpointWritten);
+    this.checkpointer =
+        new Checkpointer(partitions, settings, pipeline::getCapacity, this::onCheckpointWritten);
     this.incompletePartitions = incompletePartitions;
     this.loggedIncompletePartitions = (BitSet) incompletePartitions.clone();
     this.recoveredPosition = scan.getEndPosition();
     this.completenessPosition = recoveredPosition;
     this.lastGeneration = scan.getMaxGeneration();
+    // New entries must not follow the unusable ones of the same generation.
+    truncatedPartitions.stream().forEach(partitionId -> startGeneration(partitions[partitionId]));
     publishRetention();
     flush();
   }
@@ -83,7 +87,7 @@ final class MemberLog implements ReplicaStorage, Closeable {
   @Override
   public void flush() {
     LogAppender appender = pipeline.getAppender();
-    if (appender == null) {
+    if (appender == null || pipeline.hasLostFiles()) {
       return;
     }
     long savedPosition = appender.getSavedPosition();
@@ -139,6 +143,18 @@ final class MemberLog implements ReplicaStorage, Closeable {
   }
 
   @Override
+  public boolean isImpaired() {
+    return isStalled() || pipeline.isRegisterStalled();
+  }
+
+  void collectProblems(StorageProblems problems) {
+    pipeline.collectProblems(problems);
+    if (pipeline.getCapacity() < checkpointer.getRequiredCapacity()) {
+      problems.addLowSpace(pipeline.getCapacity(), checkpointer.getRequiredCapacity());
+    }
+  }
+
+  @Override
   public void doWork(long nowNs) {
     LogAppender appender = pipeline.getAppender();
     pipeline.observeProgress(nowNs);
@@ -158,6 +174,7 @@ final class MemberLog implements ReplicaStorage, Closeable {
   @Override
   public void collectCounters(ObjLongConsumer<String> counters) {
     pipeline.collectCounters(counters);
+    counters.accept("storage_replica_bytes", checkpointer.getLiveLength());
     counters.accept("storage_checkpoints", checkpointer.getCompletedCount());
     counters.accept("storage_dropped_appends", droppedAppendCount);
   }

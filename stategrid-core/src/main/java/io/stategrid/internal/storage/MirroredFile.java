@@ -3,9 +3,14 @@ package io.stategrid.internal.storage;
 import io.stategrid.GridException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * version stands for all formats of the directory. Raise it when any of them changes.
  */
 final class MirroredFile implements Closeable {
+  private static final System.Logger LOGGER = System.getLogger(MirroredFile.class.getName());
   private static final int FORMAT_VERSION = 2;
   private static final int MIN_FORMAT_VERSION = 1;
   private static final int VERSION_OFFSET = 4;
@@ -38,46 +44,75 @@ final class MirroredFile implements Closeable {
   private static final int HEADER_LENGTH = 20;
   private static final int MIN_FILE_LENGTH = 4096;
   private static final int MAX_FILE_LENGTH = 64 << 20;
+  private static final int COPY_COUNT = 2;
 
-  private final DiskFile[] copies;
-  private final boolean isNew;
+  private final Disk disk;
+  private final String name;
+  private final List<DiskFile> copies = new ArrayList<>();
+
+  /** The existing files that could not be opened or read. */
+  private final Map<String, IOException> readErrors = new TreeMap<>();
+
+  /** The files that are not empty and hold no valid value. */
+  private final List<String> corruptNames = new ArrayList<>();
+
   private @Nullable ByteBuffer recoveredValue;
   private long sequenceNumber;
   private int syncedCopyIndex;
   private boolean hasOlderVersion;
 
-  private MirroredFile(DiskFile first, DiskFile second, boolean isNew) {
-    this.copies = new DiskFile[] {first, second};
-    this.isNew = isNew;
+  /** What both copies hold, or null if that is uncertain because a write or sync has failed. */
+  private @Nullable ByteBuffer writtenContent;
+
+  private MirroredFile(Disk disk, String name) {
+    this.disk = disk;
+    this.name = name;
   }
 
   /**
-   * Opens or creates the files {@code name-0} and {@code name-1}.
+   * Reads the files {@code name-0} and {@code name-1}, and changes nothing.
    *
+   * @throws IOException if no copy is valid and one could not be read, which may be temporary
    * @throws GridException if a copy has an unknown format version
    */
-  static MirroredFile open(Disk disk, String name) throws IOException {
+  static MirroredFile read(Disk disk, String name) throws IOException {
+    MirroredFile file = new MirroredFile(disk, name);
     List<String> existingNames = disk.listFiles();
-    String firstName = name + "-0";
-    String secondName = name + "-1";
-    boolean isNew = !existingNames.contains(firstName) && !existingNames.contains(secondName);
-    MirroredFile file =
-        new MirroredFile(disk.openFile(firstName), disk.openFile(secondName), isNew);
-    try {
-      file.readCopy(0, firstName);
-      file.readCopy(1, secondName);
-      file.copies[file.syncedCopyIndex].sync();
-      disk.syncDirectory();
-      return file;
-    } catch (IOException | GridException e) {
-      file.close();
-      throw e;
+    for (int copyIndex = 0; copyIndex < COPY_COUNT; copyIndex++) {
+      String fileName = file.getCopyName(copyIndex);
+      if (existingNames.contains(fileName)) {
+        try (DiskFile copy = disk.openFile(fileName)) {
+          file.readCopy(copy, copyIndex);
+        } catch (IOException e) {
+          file.readErrors.put(fileName, e);
+        }
+      }
     }
+    if (file.recoveredValue == null && !file.readErrors.isEmpty()) {
+      throw new IOException("no copy is readable: " + file.readErrors);
+    }
+    return file;
   }
 
-  /** Returns whether neither file existed. */
-  boolean isNew() {
-    return isNew;
+  /**
+   * Creates the missing copies. An unreadable one is set aside, and so are corrupt ones unless the
+   * other copy has the value.
+   */
+  void openForWriting(SetAsideFiles setAside) throws IOException {
+    for (String fileName : recoveredValue == null ? corruptNames : readErrors.keySet()) {
+      setAside.moveFile(fileName);
+      LOGGER.log(
+          Level.WARNING,
+          "file {0} is set aside as {1}: {2}",
+          fileName,
+          setAside.getPattern(),
+          recoveredValue == null ? "no copy is valid" : readErrors.get(fileName));
+    }
+    for (int copyIndex = 0; copyIndex < COPY_COUNT; copyIndex++) {
+      copies.add(disk.openFile(getCopyName(copyIndex)));
+    }
+    copies.get(syncedCopyIndex).sync();
+    disk.syncDirectory();
   }
 
   /** Returns whether a copy had an older format version at the time of opening. */
@@ -98,21 +133,63 @@ final class MirroredFile implements Closeable {
     content.put(value).putInt(0, computeChecksum(content, valueLength)).flip();
 
     int mirrorIndex = syncedCopyIndex;
-    writeCopy(copies[1 - mirrorIndex], content);
-    copies[1 - mirrorIndex].sync();
+    writtenContent = null;
+    writeCopy(copies.get(1 - mirrorIndex), content);
+    copies.get(1 - mirrorIndex).sync();
     syncedCopyIndex = 1 - mirrorIndex;
-    writeCopy(copies[mirrorIndex], content);
+    writeCopy(copies.get(mirrorIndex), content);
+    writtenContent = content;
   }
 
   /** Makes the second copy survive a power loss too. */
   void syncMirror() throws IOException {
-    copies[1 - syncedCopyIndex].sync();
+    ByteBuffer content = writtenContent;
+    writtenContent = null;
+    copies.get(1 - syncedCopyIndex).sync();
+    writtenContent = content;
+  }
+
+  /** Returns false if a failure requires another {@link #write}. */
+  boolean isContentKnown() {
+    return writtenContent != null;
+  }
+
+  /**
+   * Writes and syncs the known content again in one copy, each in turn. The bytes are the same, so
+   * a torn write does no harm.
+   */
+  void rewriteCopy() throws IOException {
+    writeCopy(copies.get(1 - syncedCopyIndex), Objects.requireNonNull(writtenContent));
+    syncMirror();
+    syncedCopyIndex = 1 - syncedCopyIndex;
+  }
+
+  /** Throws a {@link FileLostException} if a copy was deleted or replaced. */
+  void verifyPaths() throws IOException {
+    for (DiskFile copy : copies) {
+      copy.verifyPath();
+    }
+  }
+
+  /** Throws a {@link FileLostException} if another process has overwritten a copy. */
+  void verifyContent() throws IOException {
+    ByteBuffer header = allocateBuffer(HEADER_LENGTH);
+    for (int copyIndex = 0; writtenContent != null && copyIndex < COPY_COUNT; copyIndex++) {
+      try {
+        copies.get(copyIndex).read(0, header.clear());
+      } catch (IOException e) {
+        continue; // The next start tolerates one unreadable copy.
+      }
+      if (!header.flip().equals(writtenContent.slice(0, HEADER_LENGTH))) {
+        throw new FileLostException("file " + getCopyName(copyIndex) + " was overwritten");
+      }
+    }
   }
 
   @Override
   public void close() throws IOException {
-    try (DiskFile _ = copies[0]) {
-      copies[1].close();
+    while (!copies.isEmpty()) {
+      copies.removeLast().close();
     }
   }
 
@@ -120,14 +197,21 @@ final class MirroredFile implements Closeable {
     return ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  private void readCopy(int copyIndex, String fileName) throws IOException {
-    DiskFile copy = copies[copyIndex];
+  private String getCopyName(int copyIndex) {
+    return name + "-" + copyIndex;
+  }
+
+  private void readCopy(DiskFile copy, int copyIndex) throws IOException {
+    String fileName = getCopyName(copyIndex);
     ByteBuffer content = allocateBuffer((int) Math.min(copy.getLength(), MAX_FILE_LENGTH));
     copy.read(0, content);
     int valueLength = content.position() < HEADER_LENGTH ? -1 : content.getInt(LENGTH_OFFSET);
     if (valueLength < 0
         || valueLength > content.position() - HEADER_LENGTH
         || content.getInt(0) != computeChecksum(content, valueLength)) {
+      if (content.position() > 0) {
+        corruptNames.add(fileName);
+      }
       return;
     }
     int version = content.getInt(VERSION_OFFSET);

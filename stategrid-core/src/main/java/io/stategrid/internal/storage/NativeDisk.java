@@ -2,17 +2,20 @@ package io.stategrid.internal.storage;
 
 import io.stategrid.GridException;
 import io.stategrid.internal.failure.FailureLatch;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,32 +24,36 @@ import org.jspecify.annotations.Nullable;
 public final class NativeDisk implements Disk {
   private static final System.Logger LOGGER = System.getLogger(NativeDisk.class.getName());
   private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
-  private static final int PAGE_LENGTH = 4096;
-  private static final int FILL_LENGTH = 64 * PAGE_LENGTH;
 
   private final Path directory;
   private final Path sharedMemoryDirectory;
   private final long bootId;
-  private final LockedFile directoryLock;
   private final FailureLatch failureLatch;
+  private final FileIdentity identity;
+  private final FileStore fileStore;
   private final List<DiskWorker> workers = new ArrayList<>();
 
-  /** Locked, so that a copy of the data directory cannot take over a running member's memory. */
-  private final Map<Long, LockedFile> stagingFiles = new HashMap<>();
-
-  private boolean isClosed;
+  /** The locks and the staging memory, in the order in which they are released. */
+  private final Deque<Closeable> resources = new ArrayDeque<>();
 
   private NativeDisk(
-      Path directory,
-      Path sharedMemoryDirectory,
-      long bootId,
-      LockedFile directoryLock,
-      FailureLatch failureLatch) {
-    this.failureLatch = failureLatch;
+      Path directory, Path sharedMemoryDirectory, long bootId, FailureLatch failureLatch)
+      throws IOException {
     this.directory = directory;
     this.sharedMemoryDirectory = sharedMemoryDirectory;
     this.bootId = bootId;
-    this.directoryLock = directoryLock;
+    this.failureLatch = failureLatch;
+    try {
+      // The directory's lock outlasts the deletion of any file. The file's lock also excludes an
+      // older release, and a member on another machine if the file system is remote.
+      resources.push(requireLock(PathLock.tryLockDirectory(directory)));
+      resources.push(requireLock(PathLock.tryLockFile(directory.resolve("lock"))));
+      identity = new FileIdentity(directory);
+      fileStore = Files.getFileStore(directory);
+    } catch (IOException | GridException e) {
+      close();
+      throw e;
+    }
   }
 
   /**
@@ -65,17 +72,10 @@ public final class NativeDisk implements Disk {
     try {
       UUID bootId = UUID.fromString(Files.readString(bootIdPath).strip());
       createDirectory(dataDirectory.toAbsolutePath());
-      LockedFile lock = LockedFile.tryLock(dataDirectory, "lock");
-      if (lock == null) {
-        throw new GridException(
-            "dataDirectory=%s is locked by another member; each member needs its own directory"
-                .formatted(dataDirectory));
-      }
       return new NativeDisk(
           dataDirectory,
           sharedMemoryDirectory,
           bootId.getMostSignificantBits() ^ bootId.getLeastSignificantBits(),
-          lock,
           failureLatch);
     } catch (IOException e) {
       throw new GridException("cannot open dataDirectory=%s: %s".formatted(dataDirectory, e), e);
@@ -88,57 +88,71 @@ public final class NativeDisk implements Disk {
   }
 
   @Override
+  public long getDirectoryId() {
+    return identity.getId();
+  }
+
+  @Override
+  public long getUsableLength() throws IOException {
+    return fileStore.getUsableSpace();
+  }
+
+  @Override
   public List<String> listFiles() throws IOException {
-    try (Stream<Path> paths = Files.list(directory)) {
+    try (Stream<Path> paths = Files.list(getVerifiedDirectory())) {
       return paths.map(path -> path.getFileName().toString()).sorted().toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 
   @Override
   public DiskFile openFile(String name) throws IOException {
-    return new NativeFile(NativeFile.openChannel(directory.resolve(name)));
+    return new NativeFile(getVerifiedDirectory().resolve(name));
+  }
+
+  @Override
+  public long getFileLength(String name) throws IOException {
+    try {
+      return Files.size(getVerifiedDirectory().resolve(name));
+    } catch (NoSuchFileException e) {
+      return -1;
+    }
+  }
+
+  @Override
+  public void linkFile(String name, String linkName) throws IOException {
+    Files.createLink(getVerifiedDirectory().resolve(linkName), directory.resolve(name));
+  }
+
+  @Override
+  public void renameFile(String name, String newName) throws IOException {
+    Files.move(getVerifiedDirectory().resolve(name), directory.resolve(newName));
   }
 
   @Override
   public void deleteFile(String name) throws IOException {
-    Files.deleteIfExists(directory.resolve(name));
+    Files.deleteIfExists(getVerifiedDirectory().resolve(name));
   }
 
   @Override
   public void syncDirectory() throws IOException {
-    syncEntries(directory);
+    syncEntries(getVerifiedDirectory());
   }
 
   @Override
-  public ByteBuffer createStagingMemory(long stagingId, int length) throws IOException {
+  public StagingMemory createStagingMemory(long stagingId, int length) throws IOException {
     createDirectory(sharedMemoryDirectory.toAbsolutePath());
-    FileChannel channel = lockStagingFile(stagingId);
-    if (channel == null) {
-      throw new IOException(getStagingName(stagingId) + " is locked by another member");
+    StagingMemory memory = openStagingMemory(stagingId, length);
+    if (memory == null) {
+      throw new IOException(getStagingPath(stagingId) + " is locked by another member");
     }
-    // A write reports a full file system as an error; a store to a sparse mapping raises SIGBUS.
-    DiskFile file = new NativeFile(channel);
-    ByteBuffer zeros = ByteBuffer.allocate(FILL_LENGTH);
-    for (int offset = 0; offset < length; offset += FILL_LENGTH) {
-      file.write(offset, zeros.clear().limit(Math.min(FILL_LENGTH, length - offset)));
-    }
-    return mapFile(channel);
+    return memory;
   }
 
   @Override
-  public @Nullable ByteBuffer findStagingMemory(long stagingId) throws IOException {
-    FileChannel channel = lockExistingStagingFile(stagingId);
-    return channel == null || channel.size() > Integer.MAX_VALUE ? null : mapFile(channel);
-  }
-
-  @Override
-  public void deleteStagingMemory(long stagingId) throws IOException {
-    lockExistingStagingFile(stagingId);
-    try (LockedFile file = stagingFiles.remove(stagingId)) {
-      if (file != null) {
-        Files.deleteIfExists(file.getPath());
-      }
-    }
+  public @Nullable StagingMemory findStagingMemory(long stagingId) throws IOException {
+    return Files.exists(getStagingPath(stagingId)) ? openStagingMemory(stagingId, 0) : null;
   }
 
   @Override
@@ -151,48 +165,42 @@ public final class NativeDisk implements Disk {
 
   @Override
   public void close() {
-    if (isClosed) {
-      return;
-    }
-    isClosed = true;
     workers.forEach(DiskWorker::stop);
-    try (directoryLock) {
-      for (LockedFile file : stagingFiles.values()) {
-        file.close();
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (IOException e) {
+        LOGGER.log(Level.WARNING, "cannot release dataDirectory=" + directory, e);
       }
-    } catch (IOException e) {
-      LOGGER.log(Level.WARNING, "cannot unlock dataDirectory=" + directory, e);
     }
   }
 
-  private @Nullable FileChannel lockExistingStagingFile(long stagingId) throws IOException {
-    boolean exists = Files.exists(sharedMemoryDirectory.resolve(getStagingName(stagingId)));
-    return exists ? lockStagingFile(stagingId) : null;
-  }
-
-  private @Nullable FileChannel lockStagingFile(long stagingId) throws IOException {
-    LockedFile file = stagingFiles.get(stagingId);
-    if (file == null) {
-      file = LockedFile.tryLock(sharedMemoryDirectory, getStagingName(stagingId));
-      if (file == null) {
-        return null;
-      }
-      stagingFiles.put(stagingId, file);
+  private PathLock requireLock(@Nullable PathLock lock) {
+    if (lock == null) {
+      throw new GridException(
+          "dataDirectory=%s is locked by another member; each member needs its own directory"
+              .formatted(directory));
     }
-    return file.getChannel();
+    return lock;
   }
 
-  private static String getStagingName(long stagingId) {
-    return "stategrid-log-%016x".formatted(stagingId);
+  /** Whatever has taken the directory's path may belong to another member. */
+  private Path getVerifiedDirectory() throws IOException {
+    identity.verifyPath();
+    return directory;
   }
 
-  /** Maps a file and stores to each page, so that the agent thread takes no page fault. */
-  private static ByteBuffer mapFile(FileChannel channel) throws IOException {
-    ByteBuffer memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, channel.size());
-    for (int offset = 0; offset < memory.capacity(); offset += PAGE_LENGTH) {
-      memory.put(offset, memory.get(offset));
+  private @Nullable StagingMemory openStagingMemory(long stagingId, int zeroedLength)
+      throws IOException {
+    StagingMemory memory = NativeStagingMemory.tryOpen(getStagingPath(stagingId), zeroedLength);
+    if (memory != null) {
+      resources.push(memory);
     }
     return memory;
+  }
+
+  private Path getStagingPath(long stagingId) {
+    return sharedMemoryDirectory.resolve("stategrid-log-%016x".formatted(stagingId));
   }
 
   /** Creates a directory and its ancestors, private to the user and safe from a power loss. */

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -15,9 +16,17 @@ import java.util.Set;
 /** A file of the operating system. */
 final class NativeFile implements DiskFile {
   private final FileChannel channel;
+  private final FileIdentity identity;
 
-  NativeFile(FileChannel channel) {
-    this.channel = channel;
+  /** Opens the file, and creates it if it is missing. */
+  NativeFile(Path path) throws IOException {
+    channel = openChannel(path);
+    try {
+      identity = new FileIdentity(path);
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
   }
 
   /** Opens a file for reading and writing. A new file is private to the user. */
@@ -26,6 +35,15 @@ final class NativeFile implements DiskFile {
         path,
         Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
+  MappedByteBuffer mapContent() throws IOException {
+    return channel.map(FileChannel.MapMode.READ_WRITE, 0, channel.size());
+  }
+
+  @Override
+  public void verifyPath() throws IOException {
+    identity.verifyPath();
   }
 
   @Override

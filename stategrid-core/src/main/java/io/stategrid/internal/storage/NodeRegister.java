@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stategrid.GridException;
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -15,14 +14,15 @@ import org.jspecify.annotations.Nullable;
  * The node's identity and its cluster register. They share one checksum, so a node id cannot
  * outlive the votes that were cast under it.
  *
+ * <p>An idle register rewrites its files periodically. A voter that cannot write is thus replaced
+ * while the other voters are still a quorum, and not first noticed when its vote is needed.
+ *
  * <pre>
  * nodeId i64 | name length i32 | cluster name, UTF-8 | value length i32, -1 if none | value
  * </pre>
  */
 final class NodeRegister extends RetryingTask implements DurableRegister, Closeable {
   static final String FILE_NAME = "node";
-
-  private static final System.Logger LOGGER = System.getLogger(NodeRegister.class.getName());
 
   /** Long enough that the mirror's sync does not delay the next save of an election. */
   private static final long MIRROR_SYNC_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -32,25 +32,27 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
 
   private final MirroredFile file;
   private final byte[] clusterName;
+  private final long checkIntervalNs;
   private final long nodeId;
   private final byte @Nullable [] recoveredValue;
   private @Nullable DiskWorker worker;
   private volatile Request newestRequest;
   private volatile long savedTicket = -1;
+  private volatile long stepCount;
   private boolean isMirrorSynced = true;
+  private long checkTimeNs;
 
   /** Reads the identity, or draws a new one. Writes nothing. */
-  NodeRegister(MirroredFile file, String clusterName, RandomGenerator random) {
+  NodeRegister(
+      MirroredFile file, String clusterName, long checkIntervalNs, RandomGenerator random) {
     super("saving the cluster register");
     this.file = file;
+    this.checkIntervalNs = checkIntervalNs;
     this.clusterName = clusterName.getBytes(UTF_8);
     ByteBuffer content = file.getRecoveredValue();
     if (content == null) {
       nodeId = random.nextLong(1, Long.MAX_VALUE);
       recoveredValue = null;
-      if (!file.isNew()) {
-        LOGGER.log(Level.WARNING, "the node files are corrupt; continuing as nodeId=" + nodeId);
-      }
     } else {
       nodeId = content.getLong();
       String storedName = new String(readBytes(content, content.getInt()), UTF_8);
@@ -90,6 +92,13 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
     return file.getRecoveredValue() != null;
   }
 
+  /**
+   * Any thread: returns a value that rises at least once per check interval, unless a step hangs.
+   */
+  long getStepCount() {
+    return stepCount;
+  }
+
   @Override
   public byte @Nullable [] load() {
     return recoveredValue;
@@ -110,18 +119,32 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
     return Math.max(0, savedTicket);
   }
 
+  /**
+   * Saves even into files that were deleted, so that the cluster can still be inspected, extended
+   * and stopped. For the other voters, that equals losing the disk just after the vote.
+   */
   @Override
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Single writer.
   long tryStep(long nowNs) throws IOException {
+    stepCount++;
     Request request = newestRequest;
-    if (request.ticket() != savedTicket) {
+    boolean isSaving = request.ticket() != savedTicket || !file.isContentKnown();
+    if (isSaving) {
       writeRequest(request);
-      return MIRROR_SYNC_DELAY_NS;
     }
-    if (!isMirrorSynced) {
+    if (getFailure() != null || nowNs - checkTimeNs >= checkIntervalNs || checkTimeNs == 0) {
+      file.verifyPaths();
+      if (!isSaving) {
+        file.rewriteCopy();
+        isMirrorSynced = true;
+      }
+      checkTimeNs = nowNs;
+    }
+    if (!isSaving && !isMirrorSynced) {
       file.syncMirror();
       isMirrorSynced = true;
     }
-    return UNTIL_WOKEN;
+    return isSaving ? Math.min(MIRROR_SYNC_DELAY_NS, checkIntervalNs) : checkIntervalNs;
   }
 
   @Override
@@ -130,7 +153,7 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
       return;
     }
     worker.stop();
-    if (newestRequest.ticket() != savedTicket) {
+    if (newestRequest.ticket() != savedTicket || !file.isContentKnown()) {
       writeRequest(newestRequest);
     }
     file.syncMirror();

@@ -68,6 +68,7 @@ final class PartitionLog {
     final SnapshotCursor cursor;
     final long position;
     long length;
+    int chunkCount;
 
     OpenCheckpoint(SnapshotCursor cursor, long position) {
       this.cursor = cursor;

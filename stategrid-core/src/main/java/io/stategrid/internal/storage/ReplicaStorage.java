@@ -48,6 +48,9 @@ public interface ReplicaStorage {
   /** Returns whether the disk is full, failing or far behind. */
   boolean isStalled();
 
+  /** Returns whether the log is stalled or the cluster register cannot be saved. */
+  boolean isImpaired();
+
   /** Does one short step of checkpointing. */
   void doWork(long nowNs);
 

@@ -11,26 +11,31 @@ import org.jspecify.annotations.Nullable;
  * covers everything that arrived during the previous one.
  *
  * <p>A batch leaves the ring only when it has succeeded as a whole. After a failed sync the kernel
- * may have dropped the pages, so the batch is written again.
+ * may have dropped the pages, so the batch is written again. A write to a file that was deleted
+ * succeeds too, so the path is verified after each one.
  */
 final class SegmentWriter extends RetryingTask implements Closeable {
   private final Disk disk;
   private final Segments segments;
   private final LogSettings settings;
   private final Supplier<@Nullable StagingRing> ringSupplier;
+  private final long intactPosition;
   private @Nullable DiskFile segment;
   private long segmentStart;
 
+  /** The log may have gaps before {@code intactPosition}, and so its segments may be short. */
   SegmentWriter(
       Disk disk,
       Segments segments,
       LogSettings settings,
-      Supplier<@Nullable StagingRing> ringSupplier) {
+      Supplier<@Nullable StagingRing> ringSupplier,
+      long intactPosition) {
     super("writing the log");
     this.disk = disk;
     this.segments = segments;
     this.settings = settings;
     this.ringSupplier = ringSupplier;
+    this.intactPosition = intactPosition;
   }
 
   @Override
@@ -44,6 +49,11 @@ final class SegmentWriter extends RetryingTask implements Closeable {
   }
 
   void writeBatch(StagingRing ring) throws IOException {
+    ring.setWrittenPosition(copyRecords(ring));
+  }
+
+  /** Writes what the segments lack without changing the ring, and returns the end position. */
+  long copyRecords(StagingRing ring) throws IOException {
     long position = ring.getWrittenPosition();
     long tailPosition = ring.getTailPosition();
     while (position < tailPosition) {
@@ -51,13 +61,17 @@ final class SegmentWriter extends RetryingTask implements Closeable {
       ByteBuffer bytes = ring.getBytes(position, limit - position);
       int length = bytes.remaining();
       DiskFile file = selectSegment(position);
+      if (position > Math.max(intactPosition, segmentStart)) {
+        segments.verifyLength(position - 1, file.getLength());
+      }
       file.write(segments.getOffset(position), bytes);
       if (settings.syncsBeforeSaving()) {
         file.sync();
       }
+      file.verifyPath();
       position += length;
     }
-    ring.setWrittenPosition(tailPosition);
+    return tailPosition;
   }
 
   @Override

@@ -48,6 +48,36 @@ final class Segments {
         .toList();
   }
 
+  /** Returns the position after the last byte of the last segment, or 0. */
+  long getEndPosition() throws IOException {
+    List<Long> starts = listSegments();
+    return starts.isEmpty()
+        ? 0
+        : starts.getLast()
+            + Math.clamp(disk.getFileLength(getName(starts.getLast())), 0, segmentLength);
+  }
+
+  /**
+   * Throws a {@link FileLostException} unless the files for [{@code startPosition}, {@code
+   * endPosition}) exist and are long enough.
+   */
+  void verifyRange(long startPosition, long endPosition) throws IOException {
+    for (long position = startPosition;
+        position < endPosition;
+        position = getSegmentEnd(position)) {
+      long fileLength = disk.getFileLength(getName(getSegmentStart(position)));
+      verifyLength(Math.min(endPosition, getSegmentEnd(position)) - 1, fileLength);
+    }
+  }
+
+  /** Throws a {@link FileLostException} unless a segment of that length holds {@code position}. */
+  void verifyLength(long position, long fileLength) throws FileLostException {
+    if (fileLength <= getOffset(position)) {
+      throw new FileLostException(
+          "file %s was deleted or truncated".formatted(getName(getSegmentStart(position))));
+    }
+  }
+
   /** Reads from an existing segment until it ends or {@code destination} is full. */
   void read(long position, ByteBuffer destination) throws IOException {
     try (DiskFile file = openSegment(position)) {
@@ -94,7 +124,7 @@ final class Segments {
     disk.syncDirectory();
   }
 
-  private static String getName(long segmentStart) {
+  static String getName(long segmentStart) {
     return PREFIX + HexFormat.of().toHexDigits(segmentStart);
   }
 }

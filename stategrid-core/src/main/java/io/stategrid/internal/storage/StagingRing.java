@@ -1,5 +1,6 @@
 package io.stategrid.internal.storage;
 
+import io.stategrid.GridException;
 import java.nio.ByteBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * offset   0  format version i64
+ *          8  the id of the data directory i64, or 0 if it is unknown
  *        128  tail position i64: the end of the last whole record
  *        256  written position i64: a record boundary up to which the segments hold the log
  *        384  capacity bytes: log position p is at p modulo capacity
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StagingRing {
   private static final long FORMAT_VERSION = 1;
+  private static final int DIRECTORY_OFFSET = 8;
   private static final int TAIL_OFFSET = 128;
   private static final int WRITTEN_OFFSET = 256;
   private static final int DATA_OFFSET = 384;
@@ -30,7 +33,7 @@ final class StagingRing {
   private final ByteBuffer consumerView;
   private final LogRecord producerRecord;
   private final int capacity;
-  private final boolean survivesKill;
+  private volatile boolean survivesKill;
 
   private StagingRing(ByteBuffer memory, int capacity, boolean survivesKill) {
     this.buffer = new UnsafeBuffer(memory);
@@ -53,14 +56,30 @@ final class StagingRing {
     return ring;
   }
 
-  /** Returns the ring that a killed process left in {@code memory}, or null if it is invalid. */
+  /** Returns whether {@code memory} holds the ring of another directory than the given one. */
+  static boolean isOfOtherDirectory(ByteBuffer memory, long directoryId) {
+    long ownerId = readHeaderField(memory, DIRECTORY_OFFSET);
+    return ownerId != 0 && ownerId != directoryId;
+  }
+
+  /**
+   * Returns the ring that a killed process left in {@code memory}, or null if it is invalid.
+   *
+   * @throws GridException if it has an unknown format version
+   */
   static @Nullable StagingRing recover(ByteBuffer memory, int capacity, long minPosition) {
+    long version = readHeaderField(memory, 0);
+    if (version > FORMAT_VERSION && version <= Byte.MAX_VALUE) {
+      throw new GridException(
+          "its staging ring has formatVersion=%d, but this release reads only formatVersion=%d"
+              .formatted(version, FORMAT_VERSION));
+    }
     if (memory.capacity() != getMemoryLength(capacity)) {
       return null;
     }
     StagingRing ring = new StagingRing(memory, capacity, true);
     boolean isValid =
-        ring.buffer.getLong(0) == FORMAT_VERSION
+        version == FORMAT_VERSION
             && ring.getWrittenPosition() >= minPosition
             && ring.getTailPosition() >= ring.getWrittenPosition()
             && ring.getTailPosition() - ring.getWrittenPosition() <= capacity;
@@ -69,6 +88,15 @@ final class StagingRing {
 
   boolean survivesKill() {
     return survivesKill;
+  }
+
+  /** Records that a later process would not find this ring. */
+  void markDeleted() {
+    survivesKill = false;
+  }
+
+  void setDirectoryId(long directoryId) {
+    buffer.putLong(DIRECTORY_OFFSET, directoryId);
   }
 
   long getTailPosition() {
@@ -82,12 +110,6 @@ final class StagingRing {
   /** Consumer: lets the producer overwrite everything below {@code position}. */
   void setWrittenPosition(long position) {
     buffer.putLongRelease(WRITTEN_OFFSET, position);
-  }
-
-  /** Recovery: drops everything from {@code position} on. */
-  void truncate(long position) {
-    setWrittenPosition(Math.min(position, getWrittenPosition()));
-    buffer.putLongRelease(TAIL_OFFSET, position);
   }
 
   /** Producer: returns a flyweight that is valid until the producer's next call. */
@@ -110,6 +132,10 @@ final class StagingRing {
     int offset = getOffset(position);
     int length = (int) Math.min(maxLength, DATA_OFFSET + capacity - offset);
     return consumerView.limit(offset + length).position(offset);
+  }
+
+  private static long readHeaderField(ByteBuffer memory, int offset) {
+    return memory.capacity() < DATA_OFFSET ? 0 : new UnsafeBuffer(memory).getLong(offset);
   }
 
   private int getOffset(long position) {

@@ -24,6 +24,9 @@ public interface StoredReplica {
    */
   void applyEntries(DirectBuffer buffer, int offset, int length);
 
+  /** Returns the number of entries that {@link #applyEntries} would apply. */
+  int countEntries(DirectBuffer buffer, int offset, int length);
+
   /** Returns whether all chunks are loaded and the entries up to the snapshot's end are applied. */
   boolean isConsistent();
 

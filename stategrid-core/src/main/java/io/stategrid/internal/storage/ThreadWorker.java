@@ -54,6 +54,7 @@ final class ThreadWorker implements DiskWorker {
 
   private void runSteps() {
     while (!isStopped) {
+      var _ = Thread.interrupted(); // The flag would close the next file channel that is used.
       long delayNs = task.runStep(System.nanoTime());
       if (!isWoken.get()) {
         LockSupport.parkNanos(delayNs);

@@ -5,6 +5,7 @@ import io.stategrid.internal.storage.Disk;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,6 @@ public final class SimulatedDisk {
   final TreeMap<String, SimulatedFile> files = new TreeMap<>();
   final TreeMap<Long, ByteBuffer> stagingMemories = new TreeMap<>();
   long bootId;
-  boolean isFull;
   boolean isStagingFull;
   boolean isSyncFailing;
 
@@ -31,6 +31,8 @@ public final class SimulatedDisk {
   private long minLatencyNs = 50_000;
   private long maxLatencyNs = 500_000;
   private int operationsUntilKill = -1;
+  private boolean isFull;
+  private long capacity = Long.MAX_VALUE;
 
   public SimulatedDisk(Clock clock, RandomGenerator random) {
     this.clock = clock;
@@ -132,6 +134,53 @@ public final class SimulatedDisk {
     this.isFull = isFull;
   }
 
+  /** Makes the disk full whenever a write would take the files beyond {@code capacity} bytes. */
+  public void setCapacity(long capacity) {
+    this.capacity = capacity;
+  }
+
+  /** Makes reads of an existing file fail. A new file of the same name is readable. */
+  public void setUnreadable(String name, boolean isUnreadable) {
+    Objects.requireNonNull(files.get(name), name).isUnreadable = isUnreadable;
+  }
+
+  /** Makes writes to an existing file fail. */
+  public void setUnwritable(String name, boolean isUnwritable) {
+    Objects.requireNonNull(files.get(name), name).isUnwritable = isUnwritable;
+  }
+
+  /** Returns the names of the files in ascending order. */
+  public List<String> listFiles() {
+    return List.copyOf(files.keySet());
+  }
+
+  /** Deletes a file durably. A running process can still write to it. */
+  public void deleteFile(String name) {
+    files.remove(name);
+    syncedFiles.remove(name);
+  }
+
+  /** Deletes the directory under the running process. The next process finds it empty. */
+  public void deleteDirectory() {
+    listFiles().forEach(this::deleteFile);
+    syncDirectory();
+    if (session != null) {
+      session.markDirectoryDeleted();
+    }
+  }
+
+  /**
+   * Deletes the staging memory, as systemd's RemoveIPC does. A running process can still use it.
+   */
+  public void deleteStagingMemory() {
+    stagingMemories.clear();
+  }
+
+  /** Gives the next process another boot id without a restart of the machine, as a sandbox does. */
+  public void changeBootId() {
+    bootId = random.nextLong();
+  }
+
   /** While full, staging memory cannot be created. */
   public void setStagingFull(boolean isStagingFull) {
     this.isStagingFull = isStagingFull;
@@ -151,8 +200,7 @@ public final class SimulatedDisk {
       return false;
     }
     if (random.nextInt(4) == 0) {
-      files.remove(name);
-      syncedFiles.remove(name);
+      deleteFile(name);
     } else {
       SimulatedFile file = getOrCreateFile(name);
       file.setLength(random.nextInt(file.getLength()));
@@ -176,6 +224,13 @@ public final class SimulatedDisk {
   /** Returns the total length of the files. */
   public long getUsedLength() {
     return files.values().stream().mapToLong(SimulatedFile::getLength).sum();
+  }
+
+  long getUsableLength() {
+    if (isFull) {
+      return 0;
+    }
+    return capacity == Long.MAX_VALUE ? capacity : Math.max(0, capacity - getUsedLength());
   }
 
   SimulatedFile getOrCreateFile(String name) {

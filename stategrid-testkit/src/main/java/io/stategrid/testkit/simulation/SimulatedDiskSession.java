@@ -4,11 +4,14 @@ import io.stategrid.internal.storage.Disk;
 import io.stategrid.internal.storage.DiskFile;
 import io.stategrid.internal.storage.DiskTask;
 import io.stategrid.internal.storage.DiskWorker;
+import io.stategrid.internal.storage.FileLostException;
+import io.stategrid.internal.storage.StagingMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One process's access to a {@link SimulatedDisk}. Once closed, every file operation fails. */
@@ -18,6 +21,7 @@ final class SimulatedDiskSession implements Disk {
   private final SimulatedDisk disk;
   private final List<Worker> workers = new ArrayList<>();
   private boolean isOpen = true;
+  private boolean isDirectoryDeleted;
 
   SimulatedDiskSession(SimulatedDisk disk) {
     this.disk = disk;
@@ -25,6 +29,10 @@ final class SimulatedDiskSession implements Disk {
 
   boolean isOpen() {
     return isOpen;
+  }
+
+  void markDirectoryDeleted() {
+    isDirectoryDeleted = true;
   }
 
   void runDueSteps() {
@@ -40,50 +48,75 @@ final class SimulatedDiskSession implements Disk {
   }
 
   @Override
-  public List<String> listFiles() throws IOException {
+  public long getDirectoryId() {
+    return 1; // No two directories share staging memory.
+  }
+
+  @Override
+  public long getUsableLength() throws IOException {
     beginOperation();
+    return disk.getUsableLength();
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    beginDirectoryOperation();
     return List.copyOf(disk.files.keySet());
   }
 
   @Override
   public DiskFile openFile(String name) throws IOException {
-    beginOperation();
-    return new FileHandle(disk.getOrCreateFile(name));
+    beginDirectoryOperation();
+    return new FileHandle(name, disk.getOrCreateFile(name));
+  }
+
+  @Override
+  public long getFileLength(String name) throws IOException {
+    beginDirectoryOperation();
+    SimulatedFile file = disk.files.get(name);
+    return file == null ? -1 : file.getLength();
+  }
+
+  @Override
+  public void linkFile(String name, String linkName) throws IOException {
+    beginDirectoryOperation();
+    disk.files.put(linkName, Objects.requireNonNull(disk.files.get(name), name));
+  }
+
+  @Override
+  public void renameFile(String name, String newName) throws IOException {
+    linkFile(name, newName);
+    disk.files.remove(name);
   }
 
   @Override
   public void deleteFile(String name) throws IOException {
-    beginOperation();
+    beginDirectoryOperation();
     disk.files.remove(name);
   }
 
   @Override
   public void syncDirectory() throws IOException {
-    beginOperation();
+    beginDirectoryOperation();
     disk.syncDirectory();
   }
 
   @Override
-  public ByteBuffer createStagingMemory(long stagingId, int length) throws IOException {
+  public StagingMemory createStagingMemory(long stagingId, int length) throws IOException {
     beginOperation();
     if (disk.isStagingFull) {
       throw createFullError();
     }
-    ByteBuffer memory = ByteBuffer.allocate(length);
-    disk.stagingMemories.put(stagingId, memory);
-    return memory;
+    ByteBuffer buffer = ByteBuffer.allocate(length);
+    disk.stagingMemories.put(stagingId, buffer);
+    return new MemoryHandle(stagingId, buffer);
   }
 
   @Override
-  public @Nullable ByteBuffer findStagingMemory(long stagingId) throws IOException {
+  public @Nullable StagingMemory findStagingMemory(long stagingId) throws IOException {
     beginOperation();
-    return disk.stagingMemories.get(stagingId);
-  }
-
-  @Override
-  public void deleteStagingMemory(long stagingId) throws IOException {
-    beginOperation();
-    disk.stagingMemories.remove(stagingId);
+    ByteBuffer buffer = disk.stagingMemories.get(stagingId);
+    return buffer == null ? null : new MemoryHandle(stagingId, buffer);
   }
 
   @Override
@@ -113,8 +146,19 @@ final class SimulatedDiskSession implements Disk {
     }
   }
 
+  private void beginDirectoryOperation() throws IOException {
+    beginOperation();
+    if (isDirectoryDeleted) {
+      throw new FileLostException("the directory was deleted");
+    }
+  }
+
   private static IOException createFullError() {
     return new IOException("No space left on device");
+  }
+
+  private static IOException createDeviceError() {
+    return new IOException("Input/output error");
   }
 
   private final class Worker implements DiskWorker {
@@ -153,11 +197,60 @@ final class SimulatedDiskSession implements Disk {
     }
   }
 
+  private final class MemoryHandle implements StagingMemory {
+    private final long stagingId;
+    private final ByteBuffer buffer;
+
+    MemoryHandle(long stagingId, ByteBuffer buffer) {
+      this.stagingId = stagingId;
+      this.buffer = buffer;
+    }
+
+    @Override
+    public ByteBuffer getBuffer() {
+      return buffer;
+    }
+
+    @Override
+    public boolean isVolatile() {
+      return true;
+    }
+
+    @Override
+    public void verifyPath() throws IOException {
+      beginOperation();
+      if (!disk.stagingMemories.containsKey(stagingId)) {
+        throw new FileLostException("the staging memory was deleted");
+      }
+    }
+
+    @Override
+    public void delete() throws IOException {
+      beginOperation();
+      disk.stagingMemories.remove(stagingId);
+    }
+
+    @Override
+    public void close() {
+      // A handle holds no resource.
+    }
+  }
+
   private final class FileHandle implements DiskFile {
+    private final String name;
     private final SimulatedFile file;
 
-    FileHandle(SimulatedFile file) {
+    FileHandle(String name, SimulatedFile file) {
+      this.name = name;
       this.file = file;
+    }
+
+    @Override
+    public void verifyPath() throws IOException {
+      beginOperation();
+      if (!file.equals(disk.files.get(name))) {
+        throw new FileLostException("file " + name + " was deleted");
+      }
     }
 
     @Override
@@ -169,6 +262,9 @@ final class SimulatedDiskSession implements Disk {
     @Override
     public void read(long fileOffset, ByteBuffer destination) throws IOException {
       beginOperation();
+      if (file.isUnreadable) {
+        throw createDeviceError();
+      }
       file.read(Math.toIntExact(fileOffset), destination);
     }
 
@@ -177,7 +273,10 @@ final class SimulatedDiskSession implements Disk {
       beginOperation();
       int offset = Math.toIntExact(fileOffset);
       int length = source.remaining();
-      if (disk.isFull && length > 0 && offset + length > file.getLength()) {
+      if (file.isUnwritable) {
+        throw createDeviceError();
+      }
+      if (length > 0 && offset + length - file.getLength() > disk.getUsableLength()) {
         int allocatedLength = Math.max(0, file.getLength() - offset);
         file.write(offset, source, disk.random.nextInt(Math.min(length, allocatedLength + 64)));
         throw createFullError();
@@ -196,7 +295,7 @@ final class SimulatedDiskSession implements Disk {
       beginOperation();
       if (disk.isSyncFailing) {
         file.dropUnsyncedBytes();
-        throw new IOException("Input/output error");
+        throw createDeviceError();
       }
       file.sync();
     }

@@ -8,6 +8,9 @@ import java.util.random.RandomGenerator;
 final class SimulatedFile {
   private static final int SECTOR_LENGTH = 512;
 
+  boolean isUnreadable;
+  boolean isUnwritable;
+
   private byte[] cachedBytes = new byte[0];
   private byte[] syncedBytes = new byte[0];
   private int cachedLength;

@@ -166,6 +166,8 @@ class CrashRecoveryTest {
         losePower();
       } else if (fault == 2 && (hasStaging || isCleanClose)) {
         damageOneFile();
+      } else if (fault == 3 && hasStaging) {
+        disk.changeBootId();
       }
     }
 

@@ -4,16 +4,17 @@ import static io.stategrid.Durability.FSYNC;
 import static io.stategrid.Durability.PROCESS_CRASH;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridConfig;
-import io.stategrid.GridException;
-import io.stategrid.internal.config.Capacities;
+import io.stategrid.MemberProblem;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,7 +31,7 @@ class DataDirectoryTest {
     first.saveRegister((byte) 1);
     first.saveRegister((byte) 2);
     machine.disk.killProcess();
-    corruptFiles(fileName);
+    machine.corruptFiles(fileName);
 
     StorageProcess second = machine.startProcess(config);
 
@@ -43,7 +44,7 @@ class DataDirectoryTest {
     StorageProcess first = machine.startProcess(config);
     first.saveRegister((byte) 1);
     first.close();
-    corruptFiles("node-0", "node-1");
+    machine.corruptFiles("node-0", "node-1");
 
     StorageProcess second = machine.startProcess(config);
     machine.disk.losePower();
@@ -54,21 +55,84 @@ class DataDirectoryTest {
   }
 
   @Test
-  void reportsIncompleteWhenBothManifestsAreCorrupt() {
+  void setsBothCorruptNodeFilesAsideAndKeepsTheLog() {
     saveOneReplica(0);
-    corruptFiles("manifest-0", "manifest-1");
+    machine.corruptFiles("node-0", "node-1");
+    ByteBuffer expectedContent = machine.readFile("node-1");
 
+    try (StorageProcess process = machine.startProcess(config)) {
+      assertEquals(7, process.getReplica(0).getLastIndex());
+    }
+
+    assertEquals(expectedContent, machine.readFile(findSetAsideFile("node-1")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"node-0", "node-1", "manifest-0", "manifest-1"})
+  void replacesOneUnreadableCopy(String fileName) {
+    saveOneReplica(0);
+    StorageProcess first = machine.startProcess(config);
+    first.saveRegister((byte) 2);
+    first.close();
+    machine.disk.setUnreadable(fileName, true);
+
+    try (StorageProcess second = machine.startProcess(config)) {
+      assertEquals(first.directory.getNodeId(), second.directory.getNodeId());
+      assertArrayEquals(new byte[] {2}, second.directory.getClusterRegister().load());
+      assertTrue(second.storage.isComplete(0));
+      assertEquals(7, second.getReplica(0).getLastIndex());
+    }
+
+    assertThrows(UncheckedIOException.class, () -> machine.readFile(findSetAsideFile(fileName)));
+    String baseName = fileName.substring(0, fileName.length() - 1);
+    assertEquals(machine.readFile(baseName + "0"), machine.readFile(baseName + "1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"node", "manifest"})
+  void refusesStartWhileBothCopiesAreUnreadable(String name) {
+    saveOneReplica(0);
+    Map<String, ByteBuffer> expectedFiles = machine.readFiles();
+    machine.disk.setUnreadable(name + "-0", true);
+    machine.disk.setUnreadable(name + "-1", true);
+
+    machine.assertRefused(config, name + "-1=java.io.IOException: Input/output error");
+
+    machine.disk.setUnreadable(name + "-0", false);
+    machine.disk.setUnreadable(name + "-1", false);
+    assertEquals(expectedFiles, machine.readFiles());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"node-0", "node-1"})
+  void reportsUnwritableNodeFileWithoutAnySave(String fileName) {
     StorageProcess process = machine.startProcess(config);
+    machine.disk.setUnwritable(fileName, true);
 
-    assertTrue(process.replicas.isEmpty());
-    assertFalse(process.storage.isComplete(0));
+    String message = process.waitForProblem(MemberProblem.Kind.DISK_FAILING).message();
+
+    assertTrue(message.contains("saving the cluster register fails"), message);
+    assertTrue(process.storage.isImpaired());
+    machine.disk.setUnwritable(fileName, false);
+    process.waitUntil("not impaired", () -> !process.storage.isImpaired());
+    assertEquals(List.of(), process.getProblems());
+  }
+
+  @Test
+  void reportsRegisterWhoseWritesDoNotReturn() {
+    StorageProcess process = machine.startProcess(config);
+    machine.disk.setLatency(60_000_000_000L, 60_000_000_000L);
+
+    process.waitForProblem(MemberProblem.Kind.DISK_FAILING);
+
+    assertTrue(process.storage.isImpaired());
   }
 
   @Test
   void refusesAnotherClusterNameAndChangesNothing() {
     saveOneReplica(0);
 
-    assertRefused(
+    machine.assertRefusedUnchanged(
         config.toBuilder().setClusterName("pricing").build(),
         "clusterName=risk, but this member has clusterName=pricing");
     assertEquals(7, machine.startProcess(config).getReplica(0).getLastIndex());
@@ -77,8 +141,9 @@ class DataDirectoryTest {
   @Test
   void refusesSmallerPartitionCount() {
     saveOneReplica(4);
+    machine.disk.deleteFile("node-1");
 
-    assertRefused(
+    machine.assertRefusedUnchanged(
         config.toBuilder().setPartitionCount(2).build(),
         "partitionId=4, but this member has partitionCount=2");
   }
@@ -89,19 +154,19 @@ class DataDirectoryTest {
     machine.startProcess(config).close();
     setFormatVersion(3, fileName);
 
-    assertRefused(config, fileName + " has formatVersion=3");
+    machine.assertRefusedUnchanged(config, fileName + " has formatVersion=3");
   }
 
   @Test
-  void raisesFormatVersionOfBothNodeFilesDurablyBeforeLogIsOpened() {
+  void raisesFormatVersionOfBothNodeFilesDurablyBeforeAnyAppend() {
     saveOneReplica(0);
     setFormatVersion(1, "node-0", "node-1", "manifest-0", "manifest-1");
 
-    DataDirectory.open(config, machine.disk.open(), machine.random, Capacities.SMALL);
+    machine.startProcess(config);
     machine.disk.losePower();
 
-    assertEquals(2, readFile("node-0").getInt(4));
-    assertEquals(2, readFile("node-1").getInt(4));
+    assertEquals(2, machine.readFile("node-0").getInt(4));
+    assertEquals(2, machine.readFile("node-1").getInt(4));
     assertEquals(7, machine.startProcess(config).getReplica(0).getLastIndex());
   }
 
@@ -112,7 +177,7 @@ class DataDirectoryTest {
     machine.editFile("node-0", file -> file.truncate(0));
     machine.disk.setFull(true);
 
-    assertRefused(config, "No space left");
+    machine.assertRefused(config, "No space left");
   }
 
   @Test
@@ -168,15 +233,16 @@ class DataDirectoryTest {
     }
   }
 
-  private ByteBuffer readFile(String fileName) {
-    ByteBuffer content = MirroredFile.allocateBuffer(4096);
-    machine.editFile(fileName, file -> file.read(0, content));
-    return content.flip();
+  private String findSetAsideFile(String fileName) {
+    return machine.disk.listFiles().stream()
+        .filter(name -> name.startsWith(fileName + ".damaged-"))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void setFormatVersion(int formatVersion, String... fileNames) {
     for (String fileName : fileNames) {
-      ByteBuffer content = readFile(fileName).putInt(4, formatVersion);
+      ByteBuffer content = machine.readFile(fileName).putInt(4, formatVersion);
       CRC32C checksum = new CRC32C();
       checksum.update(content.slice(4, 16 + content.getInt(16)));
       content.putInt(0, (int) checksum.getValue());
@@ -187,20 +253,5 @@ class DataDirectoryTest {
             file.sync();
           });
     }
-  }
-
-  private void corruptFiles(String... fileNames) {
-    for (String fileName : fileNames) {
-      machine.editFile(fileName, file -> file.write(9, ByteBuffer.wrap(new byte[] {77})));
-    }
-  }
-
-  private void assertRefused(GridConfig refusedConfig, String expectedText) {
-    String message =
-        String.valueOf(
-            assertThrows(GridException.class, () -> machine.startProcess(refusedConfig))
-                .getMessage());
-    assertTrue(message.contains("dataDirectory=") && message.contains(expectedText), message);
-    assertFalse(machine.disk.isOpen());
   }
 }

@@ -29,11 +29,12 @@ class LogFuzzTest {
 
       StorageProcess process = machine.startProcess(PROCESS_CRASH);
 
-      if (process.storage.isComplete(0)) {
-        assertEquals(ENTRY_COUNT, process.getReplica(0).getLastIndex(), "seed=" + seed);
-        assertEquals(ENTRY_COUNT, process.getReplica(1).getLastIndex(), "seed=" + seed);
-      } else {
-        incompleteCount++;
+      for (int partitionId = 0; partitionId < 2; partitionId++) {
+        if (process.storage.isComplete(partitionId)) {
+          assertEquals(ENTRY_COUNT, process.getReplica(partitionId).getLastIndex(), "seed=" + seed);
+        } else {
+          incompleteCount++;
+        }
       }
     }
     assertTrue(incompleteCount > 1000, "incompleteCount=" + incompleteCount);

@@ -97,6 +97,11 @@ final class ModelReplica implements StoredReplica {
   }
 
   @Override
+  public int countEntries(DirectBuffer buffer, int offset, int length) {
+    return 1;
+  }
+
+  @Override
   public boolean isConsistent() {
     return loadedRowCount == rows.length && lastIndex >= snapshotEndIndex;
   }

@@ -1,6 +1,7 @@
 package io.stategrid.internal.storage;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -10,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Durability;
 import io.stategrid.GridException;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.BufferedReader;
@@ -18,8 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -121,15 +122,60 @@ class NativeDiskTest {
     }
   }
 
+  @Test
+  void staysLockedAfterLockFileIsDeleted() throws IOException {
+    try (StorageProcess process = startProcess(root, Durability.FSYNC)) {
+      Files.delete(root.resolve("data/lock"));
+
+      assertDirectoryLocked();
+
+      assertFalse(Files.exists(root.resolve("data/lock")), "the refused start created a file");
+      process.attachReplica(new ModelReplica(0, 2, 10, 0));
+      process.waitUntilSaved();
+    }
+  }
+
+  @Test
+  void unmapsStagingRingAtClose() throws IOException {
+    StorageProcess process = startProcess(root, Durability.PROCESS_CRASH);
+    process.attachReplica(new ModelReplica(0, 2, 10, 0));
+    process.waitUntilSaved();
+    assertTrue(Files.readString(Path.of("/proc/self/maps")).contains(root.toString()));
+
+    process.close();
+
+    assertFalse(Files.readString(Path.of("/proc/self/maps")).contains(root.toString()));
+    assertEquals(List.of(), process.getProblems(), "a late call does not touch the ring");
+  }
+
+  @Test
+  void reportsUncheckedErrorOfWorkerAsFatal() {
+    FailureLatch failureLatch = new FailureLatch();
+    OutOfMemoryError error = new OutOfMemoryError("planned");
+    CountDownLatch stepStarted = new CountDownLatch(1);
+    try (Disk disk = openDisk(root, failureLatch)) {
+      disk.startWorker(
+          "failing",
+          new RetryingTask("failing") {
+            @Override
+            long tryStep(long nowNs) {
+              stepStarted.countDown();
+              throw error;
+            }
+          });
+      assertDoesNotThrow(() -> stepStarted.await());
+    }
+
+    assertEquals(error, failureLatch.getFailure());
+  }
+
   private static StorageProcess startProcess(Path root, Durability durability) {
-    return new StorageProcess(
-        StorageProcess.createConfig(durability),
-        NativeDisk.open(root.resolve("data"), root.resolve("memory"), new FailureLatch()),
-        new SplittableRandom(),
-        () -> {
-          LockSupport.parkNanos(100_000);
-          return System.nanoTime();
-        });
+    return StorageProcess.startNative(
+        openDisk(root, new FailureLatch()), durability, Capacities.STANDARD);
+  }
+
+  private static Disk openDisk(Path root, FailureLatch failureLatch) {
+    return NativeDisk.open(root.resolve("data"), root.resolve("memory"), failureLatch);
   }
 
   /** Returns the highest index that the child reported as saved before it died. */

@@ -7,11 +7,16 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Durability;
+import io.stategrid.MemberProblem;
+import io.stategrid.MemberProblem.Kind;
+import io.stategrid.MemberProblem.Severity;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.testkit.simulation.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class ReplicaStorageTest {
@@ -142,6 +147,7 @@ class ReplicaStorageTest {
     assertTrue(process.storage.isStalled());
     assertTrue(process.storage.getSavedIndex(0) < 300);
     assertEquals(1, process.getCounter("storage_dropped_appends"));
+    assertEquals(Severity.UPDATES_FAIL, process.waitForProblem(Kind.DISK_FULL).severity());
 
     disk.setFull(false);
     process.waitUntilSaved();
@@ -213,6 +219,75 @@ class ReplicaStorageTest {
     process.storage.discard(0);
 
     process.waitUntil("segments are deleted", () -> disk.getUsedLength() < usedLength - 16_000);
+  }
+
+  /** The documented space: 8 times the replicas plus 16 segments. */
+  @ParameterizedTest
+  @CsvSource({"FSYNC, 100", "FSYNC, 20000", "PROCESS_CRASH, 100", "PROCESS_CRASH, 20000"})
+  void neverFillsDiskOfTheDocumentedSize(Durability durability, int rowCount) {
+    Capacities.DiskLog small = Capacities.SMALL.diskLog();
+    // As in production, compaction starts at 32 segments if the disk allows it.
+    Capacities.DiskLog diskLog =
+        new Capacities.DiskLog(
+            small.segmentLength(),
+            small.ringCapacity(),
+            32L * small.segmentLength(),
+            small.maxObsoleteLength(),
+            small.writeIntervalNs(),
+            small.syncIntervalNs());
+    machine.capacities =
+        new Capacities(Capacities.SMALL.memory(), Capacities.SMALL.requests(), diskLog, 1);
+    disk.setCapacity(8L * rowCount * Long.BYTES + 16L * small.segmentLength());
+    StorageProcess process = machine.startProcess(durability);
+    process.attachReplica(new ModelReplica(0, 2, rowCount, 0));
+
+    for (int count = 0; count < 20_000; count++) {
+      process.appendEntries(0, 1, 200);
+      assertFalse(process.storage.isStalled(), "count=" + count);
+    }
+  }
+
+  @Test
+  void warnsOfDiskBelowTheDocumentedSize() {
+    disk.setCapacity(100_000);
+
+    MemberProblem problem = startWithReplica(FSYNC).waitForProblem(Kind.DISK_FULL);
+
+    assertEquals(Severity.WARNING, problem.severity());
+  }
+
+  @Test
+  void recoversFromStagingRingUnderAnotherBootId() {
+    startWithReplica(PROCESS_CRASH).appendEntries(0, 3, 150);
+    disk.killProcess();
+    disk.changeBootId();
+
+    StorageProcess process = machine.startProcess(PROCESS_CRASH);
+
+    assertTrue(process.storage.isComplete(0));
+    assertEquals(3, process.getReplica(0).getLastIndex());
+  }
+
+  @Test
+  void killAtAnyTimeAfterRingIsDeletedLosesNothingSilently() {
+    boolean isComplete = false;
+    for (int cycleCount = 0; cycleCount < 300; cycleCount++) {
+      SimulatedMachine host = new SimulatedMachine(cycleCount);
+      StorageProcess process = host.startProcess(PROCESS_CRASH);
+      process.attachReplica(new ModelReplica(0, 1, 100, 0));
+      process.waitUntilSaved();
+      host.disk.deleteStagingMemory();
+      process.appendEntries(0, cycleCount, 20);
+      long savedIndex = process.storage.getSavedIndex(0);
+      host.disk.killProcess();
+
+      StorageProcess restarted = host.startProcess(PROCESS_CRASH);
+
+      isComplete = restarted.storage.isComplete(0);
+      assertTrue(!isComplete || restarted.getReplica(0).getLastIndex() >= savedIndex);
+      assertTrue(savedIndex > cycleCount - 20, "updates continue");
+    }
+    assertTrue(isComplete, "the member has stopped relying on the ring");
   }
 
   private StorageProcess startWithFailedSync(Durability durability) {

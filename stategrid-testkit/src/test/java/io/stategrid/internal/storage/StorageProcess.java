@@ -5,11 +5,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Durability;
 import io.stategrid.GridConfig;
+import io.stategrid.MemberProblem;
 import io.stategrid.internal.config.Capacities;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -19,6 +24,7 @@ final class StorageProcess implements AutoCloseable {
   static final int PARTITION_COUNT = 5;
   private static final int MAX_WAIT_CYCLES = 200_000;
 
+  final Disk disk;
   final DataDirectory directory;
   final ReplicaStorage storage;
   final Map<Integer, ModelReplica> replicas = new TreeMap<>();
@@ -29,18 +35,32 @@ final class StorageProcess implements AutoCloseable {
    *
    * @param cycleStarter lets time pass before a duty cycle, and returns the new time
    */
-  StorageProcess(GridConfig config, Disk disk, RandomGenerator random, LongSupplier cycleStarter) {
+  StorageProcess(
+      GridConfig config,
+      Disk disk,
+      Capacities capacities,
+      RandomGenerator random,
+      LongSupplier cycleStarter) {
     this.cycleStarter = cycleStarter;
-    directory =
-        DataDirectory.open(
-            config,
-            disk,
-            random,
-            disk instanceof NativeDisk ? Capacities.STANDARD : Capacities.SMALL);
+    this.disk = disk;
+    directory = DataDirectory.open(config, disk, random, capacities);
     storage =
         directory.openReplicaStorage(
             ModelReplica::new, replica -> replicas.put(replica.getPartitionId(), replica));
     replicas.values().forEach(ModelReplica::assertCorrectRows);
+  }
+
+  /** Starts on real files, in real time. */
+  static StorageProcess startNative(Disk disk, Durability durability, Capacities capacities) {
+    return new StorageProcess(
+        createConfig(durability),
+        disk,
+        capacities,
+        new SplittableRandom(),
+        () -> {
+          LockSupport.parkNanos(100_000);
+          return System.nanoTime();
+        });
   }
 
   static GridConfig createConfig(Durability durability) {
@@ -96,6 +116,24 @@ final class StorageProcess implements AutoCloseable {
     DurableRegister register = directory.getClusterRegister();
     long ticket = register.save(value);
     waitUntil("the register is saved", () -> register.getSavedTicket() == ticket);
+  }
+
+  List<MemberProblem> getProblems() {
+    List<MemberProblem> problems = new ArrayList<>();
+    directory.collectProblems(problems::add);
+    return problems;
+  }
+
+  /** Waits until a problem of {@code kind} is reported, and returns it. */
+  MemberProblem waitForProblem(MemberProblem.Kind kind) {
+    List<MemberProblem> problems = new ArrayList<>();
+    waitUntil(
+        "a problem of kind=" + kind,
+        () -> {
+          getProblems().stream().filter(problem -> problem.kind() == kind).forEach(problems::add);
+          return !problems.isEmpty();
+        });
+    return problems.getFirst();
   }
 
   long getCounter(String name) {

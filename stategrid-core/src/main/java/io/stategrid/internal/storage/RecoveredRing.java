@@ -1,0 +1,46 @@
+package io.stategrid.internal.storage;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The staging memory that a manifest names, as a start finds it.
+ *
+ * @param ring the end of the log, or null if the memory does not hold it
+ * @param isOwned false if the directory is a copy, whose original may still need the memory
+ * @param isObsolete whether the memory is known to hold nothing of use
+ */
+record RecoveredRing(
+    StagingMemory memory, @Nullable StagingRing ring, boolean isOwned, boolean isObsolete) {
+  /** Returns null if the memory is missing or another member uses it. Changes nothing. */
+  static @Nullable RecoveredRing find(Disk disk, Manifest manifest, int capacity)
+      throws IOException {
+    StagingMemory memory = disk.findStagingMemory(manifest.stagingId());
+    if (memory == null) {
+      return null;
+    }
+    // A container may get a new boot id at each start, on a machine that has not restarted.
+    boolean isCurrent =
+        manifest.isStaged() && (manifest.bootId() == disk.getBootId() || memory.isVolatile());
+    return new RecoveredRing(
+        memory,
+        isCurrent
+            ? StagingRing.recover(memory.getBuffer(), capacity, manifest.syncedPosition())
+            : null,
+        !StagingRing.isOfOtherDirectory(memory.getBuffer(), disk.getDirectoryId()),
+        !isCurrent);
+  }
+
+  /** Returns whether the log goes on in this ring. Otherwise it must be released. */
+  boolean isReusable() {
+    return ring != null && isOwned;
+  }
+
+  void release() throws IOException {
+    if (isOwned && isObsolete) {
+      memory.delete();
+    } else {
+      memory.close();
+    }
+  }
+}

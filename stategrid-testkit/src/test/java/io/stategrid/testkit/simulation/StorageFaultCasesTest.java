@@ -1,0 +1,172 @@
+package io.stategrid.testkit.simulation;
+
+import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.Durability;
+import io.stategrid.MemberProblem;
+import io.stategrid.Outcome;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Clusters whose disks fail, or lose files, while the members run. */
+class StorageFaultCasesTest {
+  /** What can happen to the files of one host. */
+  enum Damage {
+    DELETED_DIRECTORY,
+    DELETED_NODE_FILES,
+    DELETED_MANIFESTS,
+    DELETED_SEGMENTS;
+
+    void applyTo(SimulatedDisk disk) {
+      switch (this) {
+        case DELETED_DIRECTORY -> disk.deleteDirectory();
+        case DELETED_NODE_FILES -> deleteFiles(disk, "node-");
+        case DELETED_MANIFESTS -> deleteFiles(disk, "manifest-");
+        case DELETED_SEGMENTS -> deleteFiles(disk, "log-");
+      }
+    }
+
+    private static void deleteFiles(SimulatedDisk disk, String prefix) {
+      disk.listFiles().stream().filter(name -> name.startsWith(prefix)).forEach(disk::deleteFile);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void clusterWithoutDirectoriesAcknowledgesNothingAndHandsItsRowsToNewMembers(
+      Durability durability) {
+    try (CounterCluster grid =
+        new CounterCluster(1, 3, config -> config.setDurability(durability))) {
+      List<SimulatedProcess> originals = List.copyOf(grid.cluster.getProcesses());
+      grid.assertIncrementReturns(originals.getFirst(), 1);
+      originals.forEach(process -> process.getDisk().deleteDirectory());
+      grid.cluster.runFor(Duration.ofMillis(50));
+
+      var refused = grid.submit(originals.getFirst(), CounterCluster.Ending.RETURN);
+
+      assertNotEquals(Outcome.APPLIED, grid.cluster.awaitResult(refused).outcome());
+      originals.forEach(process -> assertProblem(process, MemberProblem.Kind.DATA_DIRECTORY_LOST));
+      grid.cluster.getHosts().stream()
+          .map(SimulatedHost::addProcess)
+          .toList()
+          .forEach(SimulatedProcess::start);
+      grid.cluster.runUntil(
+          () -> originals.stream().noneMatch(StorageFaultCasesTest::hasRole), TIMEOUT);
+      grid.cluster.getProcesses().forEach(SimulatedProcess::kill);
+      grid.cluster.startAll();
+      grid.assertEveryCopyHolds(1);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void primaryThatLosesFilesIsReplacedAndCatchesUpAfterRestart(Damage damage) {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      SimulatedProcess damaged = grid.getPrimary();
+      SimulatedProcess caller = grid.getReplicas().getLast();
+      grid.assertIncrementReturns(caller, 1);
+
+      damage.applyTo(damaged.getDisk());
+
+      grid.cluster.runUntil(() -> !grid.getPrimary().equals(damaged), TIMEOUT);
+      assertProblem(damaged, MemberProblem.Kind.DATA_DIRECTORY_LOST);
+      grid.assertIncrementReturns(caller, 2);
+      damaged.kill();
+      grid.cluster.startAll();
+      grid.assertEveryCopyHolds(2);
+    }
+  }
+
+  /** The default durability: the power fails everywhere, and one of the disks is damaged. */
+  @ParameterizedTest
+  @EnumSource
+  void noAcknowledgedUpdateIsLostWithAnyOneDamagedDisk(Damage damage) {
+    for (int replicaIndex = 0; replicaIndex < 3; replicaIndex++) {
+      try (CounterCluster grid = new CounterCluster(3)) {
+        List<SimulatedProcess> replicas = grid.getReplicas();
+        grid.assertAppliedInOrder(grid.submitIncrements(grid.getPrimary(), 50), 1);
+        grid.cluster.getHosts().forEach(SimulatedHost::losePower);
+        damage.applyTo(replicas.get(replicaIndex).getDisk());
+        replicas.forEach(SimulatedProcess::start);
+        grid.cluster.runFor(Duration.ofSeconds(3));
+
+        // The survivors cannot prove that neither of them was restored from a backup.
+        SimulatedProcess survivor = replicas.get((replicaIndex + 1) % 3);
+        for (int count = 0; count < 5 && !survivor.isReady(); count++) {
+          survivor.getNode().getClusterAgent().requestAcceptLoss();
+          grid.cluster.runFor(Duration.ofSeconds(4));
+        }
+
+        grid.cluster.awaitHealth();
+        grid.assertEveryCopyHolds(50);
+      }
+    }
+  }
+
+  @Test
+  void voterThatCannotWriteItsNodeFileLosesItsVoteBeforeAnotherCrashes() {
+    try (CounterCluster grid = new CounterCluster(7)) {
+      grid.assertIncrementReturns(grid.getPrimary(), 1);
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      List<SimulatedProcess> voters =
+          grid.cluster.getProcesses().stream().filter(StorageFaultCasesTest::isVoter).toList();
+      SimulatedProcess unwritable = voters.getFirst();
+
+      unwritable.getDisk().setUnwritable("node-0", true);
+
+      grid.cluster.runUntil(() -> !hasRole(unwritable), TIMEOUT);
+      assertProblem(unwritable, MemberProblem.Kind.DISK_FAILING);
+      grid.cluster.runFor(Duration.ofSeconds(8));
+      assertFalse(hasRole(unwritable), "it gets no role back");
+      voters
+          .subList(1, 1 + voters.size() / 2)
+          .forEach(voter -> {
+            voter.kill();
+            grid.cluster.runFor(Duration.ofSeconds(1));
+          });
+      grid.assertIncrementReturns(unwritable, 2);
+    }
+  }
+
+  @Test
+  void killOfEveryProcessLosesNothingAfterRingsWereDeleted() {
+    try (CounterCluster grid =
+        new CounterCluster(1, 3, config -> config.setDurability(Durability.PROCESS_CRASH))) {
+      grid.cluster.getProcesses().forEach(process -> process.getDisk().deleteStagingMemory());
+      grid.cluster.runFor(Duration.ofMillis(200));
+      grid.assertAppliedInOrder(grid.submitIncrements(grid.getPrimary(), 50), 1);
+
+      grid.cluster.getProcesses().forEach(SimulatedProcess::kill);
+      grid.cluster.startAll();
+
+      grid.assertEveryCopyHolds(50);
+    }
+  }
+
+  private static void assertProblem(SimulatedProcess process, MemberProblem.Kind kind) {
+    List<MemberProblem> problems = process.getNode().getStatistics().problems();
+    assertTrue(problems.stream().anyMatch(problem -> problem.kind() == kind), problems::toString);
+  }
+
+  private static boolean isVoter(SimulatedProcess process) {
+    long memberId = process.getNode().getMemberId();
+    return process.getClusterStatus().members().stream()
+        .anyMatch(member -> member.memberId() == memberId && member.isVoter());
+  }
+
+  private static boolean hasRole(SimulatedProcess process) {
+    long memberId = process.getNode().getMemberId();
+    return isVoter(process)
+        || process.getClusterStatus().partitions().stream()
+            .anyMatch(partition ->
+                !partition.isActive()
+                    || partition.primaryMemberId() == memberId
+                    || partition.backupMemberIds().contains(memberId));
+  }
+}

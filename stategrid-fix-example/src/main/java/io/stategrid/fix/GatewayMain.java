@@ -3,6 +3,7 @@ package io.stategrid.fix;
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
+import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.RiskModel;
 import java.io.IOException;
@@ -46,7 +47,7 @@ public final class GatewayMain {
         MODEL
             .registerWith(GridConfig.builder())
             .setOwnPartitions(false)
-            .setCopiedTables(List.of(OpenOrder.TABLE.getName()));
+            .setCopiedTables(List.of(OpenOrder.TABLE.getName(), BookLimit.TABLE.getName()));
     properties
         .stringPropertyNames()
         .forEach(name -> builder.set(name, properties.getProperty(name)));

@@ -3,7 +3,7 @@ package io.stategrid.fix;
 /**
  * A limit order for the day.
  *
- * @param clientOrderId the ClOrdID, never reused in one FIX session
+ * @param clientOrderId the ClOrdID, not used again within 7 days
  * @param book the routing key, sent as Account
  * @param instrument the position's row key, sent as SecurityID
  * @param quantity positive to buy, negative to sell

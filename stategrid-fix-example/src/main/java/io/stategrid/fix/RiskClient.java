@@ -3,124 +3,193 @@ package io.stategrid.fix;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.Outcome;
-import io.stategrid.Processor;
+import io.stategrid.ReadResult;
+import io.stategrid.ReadStatus;
+import io.stategrid.TerminationCause;
 import io.stategrid.UpdateResult;
+import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.HaltArguments;
-import io.stategrid.risk.IdArguments;
 import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.OrderArguments;
+import io.stategrid.risk.OrderState;
+import io.stategrid.risk.ReportArguments;
+import io.stategrid.risk.ReportResult;
+import io.stategrid.risk.ReportType;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskResult;
 import io.stategrid.risk.RiskStatus;
-import io.stategrid.risk.TradeArguments;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import quickfix.SessionID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The grid updates of one FIX session. Each returns only after the grid's acknowledgement. */
+/**
+ * The grid calls of one FIX session. Each makes one attempt, and throws a {@link GridException}
+ * without the grid's answer. All but {@link #reserveOrder} may be passed to {@link #retryCall}.
+ */
 final class RiskClient {
   private static final System.Logger LOGGER = System.getLogger(RiskClient.class.getName());
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
   private final Grid grid;
   private final RiskModel model;
+  private final String sessionName;
+  private final CompletableFuture<TerminationCause> termination;
+  private volatile boolean isStopped;
 
-  /** Several sessions may trade one book, and FIX ids are unique only within a session. */
-  private final String idPrefix;
-
-  RiskClient(Grid grid, RiskModel model, SessionID sessionId) {
+  RiskClient(Grid grid, RiskModel model, String sessionName) {
     this.grid = grid;
     this.model = model;
-    idPrefix = sessionId + "/";
+    this.sessionName = sessionName;
+    termination = grid.getTermination();
   }
 
-  /** Returns the id under which the grid stores a FIX id of this session. */
-  String getQualifiedId(String id) {
-    return idPrefix + id;
+  String getSessionName() {
+    return sessionName;
   }
 
-  /** Makes one attempt, because an order that waits for a grid outage would have an old price. */
-  RiskStatus reserveOrder(Order order) {
-    String orderId = getQualifiedId(order.clientOrderId());
-    UpdateResult<RiskResult> result =
-        grid.update(
-            RiskModel.RESERVE_ORDER,
-            order.book(),
-            new OrderArguments(order.instrument(), order.quantity(), order.price(), orderId));
-    if (!isAcknowledged(result)) {
-      throw new GridException(
-          "the reservation of orderId=" + orderId + " has outcome=" + result.outcome());
-    }
-    return getStatus(result);
-  }
-
-  void closeOrder(long book, String clientOrderId) {
-    updateUntilAcknowledged(
-        RiskModel.CLOSE_ORDER, book, new IdArguments(getQualifiedId(clientOrderId)));
-  }
-
-  void bookTrade(long book, TradeArguments trade) {
-    updateUntilAcknowledged(model.getTradeProcessor(), book, trade);
-  }
-
-  void bustTrade(long book, TradeArguments trade) {
-    if (updateUntilAcknowledged(model.getBustProcessor(), book, trade)
-        == RiskStatus.UNKNOWN_TRADE) {
-      throw new IllegalArgumentException(
-          "executionId=" + trade.executionId() + " is unknown, and its quantity is not reported");
+  /** Repeats an idempotent call until the grid answers, or the gateway or the grid has stopped. */
+  <T extends @Nullable Object> T retryCall(Supplier<T> call) {
+    while (true) {
+      try {
+        return call.get();
+      } catch (GridException exception) {
+        if (isStopped || termination.isDone() || Thread.currentThread().isInterrupted()) {
+          throw exception;
+        }
+        LOGGER.log(Level.WARNING, "retrying: " + exception.getMessage());
+        LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+      }
     }
   }
 
-  void haltBook(long book) {
-    updateUntilAcknowledged(RiskModel.SET_HALTED, book, new HaltArguments(true));
+  void retryAction(Runnable action) {
+    retryCall(() -> {
+      action.run();
+      return true;
+    });
   }
 
-  /** Returns this session's reserved orders, each with its unfilled quantity. */
-  List<Order> findOpenOrders() {
-    List<Order> orders = new ArrayList<>();
+  void stopRetries() {
+    isStopped = true;
+  }
+
+  UpdateResult<RiskResult> reserveOrder(Order order) {
+    String orderId = OrderKey.ofClientId(order.clientOrderId()).formatRowKey(sessionName);
+    return grid.update(
+        RiskModel.RESERVE_ORDER,
+        order.book(),
+        new OrderArguments(order.instrument(), order.quantity(), order.price(), orderId));
+  }
+
+  ReportResult applyReport(long book, ReportArguments report) {
+    return getValue(grid.update(model.getReportProcessor(), book, report));
+  }
+
+  /** Releases an order's reservation, unless the venue has accepted the order. */
+  ReportResult rejectOrder(TrackedOrder order) {
+    long unreported = ReportArguments.UNREPORTED;
+    return applyReport(
+        order.book,
+        new ReportArguments(
+            ReportType.REJECTION,
+            order.instrument,
+            order.isBuy,
+            false,
+            unreported,
+            0,
+            0,
+            0,
+            unreported,
+            unreported,
+            unreported,
+            order.key.formatRowKey(sessionName),
+            "",
+            "",
+            "",
+            ""));
+  }
+
+  /** Submits every halt before it waits, so that an unavailable book delays no other. */
+  void haltBooks(Collection<Long> books) {
+    books.stream()
+        .map(book -> grid.updateAsync(RiskModel.SET_HALTED, book, new HaltArguments(true)))
+        .toList()
+        .forEach(future -> getValue(future.join()));
+  }
+
+  /** Returns {@code APPLIED} if the book accepts orders, and otherwise why it does not. */
+  RiskStatus checkBook(long book) {
+    BookLimit limit = findValue(grid.get(BookLimit.TABLE, book, BookLimit.KEY));
+    if (limit == null) {
+      return RiskStatus.UNKNOWN_BOOK;
+    }
+    if (limit.halted()) {
+      return RiskStatus.HALTED;
+    }
+    return limit.unreconciledOrderCount() == 0 ? RiskStatus.APPLIED : RiskStatus.UNRECONCILED;
+  }
+
+  boolean isReserved(TrackedOrder order) {
+    String orderId = order.key.formatRowKey(sessionName);
+    return findValue(grid.get(OpenOrder.TABLE, order.book, orderId)) != null;
+  }
+
+  /** Returns a closed order that the book still remembers, or null. */
+  @Nullable TrackedOrder findClosedOrder(OrderKey key, long book) {
+    OrderState state =
+        findValue(grid.get(OrderState.CLOSED_TABLE, book, key.formatRowKey(sessionName)));
+    return state == null || state.side() == 0
+        ? null
+        : new TrackedOrder(
+            key, book, state.instrument(), state.side() > 0, TrackedOrder.Stage.SENT);
+  }
+
+  /** Returns this session's reserved orders. */
+  List<TrackedOrder> findOpenOrders() {
+    List<TrackedOrder> orders = new ArrayList<>();
     grid.scanTable(
         OpenOrder.TABLE,
         (book, row) -> {
-          String orderId = row.getStringKey();
-          if (orderId.startsWith(idPrefix)) {
+          OrderKey key = OrderKey.parseRowKey(sessionName, row.getStringKey());
+          if (key != null) {
             OpenOrder open = row.get();
-            String clientOrderId = orderId.substring(idPrefix.length());
+            // A quantity of 0 has no sign.
+            OrderState state =
+                open.quantity() != 0
+                    ? null
+                    : findValue(grid.get(OrderState.OPEN_TABLE, book, row.getStringKey()));
+            boolean isBuy = state == null ? open.quantity() > 0 : state.side() > 0;
             orders.add(
-                new Order(clientOrderId, book, open.instrument(), open.quantity(), open.price()));
+                new TrackedOrder(key, book, open.instrument(), isBuy, TrackedOrder.Stage.SENT));
           }
         });
     return orders;
   }
 
-  /** The processor must be idempotent, because an unknown outcome is submitted again. */
-  private <A> RiskStatus updateUntilAcknowledged(
-      Processor<A, RiskResult> processor, long book, A arguments) {
-    while (!grid.getTermination().isDone()) {
-      UpdateResult<RiskResult> result = grid.update(processor, book, arguments);
-      if (isAcknowledged(result)) {
-        return getStatus(result);
-      }
-      LOGGER.log(Level.WARNING, "retrying " + arguments + " after outcome=" + result.outcome());
-      if (Thread.currentThread().isInterrupted()) {
-        break;
-      }
-      LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+  /** Throws an {@link IllegalArgumentException} if the processor threw. */
+  static <R> R getValue(UpdateResult<R> result) {
+    R value = result.value();
+    if (value != null && isAcknowledged(result)) {
+      return value;
     }
-    throw new GridException("stopped before the acknowledgement of " + arguments);
+    String message = "the update has outcome=" + result.outcome() + ", error=" + result.error();
+    throw isAcknowledged(result)
+        ? new IllegalArgumentException(message)
+        : new GridException(message);
   }
 
-  private static boolean isAcknowledged(UpdateResult<RiskResult> result) {
+  /** Returns null for an absent row. */
+  static <T> @Nullable T findValue(ReadResult<T> result) {
+    return result.status() == ReadStatus.ABSENT ? null : result.getValueOrThrow();
+  }
+
+  private static boolean isAcknowledged(UpdateResult<?> result) {
     return result.outcome() == Outcome.APPLIED || result.outcome() == Outcome.REJECTED;
-  }
-
-  private static RiskStatus getStatus(UpdateResult<RiskResult> result) {
-    RiskResult value = result.value();
-    if (value == null) {
-      throw new IllegalArgumentException("the grid rejected the update: error=" + result.error());
-    }
-    return value.status();
   }
 }

@@ -1,11 +1,11 @@
 package io.stategrid.fix;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridConfig;
-import io.stategrid.ReadStatus;
-import io.stategrid.risk.Position;
 import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,14 +13,17 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quickfix.Message;
+import quickfix.field.ExecID;
 import quickfix.field.ExecType;
-import quickfix.field.MsgType;
-import quickfix.field.OrdStatus;
+import quickfix.field.MsgSeqNum;
 
 /** Ends a gateway's JVM with SIGKILL, and starts it again on the same files. */
+@Execution(ExecutionMode.SAME_THREAD)
 class GatewayKillTest extends TradingFixture {
   private static final int SIGKILL_EXIT_CODE = 128 + 9;
 
@@ -39,7 +42,7 @@ class GatewayKillTest extends TradingFixture {
                 "partition_count=" + seed.getPartitionCount(),
                 "seeds=127.0.0.1:" + seed.getBindAddress().getPort(),
                 "bind_address=127.0.0.1:" + TestProcesses.findFreeAddresses(1).getFirst().getPort(),
-                "host_name=gateway",
+                "host_name=gateway" + book,
                 "read_timeout=60s",
                 "data_directory=" + directory.resolve("gateway"),
                 "shared_memory_directory=" + directory));
@@ -51,22 +54,24 @@ class GatewayKillTest extends TradingFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"risk.trade STARTED, ABSENT, APPLIED", "risk.trade APPLIED, PRESENT, DUPLICATE"})
-  void booksResentFillOnce(String killEvent, ReadStatus positionAtKill, String resendStatus)
+  @CsvSource({"risk.report STARTED, 0, APPLIED", "risk.report APPLIED, 30, DUPLICATE"})
+  void booksResentFillOnce(String killEvent, long quantityAtKill, String resendStatus)
       throws Exception {
     startGateway(killEvent);
-    writeLine("a 42 7 100 1.00");
-    Message order = venue.takeRequest(MsgType.ORDER_SINGLE, "a");
-    venue.sendReport(TestVenue.createFill(order, "1", "30"));
+    writeOrder("a");
+    VenueOrder order = venue.takeOrder("a");
+    venue.sendMessages(order.createFill("1", 30));
     killGatewayAt(killEvent);
-    venue.sendReport(TestVenue.createFill(order, "2", "5"));
-    waitUntil(() -> grid.get(Position.TABLE, BOOK, INSTRUMENT).status() == positionAtKill);
+    venue.sendMessages(order.createFill("2", 5));
+    waitUntil(() -> getQuantity(INSTRUMENT) == quantityAtKill);
 
     startGateway("none");
-    assertEquals("risk.trade STARTED", readLineWithPrefix("risk.trade"));
-    assertEquals("risk.trade " + resendStatus, readLineWithPrefix("risk.trade"));
-    venue.sendCancellation(order);
-    assertEquals(35, getQuantityAfterLastOrder());
+    assertEquals("risk.report STARTED", readLineWithPrefix("risk.report"));
+    assertEquals("risk.report " + resendStatus, readLineWithPrefix("risk.report"));
+    venue.sendMessages(order.createCancellation());
+    waitUntil(() -> getReservedQuantity() == 0);
+    assertEquals(35, getQuantity(INSTRUMENT));
+    assertFalse(getLimit().halted());
     gateway.getOutputStream().close();
     assertEquals(0, gateway.waitFor());
   }
@@ -74,16 +79,50 @@ class GatewayKillTest extends TradingFixture {
   @Test
   void releasesReservationOfOrderThatWasNeverSent() throws Exception {
     startGateway("risk.reserve_order APPLIED");
-    writeLine("a 42 7 100 1.00");
+    writeOrder("a");
     killGatewayAt("risk.reserve_order APPLIED");
-    waitUntil(() -> getLimit().openBuyAmount() == 100 * PRICE);
+    waitUntil(() -> getReservedQuantity() == 100);
 
     startGateway("none");
-    Message request = venue.takeRequest(MsgType.ORDER_STATUS_REQUEST, "a");
-    venue.sendReport(
-        TestVenue.createReport(request, ExecType.ORDER_STATUS, OrdStatus.REJECTED, "0"));
-    readLineWithPrefix("risk.close_order APPLIED");
-    waitUntil(() -> getLimit().openBuyAmount() == 0);
+    VenueOrder order = new VenueOrder(venue.takeStatusRequest("a"));
+    venue.sendMessages(order.createRejection(ExecType.ORDER_STATUS));
+    waitUntil(() -> getReservedQuantity() == 0);
+    assertFalse(getLimit().halted());
+  }
+
+  /** QuickFIX/J rejects the first message by itself, and the gateway cannot book the second. */
+  @ParameterizedTest
+  @CsvSource({"453, many", "32, 0.5"})
+  void haltsAfterKillThatPrecededHalt(int tag, String value) throws Exception {
+    startGateway("risk.set_halted STARTED");
+    writeOrder("a");
+    VenueOrder order = venue.takeOrder("a");
+    Message fill = order.createFill("1", 30);
+    venue.messageEditor =
+        message -> {
+          if (message.getOptionalString(ExecID.FIELD).orElse("").equals("1")) {
+            message.setString(tag, value);
+          }
+        };
+    venue.sendMessages(fill);
+    killGatewayAt("risk.set_halted STARTED");
+    assertFalse(getLimit().halted());
+    // The venue cannot parse the garbled message either, so it stores a copy that it garbles again.
+    venue
+        .getSession()
+        .getStore()
+        .set(fill.getHeader().getInt(MsgSeqNum.FIELD), createCopy(fill, tag));
+    venue.sendMessages(order.createFill("2", 5));
+
+    startGateway("none");
+    waitUntil(() -> getQuantity(INSTRUMENT) == 5);
+    assertTrue(getLimit().halted());
+  }
+
+  private static String createCopy(Message message, int omittedTag) {
+    Message copy = (Message) message.clone();
+    copy.removeField(omittedTag);
+    return copy.toString();
   }
 
   private void startGateway(String blockingEvent) throws IOException {
@@ -97,8 +136,8 @@ class GatewayKillTest extends TradingFixture {
     assertEquals(SIGKILL_EXIT_CODE, gateway.destroyForcibly().waitFor());
   }
 
-  private void writeLine(String line) throws IOException {
-    gateway.outputWriter().append(line).append('\n').flush();
+  private void writeOrder(String id) throws IOException {
+    gateway.outputWriter().append(id + " " + book + " 7 100 1.00\n").flush();
   }
 
   private String readLineWithPrefix(String prefix) throws IOException {

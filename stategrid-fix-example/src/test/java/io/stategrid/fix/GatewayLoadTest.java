@@ -86,7 +86,7 @@ class GatewayLoadTest {
       startMember(index);
     }
     GridAdmin.createCluster(GatewayMain.readConfig(writeGridProperties(AUDITOR_INDEX)));
-    try (TestVenue venue = new TestVenue();
+    try (TestVenue venue = new TestVenue("VENUE");
         Grid auditor = GatewayMain.joinGrid(writeGridProperties(AUDITOR_INDEX))) {
       for (long book = 0; book < BOOK_COUNT; book++) {
         auditor
@@ -147,6 +147,7 @@ class GatewayLoadTest {
     for (int book = 0; book < BOOK_COUNT; book++) {
       BookLimit limit = auditor.get(BookLimit.TABLE, book, BookLimit.KEY).getValueOrThrow();
       assertFalse(limit.halted());
+      assertEquals(0, limit.unreconciledOrderCount());
       assertEquals(List.of(0L, 0L), List.of(limit.openBuyAmount(), limit.openSellAmount()));
       assertEquals(
           exposures[book],

@@ -1,18 +1,17 @@
 package io.stategrid.fix;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import quickfix.FieldNotFound;
 import quickfix.Message;
+import quickfix.field.Account;
 import quickfix.field.ClOrdID;
-import quickfix.field.ExecRefID;
 import quickfix.field.ExecType;
-import quickfix.field.OrdStatus;
+import quickfix.field.SecurityID;
 import quickfix.field.Side;
 import quickfix.fix44.NewOrderSingle;
 
@@ -27,7 +26,7 @@ final class RandomMatcher {
 
   private final TestVenue venue;
   private final Random random = new Random(1);
-  private final Set<String> orderIds = new HashSet<>();
+  private final Map<String, VenueOrder> orders = new HashMap<>();
   private final Map<PositionKey, Long> quantities = new ConcurrentHashMap<>();
   private long executionCount;
   private volatile long lastOrderId;
@@ -51,35 +50,37 @@ final class RandomMatcher {
       Message request = venue.takeRequest();
       String orderId = request.getString(ClOrdID.FIELD);
       if (request instanceof NewOrderSingle) {
-        assertTrue(orderIds.add(orderId), "orderId=" + orderId + " was sent twice");
+        VenueOrder order = new VenueOrder(request);
+        assertNull(orders.put(orderId, order), "orderId=" + orderId + " was sent twice");
         for (int count = random.nextInt(4); count > 0; count--) {
-          sendExecution(request);
+          sendExecution(order);
         }
-        venue.sendCancellation(request);
+        venue.sendMessages(order.createCancellation());
         lastOrderId = Long.parseLong(orderId);
+      } else if (orders.containsKey(orderId)) {
+        venue.sendMessages(orders.get(orderId).createReport(ExecType.ORDER_STATUS));
       } else {
-        char status = orderIds.contains(orderId) ? OrdStatus.CANCELED : OrdStatus.REJECTED;
-        venue.sendReport(TestVenue.createReport(request, ExecType.ORDER_STATUS, status, "0"));
+        venue.sendMessages(new VenueOrder(request).createRejection(ExecType.ORDER_STATUS));
       }
     }
   }
 
-  private void sendExecution(Message order) throws FieldNotFound {
+  private void sendExecution(VenueOrder order) throws FieldNotFound {
     String executionId = Long.toString(++executionCount);
     long quantity = random.nextLong(1, ORDER_QUANTITY / 3);
-    venue.sendReport(TestVenue.createFill(order, executionId, Long.toString(quantity)));
+    venue.sendMessages(order.createFill(executionId, quantity));
     if (random.nextInt(5) == 0) {
       boolean isBust = random.nextBoolean();
-      Message amendment =
-          TestVenue.createFill(order, executionId + "a", Long.toString(isBust ? quantity : 7));
-      amendment.setChar(ExecType.FIELD, isBust ? ExecType.TRADE_CANCEL : ExecType.TRADE_CORRECT);
-      amendment.setString(ExecRefID.FIELD, executionId);
-      venue.sendReport(amendment);
+      venue.sendMessages(
+          isBust
+              ? order.createBust(executionId, quantity)
+              : order.createCorrection(executionId, quantity, 7));
       quantity = isBust ? 0 : 7;
     }
+    Message request = order.request;
     quantities.merge(
-        new PositionKey(FixMessages.getBook(order), FixMessages.getInstrument(order)),
-        order.getChar(Side.FIELD) == Side.BUY ? quantity : -quantity,
+        new PositionKey(request.getInt(Account.FIELD), request.getInt(SecurityID.FIELD)),
+        request.getChar(Side.FIELD) == Side.BUY ? quantity : -quantity,
         Long::sum);
   }
 }

@@ -20,7 +20,7 @@ class SerialWriteFilterTest extends TradingFixture {
 
   @Test
   void losesNoMessageWhenTwoThreadsWrite() throws Exception {
-    SessionID sessionId = new SessionID("FIX.4.4", "GATEWAY", "VENUE");
+    SessionID sessionId = venue.getGatewaySessionId();
     SessionSettings settings = new SessionSettings(sessionFile.toString());
     try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
       settings.setLong(sessionId, "SocketConnectPort", server.getLocalPort());

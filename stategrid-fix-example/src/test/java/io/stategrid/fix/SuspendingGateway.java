@@ -3,6 +3,7 @@ package io.stategrid.fix;
 import io.stategrid.Grid;
 import io.stategrid.Processor;
 import io.stategrid.UpdateResult;
+import io.stategrid.risk.ReportResult;
 import io.stategrid.risk.RiskResult;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -12,7 +13,7 @@ import quickfix.SessionSettings;
 
 /**
  * {@link GatewayMain} that prints an event before and after each grid update, such as {@code
- * risk.trade STARTED} and {@code risk.trade APPLIED}. The updating thread blocks forever at the
+ * risk.report STARTED} and {@code risk.report APPLIED}. The updating thread blocks forever at the
  * event in the third argument, so that a test can kill the process exactly there.
  */
 final class SuspendingGateway {
@@ -22,14 +23,16 @@ final class SuspendingGateway {
     try (Grid grid = GatewayMain.joinGrid(Path.of(args[0]))) {
       InvocationHandler handler =
           (_, method, arguments) -> {
-            if (!method.getName().equals("update")) {
+            if (!method.getName().startsWith("update")) {
               return method.invoke(grid, arguments);
             }
             String name = ((Processor<?, ?>) arguments[0]).getName();
             printEvent(name + " STARTED", args[2]);
-            UpdateResult<?> result = (UpdateResult<?>) method.invoke(grid, arguments);
-            if (result.value() instanceof RiskResult value) {
-              printEvent(name + " " + value.status(), args[2]);
+            Object result = method.invoke(grid, arguments);
+            switch (result instanceof UpdateResult<?> update ? update.value() : null) {
+              case RiskResult value -> printEvent(name + " " + value.status(), args[2]);
+              case ReportResult value -> printEvent(name + " " + value.status(), args[2]);
+              case null, default -> {}
             }
             return result;
           };

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
 import quickfix.FieldNotFound;
@@ -19,37 +20,27 @@ import quickfix.Session;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.SocketAcceptor;
-import quickfix.field.Account;
-import quickfix.field.AvgPx;
 import quickfix.field.ClOrdID;
-import quickfix.field.CumQty;
-import quickfix.field.ExecID;
-import quickfix.field.ExecType;
-import quickfix.field.LastPx;
-import quickfix.field.LastQty;
-import quickfix.field.LeavesQty;
 import quickfix.field.MsgType;
-import quickfix.field.OrdStatus;
-import quickfix.field.OrderID;
-import quickfix.field.SecurityID;
-import quickfix.field.Side;
-import quickfix.field.Symbol;
-import quickfix.fix44.ExecutionReport;
 import quickfix.fix44.MessageFactory;
+import quickfix.fix44.NewOrderSingle;
 
 /** A QuickFIX/J acceptor on loopback that queues requests, and sends the test's reports. */
 final class TestVenue extends ApplicationAdapter implements AutoCloseable {
-  private static final SessionID SESSION_ID = new SessionID("FIX.4.4", "VENUE", "GATEWAY");
-
+  private final SessionID sessionId;
   private final BlockingQueue<Message> requests = new LinkedBlockingQueue<>();
   private final SocketAcceptor acceptor;
 
-  TestVenue() throws ConfigError {
+  /** Changes each message after QuickFIX/J has written its header. */
+  volatile Consumer<Message> messageEditor = _ -> {};
+
+  TestVenue(String name) throws ConfigError {
+    sessionId = new SessionID("FIX.4.4", name, "GATEWAY");
     SessionSettings settings = new SessionSettings();
-    settings.setString(SESSION_ID, "ConnectionType", "acceptor");
-    settings.setString(SESSION_ID, "SocketAcceptAddress", "127.0.0.1");
-    settings.setLong(SESSION_ID, "SocketAcceptPort", 0);
-    settings.setBool(SESSION_ID, "NonStopSession", true);
+    settings.setString(sessionId, "ConnectionType", "acceptor");
+    settings.setString(sessionId, "SocketAcceptAddress", "127.0.0.1");
+    settings.setLong(sessionId, "SocketAcceptPort", 0);
+    settings.setBool(sessionId, "NonStopSession", true);
     acceptor =
         new SocketAcceptor(
             this,
@@ -71,7 +62,16 @@ final class TestVenue extends ApplicationAdapter implements AutoCloseable {
         directory.resolve("session.cfg"),
         Files.readString(Path.of("config", "session.cfg"))
             .replace("Port=9878", "Port=" + port)
+            .replace("=VENUE", "=" + sessionId.getSenderCompID())
             .replace("Path=fix/", "Path=" + directory + "/fix/"));
+  }
+
+  Session getSession() {
+    return Session.lookupSession(sessionId);
+  }
+
+  SessionID getGatewaySessionId() {
+    return new SessionID("FIX.4.4", "GATEWAY", sessionId.getSenderCompID());
   }
 
   @Override
@@ -79,52 +79,43 @@ final class TestVenue extends ApplicationAdapter implements AutoCloseable {
     requests.add(message);
   }
 
+  @Override
+  public void toApp(Message message, SessionID sessionId) {
+    messageEditor.accept(message);
+  }
+
+  @Override
+  public void toAdmin(Message message, SessionID sessionId) {
+    messageEditor.accept(message);
+  }
+
   Message takeRequest() throws InterruptedException {
     return requests.take();
   }
 
-  /** Waits for the next request, and asserts its type and its ClOrdID. */
-  Message takeRequest(String expectedType, String expectedId) throws Exception {
+  /** Waits for the next order, skipping status requests, and asserts its ClOrdID. */
+  VenueOrder takeOrder(String expectedId) throws InterruptedException, FieldNotFound {
+    Message request = takeRequest();
+    while (!(request instanceof NewOrderSingle)) {
+      request = takeRequest();
+    }
+    assertEquals(expectedId, request.getString(ClOrdID.FIELD));
+    return new VenueOrder(request);
+  }
+
+  /** Waits for the next request, and asserts that it asks for the status of {@code expectedId}. */
+  Message takeStatusRequest(String expectedId) throws InterruptedException, FieldNotFound {
     Message request = takeRequest();
     assertEquals(
-        List.of(expectedType, expectedId),
+        List.of(MsgType.ORDER_STATUS_REQUEST, expectedId),
         List.of(request.getHeader().getString(MsgType.FIELD), request.getString(ClOrdID.FIELD)));
     return request;
   }
 
-  static Message createReport(Message request, char type, char status, String executionId)
-      throws FieldNotFound {
-    Message report =
-        new ExecutionReport(
-            new OrderID(request.getString(ClOrdID.FIELD)),
-            new ExecID(executionId),
-            new ExecType(type),
-            new OrdStatus(status),
-            new Side(request.getChar(Side.FIELD)),
-            new LeavesQty(0),
-            new CumQty(0),
-            new AvgPx(0));
-    for (int tag : List.of(ClOrdID.FIELD, Account.FIELD, Symbol.FIELD, SecurityID.FIELD)) {
-      report.setString(tag, request.getString(tag));
+  void sendMessages(Message... messages) {
+    for (Message message : messages) {
+      getSession().send(message);
     }
-    return report;
-  }
-
-  /** Returns the report of a partial fill at price 1. */
-  static Message createFill(Message order, String executionId, String quantity)
-      throws FieldNotFound {
-    Message report = createReport(order, ExecType.TRADE, OrdStatus.PARTIALLY_FILLED, executionId);
-    report.setString(LastQty.FIELD, quantity);
-    report.setString(LastPx.FIELD, "1");
-    return report;
-  }
-
-  void sendReport(Message report) {
-    Session.lookupSession(SESSION_ID).send(report);
-  }
-
-  void sendCancellation(Message order) throws FieldNotFound {
-    sendReport(createReport(order, ExecType.CANCELED, OrdStatus.CANCELED, "cancellation"));
   }
 
   @Override

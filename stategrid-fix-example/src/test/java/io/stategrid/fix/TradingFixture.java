@@ -6,26 +6,35 @@ import io.stategrid.Grid;
 import io.stategrid.Outcome;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.testkit.cluster.TestCluster;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three members, a venue, and an empty book whose limit is 1000 units at price 1. */
+/**
+ * Three members for each test class. Each test has its own venue, and an empty book whose limit is
+ * 1000 units at the mark of 1.
+ */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 abstract class TradingFixture {
   static final RiskModel MODEL = new RiskModel();
-  static final long BOOK = 42;
   static final long INSTRUMENT = 7;
   static final long PRICE = 10_000;
+  private static final AtomicLong LAST_BOOK = new AtomicLong();
+
+  static TestCluster cluster;
 
   @TempDir Path directory;
-  TestCluster cluster;
+  long book;
   TestVenue venue;
   Path sessionFile;
   int primaryIndex;
@@ -33,37 +42,65 @@ abstract class TradingFixture {
   /** A member that is not the book's first primary. */
   Grid grid;
 
+  @BeforeAll
+  static void startCluster(@TempDir Path clusterDirectory) {
+    cluster = TestCluster.start(clusterDirectory, 3, MODEL::registerWith);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
   @BeforeEach
-  void startClusterAndVenue() throws Exception {
-    cluster = TestCluster.start(directory, 3, MODEL::registerWith);
-    primaryIndex = cluster.findPrimaryIndex(BOOK);
+  void startVenue() throws Exception {
+    book = LAST_BOOK.incrementAndGet();
+    primaryIndex = cluster.findPrimaryIndex(book);
     grid = cluster.getMember((primaryIndex + 1) % 3);
-    assertEquals(
-        Outcome.APPLIED,
-        grid.update(RiskModel.CREATE_BOOK, BOOK, new AmountArguments(1000 * PRICE)).outcome());
-    venue = new TestVenue();
+    initializeBook(book);
+    venue = new TestVenue("VENUE" + book);
     sessionFile = venue.writeSessionFile(directory);
   }
 
   @AfterEach
-  void stopClusterAndVenue() {
+  void stopVenue() {
     venue.close();
-    cluster.close();
+  }
+
+  long createOtherBook() {
+    long otherBook = LAST_BOOK.incrementAndGet();
+    initializeBook(otherBook);
+    return otherBook;
   }
 
   BookLimit getLimit() {
-    return grid.get(BookLimit.TABLE, BOOK, BookLimit.KEY).getValueOrThrow();
+    return getLimit(book);
   }
 
-  /** Waits until the reports that precede the last order's cancellation are booked. */
-  long getQuantityAfterLastOrder() throws InterruptedException {
-    waitUntil(() -> getLimit().openBuyAmount() + getLimit().openSellAmount() == 0);
-    return grid.get(Position.TABLE, BOOK, INSTRUMENT).getValueOrThrow().quantity();
+  BookLimit getLimit(long limitedBook) {
+    return grid.get(BookLimit.TABLE, limitedBook, BookLimit.KEY).getValueOrThrow();
+  }
+
+  long getQuantity(long instrument) {
+    Position position = grid.get(Position.TABLE, book, instrument).value();
+    return position == null ? 0 : position.quantity();
+  }
+
+  long getReservedQuantity() {
+    BookLimit limit = getLimit();
+    return (limit.openBuyAmount() + limit.openSellAmount()) / PRICE;
   }
 
   static void waitUntil(BooleanSupplier condition) throws InterruptedException {
     while (!condition.getAsBoolean()) {
       Thread.sleep(5);
     }
+  }
+
+  private void initializeBook(long newBook) {
+    assertEquals(
+        Outcome.APPLIED,
+        grid.update(RiskModel.CREATE_BOOK, newBook, new AmountArguments(1000 * PRICE)).outcome());
+    grid.update(RiskModel.MARK, newBook, new MarkArguments(INSTRUMENT, PRICE, 0));
   }
 }

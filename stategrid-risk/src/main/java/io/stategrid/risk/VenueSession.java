@@ -7,10 +7,13 @@ import io.stategrid.Table;
  * only that gateway writes the row.
  *
  * @param connection how the session's current sequence of messages stands
+ * @param sequenceStartMs when the gateway last reset its sequence numbers, which identifies that
+ *     sequence
  * @param halted whether all its books have been halted, and none is known to have been resumed
  * @param bookCount the number of its rows in {@link Book#TABLE}
  */
-public record VenueSession(Connection connection, boolean halted, int bookCount) {
+public record VenueSession(
+    Connection connection, long sequenceStartMs, boolean halted, int bookCount) {
   public static final Table<VenueSession> TABLE =
       Table.ofReplicasOnly("risk.sessions", VenueSession.class);
 
@@ -19,7 +22,7 @@ public record VenueSession(Connection connection, boolean halted, int bookCount)
 
   /** How a sequence of messages stands. */
   public enum Connection {
-    /** The session has never logged on. */
+    /** The session has not logged on since its sequence numbers started. */
     NEW,
     /** The venue may have sent messages that have not been processed. */
     LOGGED_ON,

@@ -1,0 +1,103 @@
+package io.stategrid.fix;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Date;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.IntConsumer;
+import quickfix.MessageStore;
+
+/**
+ * A message store that tells when QuickFIX/J is about to count a message as received although the
+ * application has not processed it, as it does when it rejects one. The venue never resends such a
+ * message, so the listener runs before the count is stored, and runs again after a crash.
+ */
+final class SequenceGuard implements MessageStore, Closeable {
+  private final MessageStore store;
+  private final IntConsumer skipListener;
+
+  /** Several, because a Logon or a ResendRequest is processed ahead of a gap. */
+  private final NavigableSet<Integer> processedNumbers = new ConcurrentSkipListSet<>();
+
+  SequenceGuard(MessageStore store, IntConsumer skipListener) {
+    this.store = store;
+    this.skipListener = skipListener;
+  }
+
+  void markProcessed(int sequenceNumber) {
+    processedNumbers.add(sequenceNumber);
+  }
+
+  @Override
+  public void incrNextTargetMsgSeqNum() throws IOException {
+    int sequenceNumber = store.getNextTargetMsgSeqNum();
+    if (!processedNumbers.contains(sequenceNumber)) {
+      skipListener.accept(sequenceNumber);
+    }
+    store.incrNextTargetMsgSeqNum();
+    processedNumbers.headSet(sequenceNumber, true).clear();
+  }
+
+  @Override
+  public void setNextTargetMsgSeqNum(int sequenceNumber) throws IOException {
+    if (sequenceNumber < store.getNextTargetMsgSeqNum()) {
+      processedNumbers.clear();
+    }
+    store.setNextTargetMsgSeqNum(sequenceNumber);
+  }
+
+  @Override
+  public void reset() throws IOException {
+    processedNumbers.clear();
+    store.reset();
+  }
+
+  @Override
+  public boolean set(int sequenceNumber, String message) throws IOException {
+    return store.set(sequenceNumber, message);
+  }
+
+  @Override
+  public void get(int firstNumber, int lastNumber, Collection<String> messages) throws IOException {
+    store.get(firstNumber, lastNumber, messages);
+  }
+
+  @Override
+  public int getNextSenderMsgSeqNum() throws IOException {
+    return store.getNextSenderMsgSeqNum();
+  }
+
+  @Override
+  public int getNextTargetMsgSeqNum() throws IOException {
+    return store.getNextTargetMsgSeqNum();
+  }
+
+  @Override
+  public void setNextSenderMsgSeqNum(int sequenceNumber) throws IOException {
+    store.setNextSenderMsgSeqNum(sequenceNumber);
+  }
+
+  @Override
+  public void incrNextSenderMsgSeqNum() throws IOException {
+    store.incrNextSenderMsgSeqNum();
+  }
+
+  @Override
+  public Date getCreationTime() throws IOException {
+    return store.getCreationTime();
+  }
+
+  @Override
+  public void refresh() throws IOException {
+    store.refresh();
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (store instanceof Closeable closeable) {
+      closeable.close();
+    }
+  }
+}

@@ -1,0 +1,323 @@
+package io.stategrid.fix;
+
+import static io.stategrid.risk.ReportArguments.UNREPORTED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stategrid.Limits;
+import io.stategrid.risk.ReportArguments;
+import io.stategrid.risk.ReportType;
+import io.stategrid.risk.RiskModel;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import quickfix.field.Account;
+import quickfix.field.CumQty;
+import quickfix.field.ExecID;
+import quickfix.field.ExecRefID;
+import quickfix.field.ExecTransType;
+import quickfix.field.ExecType;
+import quickfix.field.LastPx;
+import quickfix.field.LastQty;
+import quickfix.field.LeavesQty;
+import quickfix.field.MultiLegReportingType;
+import quickfix.field.OrdRejReason;
+import quickfix.field.OrdStatus;
+import quickfix.field.OrdStatusReqID;
+import quickfix.field.OrderQty;
+import quickfix.field.PossDupFlag;
+import quickfix.field.PossResend;
+import quickfix.field.Price;
+import quickfix.field.SecurityID;
+import quickfix.field.Side;
+import quickfix.field.Text;
+import quickfix.field.TradeDate;
+import quickfix.field.TransactTime;
+
+/**
+ * Reads an ExecutionReport in the risk model's terms. Adapt it to the venue. A value that cannot be
+ * read throws an {@link IllegalArgumentException} or an {@link ArithmeticException}.
+ */
+record VenueReport(FixFields fields) {
+  /** Also reads the codes of FIX 4.2, which some venues keep. */
+  ReportType getType() {
+    char transactionType = fields.getCode(ExecTransType.FIELD);
+    char type = fields.getValue(ExecType.FIELD).charAt(0);
+    if (type == ExecType.TRADE_CANCEL || transactionType == ExecTransType.CANCEL) {
+      return ReportType.BUST;
+    }
+    if (type == ExecType.TRADE_CORRECT || transactionType == ExecTransType.CORRECT) {
+      return ReportType.CORRECTION;
+    }
+    if (isStatusReply()) {
+      return isResent() || fields.isFlagSet(PossDupFlag.FIELD)
+          ? ReportType.DELAYED_STATUS
+          : ReportType.STATUS;
+    }
+    return switch (type) {
+      case ExecType.TRADE, ExecType.PARTIAL_FILL, ExecType.FILL -> ReportType.TRADE;
+      case ExecType.REJECTED -> ReportType.REJECTION;
+      // Venues produce these outside their matching engines, so a fill can overtake them.
+      case ExecType.NEW, ExecType.PENDING_CANCEL, ExecType.PENDING_REPLACE ->
+          ReportType.DELAYED_STATUS;
+      default -> isResent() ? ReportType.DELAYED_STATUS : ReportType.STATUS;
+    };
+  }
+
+  /** Returns whether the report is a trade, a bust or a correction. */
+  boolean isExecution() {
+    ReportType type = getType();
+    return type == ReportType.TRADE || type == ReportType.BUST || type == ReportType.CORRECTION;
+  }
+
+  boolean isStatusReply() {
+    char type = fields.getCode(ExecType.FIELD);
+    return type == ExecType.ORDER_STATUS
+        || fields.getCode(ExecTransType.FIELD) == ExecTransType.STATUS
+        || (type == ExecType.REJECTED
+            && (fields.hasTag(OrdStatusReqID.FIELD)
+                || hasRejectReason(OrdRejReason.UNKNOWN_ORDER)));
+  }
+
+  /** Returns whether the venue has neither accepted nor refused the order yet. */
+  boolean isPendingNew() {
+    return !isExecution()
+        && !hasFills()
+        && (fields.getCode(ExecType.FIELD) == ExecType.PENDING_NEW
+            || fields.getCode(OrdStatus.FIELD) == OrdStatus.PENDING_NEW);
+  }
+
+  /** Returns whether this report or reject message refuses a copy of an order that it has. */
+  boolean isDuplicateRejection() {
+    String text = Objects.requireNonNullElse(fields.findValue(Text.FIELD), "");
+    return hasRejectReason(OrdRejReason.DUPLICATE_ORDER)
+        || text.toLowerCase(Locale.ROOT).contains("duplicat")
+        || (fields.hasTag(OrdStatus.FIELD)
+            && fields.getCode(OrdStatus.FIELD) != OrdStatus.REJECTED);
+  }
+
+  boolean isLeg() {
+    return fields.getCode(MultiLegReportingType.FIELD)
+        == MultiLegReportingType.INDIVIDUAL_LEG_OF_A_MULTI_LEG_SECURITY;
+  }
+
+  boolean isSummary() {
+    return fields.getCode(MultiLegReportingType.FIELD) == MultiLegReportingType.MULTI_LEG_SECURITY;
+  }
+
+  boolean hasFills() {
+    String quantity = fields.findValue(CumQty.FIELD);
+    return quantity != null && new BigDecimal(quantity).signum() != 0;
+  }
+
+  /** Returns the Account, or null unless it is a number. */
+  @Nullable Long findBook() {
+    try {
+      return Long.valueOf(fields.getValue(Account.FIELD));
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
+  }
+
+  /** Returns whether CumQty and LeavesQty are whole numbers or absent. */
+  boolean hasReadableTotals() {
+    try {
+      findQuantity(CumQty.FIELD);
+      findQuantity(LeavesQty.FIELD);
+      return true;
+    } catch (IllegalArgumentException | ArithmeticException _) {
+      return false;
+    }
+  }
+
+  /** Describes an order that the gateway does not know. */
+  TrackedOrder createOrder(OrderKey key, long book) {
+    return new TrackedOrder(key, book, getInstrument(), isBuy(), TrackedOrder.Stage.SENT);
+  }
+
+  ReportArguments createArguments(String sessionName, TrackedOrder order) {
+    ReportType type = getType();
+    boolean isExecution = isExecution();
+    boolean changesPosition = isExecution && !isSummary();
+    long instrument =
+        changesPosition && (isLeg() || fields.hasTag(SecurityID.FIELD))
+            ? getInstrument()
+            : order.instrument;
+    boolean isBuy =
+        changesPosition && (isLeg() || fields.hasTag(Side.FIELD)) ? isBuy() : order.isBuy;
+    long tradeQuantity = isExecution ? findQuantity(LastQty.FIELD) : UNREPORTED;
+    if (changesPosition
+        && type != ReportType.BUST
+        && !(fields.hasTag(LastQty.FIELD) && fields.hasTag(LastPx.FIELD))) {
+      throw new IllegalArgumentException("a trade must have LastQty and LastPx");
+    }
+    boolean hasTotals = !isLeg() && hasReadableTotals();
+    long cumulativeQuantity = hasTotals ? getCumulativeQuantity() : UNREPORTED;
+    long leavesQuantity = hasTotals ? getLeavesQuantity() : UNREPORTED;
+    long tradePrice = findPrice(LastPx.FIELD);
+    String orderId = order.key.formatRowKey(sessionName);
+    String scope = orderId + "\u0001" + (changesPosition ? instrument : "");
+    boolean isAmendment = isExecution && type != ReportType.TRADE;
+    return new ReportArguments(
+        type,
+        instrument,
+        isBuy,
+        isSummary(),
+        tradeQuantity,
+        tradePrice,
+        findTradeDay(),
+        fields.hasTag(Price.FIELD) ? findPrice(Price.FIELD) : tradePrice,
+        computeOrderQuantity(cumulativeQuantity, leavesQuantity),
+        cumulativeQuantity,
+        leavesQuantity,
+        isLeg() ? "" : orderId,
+        computeReportId(scope),
+        isAmendment ? computeId(scope, fields.getValue(ExecRefID.FIELD)) : "",
+        changesPosition ? formatExecutionId(sessionName, ExecID.FIELD) : "",
+        changesPosition ? formatExecutionId(sessionName, ExecRefID.FIELD) : "");
+  }
+
+  @Override
+  public String toString() {
+    return fields.toString();
+  }
+
+  /**
+   * An ExecID is qualified by its order and instrument, not by a date: venues use one again on the
+   * next day and for each leg, while a resend or a bust may come days after the trade.
+   */
+  private String computeReportId(String scope) {
+    ReportType type = getType();
+    if (type == ReportType.TRADE
+        || (type == ReportType.CORRECTION
+            && !fields.getValue(ExecID.FIELD).equals(fields.findValue(ExecRefID.FIELD)))) {
+      return computeId(scope, fields.getValue(ExecID.FIELD));
+    }
+    return isStatusReply() && !isExecution() ? "" : computeContentId(scope);
+  }
+
+  /** Other reports often share an ExecID, with each other or with a trade. */
+  private String computeContentId(String scope) {
+    StringBuilder content = new StringBuilder();
+    for (int tag :
+        new int[] {
+          ExecID.FIELD,
+          ExecRefID.FIELD,
+          ExecType.FIELD,
+          ExecTransType.FIELD,
+          OrdStatus.FIELD,
+          CumQty.FIELD,
+          LeavesQty.FIELD,
+          LastQty.FIELD
+        }) {
+      content.append('\u0001').append(fields.findValue(tag));
+    }
+    return computeId(scope, content.toString());
+  }
+
+  /** A digest keeps the row key short, however long the venue's ids are. */
+  private static String computeId(String scope, String id) {
+    return UUID.nameUUIDFromBytes((scope + "\u0001" + id).getBytes(UTF_8)).toString();
+  }
+
+  /** Returns the id under which stored data has the executions that the trade processor booked. */
+  private String formatExecutionId(String sessionName, int tag) {
+    String id = fields.findValue(tag);
+    String date = Objects.requireNonNullElse(fields.findValue(TradeDate.FIELD), "");
+    String executionId = sessionName + "/" + date + "/" + id;
+    return id == null || executionId.getBytes(UTF_8).length > Limits.MAX_KEY_LENGTH
+        ? ""
+        : executionId;
+  }
+
+  /** The rejection of an order that the venue no longer knows says nothing about its fills. */
+  private long getCumulativeQuantity() {
+    return fields.getCode(OrdStatus.FIELD) == OrdStatus.REJECTED && !hasFills()
+        ? UNREPORTED
+        : findQuantity(CumQty.FIELD);
+  }
+
+  private long getLeavesQuantity() {
+    return switch (fields.getCode(OrdStatus.FIELD)) {
+      case OrdStatus.CANCELED, OrdStatus.REJECTED, OrdStatus.EXPIRED, OrdStatus.DONE_FOR_DAY -> 0;
+      case OrdStatus.FILLED -> Math.max(0, findQuantity(LeavesQty.FIELD));
+      default -> findQuantity(LeavesQty.FIELD);
+    };
+  }
+
+  private long computeOrderQuantity(long cumulativeQuantity, long leavesQuantity) {
+    if (cumulativeQuantity == UNREPORTED) {
+      return UNREPORTED;
+    }
+    return leavesQuantity > 0 || fields.getCode(OrdStatus.FIELD) == OrdStatus.FILLED
+        ? Math.addExact(cumulativeQuantity, leavesQuantity)
+        : findQuantity(OrderQty.FIELD);
+  }
+
+  /** Returns 0 if there is none. An application-level resend may have a new TransactTime. */
+  private int findTradeDay() {
+    String date = fields.findValue(TradeDate.FIELD);
+    if (date == null && !isResent()) {
+      date = fields.findValue(TransactTime.FIELD);
+    }
+    try {
+      return date == null || date.length() < 8
+          ? 0
+          : (int)
+              LocalDate.parse(date.substring(0, 8), DateTimeFormatter.BASIC_ISO_DATE).toEpochDay();
+    } catch (DateTimeParseException _) {
+      return 0;
+    }
+  }
+
+  private long getInstrument() {
+    return Long.parseLong(fields.getValue(SecurityID.FIELD));
+  }
+
+  private boolean isBuy() {
+    return switch (fields.getCode(Side.FIELD)) {
+      case Side.BUY, Side.BUY_MINUS -> true;
+      case Side.SELL, Side.SELL_PLUS, Side.SELL_SHORT, Side.SELL_SHORT_EXEMPT -> false;
+      default ->
+          throw new IllegalArgumentException(
+              "Side=" + fields.findValue(Side.FIELD) + " must be a buy or a sell");
+    };
+  }
+
+  private long findQuantity(int tag) {
+    String value = fields.findValue(tag);
+    if (value == null) {
+      return UNREPORTED;
+    }
+    long quantity = new BigDecimal(value).longValueExact();
+    if (quantity < 0) {
+      throw new IllegalArgumentException(
+          "tag=" + tag + " value=" + value + " must not be negative");
+    }
+    return quantity;
+  }
+
+  /** Returns 0 if it is absent. It is rounded, because a finer price must still be booked. */
+  private long findPrice(int tag) {
+    String value = fields.findValue(tag);
+    return value == null
+        ? 0
+        : new BigDecimal(value)
+            .movePointRight(RiskModel.DECIMAL_PLACES)
+            .setScale(0, RoundingMode.HALF_EVEN)
+            .longValueExact();
+  }
+
+  private boolean isResent() {
+    return fields.isFlagSet(PossResend.FIELD);
+  }
+
+  private boolean hasRejectReason(int reason) {
+    return Integer.toString(reason).equals(fields.findValue(OrdRejReason.FIELD));
+  }
+}

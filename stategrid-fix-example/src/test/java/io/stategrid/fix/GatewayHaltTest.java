@@ -1,0 +1,166 @@
+package io.stategrid.fix;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.Grid;
+import io.stategrid.GridException;
+import io.stategrid.Outcome;
+import io.stategrid.UpdateResult;
+import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.RiskStatus;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quickfix.Message;
+import quickfix.field.Account;
+import quickfix.field.ClOrdID;
+import quickfix.field.ExecType;
+import quickfix.field.NoPartyIDs;
+
+/** Reports that are missing or cannot be booked stop new orders, and later fills are booked. */
+class GatewayHaltTest extends GatewayFixture {
+  @Test
+  void refusesOrdersUntilMissingFillArrives() throws Exception {
+    VenueOrder order = sendOrder("a", 100);
+    Message missingFill = order.createFill("1", 60);
+    deliverMessages(order.createFill("2", 40));
+    assertEquals(60, getReservedQuantity());
+    assertEquals(RiskStatus.UNRECONCILED, submitOrder("b", 1));
+    restartGateway();
+    assertEquals(RiskStatus.UNRECONCILED, submitOrder("b", 1));
+    deliverMessages(missingFill);
+    assertTrading(100, 0);
+  }
+
+  @Test
+  void refusesOrdersWhenBustIsMissing() throws Exception {
+    VenueOrder order = sendOrder("a", 100);
+    deliverMessages(order.createFill("1", 60));
+    Message missingBust = order.createBust("1", 60);
+    deliverMessages(order.createCancellation());
+    restartGateway();
+    assertEquals(RiskStatus.UNRECONCILED, submitOrder("b", 1));
+    deliverMessages(missingBust);
+    assertEquals(0, getQuantity(INSTRUMENT));
+    assertEquals(RiskStatus.APPLIED, submitOrder("b", 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"32, 0.5", "32, -1", "32,", "31, abc", "31,", "48, XYZ", "54, 8", "17,", "150,"})
+  void haltsOnlyBookOfFillThatCannotBeBooked(int tag, String value) throws Exception {
+    long otherBook = createOtherBook();
+    tradeBook(otherBook);
+    VenueOrder order = sendOrder("a", 100);
+    Message fill = order.createFill("1", 1);
+    if (value == null) {
+      fill.removeField(tag);
+    } else {
+      fill.setString(tag, value);
+    }
+    deliverMessages(fill, order.createFill("2", 4));
+    assertEquals(4, getQuantity(INSTRUMENT));
+    assertEquals(RiskStatus.HALTED, submitOrder("b", 1));
+    assertFalse(getLimit(otherBook).halted());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, DESK-A", "14, 30.5"})
+  void booksAndHaltsFillWithWrongAccountOrTotal(int tag, String value) throws Exception {
+    Message fill = sendOrder("a", 100).createFill("1", 30);
+    fill.setString(tag, value);
+    deliverMessages(fill);
+    assertEquals(30, getQuantity(INSTRUMENT));
+    assertEquals(RiskStatus.HALTED, submitOrder("b", 1));
+  }
+
+  @Test
+  void haltsBookForCorrectionOfUnknownTrade() throws Exception {
+    deliverMessages(sendOrder("a", 100).createCorrection("absent", 0, 5));
+    assertEquals(RiskStatus.HALTED, submitOrder("b", 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DESK-A", "999999"})
+  void haltsAllBooksOfSessionWhenBookIsUnknown(String account) throws Exception {
+    long earlierBook = createOtherBook();
+    long laterBook = createOtherBook();
+    long lastBook = createOtherBook();
+    tradeBook(earlierBook);
+    VenueOrder order = sendOrder("a", 100);
+    restartGateway();
+    VenueOrder foreignOrder = new VenueOrder((Message) order.request.clone());
+    foreignOrder.request.setField(new ClOrdID("foreign"));
+    foreignOrder.request.setField(new Account(account));
+    deliverMessages(foreignOrder.createReport(ExecType.NEW));
+    assertTrading(0, 100);
+
+    deliverMessages(foreignOrder.createFill("1", 1), order.createFill("2", 4));
+    assertEquals(4, getQuantity(INSTRUMENT));
+    assertEquals(RiskStatus.HALTED, submitOrder("b", 1));
+    assertTrue(getLimit(earlierBook).halted());
+    assertFalse(getLimit(laterBook).halted());
+    assertEquals(
+        RiskStatus.HALTED, gateway.submitOrder(new Order("c", laterBook, INSTRUMENT, 1, PRICE)));
+    waitUntil(() -> getLimit(laterBook).openBuyAmount() == 0);
+    setHalted(book, false);
+    tradeBook(lastBook);
+  }
+
+  @Test
+  void haltsAllBooksWhenMessageCannotBeParsed() throws Exception {
+    VenueOrder order = sendOrder("a", 100);
+    Message garbledFill = order.createFill("1", 1);
+    garbledFill.setString(NoPartyIDs.FIELD, "many");
+    deliverMessages(garbledFill, order.createFill("2", 4));
+    assertEquals(4, getQuantity(INSTRUMENT));
+    assertEquals(RiskStatus.HALTED, submitOrder("b", 1));
+  }
+
+  @Test
+  void doesNotSendOrderWhenHaltFollowsItsReservation() throws Exception {
+    restartWithReservationHook(result -> {
+      setHalted(book, true);
+      return result;
+    });
+    assertEquals(RiskStatus.HALTED, submitOrder("a", 100));
+    waitUntil(() -> getReservedQuantity() == 0);
+    setHalted(book, false);
+    restartGateway();
+    sendOrder("b", 1);
+  }
+
+  @Test
+  void releasesReservationWhoseOutcomeIsUnknown() throws Exception {
+    restartWithReservationHook(_ -> new UpdateResult<>(Outcome.UNKNOWN, null, 0, null));
+    assertThrows(GridException.class, () -> submitOrder("a", 100));
+    waitUntil(() -> getReservedQuantity() == 0);
+  }
+
+  private void restartGateway() throws Exception {
+    stopGateway();
+    startGateway();
+  }
+
+  private void restartWithReservationHook(UnaryOperator<UpdateResult<?>> hook) throws Exception {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          Object result = method.invoke(grid, arguments);
+          return method.getName().equals("update") && RiskModel.RESERVE_ORDER.equals(arguments[0])
+              ? hook.apply((UpdateResult<?>) result)
+              : result;
+        };
+    stopGateway();
+    createGateway(
+        (Grid)
+            Proxy.newProxyInstance(
+                Grid.class.getClassLoader(), new Class<?>[] {Grid.class}, handler));
+    awaitProcessing();
+  }
+}

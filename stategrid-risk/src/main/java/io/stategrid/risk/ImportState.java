@@ -8,10 +8,11 @@ import java.time.Duration;
  * The progress of a named import of positions, for which applications wait before they trade. The
  * row key is the name, such as the business date.
  *
- * @param complete whether every position of the file is in the grid
+ * @param complete whether every value of the file was in the grid at the end of the import
  * @param positionCount the number of positions in the file
+ * @param fileDigest identifies the file, once no stored value was found to differ from it; else 0
  */
-public record ImportState(boolean complete, long positionCount) {
+public record ImportState(boolean complete, long positionCount, long fileDigest) {
   public static final Table<ImportState> TABLE = Table.of("risk.imports", ImportState.class);
 
   /** The routing key of every row. */

@@ -6,27 +6,49 @@ import io.stategrid.Value;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
-/** Creates books and positions. They never overwrite a row, nor increment the update counter. */
+/**
+ * Creates books and positions. They replace no quantity, price or limit, nor increment the update
+ * counter. A position that only ticks have written counts as missing, and keeps a valid tick.
+ */
 final class LoadProcessors {
   private LoadProcessors() {}
 
   static void createBook(
       ProcessorContext context, Value<AmountArguments> arguments, Value<LoadResult> result) {
-    Row<BookExposure> exposure = BookRows.getExposureRow(context);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
+    long amount = LimitProcessors.getLimitAmount(arguments);
     if (limit.exists()) {
-      boolean isDiffering =
-          limit.getLong(BookLimit.LIMIT) != arguments.getLong(AmountArguments.AMOUNT);
-      result.setInt(LoadResult.EXISTING_COUNT, 1);
-      result.setInt(LoadResult.DIFFERING_COUNT, isDiffering ? 1 : 0);
+      reportExistingBook(limit.getLong(BookLimit.LIMIT) == amount, result);
       return;
     }
-    limit.setLong(BookLimit.LIMIT, LimitProcessors.getLimitAmount(arguments));
-    BookRows.writeLimitSequence(limit, BookRows.getSequence(exposure, limit));
-    if (!exposure.exists()) {
-      BookRows.writeExposure(exposure, 0, 0);
+    limit.setLong(BookLimit.LIMIT, amount);
+    finishNewBook(context, limit, result);
+  }
+
+  static void restoreBook(
+      ProcessorContext context, Value<BookArguments> arguments, Value<LoadResult> result) {
+    BookArguments book = arguments.get();
+    if (book.limit() < 0 || book.used() < 0 || book.maxMarkAgeSeconds() < 0) {
+      throw new IllegalArgumentException(book + " must have no negative component");
     }
-    result.setInt(LoadResult.CREATED_COUNT, 1);
+    Row<BookLimit> limit = BookRows.getLimitRow(context);
+    if (limit.exists()) {
+      BookLimit stored = limit.get();
+      reportExistingBook(
+          book.equals(
+              new BookArguments(
+                  stored.limit(),
+                  Math.max(0, stored.used()),
+                  stored.halted(),
+                  stored.maxMarkAgeSeconds())),
+          result);
+      return;
+    }
+    limit.setLong(BookLimit.LIMIT, book.limit());
+    limit.setLong(BookLimit.USED, book.used());
+    limit.setBoolean(BookLimit.HALTED, book.halted());
+    limit.setInt(BookLimit.MAX_MARK_AGE_SECONDS, book.maxMarkAgeSeconds());
+    finishNewBook(context, limit, result);
   }
 
   static void loadPositions(
@@ -46,6 +68,7 @@ final class LoadProcessors {
     long sequence = BookRows.getSequence(exposure, BookRows.getLimitRow(context));
     int createdCount = 0;
     int differingCount = 0;
+    int tickedCount = 0;
     while (items.hasRemaining()) {
       Row<Position> position = context.getRow(Position.TABLE, items.getLong());
       long quantity = items.getLong();
@@ -56,19 +79,39 @@ final class LoadProcessors {
         PositionRows.importPosition(context, position, quantity, price, sequence);
         position.setBytes(Position.PADDING, padding, 0, padding.length);
         createdCount++;
+        differingCount += price == markPrice ? 0 : 1;
+        tickedCount += price == markPrice ? 0 : 1;
         continue;
       }
       long storedQuantity = position.getLong(Position.QUANTITY);
-      differingCount += storedQuantity == quantity ? 0 : 1;
       if (position.getLong(Position.MARK_PRICE) == markPrice) {
+        differingCount += storedQuantity == quantity ? 0 : 1;
         PositionRows.importPosition(context, position, storedQuantity, markPrice, sequence);
       } else {
+        differingCount++;
+        tickedCount += storedQuantity == quantity && position.getBoolean(Position.TICKED) ? 1 : 0;
         position.setLong(Position.MARK_TIME, 0);
       }
     }
+    result.setInt(LoadResult.TICKED_COUNT, tickedCount);
     result.setInt(LoadResult.DIFFERING_COUNT, differingCount);
     result.setInt(LoadResult.CREATED_COUNT, createdCount);
     result.setInt(
         LoadResult.EXISTING_COUNT, items.capacity() / PositionBatch.ITEM_LENGTH - createdCount);
+  }
+
+  private static void reportExistingBook(boolean isEqual, Value<LoadResult> result) {
+    result.setInt(LoadResult.EXISTING_COUNT, 1);
+    result.setInt(LoadResult.DIFFERING_COUNT, isEqual ? 0 : 1);
+  }
+
+  private static void finishNewBook(
+      ProcessorContext context, Row<BookLimit> limit, Value<LoadResult> result) {
+    Row<BookExposure> exposure = BookRows.getExposureRow(context);
+    BookRows.writeLimitSequence(limit, BookRows.getSequence(exposure, limit));
+    if (!exposure.exists()) {
+      BookRows.writeExposure(exposure, 0, 0);
+    }
+    result.setInt(LoadResult.CREATED_COUNT, 1);
   }
 }

@@ -105,6 +105,18 @@ public final class RiskModel {
           LoadResult.class,
           LoadProcessors::createBook);
 
+  /**
+   * Creates a book with a limit, a reserved amount and a halt, unless it has a limit. Safe to
+   * repeat.
+   */
+  public static final Processor<BookArguments, LoadResult> RESTORE_BOOK =
+      Processor.of(
+          "risk.restore_book",
+          1,
+          BookArguments.class,
+          LoadResult.class,
+          LoadProcessors::restoreBook);
+
   /** Creates the positions that do not exist, and adds them to the exposure. Safe to repeat. */
   public static final Processor<LoadArguments, LoadResult> LOAD_POSITIONS =
       Processor.of(
@@ -201,6 +213,7 @@ public final class RiskModel {
             CLOSE_ORDER,
             ACCEPT_ORDER_QUANTITY,
             CREATE_BOOK,
+            RESTORE_BOOK,
             LOAD_POSITIONS,
             fillProcessor,
             tradeProcessor,

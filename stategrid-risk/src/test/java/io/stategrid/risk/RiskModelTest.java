@@ -92,9 +92,9 @@ class RiskModelTest {
     batch.addPosition(INSTRUMENT, 10, 20);
     batch.addPosition(8, 2, 3);
     assertEquals(
-        new LoadResult(1, 1, 1), book.update(RiskModel.LOAD_POSITIONS, batch.takeArguments()));
+        new LoadResult(1, 1, 1, 0), book.update(RiskModel.LOAD_POSITIONS, batch.takeArguments()));
     assertEquals(
-        new LoadResult(0, 1, 1), book.update(RiskModel.CREATE_BOOK, new AmountArguments(1)));
+        new LoadResult(0, 1, 1, 0), book.update(RiskModel.CREATE_BOOK, new AmountArguments(1)));
     assertEquals(new RiskResult(APPLIED, 2, 15, 20, 306, 0), applyFill(0, 2));
     assertEquals(1000, getLimit().limit());
   }
@@ -180,7 +180,7 @@ class RiskModelTest {
             .map(table -> table.getRetention())
             .filter(Objects::nonNull)
             .toList());
-    assertEquals(14, config.getProcessors().size());
+    assertEquals(15, config.getProcessors().size());
   }
 
   @Property(tries = 50)

@@ -13,6 +13,7 @@ public final class Book {
   private final LongArrayList items = new LongArrayList();
 
   private @Nullable Long limit;
+  private @Nullable BookState state;
 
   public Book(long id) {
     this.id = id;
@@ -28,6 +29,15 @@ public final class Book {
 
   public void setLimit(long limit) {
     this.limit = limit;
+  }
+
+  /** Returns null if the file says nothing about it. */
+  public @Nullable BookState getState() {
+    return state;
+  }
+
+  public void setState(BookState state) {
+    this.state = state;
   }
 
   public void addPosition(long instrument, long quantity, long markPrice) {

@@ -1,39 +1,64 @@
 package io.stategrid.cli.csv;
 
 import io.stategrid.risk.RiskModel;
+import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The columns of a position file, in the order of an export. */
+/** What a column of a position file means. */
 enum Column {
-  BOOK(0, "book", "bookid"),
-  INSTRUMENT(0, "instrument", "instrumentid"),
-  QUANTITY(0, "quantity", "qty"),
-  MARK_PRICE(RiskModel.DECIMAL_PLACES, "markprice", "mark"),
-  LIMIT(RiskModel.DECIMAL_PLACES, "limit", "booklimit");
+  BOOK(0, "book bookid"),
+  INSTRUMENT(0, "instrument instrumentid"),
+  QUANTITY(0, "quantity qty"),
+  MARK_PRICE(RiskModel.DECIMAL_PLACES, "markprice mark"),
+  LIMIT(RiskModel.DECIMAL_PLACES, "limit booklimit"),
+  HALTED(0, "halted"),
+  RESERVED(RiskModel.DECIMAL_PLACES, "reserved"),
+  MAX_MARK_AGE_SECONDS(0, "maxmarkageseconds"),
+  HAS_OPEN_ORDERS(0, "hasopenorders"),
+  HAS_EXECUTIONS(0, "hasexecutions"),
+  SIDE(0, "side positionside direction longshort longorshort ls buysell buyorsell bs"),
 
-  private static final Pattern IGNORED_CHARACTERS = Pattern.compile("[^a-z0-9]");
+  // These are only checked, and a file may have several of each.
+  CURRENCY(0, "currency ccy curr"),
+  MULTIPLIER(
+      0,
+      "multiplier contractmultiplier pricemultiplier contractsize lotsize pointvalue pricefactor"
+          + " factor"),
+  EXCHANGE_RATE(0, "exchangerate fxrate fx conversionrate"),
+  MARKET_VALUE(
+      RiskModel.DECIMAL_PLACES,
+      "marketvalue mktvalue mktval mv positionvalue value notional notionalvalue exposure"),
+  PRODUCT_TYPE(
+      0, "type assetclass assettype instrumenttype securitytype sectype product producttype"),
+  /** A label, a date or a past figure, which changes no meaning. */
+  DESCRIPTION(0, ""),
+  /** Its title is not understood, so it must be empty. */
+  UNKNOWN(0, ""),
+  /** The user has named it as one to ignore. */
+  IGNORED(0, "");
+
+  static final List<Column> REQUIRED = List.of(BOOK, INSTRUMENT, QUANTITY, MARK_PRICE);
+
+  /** The columns of a {@link BookState}, in the order of an export. */
+  static final List<Column> STATE =
+      List.of(HALTED, RESERVED, MAX_MARK_AGE_SECONDS, HAS_OPEN_ORDERS, HAS_EXECUTIONS);
 
   private final int decimalPlaces;
-  private final String compactName;
-  private final String alias;
+  private final String compactNames;
 
-  Column(int decimalPlaces, String compactName, String alias) {
+  Column(int decimalPlaces, String compactNames) {
     this.decimalPlaces = decimalPlaces;
-    this.compactName = compactName;
-    this.alias = alias;
+    this.compactNames = compactNames;
   }
 
-  /** Finds a column by its title, whatever its letter case, spaces and punctuation. */
-  static @Nullable Column findByTitle(String title) {
-    String name = IGNORED_CHARACTERS.matcher(title.toLowerCase(Locale.ROOT)).replaceAll("");
-    for (Column column : values()) {
-      if (name.equals(column.compactName) || name.equals(column.alias)) {
-        return column;
-      }
-    }
-    return null;
+  /** Finds a column by a title in lower case, without spaces and punctuation. */
+  static @Nullable Column findByCompactName(String name) {
+    return Stream.of(values())
+        .filter(column -> !name.isEmpty() && List.of(column.compactNames.split(" ")).contains(name))
+        .findFirst()
+        .orElse(null);
   }
 
   String getTitle() {
@@ -42,5 +67,15 @@ enum Column {
 
   int getDecimalPlaces() {
     return decimalPlaces;
+  }
+
+  /** Returns whether an import takes values from it. A file has at most one such column. */
+  boolean isImported() {
+    return compareTo(SIDE) <= 0;
+  }
+
+  /** Returns whether its values are money, and so may have a currency. */
+  boolean isAmount() {
+    return decimalPlaces > 0;
   }
 }

@@ -14,7 +14,7 @@ public enum DecimalSeparator {
       Pattern.compile("(?<=^[-+(]?)\\p{Sc}\\h*|\\h*\\p{Sc}(?=[-)]?$)");
 
   private static final Pattern ACCOUNTING_NEGATIVE = Pattern.compile("^\\((.*)\\)$|^(.*)-$");
-  private static final Pattern LARGE_EXPONENT = Pattern.compile(".*\\d[eE]\\+?\\d+");
+  private static final Pattern LARGE_EXPONENT = Pattern.compile("[-+]?[\\d.,]+[eE]\\+?\\d+");
 
   private final char separator;
   private final Pattern groupedNumber;
@@ -36,37 +36,20 @@ public enum DecimalSeparator {
     return toPlainForm(text) != null;
   }
 
-  /**
-   * Returns {@code text} times 10 to the power of {@code decimalPlaces}. It never rounds.
-   *
-   * @throws NumberFormatException with a message that can follow the value
-   */
-  long parseNumber(String text, int decimalPlaces) {
+  /** Returns null if {@code text} is not a number in this notation. */
+  @Nullable BigDecimal parseNumber(String text) {
     String plain = toPlainForm(text);
-    if (plain == null) {
-      throw new NumberFormatException(describeSyntaxError(text));
-    }
-    try {
-      return new BigDecimal(plain).movePointRight(decimalPlaces).longValueExact();
-    } catch (ArithmeticException e) {
-      boolean hasFraction = new BigDecimal(plain).stripTrailingZeros().scale() > decimalPlaces;
-      if (!hasFraction) {
-        throw new NumberFormatException("does not fit 64 bits");
-      }
-      throw new NumberFormatException(
-          decimalPlaces == 0
-              ? "is not a whole number"
-              : "has more than " + decimalPlaces + " decimal places");
-    }
+    return plain == null ? null : new BigDecimal(plain);
   }
 
-  private String describeSyntaxError(String text) {
+  /** Returns why {@code text} is refused if it is a number in another notation, else null. */
+  @Nullable String describeNotationError(String text) {
     if (LARGE_EXPONENT.matcher(text).matches()) {
       return "has an exponent, so a spreadsheet may have dropped digits; save it with all digits";
     }
-    return (this == POINT ? COMMA : POINT).matches(text)
+    return !matches(text) && (this == POINT ? COMMA : POINT).matches(text)
         ? "does not fit the file's decimal separator '" + separator + "'"
-        : "is not a number";
+        : null;
   }
 
   /** Returns {@code text} as {@link BigDecimal} reads it, or null if it is not a number. */

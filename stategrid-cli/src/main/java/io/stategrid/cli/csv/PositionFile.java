@@ -16,6 +16,27 @@ public record PositionFile(List<Book> books, List<String> ignoredTitles) {
     return books.stream().mapToLong(Book::getPositionCount).sum();
   }
 
+  /** Returns a hash of the books, which is never 0. */
+  public long computeDigest() {
+    long digest = 0;
+    for (Book book : books) {
+      digest =
+          RiskModel.computeChecksum(
+              book.getId(), Objects.requireNonNullElse(book.getLimit(), -1L), digest);
+      digest =
+          RiskModel.computeChecksum(
+              book.getPositionCount(), String.valueOf(book.getState()).hashCode(), digest);
+      for (int index = 0; index < book.getPositionCount(); index++) {
+        digest =
+            RiskModel.computeChecksum(
+                book.getQuantity(index),
+                book.getMarkPrice(index),
+                digest + book.getInstrument(index));
+      }
+    }
+    return digest | 1;
+  }
+
   /** Returns the control totals, to compare with those of the system that has the other copy. */
   public String describeTotals() {
     BigDecimal exposure = BigDecimal.valueOf(0, RiskModel.DECIMAL_PLACES);

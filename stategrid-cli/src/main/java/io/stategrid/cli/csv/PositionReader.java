@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -19,38 +18,47 @@ import org.jspecify.annotations.Nullable;
 public final class PositionReader {
   private static final long MAX_FILE_LENGTH = 2L << 30;
   private static final int MAX_LISTED_ERROR_COUNT = 50;
-  private static final int MAX_FIELD_LENGTH = 64;
 
   /** A book with what its validation needs. */
-  private static final class BookState {
+  private static final class BookEntry {
     final Book book;
     final Long2LongHashMap linesByInstrument = new Long2LongHashMap(0);
     long limitLine;
+    long stateLine;
     long exposure;
 
-    BookState(long id) {
+    BookEntry(long id) {
       book = new Book(id);
     }
   }
 
   private final CsvLayout layout;
-  private final @Nullable DecimalSeparator decimalSeparator;
-  private final Map<Long, BookState> books = new LinkedHashMap<>();
+  private final CurrencyCheck currencies = new CurrencyCheck();
+  private final FieldReader fields;
+  private final PositionCheck positionCheck;
+  private final List<Column> stateColumns;
+  private final Map<Long, BookEntry> books = new LinkedHashMap<>();
   private final List<String> errors = new ArrayList<>();
+  private @Nullable CsvRecord firstRecord;
   private long errorCount;
 
-  private PositionReader(CsvLayout layout, @Nullable DecimalSeparator decimalSeparator) {
+  private PositionReader(CsvLayout layout, @Nullable DecimalSeparator decimalSeparator)
+      throws IOException {
     this.layout = layout;
-    this.decimalSeparator = decimalSeparator;
+    fields = new FieldReader(layout, decimalSeparator, currencies);
+    positionCheck = new PositionCheck(layout, fields, currencies);
+    stateColumns = Column.STATE.stream().filter(layout::hasColumn).toList();
   }
 
   /**
    * Reads {@code file}. Without a {@code decimalSeparator}, the first number that can be read in
    * only one way decides it.
    *
+   * @param ignoredColumns the titles, or numbers from 1, of columns that are not checked
    * @throws IllegalArgumentException that lists the invalid lines
    */
-  public static PositionFile readFile(Path file, @Nullable DecimalSeparator decimalSeparator) {
+  public static PositionFile readFile(
+      Path file, @Nullable DecimalSeparator decimalSeparator, List<String> ignoredColumns) {
     try {
       if (!Files.isRegularFile(file)) {
         throw new IllegalArgumentException(file + " does not exist or is not a regular file");
@@ -58,9 +66,7 @@ public final class PositionReader {
       if (Files.size(file) > MAX_FILE_LENGTH) {
         throw new IllegalArgumentException(file + " exceeds the limit of 2 GiB; split it by book");
       }
-      CsvLayout layout = CsvLayout.findLayout(file);
-      return new PositionReader(
-              layout, decimalSeparator != null ? decimalSeparator : findDecimalSeparator(layout))
+      return new PositionReader(CsvLayout.findLayout(file, ignoredColumns), decimalSeparator)
           .readRecords();
     } catch (CsvParseException e) {
       String cause = e.getCause() == null ? "" : ": " + e.getCause().getMessage();
@@ -70,35 +76,15 @@ public final class PositionReader {
     }
   }
 
-  private static @Nullable DecimalSeparator findDecimalSeparator(CsvLayout layout)
-      throws IOException {
-    try (Stream<CsvRecord> records = layout.openRecords()) {
-      return records
-          .flatMap(
-              record -> Stream.of(Column.values()).map(column -> layout.getField(record, column)))
-          .filter(text -> text.length() <= MAX_FIELD_LENGTH)
-          .filter(
-              text -> DecimalSeparator.POINT.matches(text) != DecimalSeparator.COMMA.matches(text))
-          .findFirst()
-          .map(text ->
-              DecimalSeparator.POINT.matches(text)
-                  ? DecimalSeparator.POINT
-                  : DecimalSeparator.COMMA)
-          .orElse(null);
-    }
-  }
-
   private PositionFile readRecords() throws IOException {
+    for (CsvRecord record : layout.preamble()) {
+      runCheck(record, () -> HeaderCheck.checkPreamble(layout, record, currencies));
+    }
+    for (ColumnTitle title : layout.titles()) {
+      runCheck(layout.header(), () -> HeaderCheck.checkTitle(layout, title, currencies));
+    }
     try (Stream<CsvRecord> records = layout.openRecords()) {
-      records.forEachOrdered(record -> {
-        try {
-          readRecord(record);
-        } catch (IllegalArgumentException e) {
-          if (++errorCount <= MAX_LISTED_ERROR_COUNT) {
-            errors.add("line " + record.getStartingLineNumber() + ": " + e.getMessage());
-          }
-        }
-      });
+      records.forEachOrdered(record -> runCheck(record, () -> readRecord(record)));
     }
     if (errorCount > 0) {
       throw new IllegalArgumentException(
@@ -112,8 +98,19 @@ public final class PositionReader {
     if (books.isEmpty()) {
       throw new IllegalArgumentException(layout.file() + " has no rows below its header");
     }
+    books.values().forEach(this::checkStateHasLimit);
     return new PositionFile(
-        books.values().stream().map(state -> state.book).toList(), layout.getIgnoredTitles());
+        books.values().stream().map(entry -> entry.book).toList(), layout.getIgnoredTitles());
+  }
+
+  private void runCheck(CsvRecord record, Runnable check) {
+    try {
+      check.run();
+    } catch (IllegalArgumentException e) {
+      if (++errorCount <= MAX_LISTED_ERROR_COUNT) {
+        errors.add("line " + record.getStartingLineNumber() + ": " + e.getMessage());
+      }
+    }
   }
 
   private void readRecord(CsvRecord record) {
@@ -122,84 +119,115 @@ public final class PositionReader {
           "it has more fields than the header; quote a value that contains '%c'"
               .formatted(layout.separator()));
     }
-    BookState state = books.computeIfAbsent(parseField(record, Column.BOOK), BookState::new);
-    if (!isEmpty(record, Column.LIMIT)) {
-      readLimit(record, state);
-      if (isEmpty(record, Column.INSTRUMENT)
-          && isEmpty(record, Column.QUANTITY)
-          && isEmpty(record, Column.MARK_PRICE)) {
-        return;
-      }
+    BookEntry entry = books.computeIfAbsent(fields.readNumber(record, Column.BOOK), BookEntry::new);
+    checkFieldCount(record);
+    positionCheck.checkRow(record);
+    boolean hasLimit = !fields.isEmpty(record, Column.LIMIT);
+    if (hasLimit) {
+      readLimit(record, entry);
     }
-    readPosition(record, state);
+    if (!stateColumns.isEmpty()) {
+      readState(record, entry);
+    }
+    if (!hasLimit
+        || !fields.isEmpty(record, Column.INSTRUMENT)
+        || !fields.isEmpty(record, Column.QUANTITY)
+        || !fields.isEmpty(record, Column.MARK_PRICE)) {
+      readPosition(record, entry);
+    }
   }
 
-  private void readLimit(CsvRecord record, BookState state) {
-    long limit = parseField(record, Column.LIMIT);
-    Long earlierLimit = state.book.getLimit();
-    if (limit < 0) {
-      throw createFieldError(record, Column.LIMIT, "must not be negative");
+  /** A field too many or too few moves the values after it into other columns. */
+  private void checkFieldCount(CsvRecord record) {
+    int titleCount = layout.titles().size();
+    if (record.getFieldCount() < titleCount && !layout.startsWithRequiredColumns()) {
+      throw new IllegalArgumentException(
+          "it has %d fields, but the header has %d".formatted(record.getFieldCount(), titleCount));
     }
+    firstRecord = firstRecord == null ? record : firstRecord;
+    int headerCount = layout.header().getFieldCount();
+    if (layout.separator() == ','
+        && Math.max(record.getFieldCount(), headerCount)
+            != Math.max(firstRecord.getFieldCount(), headerCount)) {
+      throw new IllegalArgumentException(
+          "it has %d fields, but line %d has %d; quote a value that contains ','"
+              .formatted(
+                  record.getFieldCount(),
+                  firstRecord.getStartingLineNumber(),
+                  firstRecord.getFieldCount()));
+    }
+  }
+
+  private void readLimit(CsvRecord record, BookEntry entry) {
+    long limit = fields.readOptionalCount(record, Column.LIMIT);
+    Long earlierLimit = entry.book.getLimit();
     if (earlierLimit == null) {
-      state.book.setLimit(limit);
-      state.limitLine = record.getStartingLineNumber();
+      entry.book.setLimit(limit);
+      entry.limitLine = record.getStartingLineNumber();
     } else if (earlierLimit != limit) {
-      throw createFieldError(
-          record, Column.LIMIT, "differs from the book's limit on line " + state.limitLine);
+      throw fields.createError(
+          record, Column.LIMIT, "differs from the book's limit on line " + entry.limitLine);
     }
   }
 
-  private void readPosition(CsvRecord record, BookState state) {
-    long instrument = parseField(record, Column.INSTRUMENT);
+  private void readState(CsvRecord record, BookEntry entry) {
+    if (stateColumns.stream().allMatch(column -> fields.isEmpty(record, column))) {
+      return;
+    }
+    long maxMarkAgeSeconds = fields.readOptionalCount(record, Column.MAX_MARK_AGE_SECONDS);
+    if (maxMarkAgeSeconds > Integer.MAX_VALUE) {
+      throw fields.createError(record, Column.MAX_MARK_AGE_SECONDS, "does not fit 32 bits");
+    }
+    BookState state =
+        new BookState(
+            fields.readFlag(record, Column.HALTED),
+            fields.readOptionalCount(record, Column.RESERVED),
+            (int) maxMarkAgeSeconds,
+            fields.readFlag(record, Column.HAS_OPEN_ORDERS),
+            fields.readFlag(record, Column.HAS_EXECUTIONS));
+    if (entry.stateLine == 0) {
+      entry.book.setState(state);
+      entry.stateLine = record.getStartingLineNumber();
+    } else if (!state.equals(entry.book.getState())) {
+      throw new IllegalArgumentException(
+          "%s differ from the book's values on line %d"
+              .formatted(stateColumns.stream().map(Column::getTitle).toList(), entry.stateLine));
+    }
+  }
+
+  /** The limit's row holds the halt and the reservations. */
+  private void checkStateHasLimit(BookEntry entry) {
+    BookState state = entry.book.getState();
+    if (state != null
+        && entry.book.getLimit() == null
+        && (state.halted() || state.reserved() != 0 || state.maxMarkAgeSeconds() != 0)) {
+      throw new IllegalArgumentException(
+          "line %d: book=%d needs a limit to have %s"
+              .formatted(
+                  entry.stateLine,
+                  entry.book.getId(),
+                  stateColumns.stream().map(Column::getTitle).toList()));
+    }
+  }
+
+  private void readPosition(CsvRecord record, BookEntry entry) {
+    long instrument = fields.readNumber(record, Column.INSTRUMENT);
     long firstLine =
-        state.linesByInstrument.putIfAbsent(instrument, record.getStartingLineNumber());
+        entry.linesByInstrument.putIfAbsent(instrument, record.getStartingLineNumber());
     if (firstLine != 0) {
       throw new IllegalArgumentException(
           "book=%d instrument=%d is a duplicate of line %d"
-              .formatted(state.book.getId(), instrument, firstLine));
+              .formatted(entry.book.getId(), instrument, firstLine));
     }
-    long quantity = parseField(record, Column.QUANTITY);
-    long markPrice = parseField(record, Column.MARK_PRICE);
+    long quantity = positionCheck.readQuantity(record);
+    long markPrice = fields.readNumber(record, Column.MARK_PRICE);
+    positionCheck.checkPosition(record, quantity);
     try {
-      state.exposure = Math.addExact(state.exposure, Math.multiplyExact(quantity, markPrice));
+      entry.exposure = Math.addExact(entry.exposure, Math.multiplyExact(quantity, markPrice));
     } catch (ArithmeticException e) {
       throw new IllegalArgumentException(
-          "quantity times mark_price overflows the exposure of book=" + state.book.getId(), e);
+          "quantity times mark_price overflows the exposure of book=" + entry.book.getId(), e);
     }
-    state.book.addPosition(instrument, quantity, markPrice);
-  }
-
-  private boolean isEmpty(CsvRecord record, Column column) {
-    return layout.getField(record, column).isEmpty();
-  }
-
-  private long parseField(CsvRecord record, Column column) {
-    String text = layout.getField(record, column);
-    if (text.isEmpty()) {
-      throw new IllegalArgumentException(column.getTitle() + " is empty");
-    }
-    if (text.length() > MAX_FIELD_LENGTH) {
-      throw new IllegalArgumentException(
-          column.getTitle() + " is longer than " + MAX_FIELD_LENGTH + " characters");
-    }
-    if (decimalSeparator == null
-        && (text.contains(".") || text.contains(","))
-        && DecimalSeparator.POINT.matches(text)) {
-      throw createFieldError(
-          record, column, "is ambiguous; pass --decimal-separator point or comma");
-    }
-    try {
-      return Objects.requireNonNullElse(decimalSeparator, DecimalSeparator.POINT)
-          .parseNumber(text, column.getDecimalPlaces());
-    } catch (NumberFormatException e) {
-      throw createFieldError(record, column, String.valueOf(e.getMessage()));
-    }
-  }
-
-  private IllegalArgumentException createFieldError(
-      CsvRecord record, Column column, String problem) {
-    String printableText = layout.getField(record, column).replaceAll("\\p{Cc}", "?");
-    return new IllegalArgumentException(
-        "%s=\"%s\" %s".formatted(column.getTitle(), printableText, problem));
+    entry.book.addPosition(instrument, quantity, markPrice);
   }
 }

@@ -9,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -23,16 +25,27 @@ public final class PositionWriter {
     return BigDecimal.valueOf(amount, RiskModel.DECIMAL_PLACES).toPlainString();
   }
 
-  /** Writes {@code books} by book and instrument. The file appears complete or not at all. */
+  /**
+   * Writes {@code books} by book and instrument, with the columns of {@link BookState} if any book
+   * needs them. The file appears complete or not at all.
+   */
   public static void writeFile(Path file, List<Book> books) throws IOException {
     Path target = file.toAbsolutePath();
     Path temporaryFile = Files.createTempFile(target.resolveSibling("."), ".export-", ".tmp");
     try {
       try (CsvWriter writer = CsvWriter.builder().build(temporaryFile)) {
-        writer.writeRecord(Stream.of(Column.values()).map(Column::getTitle).toList());
+        boolean hasState = books.stream().anyMatch(book -> !getState(book).equals(BookState.NONE));
+        writer.writeRecord(
+            Stream.of(
+                    Column.REQUIRED,
+                    List.of(Column.LIMIT),
+                    hasState ? Column.STATE : List.<Column>of())
+                .flatMap(List::stream)
+                .map(Column::getTitle)
+                .toList());
         books.stream()
             .sorted(Comparator.comparingLong(Book::getId))
-            .forEachOrdered(book -> writeBook(writer, book));
+            .forEachOrdered(book -> writeBook(writer, book, hasState));
       }
       try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
         channel.force(true);
@@ -43,22 +56,44 @@ public final class PositionWriter {
     }
   }
 
-  private static void writeBook(CsvWriter writer, Book book) {
-    String id = Long.toString(book.getId());
+  private static void writeBook(CsvWriter writer, Book book, boolean hasState) {
     Long limit = book.getLimit();
-    String limitText = limit == null ? "" : formatAmount(limit);
+    List<String> fields =
+        new ArrayList<>(
+            List.of(
+                Long.toString(book.getId()), "", "", "", limit == null ? "" : formatAmount(limit)));
+    if (hasState) {
+      BookState state = getState(book);
+      fields.addAll(
+          List.of(
+              formatFlag(state.halted()),
+              formatAmount(state.reserved()),
+              Integer.toString(state.maxMarkAgeSeconds()),
+              formatFlag(state.hasOpenOrders()),
+              formatFlag(state.hasExecutions())));
+    }
     if (book.getPositionCount() == 0) {
-      writer.writeRecord(id, "", "", "", limitText);
+      writer.writeRecord(fields);
     }
     IntStream.range(0, book.getPositionCount())
         .boxed()
         .sorted(Comparator.comparingLong(book::getInstrument))
-        .forEachOrdered(index ->
-            writer.writeRecord(
-                id,
-                Long.toString(book.getInstrument(index)),
-                Long.toString(book.getQuantity(index)),
-                formatAmount(book.getMarkPrice(index)),
-                limitText));
+        .forEachOrdered(index -> {
+          fields.set(
+              Column.REQUIRED.indexOf(Column.INSTRUMENT), Long.toString(book.getInstrument(index)));
+          fields.set(
+              Column.REQUIRED.indexOf(Column.QUANTITY), Long.toString(book.getQuantity(index)));
+          fields.set(
+              Column.REQUIRED.indexOf(Column.MARK_PRICE), formatAmount(book.getMarkPrice(index)));
+          writer.writeRecord(fields);
+        });
+  }
+
+  private static BookState getState(Book book) {
+    return Objects.requireNonNullElse(book.getState(), BookState.NONE);
+  }
+
+  private static String formatFlag(boolean value) {
+    return value ? "1" : "0";
   }
 }

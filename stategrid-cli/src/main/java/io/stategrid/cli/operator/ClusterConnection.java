@@ -52,6 +52,7 @@ final class ClusterConnection implements AutoCloseable {
   private volatile @Nullable EmbeddedGrid member;
   private @Nullable Transport transport;
   private CommandAddress memberAddress;
+  private Duration maxReadSkew = Duration.ZERO;
 
   /**
    * Prepares to contact the seeds of {@code settings}, or else the address of the member that they
@@ -133,9 +134,10 @@ final class ClusterConnection implements AutoCloseable {
   /**
    * Starts a member that owns no partitions and copies only {@code copiedTables}, without waiting
    * for its admission. It takes the cluster's settings and declares no retention, so it fits any
-   * retention. It leaves when this connection closes.
+   * retention. It leaves when this connection closes, or starts another.
    */
   EmbeddedGrid startMember(Table<?>... copiedTables) {
+    closeMember();
     OperatorView view = fetchView();
     if (!view.hasCoordinator()) {
       throw new GridException("the cluster has no coordinator; see 'stategrid status'");
@@ -150,13 +152,14 @@ final class ClusterConnection implements AutoCloseable {
         memberAddress
             .applyTo(createBuilder(view.catalog()))
             .setHostName(chooseHostName(view))
-            .setDataDirectory(directory.resolve("data"))
+            .setDataDirectory(directory.resolve("data-" + random.nextLong(Long.MAX_VALUE)))
             .setSharedMemoryDirectory(directory)
             .setPartitionCount(view.status().partitions().size())
             .setRequiredBackups(view.requiredBackups())
             .setInitialHostCount(view.requiredBackups() + 1)
             .setCopiedTables(Stream.of(copiedTables).map(Table::getName).toList())
             .build();
+    maxReadSkew = memberConfig.getMaxStaleness().plus(memberConfig.getMaxReadLead());
     EmbeddedGrid grid = EmbeddedGrid.start(memberConfig, Platforms.openNative(memberConfig));
     member = grid;
     return grid;
@@ -171,6 +174,11 @@ final class ClusterConnection implements AutoCloseable {
       throw grid.isRefused() ? e : diagnoseTimeout("could not join the cluster", _ -> true);
     }
     return grid;
+  }
+
+  /** Returns by how much the reads of two processes may differ, once a member has been started. */
+  Duration getMaxReadSkew() {
+    return maxReadSkew;
   }
 
   /**

@@ -1,20 +1,16 @@
 package io.stategrid.cli.operator;
 
-import io.stategrid.Grid;
-import io.stategrid.PartitionInfo;
-import io.stategrid.ScanResult;
 import io.stategrid.cli.csv.Book;
+import io.stategrid.cli.csv.BookState;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionWriter;
-import io.stategrid.risk.BookLimit;
-import io.stategrid.risk.Position;
+import io.stategrid.cli.operator.StoredBooks.StoredBook;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -22,8 +18,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "export",
     description =
-        "Writes all limits and positions as CSV, each book at one version, while trading"
-            + " continues.")
+        "Writes all limits, halts, reserved amounts and positions as CSV, each book at one version,"
+            + " while trading continues.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class ExportCommand extends ClusterCommand {
   @Parameters(
@@ -36,30 +32,37 @@ public final class ExportCommand extends ClusterCommand {
     if (Files.isDirectory(path) || !Files.isWritable(path.toAbsolutePath().resolveSibling("."))) {
       throw new IllegalArgumentException(path + " must name a file in a writable directory");
     }
-    Map<Long, Book> books = new HashMap<>();
+    List<Book> books = new ArrayList<>();
     try (ClusterConnection connection = openConnection()) {
-      Grid grid = connection.joinCluster(BookLimit.TABLE, Position.TABLE);
-      for (PartitionInfo partition : grid.getClusterStatus().partitions()) {
-        ScanResult scan =
-            grid.scanPartition(partition.partitionId(), BookLimit.TABLE, Position.TABLE);
-        scan.forEachRow(
-            BookLimit.TABLE,
-            (book, row) ->
-                books.computeIfAbsent(book, Book::new).setLimit(row.getLong(BookLimit.LIMIT)));
-        scan.forEachRow(
-            Position.TABLE,
-            (book, row) ->
-                books
-                    .computeIfAbsent(book, Book::new)
-                    .addPosition(
-                        row.getLongKey(),
-                        row.getLong(Position.QUANTITY),
-                        row.getLong(Position.MARK_PRICE)));
-      }
+      StoredBooks.scanBooks(
+          connection.joinCluster(StoredBooks.TABLES), stored -> books.add(copyBook(stored)));
     }
-    PositionFile file = new PositionFile(List.copyOf(books.values()), List.of());
+    PositionFile file = new PositionFile(books, List.of());
     PositionWriter.writeFile(path, file.books());
     output.println("Exported " + file.describeTotals());
+    long incompleteCount =
+        books.stream()
+            .filter(book ->
+                book.getState() instanceof BookState state
+                    && (state.hasOpenOrders() || state.hasExecutions()))
+            .count();
+    if (incompleteCount > 0) {
+      output.printf(
+          "%d books have open orders or execution ids, which a position file cannot hold. Another"
+              + " cluster refuses to import them without --drop-orders-and-executions.%n",
+          incompleteCount);
+    }
     return 0;
+  }
+
+  private static Book copyBook(StoredBook stored) {
+    Book book = new Book(stored.id);
+    if (stored.limit != null) {
+      book.setLimit(stored.limit.limit());
+    }
+    book.setState(stored.getState());
+    stored.positionsByInstrument.forEach((instrument, position) ->
+        book.addPosition(instrument, position.quantity(), position.markPrice()));
+    return book;
   }
 }

@@ -84,8 +84,12 @@ public final class GetCommand extends ClusterCommand {
     if (limit.halted()) {
       return "rejected, because the book is halted";
     }
+    if (limit.unreconciledOrderCount() != 0) {
+      return "rejected, because %d orders have another booked quantity than their venue reports"
+          .formatted(limit.unreconciledOrderCount());
+    }
     long exposure = exposureRow.getLong(BookExposure.EXPOSURE);
-    long unused = limit.limit() - limit.used();
+    long unused = limit.limit() - Math.max(0, limit.used());
     return "buy_headroom=%s sell_headroom=%s"
         .formatted(
             formatAmount(unused - exposure - limit.openBuyAmount()),

@@ -3,6 +3,8 @@ package io.stategrid.cli.operator;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.Outcome;
+import io.stategrid.ReadResult;
+import io.stategrid.ReadStatus;
 import io.stategrid.UpdateResult;
 import io.stategrid.cli.csv.DecimalSeparator;
 import io.stategrid.cli.csv.PositionFile;
@@ -12,6 +14,8 @@ import io.stategrid.risk.ImportState;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,8 +26,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "import",
     description =
-        "Validates a CSV file, then creates its limits and positions. It overwrites nothing, and is"
-            + " safe to repeat.")
+        "Validates a CSV file, then creates its limits and positions. It overwrites nothing, and"
+            + " exits with 1 if the cluster has other values.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class ImportCommand extends ClusterCommand {
   @Parameters(
@@ -44,6 +48,25 @@ public final class ImportCommand extends ClusterCommand {
       description = "Needed only if no number of the file shows it.")
   @Nullable String decimalSeparator;
 
+  @Option(
+      names = "--ignore-column",
+      paramLabel = "TITLE",
+      description =
+          "A column, by title or number, that does not change the meaning of the figures.")
+  List<String> ignoredColumns = new ArrayList<>();
+
+  @Option(
+      names = "--partial",
+      description = "The file's books may have positions that it does not list.")
+  boolean isPartial;
+
+  @Option(
+      names = "--drop-orders-and-executions",
+      description =
+          "Loads an export into another cluster without its open orders and execution ids. Books"
+              + " that had open orders are halted.")
+  boolean dropsHistory;
+
   @Option(names = "--dry-run", description = "Only validates the file and prints its totals.")
   boolean isDryRun;
 
@@ -55,7 +78,8 @@ public final class ImportCommand extends ClusterCommand {
             decimalSeparator == null
                 ? null
                 : SettingParser.parseEnum(
-                    "--decimal-separator", decimalSeparator, DecimalSeparator.class));
+                    "--decimal-separator", decimalSeparator, DecimalSeparator.class),
+            ignoredColumns);
     output.println("The file is valid: " + file.describeTotals());
     if (!file.ignoredTitles().isEmpty()) {
       output.println("Ignored columns: " + file.ignoredTitles());
@@ -65,15 +89,67 @@ public final class ImportCommand extends ClusterCommand {
     }
     String importName = Objects.requireNonNullElse(name, String.valueOf(path.getFileName()));
     try (ClusterConnection connection = openConnection()) {
-      Grid grid = connection.joinCluster();
-      writeState(grid, importName, new ImportState(false, file.getPositionCount()));
-      new PositionLoader(grid, file, output).loadBooks();
-      // A process that sees the completion must not read an older state of another partition.
-      Thread.sleep(connection.getConfig().getMaxStaleness());
-      writeState(grid, importName, new ImportState(true, file.getPositionCount()));
+      return importFile(connection, file, importName, output);
     }
+  }
+
+  private int importFile(
+      ClusterConnection connection, PositionFile file, String importName, PrintWriter output)
+      throws InterruptedException {
+    long digest = file.computeDigest();
+    Grid grid = connection.joinCluster(StoredBooks.TABLES);
+    ImportState state = readState(grid, importName);
+    boolean isSameFile = state != null && state.fileDigest() == digest;
+    // Repeating a completed import must not stop the applications that start later in the day.
+    boolean wasComplete = state != null && isSameFile && state.complete();
+    if (!isSameFile) {
+      writeState(grid, importName, new ImportState(false, file.getPositionCount(), 0));
+    }
+    FileComparison comparison = compareFile(grid, file, isSameFile && !wasComplete);
+    comparison.printResult(output);
+    if (comparison.hasObstacles()) {
+      output.printf(
+          "The import \"%s\" has FAILED, and has loaded nothing.%s%n",
+          importName,
+          wasComplete ? " An earlier import of this file under this name stays complete." : "");
+      return EXIT_NEGATIVE;
+    }
+    if (!isSameFile) {
+      writeState(grid, importName, new ImportState(false, file.getPositionCount(), digest));
+    }
+    // With its copies, this process would receive every row that it loads.
+    grid = connection.joinCluster();
+    if (!new PositionLoader(grid, file, comparison::losesOrders, output).loadBooks()) {
+      compareFile(connection.joinCluster(StoredBooks.TABLES), file, true).printResult(output);
+      output.printf(
+          "The import \"%s\" has FAILED: rows were written by others before it loaded them.%n",
+          importName);
+      return EXIT_NEGATIVE;
+    }
+    // A process that sees the completion must not read an older state of another partition.
+    Thread.sleep(connection.getMaxReadSkew());
+    writeState(grid, importName, new ImportState(true, file.getPositionCount(), digest));
     output.printf("The import \"%s\" is complete.%n", importName);
     return 0;
+  }
+
+  private FileComparison compareFile(Grid grid, PositionFile file, boolean isResumed) {
+    boolean hasOnlyLimits = file.getPositionCount() == 0;
+    return FileComparison.compareFile(
+        grid,
+        file,
+        new FileComparison.Options(isPartial || hasOnlyLimits, isResumed, dropsHistory));
+  }
+
+  private static @Nullable ImportState readState(Grid grid, String importName) {
+    ReadResult<ImportState> result =
+        grid.get(ImportState.TABLE, ImportState.ROUTING_KEY, importName);
+    if (result.status() == ReadStatus.UNAVAILABLE) {
+      throw new GridException(
+          "cannot read the state of the import \"%s\"; see 'stategrid status'"
+              .formatted(importName));
+    }
+    return result.value();
   }
 
   private static void writeState(Grid grid, String importName, ImportState state) {

@@ -3,15 +3,16 @@ package io.stategrid.cli.operator;
 import io.stategrid.Grid;
 import io.stategrid.Processor;
 import io.stategrid.cli.csv.Book;
+import io.stategrid.cli.csv.BookState;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.workload.LoadWindow;
 import io.stategrid.risk.AmountArguments;
+import io.stategrid.risk.BookArguments;
 import io.stategrid.risk.LoadResult;
 import io.stategrid.risk.PositionBatch;
 import io.stategrid.risk.RiskModel;
 import java.io.PrintWriter;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.LongPredicate;
 
 /** Creates the books and positions of a file that do not exist yet. Loads are idempotent. */
 final class PositionLoader {
@@ -20,36 +21,41 @@ final class PositionLoader {
 
   private static final int MAX_ATTEMPTS = 3;
   private static final long PROGRESS_INTERVAL_NS = 1_000_000_000;
-  private static final int MAX_LISTED_BOOK_COUNT = 20;
 
   /** The results of one kind of load. */
   private static final class Totals {
-    final Set<Long> differingBooks = new TreeSet<>();
     long createdCount;
     long existingCount;
     long differingCount;
+    long tickedCount;
   }
 
   private final LoadWindow window;
   private final PositionFile file;
+  private final LongPredicate mustHalt;
   private final PrintWriter output;
   private final Totals limits = new Totals();
   private final Totals positions = new Totals();
   private long nextProgressNs = System.nanoTime() + PROGRESS_INTERVAL_NS;
 
-  PositionLoader(Grid grid, PositionFile file, PrintWriter output) {
+  /** Creates a loader that halts the new books for which {@code mustHalt} is true. */
+  PositionLoader(Grid grid, PositionFile file, LongPredicate mustHalt, PrintWriter output) {
+    this.mustHalt = mustHalt;
     window = new LoadWindow(grid, MAX_IN_FLIGHT, MAX_ATTEMPTS);
     this.file = file;
     this.output = output;
   }
 
-  /** Loads the file, and prints the progress and the totals. */
-  void loadBooks() {
+  /**
+   * Loads the file, and prints the progress and the totals. Returns false if a row kept another
+   * value, apart from a tick's price.
+   */
+  boolean loadBooks() {
     PositionBatch batch = new PositionBatch(0);
     for (Book book : file.books()) {
       Long limit = book.getLimit();
       if (limit != null) {
-        submitLoad(RiskModel.CREATE_BOOK, book.getId(), new AmountArguments(limit), limits);
+        submitBook(book, limit);
       }
       for (int index = 0; index < book.getPositionCount(); index++) {
         batch.addPosition(
@@ -60,22 +66,40 @@ final class PositionLoader {
       }
     }
     window.awaitLoads();
-    printTotals("Limits", "limit", limits);
-    printTotals("Positions", "quantity", positions);
+    printTotals("Limits", limits);
+    printTotals("Positions", positions);
+    if (positions.tickedCount > 0) {
+      output.printf(
+          "%d positions keep the price of a tick, which is newer than the file.%n",
+          positions.tickedCount);
+    }
+    return limits.differingCount + positions.differingCount == 0;
+  }
+
+  private void submitBook(Book book, long limit) {
+    BookState state = book.getState();
+    if (state == null) {
+      submitLoad(RiskModel.CREATE_BOOK, book.getId(), new AmountArguments(limit), limits);
+    } else {
+      boolean isHalted = state.halted() || mustHalt.test(book.getId());
+      submitLoad(
+          RiskModel.RESTORE_BOOK,
+          book.getId(),
+          new BookArguments(limit, state.reserved(), isHalted, state.maxMarkAgeSeconds()),
+          limits);
+    }
   }
 
   private <A> void submitLoad(
       Processor<A, LoadResult> processor, long book, A arguments, Totals totals) {
-    window.submitLoad(processor, book, arguments, result -> recordResult(book, totals, result));
+    window.submitLoad(processor, book, arguments, result -> recordResult(totals, result));
   }
 
-  private void recordResult(long book, Totals totals, LoadResult result) {
+  private void recordResult(Totals totals, LoadResult result) {
     totals.createdCount += result.createdCount();
     totals.existingCount += result.existingCount();
-    totals.differingCount += result.differingCount();
-    if (result.differingCount() > 0) {
-      totals.differingBooks.add(book);
-    }
+    totals.differingCount += result.differingCount() - result.tickedCount();
+    totals.tickedCount += result.tickedCount();
     if (System.nanoTime() - nextProgressNs > 0) {
       nextProgressNs = System.nanoTime() + PROGRESS_INTERVAL_NS;
       output.printf(
@@ -84,17 +108,8 @@ final class PositionLoader {
     }
   }
 
-  private void printTotals(String title, String fieldName, Totals totals) {
+  private void printTotals(String title, Totals totals) {
     output.printf(
-        "%s: %d created, %d existed and are unchanged.%n",
-        title, totals.createdCount, totals.existingCount);
-    if (totals.differingCount > 0) {
-      output.printf(
-          "WARNING: %d kept a %s that differs from the file's, in books %s%s%n",
-          totals.differingCount,
-          fieldName,
-          totals.differingBooks.stream().limit(MAX_LISTED_BOOK_COUNT).toList(),
-          totals.differingBooks.size() > MAX_LISTED_BOOK_COUNT ? " and more" : "");
-    }
+        "%s: %d created, %d existed.%n", title, totals.createdCount, totals.existingCount);
   }
 }

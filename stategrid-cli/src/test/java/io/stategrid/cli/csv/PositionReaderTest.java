@@ -64,7 +64,7 @@ class PositionReaderTest {
           1,7,5|mark_price is empty
           1,7,--5,1|is not a number
           1,7,1$5,1|is not a number
-          Total,,5,|book="Total" is not a number
+          Total,,5,|book="Total" marks a total row
           1,7,5,1;;1,7,6,1|line 4: book=1 instrument=7 is a duplicate of line 2
           1,7,5,1,9;1,8,5,1,8|differs from the book's limit on line 2
           1,7,5,1,-9|must not be negative
@@ -105,6 +105,6 @@ class PositionReaderTest {
   private PositionFile readText(String text, @Nullable DecimalSeparator separator)
       throws IOException {
     return PositionReader.readFile(
-        Files.writeString(directory.resolve("input.csv"), text), separator);
+        Files.writeString(directory.resolve("input.csv"), text), separator, List.of());
   }
 }

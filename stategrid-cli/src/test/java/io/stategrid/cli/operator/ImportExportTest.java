@@ -8,7 +8,11 @@ import io.stategrid.Grid;
 import io.stategrid.ReadStatus;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookExposure;
+import io.stategrid.risk.HaltArguments;
 import io.stategrid.risk.ImportState;
+import io.stategrid.risk.MarkAgeArguments;
+import io.stategrid.risk.MarkArguments;
+import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
 import java.io.IOException;
@@ -30,7 +34,8 @@ class ImportExportTest {
   @TempDir Path directory;
 
   @Test
-  void importsThroughFailoverAndKeepsLiveFills() throws IOException, InterruptedException {
+  void importsThroughFailoverAndKeepsLiveFillsOfOtherBooks()
+      throws IOException, InterruptedException {
     List<String> lines = new ArrayList<>(List.of(HEADER));
     for (int index = 0; index < 30_000; index++) {
       lines.add("%d,%d,0,1.5000,100.0000".formatted(index / 100, index % 100));
@@ -44,18 +49,15 @@ class ImportExportTest {
       cluster.runCommand("import", invalid).assertMatches(2, "line 3", "duplicate of line 2");
       assertEquals(ReadStatus.ABSENT, grid.get(Position.TABLE, 999, 1).status());
 
-      // The state that an interrupted import leaves, with trades on top of it.
+      // The state that an interrupted import leaves, and trades in a book of another file.
       cluster.runCommand("import", prefix).assertMatches(0, "Positions: 150 created");
       assertFalse(ImportState.awaitCompletion(grid, "monday", Duration.ZERO));
-      cluster.startTrading(0);
-      while (grid.get(Position.TABLE, 0, 99).getValueOrThrow().quantity() == 0) {
-        Thread.sleep(1);
-      }
+      cluster.startTrading(300);
       CompletableFuture<OperatedCluster.Result> result =
           CompletableFuture.supplyAsync(
               () -> cluster.runCommand("import", file, "--name=monday"),
               Thread.ofPlatform()::start);
-      while (grid.get(ImportState.TABLE, ImportState.ROUTING_KEY, "monday").value() == null) {
+      while (grid.get(Position.TABLE, 2, 0).value() == null) {
         Thread.sleep(1);
       }
       cluster.members.crash(2);
@@ -63,19 +65,70 @@ class ImportExportTest {
       for (int book = 1; book < 300; book++) {
         assertEquals(15_000, grid.get(Position.TABLE, book, 99).getValueOrThrow().markPrice());
       }
-      result
-          .join()
-          .assertMatches(
-              0, "WARNING: 100 kept a quantity that differs from the file's, in books [0]");
+      result.join().assertMatches(0, "is complete");
       long tradeCount = cluster.stopTrading();
       assertEquals(
           tradeCount * 10_000,
-          grid.get(BookExposure.TABLE, 0, BookExposure.KEY).getValueOrThrow().exposure());
+          grid.get(BookExposure.TABLE, 300, BookExposure.KEY).getValueOrThrow().exposure());
     }
   }
 
   @Test
-  void exportsConsistentBooksUnderLoadThatImportUnchanged() throws IOException {
+  void failsAndKeepsGateClosedIfClusterDiffersFromFile() throws IOException, InterruptedException {
+    try (OperatedCluster cluster = new OperatedCluster(directory)) {
+      Grid grid = cluster.members.getMember(0);
+      Path file = writeFile("1,7,10,2.5,900", "1,8,5,1,", "1,9,3,1,");
+      cluster.runCommand("import", file).assertMatches(0);
+
+      // The second morning's file has the same name, so yesterday's gate must close.
+      writeFile("1,7,11,2.5,800", "1,8,5,1.5,", "2,7,1,1,");
+      cluster
+          .runCommand("import", file)
+          .assertMatches(
+              1,
+              "4 values in the cluster differ",
+              "book=1: limit is 800.0000 in the file, but 900.0000 in the cluster",
+              "book=1 instrument=7: quantity is 11 in the file, but 10 in the cluster",
+              "book=1 instrument=8: mark_price is 1.5000 in the file, but 1.0000 in the cluster",
+              "book=1 instrument=9: quantity is absent in the file, but 3 in the cluster");
+      assertFalse(ImportState.awaitCompletion(grid, "positions.csv", Duration.ZERO));
+      assertEquals(ReadStatus.ABSENT, grid.get(Position.TABLE, 2, 7).status());
+
+      // A feed that starts before the import creates the position, without a quantity.
+      grid.update(RiskModel.MARK, 1, new MarkArguments(6, 4_0000, 1));
+      writeFile("1,6,-2,3,900", "1,7,10,2.5,");
+      cluster
+          .runCommand("import", file, "--partial")
+          .assertMatches(0, "1 positions keep the price of a tick");
+      assertEquals(
+          (10 * 25 + 50 + 30 - 2 * 40) * 1000,
+          grid.get(BookExposure.TABLE, 1, BookExposure.KEY).getValueOrThrow().exposure());
+
+      // Repeating it later in the day fails, but stops no application.
+      grid.update(RiskModel.MARK, 1, new MarkArguments(7, 2_6000, 1));
+      cluster
+          .runCommand("import", file, "--partial")
+          .assertMatches(1, "mark_price is 2.5000", "stays complete");
+      assertTrue(ImportState.awaitCompletion(grid, "positions.csv", Duration.ZERO));
+
+      // Had it been interrupted before its last step, the ticks would not prevent its repetition.
+      ImportState state =
+          grid.get(ImportState.TABLE, ImportState.ROUTING_KEY, "positions.csv").getValueOrThrow();
+      grid.put(
+          ImportState.TABLE,
+          ImportState.ROUTING_KEY,
+          "positions.csv",
+          new ImportState(false, state.positionCount(), state.fileDigest()));
+      cluster
+          .runCommand("import", file, "--partial")
+          .assertMatches(0, "2 positions keep the price of a tick");
+      assertTrue(ImportState.awaitCompletion(grid, "positions.csv", Duration.ofSeconds(10)));
+    }
+  }
+
+  @Test
+  void exportsConsistentBooksUnderLoadAndLosesNothingSilently()
+      throws IOException, InterruptedException {
     Path file = directory.resolve("export.csv");
     try (OperatedCluster cluster =
         new OperatedCluster(Files.createDirectory(directory.resolve("first")))) {
@@ -97,16 +150,46 @@ class ImportExportTest {
         assertTrue(quantities.isEmpty() || quantities.getFirst() - quantities.getLast() <= 1);
       }
       assertTrue(cluster.stopTrading() > 0);
-      cluster.runCommand("export", file).assertMatches(0, "100 positions in 2 books");
+      Grid grid = cluster.members.getMember(0);
+      grid.update(RiskModel.RESERVE, Long.MIN_VALUE, new AmountArguments(2_000));
+      grid.update(RiskModel.SET_MAX_MARK_AGE, Long.MIN_VALUE, new MarkAgeArguments(60));
+      grid.update(RiskModel.SET_HALTED, Long.MIN_VALUE, new HaltArguments(true));
+      grid.update(RiskModel.CREATE_BOOK, 8, new AmountArguments(100_0000));
+      grid.update(RiskModel.RESERVE_ORDER, 8, new OrderArguments(1, 1, 1_0000, "open"));
+      cluster
+          .runCommand("export", file)
+          .assertMatches(
+              0, "100 positions in 3 books", "2 books have open orders or execution ids");
+      cluster.runCommand("import", file).assertMatches(0, "Positions: 0 created");
     }
     Path secondFile = directory.resolve("second.csv");
     try (OperatedCluster cluster =
         new OperatedCluster(Files.createDirectory(directory.resolve("second")))) {
+      Grid grid = cluster.members.getMember(0);
       cluster
           .runCommand("import", file)
-          .assertMatches(0, "Limits: 1 created", "Positions: 100 created");
+          .assertMatches(
+              1, "reservations would be missing: [8]", "booked twice: [7]", "has loaded nothing");
+      assertEquals(ReadStatus.ABSENT, grid.get(Position.TABLE, 7, 0).status());
+      assertFalse(ImportState.awaitCompletion(grid, "export.csv", Duration.ZERO));
+
+      cluster
+          .runCommand("import", file, "--drop-orders-and-executions")
+          .assertMatches(0, "Limits: 2 created", "Positions: 100 created");
       cluster.runCommand("export", secondFile).assertMatches(0);
     }
-    assertEquals(Files.readString(file), Files.readString(secondFile));
+    List<String> lines = Files.readAllLines(file);
+    assertEquals(Long.MIN_VALUE + ",,,,1.2340,1,0.2000,60,0,0", lines.get(1));
+    assertEquals("8,,,,100.0000,0,0.0000,0,1,0", lines.getLast());
+    // Only the execution ids are gone, and the book that has lost its order is halted.
+    List<String> expectedLines =
+        new ArrayList<>(lines.stream().map(line -> line.replaceFirst(",1$", ",0")).toList());
+    expectedLines.set(lines.size() - 1, "8,,,,100.0000,1,0.0000,0,0,0");
+    assertEquals(expectedLines, Files.readAllLines(secondFile));
+  }
+
+  private Path writeFile(String... lines) throws IOException {
+    return Files.writeString(
+        directory.resolve("positions.csv"), HEADER + "\n" + String.join("\n", lines));
   }
 }

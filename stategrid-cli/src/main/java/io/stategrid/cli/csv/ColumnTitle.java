@@ -1,0 +1,108 @@
+package io.stategrid.cli.csv;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One field of the header, and what it says about its column.
+ *
+ * @param currencies the currency codes and symbols in the title of an amount
+ * @param unit a scale or unit that changes the figures, such as {@code 000s}; else null
+ */
+record ColumnTitle(
+    int index, String text, Column column, List<String> currencies, @Nullable String unit) {
+  private static final Pattern WORD =
+      Pattern.compile("\\p{Lu}*+[\\p{L}&&\\P{Lu}]++|\\p{L}+|\\d+s?|[\\p{Sc}%\\uFFFD]");
+  private static final Pattern UNIT =
+      Pattern.compile(
+          "1?0{2,}s?|[kmb%\\u00a2\\uFFFD]|mm|mn|mio|bn|bps?|pct|percent|pence|cents|lots|contracts|(?:thousand|million|billion)s?");
+  private static final Set<String> FILLER_WORDS = Set.of("in", "x", "shares", "units", "signed");
+
+  private static final Set<String> DESCRIPTIVE_WORDS =
+      splitWords(
+          """
+          name description desc comment comments note notes remark remarks memo label tag id ref
+          reference row line index desk trader owner manager team strategy account portfolio fund
+          entity broker custodian counterparty issuer sector industry region country location
+          exchange venue mic symbol ticker isin cusip sedol ric figi source date time timestamp asof
+          updated cost average avg entry previous prev pnl realized unrealized realised unrealised
+          """);
+
+  /** A title with one of these words describes the figures themselves, or a derivative. */
+  private static final Set<String> SIGNIFICANT_WORDS =
+      splitWords(
+          """
+          side sign direction long short buy sell limit quantity qty unit scale status state type
+          factor rate multiplier size delta strike expiry expiration maturity coupon delete deleted
+          """);
+
+  static ColumnTitle parseTitle(int index, String text) {
+    List<String> nameWords = new ArrayList<>();
+    List<String> currencies = new ArrayList<>();
+    String unit = null;
+    List<String> words = WORD.matcher(text).results().map(MatchResult::group).toList();
+    for (String word : words) {
+      String lowerCaseWord = word.toLowerCase(Locale.ROOT);
+      if (UNIT.matcher(lowerCaseWord).matches() || CurrencyCheck.isMinorUnit(word)) {
+        unit = word;
+      } else if (CurrencyCheck.isCurrency(word)) {
+        currencies.add(word);
+      } else if (!FILLER_WORDS.contains(lowerCaseWord)) {
+        nameWords.add(lowerCaseWord);
+      }
+    }
+    List<String> allWords = words.stream().map(word -> word.toLowerCase(Locale.ROOT)).toList();
+    Column column = Column.findByCompactName(String.join("", allWords));
+    if (column != null) {
+      return new ColumnTitle(index, text, column, List.of(), null);
+    }
+    column = Column.findByCompactName(String.join("", nameWords));
+    if (column != null && (column.isAmount() || currencies.isEmpty())) {
+      return new ColumnTitle(index, text, column, currencies, unit);
+    }
+    return new ColumnTitle(index, text, classifyWords(index, allWords), List.of(), null);
+  }
+
+  static ColumnTitle createIgnored(int index, String text) {
+    return new ColumnTitle(index, text, Column.IGNORED, List.of(), null);
+  }
+
+  /** Returns the title for a message. */
+  String formatName() {
+    return text.isEmpty()
+        ? "column " + (index + 1) + ", which has no title,"
+        : "column " + FieldReader.quoteText(text);
+  }
+
+  /** Returns the option that makes an import ignore this column. */
+  String formatIgnoreOption() {
+    return "--ignore-column "
+        + (text.isEmpty() ? Objects.toString(index + 1) : FieldReader.quoteText(text));
+  }
+
+  private static Column classifyWords(int index, List<String> words) {
+    if (words.contains("currency") || words.contains("ccy")) {
+      return Column.CURRENCY;
+    }
+    // Data frame libraries write the row number into a first column without a title.
+    boolean isDescriptive =
+        (index == 0 && words.isEmpty())
+            || words.equals(List.of("price"))
+            || words.equals(List.of("p", "l"))
+            || words.equals(List.of("as", "of"))
+            || words.stream().anyMatch(DESCRIPTIVE_WORDS::contains);
+    return isDescriptive && words.stream().noneMatch(SIGNIFICANT_WORDS::contains)
+        ? Column.DESCRIPTION
+        : Column.UNKNOWN;
+  }
+
+  private static Set<String> splitWords(String text) {
+    return Set.of(text.strip().split("\\s+"));
+  }
+}

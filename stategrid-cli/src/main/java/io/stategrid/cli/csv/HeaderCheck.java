@@ -1,0 +1,79 @@
+package io.stategrid.cli.csv;
+
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Refuses a header, or a line above it, that changes the meaning of the figures below. */
+final class HeaderCheck {
+  private static final String SYMBOL = "[\\p{Sc}\\uFFFD]";
+  private static final Pattern SCALE =
+      Pattern.compile(
+          "(?i:\\b(?:(?:thousand|million|billion)s|pence|cents|in"
+              + " (?:thousand|million|billion|lots|contracts|percent|%|0{3})|0{3}s)\\b)|(?:[(x]|"
+              + SYMBOL
+              + "|\\b[A-Z]{3})\\h?(?:['\\u2019]0{3}|1,?0{3}\\)|0{3})(?![\\d.,])"
+              + "|(?:"
+              + SYMBOL
+              + "|\\b(?<code>[A-Z]{3}))\\h?(?i:k|m|mm|mn|mio|bn)\\b|\\bGB[pX]\\b");
+  private static final Pattern CURRENCY =
+      Pattern.compile("(?:\\b(?i:in|currency:?)\\h+|\\()([A-Z]{3})\\b");
+  private static final Pattern SHORTS_ONLY =
+      Pattern.compile("(?is)(?!.*\\blongs?\\b).*\\b(?:short positions|shorts)\\b.*");
+
+  private HeaderCheck() {}
+
+  /** Checks one line above the header. */
+  static void checkPreamble(CsvLayout layout, CsvRecord record, CurrencyCheck currencies) {
+    if (Column.REQUIRED.stream()
+                .map(column -> layout.getField(record, column))
+                .filter(HeaderCheck::isNumber)
+                .count()
+            >= Column.REQUIRED.size() - 1
+        || (isNumber(layout.getField(record, Column.BOOK))
+            && isNumber(layout.getField(record, Column.LIMIT)))) {
+      throw new IllegalArgumentException(
+          "a row of figures is above the header; move the header to the top");
+    }
+    String text = String.join(" ", record.getFields());
+    for (Matcher scale = SCALE.matcher(text); scale.find(); ) {
+      if (scale.group("code") == null || CurrencyCheck.isCurrency(scale.group("code"))) {
+        throw new IllegalArgumentException(
+            "the text above the header gives the unit %s; convert the figures to whole units, and remove it"
+                .formatted(FieldReader.quoteText(scale.group())));
+      }
+    }
+    if (SHORTS_ONLY.matcher(text).matches() && !layout.hasColumn(Column.SIDE)) {
+      throw new IllegalArgumentException(
+          "the text above the header says that the positions are short; make their quantities"
+              + " negative, and remove it");
+    }
+    CURRENCY
+        .matcher(text)
+        .results()
+        .map(match -> match.group(1))
+        .filter(CurrencyCheck::isCurrency)
+        .forEach(code -> currencies.addCurrency(code, record.getStartingLineNumber()));
+  }
+
+  static void checkTitle(CsvLayout layout, ColumnTitle title, CurrencyCheck currencies) {
+    String unit = title.unit();
+    if (unit != null) {
+      throw new IllegalArgumentException(
+          title.formatName()
+              + " "
+              + (unit.charAt(0) == FieldReader.REPLACEMENT_CHARACTER
+                  ? FieldReader.ENCODING_ERROR
+                  : "has the unit %s; convert its figures to whole units, and remove that from the title"
+                      .formatted(FieldReader.quoteText(unit))));
+    }
+    title
+        .currencies()
+        .forEach(
+            currency -> currencies.addCurrency(currency, layout.header().getStartingLineNumber()));
+  }
+
+  private static boolean isNumber(String text) {
+    return DecimalSeparator.POINT.matches(text) || DecimalSeparator.COMMA.matches(text);
+  }
+}

@@ -1,0 +1,204 @@
+package io.stategrid.cli.operator;
+
+import static io.stategrid.cli.csv.PositionWriter.formatAmount;
+
+import io.stategrid.Grid;
+import io.stategrid.cli.csv.Book;
+import io.stategrid.cli.csv.BookState;
+import io.stategrid.cli.csv.PositionFile;
+import io.stategrid.cli.operator.StoredBooks.StoredBook;
+import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.Position;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Finds what would differ from a position file after the missing rows have been created. */
+final class FileComparison {
+  /**
+   * @param isPartial whether a book may have positions that the file does not list
+   * @param isResumed whether this import has passed the comparison before, so that any tick is
+   *     newer than its file
+   * @param dropsHistory whether open orders and execution ids may be lost
+   */
+  record Options(boolean isPartial, boolean isResumed, boolean dropsHistory) {}
+
+  private static final int MAX_LISTED_COUNT = 50;
+
+  private final Options options;
+  private final List<String> differences = new ArrayList<>();
+  private final Set<Long> booksLosingOrders = new TreeSet<>();
+  private final Set<Long> booksLosingExecutions = new TreeSet<>();
+  private long differenceCount;
+  private long unlistedPositionCount;
+  private long unlistedBookCount;
+  private long missingLimitCount;
+
+  private FileComparison(Options options) {
+    this.options = options;
+  }
+
+  /** Compares {@code file} with a member that copies {@link StoredBooks#TABLES}. */
+  static FileComparison compareFile(Grid grid, PositionFile file, Options options) {
+    FileComparison comparison = new FileComparison(options);
+    Map<Long, Book> remainingBooks = new HashMap<>();
+    file.books().forEach(book -> remainingBooks.put(book.getId(), book));
+    StoredBooks.scanBooks(
+        grid,
+        stored -> {
+          Book book = remainingBooks.remove(stored.id);
+          if (book == null) {
+            comparison.unlistedBookCount++;
+          } else {
+            comparison.compareBook(book, stored);
+          }
+        });
+    remainingBooks.forEach((id, book) -> comparison.compareBook(book, new StoredBook(id)));
+    return comparison;
+  }
+
+  /** Returns whether the import must not proceed. */
+  boolean hasObstacles() {
+    return differenceCount > 0 || isLossRefused();
+  }
+
+  /** Returns whether the book's open orders are in neither the file nor the cluster. */
+  boolean losesOrders(long book) {
+    return booksLosingOrders.contains(book);
+  }
+
+  void printResult(PrintWriter output) {
+    if (differenceCount > 0) {
+      output.printf("%d values in the cluster differ from the file:%n", differenceCount);
+      differences.forEach(difference -> output.println("  " + difference));
+      if (differenceCount > differences.size()) {
+        output.printf("  and %d more%n", differenceCount - differences.size());
+      }
+    }
+    if (unlistedPositionCount > 0) {
+      output.println(
+          "If the file has only some positions of its books on purpose, pass --partial.");
+    }
+    printLoss(booksLosingOrders, "open orders, whose reservations would be missing", output);
+    printLoss(
+        booksLosingExecutions, "execution ids, so a resent fill would be booked twice", output);
+    if (isLossRefused()) {
+      output.println(
+          "Start the members on their data directories instead. If those are lost, pass"
+              + " --drop-orders-and-executions, which halts the books that had open orders.");
+    }
+    if (!hasObstacles()) {
+      printCount(
+          missingLimitCount, "%d books have no limit, and reject every reservation.%n", output);
+      printCount(unlistedBookCount, "%d books in the cluster are not in the file.%n", output);
+    }
+  }
+
+  private boolean isLossRefused() {
+    return !options.dropsHistory()
+        && !(booksLosingOrders.isEmpty() && booksLosingExecutions.isEmpty());
+  }
+
+  private void compareBook(Book book, StoredBook stored) {
+    BookLimit storedLimit = stored.limit;
+    Long limit = book.getLimit();
+    missingLimitCount += limit == null && storedLimit == null ? 1 : 0;
+    if (limit != null && storedLimit != null) {
+      compareValue(
+          "book=" + book.getId(), "limit", formatAmount(limit), formatAmount(storedLimit.limit()));
+    }
+    BookState state = book.getState();
+    if (state != null) {
+      compareState(state, stored);
+    }
+    for (int index = 0; index < book.getPositionCount(); index++) {
+      Position position = stored.positionsByInstrument.remove(book.getInstrument(index));
+      if (position != null) {
+        comparePosition(book, index, position);
+      }
+    }
+    if (!options.isPartial()) {
+      stored.positionsByInstrument.forEach((instrument, position) -> {
+        if (position.quantity() != 0) {
+          unlistedPositionCount++;
+          compareValue(formatPosition(book, instrument), "quantity", "absent", position.quantity());
+        }
+      });
+    }
+  }
+
+  private void compareState(BookState state, StoredBook stored) {
+    BookLimit storedLimit = stored.limit;
+    BookState storedState = stored.getState();
+    // The cluster that the file was exported from still has both, or has seen the orders end.
+    if (state.hasOpenOrders()
+        && !storedState.hasOpenOrders()
+        && (storedLimit == null || !storedLimit.hasOrders())) {
+      booksLosingOrders.add(stored.id);
+    }
+    if (state.hasExecutions() && !storedState.hasExecutions()) {
+      booksLosingExecutions.add(stored.id);
+    }
+    if (storedLimit != null) {
+      String location = "book=" + stored.id;
+      compareValue(
+          location, "halted", state.halted() || losesOrders(stored.id), storedState.halted());
+      compareValue(
+          location,
+          "reserved",
+          formatAmount(state.reserved()),
+          formatAmount(storedState.reserved()));
+      compareValue(
+          location,
+          "max_mark_age_seconds",
+          state.maxMarkAgeSeconds(),
+          storedState.maxMarkAgeSeconds());
+    }
+  }
+
+  private void comparePosition(Book book, int index, Position position) {
+    long markPrice = book.getMarkPrice(index);
+    if (position.markOnly()
+        || (position.quantity() == book.getQuantity(index) && position.markPrice() == markPrice)) {
+      return;
+    }
+    String location = formatPosition(book, book.getInstrument(index));
+    compareValue(location, "quantity", book.getQuantity(index), position.quantity());
+    if (!(position.ticked() && options.isResumed())) {
+      compareValue(
+          location, "mark_price", formatAmount(markPrice), formatAmount(position.markPrice()));
+    }
+  }
+
+  private void compareValue(String location, String name, Object fileValue, Object storedValue) {
+    if (!fileValue.equals(storedValue) && ++differenceCount <= MAX_LISTED_COUNT) {
+      differences.add(
+          "%s: %s is %s in the file, but %s in the cluster"
+              .formatted(location, name, fileValue, storedValue));
+    }
+  }
+
+  private static String formatPosition(Book book, long instrument) {
+    return "book=" + book.getId() + " instrument=" + instrument;
+  }
+
+  private static void printLoss(Set<Long> books, String loss, PrintWriter output) {
+    if (!books.isEmpty()) {
+      output.printf(
+          "Neither the file nor this cluster has the books' %s: %s%s%n",
+          loss,
+          books.stream().limit(MAX_LISTED_COUNT).toList(),
+          books.size() > MAX_LISTED_COUNT ? " and more" : "");
+    }
+  }
+
+  private static void printCount(long count, String format, PrintWriter output) {
+    if (count > 0) {
+      output.print(format.formatted(count));
+    }
+  }
+}

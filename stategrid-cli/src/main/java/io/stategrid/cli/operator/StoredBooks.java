@@ -1,0 +1,61 @@
+package io.stategrid.cli.operator;
+
+import io.stategrid.Grid;
+import io.stategrid.ScanResult;
+import io.stategrid.Table;
+import io.stategrid.cli.csv.BookState;
+import io.stategrid.risk.BookExposure;
+import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.Position;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads every book of a cluster, each at one version. */
+final class StoredBooks {
+  /** The tables that the member must copy. */
+  static final Table<?>[] TABLES = {BookLimit.TABLE, BookExposure.TABLE, Position.TABLE};
+
+  /** The rows of one book. */
+  static final class StoredBook {
+    final long id;
+    final Map<Long, Position> positionsByInstrument = new TreeMap<>();
+    @Nullable BookLimit limit;
+    @Nullable BookExposure exposure;
+
+    StoredBook(long id) {
+      this.id = id;
+    }
+
+    BookState getState() {
+      return BookState.fromRows(limit, exposure);
+    }
+  }
+
+  private StoredBooks() {}
+
+  /** Scans each partition once, because scanning one book costs as much. */
+  static void scanBooks(Grid grid, Consumer<StoredBook> consumer) {
+    int partitionCount = grid.getClusterStatus().partitions().size();
+    for (int partitionId = 0; partitionId < partitionCount; partitionId++) {
+      Map<Long, StoredBook> books = new HashMap<>();
+      ScanResult scan = grid.scanPartition(partitionId, TABLES);
+      scan.forEachRow(
+          BookLimit.TABLE,
+          (book, row) -> books.computeIfAbsent(book, StoredBook::new).limit = row.get());
+      scan.forEachRow(
+          BookExposure.TABLE,
+          (book, row) -> books.computeIfAbsent(book, StoredBook::new).exposure = row.get());
+      scan.forEachRow(
+          Position.TABLE,
+          (book, row) ->
+              books
+                  .computeIfAbsent(book, StoredBook::new)
+                  .positionsByInstrument
+                  .put(row.getLongKey(), row.get()));
+      books.values().forEach(consumer);
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package io.stategrid.risk;
+
+import io.stategrid.BooleanField;
+import io.stategrid.DecimalPlaces;
+import io.stategrid.IntField;
+import io.stategrid.LongField;
+import io.stategrid.Schema;
+
+/** A book to create. Each component sets the one of {@link BookLimit} with its name. */
+public record BookArguments(
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long limit,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long used,
+    boolean halted,
+    int maxMarkAgeSeconds) {
+  public static final Schema<BookArguments> SCHEMA = Schema.of(BookArguments.class);
+  public static final LongField<BookArguments> LIMIT = SCHEMA.getLongField("limit");
+  public static final LongField<BookArguments> USED = SCHEMA.getLongField("used");
+  public static final BooleanField<BookArguments> HALTED = SCHEMA.getBooleanField("halted");
+  public static final IntField<BookArguments> MAX_MARK_AGE_SECONDS =
+      SCHEMA.getIntField("maxMarkAgeSeconds");
+}

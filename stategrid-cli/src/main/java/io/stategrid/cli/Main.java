@@ -3,6 +3,7 @@ package io.stategrid.cli;
 import io.stategrid.GridException;
 import io.stategrid.cli.launcher.RunException;
 import io.stategrid.cli.operator.AcceptLossCommand;
+import io.stategrid.cli.operator.CatalogCommand;
 import io.stategrid.cli.operator.ExportCommand;
 import io.stategrid.cli.operator.GetCommand;
 import io.stategrid.cli.operator.ImportCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       GetCommand.class,
       ImportCommand.class,
       ExportCommand.class,
+      CatalogCommand.class,
       SafeToStopCommand.class,
       StopCommand.class,
       AcceptLossCommand.class,

@@ -7,6 +7,7 @@ import io.stategrid.MemberInfo;
 import io.stategrid.Table;
 import io.stategrid.cli.launcher.FileTrees;
 import io.stategrid.internal.catalog.Catalog;
+import io.stategrid.internal.catalog.CatalogChange;
 import io.stategrid.internal.cluster.CreationStatus;
 import io.stategrid.internal.cluster.OperatorClient;
 import io.stategrid.internal.cluster.OperatorCommand;
@@ -121,6 +122,11 @@ final class ClusterConnection implements AutoCloseable {
   /** Returns the addresses of the seeds that answer, none of them for a foreign cluster. */
   List<InetSocketAddress> selectSeeds() {
     return seedConnection.selectCluster(getTransport());
+  }
+
+  /** See {@link SeedConnection#requestCatalog}. */
+  Catalog requestCatalog(@Nullable CatalogChange change) {
+    return seedConnection.requestCatalog(getTransport(), change);
   }
 
   /** Returns the transport of this command. It is closed while the command runs a member. */

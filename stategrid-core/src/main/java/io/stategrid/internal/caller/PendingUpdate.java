@@ -77,9 +77,14 @@ public abstract class PendingUpdate implements Completion {
     long stamp = source.beginCopy();
     // This throws for the row of a refused read, which would otherwise become a delete.
     int valueLength = source.getEncodedLength();
-    setPayloadLength(RowRecord.getEncodedKeyLength(data) + valueLength);
+    // The primary keeps the components that a put lacks, so this one sets all that it knows.
+    int missingLength = source.findMissingLength();
+    setPayloadLength(RowRecord.getEncodedKeyLength(data) + valueLength + missingLength);
     encoder.wrap(payload);
     RowRecord.encode(data, encoder, 0);
+    if (missingLength > 0) {
+      RowRecord.padValue(encoder, 0, missingLength);
+    }
     source.endRead(stamp);
   }
 

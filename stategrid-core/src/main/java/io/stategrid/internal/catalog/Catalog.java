@@ -1,5 +1,6 @@
 package io.stategrid.internal.catalog;
 
+import io.stategrid.ClusterCatalog;
 import io.stategrid.GridConfig;
 import io.stategrid.internal.config.SettingParser;
 import java.time.Duration;
@@ -120,6 +121,14 @@ public final class Catalog {
       }
     });
     return retentions;
+  }
+
+  /** Returns this catalog in the form of the public API. */
+  public ClusterCatalog toClusterCatalog() {
+    return new ClusterCatalog(
+        settings,
+        getTables().stream().map(TableDeclaration::toEntry).toList(),
+        getProcessors().stream().map(ProcessorDeclaration::toEntry).toList());
   }
 
   /** Returns the result of {@link CatalogCodec#encode}, which must not be modified. */

@@ -1,6 +1,7 @@
 package io.stategrid.internal.catalog;
 
 import io.stategrid.GridConfig;
+import io.stategrid.GridException;
 import io.stategrid.Processor;
 import io.stategrid.Row;
 import io.stategrid.Table;
@@ -80,6 +81,21 @@ public final class DeclarationGate {
       throw new IllegalArgumentException(
           "the call uses %s, but the cluster keeps its rows for less time: %s"
               .formatted(used, known));
+    }
+  }
+
+  /**
+   * Throws if the catalog has components of the arguments of {@code processor} that it lacks. Call
+   * it for arguments with unknown content, which the processor would otherwise ignore.
+   */
+  public void requireAllArguments(Processor<?, ?> processor) {
+    ProcessorDeclaration own = ProcessorDeclaration.of(processor);
+    ProcessorDeclaration known = getCatalog().findProcessor(processor.getId());
+    if (known != null
+        && known.arguments().components().size() > own.arguments().components().size()) {
+      throw new GridException(
+          "the call sets an appended component of the arguments %s, but the primary has only %s"
+              .formatted(known.arguments(), own.arguments()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.stategrid.internal.catalog;
 
+import io.stategrid.ClusterCatalog;
 import io.stategrid.Processor;
 import io.stategrid.internal.schema.Identifiers;
 import io.stategrid.internal.schema.RecordLayout;
@@ -43,6 +44,11 @@ public record ProcessorDeclaration(
 
   boolean hasSameName(ProcessorDeclaration other) {
     return name.equals(other.name) && version == other.version;
+  }
+
+  ClusterCatalog.ProcessorEntry toEntry() {
+    return new ClusterCatalog.ProcessorEntry(
+        name, version, isRetired, arguments.toString(), result.toString());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.stategrid.internal.catalog;
 
+import io.stategrid.ClusterCatalog;
 import io.stategrid.Table;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.schema.Identifiers;
@@ -36,6 +37,10 @@ public record TableDeclaration(
 
   TableDeclaration withRetention(@Nullable Duration newRetention) {
     return new TableDeclaration(name, isCopied, newRetention, layout);
+  }
+
+  ClusterCatalog.TableEntry toEntry() {
+    return new ClusterCatalog.TableEntry(name, isCopied, retention, layout.toString());
   }
 
   @Override

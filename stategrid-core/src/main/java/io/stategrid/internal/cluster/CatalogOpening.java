@@ -86,7 +86,7 @@ final class CatalogOpening {
     for (Heartbeat heartbeat : detector.getFreshHeartbeats()) {
       Member sender = heartbeat.sender();
       if (heartbeat.joinRequest() != null
-          && !heartbeat.hasFlag(Heartbeat.LEAVING)
+          && !heartbeat.hasFlag(Heartbeat.LEAVING | Heartbeat.NEVER_ANSWERED)
           && (nodeIds.contains(sender.nodeId()) || sender.memberId() == localMemberId)) {
         decidersByNodeId.put(sender.nodeId(), new Applicant(sender, heartbeat.joinRequest()));
       }

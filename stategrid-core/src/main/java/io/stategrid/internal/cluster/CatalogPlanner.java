@@ -92,7 +92,9 @@ final class CatalogPlanner {
   }
 
   private Catalog applyOperatorRequest(Catalog committed) {
-    if (operatorRequest != null && operatorRequest.revision() == committed.getRevision()) {
+    if (operatorRequest != null
+        && operatorRequest.change() != null
+        && operatorRequest.revision() == committed.getRevision()) {
       try {
         return operatorRequest.change().applyTo(committed);
       } catch (IllegalArgumentException _) {

@@ -416,11 +416,8 @@ public final class ClusterAgent {
         }
       }
       case ADMISSION_NOTICE -> admission.onNotice(AdmissionNotice.read(body), activeNs);
-      case CATALOG_REQUEST -> {
-        if (isOwnCluster) {
-          onCatalogRequest(CatalogRequest.read(body));
-        }
-      }
+      case CATALOG_REQUEST -> onCatalogRequest(CatalogRequest.read(body));
+      case CATALOG_REPLY -> malformedMessageCount++;
       case OPERATOR_REQUEST -> onOperatorRequest(OperatorMessages.Request.read(body));
       case CLUSTER_QUERY, CLUSTER_ANSWER, CREATION_REQUEST, CREATION_QUERY, SEED_REPORT -> {
         if (source != null) {
@@ -484,12 +481,21 @@ public final class ClusterAgent {
   }
 
   private void onCatalogRequest(CatalogRequest request) {
+    InetSocketAddress address = transport.getSourceAddress();
     Voter leader = heartbeats.getCoordinator(activeNs);
-    if (register.isLeader()) {
-      getCoordinator().onCatalogRequest(request, activeNs);
-    } else if (leader != null && !request.isForwarded()) {
-      channel.send(leader.address(), MessageType.CATALOG_REQUEST, request.toForwarded()::write);
+    if (address == null || leader == null) {
+      return;
     }
+    ClusterRecord record = register.canPropose() ? view.getRecord() : null;
+    if (record != null && request.change() != null) {
+      getCoordinator().onCatalogRequest(request, activeNs);
+    }
+    CatalogRequest.Reply reply =
+        new CatalogRequest.Reply(
+            request.requestId(),
+            leader.address(),
+            record == null ? null : record.state().catalog());
+    channel.send(address, MessageType.CATALOG_REPLY, reply::write);
   }
 
   private void onOperatorRequest(OperatorMessages.Request request) {

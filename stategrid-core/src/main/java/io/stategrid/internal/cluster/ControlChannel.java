@@ -48,7 +48,8 @@ final class ControlChannel {
     CATALOG_REQUEST,
     RECOVERY_QUERY,
     RECOVERY_ORDER,
-    RECOVERY_REPORT
+    RECOVERY_REPORT,
+    CATALOG_REPLY
   }
 
   /** A complete message; {@code body} is positioned after the header. */

@@ -92,13 +92,14 @@ final class MembershipPlanner {
     }
     Member onNode = membersByNodeId.get(sender.nodeId());
     Member atAddress = findMemberAt(sender.address());
-    if (isUnseenBy(heartbeat, onNode)
-        || isUnseenBy(heartbeat, atAddress)
-        || !catalogPlanner.tryAddDeclarations(heartbeat)) {
+    if (isUnseenBy(heartbeat, onNode) || isUnseenBy(heartbeat, atAddress)) {
       return;
     }
     if (onNode != null && onNode.isRunning() && !onNode.address().equals(sender.address())) {
       return; // Its DNS name has a new IP address, or it is a copy under another DNS server.
+    }
+    if (!catalogPlanner.tryAddDeclarations(heartbeat)) {
+      return; // This must be the last condition: only an admission extends the catalog.
     }
     if (atAddress != null) {
       putMember(atAddress.withState(MemberState.DOWN, 0));

@@ -4,6 +4,7 @@ import io.stategrid.GridException;
 import io.stategrid.HotKey;
 import io.stategrid.Limits;
 import io.stategrid.Processor;
+import io.stategrid.internal.catalog.DeclarationGate;
 import io.stategrid.internal.log.EntryKind;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.protocol.Counter;
@@ -70,8 +71,11 @@ public final class ProcessorRunner {
       name = processor.getName() + " version " + processor.getVersion();
     }
 
-    void call(DirectBuffer buffer, int offset, int length) {
+    void call(DeclarationGate declarations, DirectBuffer buffer, int offset, int length) {
       arguments.getData().setValue(buffer, offset, length);
+      if (arguments.hasUnknownContent()) {
+        declarations.requireAllArguments(processor);
+      }
       result.getData().setValueLength(0);
       ContextHandle contextHandle = contextHandles.lend();
       ValueBuffer<A> argumentHandle = argumentHandles.lend();
@@ -90,6 +94,7 @@ public final class ProcessorRunner {
   private final List<Registration<?, ?>> registrations = new ArrayList<>();
   private final Int2ObjectHashMap<Registration<?, ?>> registrationsById = new Int2ObjectHashMap<>();
   private final Invocation invocation;
+  private final WriteMerger writeMerger;
   private final HotKeySampler hotKeys = new HotKeySampler();
 
   private final RunningCall runningCall = new RunningCall();
@@ -104,6 +109,7 @@ public final class ProcessorRunner {
 
   public ProcessorRunner(MemberContext context) {
     this.context = context;
+    writeMerger = new WriteMerger(context.getDeclarationGate());
     invocation = new Invocation(context.getDeclarationGate());
     watchdog = new CallWatchdog(context, this, runningCall);
     for (Processor<?, ?> processor : context.getConfig().getProcessors()) {
@@ -166,7 +172,7 @@ public final class ProcessorRunner {
     context.increment(Counter.UPDATES_EXECUTED);
     hotKeys.recordRequest(LogEntry.getRoutingKey(entry, 0), context.getNowNs());
     if (processorId == WRITE_PROCESSOR_ID) {
-      executeWrite(buffer, offset, length, entry);
+      executeWrite(source, buffer, offset, length, entry);
       return;
     }
     if (processorId == CANCELLED_PROCESSOR_ID) {
@@ -182,7 +188,7 @@ public final class ProcessorRunner {
     runningProcessorId = processorId;
     runningCall.begin();
     try {
-      registration.call(buffer, offset, length);
+      registration.call(context.getDeclarationGate(), buffer, offset, length);
       encodeEffects(registration.result.getData(), entry);
       if (registration.callsUntilSample-- == 0) {
         learnKeys(registration, buffer, offset, length);
@@ -263,13 +269,17 @@ public final class ProcessorRunner {
   }
 
   private void executeWrite(
-      DirectBuffer buffer, int offset, int length, MutableDirectBuffer entry) {
+      RowSource source, DirectBuffer buffer, int offset, int length, MutableDirectBuffer entry) {
     if (!isOneRecord(buffer, offset, length)) {
       writeFailure(entry, "the row of length=" + length + " is malformed");
       return;
     }
-    entry.putBytes(LogEntry.HEADER_LENGTH, buffer, offset, length);
-    LogEntry.finish(entry, EntryKind.APPLIED, 0, LogEntry.HEADER_LENGTH + length);
+    try {
+      int end = writeMerger.encodeWrite(source, buffer, offset, length, entry);
+      LogEntry.finish(entry, EntryKind.APPLIED, 0, end);
+    } catch (GridException e) {
+      writeFailure(entry, describeFailure(e));
+    }
   }
 
   private void encodeEffects(RowData result, MutableDirectBuffer entry) {

@@ -2,6 +2,9 @@ package io.stategrid.internal.operator;
 
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
+import io.stategrid.internal.catalog.Catalog;
+import io.stategrid.internal.catalog.CatalogChange;
+import io.stategrid.internal.cluster.CatalogClient;
 import io.stategrid.internal.cluster.CreationClient;
 import io.stategrid.internal.cluster.CreationStatus;
 import io.stategrid.internal.cluster.SeedList;
@@ -19,9 +22,11 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.agrona.collections.MutableLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Contacts the seeds of a member's configuration, or without seeds that member. It uses neither the
@@ -129,6 +134,24 @@ public final class SeedConnection implements AutoCloseable {
     }
     String refusal = transport.getLastRefusal();
     throw refusal != null ? new GridException(refusal) : createTimeoutError(status.description());
+  }
+
+  /**
+   * Returns the committed catalog, once it has {@code change} if that is not null.
+   *
+   * @throws IllegalArgumentException if the catalog lacks what the change refers to
+   */
+  public Catalog requestCatalog(Transport transport, @Nullable CatalogChange change) {
+    CatalogClient client =
+        new CatalogClient(transport, selectCluster(transport), change, random.nextLong());
+    if (!waitUntil(() -> client.pollCatalog(getTimeNs()) != null)) {
+      throw createTimeoutError(
+          "no coordinator has "
+              + (change == null
+                  ? "answered"
+                  : "confirmed the change, which may still take effect"));
+    }
+    return Objects.requireNonNull(client.pollCatalog(getTimeNs()));
   }
 
   @Override

@@ -240,6 +240,17 @@ final class FieldAccessor<T> {
     return predecessor == null ? layout.offset() : findEnd(predecessor) + layout.offset();
   }
 
+  /** Returns the length of the value with exactly the schema's components. */
+  int findKnownLength() {
+    if (schema.getFields().isEmpty()) {
+      return 0;
+    }
+    FieldLayout<T, ?> last = schema.getFields().getLast();
+    return last.kind().isVariableLength()
+        ? findEnd(last)
+        : findOffset(last) + last.kind().getWidth();
+  }
+
   private int findEnd(FieldLayout<?, ?> variableField) {
     int offset = findOffset(variableField);
     return offset + PREFIX_LENGTH + readContentLength(offset);

@@ -54,6 +54,24 @@ public class ValueBuffer<T> extends AccessGuard implements Value<T> {
     return getData().isPresent() ? getData().getValueLength() : 0;
   }
 
+  /** Returns the length of the components that a value from an older schema lacks. */
+  public final int findMissingLength() {
+    return getData().isPresent()
+        ? Math.max(0, accessor.findKnownLength() - getData().getValueLength())
+        : 0;
+  }
+
+  /** Returns whether a present value has a component, beyond the schema's, that is not zero. */
+  public final boolean hasUnknownContent() {
+    RowData data = getData();
+    for (int offset = accessor.findKnownLength(); offset < data.getValueLength(); offset++) {
+      if (data.getValueBytes()[offset] != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Replaces the content with an update's result: the first {@code length} {@code bytes}. */
   public final void fill(byte[] bytes, int length) {
     beginFill(getThreadId());

@@ -58,6 +58,14 @@ public final class RowRecord {
     return valueOffset + valueLength;
   }
 
+  /** Appends {@code length} zeros to the value of the record at {@code offset}. */
+  public static void padValue(MutableDirectBuffer buffer, int offset, int length) {
+    int valueOffset = getValueOffset(buffer, offset);
+    int valueLength = getValueLength(buffer, valueOffset);
+    buffer.setMemory(valueOffset + valueLength, length, (byte) 0);
+    buffer.putShort(valueOffset - Short.BYTES, (short) (valueLength + length));
+  }
+
   /** Writes the table id and key of {@code row} as an absent row, and returns the end offset. */
   public static int encodeKey(RowData row, MutableDirectBuffer buffer, int offset) {
     int keyLength = row.getKeyLength();
@@ -173,7 +181,7 @@ public final class RowRecord {
     return fits ? valueOffset + valueLength : -1;
   }
 
-  private static int getValueOffset(DirectBuffer buffer, int offset) {
+  public static int getValueOffset(DirectBuffer buffer, int offset) {
     return offset + getPrefixLength(getKeyLength(buffer, offset));
   }
 

@@ -117,10 +117,22 @@ public final class TestCluster implements AutoCloseable {
     members[index] = null;
   }
 
-  /** Starts each stopped member on its old directory, and waits until all backups are in place. */
+  /**
+   * Starts each stopped member on its old directory, and waits until all backups are in place.
+   *
+   * @throws GridException if the cluster refuses a member, which then counts as stopped
+   */
   public void restartStoppedMembers() {
     startStoppedMembers();
-    awaitAllBackups();
+    try {
+      awaitAllBackups();
+    } finally {
+      for (int index = 0; index < members.length; index++) {
+        if (getRunningMember(index).isRefused()) {
+          crash(index);
+        }
+      }
+    }
   }
 
   @Override
@@ -183,7 +195,7 @@ public final class TestCluster implements AutoCloseable {
     return Arrays.stream(members).filter(Objects::nonNull).toList();
   }
 
-  private static void waitUntil(String description, BooleanSupplier condition) {
+  static void waitUntil(String description, BooleanSupplier condition) {
     long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadlineNs > 0) {

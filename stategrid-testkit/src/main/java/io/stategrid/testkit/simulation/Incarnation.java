@@ -155,7 +155,12 @@ final class Incarnation {
       process.terminate(true);
       return 0;
     }
-    if (clusterAgent.getJoinError() != null) {
+    if (isAlive && clusterAgent.getJoinError() != null && process.isRefusalExpected()) {
+      scheduler.trace(this + " is refused: " + clusterAgent.getJoinError());
+      process.kill();
+      return 0;
+    }
+    if (isAlive && clusterAgent.getJoinError() != null) {
       throw scheduler.recordFailure(this + " cannot join: " + clusterAgent.getJoinError(), null);
     }
     return node.getPollIntervalNs()

@@ -25,6 +25,7 @@ public final class SimulatedProcess {
   private InetSocketAddress address;
   private SimulatedDisk disk;
   private long cycleDelayNs;
+  private boolean isRefusalExpected;
   private @Nullable Incarnation incarnation;
   private @Nullable ClusterStatus lastStatus;
 
@@ -154,6 +155,11 @@ public final class SimulatedProcess {
     cycleDelayNs = delayNs;
   }
 
+  /** Makes a refused join end the process, instead of failing the simulation. */
+  public void setRefusalExpected(boolean isExpected) {
+    isRefusalExpected = isExpected;
+  }
+
   /** Ends the pauses of all threads. */
   public void resume() {
     getThreads().forEach(SimulatedThread::resume);
@@ -190,6 +196,10 @@ public final class SimulatedProcess {
 
   void addTraffic(TrafficMetric metric, long count) {
     trafficCounts[metric.ordinal()] += count;
+  }
+
+  boolean isRefusalExpected() {
+    return isRefusalExpected;
   }
 
   long getCycleDelayNs() {

@@ -38,6 +38,7 @@ final class FaultGenerator implements ProcessListener {
   private final double ownershipTriggerRate;
   private final MembershipFaults membership;
   private final DirectoryFaults directories;
+  private final DeclarationFaults declarations;
   private final List<Consumer<SimulatedProcess>> enabledFaults = new ArrayList<>();
 
   private final long meanGapNs;
@@ -54,6 +55,7 @@ final class FaultGenerator implements ProcessListener {
     this.membership = new MembershipFaults(context);
     this.crashes = new CrashFaults(context, membership::startProcess);
     this.directories = new DirectoryFaults(context, crashes, membership);
+    this.declarations = new DeclarationFaults(context, membership::startProcess);
     this.network = new NetworkFaults(context);
     this.owners = new OwnerFaults(context, oracle);
     this.ownershipTriggerRate = random.drawElement(List.of(0.2, 0.5, 0.95));
@@ -72,6 +74,7 @@ final class FaultGenerator implements ProcessListener {
       Collections.nCopies(2, restarts).forEach(enabledFaults::addAll);
     }
     cluster.addListener(membership);
+    cluster.addListener(declarations);
   }
 
   /** The old disk appears three times, because it needs an earlier copy and often has none. */
@@ -92,6 +95,8 @@ final class FaultGenerator implements ProcessListener {
         crashes::restartWithCorruptFile,
         crashes::restartWithTruncatedFile,
         crashes::fillDisk,
+        declarations::deployConflictingBuild,
+        declarations::deployBuildWithoutProcessor,
         membership::leaveCluster,
         membership::stopCluster);
   }
@@ -135,10 +140,17 @@ final class FaultGenerator implements ProcessListener {
         crashes::fillDisk,
         crashes::failSyncs,
         crashes::slowDownDisk,
+        declarations::deployConflictingBuild,
+        declarations::deployBuildWithoutProcessor,
+        declarations::deployExtendedBuild,
         membership::addProcess,
         membership::leaveCluster,
         membership::destroyHost,
         membership::stopCluster);
+  }
+
+  DeclarationFaults getDeclarationFaults() {
+    return declarations;
   }
 
   /** Sometimes disturbs the formation of the cluster, which has no data to lose yet. */

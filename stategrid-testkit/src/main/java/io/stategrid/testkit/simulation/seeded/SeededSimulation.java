@@ -91,7 +91,12 @@ public final class SeededSimulation {
 
   private void configureProcess(SimulatedProcess process, GridConfig.Builder builder) {
     parameters.configureProcess(process, builder);
-    oracle.configureProcess(builder, process.getHost().getClock());
+    faults
+        .getDeclarationFaults()
+        .configureProcess(
+            process,
+            builder,
+            model -> oracle.configureProcess(model, process.getHost().getClock()));
   }
 
   private void runPhases() {

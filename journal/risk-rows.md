@@ -5,12 +5,12 @@ per book and a way to detect a torn row.
 
 - A counter row would make a mark write three rows; a counter in the exposure row would make a reservation write
   two. Instead the counter is the greater of the exposure row's and the limit row's sequence. A mark or fill writes
-  42 + 24 bytes of values and a reservation 49. The price is one more lookup on the primary.
+  48 + 25 bytes of values and a reservation 58. The price is one more lookup on the primary.
 - Each row has a checksum of its main values and its sequence, which costs 8 bytes. Without redundancy in the row, a
   reader cannot check a single read for tearing.
 - Open order amounts are in the limit row, not the exposure row, so marks and fills do not carry them. A venue's
   fill therefore writes four copied rows (position, exposure, limit, order). It is a separate processor from the
-  plain fill, whose execution row has a long key and an empty value.
+  plain fill, whose execution row has a long key and an 8-byte value.
 - A plain fill of an unknown position is rejected: creating it would make a later load skip the opening quantity.
   A venue's fill must always apply, so it does create the position, and the load reports it as existing. Adding the
   opening quantity to such a row was rejected, because importing an export would then double it.

@@ -59,6 +59,15 @@ final class ReportHandler {
   /** Handles a Reject or a BusinessMessageReject, which the venue sends instead of a report. */
   void handleReject(FixFields reject) {
     LOGGER.log(Level.WARNING, "the venue rejected a message: " + reject);
+    try {
+      applyReject(reject);
+    } catch (IllegalArgumentException exception) {
+      LOGGER.log(
+          Level.WARNING, "the rejected order stays reserved until the next logon", exception);
+    }
+  }
+
+  private void applyReject(FixFields reject) {
     String type = reject.findValue(RefMsgType.FIELD);
     if (type != null && !type.equals(MsgType.ORDER_SINGLE)) {
       return;

@@ -2,7 +2,6 @@ package io.stategrid.fix;
 
 import io.stategrid.Grid;
 import io.stategrid.GridException;
-import io.stategrid.Outcome;
 import io.stategrid.ReadResult;
 import io.stategrid.ReadStatus;
 import io.stategrid.TerminationCause;
@@ -172,24 +171,24 @@ final class RiskClient {
     return orders;
   }
 
-  /** Throws an {@link IllegalArgumentException} if the processor threw. */
+  /**
+   * Throws an {@link IllegalArgumentException} if the processor refused its arguments. Any other
+   * failure, such as full row memory, can end, and is a {@link GridException}.
+   */
   static <R> R getValue(UpdateResult<R> result) {
     R value = result.value();
-    if (value != null && isAcknowledged(result)) {
+    if (value != null) {
       return value;
     }
     String message = "the update has outcome=" + result.outcome() + ", error=" + result.error();
-    throw isAcknowledged(result)
-        ? new IllegalArgumentException(message)
-        : new GridException(message);
+    boolean hasInvalidArguments =
+        message.contains(IllegalArgumentException.class.getName())
+            || message.contains(ArithmeticException.class.getName());
+    throw hasInvalidArguments ? new IllegalArgumentException(message) : new GridException(message);
   }
 
   /** Returns null for an absent row. */
   static <T> @Nullable T findValue(ReadResult<T> result) {
     return result.status() == ReadStatus.ABSENT ? null : result.getValueOrThrow();
-  }
-
-  private static boolean isAcknowledged(UpdateResult<?> result) {
-    return result.outcome() == Outcome.APPLIED || result.outcome() == Outcome.REJECTED;
   }
 }

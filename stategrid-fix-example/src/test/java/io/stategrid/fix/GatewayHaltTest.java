@@ -8,12 +8,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.Outcome;
+import io.stategrid.Processor;
 import io.stategrid.UpdateResult;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-import java.util.function.UnaryOperator;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,7 +56,18 @@ class GatewayHaltTest extends GatewayFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"32, 0.5", "32, -1", "32,", "31, abc", "31,", "48, XYZ", "54, 8", "17,", "150,"})
+  @CsvSource({
+    "32, 0.5",
+    "32, -1",
+    "32, 9000000000000000000",
+    "32,",
+    "31, abc",
+    "31,",
+    "48, XYZ",
+    "54, 8",
+    "17,",
+    "150,"
+  })
   void haltsOnlyBookOfFillThatCannotBeBooked(int tag, String value) throws Exception {
     long otherBook = createOtherBook();
     tradeBook(otherBook);
@@ -125,10 +139,13 @@ class GatewayHaltTest extends GatewayFixture {
 
   @Test
   void doesNotSendOrderWhenHaltFollowsItsReservation() throws Exception {
-    restartWithReservationHook(result -> {
-      setHalted(book, true);
-      return result;
-    });
+    restartWithHook(
+        RiskModel.RESERVE_ORDER,
+        update -> {
+          UpdateResult<?> result = update.get();
+          setHalted(book, true);
+          return result;
+        });
     assertEquals(RiskStatus.HALTED, submitOrder("a", 100));
     waitUntil(() -> getReservedQuantity() == 0);
     setHalted(book, false);
@@ -138,9 +155,24 @@ class GatewayHaltTest extends GatewayFixture {
 
   @Test
   void releasesReservationWhoseOutcomeIsUnknown() throws Exception {
-    restartWithReservationHook(_ -> new UpdateResult<>(Outcome.UNKNOWN, null, 0, null));
+    restartWithHook(
+        RiskModel.RESERVE_ORDER,
+        update -> new UpdateResult<>(Outcome.UNKNOWN, null, update.get().version(), null));
     assertThrows(GridException.class, () -> submitOrder("a", 100));
     waitUntil(() -> getReservedQuantity() == 0);
+  }
+
+  @Test
+  void retriesFillThatGridRefusesForLackOfMemory() throws Exception {
+    AtomicInteger attemptCount = new AtomicInteger();
+    restartWithHook(
+        MODEL.getReportProcessor(),
+        update ->
+            attemptCount.incrementAndGet() <= 2
+                ? new UpdateResult<>(Outcome.REJECTED, null, 0, "row memory is full")
+                : update.get());
+    deliverMessages(sendOrder("a", 100).createFill("1", 30));
+    assertTrading(30, 70);
   }
 
   private void restartGateway() throws Exception {
@@ -148,14 +180,16 @@ class GatewayHaltTest extends GatewayFixture {
     startGateway();
   }
 
-  private void restartWithReservationHook(UnaryOperator<UpdateResult<?>> hook) throws Exception {
+  /** {@code hook} replaces each update with {@code processor}, and may run it. */
+  @SuppressWarnings("unchecked") // The arguments are those of a call with this processor.
+  private <A> void restartWithHook(
+      Processor<A, ?> processor, Function<Supplier<UpdateResult<?>>, UpdateResult<?>> hook)
+      throws Exception {
     InvocationHandler handler =
-        (_, method, arguments) -> {
-          Object result = method.invoke(grid, arguments);
-          return method.getName().equals("update") && RiskModel.RESERVE_ORDER.equals(arguments[0])
-              ? hook.apply((UpdateResult<?>) result)
-              : result;
-        };
+        (_, method, arguments) ->
+            method.getName().equals("update") && processor.equals(arguments[0])
+                ? hook.apply(() -> grid.update(processor, (Long) arguments[1], (A) arguments[2]))
+                : method.invoke(grid, arguments);
     stopGateway();
     createGateway(
         (Grid)

@@ -1,0 +1,94 @@
+package io.stategrid.risk;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.sun.management.ThreadMXBean;
+import io.stategrid.Processor;
+import io.stategrid.ProcessorContext;
+import io.stategrid.Row;
+import io.stategrid.Table;
+import io.stategrid.Value;
+import java.lang.management.ManagementFactory;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Runs the processors on one reused row for each table. */
+class AllocationTest implements ProcessorContext {
+  private static final int CALL_COUNT = 20_000;
+
+  private final Map<Table<?>, Row<?>> rows = new IdentityHashMap<>();
+  private final Value<RiskResult> result = RiskResult.SCHEMA.newValue();
+  private int rejectionCount;
+
+  @Test
+  void markFillAndReserveAllocateNothingInBookWithOpenOrder() {
+    RiskModel model = new RiskModel();
+    getRow(BookLimit.TABLE, BookLimit.KEY).setLong(BookLimit.LIMIT, Long.MAX_VALUE);
+    Value<OrderArguments> order = OrderArguments.SCHEMA.newValue();
+    order.set(new OrderArguments(7, 1, 1, "a"));
+    runProcessor(RiskModel.RESERVE_ORDER, order);
+    Value<MarkArguments> mark = MarkArguments.SCHEMA.newValue();
+    Value<FillArguments> fill = FillArguments.SCHEMA.newValue();
+    fill.setLong(FillArguments.QUANTITY, 1);
+    Value<AmountArguments> amount = AmountArguments.SCHEMA.newValue();
+    amount.setLong(AmountArguments.AMOUNT, 1);
+
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long allocatedBytes = 0;
+    // The first round loads the classes.
+    for (int round = 0; round < 2; round++) {
+      long startBytes = threads.getCurrentThreadAllocatedBytes();
+      for (int index = 1; index <= CALL_COUNT; index++) {
+        mark.setLong(MarkArguments.PRICE, index);
+        runProcessor(RiskModel.MARK, mark);
+        runProcessor(model.getFillProcessor(), fill);
+        runProcessor(RiskModel.RESERVE, amount);
+      }
+      allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+    }
+    assertEquals(0, rejectionCount);
+    assertEquals(CALL_COUNT, getRow(BookLimit.TABLE, 0).getLong(BookLimit.OPEN_BUY_AMOUNT));
+    assertTrue(allocatedBytes < CALL_COUNT, "allocatedBytes=" + allocatedBytes);
+  }
+
+  @Override
+  public <T> Row<T> getRow(Table<T> table, long key) {
+    Row<T> row = getRow(table, "");
+    if (table.getRetention() != null) {
+      row.delete(); // Every execution id is new.
+    }
+    return row;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // The table created the row.
+  public <T> Row<T> getRow(Table<T> table, CharSequence key) {
+    return (Row<T>) rows.computeIfAbsent(table, Table::newRow);
+  }
+
+  @Override
+  public long getRoutingKey() {
+    return 1;
+  }
+
+  @Override
+  public long getPartitionTimeMs() {
+    return 1_800_000_000_000L;
+  }
+
+  @Override
+  public long getWallTimeMs() {
+    return getPartitionTimeMs();
+  }
+
+  @Override
+  public void reject() {
+    rejectionCount++;
+  }
+
+  private <A> void runProcessor(Processor<A, RiskResult> processor, Value<A> arguments) {
+    processor.getFunction().process(this, arguments, result);
+  }
+}

@@ -66,14 +66,16 @@ final class OperatedCluster implements AutoCloseable {
   }
 
   Result runCommand(Object... arguments) {
+    return executeCommand(
+        Stream.concat(
+            Stream.of(arguments),
+            Stream.of("--settings", settingsFile, "--secret-file", secretFile)));
+  }
+
+  static Result executeCommand(Stream<Object> arguments) {
     StringWriter text = new StringWriter();
     PrintWriter writer = new PrintWriter(text, true);
-    String[] line =
-        Stream.concat(
-                Stream.of(arguments),
-                Stream.of("--settings", settingsFile, "--secret-file", secretFile))
-            .map(Object::toString)
-            .toArray(String[]::new);
+    String[] line = arguments.map(Object::toString).toArray(String[]::new);
     int exitCode = Main.createCommandLine().setOut(writer).setErr(writer).execute(line);
     return new Result(exitCode, text.toString());
   }

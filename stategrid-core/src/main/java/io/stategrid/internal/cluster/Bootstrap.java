@@ -101,7 +101,7 @@ final class Bootstrap {
             new ClusterSelector.Query(query.target(), recognized)::write);
       }
       case CLUSTER_ANSWER -> {
-        selector.onAnswer(message.clusterId(), ClusterSelector.Query.read(body));
+        selector.onAnswer(message.clusterId(), ClusterSelector.Query.read(body), nowNs);
         hasNewAnswer = true;
       }
       case CREATION_REQUEST -> {

@@ -209,6 +209,11 @@ public final class ClusterAgent {
     return bootstrap.getCreationStatus();
   }
 
+  /** Returns the id of this member's cluster, or 0. Agent thread only. */
+  public long getClusterId() {
+    return channel.getClusterId();
+  }
+
   /** Starts to hand over this member's replicas and voter role. */
   public void requestLeave() {
     isLeaveRequested = true;
@@ -266,11 +271,6 @@ public final class ClusterAgent {
   /** Returns this member's view of the cluster. */
   public ClusterStatus getStatus() {
     return view.getStatus();
-  }
-
-  /** Returns the id of this member's cluster, or 0. Agent thread only. */
-  public long getClusterId() {
-    return channel.getClusterId();
   }
 
   /** Returns the version of the newest committed state that is known. Agent thread only. */

@@ -4,13 +4,12 @@ import static io.stategrid.internal.cluster.SeedList.describeAddresses;
 import static java.util.stream.Collectors.joining;
 
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
-import io.stategrid.internal.cluster.SeedList.Seed;
 import io.stategrid.internal.consensus.WireReader;
 import io.stategrid.internal.consensus.WireWriter;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,11 +23,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A foreign cluster with the same name and secret may run at a seed's address, so one answer is
  * no proof. Seeds that answer for different clusters select none. Otherwise a cluster is selected
- * if a majority of the seeds answer for it, or if it <em>recognizes</em> each seed that does not,
- * as one of its own seeds or members. The second rule also covers seeds that have all lost their
- * directories, and that a member of their cluster contacts.
- *
- * <p>An answer stands until its address gives another, so a conflict does not end by silence.
+ * if enough seeds answer for it, or are <em>recognized</em> by it as its own seeds or members.
+ * Recognition also covers seeds that have all lost their directories, and that a member of their
+ * cluster contacts. Each address of a name is a seed.
  */
 final class ClusterSelector {
   /** Asks the process at {@code target} for its cluster, and which of {@code seeds} it knows. */
@@ -50,10 +47,13 @@ final class ClusterSelector {
    */
   record Selection(long clusterId, @Nullable String obstacle) {}
 
-  private record Answer(long clusterId, Set<InetSocketAddress> recognizedSeeds) {}
+  private record Answer(long clusterId, Set<InetSocketAddress> recognizedSeeds, long timeNs) {}
 
   /** How long a silent seed, or a member that is not a seed, has to reveal a second cluster. */
   private static final long SILENCE_TIMEOUT_NS = 1_000_000_000;
+
+  /** An address that has been silent for this long counts as it would after a restart. */
+  private static final long ANSWER_LIFETIME_NS = 5_000_000_000L;
 
   private static final long MIN_ROUND_INTERVAL_NS = 20_000_000;
   private static final long INTERVAL_PER_ADDRESS_NS = 1_000_000;
@@ -84,8 +84,8 @@ final class ClusterSelector {
   }
 
   /** Records an answer, whose seeds are those that its cluster recognizes. */
-  void onAnswer(long clusterId, Query answer) {
-    answers.put(answer.target(), new Answer(clusterId, Set.copyOf(answer.seeds())));
+  void onAnswer(long clusterId, Query answer, long nowNs) {
+    answers.put(answer.target(), new Answer(clusterId, Set.copyOf(answer.seeds()), nowNs));
   }
 
   /** Sends the next round of queries if it is due, and returns whether it was. */
@@ -98,16 +98,20 @@ final class ClusterSelector {
     targets.addAll(contacts);
     targets.remove(ownAddress);
     answers.keySet().retainAll(targets);
+    answers.values().removeIf(answer -> nowNs - answer.timeNs() > ANSWER_LIFETIME_NS);
     long intervalNs = Math.max(MIN_ROUND_INTERVAL_NS, targets.size() * INTERVAL_PER_ADDRESS_NS);
     if (!queriedSeeds.containsAll(seedAddresses)) {
       silenceDeadlineNs = nowNs + SILENCE_TIMEOUT_NS + intervalNs;
     }
     queriedSeeds = seedAddresses;
     nextRoundNs = nowNs + intervalNs * (hasSilenceTimedOut(nowNs) ? LATE_INTERVAL_FACTOR : 1);
-    List<InetSocketAddress> unconfirmed =
-        seedAddresses.stream().filter(address -> getClusterId(address) == 0).toList();
+    Map<Long, List<InetSocketAddress>> unconfirmedByCluster = new HashMap<>(Map.of(0L, List.of()));
     for (InetSocketAddress target : targets) {
-      Query query = new Query(target, getClusterId(target) == 0 ? List.of() : unconfirmed);
+      List<InetSocketAddress> unconfirmed =
+          unconfirmedByCluster.computeIfAbsent(
+              getClusterId(target),
+              id -> seedAddresses.stream().filter(seed -> getClusterId(seed) != id).toList());
+      Query query = new Query(target, unconfirmed);
       channel.send(target, MessageType.CLUSTER_QUERY, query::write);
     }
     return true;
@@ -121,7 +125,7 @@ final class ClusterSelector {
     }
     Map<Long, List<InetSocketAddress>> contactClusters = groupByCluster(List.copyOf(contacts));
     contactClusters.forEach((clusterId, addresses) -> {
-      if (findUnrecognizedSeeds(clusterId).isEmpty()) {
+      if (hasEnoughSeeds(clusterId)) {
         clusters.putIfAbsent(clusterId, addresses);
       }
     });
@@ -139,8 +143,7 @@ final class ClusterSelector {
   boolean isSurveyComplete(long nowNs) {
     return hasSilenceTimedOut(nowNs)
         || (seeds.getUnresolvedNames().isEmpty()
-            && seeds.getAddresses().stream()
-                .allMatch(address -> answers.containsKey(address) || address.equals(ownAddress)));
+            && seeds.getAddresses().stream().allMatch(this::hasAnswered));
   }
 
   boolean hasSeenCluster() {
@@ -151,29 +154,37 @@ final class ClusterSelector {
     return queriedSeeds.stream().filter(answers::containsKey).toList();
   }
 
-  /** A new member may list itself as a seed, which its cluster cannot recognize yet. */
   private Selection checkCandidate(long clusterId, List<InetSocketAddress> addresses, long nowNs) {
     boolean isAtSeed = !Collections.disjoint(addresses, queriedSeeds);
-    List<Seed> unrecognized = findUnrecognizedSeeds(clusterId);
-    if (!hasSilenceTimedOut(nowNs)) {
-      return new Selection(
-          isAtSeed && unrecognized.isEmpty() && isSurveyComplete(nowNs) ? clusterId : 0, null);
+    if (!(isAtSeed ? isSurveyComplete(nowNs) : hasSilenceTimedOut(nowNs))) {
+      return new Selection(0, null);
     }
-    if (isAtSeed) {
-      unrecognized.removeIf(seed -> ownAddress != null && seed.addresses().contains(ownAddress));
-    }
-    if (unrecognized.isEmpty()) {
+    if (hasEnoughSeeds(clusterId)) {
       return new Selection(clusterId, null);
     }
-    return new Selection(
-        0,
+    String obstacle =
         ("clusterId=%x at %s may be a foreign cluster: it has no seed or member at %s, and those"
-                + " seeds do not answer for it. Start them, or remove them from seeds if they are"
-                + " obsolete")
+             + " seeds do not answer for it. If it is the right cluster, leave them out of seeds")
             .formatted(
                 clusterId,
                 describeAddresses(addresses),
-                describeAddresses(unrecognized.stream().map(Seed::configured).toList())));
+                describeAddresses(findUnrecognizedSeeds(clusterId)));
+    return new Selection(0, hasSilenceTimedOut(nowNs) ? obstacle : null);
+  }
+
+  /**
+   * Returns whether the cluster accounts for every seed, or else for at least two and for more than
+   * are silent. Seeds that run without a cluster may be new members, and count for neither side.
+   */
+  private boolean hasEnoughSeeds(long clusterId) {
+    List<InetSocketAddress> unrecognized = findUnrecognizedSeeds(clusterId);
+    int recognizedCount = queriedSeeds.size() - unrecognized.size();
+    long silentCount = unrecognized.stream().filter(seed -> !hasAnswered(seed)).count();
+    return unrecognized.isEmpty() || recognizedCount > Math.max(1, silentCount);
+  }
+
+  private boolean hasAnswered(InetSocketAddress address) {
+    return answers.containsKey(address) || address.equals(ownAddress);
   }
 
   private boolean hasSilenceTimedOut(long nowNs) {
@@ -181,30 +192,19 @@ final class ClusterSelector {
   }
 
   private boolean hasSeedMajority(long clusterId) {
-    List<Seed> resolved = getResolvedSeeds();
-    return resolved.stream().filter(seed -> isInCluster(seed, clusterId)).count()
-        > resolved.size() / 2;
+    return queriedSeeds.stream().filter(seed -> getClusterId(seed) == clusterId).count()
+        > queriedSeeds.size() / 2;
   }
 
-  private List<Seed> findUnrecognizedSeeds(long clusterId) {
-    Set<InetSocketAddress> recognized = new HashSet<>();
+  private List<InetSocketAddress> findUnrecognizedSeeds(long clusterId) {
+    List<InetSocketAddress> unrecognized = new ArrayList<>(queriedSeeds);
+    unrecognized.removeIf(seed -> getClusterId(seed) == clusterId);
     for (Answer answer : answers.values()) {
       if (answer.clusterId() == clusterId) {
-        recognized.addAll(answer.recognizedSeeds());
+        unrecognized.removeAll(answer.recognizedSeeds());
       }
     }
-    List<Seed> unrecognized = new ArrayList<>(getResolvedSeeds());
-    unrecognized.removeIf(seed ->
-        isInCluster(seed, clusterId) || seed.addresses().stream().anyMatch(recognized::contains));
     return unrecognized;
-  }
-
-  private List<Seed> getResolvedSeeds() {
-    return seeds.getSeeds().stream().filter(seed -> !seed.addresses().isEmpty()).toList();
-  }
-
-  private boolean isInCluster(Seed seed, long clusterId) {
-    return seed.addresses().stream().anyMatch(address -> getClusterId(address) == clusterId);
   }
 
   private long getClusterId(InetSocketAddress address) {
@@ -230,6 +230,6 @@ final class ClusterSelector {
             joining(
                 " and ",
                 "the seeds lead to different clusters: ",
-                ". Stop the foreign cluster or remove its addresses from seeds, and start again"));
+                ". Stop the foreign cluster, or remove its addresses from seeds"));
   }
 }

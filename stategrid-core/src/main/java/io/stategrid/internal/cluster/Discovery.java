@@ -144,6 +144,7 @@ final class Discovery {
   private String findRefusal(Member sender) {
     Proposal accepted = register.getAccepted();
     if (config.getRequiredBackups() > 0
+        || config.getSeeds().size() > 1
         || accepted == null
         || !accepted.hasSoleVoter()
         || sender.hostName().equals(self.hostName())

@@ -22,7 +22,7 @@ public final class SeedList {
    *
    * @param addresses empty while the name does not resolve
    */
-  record Seed(InetSocketAddress configured, List<InetSocketAddress> addresses) {}
+  private record Seed(InetSocketAddress configured, List<InetSocketAddress> addresses) {}
 
   private static final Comparator<InetSocketAddress> ADDRESS_ORDER =
       Comparator.comparing(
@@ -59,11 +59,6 @@ public final class SeedList {
     return addresses;
   }
 
-  List<Seed> getSeeds() {
-    refreshNames();
-    return seeds;
-  }
-
   /** Returns whether the addresses can change. */
   boolean hasNames() {
     return hasNames;
@@ -71,10 +66,8 @@ public final class SeedList {
 
   /** Returns the seeds whose names have no address yet. */
   List<InetSocketAddress> getUnresolvedNames() {
-    return getSeeds().stream()
-        .filter(seed -> seed.addresses().isEmpty())
-        .map(Seed::configured)
-        .toList();
+    refreshNames();
+    return seeds.stream().filter(seed -> seed.addresses().isEmpty()).map(Seed::configured).toList();
   }
 
   /** Lists the first of {@code addresses} for a message. */

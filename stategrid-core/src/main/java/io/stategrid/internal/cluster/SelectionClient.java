@@ -29,7 +29,7 @@ public final class SelectionClient {
   public boolean pollSelection(long nowNs) {
     channel.pollReplies(
         MessageType.CLUSTER_ANSWER,
-        message -> selector.onAnswer(message.clusterId(), Query.read(message.body())));
+        message -> selector.onAnswer(message.clusterId(), Query.read(message.body()), nowNs));
     selector.sendQueries(nowNs);
     transport.flush();
     selection = selector.selectCluster(nowNs);

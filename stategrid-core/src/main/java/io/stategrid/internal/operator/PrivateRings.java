@@ -8,7 +8,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The ring of a process that has no siblings. It is on the heap, and leaves no file behind. */
-record PrivateRings(long hostInstanceId) implements HostRings {
+public record PrivateRings(long hostInstanceId) implements HostRings {
   @Override
   public long getHostInstanceId() {
     return hostInstanceId;

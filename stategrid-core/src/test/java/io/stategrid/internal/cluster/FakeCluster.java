@@ -83,7 +83,7 @@ final class FakeCluster {
               FakeCluster.this::getTimeNs,
               random.split(),
               transport,
-              name -> addressesByName.getOrDefault(name.getHostString(), List.of()),
+              FakeCluster.this::resolveName,
               dataPlane);
       if (isCreationAutomatic && states.isEmpty()) {
         agent.requestCreation(0);
@@ -186,6 +186,10 @@ final class FakeCluster {
       voter.agent.requestAcceptLoss();
       return String.join("\n", recovery.describeLoss());
     }
+  }
+
+  List<InetSocketAddress> resolveName(InetSocketAddress name) {
+    return addressesByName.getOrDefault(name.getHostString(), List.of());
   }
 
   long getTimeNs() {

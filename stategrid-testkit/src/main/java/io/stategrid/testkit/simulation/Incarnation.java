@@ -45,7 +45,7 @@ final class Incarnation {
                 createClock(host.getClock()),
                 host.openWallClock(),
                 cluster.splitRandom(),
-                new SimulatedEndpoint(cluster, process, this),
+                new SimulatedEndpoint(cluster, process, this::beginPlatformCall, this::isAlive),
                 cluster.getNameServer().openResolver(),
                 host.openRings(this),
                 process.getDisk().open(),

@@ -27,10 +27,11 @@ public final class SimulatedCluster implements AutoCloseable {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
 
   private static final long MAX_CLOCK_READ_NS = 60;
+  private static final int FIRST_NEIGHBOR_HOST_INDEX = 25_000;
   private static final int MAX_SMALL_PROCESS_COUNT = 24;
 
-  private final Scheduler scheduler = new Scheduler();
-  private final SimulatedNameServer nameServer = new SimulatedNameServer();
+  private final Scheduler scheduler;
+  private final SimulatedNameServer nameServer;
   private final SplittableRandom random;
   private final SimulatedNetwork network;
   private final BiConsumer<SimulatedProcess, GridConfig.Builder> configurer;
@@ -40,6 +41,9 @@ public final class SimulatedCluster implements AutoCloseable {
       new Long2ObjectHashMap<>();
   private final List<ProcessListener> listeners = new ArrayList<>();
   private final SortedMap<String, Long> counters = new TreeMap<>();
+  private final @Nullable SimulatedCluster parent;
+  private final List<SimulatedCluster> neighbors = new ArrayList<>();
+  private int nextNeighborHostIndex = FIRST_NEIGHBOR_HOST_INDEX;
   private long maxWakeUpDelayNs = 50_000;
   private int ringCapacity = 256 << 10;
   private long maxDiskLatencyNs = 500_000;
@@ -53,13 +57,37 @@ public final class SimulatedCluster implements AutoCloseable {
    */
   public SimulatedCluster(long seed, BiConsumer<SimulatedProcess, GridConfig.Builder> configurer) {
     this.random = new SplittableRandom(seed);
+    this.scheduler = new Scheduler();
+    this.nameServer = new SimulatedNameServer();
+    this.parent = null;
     this.network = new SimulatedNetwork(scheduler, random.split());
     this.configurer = configurer;
   }
 
+  private SimulatedCluster(
+      SimulatedCluster parent, BiConsumer<SimulatedProcess, GridConfig.Builder> configurer) {
+    this.parent = parent;
+    this.random = parent.random.split();
+    this.scheduler = parent.scheduler;
+    this.nameServer = parent.nameServer;
+    this.network = parent.network;
+    this.configurer = configurer;
+  }
+
+  /**
+   * Returns another cluster without hosts, which shares this one's time and network, and closes
+   * with it.
+   */
+  public SimulatedCluster createNeighbor(
+      BiConsumer<SimulatedProcess, GridConfig.Builder> neighborConfigurer) {
+    neighbors.add(new SimulatedCluster(this, neighborConfigurer));
+    return neighbors.getLast();
+  }
+
   /** Adds a host with {@code processCount} stopped processes. */
   public SimulatedHost addHost(int processCount) {
-    SimulatedHost host = new SimulatedHost(this, hosts.size());
+    SimulatedHost host =
+        new SimulatedHost(this, parent == null ? hosts.size() : parent.nextNeighborHostIndex++);
     hosts.add(host);
     for (int i = 0; i < processCount; i++) {
       host.addProcess();
@@ -241,6 +269,7 @@ public final class SimulatedCluster implements AutoCloseable {
   public void close() {
     listeners.clear();
     processes.forEach(SimulatedProcess::kill);
+    neighbors.forEach(SimulatedCluster::close);
   }
 
   boolean isCreationAutomatic() {

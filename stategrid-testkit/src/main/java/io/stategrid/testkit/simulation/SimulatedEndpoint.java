@@ -3,19 +3,28 @@ package io.stategrid.testkit.simulation;
 import io.stategrid.internal.platform.DatagramEndpoint;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The socket of one start of a process. */
 final class SimulatedEndpoint implements DatagramEndpoint {
   private final SimulatedCluster cluster;
   private final SimulatedProcess process;
-  private final Incarnation incarnation;
+  private final BooleanSupplier platformCall;
+  private final BooleanSupplier isAlive;
   private final UnsafeBuffer receiveBuffer = new UnsafeBuffer(new byte[0]);
 
-  SimulatedEndpoint(SimulatedCluster cluster, SimulatedProcess process, Incarnation incarnation) {
+  /** {@code platformCall} precedes each send, which it prevents by returning false. */
+  SimulatedEndpoint(
+      SimulatedCluster cluster,
+      SimulatedProcess process,
+      BooleanSupplier platformCall,
+      BooleanSupplier isAlive) {
     this.cluster = cluster;
     this.process = process;
-    this.incarnation = incarnation;
+    this.platformCall = platformCall;
+    this.isAlive = isAlive;
+    cluster.getNetwork().addProcess(process);
     process.getReceiveQueue().discardArrivedDatagrams(cluster.getScheduler().getNowNs());
   }
 
@@ -32,7 +41,7 @@ final class SimulatedEndpoint implements DatagramEndpoint {
       throw new IllegalArgumentException(
           "datagram length=" + length + " exceeds " + MAX_DATAGRAM_LENGTH);
     }
-    if (incarnation.beginPlatformCall()) {
+    if (platformCall.getAsBoolean()) {
       byte[] payload = Arrays.copyOf(head, length);
       System.arraycopy(body, 0, payload, headLength, bodyLength);
       process.addTraffic(TrafficMetric.SENT_PACKETS, 1);
@@ -49,7 +58,7 @@ final class SimulatedEndpoint implements DatagramEndpoint {
   @Override
   public int receive(DatagramHandler handler, int limit) {
     int receivedCount = 0;
-    while (receivedCount < limit && incarnation.isAlive()) {
+    while (receivedCount < limit && isAlive.getAsBoolean()) {
       ReceiveQueue.Datagram datagram =
           process.getReceiveQueue().pollDatagram(cluster.getScheduler().getNowNs());
       if (datagram == null) {

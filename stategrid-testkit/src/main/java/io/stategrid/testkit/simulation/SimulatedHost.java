@@ -36,12 +36,13 @@ public final class SimulatedHost {
   /** Adds a stopped process with an empty data directory. */
   public SimulatedProcess addProcess() {
     InetAddress ip = InetAddress.ofLiteral("127.0." + (1 + index / 250) + "." + (1 + index % 250));
+    return addProcess(new InetSocketAddress(ip, FIRST_PORT + processes.size()));
+  }
+
+  /** Adds such a process at {@code address}. Of several there, the last to start receives. */
+  public SimulatedProcess addProcess(InetSocketAddress address) {
     SimulatedProcess process =
-        new SimulatedProcess(
-            cluster,
-            this,
-            this + "p" + processes.size(),
-            new InetSocketAddress(ip, FIRST_PORT + processes.size()));
+        new SimulatedProcess(cluster, this, this + "p" + processes.size(), address);
     processes.add(process);
     cluster.addProcess(process);
     return process;

@@ -26,6 +26,7 @@ public final class SimulatedProcess {
   private SimulatedDisk disk;
   private long cycleDelayNs;
   private boolean isRefusalExpected;
+  private boolean isExternallyBound;
   private @Nullable Incarnation incarnation;
   private @Nullable ClusterStatus lastStatus;
 
@@ -202,6 +203,11 @@ public final class SimulatedProcess {
     return isRefusalExpected;
   }
 
+  /** Keeps datagrams for a program on this address that is not a member. */
+  void setExternallyBound(boolean isBound) {
+    isExternallyBound = isBound;
+  }
+
   long getCycleDelayNs() {
     return cycleDelayNs;
   }
@@ -211,7 +217,7 @@ public final class SimulatedProcess {
   }
 
   void enqueueDatagram(InetSocketAddress source, byte[] payload, long delayNs) {
-    if (incarnation == null) {
+    if (incarnation == null && !isExternallyBound) {
       receiveQueue.discardArrivedDatagrams(scheduler.getNowNs());
     }
     receiveQueue.addDatagram(source, payload, scheduler.getNowNs() + delayNs);

@@ -25,6 +25,7 @@ final class DirectoryFaults {
   /** Restarts {@code target} at a new address, sometimes while every other process restarts. */
   void moveDirectory(SimulatedProcess target) {
     if (!movedProcesses.contains(target)
+        && !membership.getSeedLayout().isPermanentSeed(target)
         && context.model.tryAddFailure(target.getHost(), Damage.MOVE)) {
       context.recordFault("moved_directory", target);
       moveProcess(target);
@@ -36,7 +37,9 @@ final class DirectoryFaults {
 
   /** Restarts the whole cluster at new addresses, which needs an operator and loses nothing. */
   void moveAllDirectories() {
-    if (movedProcesses.isEmpty() && context.model.tryAddMoveOfAllHosts()) {
+    if (movedProcesses.isEmpty()
+        && !membership.getSeedLayout().needsCommonPort()
+        && context.model.tryAddMoveOfAllHosts()) {
       context.recordFault("all_directories_moved", "");
       context.cluster.getProcesses().forEach(this::moveProcess);
     }

@@ -4,6 +4,7 @@ import static io.stategrid.testkit.simulation.seeded.RandomSource.MICROSECOND_NS
 import static io.stategrid.testkit.simulation.seeded.RandomSource.MILLISECOND_NS;
 
 import io.stategrid.ClusterStatus;
+import io.stategrid.GridConfig;
 import io.stategrid.MemberInfo;
 import io.stategrid.PartitionInfo;
 import io.stategrid.testkit.simulation.ProcessListener;
@@ -35,6 +36,9 @@ final class FaultGenerator implements ProcessListener {
   private final CrashFaults crashes;
   private final NetworkFaults network;
   private final OwnerFaults owners;
+  private final SeedLayout seedLayout;
+  private final CreationFaults creation;
+  private final ForeignClusterFaults foreignClusters;
   private final double ownershipTriggerRate;
   private final MembershipFaults membership;
   private final DirectoryFaults directories;
@@ -48,7 +52,11 @@ final class FaultGenerator implements ProcessListener {
   private int healthyCheckCount;
 
   FaultGenerator(
-      SimulatedCluster cluster, Parameters parameters, FaultProfile profile, Oracle oracle) {
+      SimulatedCluster cluster,
+      Parameters parameters,
+      FaultProfile profile,
+      Oracle oracle,
+      SingleClusterCheck clusterCheck) {
     this.context = new FaultContext(cluster, parameters);
     this.cluster = cluster;
     this.random = context.random;
@@ -58,6 +66,9 @@ final class FaultGenerator implements ProcessListener {
     this.declarations = new DeclarationFaults(context, membership::startProcess);
     this.network = new NetworkFaults(context);
     this.owners = new OwnerFaults(context, oracle);
+    this.seedLayout = membership.getSeedLayout();
+    this.creation = new CreationFaults(context, seedLayout, crashes, clusterCheck);
+    this.foreignClusters = new ForeignClusterFaults(context, seedLayout, crashes, membership);
     this.ownershipTriggerRate = random.drawElement(List.of(0.2, 0.5, 0.95));
     boolean favorsRestarts = profile == FaultProfile.RESTARTS;
     this.meanGapNs =
@@ -97,6 +108,8 @@ final class FaultGenerator implements ProcessListener {
         crashes::fillDisk,
         declarations::deployConflictingBuild,
         declarations::deployBuildWithoutProcessor,
+        _ -> creation.eraseSeeds(),
+        _ -> foreignClusters.takeSeedAddress(),
         membership::leaveCluster,
         membership::stopCluster);
   }
@@ -143,6 +156,10 @@ final class FaultGenerator implements ProcessListener {
         declarations::deployConflictingBuild,
         declarations::deployBuildWithoutProcessor,
         declarations::deployExtendedBuild,
+        _ -> creation.repeatInit(),
+        _ -> creation.eraseSeeds(),
+        _ -> seedLayout.disturbName(),
+        _ -> foreignClusters.takeSeedAddress(),
         membership::addProcess,
         membership::leaveCluster,
         membership::destroyHost,
@@ -151,6 +168,16 @@ final class FaultGenerator implements ProcessListener {
 
   DeclarationFaults getDeclarationFaults() {
     return declarations;
+  }
+
+  void configureProcess(GridConfig.Builder builder) {
+    seedLayout.configureProcess(builder);
+  }
+
+  /** Chooses how the cluster is created. Call it before the first process starts. */
+  void planCreation() {
+    context.scheduler.trace(seedLayout.toString());
+    creation.planCreation();
   }
 
   /** Sometimes disturbs the formation of the cluster, which has no data to lose yet. */
@@ -192,6 +219,7 @@ final class FaultGenerator implements ProcessListener {
   }
 
   void startFaults() {
+    context.model.reset();
     scheduleFault();
     checkHealth();
   }

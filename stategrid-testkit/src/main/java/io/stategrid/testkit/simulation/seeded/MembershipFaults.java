@@ -23,12 +23,15 @@ final class MembershipFaults implements ProcessListener {
   private final RandomSource random;
   private final Set<SimulatedProcess> retiredProcesses = new HashSet<>();
   private final Set<SimulatedProcess> removedProcesses = new HashSet<>();
+  private final Set<SimulatedProcess> suspendedProcesses = new HashSet<>();
+  private final SeedLayout seedLayout;
   private boolean isClusterStopping;
 
   MembershipFaults(FaultContext context) {
     this.context = context;
     this.cluster = context.cluster;
     this.random = context.random;
+    this.seedLayout = new SeedLayout(context, this::isRetired);
   }
 
   @Override
@@ -121,6 +124,20 @@ final class MembershipFaults implements ProcessListener {
     }
   }
 
+  SeedLayout getSeedLayout() {
+    return seedLayout;
+  }
+
+  /** Keeps the supervisor from starting {@code process}, whose address is in other use. */
+  void suspendStarts(SimulatedProcess process) {
+    suspendedProcesses.add(process);
+  }
+
+  void resumeStarts(SimulatedProcess process) {
+    suspendedProcesses.remove(process);
+    startProcess(process);
+  }
+
   boolean isRetired(SimulatedProcess process) {
     return retiredProcesses.contains(process);
   }
@@ -152,7 +169,7 @@ final class MembershipFaults implements ProcessListener {
             .map(SimulatedProcess::getHost)
             .distinct()
             .count();
-    return remainingHostCount >= 3;
+    return remainingHostCount >= 3 && processes.stream().noneMatch(seedLayout::isPermanentSeed);
   }
 
   private void scheduleStart(SimulatedProcess process) {
@@ -160,7 +177,10 @@ final class MembershipFaults implements ProcessListener {
   }
 
   void startProcess(SimulatedProcess process) {
-    if (process.isRunning() || isRetired(process) || isClusterStopping) {
+    if (process.isRunning()
+        || isRetired(process)
+        || suspendedProcesses.contains(process)
+        || isClusterStopping) {
       return;
     }
     try {

@@ -36,6 +36,7 @@ public final class SeededSimulation {
   private final Scheduler scheduler;
   private final Oracle oracle;
   private final Workload workload;
+  private final SingleClusterCheck singleClusterCheck;
   private final FaultGenerator faults;
   private final TrafficMeter trafficMeter;
   private final UnprovableLogCheck unprovableLogCheck;
@@ -54,7 +55,10 @@ public final class SeededSimulation {
     scheduler = cluster.getScheduler();
     oracle = new Oracle(scheduler, parameters.maxReadLead());
     workload = new Workload(cluster, oracle, parameters);
-    faults = new FaultGenerator(cluster, parameters, options.faultProfile(), oracle);
+    singleClusterCheck = new SingleClusterCheck(scheduler);
+    cluster.addListener(singleClusterCheck);
+    faults =
+        new FaultGenerator(cluster, parameters, options.faultProfile(), oracle, singleClusterCheck);
     trafficMeter = new TrafficMeter(cluster);
     unprovableLogCheck = new UnprovableLogCheck(cluster);
     cluster.addListener(unprovableLogCheck);
@@ -97,6 +101,7 @@ public final class SeededSimulation {
             process,
             builder,
             model -> oracle.configureProcess(model, process.getHost().getClock()));
+    faults.configureProcess(builder);
   }
 
   private void runPhases() {
@@ -106,6 +111,7 @@ public final class SeededSimulation {
     cluster.setMaxWakeUpDelayNs(parameters.maxWakeUpDelayNs());
     cluster.setRingCapacity(parameters.getRingCapacity());
     cluster.getNetwork().setConditions(parameters.network());
+    faults.planCreation();
     cluster.getProcesses().forEach(SimulatedProcess::start);
     faults.injectFormationFault();
     waitUntilResolved("cluster formation", faults::findRedundancyProblem);
@@ -194,6 +200,7 @@ public final class SeededSimulation {
   }
 
   private void acceptLossUntilHealthy() {
+    cluster.removeListener(singleClusterCheck); // This may change the cluster id.
     for (long elapsedNs = 0; faults.findHealthProblem() != null; elapsedNs += SECOND_NS) {
       if (elapsedNs > RECOVERY_TIMEOUT_NS) {
         throw scheduler.recordFailure(

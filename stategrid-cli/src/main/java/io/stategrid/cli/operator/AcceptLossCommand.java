@@ -13,7 +13,6 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,6 +23,10 @@ import picocli.CommandLine.Option;
     description =
         "Says which acknowledged updates may be missing and, if confirmed, continues without them.")
 public final class AcceptLossCommand extends ClusterCommand {
+  private interface Condition {
+    boolean isMet() throws InterruptedException;
+  }
+
   private static final Duration MESSAGE_POLL_INTERVAL = Duration.ofMillis(1);
   private static final Duration VIEW_POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -36,12 +39,16 @@ public final class AcceptLossCommand extends ClusterCommand {
   @Override
   int execute(PrintWriter output) throws IOException, InterruptedException {
     try (ClusterConnection connection = openConnection()) {
-      OperatorView view = connection.fetchView();
-      if (view.hasCoordinator()) {
-        List<String> description = describeLoss(view);
+      ClusterSurvey survey = connection.surveyCluster();
+      if (survey.view().hasCoordinator()) {
+        List<String> description = describeLoss(survey);
         if (description.isEmpty()) {
           output.println("No partition waits for a loss to be accepted.");
-          return 0;
+          if (isServing(survey)) {
+            return 0;
+          }
+          output.println("Some are unavailable for another cause; see 'stategrid status'.");
+          return EXIT_NEGATIVE;
         }
         if (!isConfirmed(description, output)) {
           return EXIT_NEGATIVE;
@@ -50,7 +57,7 @@ public final class AcceptLossCommand extends ClusterCommand {
         return EXIT_NEGATIVE;
       }
       connection.sendCommand(OperatorCommand.ACCEPT_LOSS);
-      if (waitUntil(() -> isServing(connection.fetchView()), VIEW_POLL_INTERVAL)) {
+      if (waitUntil(() -> isServing(connection.surveyCluster()), VIEW_POLL_INTERVAL)) {
         output.println("Every partition is available again.");
         return 0;
       }
@@ -107,10 +114,10 @@ public final class AcceptLossCommand extends ClusterCommand {
     return false;
   }
 
-  private boolean waitUntil(BooleanSupplier condition, Duration pollInterval)
+  private boolean waitUntil(Condition condition, Duration pollInterval)
       throws InterruptedException {
     long deadlineNs = System.nanoTime() + getTimeout().toNanos();
-    while (!condition.getAsBoolean()) {
+    while (!condition.isMet()) {
       if (System.nanoTime() - deadlineNs >= 0) {
         return false;
       }
@@ -127,17 +134,17 @@ public final class AcceptLossCommand extends ClusterCommand {
             .containsAll(order.memberIds());
   }
 
-  private static boolean isServing(OperatorView view) {
-    return view.hasCoordinator()
-        && view.status().partitions().stream()
+  private static boolean isServing(ClusterSurvey survey) {
+    return survey.view().hasCoordinator()
+        && survey.partitions().stream()
             .allMatch(partition -> partition.isActive() && partition.unavailableReason() == null);
   }
 
   /** Returns no line if accepting a loss would change nothing. */
-  private static List<String> describeLoss(OperatorView view) {
+  private static List<String> describeLoss(ClusterSurvey survey) {
     List<String> lines = new ArrayList<>();
     PartitionReasons.groupReasons(
-            view.status().partitions(),
+            survey.partitions(),
             partition ->
                 partition.unavailableReason() instanceof String reason
                         && reason.startsWith(OperatorView.POSSIBLE_LOSS_PREFIX)

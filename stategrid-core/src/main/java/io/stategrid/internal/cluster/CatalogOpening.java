@@ -57,7 +57,7 @@ final class CatalogOpening {
     }
     List<Applicant> deciders = findDeciders(absentNodeIds, detector);
     for (Applicant decider : deciders) {
-      absentNodeIds.remove(decider.member().nodeId());
+      absentNodeIds.removeIf(decider.member()::answersFor);
       if (seenMemberIds.add(decider.member().memberId())) {
         lastArrivalNs = detector.getTimeNs();
       }
@@ -87,7 +87,8 @@ final class CatalogOpening {
       Member sender = heartbeat.sender();
       if (heartbeat.joinRequest() != null
           && !heartbeat.hasFlag(Heartbeat.LEAVING | Heartbeat.NEVER_ANSWERED)
-          && (nodeIds.contains(sender.nodeId()) || sender.memberId() == localMemberId)) {
+          && (nodeIds.stream().anyMatch(sender::answersFor)
+              || sender.memberId() == localMemberId)) {
         decidersByNodeId.put(sender.nodeId(), new Applicant(sender, heartbeat.joinRequest()));
       }
     }

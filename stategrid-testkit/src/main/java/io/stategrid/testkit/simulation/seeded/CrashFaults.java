@@ -173,19 +173,23 @@ final class CrashFaults {
         () -> context.cluster.resetDiskLatency(disk));
   }
 
-  /** Copies the disks of some running or stopped processes, for {@link #restartWithOldDisk}. */
+  /** Copies the disks of some running processes, for {@link #restartWithOldDisk}. */
   void copyDisks() {
-    for (SimulatedProcess process : context.cluster.getProcesses()) {
+    for (SimulatedProcess process : context.cluster.getRunningProcesses()) {
       if (!oldDisks.containsKey(process) || random.drawBoolean(0.3)) {
-        boolean hasLostData = processesWithLostData.contains(process);
-        // A copy of the files alone lacks the unsynced end of the log, and shows it.
-        oldDisks.put(
-            process,
-            random.drawBoolean(0.7)
-                ? new OldDisk(process.getDisk().copyWithMemory(), Damage.ROLLBACK, hasLostData)
-                : new OldDisk(process.getDisk().copy(), Damage.ROLLBACK_OR_LOSS, hasLostData));
+        copyDisk(process);
       }
     }
+  }
+
+  void copyDisk(SimulatedProcess process) {
+    boolean hasLostData = processesWithLostData.contains(process);
+    // A copy of the files alone lacks the unsynced end of the log, and shows it.
+    oldDisks.put(
+        process,
+        random.drawBoolean(0.7)
+            ? new OldDisk(process.getDisk().copyWithMemory(), Damage.ROLLBACK, hasLostData)
+            : new OldDisk(process.getDisk().copy(), Damage.ROLLBACK_OR_LOSS, hasLostData));
   }
 
   /** Returns true if a member is still repairing its log after a failed sync. */

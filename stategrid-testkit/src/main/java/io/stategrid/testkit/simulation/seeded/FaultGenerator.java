@@ -269,6 +269,14 @@ final class FaultGenerator implements ProcessListener {
     }
   }
 
+  /** A backup is most often taken after a clean stop. */
+  @Override
+  public void onStop(SimulatedProcess process, boolean isGraceful) {
+    if (isGraceful && random.drawBoolean(0.7)) {
+      crashes.copyDisk(process);
+    }
+  }
+
   @Override
   public void onClusterStatus(SimulatedProcess process, ClusterStatus status) {
     for (PartitionInfo partition : status.partitions()) {

@@ -1,0 +1,85 @@
+# Restored, copied and moved directories
+
+## Problem
+
+Random kills broke nothing at `f4c13b4`, but four ordinary mistakes did. Each started from an acknowledged reservation.
+
+| Mistake | Result | Cause |
+| --- | --- | --- |
+| One directory restored from a clean stop | The reservation was lost | Two clean-stop markers counted as a trusted quorum, and a backup copies the marker |
+| A directory restored from when it was the only voter | Two histories | A sole voter resumed after asking the seeds |
+| A test cluster started on copies | It evicted the live members, and wrote to production | A node id replaced its owner from any address, and a start contacted every address in its saved state |
+| Three hosts closed one by one, one disk erased | Unrecoverable | Each leave shrank the voters, down to one |
+
+The simulator had passed 100,000 seeds, because it copied only running disks and never changed an address.
+
+## Where the address is recorded
+
+The design names the directory id, the member id and the address in every voter list and replica set.
+
+| Option | Cost |
+| --- | --- |
+| The address in each voter and replica | About 7 bytes or a DNS name for each of 3 replicas of each partition, in every failover broadcast. Every comparison of ids needs a second condition. |
+| A node id derived from the directory and the address | No state, but all clones of one directory can answer for each other for ever, and each is then an old disk |
+| **The directory binds its node id to one address, and draws a new id elsewhere** | One record in the node file. A reply under a node id is from the recorded address by construction. |
+
+With the third, voter lists, replica sets and the planners are unchanged. A moved directory carries one more number, its former id, which
+only `QuorumTracker`, `FenceTally` and `ClusterState.findHolder` read.
+
+Details that came from thinking through further mistakes:
+
+- The binding is saved before the new id is used. Saving it at admission would be lazy, and a crash in between would turn a named
+  replica into a lost one.
+- Saving at the start means that a wrong port in a shared configuration moves every directory. So the former binding is kept, and a
+  start there takes the former id again.
+- A copy that is configured with the original's advertised address, but bound elsewhere, could replace the original with one
+  heartbeat. Admission now needs a process that has received an answer at its address.
+- "Contacts only its seeds" is not enough. A moved voter that holds the newest state must campaign, and so must reach the other voters.
+  It may, once a seed that has not moved has answered. The first version let any member with the cluster id end that isolation; an empty
+  member of the test environment would then have done so. Only a member that has a state counts.
+- Voters under DNS names need no lookup of recorded names. The seeds tell them where they last heard the others, which also finds a moved voter.
+
+## The size of the voter group
+
+3 voters with one dead cannot survive a restart of another: a restart needs all 3. So they become 2, after the same 600 ms that replace a
+voter. Waiting for the 5 s expiry was the alternative. It helps if the silent voter returns while another is lost for good, and hurts if
+the silent one is dead and another restarts. A process that is silent for 600 ms is more often dead than paused.
+
+The design says that 5 become 4, never fewer. A cluster that is reduced from 5 hosts to 3 would then keep an absent voter for ever, and
+tolerate no failure. Here 4 stay while the absent voter is still a member, and shrink after it has left or expired. The model of
+the voters was changed to allow any size from 2, and found no fork:
+
+| Voters | Bounds | States |
+| --- | --- | --- |
+| 4 | 1 restore, 4 proposals, 1 election | 3,276,763 |
+| 4, one dead | 2 restarts, 1 restore, 5 proposals, 1 election | 4,476,098 |
+| 5 | 1 restore, 4 proposals | 773,832 |
+| 5, two dead | 1 restore, 6 proposals, 1 election | 563,244 |
+
+Voters no longer share a host to fill a group of 3. A host restored from a snapshot would be two old disks, which are a majority. The price
+is paid by clusters of two hosts, where failover needs both voters.
+
+`f4c13b4` left a single voter after members closed one by one. Under the new rule such directories would need an operator on the morning
+of the upgrade. The migration adds the holders of the replicas as voters. A restart needs them anyway, and they refuse their vote if they
+know a later state.
+
+## Accepting a loss
+
+Before, the request was a flag that each voter obeyed for 3 s, by trusting restarted voters and ignoring those whose address had a new
+directory. Extending that to "no voter survives" would let several members found a cluster each, from one command.
+
+Now the command decides. It collects every running member's state, shows them, and sends one order that names those processes. The order is
+a committed proposal with new voters, so consensus has no special mode left. Equal reports give an equal order, including the new id.
+
+Under a new id, the order drops all members that are not running. Otherwise a confirmed copy would send its fences, with epochs
+above all others, to the member ids and addresses of the original.
+
+An accepted loss used to take the best log of the recorded sets after 500 ms. It now asks every running member, and waits for all.
+
+## Results
+
+The simulator copies disks at clean stops and during the creation, moves one or all directories, and starts copies. Where one host at most
+has lost data, an operator's recovery must now keep every acknowledged update; before, the checks ended there.
+
+Two of the first 6,000 restart seeds failed, both through the harness. It copied the disk of a stopped process that had just been erased or
+moved, and later restored that as a merely old disk. Stopped disks are now copied at the moment of a clean stop.

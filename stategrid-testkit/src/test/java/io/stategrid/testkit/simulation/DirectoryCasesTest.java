@@ -8,7 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.MemberInfo;
 import io.stategrid.internal.cluster.VoterRecovery;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,15 +87,7 @@ final class DirectoryCasesTest {
   @Test
   void copiedClusterWithOwnSeedsNeverContactsTheOriginal() {
     List<InetSocketAddress> seeds = new ArrayList<>();
-    try (CounterCluster grid =
-        new CounterCluster(
-            1,
-            3,
-            config -> {
-              if (!seeds.isEmpty()) {
-                config.setSeeds(seeds);
-              }
-            })) {
+    try (CounterCluster grid = createWithSeeds(seeds)) {
       List<SimulatedProcess> originals = List.copyOf(grid.cluster.getProcesses());
       grid.assertAppliedInOrder(grid.submitIncrements(originals.getFirst(), 10), 1);
       List<SimulatedProcess> copies = new ArrayList<>();
@@ -156,6 +150,50 @@ final class DirectoryCasesTest {
 
       grid.assertEveryCopyHolds(10);
       assertNotEquals(clusterId, getClusterId(all.getFirst()));
+    }
+  }
+
+  @Test
+  void stableNamesSurviveChangeOfEveryIpAddressWithOneSeed() throws UnknownHostException {
+    List<InetSocketAddress> seeds = new ArrayList<>();
+    try (CounterCluster grid = createWithSeeds(seeds)) {
+      List<SimulatedProcess> all = grid.cluster.getProcesses();
+      grid.assertIncrementReturns(all.getFirst(), 1);
+      // The first restart only gives names to the old IP addresses.
+      for (byte subnet = 1; subnet <= 2; subnet++) {
+        for (int index = 0; index < all.size(); index++) {
+          byte[] ip = {127, 0, subnet, (byte) (index + 1)};
+          all.get(index).kill();
+          all.get(index)
+              .moveToAddress(
+                  new InetSocketAddress(InetAddress.getByAddress("h" + index + ".test", ip), 7400));
+        }
+        seeds.clear();
+        seeds.add(new InetSocketAddress(InetAddress.ofLiteral("127.0." + subnet + ".3"), 7400));
+        grid.cluster.startAll();
+      }
+
+      grid.assertEveryCopyHolds(1);
+    }
+  }
+
+  @Test
+  void copyThatAdvertisesTheAddressOfItsRunningOriginalReplacesNobody() {
+    List<InetSocketAddress> advertised = new ArrayList<>();
+    try (CounterCluster grid =
+        new CounterCluster(1, 3, config -> advertised.forEach(config::setAdvertisedAddress))) {
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      SimulatedProcess original = grid.getPrimary();
+      int epoch = grid.getPartition().epoch();
+      SimulatedProcess copy = grid.cluster.addHost(1).getProcesses().getFirst();
+      copy.replaceDisk(original.getDisk().copyWithMemory());
+      advertised.add(original.getAddress());
+
+      copy.start();
+
+      assertNoneBecomesReady(grid, List.of(copy));
+      assertEquals(epoch, grid.getPartition().epoch());
+      grid.assertIncrementReturns(original, 1);
     }
   }
 
@@ -253,6 +291,18 @@ final class DirectoryCasesTest {
       assertNoneBecomesReady(grid, all.subList(1, 3));
       grid.assertIncrementReturns(spare, 12);
     }
+  }
+
+  /** Later starts use {@code seeds}, once it is not empty. */
+  private static CounterCluster createWithSeeds(List<InetSocketAddress> seeds) {
+    return new CounterCluster(
+        1,
+        3,
+        config -> {
+          if (!seeds.isEmpty()) {
+            config.setSeeds(seeds);
+          }
+        });
   }
 
   /** Every replica holds the count. */

@@ -96,5 +96,9 @@ With the default of 0 on a slow link, a refused read was sent to the primary at 
 fresh. That answer needs a round trip, while the copy can answer after the width minus `max_staleness`, which is
 always less. Such a read now waits (`SlowNetworkReadTest`: no read forwarded or refused at a round trip of 6 ms).
 
+To show that the checks can fail, the reader was given 8 ms more lead than configured. The oracle failed 8 of 60 seeds, and
+the history checker failed a scenario with a one-way delay of 3 ms. Unchanged, that scenario had 89% local reads with the
+default and 99% with `max_read_lead=8ms`, and no violation in either (one run each).
+
 `ReadLeadMonitor` samples the widest bound four times a second and reports after 12 equal samples. It cannot tell a
 slow link from a saturated host, which is why it only warns.

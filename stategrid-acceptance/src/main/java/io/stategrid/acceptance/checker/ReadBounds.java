@@ -24,6 +24,9 @@ public record ReadBounds(long maxStalenessNs, long maxReadLeadNs) {
             .setMaxReadLead(Duration.ofNanos(DEFAULT.maxReadLeadNs));
     for (String setting : settings) {
       String[] parts = setting.split("=", 2);
+      if (parts.length < 2) {
+        throw new IllegalArgumentException("setting=" + setting + " must have the form name=value");
+      }
       builder.set(parts[0], parts[1]);
     }
     GridConfig config = builder.build();

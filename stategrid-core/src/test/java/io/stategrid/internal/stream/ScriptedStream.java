@@ -179,7 +179,9 @@ final class ScriptedStream implements AutoCloseable {
       case "broadcast" -> {
         byte[] frame = new byte[(int) arguments[2]];
         ((DirectBuffer) arguments[0]).getBytes((int) arguments[1], frame);
-        yield sentFrames.add(new UnsafeBuffer(frame));
+        DirectBuffer sent = new UnsafeBuffer(frame);
+        DirectBuffer expanded = new FramePacker().expandMessage(sent, 0, frame.length);
+        yield sentFrames.add(expanded == null ? sent : expanded);
       }
       default -> throw new UnsupportedOperationException(method.getName());
     };

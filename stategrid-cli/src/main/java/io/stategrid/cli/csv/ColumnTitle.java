@@ -24,15 +24,24 @@ record ColumnTitle(
           "1?0{2,}s?|[kmb%\\u00a2\\uFFFD]|mm|mn|mio|bn|bps?|pct|percent|pence|cents|lots|contracts|(?:thousand|million|billion)s?");
   private static final Set<String> FILLER_WORDS = Set.of("in", "x", "shares", "units", "signed");
 
-  private static final Set<String> DESCRIPTIVE_WORDS =
+  /** A title that ends with one of these words names a label, a date or a past figure. */
+  private static final Set<String> DESCRIPTIVE_LAST_WORDS =
       splitWords(
           """
           name description desc comment comments note notes remark remarks memo label tag id ref
-          reference row line index desk trader owner manager team strategy account portfolio fund
-          entity broker custodian counterparty issuer sector industry region country location
-          exchange venue mic symbol ticker isin cusip sedol ric figi source date time timestamp asof
-          updated cost average avg entry previous prev pnl realized unrealized realised unrealised
+          reference row index desk trader owner manager team strategy account portfolio fund entity
+          broker custodian counterparty issuer sector industry region country location exchange
+          venue mic symbol ticker isin cusip sedol ric figi source date time timestamp asof updated
+          cost pnl
           """);
+
+  private static final Set<String> DESCRIPTIVE_FIRST_WORDS =
+      splitWords(
+          "cost average avg entry previous prev realized unrealized realised unrealised updated");
+  private static final Set<String> DESCRIPTIVE_TITLES = Set.of("price", "p l", "as of", "line");
+
+  /** After another word, these leave its meaning unchanged, as in {@code Desk Code}. */
+  private static final Set<String> SUFFIX_WORDS = splitWords("code number no");
 
   /** A title with one of these words describes the figures themselves, or a derivative. */
   private static final Set<String> SIGNIFICANT_WORDS =
@@ -86,17 +95,20 @@ record ColumnTitle(
         + (text.isEmpty() ? Objects.toString(index + 1) : FieldReader.quoteText(text));
   }
 
-  private static Column classifyWords(int index, List<String> words) {
-    if (words.contains("currency") || words.contains("ccy")) {
+  private static Column classifyWords(int index, List<String> allWords) {
+    if (allWords.isEmpty()) {
+      // Data frame libraries write the row number into a first column without a title.
+      return index == 0 ? Column.DESCRIPTION : Column.UNKNOWN;
+    }
+    boolean hasSuffix = allWords.size() > 1 && SUFFIX_WORDS.contains(allWords.getLast());
+    List<String> words = hasSuffix ? allWords.subList(0, allWords.size() - 1) : allWords;
+    if (words.size() <= 2 && Column.findByCompactName(words.getLast()) == Column.CURRENCY) {
       return Column.CURRENCY;
     }
-    // Data frame libraries write the row number into a first column without a title.
     boolean isDescriptive =
-        (index == 0 && words.isEmpty())
-            || words.equals(List.of("price"))
-            || words.equals(List.of("p", "l"))
-            || words.equals(List.of("as", "of"))
-            || words.stream().anyMatch(DESCRIPTIVE_WORDS::contains);
+        DESCRIPTIVE_TITLES.contains(String.join(" ", words))
+            || DESCRIPTIVE_FIRST_WORDS.contains(words.getFirst())
+            || DESCRIPTIVE_LAST_WORDS.contains(words.getLast());
     return isDescriptive && words.stream().noneMatch(SIGNIFICANT_WORDS::contains)
         ? Column.DESCRIPTION
         : Column.UNKNOWN;

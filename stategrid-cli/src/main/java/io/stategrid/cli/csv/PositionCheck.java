@@ -19,10 +19,11 @@ final class PositionCheck {
       Set.of("short", "s", "sell", "sell short", "short sell", "ss", "-");
   private static final Pattern SHORT_LABEL =
       Pattern.compile("(?i)(?:sell )?short(?: sell| position)?|sell|sold");
-  private static final Pattern SCALED_PRODUCT =
+  private static final Pattern UNSCALED_PRODUCT =
       Pattern.compile(
-          "(?i)\\b(?:fut|futures?|opt|options?|fop|call|put|warrants?|bonds?|fixed"
-              + " income|swaps?)\\b");
+          "(?i)(?:cash |common |ordinary |preferred"
+              + " )?(?:eq|equity|equities|stk|stocks?|shares?)|etfs?|funds?|adr|reit|(?:fx"
+              + " )?spot|fx|cash|position|long|buy");
 
   /** The most by which rounding the price may have changed a market value. */
   private static final BigDecimal MAX_ROUNDING_RATIO = new BigDecimal("0.001");
@@ -53,6 +54,9 @@ final class PositionCheck {
         continue;
       }
       if (title.column() == Column.CURRENCY) {
+        if (!CurrencyCheck.isCurrency(text) && !CurrencyCheck.isMinorUnit(text)) {
+          throw createError(record, title, "is not a currency's ISO 4217 code or symbol");
+        }
         currencies.addCurrency(text, record.getStartingLineNumber());
       } else if (title.column() == Column.UNKNOWN && unknownTitles.remove(title)) {
         throw new IllegalArgumentException(
@@ -150,12 +154,13 @@ final class PositionCheck {
           "contradicts quantity=" + quantity + "; if it is the side, title the column side");
     }
     if (title.column() == Column.PRODUCT_TYPE
-        && SCALED_PRODUCT.matcher(text).find()
+        && !UNSCALED_PRODUCT.matcher(text).matches()
+        && !SHORT_LABEL.matcher(text).matches()
         && !hasValueEvidence(record)) {
       throw createError(
           record,
           title,
-          "is usually not worth quantity times price; add a market_value column that confirms it");
+          "may not be worth quantity times price; add a market_value column that confirms it");
     }
   }
 

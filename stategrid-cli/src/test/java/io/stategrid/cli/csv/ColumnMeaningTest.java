@@ -38,7 +38,7 @@ class ColumnMeaningTest {
           @,limit,Multiplier,FX Rate,Market Value;1,7,15,2.50,900,1,1.0,38;1,8,-20,1.25,,,1,(25.00)
           @,limit,Side,Exposure;1,7,15,2.50,900,buy,37.5;1,8,20,1.25,,sell,25
           @,limit,Asset Class,MV;1,7,15,2.50,900,Equity,;1,8,-20,1.25,,Future,-25
-          @,limit,Trader,Avg Cost,As of Date,P&L,Tenor;1,7,15,2.50,900,Zoë,"2,4",2027-01-08,1,;1,8,-20,1.25,,,,,,
+          @,limit,Desk Code,Avg Cost,As of Date,P&L,Tenor;1,7,15,2.50,900,Zoë,"2,4",2027-01-08,1,;1,8,-20,1.25,,,,,,
           ,@,limit;0,1,7,15,2.50,900;1,1,8,-20,1.25,
           Long and short positions in USD, FY 2027, 10,000 rows at most;@,limit;1,7,15,2.50,900,;1,8,-20,1.25,,
           """)
@@ -60,6 +60,10 @@ class ColumnMeaningTest {
           @,Status;1,7,15,2.5,closed|pass --ignore-column "Status"
           @,Short Qty;1,7,15,2.5,40|column "Short Qty" is not understood
           @,Credit Limit;1,7,15,2.5,40|column "Credit Limit" is not understood
+          @,Credit Line;1,7,15,2.5,40|column "Credit Line" is not understood
+          @,Limit (base ccy);1,7,15,2.5,40|column "Limit (base ccy)" is not understood
+          @,Currency;1,7,15,2.5,USD 000s|is not a currency's ISO 4217 code
+          @,Type;1,7,15,2.5,S|"Type"="S" may not be worth
           @,,limit;1,7,15,2.5,S,9|column 5, which has no title, is not understood
           @,Notes;1,7,15,2.5,Short|"Notes"="Short" contradicts quantity=15
           @,Limit (000s);1,7,15,2.5,9|line 1: column "Limit (000s)" has the unit "000s"
@@ -87,7 +91,7 @@ class ColumnMeaningTest {
           @,PositionValue;1,7,10,120,1200000|contradicts quantity times mark_price, which is 1200
           @,Market Value;1,7,10,120,-1200|contradicts quantity times mark_price
           @,Market Value;1,7,1000,1,1300|contradicts quantity times mark_price
-          @,Asset Class;1,7,10,120,Index Option|is usually not worth quantity times price
+          @,Asset Class;1,7,10,120,Index Option|may not be worth quantity times price
           @,Expiry Date;1,7,10,120,2027-03-19|column "Expiry Date" is not understood
           @,limit;1,6,5,2.5,;1,7,1,500,2.5,|line 3: it has 6 fields, but line 2 has 5
           book,instrument,Trader ID,qty,mark,limit;1,7,15,2.5,9|it has 5 fields, but the header has 6

@@ -29,7 +29,9 @@ public record MemberProblem(Kind kind, Severity severity, String message) {
     /** The round trip of the network is too long for local reads with the configured bounds. */
     NETWORK_TOO_SLOW,
     /** The member's agent thread does not complete its duty cycles. */
-    AGENT_BLOCKED
+    AGENT_BLOCKED,
+    /** The member's own updates to some partition have had no result for seconds. */
+    UPDATES_TIME_OUT
   }
 
   /** The effect of a problem, most severe first. */

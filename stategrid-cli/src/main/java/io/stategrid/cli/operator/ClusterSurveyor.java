@@ -1,6 +1,7 @@
 package io.stategrid.cli.operator;
 
 import io.stategrid.MemberInfo;
+import io.stategrid.MemberProblem.Severity;
 import io.stategrid.cli.operator.MemberPoll.Answer;
 import io.stategrid.cli.operator.SurveyedMember.Contact;
 import io.stategrid.internal.cluster.OperatorView;
@@ -75,17 +76,19 @@ final class ClusterSurveyor {
             && view.status().getUnavailablePartitions().isEmpty()
             && view.status().members().stream()
                 .allMatch(member ->
-                    member.isUp() && isInContact(member, roundAnswers.get(member.address())))
+                    member.isUp() && isHealthy(member, roundAnswers.get(member.address())))
             && listRemovedMembers().stream()
                 .allMatch(member ->
                     polledAddresses.contains(member.address())
                         && !roundAnswers.containsKey(member.address())));
   }
 
-  private static boolean isInContact(MemberInfo member, @Nullable Answer answer) {
+  private static boolean isHealthy(MemberInfo member, @Nullable Answer answer) {
     return answer != null
         && answer.memberId() == member.memberId()
-        && answer.reply().coordinatorMemberId() != 0;
+        && answer.reply().coordinatorMemberId() != 0
+        && answer.reply().statistics().problems().stream()
+            .noneMatch(problem -> problem.severity() == Severity.UPDATES_FAIL);
   }
 
   private List<InetSocketAddress> listAddresses() {

@@ -31,6 +31,7 @@ final class RequestChannel {
   private final int partitionId;
   private final PartitionCopy copy;
   private final long updateTimeoutNs;
+  private final TimeoutStreak timeoutStreak;
   private final OverloadDetector overloadDetector = new OverloadDetector();
   private final ResultReceipt receipt = new ResultReceipt();
   private final LongCall longCall = new LongCall();
@@ -57,6 +58,7 @@ final class RequestChannel {
     this.partitionId = partitionId;
     this.copy = copy;
     updateTimeoutNs = context.getConfig().getUpdateTimeout().toNanos();
+    timeoutStreak = new TimeoutStreak(updateTimeoutNs);
   }
 
   boolean isEmpty() {
@@ -69,6 +71,10 @@ final class RequestChannel {
 
   boolean hasUnresolvedUpdates() {
     return awaitedSequence < nextSequence;
+  }
+
+  boolean isTimingOut() {
+    return timeoutStreak.isLasting(context.getNowNs(), hasUnresolvedUpdates());
   }
 
   boolean hasUnsentUpdates() {
@@ -210,6 +216,7 @@ final class RequestChannel {
     update.epoch = epoch;
     update.bounds = bounds;
     update.releaseTimeNs = releaseTimeNs;
+    timeoutStreak.recordResult();
     markResolved(update);
     return update;
   }
@@ -220,6 +227,7 @@ final class RequestChannel {
    */
   long deliverCompletions(long nowNs) {
     while (hasUnresolvedUpdates() && getUpdate(awaitedSequence).deadlineNs < nowNs) {
+      timeoutStreak.recordTimeout(nowNs);
       failOldest("no result arrived within update_timeout");
     }
     long idleNs = sendSequence < nextSequence ? 0 : context.getRetryTimeoutNs() / 2;

@@ -1,5 +1,6 @@
 package io.stategrid.internal.caller;
 
+import io.stategrid.MemberProblem;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.Row;
@@ -7,6 +8,7 @@ import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.Member;
 import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
@@ -15,6 +17,7 @@ import io.stategrid.internal.protocol.ResultRecord;
 import io.stategrid.internal.stream.StreamSubscriber;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -59,6 +62,7 @@ public final class UpdateAgent {
     channels = new RequestChannel[context.getConfig().getPartitionCount()];
     dueTimesNs = new long[channels.length];
     Arrays.setAll(channels, id -> new RequestChannel(context, id, subscriber.getCopy(id)));
+    context.addProblemSource(this::collectProblems);
   }
 
   /** Queues an update, from any thread. Returns false for back pressure. */
@@ -198,6 +202,21 @@ public final class UpdateAgent {
     }
     Arrays.stream(channels).forEach(RequestChannel::close);
     submissions.close();
+  }
+
+  private void collectProblems(Consumer<MemberProblem> consumer) {
+    int[] partitionIds =
+        IntStream.range(0, channels.length).filter(id -> channels[id].isTimingOut()).toArray();
+    if (partitionIds.length > 0) {
+      consumer.accept(
+          MemberProblem.createFailure(
+              MemberProblem.Kind.UPDATES_TIME_OUT,
+              "its updates to %d partitions keep ending without a result after update_timeout=%s, first partitionId=%d"
+                  .formatted(
+                      partitionIds.length,
+                      SettingParser.formatDuration(context.getConfig().getUpdateTimeout()),
+                      partitionIds[0])));
+    }
   }
 
   private void takeSubmissions() {

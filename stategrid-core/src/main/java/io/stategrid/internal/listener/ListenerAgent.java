@@ -76,10 +76,7 @@ public final class ListenerAgent {
             : IntStream.range(0, feeds.length).boxed().toList();
     SubscriptionChannel channel =
         new SubscriptionChannel(
-            table.getId(),
-            routingKey,
-            partitionIds,
-            BitUtil.findNextPositivePowerOfTwo(bufferSize));
+            table, routingKey, partitionIds, BitUtil.findNextPositivePowerOfTwo(bufferSize));
     addClient(newChannels, channel);
     return new SubscriptionReader<>(channel, localReader, table, () -> isClosed);
   }
@@ -164,6 +161,7 @@ public final class ListenerAgent {
       SubscriptionWriter writer = writers.get(i);
       if (writer.getChannel().isClosed) {
         writer.getChannel().partitionIds.forEach(id -> feeds[id].removeWriter(writer));
+        writer.getChannel().releasePin();
         ArrayListUtil.fastUnorderedRemove(writers, i);
         clientCount.decrementAndGet();
       } else {

@@ -41,6 +41,10 @@ final class PartitionFeed implements CopyObserver {
     this.copy = copy;
   }
 
+  PartitionCopy getCopy() {
+    return copy;
+  }
+
   void addWriter(SubscriptionWriter writer) {
     writers.add(writer);
     copy.setObserver(this);

@@ -18,7 +18,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.concurrent.MessageHandler;
+import org.agrona.concurrent.ControlledMessageHandler;
+import org.agrona.concurrent.ControlledMessageHandler.Action;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SubscriptionReader<T> implements Subscription<T> {
   private static final int MAX_MESSAGES_PER_POLL = 256;
+  private static final int NO_PARTITION = -1;
 
   private final SubscriptionChannel channel;
   private final LocalReader localReader;
@@ -34,13 +36,20 @@ final class SubscriptionReader<T> implements Subscription<T> {
   private final BooleanSupplier isMemberClosed;
   private final RowBuffer<T> row;
   private final HandleRing<RowBuffer<T>> rowHandles;
-  private final MessageHandler messageHandler = this::onMessage;
+  private final MessageQueue messages;
+  private final ControlledMessageHandler messageHandler = this::onMessage;
 
   /** The snapshot of each partition whose changes are being delivered. */
   private final Int2ObjectHashMap<ReadPoint> readPoints = new Int2ObjectHashMap<>();
 
   /** Not null during a poll. */
   private @Nullable ChangeListener<T> currentListener;
+
+  /** The partition of a snapshot message that has just been read. */
+  private int snapshotPartitionId = NO_PARTITION;
+
+  /** The next snapshot starts once the agent has this, which is when the backlog is empty. */
+  private @Nullable ScanStatus unreportedStatus;
 
   private final AtomicBoolean isPolling = new AtomicBoolean();
   private volatile boolean hasAllSnapshots;
@@ -54,6 +63,7 @@ final class SubscriptionReader<T> implements Subscription<T> {
     this.channel = channel;
     this.localReader = localReader;
     this.table = table;
+    messages = new MessageQueue(channel.ring);
     row = new RowBuffer<>(table);
     rowHandles = row.createRowHandles(false);
   }
@@ -94,37 +104,57 @@ final class SubscriptionReader<T> implements Subscription<T> {
   }
 
   private int readMessages() {
-    int count = channel.ring.read(messageHandler, MAX_MESSAGES_PER_POLL);
-    // A read that finds only the padding at the end of the ring returns 0.
-    return count > 0 ? count : channel.ring.read(messageHandler, MAX_MESSAGES_PER_POLL);
+    int count = messages.read(messageHandler, MAX_MESSAGES_PER_POLL);
+    if (snapshotPartitionId != NO_PARTITION) {
+      deliverSnapshot(Objects.requireNonNull(currentListener), snapshotPartitionId);
+      snapshotPartitionId = NO_PARTITION;
+    }
+    if (unreportedStatus != null && !messages.hasBacklog()) {
+      channel.scanStatus = unreportedStatus;
+      unreportedStatus = null;
+    }
+    return count;
   }
 
-  private void onMessage(int type, DirectBuffer buffer, int offset, int length) {
+  private Action onMessage(int type, DirectBuffer buffer, int offset, int length) {
     if (channel.isClosed) {
-      return;
+      return Action.BREAK;
     }
     ChangeListener<T> listener = Objects.requireNonNull(currentListener);
     int partitionId = buffer.getInt(offset);
     if (type == ChangeRecord.CHANGE_TYPE) {
       deliverChange(listener, readPoints.get(partitionId), buffer, offset, length);
     } else if (type == ChangeRecord.SNAPSHOT_TYPE) {
-      deliverSnapshot(listener, partitionId);
+      snapshotPartitionId = partitionId;
+      return Action.BREAK; // The ring must be free to be read during the snapshot.
     } else if (readPoints.remove(partitionId) != null) {
       hasAllSnapshots = false;
       listener.onOverflow(partitionId);
     }
+    return Action.CONTINUE;
   }
 
   private void deliverSnapshot(ChangeListener<T> listener, int partitionId) {
     CopySnapshot snapshot =
-        new CopyScan(localReader, partitionId, channel.routingKey, List.of(table)).tryScan();
+        new CopyScan(
+                localReader,
+                partitionId,
+                channel.routingKey,
+                List.of(table),
+                messages::onSnapshotProgress)
+            .tryScan(channel.pin);
     if (snapshot != null) {
-      snapshot.forEachRow(table, listener::onSnapshotRow);
+      snapshot.forEachRow(
+          table,
+          (routingKey, snapshotRow) -> {
+            listener.onSnapshotRow(routingKey, snapshotRow);
+            messages.fillBacklog();
+          });
       readPoints.put(partitionId, snapshot.getReadPoint());
       hasAllSnapshots = readPoints.size() == channel.partitionIds.size();
       listener.onSnapshotEnd(partitionId);
     }
-    channel.scanStatus = snapshot == null ? ScanStatus.FAILED : ScanStatus.SUCCEEDED;
+    unreportedStatus = snapshot == null ? ScanStatus.FAILED : ScanStatus.SUCCEEDED;
   }
 
   private void deliverChange(

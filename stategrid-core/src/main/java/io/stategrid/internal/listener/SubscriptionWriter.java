@@ -3,6 +3,7 @@ package io.stategrid.internal.listener;
 import io.stategrid.internal.listener.SubscriptionChannel.ScanStatus;
 import io.stategrid.internal.store.RowRecord;
 import java.util.BitSet;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
@@ -23,6 +24,9 @@ final class SubscriptionWriter {
   private final BitSet awaitingSnapshot = new BitSet();
   private final BitSet streaming = new BitSet();
   private final BitSet overflowed = new BitSet();
+
+  /** Partitions whose last scan failed without a pinned version, perhaps for taking too long. */
+  private final BitSet needingPin = new BitSet();
 
   private int scannedPartitionId = NO_PARTITION;
   private int nextPartitionId;
@@ -45,7 +49,7 @@ final class SubscriptionWriter {
     int messageLength = ChangeRecord.HEADER_LENGTH;
     for (int record = offset + ChangeRecord.HEADER_LENGTH; record < offset + length; ) {
       int end = RowRecord.skip(buffer, record);
-      if (RowRecord.getTableId(buffer, record) == channel.tableId) {
+      if (RowRecord.getTableId(buffer, record) == channel.table.getId()) {
         message.putBytes(messageLength, buffer, record, end - record);
         messageLength += end - record;
       }
@@ -84,6 +88,8 @@ final class SubscriptionWriter {
         streaming.clear(scannedPartitionId);
         awaitingSnapshot.set(scannedPartitionId);
       }
+      needingPin.set(scannedPartitionId, status == ScanStatus.FAILED && channel.pin == null);
+      channel.releasePin();
       scannedPartitionId = NO_PARTITION;
     }
     if (!awaitingSnapshot.isEmpty() && channel.ring.size() < channel.ring.capacity() / 2) {
@@ -99,11 +105,19 @@ final class SubscriptionWriter {
     }
     nextPartitionId = partitionId + 1;
     channel.scanStatus = ScanStatus.PENDING;
-    if (feeds[partitionId].isReadyForSnapshot()
-        && writeSignal(ChangeRecord.SNAPSHOT_TYPE, partitionId)) {
+    if (!feeds[partitionId].isReadyForSnapshot()) {
+      return;
+    }
+    if (needingPin.get(partitionId)) {
+      channel.pin =
+          feeds[partitionId].getCopy().pinVersion(channel.routingKey, List.of(channel.table));
+    }
+    if (writeSignal(ChangeRecord.SNAPSHOT_TYPE, partitionId)) {
       scannedPartitionId = partitionId;
       awaitingSnapshot.clear(partitionId);
       streaming.set(partitionId);
+    } else {
+      channel.releasePin();
     }
   }
 

@@ -52,7 +52,7 @@ public final class EmbeddedGrid implements Grid {
     updates = new FutureUpdates(node.getUpdateAgent());
     submitter = new UpdateSubmitter(calls, config.getUpdateTimeout());
     forwardedReads = new ForwardedReads(node.getReadForwarder(), calls, config.getReadTimeout());
-    scanner = new BlockingScanner(config, node.getLocalReader(), calls);
+    scanner = new BlockingScanner(config, node, agent, calls);
     statistics = new StatisticsReader(node, agent, calls, watchdog);
     closer = new MemberCloser(node, agent, watchdog, failureLatch);
   }

@@ -37,6 +37,7 @@ import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.stream.ConflationPolicy;
 import io.stategrid.internal.stream.FramePacker;
 import io.stategrid.internal.stream.LocalReader;
+import io.stategrid.internal.stream.PartitionCopy;
 import io.stategrid.internal.stream.StreamSubscriber;
 import io.stategrid.internal.time.HostClocks;
 import io.stategrid.internal.transfer.LogFollower;
@@ -234,6 +235,11 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
         partitions.listWritableLogs(),
         removedMembers.listMembers(context.getNowNs()),
         getStatistics());
+  }
+
+  /** Returns the local copy of a partition. Agent thread only. */
+  public PartitionCopy getCopy(int partitionId) {
+    return subscriber.getCopy(partitionId);
   }
 
   // Any thread may call the methods from here to getPartitionId.

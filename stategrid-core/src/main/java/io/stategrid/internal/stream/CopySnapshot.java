@@ -5,18 +5,18 @@ import io.stategrid.ScanResult;
 import io.stategrid.Table;
 import io.stategrid.internal.schema.HandleRing;
 import io.stategrid.internal.schema.RowBuffer;
+import io.stategrid.internal.store.CopyRows.RowVisitor;
 import io.stategrid.internal.store.RowCursor;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
 
 /** Rows of a local copy at one read time, on the heap, in the item format of {@link RowCursor}. */
 public final class CopySnapshot implements ScanResult {
-  private final List<Table<?>> tables;
-  private final ReadPoint point;
-  private final ExpandableArrayBuffer items = new ExpandableArrayBuffer();
-  private int length;
+  /** One array would limit a snapshot to 2 GiB, and would need twice its size while it grows. */
+  private static final int CHUNK_CAPACITY = 256 << 10;
 
   /** Selects the versions that a scan sees. */
   public record ReadPoint(int epoch, long baseVersion, long readTimeNs) {
@@ -26,9 +26,24 @@ public final class CopySnapshot implements ScanResult {
     }
   }
 
+  private static final class Chunk {
+    final ExpandableArrayBuffer items;
+    int length;
+
+    Chunk(int capacity) {
+      items = new ExpandableArrayBuffer(capacity);
+    }
+  }
+
+  private final List<Table<?>> tables;
+  private final ReadPoint point;
+  private final List<Chunk> chunks = new ArrayList<>();
+  private long length;
+
   CopySnapshot(List<Table<?>> tables, ReadPoint point) {
     this.tables = tables;
     this.point = point;
+    chunks.add(new Chunk(ExpandableArrayBuffer.INITIAL_CAPACITY));
   }
 
   public ReadPoint getReadPoint() {
@@ -42,26 +57,49 @@ public final class CopySnapshot implements ScanResult {
     }
     RowBuffer<T> row = new RowBuffer<>(table);
     HandleRing<RowBuffer<T>> handles = row.createRowHandles(false);
-    RowData data = row.getData();
-    for (int item = 0; item < length; ) {
-      int record = item + RowCursor.ITEM_HEADER_LENGTH;
-      if (RowRecord.getTableId(items, record) == table.getId()) {
-        RowRecord.decode(items, record, data);
-        data.setVersion(items.getLong(item + Long.BYTES));
-        RowBuffer<T> handle = handles.lend();
-        try {
-          handler.onRow(items.getLong(item), handle);
-        } finally {
-          handle.revoke();
+    visitRows(
+        table.getId(),
+        row.getData(),
+        (routingKey, _) -> {
+          RowBuffer<T> handle = handles.lend();
+          try {
+            handler.onRow(routingKey, handle);
+          } finally {
+            handle.revoke();
+          }
+        });
+  }
+
+  /** Returns the number of bytes that the rows take. */
+  long getLength() {
+    return length;
+  }
+
+  /** Decodes each row of a table into {@code data}, and passes it to {@code visitor}. */
+  void visitRows(int tableId, RowData data, RowVisitor visitor) {
+    for (Chunk chunk : chunks) {
+      ExpandableArrayBuffer items = chunk.items;
+      for (int item = 0; item < chunk.length; ) {
+        int record = item + RowCursor.ITEM_HEADER_LENGTH;
+        if (RowRecord.getTableId(items, record) == tableId) {
+          RowRecord.decode(items, record, data);
+          data.setVersion(items.getLong(item + Long.BYTES));
+          visitor.onRow(items.getLong(item), data);
         }
+        item = RowRecord.skip(items, record);
       }
-      item = RowRecord.skip(items, record);
     }
   }
 
   void addRow(long routingKey, RowData row) {
-    items.putLong(length, routingKey);
-    items.putLong(length + Long.BYTES, row.getVersion());
-    length = RowRecord.encode(row, items, length + RowCursor.ITEM_HEADER_LENGTH);
+    int itemLength = RowCursor.ITEM_HEADER_LENGTH + RowRecord.getEncodedLength(row);
+    if (chunks.getLast().length + itemLength > CHUNK_CAPACITY) {
+      chunks.add(new Chunk(CHUNK_CAPACITY));
+    }
+    Chunk chunk = chunks.getLast();
+    chunk.items.putLong(chunk.length, routingKey);
+    chunk.items.putLong(chunk.length + Long.BYTES, row.getVersion());
+    chunk.length = RowRecord.encode(row, chunk.items, chunk.length + RowCursor.ITEM_HEADER_LENGTH);
+    length += itemLength;
   }
 }

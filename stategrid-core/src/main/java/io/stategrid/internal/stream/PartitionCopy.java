@@ -1,5 +1,6 @@
 package io.stategrid.internal.stream;
 
+import io.stategrid.Table;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.log.ChangeBatch;
 import io.stategrid.internal.log.LogRange;
@@ -12,6 +13,9 @@ import io.stategrid.internal.transfer.FetchScheduler;
 import io.stategrid.internal.transfer.LogFollower;
 import io.stategrid.internal.transfer.LogSink;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +37,7 @@ public final class PartitionCopy implements LogSink {
   private final CopyMemory memory;
   private final LocalReader reader;
   private final LogFollower follower;
+  private final List<PinnedVersion> pins = new ArrayList<>();
   private CopyRows rows;
   private @Nullable CopyView view;
   private @Nullable CopyObserver observer;
@@ -114,6 +119,17 @@ public final class PartitionCopy implements LogSink {
   /** Returns the last applied entry, or null while readers have no view. */
   public @Nullable CopyPosition getPosition() {
     return view == null ? null : new CopyPosition(lastIndex, lastReleaseTimeNs);
+  }
+
+  /** Pins the last applied entry for a scan, or returns null while readers have no view. */
+  public @Nullable PinnedVersion pinVersion(OptionalLong routingKey, List<Table<?>> tables) {
+    CopyPosition position = getPosition();
+    if (view == null || position == null) {
+      return null;
+    }
+    pins.removeIf(PinnedVersion::isClosed);
+    pins.add(new PinnedVersion(view, position, closedTimestampNs, routingKey, tables));
+    return pins.getLast();
   }
 
   /** Returns whether every later local read includes an entry that this copy has applied. */
@@ -235,6 +251,13 @@ public final class PartitionCopy implements LogSink {
       if (observer != null) {
         observer.onWrite(epoch, version, releaseTimeNs, routingKey, buffer, record);
       }
+      for (int i = pins.size() - 1; i >= 0; i--) {
+        if (pins.get(i).isClosed()) {
+          pins.remove(i);
+        } else {
+          pins.get(i).saveRow(routingKey, buffer, record);
+        }
+      }
       row =
           isBase
               ? rows.load(routingKey, buffer, record, version)
@@ -272,6 +295,7 @@ public final class PartitionCopy implements LogSink {
       reader.setView(partitionId, null);
       floorNs = Math.max(floorNs, view.getFloorNs());
       view = null;
+      pins.clear();
     }
   }
 

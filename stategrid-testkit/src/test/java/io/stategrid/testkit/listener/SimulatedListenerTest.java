@@ -186,7 +186,7 @@ final class SimulatedListenerTest {
     cluster.runFor(Duration.ofNanos(900_000));
     assertEquals(0, mirror.getCount(0) + lateMirror.getCount(0));
     List<Long> keys = new ArrayList<>();
-    createScan().tryScan().forEachRow(Ledger.ENTRIES, (_, row) -> keys.add(row.getLongKey()));
+    createScan().tryScan(null).forEachRow(Ledger.ENTRIES, (_, row) -> keys.add(row.getLongKey()));
     assertEquals(List.of(), keys);
     cluster.awaitResult(update);
     assertMirrorsCatchUp();
@@ -202,14 +202,14 @@ final class SimulatedListenerTest {
     cluster.runFor(Duration.ofMillis(20));
     CopyScan scan = createScan();
     assertFalse(wait.isDone());
-    assertNull(scan.tryFreshScan());
+    assertNull(scan.tryFreshScan(null));
 
     isolation.remove();
     assertTrue(cluster.awaitResult(wait));
     Row<Entry> row = Ledger.ENTRIES.newRow().setKey(Ledger.COUNT_KEY);
     assertEquals(ReadStatus.PRESENT, reader.getClient().read(0, row));
     assertEquals(version, row.getVersion());
-    assertNotNull(scan.tryFreshScan());
+    assertNotNull(scan.tryFreshScan(null));
     VersionToken futureToken = new VersionToken(0, version + 1000);
     assertFalse(cluster.awaitResult(reader.getNode().getListenerAgent().awaitVersion(futureToken)));
   }
@@ -322,6 +322,10 @@ final class SimulatedListenerTest {
   private CopyScan createScan() {
     Node node = reader.getNode();
     return new CopyScan(
-        node.getLocalReader(), node.getPartitionId(0), OptionalLong.of(0), List.of(Ledger.ENTRIES));
+        node.getLocalReader(),
+        node.getPartitionId(0),
+        OptionalLong.of(0),
+        List.of(Ledger.ENTRIES),
+        _ -> {});
   }
 }

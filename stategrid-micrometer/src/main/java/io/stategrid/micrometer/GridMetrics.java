@@ -10,12 +10,14 @@ import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.HotKey;
 import io.stategrid.MemberInfo;
+import io.stategrid.MemberProblem;
 import io.stategrid.MemberStatistics;
 import io.stategrid.PartitionInfo;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
@@ -63,31 +65,51 @@ public final class GridMetrics implements AutoCloseable {
     GridMetrics metrics = new GridMetrics(grid::getClusterStatus, grid::getStatistics, registry);
     metrics.refreshMeters();
     var _ =
-        metrics.scheduler.scheduleWithFixedDelay(metrics::refreshMeters, 1, 1, TimeUnit.SECONDS);
+        metrics.scheduler.scheduleWithFixedDelay(metrics::tryRefreshMeters, 1, 1, TimeUnit.SECONDS);
     return metrics;
   }
 
   /** Stops the thread and removes the meters. */
   @Override
   public void close() {
+    scheduler.shutdownNow();
     scheduler.close();
     publishValues(Map.of());
   }
 
-  /** Once the member has stopped, only {@code member.running} remains: no figure is left stale. */
+  /**
+   * No figure is left stale. While the agent is blocked, the member knows nothing of the cluster,
+   * and once it has stopped, only {@code member.running} remains.
+   */
   void refreshMeters() {
     Map<Series, Double> samples = new HashMap<>();
     try {
-      sampleStatistics(statisticsSource.get(), samples);
-      sampleStatus(statusSource.get(), samples);
-      samples.put(defineGauge("member.running"), 1.0);
+      MemberStatistics statistics = statisticsSource.get();
+      boolean isBlocked =
+          statistics.problems().stream()
+              .anyMatch(problem -> problem.kind() == MemberProblem.Kind.AGENT_BLOCKED);
+      sampleStatistics(statistics, samples);
+      sampleProblems(statistics.problems(), samples);
+      if (!isBlocked) {
+        sampleStatus(statusSource.get(), samples);
+      }
+      samples.put(defineGauge("member.running"), isBlocked ? 0.0 : 1.0);
     } catch (GridException stopped) {
       samples.put(defineGauge("member.running"), 0.0);
     }
     try {
       publishValues(samples);
-    } catch (RuntimeException e) { // It would silently cancel the schedule.
+    } catch (RuntimeException e) {
       LOGGER.log(Level.WARNING, "cannot register a meter", e);
+    }
+  }
+
+  /** An error would silently cancel the schedule, and leave the last figures in place for good. */
+  private void tryRefreshMeters() {
+    try {
+      refreshMeters();
+    } catch (OutOfMemoryError _) {
+      // The next refresh repeats everything.
     }
   }
 
@@ -103,6 +125,13 @@ public final class GridMetrics implements AutoCloseable {
     }
     add.accept(defineCounter("reads.forwarded"), statistics.getForwardedReadCount());
     add.accept(defineCounter("reads.refused"), statistics.getRefusedReadCount());
+    add.accept(defineCounter("reads.stale"), statistics.getStaleReadCount());
+    for (String name : List.of("row.memory.bytes", "row.memory.limit.bytes")) {
+      Long byteCount = statistics.counters().get(name.replace('.', '_'));
+      if (byteCount != null) {
+        add.accept(defineGauge(name), byteCount);
+      }
+    }
     for (HotKey key : statistics.hotKeys()) {
       add.accept(
           defineGauge("hot.key.updates.per.second", "routing.key", Long.toString(key.routingKey())),
@@ -115,6 +144,28 @@ public final class GridMetrics implements AutoCloseable {
     statistics
         .counters()
         .forEach((name, value) -> add.accept(defineGauge("statistic", "name", name), value));
+  }
+
+  /** Each severity has a series even without a problem, so that an alert can compare it with 0. */
+  private static void sampleProblems(List<MemberProblem> problems, Map<Series, Double> samples) {
+    for (MemberProblem.Severity severity : MemberProblem.Severity.values()) {
+      double count = problems.stream().filter(problem -> problem.severity() == severity).count();
+      samples.put(defineGauge("problems", "severity", formatTag(severity)), count);
+    }
+    for (MemberProblem problem : problems) {
+      samples.put(
+          defineGauge(
+              "problem",
+              "kind",
+              formatTag(problem.kind()),
+              "severity",
+              formatTag(problem.severity())),
+          1.0);
+    }
+  }
+
+  private static String formatTag(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
   }
 
   private static void sampleStatus(ClusterStatus status, Map<Series, Double> samples) {

@@ -12,6 +12,7 @@ import io.stategrid.MemberInfo;
 import io.stategrid.MemberStatistics;
 import io.stategrid.PartitionInfo;
 import io.stategrid.Processor;
+import io.stategrid.ReadStatus;
 import io.stategrid.Table;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.testkit.cluster.TestCluster;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -65,6 +67,10 @@ class GridMetricsTest {
             "stategrid_release_delay_seconds ",
             "stategrid_reads_forwarded_total 0.0",
             "stategrid_reads_refused_total 0.0",
+            "stategrid_reads_stale_total 0.0",
+            "stategrid_problems{severity=\"updates_fail\"} 0.0",
+            "stategrid_row_memory_bytes ",
+            "stategrid_row_memory_limit_bytes ",
             "stategrid_processor_slow_calls_total{processor=\"sleep version 1\"} 1.0",
             "stategrid_statistic{name=\"updates_executed\"} ");
         cluster.crash(index);
@@ -74,6 +80,43 @@ class GridMetricsTest {
         assertEquals(1, registry.getMeters().size());
       }
       assertEquals(List.of(), registry.getMeters());
+    }
+  }
+
+  @Test
+  void showsBlockedAgentAndItsStaleReads(@TempDir Path directory) {
+    Semaphore entered = new Semaphore(0);
+    Semaphore released = new Semaphore(0);
+    Processor<Count, Count> block =
+        Processor.of(
+            "block",
+            1,
+            Count.class,
+            Count.class,
+            (_, _, _) -> {
+              entered.release();
+              released.acquireUninterruptibly();
+            });
+    try (TestCluster cluster =
+        TestCluster.start(directory, 2, builder -> builder.addTable(COUNTS).addProcessor(block))) {
+      Grid grid = cluster.getMember(cluster.findPrimaryIndex(1));
+      GridMetrics metrics = new GridMetrics(grid::getClusterStatus, grid::getStatistics, registry);
+      metrics.refreshMeters();
+      assertScrapeContains("stategrid_member_running 1.0");
+      var _ = grid.updateAsync(block, 1, new Count(0));
+      entered.acquireUninterruptibly();
+      while (grid.tryRead(1, COUNTS.newRow()) != ReadStatus.STALE) {
+        Thread.onSpinWait();
+      }
+      metrics.refreshMeters();
+      released.release();
+      assertScrapeContains(
+          "stategrid_member_running 0.0",
+          "stategrid_partitions_readable 0.0",
+          "stategrid_reads_stale_total 1.0",
+          "stategrid_problems{severity=\"updates_fail\"} 1.0",
+          "stategrid_problem{kind=\"agent_blocked\",severity=\"updates_fail\"} 1.0");
+      assertFalse(registry.scrape().contains("stategrid_partitions_unavailable"));
     }
   }
 

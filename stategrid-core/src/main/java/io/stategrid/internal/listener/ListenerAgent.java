@@ -110,6 +110,7 @@ public final class ListenerAgent {
   /** Ends every subscription and wait, now and from now on. */
   public void close() {
     abandon();
+    writers.forEach(writer -> writer.getChannel().releasePin());
     waits.forEach(VersionWait::cancel);
     cancelQueuedClients();
   }

@@ -198,6 +198,7 @@ final class AgentThread implements CallWatchdog.AgentControl {
       awaitFreeHeap();
     }
     node.close();
+    node.releaseAddressSpace();
     callbacks.flush();
   }
 

@@ -59,10 +59,14 @@ public final class EmbeddedGrid implements Grid {
 
   /** Implements {@link Grid#join}. */
   public static EmbeddedGrid join(GridConfig config) {
-    if (Thread.currentThread().isInterrupted()) {
-      throw createJoinError(config, CallTracker.INTERRUPT_ERROR, null);
+    try {
+      return join(config, Platforms.openNative(config));
+    } catch (GridException exception) {
+      // The interrupt may have closed a file channel, whose error would suggest a disk fault.
+      throw Thread.currentThread().isInterrupted()
+          ? createJoinError(config, CallTracker.INTERRUPT_ERROR, exception)
+          : exception;
     }
-    return join(config, Platforms.openNative(config));
   }
 
   /** Joins on {@code platform}, which the member then owns, and waits until it can read. */
@@ -112,7 +116,9 @@ public final class EmbeddedGrid implements Grid {
               : agent.call(
                   this::describeJoinTimeout, System.nanoTime() + Watchdog.BLOCKED_THRESHOLD_NS);
     } catch (GridException exception) {
-      throw createJoinError(config, exception.getMessage(), exception.getCause());
+      Throwable cause = exception.getCause();
+      throw createJoinError(
+          config, exception.getMessage() + (cause == null ? "" : ": " + cause), cause);
     }
     if (error != null) {
       throw createJoinError(config, error, null);
@@ -304,12 +310,7 @@ public final class EmbeddedGrid implements Grid {
   private static GridException createJoinError(
       GridConfig config, @Nullable String error, @Nullable Throwable cause) {
     return new GridException(
-        "could not join cluster "
-            + config.getClusterName()
-            + ": "
-            + error
-            + (cause == null ? "" : ": " + cause),
-        cause);
+        "could not join cluster " + config.getClusterName() + ": " + error, cause);
   }
 
   private String describeJoinTimeout() {

@@ -369,6 +369,11 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
         rowMemory);
   }
 
+  /** Called by the agent thread after {@link #close}, when it will touch no row again. */
+  void releaseAddressSpace() {
+    rowMemory.releaseAddressSpace();
+  }
+
   @Override
   public void onMessage(long sourceId, DirectBuffer buffer, int offset, int length) {
     if (length > 0 && buffer.getByte(offset) < MessageType.FIRST_DATA_PLANE_TYPE) {

@@ -87,11 +87,12 @@ final class Watchdog {
   }
 
   private void run() {
-    while (true) {
+    for (boolean isRunning = true; isRunning; ) {
       try {
-        awaitNextTick();
-        if (!runTick()) {
-          return;
+        try {
+          awaitNextTick();
+        } finally {
+          isRunning = runTick();
         }
       } catch (OutOfMemoryError _) {
         // Every step can be repeated.

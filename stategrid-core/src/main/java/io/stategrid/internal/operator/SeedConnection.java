@@ -23,6 +23,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.agrona.collections.MutableLong;
@@ -176,7 +177,7 @@ public final class SeedConnection implements AutoCloseable {
       if (getTimeNs() > deadlineNs) {
         return false;
       }
-      Platforms.sleepNs(POLL_INTERVAL_NS);
+      LockSupport.parkNanos(POLL_INTERVAL_NS);
     }
     return true;
   }

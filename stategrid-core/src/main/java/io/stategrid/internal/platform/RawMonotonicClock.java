@@ -9,6 +9,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.Map;
 
 /** {@code CLOCK_MONOTONIC_RAW}, which unlike {@link System#nanoTime} is never slewed by NTP. */
 public final class RawMonotonicClock implements Clock {
@@ -24,30 +25,36 @@ public final class RawMonotonicClock implements Clock {
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS),
           Linker.Option.critical(true));
 
-  private static final ThreadLocal<Timespec> TIMESPEC = ThreadLocal.withInitial(Timespec::new);
+  /** The collector packs the arrays of different threads, which must not share a cache line. */
+  private static final int PADDING = 8;
+
+  /**
+   * A {@code struct timespec}, and its segment. An application's thread outlives the grid, and a
+   * value of one of the grid's classes would keep their class loader.
+   */
+  private static final ThreadLocal<Map.Entry<long[], MemorySegment>> TIMESPEC =
+      ThreadLocal.withInitial(RawMonotonicClock::createTimespec);
 
   private RawMonotonicClock() {}
 
   @Override
   public long getTimeNs() {
-    Timespec timespec = TIMESPEC.get();
+    Map.Entry<long[], MemorySegment> timespec = TIMESPEC.get();
     int result;
     try {
-      result = (int) CLOCK_GETTIME.invokeExact(CLOCK_MONOTONIC_RAW, timespec.segment);
+      result = (int) CLOCK_GETTIME.invokeExact(CLOCK_MONOTONIC_RAW, timespec.getValue());
     } catch (Throwable cause) {
       throw Libc.wrapFailure("clock_gettime", cause);
     }
     if (result != 0) {
       throw new IllegalStateException("clock_gettime(CLOCK_MONOTONIC_RAW) returned " + result);
     }
-    return timespec.words[Timespec.PADDING] * 1_000_000_000L + timespec.words[Timespec.PADDING + 1];
+    long[] words = timespec.getKey();
+    return words[PADDING] * 1_000_000_000L + words[PADDING + 1];
   }
 
-  /** A {@code struct timespec}, padded because the collector packs those of different threads. */
-  private static final class Timespec {
-    static final int PADDING = 8;
-
-    final long[] words = new long[PADDING + 2 + PADDING];
-    final MemorySegment segment = MemorySegment.ofArray(words).asSlice(PADDING * (long) Long.BYTES);
+  private static Map.Entry<long[], MemorySegment> createTimespec() {
+    long[] words = new long[PADDING + 2 + PADDING];
+    return Map.entry(words, MemorySegment.ofArray(words).asSlice(PADDING * (long) Long.BYTES));
   }
 }

@@ -59,7 +59,12 @@ public abstract class AccessGuard {
     return beginUse(READ_RESULT, KEY);
   }
 
-  /** Starts a read whose result the grid acts on: that of a key, or of an update's payload. */
+  /** Starts a read of the key alone, for a read of the grid. */
+  final long beginKeyCopy() {
+    return beginUse(KEY, CONTENT);
+  }
+
+  /** Starts a read of the key and the content, for an update. */
   public final long beginCopy() {
     return beginUse(ALL_PARTS, 0);
   }

@@ -22,7 +22,7 @@ public final class DetachedRows {
       RowBuffer<?> original = (RowBuffer<?>) rows[index];
       originals[index] = original;
       copies[index] = new RowBuffer<>(original.getTable());
-      long stamp = original.beginCopy();
+      long stamp = original.beginKeyCopy();
       stamps[index] = original.getStamp();
       copies[index].getData().copyKey(original.getData());
       original.endRead(stamp);

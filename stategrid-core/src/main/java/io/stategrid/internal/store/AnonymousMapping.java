@@ -3,11 +3,12 @@ package io.stategrid.internal.store;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import org.agrona.BitUtil;
 
@@ -33,7 +34,9 @@ final class AnonymousMapping {
   private static final MethodHandle MUNMAP = linkFunction("munmap", JAVA_INT, JAVA_LONG, JAVA_LONG);
   private static final MethodHandle MADVISE =
       linkFunction("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
-  private static final Cleaner CLEANER = Cleaner.create();
+
+  /** An automatic arena uses the cleaner of the JDK; another would start a thread. */
+  private final MemorySegment segment;
 
   private final long address;
   private final long length;
@@ -50,7 +53,10 @@ final class AnonymousMapping {
               + mappedLength
               + " bytes of address space; check ulimit -v, and that vm.overcommit_memory is not 2");
     }
-    CLEANER.register(this, () -> invokeFunction(MUNMAP, start, mappedLength));
+    segment =
+        MemorySegment.ofAddress(start)
+            .reinterpret(
+                mappedLength, Arena.ofAuto(), _ -> invokeFunction(MUNMAP, start, mappedLength));
     this.address = BitUtil.align(start, HUGE_PAGE_LENGTH);
     this.length = length;
     adviseRange(start, mappedLength, useHugePages ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
@@ -71,12 +77,17 @@ final class AnonymousMapping {
     adviseRange(address, length, MADV_DONTNEED);
   }
 
-  /** A kernel that rejects the advice costs time or memory only, so the result is ignored. */
+  /**
+   * A kernel that rejects the advice costs time or memory only, so the result is ignored. It
+   * allocates nothing, so a full heap cannot end the thread that calls it.
+   */
   private void adviseRange(long start, long byteCount, int advice) {
     try {
-      invokeFunction(MADVISE, start, byteCount, advice);
+      var _ = (int) MADVISE.invokeExact(start, byteCount, advice);
+    } catch (Throwable e) {
+      throw new IllegalStateException("libc call madvise failed", e);
     } finally {
-      Reference.reachabilityFence(this);
+      Reference.reachabilityFence(segment);
     }
   }
 

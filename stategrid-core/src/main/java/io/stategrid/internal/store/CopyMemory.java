@@ -15,6 +15,11 @@ public final class CopyMemory {
     return pool.getWriteBatch();
   }
 
+  /** Returns an object that keeps the memory mapped for as long as it is reachable. */
+  public Object getMapping() {
+    return pool.getMapping();
+  }
+
   MemoryPool getPool() {
     return pool;
   }

@@ -3,6 +3,7 @@ package io.stategrid.internal.store;
 import io.stategrid.internal.config.Capacities;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.Reference;
+import java.util.Objects;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +21,12 @@ public final class MemoryPool implements AutoCloseable {
   private static final long GUARD_LENGTH = (long) Long.BYTES << RowTable.MAX_DEPTH;
 
   private final Capacities.Memory capacities;
-  private final AnonymousMapping mapping;
+  private @Nullable AnonymousMapping mapping;
   private final long baseAddress;
   private final long offsetMask;
   private final long hashSeed;
   private final BlockAllocator allocator;
-  private final @Nullable PagePopulator populator;
+  private @Nullable PagePopulator populator;
   private final RowWriter writer;
   private final WriteBatch writeBatch;
   private @Nullable ExpandableArrayBuffer spareKeyBuffer;
@@ -91,7 +92,20 @@ public final class MemoryPool implements AutoCloseable {
     if (populator != null) {
       populator.stop();
     }
-    mapping.releasePages();
+    getMapping().releasePages();
+  }
+
+  /**
+   * Lets the collector unmap a closed pool, even while it is reachable. From then on, only a thread
+   * that holds the result of {@link CopyMemory#getMapping} may call one of its stores.
+   */
+  public void releaseAddressSpace() {
+    mapping = null;
+    populator = null;
+  }
+
+  AnonymousMapping getMapping() {
+    return Objects.requireNonNull(mapping);
   }
 
   /** Called last by a reader: it also keeps the mapping reachable until the read has ended. */

@@ -121,8 +121,8 @@ public final class CopyScan {
       recordProgress(snapshot);
     }
     if (pin.isClosed()) {
- return null;
- }
+      return null;
+    }
     pin.close();
     for (Table<?> table : missingRows.isEmpty() ? List.<Table<?>>of() : tables) {
       snapshot.visitRows(

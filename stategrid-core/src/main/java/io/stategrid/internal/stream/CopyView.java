@@ -13,6 +13,10 @@ final class CopyView {
   final CopyRows rows;
   final ClockBounds bounds;
 
+  /** Keeps the rows mapped for a reader that is overtaken by the close of the member. */
+  @SuppressWarnings("UnusedVariable")
+  private final Object mapping;
+
   /** Versions up to this one are visible at any read time. */
   final long baseVersion;
 
@@ -22,9 +26,16 @@ final class CopyView {
   /** Deletes up to this time may have been forgotten, so an earlier read time has no answer. */
   volatile long purgedUntilNs = Long.MIN_VALUE;
 
-  CopyView(int epoch, CopyRows rows, ClockBounds bounds, long baseVersion, long floorNs) {
+  CopyView(
+      int epoch,
+      CopyRows rows,
+      Object mapping,
+      ClockBounds bounds,
+      long baseVersion,
+      long floorNs) {
     this.epoch = epoch;
     this.rows = rows;
+    this.mapping = mapping;
     this.bounds = bounds;
     this.baseVersion = baseVersion;
     this.floorNs = new AtomicLong(floorNs);

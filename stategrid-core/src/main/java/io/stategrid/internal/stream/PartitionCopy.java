@@ -183,7 +183,7 @@ public final class PartitionCopy implements LogSink {
     }
     if (view == null) {
       if (bounds.getLowNs(context.readClockNs()) >= floorNs) {
-        view = new CopyView(epoch, rows, bounds, baseVersion, floorNs);
+        view = new CopyView(epoch, rows, memory.getMapping(), bounds, baseVersion, floorNs);
         reader.setView(partitionId, view);
       }
     } else if (context.getNowNs() > nextPurgeNs) {

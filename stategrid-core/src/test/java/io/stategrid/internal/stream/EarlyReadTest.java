@@ -60,7 +60,7 @@ class EarlyReadTest {
       rows.apply(0, record, 0, 1, nowNs + 2 * MILLISECOND_NS);
       pool.getWriteBatch().end();
       LocalReader reader = new LocalReader(config, () -> nowNs);
-      reader.setView(0, new CopyView(1, rows, bounds, 0, Long.MIN_VALUE));
+      reader.setView(0, new CopyView(1, rows, rows, bounds, 0, Long.MIN_VALUE));
       reader.setClosedTimestampNs(0, nowNs + 25 * MILLISECOND_NS);
 
       assertEquals(expected, reader.read(0, row));

@@ -127,7 +127,7 @@ class LocalReaderTest {
       loadRow(key, version);
     }
     reader.setClosedTimestampNs(0, NOW_NS);
-    reader.setView(0, new CopyView(version, rows, ClockBounds.createExact(), version, 0));
+    reader.setView(0, new CopyView(version, rows, rows, ClockBounds.createExact(), version, 0));
     for (int i = 0; i < version % 64; i++) {
       Thread.onSpinWait();
     }

@@ -34,7 +34,10 @@ public final class Table<T> {
     return new Table<>(name, Schema.of(rowType), false, null);
   }
 
-  /** Declares a replicas-only table whose rows expire at least {@code retention} after a write. */
+  /**
+   * Declares a replicas-only table whose rows expire at least {@code retention} after a write,
+   * counting the time for which the cluster is stopped.
+   */
   public static <T extends Record> Table<T> ofReplicasOnly(
       String name, Class<T> rowType, Duration retention) {
     return new Table<>(

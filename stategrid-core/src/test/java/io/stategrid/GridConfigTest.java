@@ -38,12 +38,14 @@ class GridConfigTest {
             .set("releaseDelay", " 1.5 MS ")
             .set("fan-out", "Two-Hop")
             .set("busy_spin", "Yes")
+            .set("max_row_memory", " 1.5 gb")
             .set("seeds", " 127.0.0.1:1, [::1]:2;")
             .addSeed("127.0.0.3:3")
             .build();
     assertEquals(Duration.ofNanos(1_500_000), config.getReleaseDelay());
     assertEquals(FanOut.TWO_HOP, config.getFanOut());
     assertTrue(config.isBusySpin());
+    assertEquals(3L << 29, config.getMaxRowMemory());
     assertEquals(
         List.of(1, 2, 3), config.getSeeds().stream().map(InetSocketAddress::getPort).toList());
     assertEquals(Duration.ZERO, builder.set("release_delay", "0").build().getReleaseDelay());
@@ -64,6 +66,9 @@ class GridConfigTest {
     "lease_duration, 2ms, 'tick_interval=5ms, since an automatic tick_interval can reach 5ms'",
     "lease_duration, 24ms, lease_duration=24ms must be at least 5 * tick_interval=25ms",
     "max_read_lead, 2s, max_read_lead=2s must be between 0 and 1s",
+    "max_row_memory, 64GiB, max_row_memory=64GiB must be between 1MiB and 48GiB",
+    "max_row_memory, 512k, max_row_memory=512KiB must be between 1MiB and 48GiB",
+    "max_row_memory, 4096, max_row_memory=4096 must be a size with a unit",
     "durability, disk, durability=disk must be one of",
     "busy_spin, 2, busy_spin=2 must be true or false",
     "seeds, 127.0.0.1, seeds=127.0.0.1 must have the form host:port",

@@ -8,7 +8,7 @@ import io.stategrid.internal.execution.CallWatchdog;
  */
 final class LongCall {
   /** After this long without a report, the call has returned or its process has stopped. */
-  private static final long SILENCE_TIMEOUT_NS = 500_000_000;
+  static final long SILENCE_TIMEOUT_NS = 500_000_000;
 
   private long sequence;
   private int epoch;

@@ -29,7 +29,10 @@ public final class CallWatchdog {
   /** A caller cancels a request whose calls have run for this long without a committed result. */
   public static final long CANCEL_DURATION_NS = 500_000_000;
 
-  /** The reports to the caller end here. Only then is the call logged, since a logger can block. */
+  /** A call that has run for this long has ignored its interrupt. */
+  public static final long UNINTERRUPTIBLE_DURATION_NS = 5_000_000_000L;
+
+  /** A logger can block, so it is used only after the caller has had time to cancel. */
   private static final long LOG_DURATION_NS = 750_000_000;
 
   private static final long INTERRUPT_DURATION_NS = 4_000_000_000L;
@@ -88,9 +91,7 @@ public final class CallWatchdog {
     try {
       processorName = runner.getRunningProcessorName();
       routingKey = LogEntry.getRoutingKey(runner.getRunningEntry(), 0);
-      if (previousDurationNs < LOG_DURATION_NS) {
-        notifyCaller(routingKey);
-      }
+      notifyCaller(routingKey);
       if (hasReached(INTERRUPT_DURATION_NS, previousDurationNs)) {
         runner.abortCall();
         agent.interruptThread();

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Invocation implements ProcessorContext {
   private static final int MAX_ROW_COUNT = LogEntry.MAX_WRITE_COUNT;
   private static final int BUCKET_COUNT = 1024;
+  private static final int MAX_POOLED_ROW_COUNT = 64;
   private static final long NOT_READ = Long.MIN_VALUE;
 
   /** A pooled row and its link in the hash chain of the rows that this call has accessed. */
@@ -61,6 +62,7 @@ final class Invocation implements ProcessorContext {
   private long partitionTimeMs;
   private long wallTimeMs;
   private boolean isRejected;
+  private boolean hasWideCall;
   private volatile boolean isAborted;
 
   Invocation(DeclarationGate declarations) {
@@ -83,6 +85,7 @@ final class Invocation implements ProcessorContext {
       buckets[slot.bucket] = null;
       slot.pool.usedCount = 0;
     }
+    hasWideCall |= accessed.size() > MAX_POOLED_ROW_COUNT;
     accessed.clear();
     source = null;
   }
@@ -90,6 +93,14 @@ final class Invocation implements ProcessorContext {
   /** Drops the pooled rows, so that later calls get new ones. */
   void discardRows() {
     pools.clear();
+  }
+
+  /** Drops the large pools, unless a call has accessed many rows since the last time. */
+  void trimPools() {
+    if (!hasWideCall) {
+      pools.values().removeIf(pool -> pool.slots.size() > MAX_POOLED_ROW_COUNT + 1);
+    }
+    hasWideCall = false;
   }
 
   /** Makes every further use of this context throw. Any thread may call this during a call. */

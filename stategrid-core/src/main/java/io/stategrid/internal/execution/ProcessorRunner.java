@@ -210,6 +210,11 @@ public final class ProcessorRunner {
     checkDuration(registration);
   }
 
+  /** Frees the row buffers that no call has needed since the last time. */
+  public void trimBuffers() {
+    invocation.trimPools();
+  }
+
   public CallWatchdog getWatchdog() {
     return watchdog;
   }

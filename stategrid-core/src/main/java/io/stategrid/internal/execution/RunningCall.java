@@ -27,6 +27,7 @@ final class RunningCall {
    *
    * @throws IllegalStateException if the call was abandoned, to unwind the agent's stack
    */
+  @SuppressWarnings("ThreadPriorityCheck") // The watchdog may need this core to finish its send.
   void end() {
     while (!state.compareAndSet(callNumber, NONE)) {
       if (state.get() == ABANDONED) {

@@ -40,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives this member's replicas: routes their messages, and runs their duty cycle in order. */
 public final class PartitionAgent {
-  private static final long TRIM_PERIOD_NS = 2_000_000_000;
 
   private final MemberContext context;
   private final BackupApplier backupApplier;
@@ -50,6 +49,7 @@ public final class PartitionAgent {
   private final RequestServer requestServer;
   private final ReadServer readServer;
   private final GrowthGate growthGate;
+  private final BufferTrimmer bufferTrimmer;
   private final ExpirySweeper expirySweeper;
   private final AdmissionQueue admissionQueue;
   private final SaturationMeter saturation;
@@ -60,8 +60,6 @@ public final class PartitionAgent {
   private Partition[] assignedPartitions = {};
   private Replica[] assignedReplicas = {};
   private long nextHeartbeatNs;
-  private long nextTrimNs;
-  private int trimIndex;
 
   /** Recovers the replicas that {@code directory} holds. */
   public PartitionAgent(
@@ -105,6 +103,7 @@ public final class PartitionAgent {
             context,
             partitionId -> partitions[partitionId],
             new GapRepairer(context, services.publisher()));
+    bufferTrimmer = new BufferTrimmer(runner);
     growthGate = new GrowthGate(context);
     requestServer = new RequestServer(services, runner, logMemory, growthGate);
     expirySweeper = new ExpirySweeper(services.retentions());
@@ -215,7 +214,7 @@ public final class PartitionAgent {
     fetchServer.doWork(congestion.isCongested());
     services.storage().doWork(context.getNowNs());
     expirySweeper.sweepRows(assignedReplicas, context.getNowNs());
-    trimResults();
+    bufferTrimmer.trimBuffers(assignedReplicas, context.getNowNs());
   }
 
   public void collectReports(ReportSink sink) {
@@ -265,15 +264,6 @@ public final class PartitionAgent {
             .mapToLong(replica -> replica.getState().getCallers().getCapacity())
             .sum());
     consumer.accept("lease_duration_us", services.leasePolicy().getDurationNs() / 1000);
-  }
-
-  /** Shrinks the completion records of one replica at a time. */
-  private void trimResults() {
-    if (context.getNowNs() >= nextTrimNs && hasAssignment()) {
-      nextTrimNs = context.getNowNs() + TRIM_PERIOD_NS / assignedReplicas.length;
-      trimIndex = (trimIndex + 1) % assignedReplicas.length;
-      assignedReplicas[trimIndex].getState().getCallers().trimRecords();
-    }
   }
 
   /** A saturated relay would make every copy on its host stale. */

@@ -35,6 +35,14 @@ class CompletionRecordsTest {
       int awaitedDistance = random.nextInt(500) == 0 ? 0 : maxAwaitedDistance;
       sequence++;
       addResult(sequence, (int) Math.min(sequence - 1, awaitedDistance), resultLength);
+      if (random.nextInt(400) == 0) {
+        long awaitedSequence = sequence + 1 - random.nextInt(4);
+        records.release(awaitedSequence);
+        expectedResults.headMap(awaitedSequence).clear();
+      }
+      if (random.nextInt(10) == 0) {
+        records.trimBuffers();
+      }
       if (step % 20 == 0) {
         assertResults();
       }

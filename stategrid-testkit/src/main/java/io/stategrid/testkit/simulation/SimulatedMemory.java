@@ -7,6 +7,7 @@ public final class SimulatedMemory implements MachineMemory {
   private static final long AMPLE_BYTES = 1L << 40;
 
   private final SimulatedProcess process;
+  private long hostBytes = AMPLE_BYTES;
   private boolean isExhausted;
 
   SimulatedMemory(SimulatedProcess process) {
@@ -18,9 +19,13 @@ public final class SimulatedMemory implements MachineMemory {
     this.isExhausted = isExhausted;
   }
 
+  public void setHostBytes(long hostBytes) {
+    this.hostBytes = hostBytes;
+  }
+
   @Override
   public long getHostBytes() {
-    return AMPLE_BYTES;
+    return hostBytes;
   }
 
   @Override

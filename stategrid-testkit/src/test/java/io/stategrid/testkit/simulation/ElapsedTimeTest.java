@@ -171,12 +171,12 @@ class ElapsedTimeTest {
     stepWallClocks(cluster.getProcesses(), -MONTH_MS);
     cluster.runFor(Duration.ofSeconds(1));
     Stamp afterBackwardStep = readTime();
-    assertEquals(1000, afterBackwardStep.partitionTimeMs() - start.partitionTimeMs(), 50);
-    assertEquals(1000 - MONTH_MS, afterBackwardStep.wallTimeMs() - start.wallTimeMs(), 50);
+    assertEquals(1000, afterBackwardStep.partitionTimeMs() - start.partitionTimeMs(), 50.0);
+    assertEquals(1000 - MONTH_MS, afterBackwardStep.wallTimeMs() - start.wallTimeMs(), 50.0);
 
     stepWallClocks(List.of(counters.getPrimary()), MONTH_MS);
     long afterForwardStepMs = readTime().partitionTimeMs();
-    assertEquals(MONTH_MS, afterForwardStepMs - afterBackwardStep.partitionTimeMs(), 50);
+    assertEquals(MONTH_MS, afterForwardStepMs - afterBackwardStep.partitionTimeMs(), 50.0);
 
     counters.getPrimary().kill();
     cluster.runFor(Duration.ofSeconds(1));

@@ -94,6 +94,26 @@ class LongCallTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"3000, REJECTED, 2", "60000, NOT_APPLIED, 1"})
+  void refusesIdenticalCallUntilFirstOneHasReturned(
+      long durationMs, Outcome expectedLateOutcome, int expectedRunCount) {
+    SimulatedProcess caller = grid.getNonReplicas().getFirst();
+    List<CompletableFuture<UpdateResult<Block>>> repeats = new ArrayList<>();
+    cluster
+        .getScheduler()
+        .schedule(1_500_000_000, () -> repeats.add(submitBlock(caller, durationMs, false)));
+    assertCancelled(cluster.awaitResult(submitBlock(caller, durationMs, false)));
+    assertEquals(Outcome.NOT_APPLIED, cluster.awaitResult(repeats.getFirst()).outcome());
+    assertEquals(1, blockedProcesses.size());
+
+    cluster.runFor(Duration.ofSeconds(1));
+    assertEquals(
+        expectedLateOutcome, cluster.awaitResult(submitBlock(caller, durationMs, false)).outcome());
+    assertEquals(expectedRunCount, blockedProcesses.size());
+    assertEquals(Outcome.APPLIED, cluster.awaitResult(submitBlock(caller, 0, false)).outcome());
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {100, 300})
   void endsCallThatOutlastsEveryLeaseAfterFewAttempts(long durationMs) {
     SimulatedProcess caller = grid.getNonReplicas().getFirst();

@@ -70,7 +70,7 @@ class RowMemoryTest {
     assertEquals(List.of(Severity.WARNING), getSeverities(smallest));
     rowCount = fillTable(COPIED, rowCount);
 
-    assertEquals(MIB, getStatistic(smallest, "row_memory_bytes"), 5 * ROW_LENGTH);
+    assertEquals(MIB, getStatistic(smallest, "row_memory_bytes"), 5.0 * ROW_LENGTH);
     assertEquals(List.of(Severity.UPDATES_FAIL), getSeverities(smallest));
     assertEquals(List.of(), getSeverities(cluster.getProcesses().getFirst()));
     assertEquals(ReadStatus.ABSENT, read(COPIED, rowCount));
@@ -100,6 +100,17 @@ class RowMemoryTest {
       assertEquals(outcomesByHasReplica.computeIfAbsent(hasReplica, _ -> outcome), outcome);
     }
     assertEquals(Map.of(true, Outcome.REJECTED, false, Outcome.APPLIED), outcomesByHasReplica);
+  }
+
+  @Test
+  void defaultLimitIsHalfOfMembersShareOfHost() {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      SimulatedProcess process = grid.getPrimary();
+      process.getMemory().setHostBytes(120 * MIB);
+      assertEquals(60 * MIB, getStatistic(process, "row_memory_limit_bytes"));
+      grid.addVoterProcesses();
+      assertEquals(30 * MIB, getStatistic(process, "row_memory_limit_bytes"));
+    }
   }
 
   @Test
@@ -163,7 +174,7 @@ class RowMemoryTest {
         "peakBytes=" + peakBytes + " liveRowCount=" + liveRowCount);
 
     cluster.runFor(Duration.ofSeconds(1));
-    assertEquals(idleBytes, getMaxStatistic("row_memory_bytes"), 10_000);
+    assertEquals(idleBytes, getMaxStatistic("row_memory_bytes"), 10_000.0);
   }
 
   @Test

@@ -1,0 +1,152 @@
+package io.stategrid.internal.time;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.stategrid.Table;
+import io.stategrid.internal.clock.WallClock;
+import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.store.MemoryPool;
+import io.stategrid.internal.store.ReplicaRows;
+import io.stategrid.internal.store.RowData;
+import io.stategrid.internal.store.RowRecord;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.agrona.ExpandableArrayBuffer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** One partition's expiry on a single host whose clocks the test sets. */
+class PartitionTimeTest {
+  record Marker(long value) {}
+
+  private static final Duration RETENTION = Duration.ofHours(24);
+  private static final Table<Marker> IDS = Table.ofReplicasOnly("ids", Marker.class, RETENTION);
+  private static final long LAST_INDEX = 1000;
+
+  private final MemoryPool pool = new MemoryPool(Capacities.SMALL, 0);
+  private final ReplicaRows rows = new ReplicaRows(pool);
+  private final Retentions retentions = new Retentions(List.of(IDS));
+  private long monotonicNs = 1;
+  private long wallMs = 1_800_000_000_000L;
+  private long bootId = 1;
+
+  @AfterEach
+  void closePool() {
+    pool.close();
+  }
+
+  @Test
+  void keepsExpiredVersionOfFirstFormatAndAgesOtherRowsFromUpgrade() {
+    RowData marks = SystemRows.selectRow(IDS.getId(), new RowData());
+    marks.setValueLength(17 * Long.BYTES);
+    for (int i = 0; i < 17; i++) {
+      marks.getValue().putLong(i * Long.BYTES, 100 + 10 * i);
+    }
+    writeRow(marks);
+    setRetention(RETENTION);
+    PartitionTime time = openEpoch(1);
+
+    runFor(time, RETENTION);
+    assertEquals(100, countExpiredVersions(time));
+    runFor(time, RETENTION.dividedBy(8));
+    assertEquals(LAST_INDEX, countExpiredVersions(time));
+  }
+
+  @Test
+  void expiresNoRowWithoutRetentionInForce() {
+    PartitionTime time = openEpoch(1);
+    runFor(time, RETENTION.multipliedBy(3));
+    assertEquals(0, countExpiredVersions(time));
+
+    setRetention(RETENTION);
+    runFor(time, RETENTION.multipliedBy(9).dividedBy(8));
+    assertEquals(LAST_INDEX, countExpiredVersions(time));
+  }
+
+  @Test
+  void appliesChangedRetentionToExistingRows() {
+    setRetention(RETENTION);
+    PartitionTime time = openEpoch(1);
+    runFor(time, Duration.ofHours(23));
+    setRetention(Duration.ofDays(4));
+    runFor(time, Duration.ofDays(3));
+    assertEquals(0, countExpiredVersions(time));
+
+    setRetention(RETENTION);
+    runFor(time, RETENTION.dividedBy(8));
+    assertEquals(LAST_INDEX, countExpiredVersions(time));
+  }
+
+  @Test
+  void trustsSingleWallClockAfterRebootOnlyWithSingleReplica() {
+    setRetention(RETENTION);
+    runFor(openEpoch(1), Duration.ofMinutes(1));
+    rebootAfter(Duration.ofDays(2));
+    PartitionTime replicated = openEpoch(3);
+    runFor(replicated, Duration.ofHours(1));
+    assertEquals(0, countExpiredVersions(replicated));
+
+    rebootAfter(Duration.ofDays(2));
+    PartitionTime single = openEpoch(1);
+    runFor(single, Duration.ofMinutes(9));
+    assertEquals(0, countExpiredVersions(single));
+    runFor(single, Duration.ofMinutes(2));
+    assertEquals(LAST_INDEX, countExpiredVersions(single));
+  }
+
+  private void setRetention(Duration retention) {
+    retentions.setRetentions(Map.of(IDS.getId(), retention));
+  }
+
+  private void rebootAfter(Duration downtime) {
+    bootId++;
+    monotonicNs = 1;
+    wallMs += downtime.toMillis();
+  }
+
+  private PartitionTime openEpoch(int replicaCount) {
+    WallClock wallClock =
+        new WallClock() {
+          @Override
+          public long getTimeMs() {
+            return wallMs;
+          }
+
+          @Override
+          public long getBootId() {
+            return bootId;
+          }
+        };
+    HostClocks host = new HostClocks(1, () -> monotonicNs, wallClock);
+    return new PartitionTime(host, retentions, rows, replicaCount);
+  }
+
+  private void runFor(PartitionTime time, Duration duration) {
+    for (long second = 0; second < duration.toSeconds(); second++) {
+      if (time.isWriteDue(monotonicNs)) {
+        time.writeRows(LAST_INDEX, this::writeRow);
+      }
+      monotonicNs += 1_000_000_000;
+      wallMs += 1000;
+    }
+  }
+
+  private void writeRow(RowData row) {
+    ExpandableArrayBuffer record = new ExpandableArrayBuffer(1024);
+    RowRecord.encode(row, record, 0);
+    rows.apply(SystemRows.ROUTING_KEY, record, 0, LAST_INDEX);
+  }
+
+  private static long countExpiredVersions(PartitionTime time) {
+    RowData row = new RowData();
+    row.setTableId(IDS.getId());
+    return LongStream.rangeClosed(1, LAST_INDEX)
+        .filter(version -> {
+          row.setVersion(version);
+          return time.isExpired(row);
+        })
+        .count();
+  }
+}

@@ -144,9 +144,12 @@ public final class SimulatedDisk {
     Objects.requireNonNull(files.get(name), name).isUnreadable = isUnreadable;
   }
 
-  /** Makes writes to an existing file fail. */
+  /** Makes writes to a file fail, if it exists. */
   public void setUnwritable(String name, boolean isUnwritable) {
-    Objects.requireNonNull(files.get(name), name).isUnwritable = isUnwritable;
+    SimulatedFile file = files.get(name);
+    if (file != null) {
+      file.isUnwritable = isUnwritable;
+    }
   }
 
   /** Returns the names of the files in ascending order. */
@@ -215,10 +218,17 @@ public final class SimulatedDisk {
     if (name == null) {
       return false;
     }
-    SimulatedFile file = getOrCreateFile(name);
-    int bound = random.nextBoolean() ? file.getLength() : Math.min(64, file.getLength());
-    file.flipBit(random.nextInt(bound), random.nextInt(Byte.SIZE));
+    corruptFile(name);
     return true;
+  }
+
+  /** Flips one bit of a file unless it is empty, more often near its start. */
+  public void corruptFile(String name) {
+    SimulatedFile file = getOrCreateFile(name);
+    if (file.getLength() > 0) {
+      int bound = random.nextBoolean() ? file.getLength() : Math.min(64, file.getLength());
+      file.flipBit(random.nextInt(bound), random.nextInt(Byte.SIZE));
+    }
   }
 
   /** Returns the total length of the files. */

@@ -216,14 +216,18 @@ final class CrashFaults {
     oldDisks.remove(process);
   }
 
-  private void eraseDisk(SimulatedProcess target) {
+  void recordLostData(SimulatedProcess process) {
+    processesWithLostData.add(process);
+  }
+
+  void eraseDisk(SimulatedProcess target) {
     target.replaceDisk(context.cluster.createDisk());
     processesWithLostData.remove(target);
     oldDisks.remove(target);
   }
 
   /** Returns the effect of dropping a disk's unsynced writes. */
-  private Damage getUnsyncedDamage() {
+  Damage getUnsyncedDamage() {
     return context.parameters.durability() == Durability.FSYNC ? Damage.NONE : Damage.LOSS;
   }
 

@@ -43,6 +43,7 @@ final class FaultGenerator implements ProcessListener {
   private final MembershipFaults membership;
   private final DirectoryFaults directories;
   private final DeclarationFaults declarations;
+  private final FileFaults files;
   private final List<Consumer<SimulatedProcess>> enabledFaults = new ArrayList<>();
 
   private final long meanGapNs;
@@ -64,6 +65,7 @@ final class FaultGenerator implements ProcessListener {
     this.crashes = new CrashFaults(context, membership::startProcess);
     this.directories = new DirectoryFaults(context, crashes, membership);
     this.declarations = new DeclarationFaults(context, membership::startProcess);
+    this.files = new FileFaults(context, crashes);
     this.network = new NetworkFaults(context);
     this.owners = new OwnerFaults(context, oracle);
     this.seedLayout = membership.getSeedLayout();
@@ -105,6 +107,9 @@ final class FaultGenerator implements ProcessListener {
         directories::startCopy,
         crashes::restartWithCorruptFile,
         crashes::restartWithTruncatedFile,
+        files::deleteDirectory,
+        files::deleteFiles,
+        files::restartWithDamagedFiles,
         crashes::fillDisk,
         declarations::deployConflictingBuild,
         declarations::deployBuildWithoutProcessor,
@@ -151,6 +156,12 @@ final class FaultGenerator implements ProcessListener {
         crashes::restartWithTruncatedFile,
         crashes::restartWithCorruptFile,
         crashes::fillDisk,
+        files::deleteDirectory,
+        files::deleteFiles,
+        files::deleteStagingMemory,
+        files::restartWithDamagedFiles,
+        _ -> files.restartInNewContainers(),
+        files::failNodeFileWrites,
         crashes::failSyncs,
         crashes::slowDownDisk,
         declarations::deployConflictingBuild,

@@ -100,7 +100,6 @@ final class LogRecovery<S extends StoredReplica> {
         new LogPipeline(disk, settings, writer, syncer, register),
         partitions,
         damagedPartitions,
-        loader.getTruncatedPartitions(),
         scan);
   }
 

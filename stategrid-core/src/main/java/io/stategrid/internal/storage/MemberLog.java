@@ -33,7 +33,6 @@ final class MemberLog implements ReplicaStorage, Closeable {
       LogPipeline pipeline,
       PartitionLog[] partitions,
       BitSet incompletePartitions,
-      BitSet truncatedPartitions,
       LogScan scan) {
     this.pipeline = pipeline;
     this.partitions = partitions;
@@ -44,8 +43,12 @@ final class MemberLog implements ReplicaStorage, Closeable {
     this.recoveredPosition = scan.getEndPosition();
     this.completenessPosition = recoveredPosition;
     this.lastGeneration = scan.getMaxGeneration();
-    // New entries must not follow the unusable ones of the same generation.
-    truncatedPartitions.stream().forEach(partitionId -> startGeneration(partitions[partitionId]));
+    for (PartitionLog partition : partitions) {
+      // Its generation may have later entries behind a gap, or in one that a later start can read.
+      if (scan.hasGaps() && incompletePartitions.get(partition.partitionId)) {
+        startGeneration(partition);
+      }
+    }
     publishRetention();
     flush();
   }

@@ -81,7 +81,7 @@ final class LogRecovery<S extends StoredReplica> {
     BitSet damagedPartitions = findDamagedPartitions();
     boolean hasUnreadableRecords = scan.hasGaps() || !loader.getFailedPartitions().isEmpty();
     setAsideUnreadableRecords(hasUnreadableRecords, damagedPartitions, setAside);
-    long intactPosition = hasUnreadableRecords ? scan.getEndPosition() : 0;
+    long intactPosition = hasUnreadableRecords ? scan.getEndPosition() : manifest.startPosition();
     RecoveredRing reusedRing =
         recoveredRing != null && recoveredRing.isReusable() ? recoveredRing : null;
     Manifest repaired = repairLog(reusedRing != null, damagedPartitions, intactPosition);

@@ -105,6 +105,21 @@ class DamagedLogTest {
     assertEquals(ENTRY_COUNT, process.getReplica(1).getLastIndex());
   }
 
+  @Test
+  void continuesInTruncatedSegmentThatNoReplicaNeeds() {
+    writeLog();
+    try (StorageProcess process = machine.startProcess(FSYNC)) {
+      process.replicas.keySet().forEach(process.storage::discard);
+    }
+    machine.editFile(machine.listSegments().getLast(), file -> file.truncate(1));
+
+    StorageProcess process = machine.startProcess(FSYNC);
+    process.attachReplica(new ModelReplica(0, 9, 10, 0));
+
+    process.waitUntilSaved();
+    assertEquals(List.of(), process.getProblems());
+  }
+
   @ParameterizedTest
   @CsvSource({"4, 2, formatVersion=2 and type=1", "5, 9, formatVersion=1 and type=9"})
   void refusesIntactRecordOfUnknownFormatAndChangesNothing(

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,8 @@ final class MirroredFile implements Closeable {
       if (existingNames.contains(fileName)) {
         try (DiskFile copy = disk.openFile(fileName)) {
           file.readCopy(copy, copyIndex);
+        } catch (ClosedChannelException e) {
+          throw e; // An interrupt says nothing about the file.
         } catch (IOException e) {
           file.readErrors.put(fileName, e);
         }

@@ -129,6 +129,16 @@ final class CounterCluster implements AutoCloseable {
     }
   }
 
+  /** Acts as an operator of {@code processes} until the cluster is healthy. */
+  void acceptLoss(List<SimulatedProcess> processes) {
+    cluster.runFor(Duration.ofSeconds(2));
+    for (int attempt = 0; attempt < 10 && !cluster.isHealthy(); attempt++) {
+      SimulatedOperator.continueLossAcceptance(processes);
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    cluster.awaitHealth();
+  }
+
   static Row<Counter> newRow() {
     return COUNTERS.newRow().setKey(KEY);
   }

@@ -30,7 +30,7 @@ final class DirectoryCasesTest {
       stopCluster(grid);
       SimulatedDisk backup = all.get(0).getDisk().copy();
       all.subList(0, 2).forEach(SimulatedProcess::start);
-      acceptLoss(grid, all.subList(0, 2));
+      grid.acceptLoss(all.subList(0, 2));
       grid.assertIncrementReturns(all.get(0), 11);
       stopCluster(grid);
 
@@ -113,7 +113,7 @@ final class DirectoryCasesTest {
       String progress = copies.getFirst().getNode().getClusterAgent().describeJoinProgress();
       assertTrue(progress.contains("was moved or copied from address=127.0.1.1:7400"), progress);
       assertTrue(describeRecovery(copies).contains("nothing in them is lost"));
-      acceptLoss(grid, copies);
+      grid.acceptLoss(copies);
 
       grid.assertAppliedInOrder(grid.submitIncrements(copies.getFirst(), 5), 11);
       grid.assertIncrementReturns(originals.getFirst(), 11);
@@ -146,7 +146,7 @@ final class DirectoryCasesTest {
       all.forEach(SimulatedProcess::moveToNewAddress);
       all.forEach(SimulatedProcess::start);
       assertNoneBecomesReady(grid, all);
-      acceptLoss(grid, all);
+      grid.acceptLoss(all);
 
       grid.assertEveryCopyHolds(10);
       assertNotEquals(clusterId, getClusterId(all.getFirst()));
@@ -232,7 +232,7 @@ final class DirectoryCasesTest {
 
       all.get(erasedIndex).replaceDisk(grid.cluster.createDisk());
       all.forEach(SimulatedProcess::start);
-      acceptLoss(grid, all);
+      grid.acceptLoss(all);
 
       grid.assertEveryCopyHolds(10);
     }
@@ -267,7 +267,7 @@ final class DirectoryCasesTest {
         }
         process.start();
       }
-      acceptLoss(grid, grid.cluster.getProcesses());
+      grid.acceptLoss(grid.cluster.getProcesses());
 
       grid.assertEveryCopyHolds(10);
     }
@@ -283,7 +283,7 @@ final class DirectoryCasesTest {
       recovered.forEach(SimulatedProcess::start);
       grid.cluster.runFor(OBSERVATION);
       assertTrue(describeRecovery(recovered).contains("gets a new id"));
-      acceptLoss(grid, recovered);
+      grid.acceptLoss(recovered);
       grid.assertIncrementReturns(spare, 11);
 
       all.subList(1, 3).forEach(SimulatedProcess::start);
@@ -330,15 +330,6 @@ final class DirectoryCasesTest {
       CounterCluster grid, List<SimulatedProcess> processes) {
     grid.cluster.runFor(OBSERVATION);
     assertEquals(List.of(), processes.stream().filter(SimulatedProcess::isReady).toList());
-  }
-
-  private static void acceptLoss(CounterCluster grid, List<SimulatedProcess> processes) {
-    grid.cluster.runFor(Duration.ofSeconds(2));
-    for (int attempt = 0; attempt < 10 && !grid.cluster.isHealthy(); attempt++) {
-      SimulatedOperator.continueLossAcceptance(processes);
-      grid.cluster.runFor(Duration.ofSeconds(1));
-    }
-    grid.cluster.awaitHealth();
   }
 
   private static String describeRecovery(List<SimulatedProcess> processes) {

@@ -58,6 +58,8 @@ class StorageFaultCasesTest {
           .forEach(SimulatedProcess::start);
       grid.cluster.runUntil(
           () -> originals.stream().noneMatch(StorageFaultCasesTest::hasRole), TIMEOUT);
+      grid.cluster.runFor(
+          Duration.ofSeconds(1)); // The status shows new voters before the joint change ends.
       grid.cluster.getProcesses().forEach(SimulatedProcess::kill);
       grid.cluster.startAll();
       grid.assertEveryCopyHolds(1);
@@ -94,16 +96,10 @@ class StorageFaultCasesTest {
         grid.cluster.getHosts().forEach(SimulatedHost::losePower);
         damage.applyTo(replicas.get(replicaIndex).getDisk());
         replicas.forEach(SimulatedProcess::start);
-        grid.cluster.runFor(Duration.ofSeconds(3));
 
         // The survivors cannot prove that neither of them was restored from a backup.
-        SimulatedProcess survivor = replicas.get((replicaIndex + 1) % 3);
-        for (int count = 0; count < 5 && !survivor.isReady(); count++) {
-          survivor.getNode().getClusterAgent().requestAcceptLoss();
-          grid.cluster.runFor(Duration.ofSeconds(4));
-        }
+        grid.acceptLoss(replicas);
 
-        grid.cluster.awaitHealth();
         grid.assertEveryCopyHolds(50);
       }
     }

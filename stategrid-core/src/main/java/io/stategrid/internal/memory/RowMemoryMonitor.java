@@ -6,6 +6,7 @@ import io.stategrid.GridException;
 import io.stategrid.MemberProblem;
 import io.stategrid.MemberProblem.Kind;
 import io.stategrid.internal.cluster.ClusterState;
+import io.stategrid.internal.cluster.MemberState;
 import io.stategrid.internal.platform.MachineMemory;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageType;
@@ -66,7 +67,8 @@ public final class RowMemoryMonitor implements ProblemSource {
     String hostName = context.getConfig().getHostName();
     long otherMemberCount =
         state.members().stream()
-            .filter(member -> member.hostName().equals(hostName) && member.hasCallerId())
+            .filter(
+                member -> member.hostName().equals(hostName) && member.state() != MemberState.DOWN)
             .filter(member -> member.memberId() != context.getMemberId())
             .count();
     hostMemberCount = 1 + (int) otherMemberCount;

@@ -4,11 +4,10 @@ import static io.stategrid.internal.config.SettingParser.createError;
 import static java.util.Objects.requireNonNullElse;
 
 import io.stategrid.internal.config.JvmOptions;
+import io.stategrid.internal.config.Machine;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.config.TimingLimits;
-import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,13 +23,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GridConfig {
   private final Map<String, Object> values;
+  private final String hostName;
   private final List<Table<?>> tables;
   private final List<Processor<?, ?>> processors;
 
   private GridConfig(Builder builder) {
     JvmOptions.checkExports();
     values = new HashMap<>(builder.values);
-    values.computeIfAbsent(Setting.HOST_NAME.name(), _ -> readMachineName());
+    hostName = isHostNameSet() ? getValue(Setting.HOST_NAME) : Machine.readName();
     tables = List.copyOf(builder.tables.values());
     processors = List.copyOf(builder.processors.values());
     checkCombinations();
@@ -72,7 +72,15 @@ public final class GridConfig {
 
   /** Returns the failure domain of this process (default: the machine's name). */
   public String getHostName() {
-    return getValue(Setting.HOST_NAME);
+    return hostName;
+  }
+
+  /**
+   * Returns whether the host name was set. Members without one count as one host if they run on one
+   * machine, even in containers with different names.
+   */
+  public boolean isHostNameSet() {
+    return findValue(values, Setting.HOST_NAME) != null;
   }
 
   /** Returns the UDP address to bind (default 127.0.0.1:7400). */
@@ -258,15 +266,6 @@ public final class GridConfig {
   @SuppressWarnings("unchecked") // Builder.setValue stores only a T under the setting's name.
   private static <T> @Nullable T findValue(Map<String, Object> values, Setting<T> setting) {
     return (T) values.getOrDefault(setting.name(), setting.defaultValue());
-  }
-
-  /** Reads the kernel's host name; {@code InetAddress.getLocalHost} would query the resolver. */
-  private static String readMachineName() {
-    try {
-      return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
-    } catch (IOException e) {
-      throw new IllegalArgumentException("host_name must be set: the machine's is unreadable", e);
-    }
   }
 
   /** Collects settings, which the getters of {@link GridConfig} describe. Not thread-safe. */

@@ -117,7 +117,7 @@ final class ClusterCreator {
 
   /** Notes a member that knows no cluster, in case this one is the only seed. */
   void addCandidate(Member member) {
-    if (member.ownPartitions() && !member.hostName().equals(self.hostName())) {
+    if (member.ownPartitions() && !member.isOnHostOf(self)) {
       addBounded(candidates, member.address());
     }
   }

@@ -3,6 +3,7 @@ package io.stategrid.internal.cluster;
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.CatalogCodec;
 import io.stategrid.internal.cluster.Assignment.LogPosition;
+import io.stategrid.internal.cluster.HostCodec.Host;
 import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.WireFormatException;
 import io.stategrid.internal.consensus.WireReader;
@@ -10,6 +11,7 @@ import io.stategrid.internal.consensus.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The value of the replicated register.
@@ -51,10 +53,11 @@ record ClusterRecord(
     writer.writeLong(clusterId).writeVarint(state.requiredBackups());
     CatalogCodec.write(writer, state.catalog());
     Long2LongHashMap references = new Long2LongHashMap(0);
+    HostCodec hosts = new HostCodec();
     ProcessorSetCodec processorSets = new ProcessorSetCodec();
     for (Member member : state.members()) {
       references.put(member.memberId(), references.size() + 1L);
-      writeIdentity(writer.writeBoolean(true), member, processorSets);
+      writeIdentity(writer.writeBoolean(true), member, hosts, processorSets);
     }
     writer.writeBoolean(false);
     for (Member member : state.members()) {
@@ -83,9 +86,10 @@ record ClusterRecord(
     int requiredBackups = reader.readInt();
     Catalog catalog = isOldestFormat ? Catalog.EMPTY : CatalogCodec.read(reader, knownCatalog);
     List<Member> members = new ArrayList<>();
+    HostCodec hosts = new HostCodec();
     ProcessorSetCodec processorSets = new ProcessorSetCodec();
     while (reader.readBoolean()) {
-      members.add(readIdentity(reader, processorSets));
+      members.add(readIdentity(reader, isOldestFormat ? null : hosts, processorSets));
     }
     members.replaceAll(member ->
         member
@@ -117,29 +121,37 @@ record ClusterRecord(
 
   /** Writes what a process says about itself. */
   static void writeSender(WireWriter writer, Member sender) {
-    writeIdentity(writer, sender, new ProcessorSetCodec());
+    writeIdentity(writer, sender, new HostCodec(), new ProcessorSetCodec());
     writer.writeVarint(sender.formerNodeId());
   }
 
   /** Reads what {@link #writeSender} wrote, as a member that is up and has no caller id. */
   static Member readSender(WireReader reader) {
-    return readIdentity(reader, new ProcessorSetCodec()).withFormerNodeId(reader.readVarint());
+    return readIdentity(reader, new HostCodec(), new ProcessorSetCodec())
+        .withFormerNodeId(reader.readVarint());
   }
 
   /** Writes the components of {@code member} that never change. */
   private static void writeIdentity(
-      WireWriter writer, Member member, ProcessorSetCodec processorSets) {
-    writer.writeLong(member.memberId()).writeLong(member.nodeId()).writeString(member.hostName());
+      WireWriter writer, Member member, HostCodec hosts, ProcessorSetCodec processorSets) {
+    writer.writeLong(member.memberId()).writeLong(member.nodeId());
+    hosts.write(writer, new Host(member.hostName(), member.machineId()));
     writer.writeLong(member.hostInstanceId()).writeAddress(member.address());
     processorSets.write(
         writer.writeVarint(OWNERSHIPS.indexOf(member.ownership())), member.processorIds());
   }
 
-  private static Member readIdentity(WireReader reader, ProcessorSetCodec processorSets) {
+  /** {@code hosts} is null for format version 2, which has a plain host name. */
+  private static Member readIdentity(
+      WireReader reader, @Nullable HostCodec hosts, ProcessorSetCodec processorSets) {
+    long memberId = reader.readLong();
+    long nodeId = reader.readLong();
+    Host host = hosts == null ? new Host(reader.readString(), 0) : hosts.read(reader);
     return new Member(
-        reader.readLong(),
-        reader.readLong(),
-        reader.readString(),
+        memberId,
+        nodeId,
+        host.name(),
+        host.machineId(),
         reader.readLong(),
         reader.readAddress(),
         0,

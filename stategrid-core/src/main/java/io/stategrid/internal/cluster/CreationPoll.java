@@ -100,7 +100,9 @@ final class CreationPoll {
     return new Verdict(
         CreationStatus.createWaiting(
             ("waiting for a member on a second host, with own_partitions=true and seeds=%s, because"
-                    + " required_backups=%d. A cluster on one host needs required_backups=0")
+                    + " required_backups=%d. A cluster on one host needs required_backups=0, and"
+                    + " processes on one machine are one host unless they set different values of"
+                    + " host_name")
                 .formatted(describeAddresses(own.seeds().addresses()), own.requiredBackups())));
   }
 

@@ -147,9 +147,8 @@ final class Discovery {
         || config.getSeeds().size() > 1
         || accepted == null
         || !accepted.hasSoleVoter()
-        || sender.hostName().equals(self.hostName())
-        || view.decodeRecord(accepted).state().members().stream()
-            .anyMatch(member -> member.hostName().equals(sender.hostName()))) {
+        || sender.isOnHostOf(self)
+        || view.decodeRecord(accepted).state().members().stream().anyMatch(sender::isOnHostOf)) {
       return "";
     }
     return ("it is a development cluster (one seed, required_backups=0) on host_name=%s, and admits"

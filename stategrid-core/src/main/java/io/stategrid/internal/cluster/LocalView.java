@@ -77,7 +77,16 @@ final class LocalView {
   void updateRecord(ClusterRecord record, Proposal proposal) {
     ClusterState state = record.state();
     committed = new Snapshot(record, proposal);
-    if (state.findMember(self.memberId()) != null) {
+    Member admitted = state.findMember(self.memberId());
+    if (admitted != null) {
+      if (!wasAdmitted && !admitted.hostName().equals(self.hostName())) {
+        LOGGER.log(
+            System.Logger.Level.WARNING,
+            "host_name is not set, and this process ({0}) shares its machine with host_name={1}:"
+                + " they count as that one host",
+            self.hostName(),
+            admitted.hostName());
+      }
       wasAdmitted = true;
     }
     if (!wasAdmitted) {

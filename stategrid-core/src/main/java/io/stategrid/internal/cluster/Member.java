@@ -2,9 +2,11 @@ package io.stategrid.internal.cluster;
 
 import io.stategrid.GridConfig;
 import io.stategrid.Processor;
+import io.stategrid.internal.config.Machine;
 import io.stategrid.internal.consensus.NodeLocation;
 import io.stategrid.internal.consensus.Voter;
 import java.net.InetSocketAddress;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -13,6 +15,8 @@ import java.util.List;
  * @param memberId random for each start; never 0
  * @param nodeId identifies the data directory, and survives restarts
  * @param hostName the failure domain
+ * @param machineId equal for the members of one machine whose host name is the default; 0 if it was
+ *     set
  * @param hostInstanceId equal for processes that share rings and a clock
  * @param address where the member receives datagrams
  * @param callerId assigned at admission and never reused; 0 once the member has expired
@@ -26,6 +30,7 @@ public record Member(
     long memberId,
     long nodeId,
     String hostName,
+    long machineId,
     long hostInstanceId,
     InetSocketAddress address,
     int callerId,
@@ -40,6 +45,7 @@ public record Member(
         memberId,
         nodeId,
         config.getHostName(),
+        config.isHostNameSet() ? 0 : Machine.readId(),
         hostInstanceId,
         config.getAdvertisedAddress(),
         0,
@@ -78,6 +84,15 @@ public record Member(
     return nodeId == directoryId || formerNodeId == directoryId;
   }
 
+  /** Returns whether both members fail together, although their own host names may differ. */
+  boolean isOnHostOf(Member other) {
+    return hostName.equals(other.hostName) || isOnMachineOf(other);
+  }
+
+  private boolean isOnMachineOf(Member other) {
+    return machineId != 0 && machineId == other.machineId;
+  }
+
   NodeLocation toLocation() {
     return new NodeLocation(nodeId, formerNodeId, address);
   }
@@ -86,11 +101,37 @@ public record Member(
     return new Voter(nodeId, memberId, address);
   }
 
+  /**
+   * Takes the host name under which {@code members} know this machine, if they do. The default name
+   * in a container is the container's, and would make each one a failure domain.
+   */
+  Member withHostNameOfMachine(Collection<Member> members) {
+    String name =
+        members.stream()
+            .filter(this::isOnMachineOf)
+            .map(Member::hostName)
+            .findFirst()
+            .orElse(hostName);
+    return new Member(
+        memberId,
+        nodeId,
+        name,
+        machineId,
+        hostInstanceId,
+        address,
+        callerId,
+        ownership,
+        processorIds,
+        state,
+        formerNodeId);
+  }
+
   Member withOwnership(Ownership newOwnership) {
     return new Member(
         memberId,
         nodeId,
         hostName,
+        machineId,
         hostInstanceId,
         address,
         callerId,
@@ -105,6 +146,7 @@ public record Member(
         memberId,
         nodeId,
         hostName,
+        machineId,
         hostInstanceId,
         address,
         newCallerId,
@@ -121,6 +163,7 @@ public record Member(
             memberId,
             nodeId,
             hostName,
+            machineId,
             hostInstanceId,
             address,
             callerId,

@@ -104,10 +104,11 @@ final class MembershipPlanner {
     if (atAddress != null) {
       putMember(atAddress.withState(MemberState.DOWN, 0));
     }
+    Member admitted = sender.withHostNameOfMachine(membersByNodeId.values());
     membersByNodeId.remove(sender.nodeId());
     membersByNodeId.remove(known == null ? sender.nodeId() : known.nodeId());
     nextCallerId = state.skipLostIds(nextCallerId);
-    putMember(sender.withState(MemberState.UP, nextCallerId++));
+    putMember(admitted.withState(MemberState.UP, nextCallerId++));
   }
 
   private static boolean isUnseenBy(Heartbeat heartbeat, @Nullable Member member) {

@@ -87,7 +87,7 @@ final class PlacementTracker {
       layoutChangeNs = nowNs;
       balancedTargets = TargetPlanner.planTargets(state, layout);
     }
-    slowHosts.update(detector.getFreshHeartbeats(), getHostCount(), nowNs);
+    slowHosts.update(state, detector.getFreshHeartbeats(), getHostCount(), nowNs);
     LongPredicate isHealthy =
         nodeId ->
             slowHosts.isEmpty() || !slowHosts.isAvoided(state.getMemberByNodeId(nodeId).hostName());

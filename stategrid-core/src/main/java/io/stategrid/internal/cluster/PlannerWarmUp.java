@@ -35,7 +35,17 @@ final class PlannerWarmUp {
       InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), id);
       members.add(
           new Member(
-              id, id, "host" + id, id, address, id, Ownership.OWNER, List.of(), MemberState.UP, 0));
+              id,
+              id,
+              "host" + id,
+              0,
+              id,
+              address,
+              id,
+              Ownership.OWNER,
+              List.of(),
+              MemberState.UP,
+              0));
     }
     List<Assignment> table = Collections.nCopies(PARTITION_COUNT, Assignment.UNASSIGNED);
     ClusterState state =

@@ -31,13 +31,17 @@ final class SlowHosts {
   }
 
   /** Avoids no further host in an overloaded cluster, where a handoff only adds to the load. */
-  void update(List<Heartbeat> freshHeartbeats, int hostCount, long nowNs) {
+  void update(ClusterState state, List<Heartbeat> freshHeartbeats, int hostCount, long nowNs) {
     declarations.values().removeIf(declaration -> nowNs - declaration.lastNs() > MEMORY_NS);
     avoidedHostNames.retainAll(declarations.keySet());
     List<String> confirmedHostNames = new ArrayList<>();
     for (Heartbeat heartbeat : freshHeartbeats) {
-      if (heartbeat.hasFlag(Heartbeat.SLOW_HOST)) {
-        String hostName = heartbeat.sender().hostName();
+      Member member =
+          heartbeat.hasFlag(Heartbeat.SLOW_HOST)
+              ? state.findMember(heartbeat.sender().memberId())
+              : null;
+      if (member != null) {
+        String hostName = member.hostName();
         Declaration known = declarations.get(hostName);
         long firstNs = known == null ? nowNs : known.firstNs();
         declarations.put(hostName, new Declaration(firstNs, nowNs));

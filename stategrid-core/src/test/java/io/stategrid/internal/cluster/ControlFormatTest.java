@@ -103,6 +103,7 @@ final class ControlFormatTest {
               random.nextLong(),
               random.nextLong(),
               "host-" + i / 4,
+              Long.MIN_VALUE + i / 4,
               random.nextLong(),
               FakeCluster.createAddress(i),
               i,

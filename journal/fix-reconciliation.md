@@ -31,7 +31,8 @@ correction or a current status may lower the total or reopen an order.
 
 The order is named by `ClOrdID`, or else `OrderID`, from the report alone. A map from one to the other would be empty after a restart,
 and the resent fill would get another key. The first version booked yesterday's resend again after today's reuse, because its `CumQty`
-was higher; the day now decides first.
+was higher; the day now decides first. It is ignored for reserved orders, whose ids cannot restart, so that a copy with a new
+timestamp stays a duplicate.
 
 ## Lost messages
 

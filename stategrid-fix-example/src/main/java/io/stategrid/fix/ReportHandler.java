@@ -103,6 +103,11 @@ final class ReportHandler {
       applyRejection(report, order);
       return;
     }
+    if (report.isOrderDenied()
+        && !order.hasRejection
+        && risk.retryCall(() -> risk.rejectOrder(order)).status() == RiskStatus.ORDER_WORKING) {
+      haltBook(order.book, "the last reports of an accepted order are lost: report=" + report);
+    }
     ReportArguments arguments = report.createArguments(risk.getSessionName(), order);
     if (!report.isLeg() && !report.hasReadableTotals()) {
       haltBook(order.book, "CumQty and LeavesQty must be whole numbers in report=" + report);
@@ -134,6 +139,7 @@ final class ReportHandler {
     if (rejection.isDuplicateRejection()) {
       orders.requestStatus(order);
     } else {
+      order.hasRejection = true;
       orders.releaseOrder(order);
     }
   }

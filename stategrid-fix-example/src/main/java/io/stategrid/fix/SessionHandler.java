@@ -77,6 +77,8 @@ final class SessionHandler extends ApplicationAdapter {
     switch (message.getHeader().getString(MsgType.FIELD)) {
       case MsgType.EXECUTION_REPORT -> reports.handleReport(new VenueReport(fields));
       case MsgType.BUSINESS_MESSAGE_REJECT -> reports.handleReject(fields);
+      case MsgType.TRADE_CAPTURE_REPORT ->
+          books.haltAllBooks("cannot book the TradeCaptureReport=" + fields);
       default -> LOGGER.log(Level.WARNING, "ignoring message=" + fields);
     }
     store.markProcessed(message.getHeader().getInt(MsgSeqNum.FIELD));

@@ -24,6 +24,11 @@ final class TrackedOrder {
   /** Whether a status request of this logon is unanswered. */
   volatile boolean isStatusRequested;
 
+  /**
+   * Whether the venue has sent a rejection, which explains a status reply that denies the order.
+   */
+  volatile boolean hasRejection;
+
   TrackedOrder(OrderKey key, long book, long instrument, boolean isBuy, Stage stage) {
     this.key = key;
     this.book = book;

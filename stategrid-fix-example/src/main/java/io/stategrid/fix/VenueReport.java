@@ -30,10 +30,12 @@ import quickfix.field.OrdRejReason;
 import quickfix.field.OrdStatus;
 import quickfix.field.OrdStatusReqID;
 import quickfix.field.OrderQty;
+import quickfix.field.OrigSendingTime;
 import quickfix.field.PossDupFlag;
 import quickfix.field.PossResend;
 import quickfix.field.Price;
 import quickfix.field.SecurityID;
+import quickfix.field.SendingTime;
 import quickfix.field.Side;
 import quickfix.field.Text;
 import quickfix.field.TradeDate;
@@ -99,6 +101,11 @@ record VenueReport(FixFields fields) {
         || text.toLowerCase(Locale.ROOT).contains("duplicat")
         || (fields.hasTag(OrdStatus.FIELD)
             && fields.getCode(OrdStatus.FIELD) != OrdStatus.REJECTED);
+  }
+
+  /** Returns whether this status reply says that the order is unknown or was rejected. */
+  boolean isOrderDenied() {
+    return isStatusReply() && fields.getCode(OrdStatus.FIELD) == OrdStatus.REJECTED;
   }
 
   boolean isLeg() {
@@ -259,11 +266,13 @@ record VenueReport(FixFields fields) {
         : findQuantity(OrderQty.FIELD);
   }
 
-  /** Returns 0 if there is none. An application-level resend may have a new TransactTime. */
+  /** Returns 0 if there is none. An application-level resend may have new times. */
   private int findTradeDay() {
     String date = fields.findValue(TradeDate.FIELD);
     if (date == null && !isResent()) {
-      date = fields.findValue(TransactTime.FIELD);
+      int sendingTag =
+          fields.isFlagSet(PossDupFlag.FIELD) ? OrigSendingTime.FIELD : SendingTime.FIELD;
+      date = fields.findValue(fields.hasTag(TransactTime.FIELD) ? TransactTime.FIELD : sendingTag);
     }
     try {
       return date == null || date.length() < 8

@@ -26,6 +26,7 @@ import quickfix.field.Account;
 import quickfix.field.ClOrdID;
 import quickfix.field.ExecType;
 import quickfix.field.NoPartyIDs;
+import quickfix.fix44.TradeCaptureReport;
 
 /** Reports that are missing or cannot be booked stop new orders, and later fills are booked. */
 class GatewayHaltTest extends GatewayFixture {
@@ -125,6 +126,20 @@ class GatewayHaltTest extends GatewayFixture {
     waitUntil(() -> getLimit(laterBook).openBuyAmount() == 0);
     setHalted(book, false);
     tradeBook(lastBook);
+  }
+
+  @Test
+  void haltsBookWhenVenueForgetsAcceptedOrder() throws Exception {
+    VenueOrder order = sendOrder("a", 100);
+    deliverMessages(order.createReport(ExecType.NEW), order.createRejection(ExecType.ORDER_STATUS));
+    assertEquals(0, getReservedQuantity());
+    assertEquals(RiskStatus.HALTED, submitOrder("b", 1));
+  }
+
+  @Test
+  void haltsAllBooksForTradeCaptureReport() throws Exception {
+    deliverMessages(new TradeCaptureReport());
+    assertEquals(RiskStatus.HALTED, submitOrder("a", 1));
   }
 
   @Test

@@ -82,6 +82,7 @@ final class OrderProcessors {
       return RiskStatus.NO_VALID_MARK;
     }
     OrderRows.initializeState(context, order, instrument, quantity > 0, price);
+    order.setBoolean(OrderState.RESERVED, true);
     order.setLong(OrderState.LEAVES, Math.absExact(quantity));
     OrderRows.saveState(context, orderId, order);
 

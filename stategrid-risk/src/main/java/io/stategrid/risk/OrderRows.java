@@ -8,6 +8,7 @@ import static io.stategrid.risk.OrderState.FIXED_VALUE;
 import static io.stategrid.risk.OrderState.INSTRUMENT;
 import static io.stategrid.risk.OrderState.LEAVES;
 import static io.stategrid.risk.OrderState.PRICE;
+import static io.stategrid.risk.OrderState.RESERVED;
 import static io.stategrid.risk.OrderState.SIDE;
 import static io.stategrid.risk.OrderState.TRADE_DAY;
 import static io.stategrid.risk.OrderState.UNRECONCILED;
@@ -36,6 +37,7 @@ final class OrderRows {
       order.setInt(SIDE, Long.signum(quantity));
       order.setLong(PRICE, reservation.getLong(OpenOrder.PRICE));
       order.setLong(LEAVES, Math.abs(quantity));
+      order.setBoolean(RESERVED, true);
       order.setBoolean(FIXED_VALUE, true);
     }
     return order;
@@ -124,6 +126,7 @@ final class OrderRows {
     target.setLong(LEAVES, source.getLong(LEAVES));
     target.setLong(BOOKED, source.getLong(BOOKED));
     target.setLong(CUMULATIVE, source.getLong(CUMULATIVE));
+    target.setBoolean(RESERVED, source.getBoolean(RESERVED));
     target.setBoolean(COUNTED, source.getBoolean(COUNTED));
     target.setBoolean(ACKNOWLEDGED, source.getBoolean(ACKNOWLEDGED));
     target.setBoolean(UNRECONCILED, source.getBoolean(UNRECONCILED));

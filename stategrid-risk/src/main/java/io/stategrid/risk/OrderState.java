@@ -18,6 +18,8 @@ import java.time.Duration;
  * @param leavesQuantity the quantity that can still be filled
  * @param bookedQuantity the sum of the order's trades, less its busts
  * @param cumulativeQuantity the filled quantity according to the venue's newest report
+ * @param reserved whether {@link RiskModel#RESERVE_ORDER} created the order, so that its id is
+ *     unique
  * @param counted whether {@code bookedQuantity} covers the order's whole history
  * @param acknowledged whether the venue has reported the order as accepted
  * @param unreconciled whether the order counts in {@link BookLimit#unreconciledOrderCount}
@@ -31,6 +33,7 @@ public record OrderState(
     long leavesQuantity,
     long bookedQuantity,
     long cumulativeQuantity,
+    boolean reserved,
     boolean counted,
     boolean acknowledged,
     boolean unreconciled,
@@ -51,6 +54,7 @@ public record OrderState(
   static final LongField<OrderState> LEAVES = SCHEMA.getLongField("leavesQuantity");
   static final LongField<OrderState> BOOKED = SCHEMA.getLongField("bookedQuantity");
   static final LongField<OrderState> CUMULATIVE = SCHEMA.getLongField("cumulativeQuantity");
+  static final BooleanField<OrderState> RESERVED = SCHEMA.getBooleanField("reserved");
   static final BooleanField<OrderState> COUNTED = SCHEMA.getBooleanField("counted");
   static final BooleanField<OrderState> ACKNOWLEDGED = SCHEMA.getBooleanField("acknowledged");
   static final BooleanField<OrderState> UNRECONCILED = SCHEMA.getBooleanField("unreconciled");

@@ -111,7 +111,7 @@ final class ReportProcessor {
     trade.setBoolean(BUSTED, isBusted);
     trade.setLong(QUANTITY, quantity);
     trade.setLong(CUMULATIVE, report.getLong(ReportArguments.CUMULATIVE));
-    trade.setInt(TRADE_DAY, report.getInt(ReportArguments.TRADE_DAY));
+    trade.setInt(TRADE_DAY, ReportedOrders.getTradeDay(order, report));
     changePosition(context, report, quantity, sequence);
     if (order != null && isBusted) {
       // The bust has reported the newer totals.

@@ -11,6 +11,7 @@ import static io.stategrid.risk.OrderState.TRADE_DAY;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Moves an order's quantities to those of its venue's newest report. */
 final class ReportedOrders {
@@ -83,6 +84,13 @@ final class ReportedOrders {
     }
   }
 
+  /** Returns 0 for an order whose id cannot restart: its total alone tells its trades apart. */
+  static int getTradeDay(@Nullable Row<OrderState> order, Value<ReportArguments> report) {
+    return order != null && order.getBoolean(OrderState.RESERVED)
+        ? 0
+        : report.getInt(ReportArguments.TRADE_DAY);
+  }
+
   private static void addQuantityWithoutTotal(
       Row<OrderState> order, Value<ReportArguments> report, long quantityChange) {
     if (isForOrder(order, report)) {
@@ -97,7 +105,7 @@ final class ReportedOrders {
 
   /** A first fill on a later day means that the venue has restarted the order's id or its total. */
   private static void applyTradeDay(Row<OrderState> order, Value<ReportArguments> report) {
-    int tradeDay = report.getInt(ReportArguments.TRADE_DAY);
+    int tradeDay = getTradeDay(order, report);
     int previousDay = order.getInt(TRADE_DAY);
     if (tradeDay <= previousDay) {
       return;

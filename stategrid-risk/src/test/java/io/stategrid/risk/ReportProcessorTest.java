@@ -119,6 +119,17 @@ class ReportProcessorTest extends BookFixture {
   }
 
   @Test
+  void copyWithLaterDayIsDuplicateForReservedOrder() {
+    reserveOrder("a", 100, 1);
+    applyReport(ReportType.TRADE, "1", "", 10, 10, 90);
+    tradeDay += 4;
+    book.advanceTime(Duration.ofDays(4));
+    assertEquals(DUPLICATE, applyReport(ReportType.TRADE, "1", "", 10, 10, 90));
+    assertEquals(APPLIED, applyReport(ReportType.TRADE, "1", "", 10, 20, 80));
+    assertReconciled(20);
+  }
+
+  @Test
   void rejectionReleasesOnlyUnacknowledgedOrder() {
     reserveOrder("a", 100, 1);
     assertEquals(APPLIED, applyRejection());

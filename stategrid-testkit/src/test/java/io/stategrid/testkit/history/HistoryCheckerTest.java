@@ -80,6 +80,14 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void reportsLostWhenReleaseExceedsTheCounter() {
+    first.runUpdate(book, createReserve(0, 700));
+    book.used = 0;
+    first.runUpdate(book, createReserve(0, -700));
+    assertKinds(checkHistory(), LOST);
+  }
+
+  @Test
   void reportsLostWhenLoadedRowIsAbsent() {
     first.beginRead(book, ReadKind.POSITION, 0);
     first.position.delete();

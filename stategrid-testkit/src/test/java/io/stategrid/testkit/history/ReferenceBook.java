@@ -52,6 +52,8 @@ final class ReferenceBook {
     if (update.kind() == UpdateKind.RESERVE) {
       if (update.argument() > 0 && used + update.argument() > limit) {
         status = RiskStatus.LIMIT_EXCEEDED;
+      } else if (used + update.argument() < 0) {
+        status = RiskStatus.EXCESS_RELEASE;
       } else {
         used += update.argument();
         limitSequence = getSequence() + 1;

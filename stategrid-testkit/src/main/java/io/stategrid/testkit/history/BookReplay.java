@@ -138,8 +138,12 @@ final class BookReplay {
         history.report(
             ViolationKind.LIMIT_EXCEEDED,
             () -> update + " raised the granted amounts to " + used + ", above limit=" + limit);
+      } else if (update.amount() < 0) {
+        history.report(
+            ViolationKind.LIMIT_EXCEEDED, () -> update + " released more than was granted");
       }
-    } else if (update.argument() <= limit - update.amount()) {
+    } else if (update.argument() <= limit - update.amount()
+        && update.argument() >= -update.amount()) {
       history.report(
           ViolationKind.ORDER, () -> update + " was rejected, although it fits limit=" + limit);
     }

@@ -310,16 +310,14 @@ public final class HistoryRecorder implements AutoCloseable {
   private UpdateStatus readResult(int slot, Completion completion) {
     completion.copyResultTo(result);
     RiskStatus status = result.getEnum(RiskResult.STATUS);
-    if (status == RiskStatus.UNKNOWN_BOOK
-        || status == RiskStatus.UNKNOWN_POSITION
-        || status == RiskStatus.EXCESS_RELEASE) {
+    if (status == RiskStatus.UNKNOWN_BOOK || status == RiskStatus.UNKNOWN_POSITION) {
       writer.writeViolation(ViolationKind.LOST, writer.getSlotKey(slot), 0, 0, clock.nanoTime());
     }
     return switch (status) {
       case APPLIED ->
           completion.getOutcome() == Outcome.APPLIED ? UpdateStatus.APPLIED : UpdateStatus.FAILED;
       case DUPLICATE -> UpdateStatus.DUPLICATE;
-      case LIMIT_EXCEEDED -> UpdateStatus.LIMIT_EXCEEDED;
+      case LIMIT_EXCEEDED, EXCESS_RELEASE -> UpdateStatus.LIMIT_EXCEEDED;
       default -> UpdateStatus.FAILED;
     };
   }

@@ -7,7 +7,7 @@ enum UpdateStatus {
   APPLIED,
   /** A fill was rejected because its execution id was already recorded. */
   DUPLICATE,
-  /** A reservation was rejected because it would exceed the limit. */
+  /** A reservation would exceed the limit, or a release the granted amounts. */
   LIMIT_EXCEEDED,
   /** The update was rejected for another reason, and returned no state. */
   FAILED,

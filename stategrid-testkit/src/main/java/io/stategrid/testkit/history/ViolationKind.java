@@ -20,7 +20,7 @@ public enum ViolationKind {
   TORN,
   /** Two acknowledged updates of one book have the same counter. */
   SPLIT_BRAIN,
-  /** The granted amounts of a book exceed its limit. */
+  /** The granted amounts of a book exceed its limit, or are negative. */
   LIMIT_EXCEEDED,
   /** A key could not be read, or a book could not be updated, after the last fault. */
   UNAVAILABLE;

@@ -17,6 +17,8 @@ import static io.stategrid.testkit.history.ViolationKind.UNAVAILABLE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.risk.Position;
+import io.stategrid.risk.RiskResult;
+import io.stategrid.risk.RiskStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +87,14 @@ class HistoryCheckerTest {
     book.used = 0;
     first.runUpdate(book, createReserve(0, -700));
     assertKinds(checkHistory(), LOST);
+  }
+
+  @Test
+  void reportsLimitExceededWhenReleaseMakesTheCounterNegative() {
+    first.recorder.completeUpdate(
+        first.beginUpdate(createReserve(0, -700)),
+        new TestCompletion(new RiskResult(RiskStatus.APPLIED, 1, 0, 0, book.exposure, -700)));
+    assertKinds(checkHistory(), LIMIT_EXCEEDED);
   }
 
   @Test

@@ -39,9 +39,31 @@ final class LogPipeline {
   void requestAppender() {
     if (appender == null && !isRingRequested) {
       isRingRequested = true;
+      requestUnsyncedEnd();
       syncer.requestRing();
       syncerWorker.wake();
     }
+  }
+
+  /**
+   * In PROCESS_CRASH mode, lets records count as saved before they are synced. From then on a
+   * reboot makes the log incomplete, so a member that is refused, or not yet admitted, does not ask
+   * for it.
+   */
+  void requestUnsyncedEnd() {
+    if (!settings.syncsBeforeSaving() && syncer.requestUnsyncedEnd()) {
+      syncerWorker.wake();
+    }
+  }
+
+  /** Returns the position up to which the records of {@code records} may be reported as saved. */
+  long getSavedPosition(LogAppender records) {
+    if (settings.syncsBeforeSaving()) {
+      return records.getSavedPosition();
+    }
+    Manifest manifest = syncer.getManifest();
+    return Math.min(
+        records.getSavedPosition(), Math.max(manifest.syncedPosition(), manifest.unsyncedLimit()));
   }
 
   /** Returns null until the ring exists, and once it is unmapped. */

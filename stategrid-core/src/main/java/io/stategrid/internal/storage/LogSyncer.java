@@ -26,6 +26,7 @@ final class LogSyncer extends RetryingTask {
   private volatile Manifest manifest;
   private volatile @Nullable StagingRing ring;
   private volatile boolean isRingRequested;
+  private volatile boolean isUnsyncedEndRequested;
   private volatile @Nullable Retention newestRetention;
   private volatile long damagedPosition;
   private volatile long ringSavedPosition = Long.MAX_VALUE;
@@ -102,6 +103,15 @@ final class LogSyncer extends RetryingTask {
     isRingRequested = true;
   }
 
+  /** Asks for {@link Manifest#NO_LIMIT}, and returns whether this is the first request. */
+  boolean requestUnsyncedEnd() {
+    boolean isFirst = !isUnsyncedEndRequested;
+    if (isFirst) {
+      isUnsyncedEndRequested = true;
+    }
+    return isFirst;
+  }
+
   void requestRetention(Retention retention) {
     newestRetention = retention;
   }
@@ -119,18 +129,20 @@ final class LogSyncer extends RetryingTask {
     if (isRingRequested && ring == null) {
       openRing();
     }
+    if (isUnsyncedEndRequested && ring != null && manifest.unsyncedLimit() != Manifest.NO_LIMIT) {
+      recordUnsyncedEnd();
+    }
     verifyRing();
     syncLog();
     return ring == null ? settings.getCheckIntervalNs() : settings.syncIntervalNs();
   }
 
-  /** Publishes the ring, after the manifest records that the log may have an unsynced end. */
+  /** Publishes the ring, after the manifest names it. */
   void openRing() throws IOException {
     if (preparedRing == null) {
       preparedRing = createRing();
     }
-    long unsyncedLimit =
-        settings.syncsBeforeSaving() ? manifest.unsyncedLimit() : Manifest.NO_LIMIT;
+    long unsyncedLimit = isUnsyncedEndRequested ? Manifest.NO_LIMIT : manifest.unsyncedLimit();
     writeManifest(manifest.withStaging(preparedRing.survivesKill(), unsyncedLimit));
     manifestFile.syncMirror();
     ring = preparedRing;
@@ -146,6 +158,14 @@ final class LogSyncer extends RetryingTask {
     if (memory != null) {
       memory.delete();
     }
+  }
+
+  /** Publishes the new limit only once both copies of the manifest have it. */
+  private void recordUnsyncedEnd() throws IOException {
+    Manifest next = manifest.withStaging(manifest.isStaged(), Manifest.NO_LIMIT);
+    manifestFile.write(next.encode());
+    manifestFile.syncMirror();
+    manifest = next;
   }
 
   private void verifySegments() throws IOException {

@@ -17,7 +17,7 @@ import java.util.List;
  * @param startPosition the record boundary at which recovery starts
  * @param syncedPosition the record boundary up to which the log is synced
  * @param unsyncedLimit a bound on the positions that were reported as saved before they were
- *     synced: {@link #NO_LIMIT} while a member runs in PROCESS_CRASH mode
+ *     synced: {@link #NO_LIMIT} once a member in PROCESS_CRASH mode serves replicas
  * @param damagePosition the log's end when damage was last found; earlier COMPLETE records are void
  * @param incompletePartitions the incomplete partitions, unless a COMPLETE record says otherwise
  * @param appliedPositions for each partition, the end of its last record that recovery must apply.

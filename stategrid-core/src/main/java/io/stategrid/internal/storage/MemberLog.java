@@ -50,7 +50,7 @@ final class MemberLog implements ReplicaStorage, Closeable {
       }
     }
     publishRetention();
-    flush();
+    reportSavedRecords();
   }
 
   @Override
@@ -89,11 +89,16 @@ final class MemberLog implements ReplicaStorage, Closeable {
 
   @Override
   public void flush() {
+    pipeline.requestUnsyncedEnd();
+    reportSavedRecords();
+  }
+
+  private void reportSavedRecords() {
     LogAppender appender = pipeline.getAppender();
     if (appender == null || pipeline.hasLostFiles()) {
       return;
     }
-    long savedPosition = appender.getSavedPosition();
+    long savedPosition = pipeline.getSavedPosition(appender);
     if (!isRecoveredLogSaved && savedPosition >= recoveredPosition) {
       isRecoveredLogSaved = true;
       for (PartitionLog partition : partitions) {

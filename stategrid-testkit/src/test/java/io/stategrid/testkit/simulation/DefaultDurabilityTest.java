@@ -5,12 +5,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import io.stategrid.Durability;
 import io.stategrid.ReadStatus;
 import io.stategrid.UpdateResult;
 import io.stategrid.testkit.simulation.CounterCluster.Counter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +45,25 @@ class DefaultDurabilityTest {
       grid.assertAppliedInOrder(updates, 1);
       grid.cluster.getHosts().forEach(SimulatedHost::losePower);
       slowReplicas.forEach(replica -> grid.cluster.resetDiskLatency(replica.getDisk()));
+      grid.cluster.startAll();
+      grid.assertEveryCopyHolds(1);
+    }
+  }
+
+  @Test
+  void startWithAnotherDurabilityLeavesTheLogCompleteThroughAPowerLoss() {
+    AtomicReference<Durability> durability = new AtomicReference<>(Durability.FSYNC);
+    try (CounterCluster grid =
+        new CounterCluster(1, 3, config -> config.setDurability(durability.get()))) {
+      SimulatedProcess process = grid.getPrimary();
+      grid.assertIncrementReturns(process, 1);
+      grid.cluster.getProcesses().forEach(SimulatedProcess::kill);
+      durability.set(Durability.PROCESS_CRASH);
+      process.start();
+      grid.cluster.runFor(Duration.ofMillis(500));
+
+      grid.cluster.getHosts().forEach(SimulatedHost::losePower);
+      durability.set(Durability.FSYNC);
       grid.cluster.startAll();
       grid.assertEveryCopyHolds(1);
     }

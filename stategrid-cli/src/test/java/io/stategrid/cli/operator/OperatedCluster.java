@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
+import io.stategrid.GridConfig;
 import io.stategrid.Outcome;
 import io.stategrid.UpdateResult;
 import io.stategrid.cli.Main;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Members with a secret and the risk model, and the commands that operate them. */
@@ -50,11 +52,14 @@ final class OperatedCluster implements AutoCloseable {
   }
 
   OperatedCluster(Path directory, int memberCount) throws IOException {
+    this(directory, memberCount, MODEL::registerWith);
+  }
+
+  OperatedCluster(Path directory, int memberCount, UnaryOperator<GridConfig.Builder> configurer)
+      throws IOException {
     members =
         TestCluster.start(
-            directory,
-            memberCount,
-            builder -> MODEL.registerWith(builder).setClusterSecret(SECRET));
+            directory, memberCount, builder -> configurer.apply(builder).setClusterSecret(SECRET));
     secretFile = Files.writeString(directory.resolve("secret"), SECRET + "\n");
     settingsFile =
         Files.writeString(

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -42,6 +43,13 @@ final class ReleasedDirectories implements AutoCloseable {
 
   /** Kills the running members, starts all three, and returns them once they can read. */
   List<Grid> restartMembers(UnaryOperator<GridConfig.Builder> configurer) throws IOException {
+    startMembers(Collections.nCopies(HOSTS.size(), configurer)).forEach(EmbeddedGrid::awaitReady);
+    return List.copyOf(members);
+  }
+
+  /** Kills the running members, and starts each host with its configurer. */
+  List<EmbeddedGrid> startMembers(List<UnaryOperator<GridConfig.Builder>> configurers)
+      throws IOException {
     killMembers();
     for (int index = 0; index < HOSTS.size(); index++) {
       GridConfig.Builder builder =
@@ -55,10 +63,9 @@ final class ReleasedDirectories implements AutoCloseable {
               .setUpdateTimeout(TIMEOUT)
               .setReadTimeout(TIMEOUT);
       HOSTS.forEach(host -> builder.addSeed(host + ":" + PORT));
-      GridConfig config = configurer.apply(builder).build();
+      GridConfig config = configurers.get(index).apply(builder).build();
       members.add(EmbeddedGrid.start(config, openPlatform(config)));
     }
-    members.forEach(EmbeddedGrid::awaitReady);
     return List.copyOf(members);
   }
 

@@ -6,6 +6,7 @@ import io.stategrid.internal.catalog.DeclarationGate;
 import io.stategrid.internal.cluster.Member;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.ProblemSource;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,9 +47,8 @@ final class ProcessorGate implements ProblemSource {
     List<Member> distinct = List.copyOf(ownersByProcessors.values());
     IntHashSet sharedIds = new IntHashSet();
     if (!distinct.isEmpty()) {
-      distinct.getFirst().processorIds().stream()
-          .filter(id -> distinct.stream().allMatch(owner -> owner.processorIds().contains(id)))
-          .forEach(sharedIds::add);
+      sharedIds.addAll(distinct.getFirst().processorIds());
+      distinct.forEach(owner -> sharedIds.retainAll(new HashSet<>(owner.processorIds())));
     }
     owners = new Owners(distinct, sharedIds);
   }

@@ -94,6 +94,11 @@ public final class Catalog {
     return Collections.unmodifiableCollection(processorsById.values());
   }
 
+  /** Returns the processors by id, in the order of {@link #getProcessors}. */
+  public Map<Integer, ProcessorDeclaration> getProcessorsById() {
+    return Collections.unmodifiableMap(processorsById);
+  }
+
   /** Returns the ids of the stored tables that an operator has exempted from being declared. */
   public List<Integer> getIgnoredTableIds() {
     return ignoredTableIds;

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 public record Conflict(String declared, String recorded, String remedy) {
   private static final int MAX_DESCRIBED_COUNT = 8;
 
-  /** Names both declarations of each conflict, and who has made them. */
+  /** Names both declarations of each conflict, and who has made them, on one line. */
   public static String describeConflicts(
       List<Conflict> conflicts, String declarer, String recorder) {
     int omittedCount = conflicts.size() - MAX_DESCRIBED_COUNT;
@@ -25,6 +25,6 @@ public record Conflict(String declared, String recorded, String remedy) {
                     declarer, conflict.declared, recorder, conflict.recorded, conflict.remedy))
         .collect(
             Collectors.joining(
-                ". ", "", omittedCount > 0 ? ". It has " + omittedCount + " more conflicts" : ""));
+                "\n", "", omittedCount > 0 ? "\nand " + omittedCount + " more conflicts" : ""));
   }
 }

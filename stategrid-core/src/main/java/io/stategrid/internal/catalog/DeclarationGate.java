@@ -103,43 +103,17 @@ public final class DeclarationGate {
   public @Nullable String findError(Processor<?, ?> processor) {
     Snapshot current = getSnapshot();
     long fingerprint = Fingerprints.computeForProcessor(processor);
-    if (current.fingerprints().contains(fingerprint)) {
-      return null;
-    }
-    ProcessorDeclaration used = ProcessorDeclaration.of(processor);
-    ProcessorDeclaration known = current.catalog().findProcessor(processor.getId());
-    if (known == null) {
-      return "processor " + used.formatName() + " is not registered by any member";
-    }
-    if (!known.includes(used)) {
-      return describeMismatch(used, known, "addProcessor");
-    }
-    if (known.isRetired()) {
-      return "processor %s is retired; 'stategrid catalog reinstate' reverses that"
-          .formatted(used.formatName());
-    }
-    addFingerprint(current, fingerprint);
-    return null;
+    return current.fingerprints().contains(fingerprint)
+        ? null
+        : recordCheck(current, fingerprint, checkProcessor(current.catalog(), processor));
   }
 
   private @Nullable String findError(Table<?> table) {
     Snapshot current = getSnapshot();
     long fingerprint = Fingerprints.computeForTable(table);
-    if (current.fingerprints().contains(fingerprint)) {
-      return null;
-    }
-    TableDeclaration used = TableDeclaration.of(table);
-    TableDeclaration known = current.catalog().findTable(table.getId());
-    if (known == null) {
-      return "table=%s is not declared: pass it to GridConfig.Builder.addTable. The declared tables are %s"
-          .formatted(
-              table, current.catalog().getTables().stream().map(TableDeclaration::name).toList());
-    }
-    if (!known.includes(used)) {
-      return describeMismatch(used, known, "addTable");
-    }
-    addFingerprint(current, fingerprint);
-    return null;
+    return current.fingerprints().contains(fingerprint)
+        ? null
+        : recordCheck(current, fingerprint, checkTable(current.catalog(), table));
   }
 
   private Snapshot getSnapshot() {
@@ -148,17 +122,50 @@ public final class DeclarationGate {
 
   /** Checks the registered objects in advance, so that their first use allocates nothing. */
   private void replaceCatalog(Catalog catalog) {
-    snapshot.set(new Snapshot(catalog, new LongHashSet()));
-    config.getTables().forEach(this::findError);
-    config.getProcessors().forEach(this::findError);
+    LongHashSet fingerprints = new LongHashSet();
+    config.getTables().stream()
+        .filter(table -> checkTable(catalog, table) == null)
+        .forEach(table -> fingerprints.add(Fingerprints.computeForTable(table)));
+    config.getProcessors().stream()
+        .filter(processor -> checkProcessor(catalog, processor) == null)
+        .forEach(processor -> fingerprints.add(Fingerprints.computeForProcessor(processor)));
+    snapshot.set(new Snapshot(catalog, fingerprints));
   }
 
-  /** If the snapshot has been replaced meanwhile, the next use repeats the check. */
-  private void addFingerprint(Snapshot current, long fingerprint) {
-    LongHashSet fingerprints = new LongHashSet(current.fingerprints().capacity());
-    current.fingerprints().forEachLong(fingerprints::add);
-    fingerprints.add(fingerprint);
-    snapshot.compareAndSet(current, new Snapshot(current.catalog(), fingerprints));
+  /** Returns {@code error}. If the snapshot has been replaced, the next use repeats the check. */
+  private @Nullable String recordCheck(Snapshot current, long fingerprint, @Nullable String error) {
+    if (error == null) {
+      LongHashSet fingerprints = new LongHashSet(current.fingerprints().capacity());
+      current.fingerprints().forEachLong(fingerprints::add);
+      fingerprints.add(fingerprint);
+      snapshot.compareAndSet(current, new Snapshot(current.catalog(), fingerprints));
+    }
+    return error;
+  }
+
+  private static @Nullable String checkProcessor(Catalog catalog, Processor<?, ?> processor) {
+    ProcessorDeclaration used = ProcessorDeclaration.of(processor);
+    ProcessorDeclaration known = catalog.findProcessor(processor.getId());
+    if (known == null) {
+      return "processor " + used.formatName() + " is not registered by any member";
+    }
+    if (!known.includes(used)) {
+      return describeMismatch(used, known, "addProcessor");
+    }
+    return known.isRetired()
+        ? "processor %s is retired; 'stategrid catalog reinstate' reverses that"
+            .formatted(used.formatName())
+        : null;
+  }
+
+  private static @Nullable String checkTable(Catalog catalog, Table<?> table) {
+    TableDeclaration used = TableDeclaration.of(table);
+    TableDeclaration known = catalog.findTable(table.getId());
+    if (known == null) {
+      return "table=%s is not declared: pass it to GridConfig.Builder.addTable. The declared tables are %s"
+          .formatted(table, catalog.getTables().stream().map(TableDeclaration::name).toList());
+    }
+    return known.includes(used) ? null : describeMismatch(used, known, "addTable");
   }
 
   private static String describeMismatch(Object used, Object known, String methodName) {

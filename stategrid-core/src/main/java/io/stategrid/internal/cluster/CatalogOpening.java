@@ -12,8 +12,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides the catalog with which a cluster admits its first members: when it is new, after a clean
- * stop, and when its directories hold no catalog. Only then can a cluster-wide setting change.
+ * Decides the catalog with which a cluster admits its first members: when it is new, when all of
+ * them restart, and when its directories hold no catalog. Only then can a cluster-wide setting
+ * change.
  *
  * <p>No single process may decide that, or one wrong configuration would have all others refused.
  * The <em>deciders</em> are the voters and the holders of replicas. A first catalog, or a change,
@@ -41,11 +42,13 @@ final class CatalogOpening {
     this.localMemberId = localMemberId;
   }
 
-  /** Returns whether no member of {@code state} relies on its catalog's settings. */
-  static boolean isPending(ClusterState state) {
-    return !state.catalog().isEstablished()
-        || state.isStopping()
-        || state.members().stream().noneMatch(Member::hasCallerId);
+  /** Returns whether no admitted member of {@code state} is known to run. */
+  boolean isPending(ClusterState state, FailureDetector detector) {
+    return isUnused(state)
+        || state.members().stream()
+            .filter(Member::hasCallerId)
+            .map(Member::memberId)
+            .noneMatch(memberId -> memberId == localMemberId || detector.wasHeard(memberId));
   }
 
   Decision decideCatalog(
@@ -75,9 +78,23 @@ final class CatalogOpening {
         catalog.isEstablished()
             ? decideSettings(catalog, deciders)
             : decideFirstCatalog(catalog, deciders);
+    if (decision.catalog().equals(catalog)) {
+      return decision;
+    }
+    if (!isUnused(state)) {
+      return createObstacle(
+          catalog, "waiting for the members with the previous settings to expire", List.of());
+    }
     boolean isComplete =
         absentNodeIds.isEmpty() || detector.getTimeNs() - lastArrivalNs >= QUIET_PERIOD_NS;
-    return isComplete || decision.catalog().equals(catalog) ? decision : postponed;
+    return isComplete ? decision : postponed;
+  }
+
+  /** Returns whether no member of {@code state} can still rely on its catalog's settings. */
+  private static boolean isUnused(ClusterState state) {
+    return !state.catalog().isEstablished()
+        || state.isStopping()
+        || state.members().stream().noneMatch(Member::hasCallerId);
   }
 
   /** Returns the newest applicant of each directory that is a decider. */
@@ -123,7 +140,10 @@ final class CatalogOpening {
             holder.findUndeclaredTableIds(owner.request().declarations(), empty);
         if (owner.member().ownPartitions() && !tableIds.isEmpty()) {
           return createObstacle(
-              empty, holder.describeUndeclaredTables(tableIds, owner.formatName()), List.of());
+              empty,
+              holder.describeUndeclaredTables(
+                  tableIds, owner.equals(holder) ? "it" : owner.formatName()),
+              List.of());
         }
       }
     }
@@ -140,7 +160,7 @@ final class CatalogOpening {
             .map(Applicant::formatName)
             .findFirst()
             .orElse("the catalog");
-    return "the first catalog needs the same declarations on all voters and owners, but "
+    return "the first catalog needs the same declarations on all voters and owners:\n"
         + Conflict.describeConflicts(result.conflicts(), decider.formatName(), otherName);
   }
 

@@ -41,7 +41,7 @@ final class CatalogPlanner {
     catalog = applyOperatorRequest(committed.catalog());
     mergedDeclarations.clear();
     obstacle = null;
-    if (CatalogOpening.isPending(committed)) {
+    if (opening.isPending(committed, detector)) {
       CatalogOpening.Decision decision =
           opening.decideCatalog(catalog, committed, voters, detector);
       catalog = decision.catalog();

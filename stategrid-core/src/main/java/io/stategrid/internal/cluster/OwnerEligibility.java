@@ -2,10 +2,12 @@ package io.stategrid.internal.cluster;
 
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.ProcessorDeclaration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,13 +37,13 @@ final class OwnerEligibility {
     }
     boolean hasRemainingOwner =
         next.members().stream().anyMatch(isUndecided.negate().and(Member::ownPartitions));
-    List<ProcessorDeclaration> required = findRequired(hasRemainingOwner ? committed : null, next);
+    List<Integer> requiredIds = findRequiredIds(hasRemainingOwner ? committed : null, next);
     return next.withMembers(
         next.members().stream()
             .map(member ->
                 isUndecided.test(member)
                     ? member.withOwnership(
-                        findMissing(required, member).isEmpty()
+                        findMissingIds(requiredIds, member).isEmpty()
                             ? Ownership.OWNER
                             : Ownership.INELIGIBLE)
                     : member)
@@ -55,7 +57,8 @@ final class OwnerEligibility {
     }
     boolean hasOwner = state.members().stream().anyMatch(Member::ownPartitions);
     List<String> names =
-        findMissing(findRequired(hasOwner ? state : null, state), member).stream()
+        findMissingIds(findRequiredIds(hasOwner ? state : null, state), member).stream()
+            .map(state.catalog().getProcessorsById()::get)
             .map(ProcessorDeclaration::formatName)
             .toList();
     return names.isEmpty()
@@ -65,41 +68,39 @@ final class OwnerEligibility {
   }
 
   /** {@code owned} has the owners that set the requirement; it is null if there are none. */
-  private static List<ProcessorDeclaration> findRequired(
-      @Nullable ClusterState owned, ClusterState state) {
+  private static List<Integer> findRequiredIds(@Nullable ClusterState owned, ClusterState state) {
     if (owned == null || isUnassigned(state)) {
       List<Member> candidates =
           state.members().stream()
               .filter(member -> member.ownership() != Ownership.NONE && member.hasCallerId())
               .toList();
-      return findNewest(state.catalog(), candidates, Math.ceilDiv(candidates.size(), 2));
+      return findNewestIds(state.catalog(), candidates, Math.ceilDiv(candidates.size(), 2));
     }
     List<Member> owners = owned.members().stream().filter(Member::ownPartitions).toList();
     List<Member> admitted = owners.stream().filter(Member::hasCallerId).toList();
     long admittedHostCount = admitted.stream().map(Member::hostName).distinct().count();
     List<Member> counted = admittedHostCount > owned.requiredBackups() ? admitted : owners;
-    return findNewest(state.catalog(), counted, counted.size());
+    return findNewestIds(state.catalog(), counted, counted.size());
   }
 
   /** Returns each processor's newest version that at least {@code minCount} members have. */
-  private static List<ProcessorDeclaration> findNewest(
-      Catalog catalog, List<Member> members, int minCount) {
-    Map<String, ProcessorDeclaration> newestByName = new LinkedHashMap<>();
-    for (ProcessorDeclaration processor : catalog.getProcessors()) {
-      Integer id = processor.computeId();
-      if (!processor.isRetired()
-          && members.stream().filter(member -> member.processorIds().contains(id)).count()
-              >= minCount) {
-        newestByName.put(processor.name(), processor);
-      }
-    }
-    return List.copyOf(newestByName.values());
+  private static List<Integer> findNewestIds(Catalog catalog, List<Member> members, int minCount) {
+    Int2IntCounterMap memberCounts = new Int2IntCounterMap(0);
+    members.forEach(member -> member.processorIds().forEach(memberCounts::incrementAndGet));
+    Map<String, Integer> newestIdsByName = new LinkedHashMap<>();
+    catalog
+        .getProcessorsById()
+        .forEach((id, processor) -> {
+          if (!processor.isRetired() && memberCounts.get(id) >= minCount) {
+            newestIdsByName.put(processor.name(), id);
+          }
+        });
+    return List.copyOf(newestIdsByName.values());
   }
 
-  private static List<ProcessorDeclaration> findMissing(
-      List<ProcessorDeclaration> required, Member member) {
-    return required.stream()
-        .filter(processor -> !member.processorIds().contains(processor.computeId()))
+  private static List<Integer> findMissingIds(List<Integer> requiredIds, Member member) {
+    return requiredIds.stream()
+        .filter(id -> Collections.binarySearch(member.processorIds(), id) < 0)
         .toList();
   }
 

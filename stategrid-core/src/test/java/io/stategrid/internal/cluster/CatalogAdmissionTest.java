@@ -67,6 +67,28 @@ final class CatalogAdmissionTest {
     fixture.assertRefused(List.of(fixture.startOnNewHost(ORIGINAL)), name + "=" + original);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restartAfterACrashChangesASettingUnlessAnOldMemberStillRuns(boolean isClientAlive) {
+    cluster.startAll();
+    List<Node> owners = List.copyOf(cluster.processes);
+    Node client =
+        fixture.startOnNewHost(ORIGINAL.andThen(builder -> builder.setOwnPartitions(false)));
+    cluster.waitUntilStable();
+    (isClientAlive ? owners : cluster.processes).forEach(Node::kill);
+    owners.forEach(
+        owner -> owner.settings = ORIGINAL.andThen(builder -> builder.set("max_staleness", "5ms")));
+    owners.forEach(Node::start);
+
+    if (isClientAlive) {
+      fixture.assertRefused(owners, "max_staleness=5ms", "max_staleness=1ms");
+    } else {
+      cluster.waitUntilStable();
+      client.start();
+      fixture.assertRefused(List.of(client), "max_staleness=1ms", "max_staleness=5ms");
+    }
+  }
+
   /** The wrong process is the coordinator for one of the indexes, and a necessary voter for all. */
   @ParameterizedTest
   @CsvSource({"0, true", "1, true", "2, true", "0, false", "1, false", "2, false"})

@@ -286,7 +286,10 @@ public final class GridConfig {
       return setText(Setting.findByName(name), text);
     }
 
-    /** Registers a table. Registering the same object again has no effect. */
+    /**
+     * Declares a table, which is required before any call or processor uses it. Registering the
+     * same object again has no effect.
+     */
     public Builder addTable(Table<?> table) {
       for (Table<?> other : tables.values()) {
         // Bit 0 of an id tells copied from replicas-only, so ids with equal names differ in it

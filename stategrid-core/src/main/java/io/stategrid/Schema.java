@@ -9,7 +9,8 @@ import io.stategrid.internal.schema.RecordSchema;
  * {@code float}, {@code boolean}, enums, {@code String} and {@code byte[]}, and are never null.
  * They are stored in declaration order, without names. Missing trailing components read as zero or
  * empty, and unknown trailing bytes are preserved, so a component (or an enum constant) can be
- * appended during a rolling deploy. Never remove, reorder or retype one.
+ * appended during a rolling deploy. The cluster refuses a member that has inserted, removed,
+ * renamed, reordered, retyped or {@linkplain DecimalPlaces rescaled} one.
  *
  * <p>The {@code get...Field} methods throw {@link IllegalArgumentException} if the record has no
  * component with that name and type.

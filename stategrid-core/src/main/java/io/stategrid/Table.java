@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * A named table whose rows are records of type {@code T}. A row is addressed by a routing key,
  * which selects the partition, and a long or string row key. Immutable and thread-safe.
  *
+ * <p>Declare it to the cluster with {@link GridConfig.Builder#addTable}. A call with a table that
+ * no member has declared, or with another layout, throws an {@link IllegalArgumentException}.
+ *
  * <p>A name has 1 to 100 letters, digits and the characters {@code _ . -}.
  */
 public final class Table<T> {

@@ -44,14 +44,17 @@ public final class GatewayMain {
       properties.load(reader);
     }
     GridConfig.Builder builder =
-        MODEL
-            .registerWith(GridConfig.builder())
+        GridConfig.builder()
+            .addTable(OpenOrder.TABLE)
+            .addTable(BookLimit.TABLE)
             .setOwnPartitions(false)
             .setCopiedTables(List.of(OpenOrder.TABLE.getName(), BookLimit.TABLE.getName()));
     properties
         .stringPropertyNames()
         .forEach(name -> builder.set(name, properties.getProperty(name)));
-    return builder.build();
+    // Only an owner declares a retention, so that a gateway fits a cluster with any.
+    GridConfig config = builder.build();
+    return config.isOwnPartitions() ? MODEL.registerWith(builder).build() : config;
   }
 
   static void runGateway(Grid grid, SessionSettings settings) throws ConfigError {

@@ -3,6 +3,7 @@ package io.stategrid.internal.stream;
 import io.stategrid.RowHandler;
 import io.stategrid.ScanResult;
 import io.stategrid.Table;
+import io.stategrid.internal.schema.Fingerprints;
 import io.stategrid.internal.schema.HandleRing;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.CopyRows.RowVisitor;
@@ -52,8 +53,11 @@ public final class CopySnapshot implements ScanResult {
 
   @Override
   public <T> void forEachRow(Table<T> table, RowHandler<T> handler) {
-    if (tables.stream().noneMatch(scanned -> scanned.getId() == table.getId())) {
-      throw new IllegalArgumentException("table=" + table + " is not among the scanned " + tables);
+    // The scanned objects have passed the catalog; another one might misread their rows.
+    long fingerprint = Fingerprints.computeForTable(table);
+    if (tables.stream().noneMatch(each -> Fingerprints.computeForTable(each) == fingerprint)) {
+      throw new IllegalArgumentException(
+          "table=%s with this record is not among the scanned %s".formatted(table, tables));
     }
     RowBuffer<T> row = new RowBuffer<>(table);
     HandleRing<RowBuffer<T>> handles = row.createRowHandles(false);

@@ -14,6 +14,7 @@ import io.stategrid.MemberProblem;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.Row;
+import io.stategrid.ScanResult;
 import io.stategrid.Table;
 import io.stategrid.UpdateResult;
 import io.stategrid.UpdateSession;
@@ -219,6 +220,8 @@ final class CatalogTest {
         assertTrue(message.contains("addTable") && message.contains(table.getName()), message);
       }
     }
+    ScanResult scan = grid.scan(BOOK, LIMITS);
+    assertThrows(IllegalArgumentException.class, () -> scan.forEachRow(table, (_, _) -> {}));
   }
 
   private void assertRefused(

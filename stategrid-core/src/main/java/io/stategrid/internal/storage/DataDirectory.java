@@ -84,10 +84,9 @@ public final class DataDirectory implements AutoCloseable {
       throw new IllegalStateException("openReplicaStorage was called already");
     }
     try {
-      boolean isNewNode = !register.hasRecoveredIdentity();
       LogRecovery<S> recovery =
           new LogRecovery<>(
-              disk, settings, manifestFile, isNewNode, config.getPartitionCount(), random);
+              disk, settings, manifestFile, register, config.getPartitionCount(), random);
       MemberLog recoveredLog = recoverLog(recovery, emptyReplicaFactory);
       log = recoveredLog;
       resources.push(recoveredLog);
@@ -126,7 +125,7 @@ public final class DataDirectory implements AutoCloseable {
       SetAsideFiles setAside = new SetAsideFiles(disk, random.nextInt());
       nodeFile.openForWriting(setAside);
       manifestFile.openForWriting(setAside);
-      return recovery.openLog(register, setAside);
+      return recovery.openLog(setAside);
     } catch (IOException | RuntimeException e) {
       recovery.getReplicas().forEach(StoredReplica::close);
       throw e;

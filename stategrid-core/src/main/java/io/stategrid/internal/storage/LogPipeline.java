@@ -1,5 +1,6 @@
 package io.stategrid.internal.storage;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
@@ -164,13 +165,14 @@ final class LogPipeline {
         "storage_damaged_bytes", Math.max(0, getDamagedPosition() - manifest.startPosition()));
   }
 
-  /** Writes and syncs everything. After a failure, the staging memory stays for the next start. */
+  /** Writes and syncs everything. After a failure, the ring stays if the next start needs it. */
   void close() throws IOException {
     writerWorker.stop();
     syncerWorker.stop();
     isClosed = true;
     appender = null;
-    try (writer) {
+    try (Closeable _ = syncer::deleteUnneededRing;
+        writer) {
       StagingRing ring = syncer.getRing();
       if (ring != null) {
         writer.writeBatch(ring);

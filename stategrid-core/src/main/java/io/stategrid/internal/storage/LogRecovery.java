@@ -27,6 +27,14 @@ final class LogRecovery<S extends StoredReplica> {
   private final LogSettings settings;
   private final Segments segments;
   private final MirroredFile manifestFile;
+  private final NodeRegister register;
+
+  /**
+   * Whether the log was written under another node id. Its cluster is then unknown, and its entries
+   * could pass for those with the same epochs and indexes in this one.
+   */
+  private final boolean isForeignLog;
+
   private final Manifest manifest;
   private final long nextStagingId;
   private final @Nullable RecoveredRing recoveredRing;
@@ -36,16 +44,12 @@ final class LogRecovery<S extends StoredReplica> {
   private final PartitionLog[] partitions;
   private final ReplicaLoader<S> loader;
 
-  /**
-   * Reads the manifest and scans the log.
-   *
-   * @param isNewNode whether the node id is new, so that it has reported nothing as saved
-   */
+  /** Reads the manifest and scans the log. */
   LogRecovery(
       Disk disk,
       LogSettings settings,
       MirroredFile manifestFile,
-      boolean isNewNode,
+      NodeRegister register,
       int partitionCount,
       RandomGenerator random)
       throws IOException {
@@ -53,9 +57,14 @@ final class LogRecovery<S extends StoredReplica> {
     this.settings = settings;
     this.segments = new Segments(disk, settings.segmentLength());
     this.manifestFile = manifestFile;
+    this.register = register;
     this.nextStagingId = random.nextLong();
     ByteBuffer content = manifestFile.getRecoveredValue();
-    manifest = content != null ? Manifest.decode(content) : createManifest(isNewNode);
+    Manifest stored = content == null ? null : Manifest.decode(content);
+    isForeignLog =
+        !register.hasRecoveredIdentity()
+            || (stored != null && stored.nodeId() != 0 && stored.nodeId() != register.getNodeId());
+    manifest = stored != null && !isForeignLog ? stored : createManifest();
     recoveredRing = RecoveredRing.find(disk, manifest, settings.ringCapacity());
     ring = recoveredRing == null ? null : recoveredRing.ring();
     reader = new LogReader(segments, ring);
@@ -77,10 +86,10 @@ final class LogRecovery<S extends StoredReplica> {
   }
 
   /** Repairs the log, starts the register and then the log's workers. */
-  MemberLog openLog(NodeRegister register, SetAsideFiles setAside) throws IOException {
+  MemberLog openLog(SetAsideFiles setAside) throws IOException {
     BitSet damagedPartitions = findDamagedPartitions();
     boolean hasUnreadableRecords = scan.hasGaps() || !loader.getFailedPartitions().isEmpty();
-    setAsideUnreadableRecords(hasUnreadableRecords, damagedPartitions, setAside);
+    setAsideLog(hasUnreadableRecords, damagedPartitions, setAside);
     long intactPosition = hasUnreadableRecords ? scan.getEndPosition() : manifest.startPosition();
     RecoveredRing reusedRing =
         recoveredRing != null && recoveredRing.isReusable() ? recoveredRing : null;
@@ -103,24 +112,30 @@ final class LogRecovery<S extends StoredReplica> {
         scan);
   }
 
-  /** Describes whatever segments exist, for a directory without a valid manifest. */
-  private Manifest createManifest(boolean isNewNode) throws IOException {
-    List<Long> segmentStarts = segments.listSegments();
+  /** Describes whatever segments exist or, if they are foreign, an empty log behind them. */
+  private Manifest createManifest() throws IOException {
     BitSet incompletePartitions = new BitSet();
-    if (!isNewNode || !segmentStarts.isEmpty()) {
-      LOGGER.log(Level.WARNING, "no manifest file is valid; all replicas are incomplete");
+    if (register.hasRecoveredIdentity()) { // A new node id has reported nothing as saved.
+      LOGGER.log(Level.WARNING, "this node has no valid manifest; all replicas are incomplete");
       incompletePartitions.set(0, Partitioner.MAX_PARTITION_COUNT);
     }
-    long endPosition = segments.getEndPosition();
+    List<Long> segmentStarts = segments.listSegments();
+    long startPosition = 0;
+    if (!segmentStarts.isEmpty()) {
+      startPosition =
+          isForeignLog ? segments.getSegmentEnd(segmentStarts.getLast()) : segmentStarts.getFirst();
+    }
+    long endPosition = Math.max(startPosition, segments.getEndPosition());
     return new Manifest(
         disk.getBootId(),
         nextStagingId,
         false,
-        segmentStarts.isEmpty() ? 0 : segmentStarts.getFirst(),
+        startPosition,
         endPosition,
         0,
         endPosition,
         incompletePartitions,
+        register.getNodeId(),
         List.of());
   }
 
@@ -163,34 +178,40 @@ final class LogRecovery<S extends StoredReplica> {
     return true;
   }
 
-  /** Keeps a log with unreadable records whole, because compaction will delete its segments. */
-  private void setAsideUnreadableRecords(
+  /**
+   * Keeps a log that is foreign or has unreadable records whole, because compaction will delete its
+   * segments. Of any other log, it keeps valid records that the cut at its end would delete.
+   */
+  private void setAsideLog(
       boolean hasUnreadableRecords, BitSet damagedPartitions, SetAsideFiles setAside)
       throws IOException {
     long endPosition = scan.getEndPosition();
     reader.seek(endPosition);
     // A power loss may leave valid records behind a torn one, but so does damage to the log's end.
     boolean hasLaterRecords = ring == null && reader.skipDefect(segments.getEndPosition());
-    if (!hasUnreadableRecords && !hasLaterRecords) {
+    boolean keepsWholeLog = isForeignLog || hasUnreadableRecords;
+    List<Long> segmentStarts = segments.listSegments();
+    if (segmentStarts.isEmpty() || !(keepsWholeLog || hasLaterRecords)) {
       return;
     }
-    long cutPosition = ring == null ? endPosition : ring.getWrittenPosition();
-    for (long segmentStart : segments.listSegments()) {
+    for (long segmentStart : segmentStarts) {
       String name = Segments.getName(segmentStart);
-      if (hasLaterRecords && segmentStart == segments.getSegmentStart(cutPosition)) {
+      if (hasLaterRecords && segmentStart == segments.getSegmentStart(endPosition)) {
         setAside.tryCopyFile(name);
-      } else if (hasUnreadableRecords || segmentStart > cutPosition) {
+      } else if (keepsWholeLog || segmentStart > endPosition) {
         setAside.linkFile(name);
       }
     }
     disk.syncDirectory();
+    String reason =
+        isForeignLog
+            ? "it was not written under this directory's node id; the member starts empty"
+            : "it is damaged at position=%d; incompletePartitionIds=%s"
+                .formatted(
+                    scan.hasGaps() ? scan.getFirstGapPosition() : endPosition,
+                    damagedPartitions.get(0, partitions.length));
     LOGGER.log(
-        Level.WARNING,
-        "the log is damaged at position=%d and is set aside as %s; incompletePartitionIds=%s"
-            .formatted(
-                scan.hasGaps() ? scan.getFirstGapPosition() : endPosition,
-                setAside.getPattern(),
-                damagedPartitions.get(0, partitions.length)));
+        Level.WARNING, "the log is set aside as {0}, because {1}", setAside.getPattern(), reason);
   }
 
   /** Records the damage before cutting off a torn end, so a crash in between hides nothing. */
@@ -221,6 +242,7 @@ final class LogRecovery<S extends StoredReplica> {
                 ? Math.min(endPosition, manifest.damagePosition())
                 : endPosition,
             incompletePartitions,
+            register.getNodeId(),
             loader.getAppliedPositions());
     if (recoveredRing != null && !reusesRing) {
       recoveredRing.release();

@@ -37,6 +37,7 @@ final class LogSyncer extends RetryingTask {
   private @Nullable StagingRing preparedRing;
   private long deletedPosition;
   private long checkTimeNs;
+  private boolean isClosed;
 
   /** The log may have unreadable records before {@code intactPosition}. */
   LogSyncer(
@@ -155,7 +156,17 @@ final class LogSyncer extends RetryingTask {
     syncLog();
     writeManifest(manifest.withStaging(false, 0));
     manifestFile.syncMirror();
-    if (memory != null) {
+    isClosed = true;
+  }
+
+  /** Deletes the staging memory, unless the log is not closed and it may hold saved records. */
+  void deleteUnneededRing() throws IOException {
+    boolean isNeeded =
+        !isClosed
+            && ring != null
+            && (!settings.syncsBeforeSaving()
+                || ring.getWrittenPosition() < manifest.unsyncedLimit());
+    if (memory != null && !isNeeded) {
       memory.delete();
     }
   }

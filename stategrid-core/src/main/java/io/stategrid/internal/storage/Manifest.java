@@ -8,8 +8,8 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * What recovery must find in the log. Encoded as the i64 components in order, the bit set in 128
- * bytes, and the applied positions. Version 1 ends with a bit set of any length.
+ * What recovery must find in the log. Encoded as the components in order: the bit set in 128 bytes,
+ * and the others as i64. Version 1 ends with a bit set of at most that length.
  *
  * @param bootId the boot in which this was written
  * @param stagingId the name of this log's staging memory
@@ -20,6 +20,7 @@ import java.util.List;
  *     synced: {@link #NO_LIMIT} once a member in PROCESS_CRASH mode serves replicas
  * @param damagePosition the log's end when damage was last found; earlier COMPLETE records are void
  * @param incompletePartitions the incomplete partitions, unless a COMPLETE record says otherwise
+ * @param nodeId the identity under which the log was written, or 0 if that is unknown
  * @param appliedPositions for each partition, the end of its last record that recovery must apply.
  *     They cover at least the log up to {@code syncedPosition}. Empty if they are unknown.
  */
@@ -32,18 +33,20 @@ record Manifest(
     long unsyncedLimit,
     long damagePosition,
     BitSet incompletePartitions,
+    long nodeId,
     List<Long> appliedPositions) {
   static final String FILE_NAME = "manifest";
   static final long NO_LIMIT = Long.MAX_VALUE;
 
-  private static final int FIXED_FIELD_COUNT = 7;
+  private static final int LEADING_FIELD_COUNT = 7;
   private static final int BIT_SET_LENGTH = Partitioner.MAX_PARTITION_COUNT / Byte.SIZE;
 
   static Manifest decode(ByteBuffer source) {
-    int bitSetOffset = FIXED_FIELD_COUNT * Long.BYTES;
+    int bitSetOffset = LEADING_FIELD_COUNT * Long.BYTES;
     int bitSetLength = Math.min(BIT_SET_LENGTH, source.limit() - bitSetOffset);
+    int nodeIdOffset = bitSetOffset + bitSetLength;
     List<Long> appliedPositions = new ArrayList<>();
-    for (int offset = bitSetOffset + bitSetLength; offset < source.limit(); offset += Long.BYTES) {
+    for (int offset = nodeIdOffset + Long.BYTES; offset < source.limit(); offset += Long.BYTES) {
       appliedPositions.add(source.getLong(offset));
     }
     return new Manifest(
@@ -55,13 +58,14 @@ record Manifest(
         source.getLong(),
         source.getLong(),
         BitSet.valueOf(source.slice(bitSetOffset, bitSetLength)),
+        nodeIdOffset < source.limit() ? source.getLong(nodeIdOffset) : 0,
         appliedPositions);
   }
 
   ByteBuffer encode() {
     ByteBuffer content =
         MirroredFile.allocateBuffer(
-                (FIXED_FIELD_COUNT + appliedPositions.size()) * Long.BYTES + BIT_SET_LENGTH)
+                (LEADING_FIELD_COUNT + 1 + appliedPositions.size()) * Long.BYTES + BIT_SET_LENGTH)
             .putLong(bootId)
             .putLong(stagingId)
             .putLong(isStaged ? 1 : 0)
@@ -69,7 +73,8 @@ record Manifest(
             .putLong(syncedPosition)
             .putLong(unsyncedLimit)
             .putLong(damagePosition)
-            .put(Arrays.copyOf(incompletePartitions.toByteArray(), BIT_SET_LENGTH));
+            .put(Arrays.copyOf(incompletePartitions.toByteArray(), BIT_SET_LENGTH))
+            .putLong(nodeId);
     appliedPositions.forEach(content::putLong);
     return content.flip();
   }
@@ -84,6 +89,7 @@ record Manifest(
         newUnsyncedLimit,
         damagePosition,
         incompletePartitions,
+        nodeId,
         appliedPositions);
   }
 
@@ -101,6 +107,7 @@ record Manifest(
         unsyncedLimit,
         damagePosition,
         newIncomplete,
+        nodeId,
         newAppliedPositions);
   }
 }

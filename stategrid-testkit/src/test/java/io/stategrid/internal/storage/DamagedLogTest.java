@@ -136,14 +136,13 @@ class DamagedLogTest {
         StorageProcess.createConfig(FSYNC), expectedText + " at position=" + record.position());
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"manifest-0 manifest-1", "manifest-0 manifest-1 node-0 node-1"})
-  void recoversCompactedLogAsIncompleteWithoutManifest(String corruptNames) {
+  @Test
+  void recoversCompactedLogAsIncompleteWithoutManifest() {
     writeLog();
     try (StorageProcess process = machine.startProcess(FSYNC)) {
       process.appendEntries(0, 300, 1000);
     }
-    machine.corruptFiles(corruptNames.split(" "));
+    machine.corruptFiles("manifest-0", "manifest-1");
     machine.startProcess(FSYNC).close();
 
     StorageProcess process = machine.startProcess(FSYNC);

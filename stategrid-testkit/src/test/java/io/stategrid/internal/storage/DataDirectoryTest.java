@@ -4,6 +4,7 @@ import static io.stategrid.Durability.FSYNC;
 import static io.stategrid.Durability.PROCESS_CRASH;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -15,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,17 +56,40 @@ class DataDirectoryTest {
     assertEquals(second.directory.getNodeId(), machine.startProcess(config).directory.getNodeId());
   }
 
+  /** Without its node files, nothing says that the log is of the cluster that the member joins. */
   @Test
-  void setsBothCorruptNodeFilesAsideAndKeepsTheLog() {
+  void setsLogAndBothCorruptNodeFilesAsideAndStartsEmpty() {
     saveOneReplica(0);
     machine.corruptFiles("node-0", "node-1");
-    ByteBuffer expectedContent = machine.readFile("node-1");
+    String segmentName = machine.listSegments().getFirst();
+    ByteBuffer expectedSegment = machine.readFile(segmentName);
+    ByteBuffer expectedNodeFile = machine.readFile("node-1");
 
     try (StorageProcess process = machine.startProcess(config)) {
-      assertEquals(7, process.getReplica(0).getLastIndex());
+      assertEquals(Map.of(), process.replicas);
+      process.attachReplica(new ModelReplica(1, 2, 10, 3));
+      process.waitUntilSaved();
     }
 
-    assertEquals(expectedContent, machine.readFile(findSetAsideFile("node-1")));
+    assertEquals(expectedNodeFile, machine.readFile(findSetAsideFile("node-1")));
+    assertEquals(expectedSegment, machine.readFile(findSetAsideFile(segmentName)));
+    assertEquals(Set.of(1), machine.startProcess(config).replicas.keySet());
+  }
+
+  @Test
+  void usesNoLogWithNodeFilesOfAnotherDirectory() {
+    saveOneReplica(0);
+    SimulatedMachine other = new SimulatedMachine(2);
+    other.startProcess(config).close();
+    for (String name : List.of("node-0", "node-1")) {
+      machine.editFile(name, file -> file.write(0, other.readFile(name)));
+    }
+
+    StorageProcess process = machine.startProcess(config);
+
+    assertEquals(Map.of(), process.replicas);
+    assertFalse(process.storage.isComplete(0));
+    process.waitForProblem(MemberProblem.Kind.DAMAGED_FILES);
   }
 
   @ParameterizedTest

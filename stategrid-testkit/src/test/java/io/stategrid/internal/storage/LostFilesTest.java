@@ -44,6 +44,7 @@ class LostFilesTest {
       assertEquals(ENTRY_COUNT, process.storage.getSavedIndex(0));
     }
     assertFalse(Files.exists(root.resolve("data")));
+    assertEquals(Map.of(), readFiles("memory"), "the ring holds no saved entry");
   }
 
   @ParameterizedTest

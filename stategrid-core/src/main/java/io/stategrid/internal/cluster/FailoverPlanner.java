@@ -214,7 +214,10 @@ final class FailoverPlanner {
     }
     candidates.sort(
         Comparator.comparingLong(member -> rankAsPrimary(partitionId, assignment, member)));
-    if (candidates.isEmpty() && !acceptLoss) {
+    // A member that may own nothing can still hand its log to a primary from outside the sets.
+    if (candidates.isEmpty()
+        && !acceptLoss
+        && assignment.getSetReplicas().stream().noneMatch(this::isHeldByNonOwner)) {
       return null;
     }
     List<Member> replicas = new ArrayList<>();
@@ -333,6 +336,11 @@ final class FailoverPlanner {
 
   private @Nullable Member keepIfUsable(@Nullable Member member) {
     return member != null && member.ownPartitions() && detector.isUsable(member) ? member : null;
+  }
+
+  private boolean isHeldByNonOwner(ReplicaId replica) {
+    Member holder = state.findHolder(replica.nodeId());
+    return holder != null && !holder.ownPartitions() && isResponsive(holder);
   }
 
   private boolean isNodeResponsive(ReplicaId replica) {

@@ -14,6 +14,7 @@ import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -270,6 +271,23 @@ final class DirectoryCasesTest {
       grid.acceptLoss(grid.cluster.getProcesses());
 
       grid.assertEveryCopyHolds(10);
+    }
+  }
+
+  @Test
+  void replicasThatRestartAsNonOwnersHandTheirLogToNewOwners() {
+    AtomicBoolean isOwner = new AtomicBoolean(true);
+    try (CounterCluster grid =
+        new CounterCluster(1, 3, config -> config.setOwnPartitions(isOwner.get()))) {
+      grid.assertIncrementReturns(grid.getPrimary(), 1);
+      List<SimulatedProcess> replicas = grid.getReplicas();
+      grid.addVoterProcesses();
+
+      replicas.forEach(SimulatedProcess::kill);
+      isOwner.set(false);
+      grid.cluster.startAll();
+
+      grid.assertEveryCopyHolds(1);
     }
   }
 

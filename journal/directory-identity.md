@@ -71,7 +71,12 @@ directory. Extending that to "no voter survives" would let several members found
 Now the command decides. It collects every running member's state, shows them, and sends one order that names those processes. The order is
 a committed proposal with new voters, so consensus has no special mode left. Equal reports give an equal order, including the new id.
 
-Under a new id, the order drops all members that are not running. Otherwise a confirmed copy would send its fences, with epochs
+The design keeps the cluster id when a majority of the voters runs. That was built first, and is unsafe in one sequence: recover from h0 and h1,
+restore h0 from before, recover from h0 and h2, start h1. Both recoveries skip the same range of versions and epochs, so h1's state can win,
+and two different entries get one epoch and index. A wall-clock gap would not fit the 32-bit epochs. So every recovery draws a new id, and with
+a majority it lists the former ids whose directories may join. Versions under one id then have no gap, and the successor's are always higher.
+
+Without a majority, the order drops all members that are not running. Otherwise a confirmed copy would send its fences, with epochs
 above all others, to the member ids and addresses of the original.
 
 An accepted loss used to take the best log of the recorded sets after 500 ms. It now asks every running member, and waits for all.

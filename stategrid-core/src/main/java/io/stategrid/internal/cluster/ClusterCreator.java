@@ -195,7 +195,7 @@ final class ClusterCreator {
     List<Assignment> table = Collections.nCopies(config.getPartitionCount(), Assignment.UNASSIGNED);
     ClusterState state =
         new ClusterState(0, config.getRequiredBackups(), false, 1, List.of(), table, Catalog.EMPTY);
-    byte[] value = new ClusterRecord(random.nextLong() | 1, state, false, 0, List.of()).encode();
+    byte[] value = ClusterRecord.createFirst(random.nextLong() | 1, state).encode();
     return new Proposal(Ballot.NONE, voters, List.of(), value);
   }
 

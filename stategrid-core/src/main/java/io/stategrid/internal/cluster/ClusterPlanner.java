@@ -95,6 +95,7 @@ final class ClusterPlanner {
     return new Plan(
         new ClusterRecord(
             record.clusterId(),
+            record.formerClusterIds(),
             state.withTable(assignments, isStopping),
             false,
             detector.getFalseSuspicionScore(),
@@ -245,6 +246,11 @@ final class ClusterPlanner {
     }
     boolean isStopped = record.isStopped() || isSealed || nowNs - stopStartNs >= SEAL_TIMEOUT_NS;
     return new ClusterRecord(
-        record.clusterId(), state.withTable(assignments, true), isStopped, 0, List.of());
+        record.clusterId(),
+        record.formerClusterIds(),
+        state.withTable(assignments, true),
+        isStopped,
+        0,
+        List.of());
   }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * formatVersion u8 | clusterId i64 | requiredBackups | catalog (absent in format version 2)
+ * count | formerClusterId i64* (absent in format version 2)
  * (1 | member identity)* | 0
  * (state | callerId | formerNodeId (absent in format version 2)) for each member
  * nextCallerId | isStopping u8 | isStopped u8 | falseSuspicionScore | count | weight*
@@ -31,7 +32,9 @@ import org.jspecify.annotations.Nullable;
  * replica:    member index + 1, or 0 | memberId i64 | nodeId i64
  * </pre>
  *
- * @param clusterId random and not 0; chosen when the cluster is created
+ * @param clusterId random and not 0; chosen when the cluster is created, and by each {@link
+ *     VoterRecovery}
+ * @param formerClusterIds the earlier ids whose directories may still join
  * @param state its version is the proposal's, and is not encoded
  * @param isStopped a cluster stop is complete: every member exits
  * @param falseSuspicionScore passes the damping of an overloaded cluster to the next coordinator
@@ -39,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ClusterRecord(
     long clusterId,
+    List<Long> formerClusterIds,
     ClusterState state,
     boolean isStopped,
     int falseSuspicionScore,
@@ -48,10 +52,16 @@ record ClusterRecord(
   private static final List<Ownership> OWNERSHIPS = List.of(Ownership.values());
   private static final List<MemberState> MEMBER_STATES = List.of(MemberState.values());
 
+  /** Returns the first record of a cluster. */
+  static ClusterRecord createFirst(long clusterId, ClusterState state) {
+    return new ClusterRecord(clusterId, List.of(), state, false, 0, List.of());
+  }
+
   byte[] encode() {
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
     writer.writeLong(clusterId).writeVarint(state.requiredBackups());
     CatalogCodec.write(writer, state.catalog());
+    writer.writeList(formerClusterIds, writer::writeLong);
     Long2LongHashMap references = new Long2LongHashMap(0);
     HostCodec hosts = new HostCodec();
     ProcessorSetCodec processorSets = new ProcessorSetCodec();
@@ -85,6 +95,7 @@ record ClusterRecord(
     long clusterId = reader.readLong();
     int requiredBackups = reader.readInt();
     Catalog catalog = isOldestFormat ? Catalog.EMPTY : CatalogCodec.read(reader, knownCatalog);
+    List<Long> formerClusterIds = isOldestFormat ? List.of() : reader.readList(reader::readLong);
     List<Member> members = new ArrayList<>();
     HostCodec hosts = new HostCodec();
     ProcessorSetCodec processorSets = new ProcessorSetCodec();
@@ -112,6 +123,7 @@ record ClusterRecord(
     long version = proposal.ballot().version();
     return new ClusterRecord(
         clusterId,
+        formerClusterIds,
         new ClusterState(
             version, requiredBackups, isStopping, nextCallerId, members, assignments, catalog),
         isStopped,

@@ -99,6 +99,7 @@ final class Discovery {
             config.getRequiredBackups(),
             register.getCommittedVersion(),
             heartbeats.hasState(),
+            !isOwnCluster && isFormerClusterId(message.clusterId()) ? message.clusterId() : 0,
             leader != null ? register.getTerm() : heartbeats.getCoordinatorTerm(),
             refusal,
             leader != null ? leader : heartbeats.getConfirmedCoordinator(nowNs),
@@ -112,6 +113,9 @@ final class Discovery {
     }
     InetSocketAddress address = reply.sender().address();
     view.onAnswer();
+    if (reply.formerClusterId() != 0 && reply.formerClusterId() == channel.getClusterId()) {
+      channel.setClusterId(clusterId);
+    }
     if (clusterId != 0
         && (!view.checkClusterId(channel.getClusterId(), clusterId, address)
             || !view.checkSettings(
@@ -128,6 +132,13 @@ final class Discovery {
     reply.voterLocations().forEach(register::observeNode);
     observeNode(new NodeLocation(reply.sender().nodeId(), reply.formerNodeId(), address), nowNs);
     heartbeats.onReply(reply, nowNs);
+  }
+
+  private boolean isFormerClusterId(long clusterId) {
+    Proposal accepted = register.getAccepted();
+    return accepted != null
+        && heartbeats.hasState()
+        && view.decodeRecord(accepted).formerClusterIds().contains(clusterId);
   }
 
   private void observeNode(NodeLocation location, long nowNs) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param requiredBackups the sender's setting
  * @param version the sender's committed version, or 0
  * @param hasState the opposite of {@link Heartbeat#NO_STATE}
+ * @param formerClusterId the receiver's cluster id, if the sender's cluster continues it; else 0
  * @param term the term of {@code coordinator}
  * @param refusal why the cluster will never admit the receiver; otherwise empty
  * @param coordinator null unless the sender is in contact with one
@@ -32,6 +33,7 @@ record HeartbeatReply(
     int requiredBackups,
     long version,
     boolean hasState,
+    long formerClusterId,
     long term,
     String refusal,
     @Nullable Voter coordinator,
@@ -41,7 +43,11 @@ record HeartbeatReply(
     sender.write(writer);
     writer.writeVarint(formerNodeId).writeLong(receiverMemberId).writeVarint(sequence);
     writer.writeVarint(partitionCount).writeVarint(requiredBackups);
-    writer.writeVarint(version).writeBoolean(hasState).writeVarint(term);
+    writer
+        .writeVarint(version)
+        .writeBoolean(hasState)
+        .writeVarint(formerClusterId)
+        .writeVarint(term);
     writer.writeString(refusal).writeBoolean(coordinator != null);
     if (coordinator != null) {
       coordinator.write(writer);
@@ -59,6 +65,7 @@ record HeartbeatReply(
         reader.readInt(),
         reader.readVarint(),
         reader.readBoolean(),
+        reader.readVarint(),
         reader.readVarint(),
         reader.readString(),
         reader.readBoolean() ? Voter.read(reader) : null,

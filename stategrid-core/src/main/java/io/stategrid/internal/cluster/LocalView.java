@@ -264,7 +264,11 @@ final class LocalView {
                   .formatted(SeedList.describeAddresses(config.getSeeds()), quorumProgress);
     }
     String foreign = foreignContact;
-    return foreign == null ? progress : foreign + "; " + progress;
+    return foreign == null
+        ? progress
+        : foreign
+            + " (if an operator has recovered this cluster under that id, erase this directory); "
+            + progress;
   }
 
   private boolean checkSetting(String name, int localValue, int clusterValue, String source) {

@@ -50,7 +50,7 @@ final class PlannerWarmUp {
     List<Assignment> table = Collections.nCopies(PARTITION_COUNT, Assignment.UNASSIGNED);
     ClusterState state =
         new ClusterState(1, 1, false, HOST_COUNT + 1, members, table, Catalog.EMPTY);
-    ClusterRecord record = new ClusterRecord(1, state, false, 0, List.of());
+    ClusterRecord record = ClusterRecord.createFirst(1, state);
     List<Voter> voters = List.of(members.getFirst().toVoter());
     FailureDetector detector = new FailureDetector(0, 0);
     ClusterPlanner planner =

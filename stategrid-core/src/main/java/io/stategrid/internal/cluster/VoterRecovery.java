@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  * Plans how a cluster without a quorum of its voters continues, from the reports of the processes
  * that run (I16). The newest state among them goes on, with new voters.
  *
- * <p>The cluster keeps its id only if a majority of the voters runs at its recorded addresses,
- * since the others can then never form a quorum. Otherwise it gets a new id, which absent
- * directories do not share. Equal reports give equal orders, so two operators do not create two
- * clusters.
+ * <p>The cluster gets a new id, so that two recoveries from one state never mix their histories.
+ * Absent directories may take that id only if a majority of the voters runs at its recorded
+ * addresses, since they can then never form a quorum. Equal reports give equal orders, so two
+ * operators do not create two clusters.
  */
 public final class VoterRecovery {
   private final List<RecoveryReport> reports;
@@ -32,7 +32,7 @@ public final class VoterRecovery {
   private final ClusterRecord record;
   private final List<Member> members;
   private final List<Member> newVoters = new ArrayList<>();
-  private final boolean keepsClusterId;
+  private final boolean hasVoterMajority;
 
   /**
    * Plans a recovery.
@@ -48,7 +48,7 @@ public final class VoterRecovery {
     base = Objects.requireNonNull(findNewestState(reports));
     record = ClusterRecord.decode(base);
     members = reports.stream().map(RecoveryReport::sender).toList();
-    keepsClusterId =
+    hasVoterMajority =
         hasMajority(base.voters()) && (!base.isJoint() || hasMajority(base.previousVoters()));
     chooseVoters();
   }
@@ -69,22 +69,28 @@ public final class VoterRecovery {
     List<Long> memberIds = members.stream().map(Member::memberId).toList();
     long term = reports.stream().mapToLong(RecoveryReport::term).max().orElseThrow();
     Ballot ballot = ReplicatedRegister.createBallotAfterLoss(base.ballot(), term);
-    ClusterRecord next = record;
-    if (!keepsClusterId) {
-      long seed = memberIds.stream().reduce(record.clusterId(), Long::sum);
+    List<Long> formerClusterIds = new ArrayList<>();
+    ClusterState state = record.state();
+    if (hasVoterMajority) {
+      formerClusterIds.addAll(record.formerClusterIds());
+      formerClusterIds.add(record.clusterId());
+    } else {
       // If this is a copy, the recorded addresses belong to the original and must get no packet.
-      List<Member> runningMembers =
-          record.state().members().stream()
-              .filter(member -> memberIds.contains(member.memberId()))
-              .toList();
-      next =
-          new ClusterRecord(
-              new SplittableRandom(seed).nextLong() | 1,
-              record.state().withMembers(runningMembers),
-              record.isStopped(),
-              0,
-              record.partitionWeights());
+      state =
+          state.withMembers(
+              state.members().stream()
+                  .filter(member -> memberIds.contains(member.memberId()))
+                  .toList());
     }
+    long seed = memberIds.stream().reduce(record.clusterId(), Long::sum);
+    ClusterRecord next =
+        new ClusterRecord(
+            new SplittableRandom(seed).nextLong() | 1,
+            formerClusterIds,
+            state,
+            record.isStopped(),
+            0,
+            record.partitionWeights());
     List<Voter> voters = newVoters.stream().map(Member::toVoter).toList();
     return new RecoveryOrder(
         memberIds, base.ballot(), new Proposal(ballot, voters, List.of(), next.encode()));
@@ -126,12 +132,12 @@ public final class VoterRecovery {
       lines.add("Every voter's and replica's directory runs, so nothing in them is lost.");
     }
     lines.add(
-        keepsClusterId
-            ? "The cluster keeps its id, so absent members can join it later."
-            : "The cluster gets a new id, because no majority of the voters runs at its recorded"
-                + " addresses. No directory that is not listed can join it. Erase those, unless"
-                + " they are the originals of these copies: the old cluster can resume from"
-                + " them.");
+        hasVoterMajority
+            ? "A majority of the voters runs, so absent members can join later."
+            : "No majority of the voters runs at its recorded addresses, so this becomes a separate"
+                + " cluster with a new id. No directory that is not listed can join it. Erase"
+                + " those, unless they are the originals of these copies: the old cluster can"
+                + " resume from them.");
     return lines;
   }
 

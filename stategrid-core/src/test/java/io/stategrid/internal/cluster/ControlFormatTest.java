@@ -122,6 +122,7 @@ final class ControlFormatTest {
     }
     return new ClusterRecord(
         -5,
+        List.of(-7L),
         new ClusterState(77, 1, true, memberCount, members, assignments, Catalog.EMPTY),
         true,
         3,

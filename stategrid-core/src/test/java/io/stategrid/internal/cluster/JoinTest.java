@@ -151,8 +151,7 @@ final class JoinTest {
     joiners.forEach(Node::start);
     cluster.waitUntil(() -> joiners.stream().allMatch(node -> node.dataPlane.state != null), 1_000);
 
-    long stateLength =
-        new ClusterRecord(1, cluster.getState(), false, 0, List.of()).encode().length;
+    long stateLength = ClusterRecord.createFirst(1, cluster.getState()).encode().length;
     long stateCount =
         cluster.processes.stream()
                 .mapToLong(node -> node.transport.directByteCount)

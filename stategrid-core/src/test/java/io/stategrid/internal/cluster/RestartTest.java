@@ -169,7 +169,7 @@ final class RestartTest {
 
     String description = cluster.recoverVoters(cluster.seeds);
     cluster.waitUntilStable();
-    assertTrue(description.contains("gets a new id"), description);
+    assertTrue(description.contains("a separate cluster with a new id"), description);
   }
 
   private static OperatorView sendCommand(FakeCluster cluster, OperatorCommand command) {

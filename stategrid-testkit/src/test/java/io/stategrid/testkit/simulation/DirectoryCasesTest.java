@@ -45,6 +45,34 @@ final class DirectoryCasesTest {
   }
 
   @Test
+  void secondRecoveryFromRestoredDirectoryIsNotOverriddenByTheFirst() {
+    try (CounterCluster grid = createWithCount(3, 10)) {
+      List<SimulatedProcess> all = grid.cluster.getProcesses();
+      stopCluster(grid);
+      SimulatedDisk backup = all.get(0).getDisk().copy();
+      all.subList(0, 2).forEach(SimulatedProcess::start);
+      grid.acceptLoss(all.subList(0, 2));
+      grid.assertIncrementReturns(all.get(0), 11);
+      for (int restart = 0; restart < 3; restart++) {
+        stopCluster(grid);
+        all.subList(0, 2).forEach(SimulatedProcess::start);
+        grid.cluster.awaitHealth();
+      }
+      stopCluster(grid);
+      all.get(0).replaceDisk(backup);
+      List<SimulatedProcess> recovered = List.of(all.get(0), all.get(2));
+      recovered.forEach(SimulatedProcess::start);
+      grid.acceptLoss(recovered);
+      grid.assertAppliedInOrder(grid.submitIncrements(all.get(0), 5), 11);
+
+      all.get(1).start();
+
+      assertNoneBecomesReady(grid, List.of(all.get(1)));
+      grid.assertIncrementReturns(all.get(2), 16);
+    }
+  }
+
+  @Test
   void directoryRestoredFromBeforeGrowthStartsNoSecondHistory() {
     try (CounterCluster grid = createWithCount(2, 10)) {
       SimulatedProcess first = grid.cluster.getProcesses().getFirst();
@@ -300,7 +328,7 @@ final class DirectoryCasesTest {
       List<SimulatedProcess> recovered = List.of(all.getFirst(), spare);
       recovered.forEach(SimulatedProcess::start);
       grid.cluster.runFor(OBSERVATION);
-      assertTrue(describeRecovery(recovered).contains("gets a new id"));
+      assertTrue(describeRecovery(recovered).contains("a separate cluster with a new id"));
       grid.acceptLoss(recovered);
       grid.assertIncrementReturns(spare, 11);
 

@@ -13,6 +13,7 @@ import io.stategrid.Processor;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.HaltArguments;
 import io.stategrid.risk.IdArguments;
+import io.stategrid.risk.MarkAgeArguments;
 import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.OrderArguments;
@@ -105,6 +106,19 @@ class TradingRulesTest {
     assertEquals(APPLIED, updateBook(model.getBustProcessor(), createTrade("x", 30)).status());
     assertEquals(0, grid.get(Position.TABLE, BOOK, INSTRUMENT).getValueOrThrow().quantity());
     assertEquals(new OpenOrder(INSTRUMENT, 10, 10), grid.get(OpenOrder.TABLE, BOOK, "a").value());
+  }
+
+  @Test
+  void markStaysValidThroughFailoverUntilItsMaximumAge() throws InterruptedException {
+    startCluster(RiskModel.DEFAULT_EXECUTION_RETENTION);
+    updateBook(RiskModel.MARK, new MarkArguments(INSTRUMENT, 200, 0));
+    cluster.crash(primaryIndex);
+    assertEquals(LIMIT_EXCEEDED, reserveOrder("a", -6));
+    updateBook(RiskModel.SET_MAX_MARK_AGE, new MarkAgeArguments(1));
+    while (reserveOrder("a", -6) == LIMIT_EXCEEDED) {
+      Thread.sleep(20);
+    }
+    assertEquals(RiskStatus.NO_VALID_MARK, reserveOrder("a", -1));
   }
 
   private void startCluster(Duration executionRetention) {

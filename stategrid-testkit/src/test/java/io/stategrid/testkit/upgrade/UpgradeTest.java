@@ -21,6 +21,8 @@ import io.stategrid.risk.ImportState;
 import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.Position;
+import io.stategrid.risk.ReportArguments;
+import io.stategrid.risk.ReportType;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskResult;
 import io.stategrid.risk.RiskStatus;
@@ -140,6 +142,27 @@ class UpgradeTest {
       assertStatus(RiskStatus.DUPLICATE, grid, model.getTradeProcessor(), book, busted);
       assertStatus(RiskStatus.DUPLICATE, grid, model.getBustProcessor(), book, busted);
       assertStatus(RiskStatus.DUPLICATE, grid, model.getFillProcessor(), book, fill);
+      ReportArguments resend =
+          new ReportArguments(
+              ReportType.TRADE,
+              instrument,
+              quantity > 0,
+              false,
+              40,
+              price,
+              0,
+              price,
+              100,
+              40,
+              60,
+              trade.orderId(),
+              "resend",
+              "",
+              trade.executionId(),
+              "");
+      assertEquals(
+          RiskStatus.DUPLICATE,
+          grid.update(model.getReportProcessor(), book, resend).value().status());
     }
   }
 

@@ -121,6 +121,7 @@ final class FaultGenerator implements ProcessListener {
 
   private List<Consumer<SimulatedProcess>> listFaults() {
     PauseFaults pauses = new PauseFaults(context);
+    CopiedClusterFaults copiedCluster = new CopiedClusterFaults(context);
     return List.of(
         network::isolateHost,
         network::isolateProcess,
@@ -152,6 +153,7 @@ final class FaultGenerator implements ProcessListener {
         crashes::restartWithOldDisk,
         directories::moveDirectory,
         _ -> directories.moveAllDirectories(),
+        _ -> copiedCluster.startCopiedCluster(),
         directories::startCopy,
         crashes::restartWithTruncatedFile,
         crashes::restartWithCorruptFile,

@@ -26,6 +26,10 @@ public record MemberProblem(Kind kind, Severity severity, String message) {
     PROCESSOR_MISSING,
     /** The member is configured to own partitions, but was admitted as a non-owner. */
     NOT_AN_OWNER,
+    /**
+     * The coordinator does not admit the member, because of its declarations or those of others.
+     */
+    NOT_ADMITTED,
     /** The round trip of the network is too long for local reads with the configured bounds. */
     NETWORK_TOO_SLOW,
     /** The member's agent thread does not complete its duty cycles. */

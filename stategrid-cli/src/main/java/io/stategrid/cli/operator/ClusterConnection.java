@@ -235,6 +235,9 @@ final class ClusterConnection implements AutoCloseable {
 
   /** Returns this command's settings, with the cluster's own and the risk model's copied tables. */
   private GridConfig.Builder createBuilder(Catalog catalog) {
+    if (!catalog.isEstablished()) {
+      throw new GridException("the cluster has admitted no member yet; see 'stategrid status'");
+    }
     if (!catalog.hasTable(Position.TABLE.getId())) {
       throw new GridException("no member of the cluster has registered the risk model");
     }

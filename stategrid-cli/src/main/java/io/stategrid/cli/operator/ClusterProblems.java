@@ -52,12 +52,22 @@ final class ClusterProblems {
         problems.add(describeAbsence(survey, member));
       }
     }
-    for (String line :
-        PartitionReasons.groupReasons(survey.partitions(), PartitionInfo::unavailableReason)) {
-      problems.add(new Problem("partitions_unavailable", true, null, line));
+    if (!isAwaitingFirstCatalog(survey)) {
+      for (String line :
+          PartitionReasons.groupReasons(survey.partitions(), PartitionInfo::unavailableReason)) {
+        problems.add(new Problem("partitions_unavailable", true, null, line));
+      }
     }
     problems.sort(Comparator.comparing(problem -> !problem.updatesFail()));
     return problems;
+  }
+
+  /** Replicas that only wait for their admission look absent, but no loss must be accepted. */
+  private static boolean isAwaitingFirstCatalog(ClusterSurvey survey) {
+    return !survey.view().catalog().isEstablished()
+        && survey.members().stream()
+            .flatMap(member -> member.getProblems().stream())
+            .anyMatch(problem -> problem.kind() == MemberProblem.Kind.NOT_ADMITTED);
   }
 
   private static String describeMissingCoordinator(ClusterSurvey survey) {

@@ -102,6 +102,13 @@ class ClusterSurveyTest {
   }
 
   @Test
+  void waitForTheFirstCatalogIsNotReportedAsALoss() {
+    unavailableReason = OperatorView.POSSIBLE_LOSS_PREFIX;
+    problems.put(2L, MemberProblem.createFailure(Kind.NOT_ADMITTED, "a table is undeclared"));
+    assertEquals(List.of("h2 127.0.0.1:7402: a table is undeclared"), listFailures());
+  }
+
+  @Test
   void warningIsListedButIsNoFailure() {
     problems.put(2L, MemberProblem.createWarning(Kind.NETWORK_TOO_SLOW, "set max_read_lead"));
     assertEquals(

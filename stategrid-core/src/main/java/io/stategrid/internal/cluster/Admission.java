@@ -121,6 +121,12 @@ final class Admission {
   }
 
   void collectProblems(Consumer<MemberProblem> consumer) {
+    String obstacle = waitReason;
+    if (obstacle != null) {
+      consumer.accept(
+          MemberProblem.createFailure(
+              MemberProblem.Kind.NOT_ADMITTED, "is not admitted: " + obstacle));
+    }
     String reason = ineligibility;
     if (reason != null) {
       consumer.accept(MemberProblem.createWarning(MemberProblem.Kind.NOT_AN_OWNER, reason));

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridConfig;
+import io.stategrid.MemberProblem;
 import io.stategrid.Table;
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.CatalogChange;
@@ -287,6 +288,10 @@ final class CatalogAdmissionTest {
       assertNull(process.agent.getJoinError());
       String progress = process.agent.describeJoinProgress();
       assertTrue(progress.contains(expectedPart), progress);
+      List<MemberProblem> problems = new ArrayList<>();
+      process.agent.collectProblems(problems::add);
+      assertEquals(MemberProblem.Kind.NOT_ADMITTED, problems.getFirst().kind());
+      assertTrue(problems.getFirst().message().contains(expectedPart), problems.toString());
     }
   }
 

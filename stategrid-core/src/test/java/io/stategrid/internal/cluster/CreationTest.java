@@ -183,6 +183,30 @@ final class CreationTest {
   }
 
   @Test
+  void manySeedsBecomeFiveVotersThatOwnPartitions() {
+    cluster = new FakeCluster(1, 20, 4);
+    cluster.isCreationAutomatic = false;
+    cluster.seeds.clear();
+    cluster.processes.forEach(process -> cluster.seeds.add(process.address));
+    List<Node> clients = cluster.processes.subList(0, 20);
+    clients.forEach(process -> process.settings = builder -> builder.setOwnPartitions(false));
+    startAndCreate();
+
+    assertEquals(5, cluster.getVoters().size());
+    assertTrue(Collections.disjoint(clients, cluster.getVoters()));
+  }
+
+  @Test
+  void seedThatOwnsNoPartitionsGivesUpItsVote() {
+    cluster.seeds.subList(1, 3).clear();
+    cluster.initialHostCount = 2;
+    cluster.processes.getFirst().settings = builder -> builder.setOwnPartitions(false);
+    startAndCreate();
+
+    assertEquals(Set.copyOf(cluster.processes.subList(1, 3)), Set.copyOf(cluster.getVoters()));
+  }
+
+  @Test
   void developmentClusterAdmitsOnlyItsOwnHost() {
     cluster = createCluster(1, 1);
     cluster.commonSettings = builder -> builder.setRequiredBackups(0);

@@ -1,5 +1,7 @@
 package io.stategrid.internal.cluster;
 
+import static io.stategrid.internal.protocol.MessageType.FIRST_DATA_PLANE_TYPE;
+
 import io.stategrid.internal.consensus.WireFormatException;
 import io.stategrid.internal.consensus.WireReader;
 import io.stategrid.internal.consensus.WireWriter;
@@ -142,6 +144,9 @@ final class ControlChannel {
   /** Polls the transport of a process that is not a member, for messages of {@code type}. */
   void pollReplies(MessageType type, Consumer<Message> handler) {
     transport.poll((source, buffer, offset, length) -> {
+      if (buffer.getByte(offset) >= FIRST_DATA_PLANE_TYPE) {
+        return; // A late answer to another request on this transport.
+      }
       try {
         Message message = decode(source, buffer, offset, length);
         if (message != null && message.type() == type) {

@@ -1,21 +1,16 @@
 package io.stategrid.internal.cluster;
 
-import static io.stategrid.internal.protocol.MessageType.FIRST_DATA_PLANE_TYPE;
-
 import io.stategrid.ClusterStatus;
 import io.stategrid.internal.catalog.Catalog;
-import io.stategrid.internal.cluster.ControlChannel.Message;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
 import io.stategrid.internal.cluster.OperatorMessages.Reply;
 import io.stategrid.internal.cluster.OperatorMessages.Request;
 import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.Voter;
-import io.stategrid.internal.consensus.WireFormatException;
 import io.stategrid.internal.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.stream.Stream;
-import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +44,7 @@ public final class OperatorClient {
    * The command is repeated until a member that has a coordinator answers.
    */
   public @Nullable OperatorView pollView(long nowNs) {
-    transport.poll(this::onMessage);
+    channel.pollReplies(MessageType.OPERATOR_REPLY, message -> onReply(Reply.read(message.body())));
     if (nowNs >= nextSendNs && (view == null || !view.hasCoordinator())) {
       nextSendNs = nowNs + RETRY_INTERVAL_NS;
       addresses.forEach(
@@ -57,23 +52,6 @@ public final class OperatorClient {
     }
     transport.flush();
     return view;
-  }
-
-  private void onMessage(long source, DirectBuffer buffer, int offset, int length) {
-    if (buffer.getByte(offset) >= FIRST_DATA_PLANE_TYPE) {
-      return; // A late answer to another request on this transport.
-    }
-    try {
-      Message message = channel.decode(source, buffer, offset, length);
-      if (message != null && message.type() == MessageType.OPERATOR_REPLY) {
-        onReply(Reply.read(message.body()));
-      }
-    } catch (WireFormatException e) {
-      System.getLogger(OperatorClient.class.getName())
-          .log(
-              System.Logger.Level.WARNING,
-              "ignored a reply from memberId=" + source + ": " + e.getMessage());
-    }
   }
 
   private void onReply(Reply reply) {

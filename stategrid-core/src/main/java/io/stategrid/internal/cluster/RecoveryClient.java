@@ -1,10 +1,7 @@
 package io.stategrid.internal.cluster;
 
-import io.stategrid.internal.cluster.ControlChannel.Message;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
-import io.stategrid.internal.consensus.WireFormatException;
 import io.stategrid.internal.transport.Transport;
-import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -76,7 +73,8 @@ public final class RecoveryClient {
 
   /** Returns whether it is time to send. */
   private boolean pollMessages(long nowNs) {
-    transport.poll(this::onMessage);
+    channel.pollReplies(
+        MessageType.RECOVERY_REPORT, message -> onReport(RecoveryReport.read(message.body())));
     if (hasNews) {
       hasNews = false;
       lastNewsNs = nowNs;
@@ -88,17 +86,8 @@ public final class RecoveryClient {
     return isSendDue;
   }
 
-  private void onMessage(long source, DirectBuffer buffer, int offset, int length) {
-    try {
-      Message message = channel.decode(source, buffer, offset, length);
-      if (message != null && message.type() == MessageType.RECOVERY_REPORT) {
-        RecoveryReport report = RecoveryReport.read(message.body());
-        hasNews |= reportsByAddress.put(report.sender().address(), report) == null;
-        addresses.addAll(report.contacts());
-      }
-    } catch (WireFormatException e) {
-      System.getLogger(RecoveryClient.class.getName())
-          .log(Level.WARNING, "ignored a report from memberId=" + source + ": " + e.getMessage());
-    }
+  private void onReport(RecoveryReport report) {
+    hasNews |= reportsByAddress.put(report.sender().address(), report) == null;
+    addresses.addAll(report.contacts());
   }
 }

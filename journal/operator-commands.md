@@ -64,3 +64,47 @@ Three members from the release archive, and an application with 20 trading books
 shared cores. An import of 2M positions was killed, and repeated while a member was killed. An export ran while that member
 restarted, and then the documented deploy loop replaced every member. All 1,973,200 trades were applied, the listener had
 no gap, repeat or overflow, and the export equalled the imported file, with each trading book at one version.
+
+## Believing the cluster state
+
+**Problem.** After a stop of five hosts and a start of three, `safe-to-stop h1 --wait` said "safe" in 5 of 6 calls, with 12 to 48
+partitions unavailable. Five seconds after a host died, `status` said "0 down". With a full disk it exited with 0.
+
+All three commands read one seed's committed state. That is a record of decisions: it can come from a disk, it does not
+say whether a primary serves, and it forgets a failed member.
+
+| Option | Result |
+| --- | --- |
+| Only add the unavailable reason to the rule | Fixes the reported case, but not a state from a disk, which has no reason in it. |
+| Send a probe update to each partition | The most direct evidence, but it needs to join, and so a coordinator, and writes 60 log entries for each call. |
+| Ask every member what it commits | Chosen. It needs nothing but the members, and a member id differs for each start, so an old state confirms nothing. |
+
+Each member answers with its state version, and for each primary with a lease, its commit index and whether entries wait. A partition
+is served if nothing waits or the index rises between two rounds. A healthy cluster takes one or two rounds. Otherwise the command
+watches for 2 s and reports only what never worked in that time. The first version judged a state that it had fetched after its last
+round, and so reported a partition that had just opened as committing nothing; a final round now follows.
+
+The voters were counted from the member list, which omits a voter that is absent or has restarted. They now come from the consensus
+configuration, both halves of a joint one.
+
+## A member's problems
+
+Components are polled for `MemberProblem`s when statistics are requested. With set and clear calls, a forgotten clear would leave `status`
+red for good. No list of causes is complete, so two reports need no cause: a primary that commits nothing, and a member whose own updates have timed
+out for 2 s with no result in between. The second costs one store for each result.
+
+## Dead or blocked
+
+A killed process and a blocked one are both silent, and both are removed after 5 s. The first loses nothing once its partitions have moved;
+the application in the second fails every update. Exit code 1 for both would fail every script after any crash, and 0 would hide the blocked one. The command
+sends one byte to the address: an ICMP "port unreachable" means that the process has exited. A dead host looks like a blocked process, so silence is
+a failure for one hour, and then a warning. Members remember removed owners in memory. The cluster record would survive a restart, but would need a
+command to forget a retired host.
+
+Checked on real processes, each with its exit code and cause: SIGSTOP and SIGKILL of one of five, two killed at once, three and four of five restarted,
+deleted directories, failing writes, a full row memory, a missing processor, and too few hosts for `required_backups`.
+
+## Port mappings
+
+`advertised_address` was ignored because a command may read a member's own file, and a process at a member's address replaces that member. It is now used unless
+a seed or a member has it. Learning the external address from a member's reply was rejected: a proxy gives each peer another source port.

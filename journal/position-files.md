@@ -19,9 +19,36 @@ A column titled `price` is not taken for the mark price, because it is as often 
 
 A venue's fill always applies, and creates its position if needed. The import could add the file's quantity to such a
 position, but then importing an export into the same cluster would double it. The import therefore never changes an existing
-row. The loader counts existing rows that differ from the file, the command warns about them, and applications wait for a
-named completion row. One fixed flag would still be set from yesterday. The completion is written `max_staleness` after the
+row. Applications wait for a
+named completion row. One fixed flag would still be set from yesterday. The completion is written `max_staleness + max_read_lead` after the
 last acknowledgement, so whoever sees it also sees every position.
+
+## A cluster that differs from the file
+
+At first the command warned about differing quantities, ignored differing marks, and completed its name. The second morning's corrections
+were thus dropped with exit code 0. It now compares before it loads, by scanning a copy of the tables.
+
+Comparing only in the load processors would have been cheaper, but a failed import would have loaded the rest of its file, and a processor
+cannot see a position that the file omits. The processors still count differences, which catches a trade between the comparison and the load.
+
+An interrupted import must be repeatable while a feed ticks, and yesterday's last tick must still count as a difference. Comparing a mark's age with the
+import's start fails within the same second, and between two clocks. A receipt row for each batch is exact, but needs a table. Instead the completion row gets the
+file's digest once the comparison has passed: from then on, any tick is newer than the file. The digest also keeps a repeated import from closing
+a gate that the same file has opened.
+
+## Columns that are not imported
+
+Ignoring unknown columns loaded shorts as longs, dropped `Limit (USD)`, and valued futures at a thousandth. A list of dangerous titles can never be complete, so
+the default is reversed: a column is understood, known to be descriptive, or refused. The first list of descriptive words matched anywhere in a title, and so
+ignored `Credit Line`; it now matches the last word, or a few first words. Scales are refused, not applied, because `M` is a million in one bank and a thousand in the next.
+
+Of 118 respellings of two samples, none was misread. Two with a positive exponent were refused, and 25 that were damaged on purpose.
+
+## What an export cannot hold
+
+Halts, reserved amounts and the maximum mark age are one value for each book, and are carried. Execution ids and order states are in tables that only
+replicas hold, and no command can scan those. Refusing the export was rejected: every nightly export has execution ids, and the back office needs it.
+So the file records which books have them, and an import into a cluster without them is refused.
 
 ## Export
 

@@ -194,17 +194,10 @@ final class ClusterConnection implements AutoCloseable {
    */
   GridException diagnoseTimeout(String failure, IntPredicate isNeeded) throws InterruptedException {
     closeMember();
-    ClusterSurvey survey = surveyCluster();
-    List<String> reasons =
-        PartitionReasons.groupReasons(
-            survey.partitions(),
-            partition ->
-                isNeeded.test(partition.partitionId()) ? partition.unavailableReason() : null);
+    List<String> causes = ClusterProblems.listBlockingCauses(surveyCluster(), isNeeded);
     String cause;
-    if (!reasons.isEmpty()) {
-      cause = String.join("; ", reasons) + "; see 'stategrid status'";
-    } else if (!survey.view().hasCoordinator()) {
-      cause = "the cluster has no coordinator; see 'stategrid status'";
+    if (!causes.isEmpty()) {
+      cause = causes.getFirst() + "; see 'stategrid status'";
     } else {
       cause =
           ("the cluster is available, so either the timeout is too short or its members cannot send"

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Names every cause of failing updates, and every warning, that a survey has found. */
@@ -68,6 +69,27 @@ final class ClusterProblems {
         && survey.members().stream()
             .flatMap(member -> member.getProblems().stream())
             .anyMatch(problem -> problem.kind() == MemberProblem.Kind.NOT_ADMITTED);
+  }
+
+  /**
+   * Returns what could keep a new member from reading the partitions that {@code isNeeded} selects.
+   */
+  static List<String> listBlockingCauses(ClusterSurvey survey, IntPredicate isNeeded) {
+    List<String> causes =
+        new ArrayList<>(
+            PartitionReasons.groupReasons(
+                survey.partitions(),
+                partition ->
+                    isNeeded.test(partition.partitionId()) ? partition.unavailableReason() : null));
+    if (!survey.view().hasCoordinator()) {
+      causes.add(describeMissingCoordinator(survey));
+    }
+    for (SurveyedMember member : survey.members()) {
+      member
+          .findDisablingProblem()
+          .ifPresent(problem -> causes.add(member.formatName() + ": " + problem.message()));
+    }
+    return causes;
   }
 
   private static String describeMissingCoordinator(ClusterSurvey survey) {

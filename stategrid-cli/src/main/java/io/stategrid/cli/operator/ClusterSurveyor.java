@@ -52,11 +52,12 @@ final class ClusterSurveyor {
   static ClusterSurvey surveyCluster(ClusterConnection connection) throws InterruptedException {
     ClusterSurveyor surveyor = new ClusterSurveyor(connection);
     long startNs = System.nanoTime();
-    while (!surveyor.runRound() && System.nanoTime() - startNs < DURATION.toNanos()) {
+    while (!surveyor.runRound()) {
+      if (System.nanoTime() - startNs >= DURATION.toNanos()) {
+        surveyor.finishRounds();
+        break;
+      }
       Thread.sleep(ROUND_INTERVAL);
-    }
-    if (!surveyor.polledAddresses.containsAll(surveyor.listAddresses())) {
-      surveyor.pollMembers();
     }
     return surveyor.createSurvey();
   }
@@ -81,6 +82,16 @@ final class ClusterSurveyor {
                 .allMatch(member ->
                     polledAddresses.contains(member.address())
                         && !roundAnswers.containsKey(member.address())));
+  }
+
+  /** The last round may have fetched a state that is newer than the answers. */
+  private void finishRounds() {
+    Set<Integer> earlierIds = Set.copyOf(firstCommitIndexes.keySet());
+    pollMembers();
+    // A primary that has only just opened has committed its first entry.
+    firstCommitIndexes.keySet().stream()
+        .filter(id -> !earlierIds.contains(id))
+        .forEach(servedPartitionIds::add);
   }
 
   private static boolean isHealthy(MemberInfo member, @Nullable Answer answer) {

@@ -8,8 +8,10 @@ import io.stategrid.Row;
 import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.Position;
+import io.stategrid.risk.RiskModel;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -69,8 +71,13 @@ public final class GetCommand extends ClusterCommand {
           "instrument " + instruments.get(index),
           positions.get(index),
           value ->
-              "quantity=%d mark_price=%s"
-                  .formatted(value.quantity(), formatAmount(value.markPrice())));
+              "quantity=%d mark_price=%s%s"
+                  .formatted(
+                      value.quantity(),
+                      formatAmount(value.markPrice()),
+                      hasInvalidMark(value, limit)
+                          ? " (no valid mark, so sells are rejected)"
+                          : ""));
     }
     return exposure.exists() && positions.stream().allMatch(Row::exists) ? 0 : EXIT_NEGATIVE;
   }
@@ -94,6 +101,15 @@ public final class GetCommand extends ClusterCommand {
         .formatted(
             formatAmount(unused - exposure - limit.openBuyAmount()),
             formatAmount(unused + exposure - limit.openSellAmount()));
+  }
+
+  /** A partition's clock is never behind the Unix time, so this age is a lower bound. */
+  private static boolean hasInvalidMark(Position position, Row<BookLimit> limit) {
+    int maxAgeSeconds = limit.exists() ? limit.get().maxMarkAgeSeconds() : 0;
+    int ageSeconds = (int) Instant.now().getEpochSecond() - position.markWriteSeconds();
+    return position.markPrice() == 0
+        || ageSeconds
+            >= (maxAgeSeconds == 0 ? RiskModel.DEFAULT_MAX_MARK_AGE.toSeconds() : maxAgeSeconds);
   }
 
   private static <T> void printRow(

@@ -37,11 +37,17 @@ final class StatusPrinter {
   private StatusPrinter() {}
 
   static void printReport(StatusReport report, PrintWriter output) {
+    if (report.members().isEmpty()) {
+      printProblems(report, true, "UPDATES ARE FAILING:", output);
+      return;
+    }
+    long startingCount = countMembers(report, "starting");
     output.printf(
-        "Cluster %s: %d members (%d down), %d partitions%n",
+        "Cluster %s: %d members (%d down%s), %d partitions%n",
         report.clusterName(),
         report.members().size(),
-        report.members().stream().filter(member -> member.state().equals("down")).count(),
+        countMembers(report, "down"),
+        startingCount == 0 ? "" : ", " + startingCount + " starting",
         report.partitionCount());
     printProblems(report, true, "UPDATES ARE FAILING:", output);
     printProblems(report, false, "Warnings:", output);
@@ -58,6 +64,10 @@ final class StatusPrinter {
     output.println();
     printMembers(report, output);
     printLoad(report.members(), output);
+  }
+
+  private static long countMembers(StatusReport report, String state) {
+    return report.members().stream().filter(member -> member.state().equals(state)).count();
   }
 
   private static void printProblems(

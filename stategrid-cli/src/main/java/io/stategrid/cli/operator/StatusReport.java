@@ -8,6 +8,7 @@ import io.stategrid.MemberInfo;
 import io.stategrid.MemberStatistics;
 import io.stategrid.PartitionInfo;
 import io.stategrid.cli.operator.ClusterProblems.Problem;
+import io.stategrid.cli.operator.SurveyedMember.Contact;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -102,7 +103,7 @@ record StatusReport(
                     partition.backupMemberIds().stream().noneMatch(upMemberIds::contains))),
         listIds(status.partitions().stream().filter(partition -> !partition.hasAllBackups())),
         survey.members().stream()
-            .filter(survey::isUp)
+            .filter(member -> survey.isUp(member) || member.contact() == Contact.RESTARTED)
             .map(SurveyedMember::hostName)
             .distinct()
             .filter(hostName -> !StopSafety.findUnsafeReasons(survey, hostName).isEmpty())
@@ -124,13 +125,14 @@ record StatusReport(
 
   private static MemberReport describeMember(ClusterSurvey survey, SurveyedMember member) {
     String runningState = member.isLeaving() ? "leaving" : "up";
+    String absentState = member.contact() == Contact.RESTARTED ? "starting" : "down";
     MemberInfo info = member.info();
     MemberStatistics statistics = member.statistics();
     return new MemberReport(
         formatMemberId(member.memberId()),
         member.hostName(),
         formatAddress(member.address()),
-        survey.isUp(member) ? runningState : "down",
+        survey.isUp(member) ? runningState : absentState,
         info != null && info.isVoter(),
         statistics == null ? null : Figures.copyOf(statistics));
   }

@@ -1,7 +1,5 @@
 package io.stategrid.cli.operator;
 
-import io.stategrid.MemberProblem.Kind;
-import io.stategrid.MemberProblem.Severity;
 import io.stategrid.PartitionInfo;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -11,10 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether the cluster stays available if every process of one host is killed. */
 final class StopSafety {
-  /** A member with such a problem cannot take over a vote or a replica's acknowledgements. */
-  private static final Set<Kind> DISABLING_KINDS =
-      Set.of(Kind.DISK_FULL, Kind.DISK_FAILING, Kind.DATA_DIRECTORY_LOST, Kind.AGENT_BLOCKED);
-
   private StopSafety() {}
 
   /** Returns why it is not safe to stop {@code hostName}; an empty list if it is safe. */
@@ -69,13 +63,7 @@ final class StopSafety {
     }
     return member.isLeaving()
         ? "is leaving"
-        : member.getProblems().stream()
-            .filter(problem ->
-                problem.severity() == Severity.UPDATES_FAIL
-                    && DISABLING_KINDS.contains(problem.kind()))
-            .map(problem -> "reports: " + problem.message())
-            .findFirst()
-            .orElse("");
+        : member.findDisablingProblem().map(problem -> "reports: " + problem.message()).orElse("");
   }
 
   private static @Nullable String findUnsafeReason(

@@ -2,11 +2,15 @@ package io.stategrid.cli.operator;
 
 import io.stategrid.MemberInfo;
 import io.stategrid.MemberProblem;
+import io.stategrid.MemberProblem.Kind;
+import io.stategrid.MemberProblem.Severity;
 import io.stategrid.MemberStatistics;
 import io.stategrid.internal.config.SettingParser;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,9 @@ record SurveyedMember(
     Duration timeSinceRemoval,
     Contact contact,
     @Nullable MemberStatistics statistics) {
+
+  private static final Set<Kind> DISABLING_KINDS =
+      Set.of(Kind.DISK_FULL, Kind.DISK_FAILING, Kind.DATA_DIRECTORY_LOST);
 
   enum Contact {
     ANSWERS,
@@ -51,6 +58,14 @@ record SurveyedMember(
 
   List<MemberProblem> getProblems() {
     return statistics == null ? List.of() : statistics.problems();
+  }
+
+  /** Returns a problem with which the member can neither vote nor acknowledge an update. */
+  Optional<MemberProblem> findDisablingProblem() {
+    return getProblems().stream()
+        .filter(problem ->
+            problem.severity() == Severity.UPDATES_FAIL && DISABLING_KINDS.contains(problem.kind()))
+        .findFirst();
   }
 
   String formatName() {

@@ -13,6 +13,7 @@ import io.stategrid.cli.operator.OperatedCluster.Result;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.HaltArguments;
 import io.stategrid.risk.LoadResult;
+import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
@@ -170,6 +171,10 @@ class ClusterCommandsTest {
     grid.update(RiskModel.RESERVE_ORDER, BOOK, new OrderArguments(7, -5, 1_0000, "sell"));
     grid.update(RiskModel.RESERVE, BOOK, new AmountArguments(1_0000));
     cluster.runCommand("get", BOOK).assertMatches(0, "buy_headroom=49.0000 sell_headroom=124.0000");
+    grid.update(RiskModel.MARK, BOOK, new MarkArguments(8, 0, 1));
+    cluster
+        .runCommand("get", BOOK, 7, 8)
+        .assertMatches(0, "mark_price=1.0000 version", "mark_price=0.0000 (no valid mark");
     grid.update(RiskModel.SET_HALTED, BOOK, new HaltArguments(true));
     cluster.runCommand("get", BOOK).assertMatches(0, "rejected, because the book is halted");
   }

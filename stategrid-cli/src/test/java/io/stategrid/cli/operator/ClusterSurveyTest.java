@@ -99,6 +99,7 @@ class ClusterSurveyTest {
     assertEquals(List.of("h2 127.0.0.1:7402: the disk is full"), listFailures());
     assertEquals("h2 127.0.0.1:7402 reports: the disk is full", findUnsafeReasons("h1").getLast());
     assertEquals(List.of(), findUnsafeReasons("h2"));
+    assertEquals(listFailures(), ClusterProblems.listBlockingCauses(createSurvey(), _ -> true));
   }
 
   @Test

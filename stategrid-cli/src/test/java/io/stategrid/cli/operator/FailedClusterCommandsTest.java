@@ -61,7 +61,8 @@ class FailedClusterCommandsTest {
           .runCommand("safe-to-stop", "host-1", "--wait", "--timeout=3s")
           .assertMatches(1, "NOT safe");
       OperatedCluster.Result status = cluster.runCommand("status");
-      status.assertMatches(1, "UPDATES ARE FAILING", "host-4", "the process has exited");
+      status.assertMatches(
+          1, "(2 down, 3 starting)", "NO COORDINATOR", "host-4", "the process has exited");
       assertFalse(status.text().contains("Unavailable: none"), status.text());
     } finally {
       restarted.forEach(EmbeddedGrid::halt);

@@ -40,6 +40,17 @@ final class ClusterProblems {
     if (!survey.view().hasCoordinator()) {
       problems.add(new Problem("no_coordinator", true, null, describeMissingCoordinator(survey)));
     }
+    long hostCount = survey.countReplicaHosts();
+    int requiredBackups = survey.view().requiredBackups();
+    if (hostCount > 0 && hostCount <= requiredBackups) {
+      problems.add(
+          new Problem(
+              "too_few_hosts",
+              true,
+              null,
+              "only %d hosts with replicas run, but required_backups=%d needs %d"
+                  .formatted(hostCount, requiredBackups, requiredBackups + 1)));
+    }
     for (SurveyedMember member : survey.members()) {
       for (MemberProblem problem : member.getProblems()) {
         problems.add(

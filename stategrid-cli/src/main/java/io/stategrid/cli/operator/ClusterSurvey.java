@@ -4,6 +4,7 @@ import io.stategrid.ClusterStatus;
 import io.stategrid.PartitionInfo;
 import io.stategrid.cli.operator.SurveyedMember.Contact;
 import io.stategrid.internal.cluster.OperatorView;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +44,20 @@ record ClusterSurvey(
     ClusterStatus status = view.status();
     return new ClusterStatus(
         status.localMemberId(), status.coordinatorMemberId(), status.members(), partitions);
+  }
+
+  /** Returns the number of hosts on which a primary or a backup runs. */
+  long countReplicaHosts() {
+    Set<Long> ownerIds = new HashSet<>();
+    for (PartitionInfo partition : partitions) {
+      ownerIds.add(partition.primaryMemberId());
+      ownerIds.addAll(partition.backupMemberIds());
+    }
+    return members.stream()
+        .filter(member -> isUp(member) && ownerIds.contains(member.memberId()))
+        .map(SurveyedMember::hostName)
+        .distinct()
+        .count();
   }
 
   /** Returns whether {@code member} runs, as far as can be told. */

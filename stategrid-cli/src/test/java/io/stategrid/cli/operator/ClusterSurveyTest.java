@@ -60,6 +60,18 @@ class ClusterSurveyTest {
   }
 
   @Test
+  void namesTooFewHostsForRequiredBackups() {
+    isServed = false;
+    contacts.put(2L, Contact.EXITED);
+    contacts.put(3L, Contact.EXITED);
+    assertEquals(
+        List.of(
+            "only 1 hosts with replicas run, but required_backups=1 needs 2",
+            "partition 0: fewer than required_backups=1 backups are running"),
+        listFailures());
+  }
+
+  @Test
   void stateOfStoppedClusterIsNeverSafe() {
     isStopping = true;
     isServed = false;

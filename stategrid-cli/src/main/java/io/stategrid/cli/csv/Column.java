@@ -1,8 +1,10 @@
 package io.stategrid.cli.csv;
 
 import io.stategrid.risk.RiskModel;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,15 @@ enum Column {
   static final List<Column> STATE =
       List.of(HALTED, RESERVED, MAX_MARK_AGE_SECONDS, HAS_OPEN_ORDERS, HAS_EXECUTIONS);
 
+  private static final Map<String, Column> COLUMNS_BY_COMPACT_NAME = new HashMap<>();
+
+  static {
+    for (Column column : values()) {
+      Stream.of(column.compactNames.split(" "))
+          .forEach(name -> COLUMNS_BY_COMPACT_NAME.put(name, column));
+    }
+  }
+
   private final int decimalPlaces;
   private final String compactNames;
 
@@ -55,10 +66,7 @@ enum Column {
 
   /** Finds a column by a title in lower case, without spaces and punctuation. */
   static @Nullable Column findByCompactName(String name) {
-    return Stream.of(values())
-        .filter(column -> !name.isEmpty() && List.of(column.compactNames.split(" ")).contains(name))
-        .findFirst()
-        .orElse(null);
+    return name.isEmpty() ? null : COLUMNS_BY_COMPACT_NAME.get(name);
   }
 
   String getTitle() {

@@ -3,7 +3,6 @@ package io.stategrid.cli.csv;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -75,7 +74,7 @@ record ColumnTitle(
     if (column != null && (column.isAmount() || currencies.isEmpty())) {
       return new ColumnTitle(index, text, column, currencies, unit);
     }
-    return new ColumnTitle(index, text, classifyWords(index, allWords), List.of(), null);
+    return new ColumnTitle(index, text, classifyWords(allWords), List.of(), null);
   }
 
   static ColumnTitle createIgnored(int index, String text) {
@@ -92,13 +91,12 @@ record ColumnTitle(
   /** Returns the option that makes an import ignore this column. */
   String formatIgnoreOption() {
     return "--ignore-column "
-        + (text.isEmpty() ? Objects.toString(index + 1) : FieldReader.quoteText(text));
+        + (text.isEmpty() ? Integer.toString(index + 1) : FieldReader.quoteText(text));
   }
 
-  private static Column classifyWords(int index, List<String> allWords) {
+  private static Column classifyWords(List<String> allWords) {
     if (allWords.isEmpty()) {
-      // Data frame libraries write the row number into a first column without a title.
-      return index == 0 ? Column.DESCRIPTION : Column.UNKNOWN;
+      return Column.UNKNOWN;
     }
     boolean hasSuffix = allWords.size() > 1 && SUFFIX_WORDS.contains(allWords.getLast());
     List<String> words = hasSuffix ? allWords.subList(0, allWords.size() - 1) : allWords;

@@ -58,7 +58,9 @@ final class PositionCheck {
           throw createError(record, title, "is not a currency's ISO 4217 code or symbol");
         }
         currencies.addCurrency(text, record.getStartingLineNumber());
-      } else if (title.column() == Column.UNKNOWN && unknownTitles.remove(title)) {
+      } else if (title.column() == Column.UNKNOWN
+          && !isRowNumber(title, text)
+          && unknownTitles.remove(title)) {
         throw new IllegalArgumentException(
             title.formatName()
                 + " "
@@ -115,6 +117,13 @@ final class PositionCheck {
         default -> {}
       }
     }
+  }
+
+  /** Data frame libraries write the row number into a first column without a title. */
+  private static boolean isRowNumber(ColumnTitle title, String text) {
+    return title.index() == 0
+        && title.text().isEmpty()
+        && text.chars().allMatch(Character::isDigit);
   }
 
   private void requireOne(CsvRecord record, ColumnTitle title, String remedy) {

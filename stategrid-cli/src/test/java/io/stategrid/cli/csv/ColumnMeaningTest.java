@@ -64,6 +64,7 @@ class ColumnMeaningTest {
           @,Limit (base ccy);1,7,15,2.5,40|column "Limit (base ccy)" is not understood
           @,Currency;1,7,15,2.5,USD 000s|is not a currency's ISO 4217 code
           @,Type;1,7,15,2.5,S|"Type"="S" may not be worth
+          ,@;S,1,7,15,2.5|column 1, which has no title, is not understood
           @,,limit;1,7,15,2.5,S,9|column 5, which has no title, is not understood
           @,Notes;1,7,15,2.5,Short|"Notes"="Short" contradicts quantity=15
           @,Limit (000s);1,7,15,2.5,9|line 1: column "Limit (000s)" has the unit "000s"

@@ -86,6 +86,9 @@ final class ClusterProblems {
    * Returns what could keep a new member from reading the partitions that {@code isNeeded} selects.
    */
   static List<String> listBlockingCauses(ClusterSurvey survey, IntPredicate isNeeded) {
+    if (isAwaitingFirstCatalog(survey)) {
+      return List.of("the members that hold replicas have not been admitted");
+    }
     List<String> causes =
         new ArrayList<>(
             PartitionReasons.groupReasons(
@@ -123,10 +126,7 @@ final class ClusterProblems {
               "the process has restarted, and has not been admitted");
       case ANSWERS ->
           new Problem(
-              "member_cut_off",
-              true,
-              name,
-              "the process runs, but the coordinator does not hear it");
+              "member_cut_off", true, name, "the process runs, but no coordinator hears it");
       case SILENT ->
           new Problem(
               "member_silent",

@@ -185,6 +185,10 @@ final class ClusterSurveyor {
     return ClusterSurvey.createSurvey(view, members, servedPartitionIds);
   }
 
+  private boolean isListed(long memberId) {
+    return view.status().members().stream().anyMatch(member -> member.memberId() == memberId);
+  }
+
   private SurveyedMember describeMember(
       long memberId,
       String hostName,
@@ -194,7 +198,11 @@ final class ClusterSurveyor {
       Set<InetSocketAddress> closedAddresses) {
     Answer answer = answers.get(address);
     Contact contact;
-    if (answer == null) {
+    if (answer != null && answer.memberId() != memberId && isListed(answer.memberId())) {
+      // A member with another data directory has been admitted at this address.
+      contact = Contact.EXITED;
+      answer = null;
+    } else if (answer == null) {
       contact =
           closedAddresses.contains(address) || foreignAddresses.contains(address)
               ? Contact.EXITED

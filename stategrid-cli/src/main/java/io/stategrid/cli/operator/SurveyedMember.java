@@ -36,7 +36,7 @@ record SurveyedMember(
     ANSWERS,
     /** Another process answers at the address, and has not been admitted in its stead. */
     RESTARTED,
-    /** No process has the address, or one of another cluster. */
+    /** No process has the address, or another member has, or one of another cluster. */
     EXITED,
     /** The process is paused or blocked, or its host is down or cut off. */
     SILENT

@@ -126,7 +126,9 @@ class ClusterCommandsTest {
     String code = preview.text().substring(preview.text().lastIndexOf(' ')).strip();
     cluster.runCommand("accept-loss", "--confirm", code).assertMatches(0, "available again");
     restart.join();
-    cluster.runCommand("status").assertMatches(0, "Unavailable: none");
+    Result status = cluster.runCommand("status");
+    status.assertMatches(0, "Unavailable: none");
+    assertFalse(status.text().contains("has not been admitted"), status.text());
     assertEquals(Outcome.APPLIED, createBook().outcome());
   }
 

@@ -133,7 +133,7 @@ class ClusterSurveyTest {
   void removedMemberIsFailureWhileItMayStillRun() {
     timesSinceRemoval.put(5L, Duration.ofMinutes(1));
     assertEquals(
-        List.of("h5 127.0.0.1:7405: the process runs, but the coordinator does not hear it"),
+        List.of("h5 127.0.0.1:7405: the process runs, but no coordinator hears it"),
         listFailures());
     contacts.put(5L, Contact.SILENT);
     assertEquals(1, listFailures().size());

@@ -18,7 +18,7 @@ public interface Disk extends AutoCloseable {
   /** Returns a value that differs between this directory and a copy on the same machine. */
   long getDirectoryId();
 
-  /** Returns the number of bytes that can still be allocated. */
+  /** Returns the number of bytes that can still be allocated; the maximum if that is unknown. */
   long getUsableLength() throws IOException;
 
   /** Returns the names of the directory's files in ascending order. */
@@ -45,7 +45,10 @@ public interface Disk extends AutoCloseable {
   /** Creates zeroed staging memory. */
   StagingMemory createStagingMemory(long stagingId, int length) throws IOException;
 
-  /** Returns an earlier process's staging memory, or null if it is missing or still in use. */
+  /**
+   * Returns an earlier process's staging memory, or null if it is missing, still in use or another
+   * user's.
+   */
   @Nullable StagingMemory findStagingMemory(long stagingId) throws IOException;
 
   /** Runs {@code task} in the background, independently of all other tasks. */

@@ -157,7 +157,8 @@ final class MemberLog implements ReplicaStorage, Closeable {
 
   void collectProblems(StorageProblems problems) {
     pipeline.collectProblems(problems);
-    if (pipeline.getCapacity() < checkpointer.getRequiredCapacity()) {
+    // The margin is for the file system's own use, and for segments that await their deletion.
+    if (pipeline.getCapacity() < checkpointer.getRequiredCapacity() / 4 * 3) {
       problems.addLowSpace(pipeline.getCapacity(), checkpointer.getRequiredCapacity());
     }
   }

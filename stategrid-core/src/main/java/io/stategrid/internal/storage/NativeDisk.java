@@ -3,11 +3,12 @@ package io.stategrid.internal.storage;
 import io.stategrid.GridException;
 import io.stategrid.internal.failure.FailureLatch;
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileStore;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -30,7 +31,6 @@ public final class NativeDisk implements Disk {
   private final long bootId;
   private final FailureLatch failureLatch;
   private final FileIdentity identity;
-  private final FileStore fileStore;
   private final List<DiskWorker> workers = new ArrayList<>();
 
   /** The locks and the staging memory, in the order in which they are released. */
@@ -49,7 +49,6 @@ public final class NativeDisk implements Disk {
       resources.push(requireLock(PathLock.tryLockDirectory(directory)));
       resources.push(requireLock(PathLock.tryLockFile(directory.resolve("lock"))));
       identity = new FileIdentity(directory);
-      fileStore = Files.getFileStore(directory);
     } catch (IOException | GridException e) {
       close();
       throw e;
@@ -93,8 +92,10 @@ public final class NativeDisk implements Disk {
   }
 
   @Override
-  public long getUsableLength() throws IOException {
-    return fileStore.getUsableSpace();
+  public long getUsableLength() {
+    // Unlike a FileStore, this needs no entry in the mount table, which a chroot may lack.
+    File file = directory.toFile();
+    return file.getTotalSpace() == 0 ? Long.MAX_VALUE : file.getUsableSpace();
   }
 
   @Override
@@ -152,7 +153,12 @@ public final class NativeDisk implements Disk {
 
   @Override
   public @Nullable StagingMemory findStagingMemory(long stagingId) throws IOException {
-    return Files.exists(getStagingPath(stagingId)) ? openStagingMemory(stagingId, 0) : null;
+    try {
+      return Files.exists(getStagingPath(stagingId)) ? openStagingMemory(stagingId, 0) : null;
+    } catch (AccessDeniedException e) {
+      LOGGER.log(Level.WARNING, "the staging ring {0} belongs to another user", e.getFile());
+      return null;
+    }
   }
 
   @Override

@@ -59,8 +59,12 @@ final class NativeStagingMemory implements StagingMemory {
   }
 
   @Override
-  public boolean isVolatile() throws IOException {
-    return VOLATILE_FILE_SYSTEMS.contains(Files.getFileStore(path).type());
+  public boolean isVolatile() {
+    try {
+      return VOLATILE_FILE_SYSTEMS.contains(Files.getFileStore(path).type());
+    } catch (IOException e) {
+      return false; // The mount table does not list it.
+    }
   }
 
   @Override

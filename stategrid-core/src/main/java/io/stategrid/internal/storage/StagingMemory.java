@@ -16,7 +16,7 @@ public interface StagingMemory extends Closeable {
    * Returns whether a restart of the machine removes it. Finding it then proves that the page cache
    * has survived too, whatever the boot id says.
    */
-  boolean isVolatile() throws IOException;
+  boolean isVolatile();
 
   /** Throws a {@link FileLostException} if a later process would not find this memory. */
   void verifyPath() throws IOException;

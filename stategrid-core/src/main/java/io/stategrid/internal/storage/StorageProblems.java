@@ -68,7 +68,7 @@ final class StorageProblems {
     addProblem(
         Kind.DISK_FULL,
         Severity.WARNING,
-        "has %d MiB for its log, which needs %d MiB. Updates stop if the disk fills"
+        "has %d MiB for its log, which should have %d MiB. Updates stop if the disk fills"
             .formatted(capacity >> 20, requiredCapacity >> 20));
   }
 

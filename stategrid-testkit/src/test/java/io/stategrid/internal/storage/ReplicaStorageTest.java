@@ -248,8 +248,8 @@ class ReplicaStorageTest {
   }
 
   @Test
-  void warnsOfDiskBelowTheDocumentedSize() {
-    disk.setCapacity(100_000);
+  void warnsOfDiskWellBelowTheDocumentedSize() {
+    disk.setCapacity(90_000);
 
     MemberProblem problem = startWithReplica(FSYNC).waitForProblem(Kind.DISK_FULL);
 

@@ -33,11 +33,32 @@ The watchdog counts at most 50 ms for each poll, so a pause of the whole process
 With five members in one JVM and default settings, spinning calls of 1 s, 2 s and for ever each ran once. Another member's
 caller had `REJECTED` after 513 to 610 ms. Calls of 100 and 300 ms ran two to four times, and ended as applied or cancelled.
 
+## Several calls
+
+At first only the caller knew of a blocked call, and refused an identical one. Another caller, the same application after it had joined again,
+or other arguments each cost another member, until no owner was left.
+
+| Option | Why not |
+| --- | --- |
+| Suspend the processor after one lost member | One bad argument would stop every fill. |
+| Reject the processor for that routing key | The book could not trade, although other arguments work. Other books still cost a member each. |
+| Run a suspect processor on a spare thread | It would cost one member instead of two. But each further call leaves a spinning thread on a healthy member, and good calls pay two thread switches. |
+| Retire the processor in the catalog | It needs a quorum just when members are lost, and an operator to undo it. |
+| **Every owner hears of the call, and primaries decide** | Chosen. |
+
+From 10 ms on, the watchdog also reports to 16 owners a poll, and the agent broadcasts the call's return. A primary rejects an identical
+call, and every call of a processor that blocks two members. An admitted owner makes up for one lost member, so the suspension needs no
+timer and no command. The oldest owner tells new members of the calls that never returned.
+
+Deferring only identical calls during the first 500 ms was wrong. In the simulator, a second caller with other arguments blocked the successor
+200 ms after the primary, before its epoch was active, and the partition stayed unavailable without the two. Now all calls of that processor
+and routing key wait for those 500 ms.
+
 ## Limits
 
-- The first report must arrive before the failover ends. If it is late or lost, the successor runs the call and reports it in turn.
-- Different calls that never return each cost a member. The caller refuses only an identical call, which is what an
-  application's retry loop submits.
+- If the watchdog is late too, as in a pause of the whole process, the successor runs the call: nothing tells that case from a crash. The third primary does not.
+- Calls that start on several primaries before the first failover block them all.
+- With three hosts, two lost members are a majority of the voters. The cluster then waits until one of them joins again.
 
 ## Errors
 

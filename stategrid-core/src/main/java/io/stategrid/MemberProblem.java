@@ -35,7 +35,9 @@ public record MemberProblem(Kind kind, Severity severity, String message) {
     /** The member's agent thread does not complete its duty cycles. */
     AGENT_BLOCKED,
     /** The member's own updates to some partition have had no result for seconds. */
-    UPDATES_TIME_OUT
+    UPDATES_TIME_OUT,
+    /** Every call of a processor is rejected, because its calls have blocked several members. */
+    PROCESSOR_SUSPENDED
   }
 
   /** The effect of a problem, most severe first. */

@@ -7,9 +7,6 @@ import io.stategrid.internal.execution.CallWatchdog;
  * still running. A later primary must not get it until it is known whether the call is at fault.
  */
 final class LongCall {
-  /** After this long without a report, the call has returned or its process has stopped. */
-  static final long SILENCE_TIMEOUT_NS = 500_000_000;
-
   private long sequence;
   private int epoch;
   private long durationNs;
@@ -34,7 +31,7 @@ final class LongCall {
     boolean isTooLong =
         Math.max(earlierEpochsDurationNs + durationNs, newDurationNs)
             >= CallWatchdog.CANCEL_DURATION_NS;
-    holdEndRunTimeNs = isTooLong ? 0 : runTimeNs + SILENCE_TIMEOUT_NS;
+    holdEndRunTimeNs = isTooLong ? 0 : runTimeNs + CallWatchdog.SILENCE_TIMEOUT_NS;
     return isTooLong;
   }
 

@@ -15,7 +15,6 @@ import io.stategrid.internal.schema.ValueBuffer;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -109,14 +108,6 @@ public abstract class PendingUpdate implements Completion {
 
   final int getPayloadLength() {
     return payloadLength;
-  }
-
-  final byte[] copyPayload() {
-    return Arrays.copyOf(payload, payloadLength);
-  }
-
-  final boolean hasPayload(byte[] expected) {
-    return Arrays.equals(payload, 0, payloadLength, expected, 0, expected.length);
   }
 
   /** Loads fields from both ends of this object, and returns a meaningless word. */

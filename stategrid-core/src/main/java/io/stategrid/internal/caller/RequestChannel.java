@@ -183,7 +183,7 @@ final class RequestChannel {
    * it if that lasts. A cancellation takes the request's sequence, so it gets the recorded result
    * if there is one, and otherwise is committed as a failure.
    */
-  void onCallRunning(long sequence, int epoch, long durationNs, CallQuarantine quarantine) {
+  void onCallRunning(long sequence, int epoch, long durationNs) {
     if (sequence < awaitedSequence || sequence >= unsentSequence) {
       return;
     }
@@ -192,7 +192,6 @@ final class RequestChannel {
         && !update.isCancelled
         && longCall.recordReport(sequence, epoch, durationNs, context.getRunTimeNs())) {
       update.isCancelled = true;
-      quarantine.addCall(partitionId, sequence, update);
       context.increment(Counter.CANCELLED_PROCESSOR_CALLS);
     }
   }

@@ -20,7 +20,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** Takes the updates of all threads of this process, and routes their results back. */
 public final class UpdateAgent {
@@ -35,7 +34,6 @@ public final class UpdateAgent {
   private final Consumer<PendingUpdate> batchAdder = batch::add;
   private final UpdatePrefetcher prefetcher = new UpdatePrefetcher();
   private final RequestChannel[] channels;
-  private final CallQuarantine quarantine = new CallQuarantine();
 
   /** When each channel next has work. It is dense, so an idle channel costs no cache miss. */
   private final long[] dueTimesNs;
@@ -146,8 +144,7 @@ public final class UpdateAgent {
       long sequence = reader.getLong();
       int epoch = reader.getInt();
       long durationNs = reader.getLong();
-      activateChannel(partitionId).onCallRunning(sequence, epoch, durationNs, quarantine);
-      quarantine.recordReport(partitionId, sequence, durationNs, context.getRunTimeNs());
+      activateChannel(partitionId).onCallRunning(sequence, epoch, durationNs);
     }
   }
 
@@ -269,7 +266,7 @@ public final class UpdateAgent {
       return;
     }
     Processor<?, ?> processor = update.getProcessor();
-    String refusal = processor == null ? null : findRefusal(processor, update);
+    String refusal = processor == null ? null : processorGate.checkCall(processor);
     if (refusal != null) {
       update.setFailure(Outcome.NOT_APPLIED, refusal);
       update.deliver();
@@ -286,14 +283,6 @@ public final class UpdateAgent {
       return;
     }
     channel.add(update);
-  }
-
-  private @Nullable String findRefusal(Processor<?, ?> processor, PendingUpdate update) {
-    if (quarantine.containsCall(processor.getId(), update, context.getRunTimeNs())) {
-      return "an earlier call of processor %s with the same routing key and arguments has not returned"
-          .formatted(processor.getName());
-    }
-    return processorGate.checkCall(processor);
   }
 
   /** Returns a channel, and has it served in this duty cycle. */

@@ -3,6 +3,7 @@ package io.stategrid.internal.execution;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.stategrid.GridException;
+import io.stategrid.internal.cluster.Member;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageType;
@@ -10,13 +11,15 @@ import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.protocol.Partitioner;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Watches the agent's processor calls from another thread. The agent is silent during a call, so a
  * long one starts a failover. The watchdog tells the caller before that, so that it does not repeat
- * the request on the next primary. Later it interrupts the call, and then ends the member.
+ * the request on the next primary, and each owner's {@link CallQuarantine}. Later it interrupts the
+ * call, and then ends the member.
  *
  * <pre>
  * CALL_RUNNING: partitionId u16, callerId i32, sequence i64, epoch i32, durationNs i64
@@ -29,8 +32,14 @@ public final class CallWatchdog {
   /** A caller cancels a request whose calls have run for this long without a committed result. */
   public static final long CANCEL_DURATION_NS = 500_000_000;
 
+  /** After this long without a report, a call has returned or its process has stopped. */
+  public static final long SILENCE_TIMEOUT_NS = 500_000_000;
+
+  /** A call that has run for this long is counted, logged, and reported to the owners. */
+  static final long SLOW_DURATION_NS = 10_000_000;
+
   /** A call that has run for this long has ignored its interrupt. */
-  public static final long UNINTERRUPTIBLE_DURATION_NS = 5_000_000_000L;
+  static final long UNINTERRUPTIBLE_DURATION_NS = 5_000_000_000L;
 
   /** A logger can block, so it is used only after the caller has had time to cancel. */
   private static final long LOG_DURATION_NS = 750_000_000;
@@ -40,6 +49,9 @@ public final class CallWatchdog {
 
   /** The rest of a longer time between two polls is a pause of the process, not of the call. */
   private static final long MAX_POLL_GAP_NS = 50_000_000;
+
+  /** The agent cannot return from its call during a poll, so a large cluster takes several. */
+  private static final int MAX_OWNERS_PER_POLL = 16;
 
   /** What the watchdog does to the agent's thread. */
   public interface AgentControl {
@@ -60,6 +72,11 @@ public final class CallWatchdog {
   private long callNumber;
   private long pollTimeNs;
   private long durationNs;
+  private int nextOwnerIndex;
+
+  // The agent uses these outside its calls, and the watchdog while it has locked one.
+  private long[] ownerMemberIds = {};
+  private boolean hasNotifiedOwners;
 
   CallWatchdog(MemberContext context, ProcessorRunner runner, RunningCall call) {
     this.context = context;
@@ -92,6 +109,9 @@ public final class CallWatchdog {
       processorName = runner.getRunningProcessorName();
       routingKey = LogEntry.getRoutingKey(runner.getRunningEntry(), 0);
       notifyCaller(routingKey);
+      if (durationNs >= SLOW_DURATION_NS) {
+        notifyOwners();
+      }
       if (hasReached(INTERRUPT_DURATION_NS, previousDurationNs)) {
         runner.abortCall();
         agent.interruptThread();
@@ -125,6 +145,26 @@ public final class CallWatchdog {
     return isAbandoned;
   }
 
+  /** Agent only. */
+  void setMembers(List<Member> members) {
+    ownerMemberIds =
+        members.stream()
+            .filter(Member::ownPartitions)
+            .mapToLong(Member::memberId)
+            .filter(memberId -> memberId != context.getMemberId())
+            .toArray();
+  }
+
+  /** Tells the owners that the call has returned, if they know of it. Agent only. */
+  void reportReturn() {
+    if (hasNotifiedOwners) {
+      hasNotifiedOwners = false;
+      MessageWriter agentWriter = context.getWriter().begin(MessageType.BLOCKING_CALLS);
+      BlockingCall.createReturned(context.getMemberId()).write(agentWriter);
+      agentWriter.broadcast();
+    }
+  }
+
   private boolean hasReached(long thresholdNs, long previousDurationNs) {
     return previousDurationNs < thresholdNs && durationNs >= thresholdNs;
   }
@@ -138,9 +178,20 @@ public final class CallWatchdog {
         .putLong(LogEntry.getSequence(entry, 0))
         .putInt(LogEntry.getEpoch(entry, 0))
         .putLong(durationNs);
-    context
-        .getTransport()
-        .sendWhileBlocked(runner.getCallerMemberId(), writer.getBuffer(), 0, writer.getPosition());
+    sendMessage(runner.getCallerMemberId());
+  }
+
+  private void notifyOwners() {
+    hasNotifiedOwners = true;
+    runner.describeRunningCall(durationNs).write(writer.begin(MessageType.BLOCKING_CALLS));
+    for (int i = 0; i < Math.min(ownerMemberIds.length, MAX_OWNERS_PER_POLL); i++) {
+      nextOwnerIndex = (nextOwnerIndex + 1) % ownerMemberIds.length;
+      sendMessage(ownerMemberIds[nextOwnerIndex]);
+    }
+  }
+
+  private void sendMessage(long memberId) {
+    context.getTransport().sendWhileBlocked(memberId, writer.getBuffer(), 0, writer.getPosition());
   }
 
   /** Returns an exception whose stack trace is the agent's. */

@@ -5,6 +5,7 @@ import io.stategrid.HotKey;
 import io.stategrid.Limits;
 import io.stategrid.Processor;
 import io.stategrid.internal.catalog.DeclarationGate;
+import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.log.EntryKind;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.protocol.Counter;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ObjLongConsumer;
+import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -39,7 +41,6 @@ public final class ProcessorRunner {
       "it blocked its primary for over "
           + CallWatchdog.CANCEL_DURATION_NS / 1_000_000
           + " ms, so it was cancelled and had no effect";
-  private static final long SLOW_CALL_NS = 10_000_000;
   private static final long WARNING_INTERVAL_NS = 10_000_000_000L;
 
   /** Odd, so that a workload that alternates between kinds of calls has all of them sampled. */
@@ -99,12 +100,16 @@ public final class ProcessorRunner {
 
   private final RunningCall runningCall = new RunningCall();
   private final CallWatchdog watchdog;
+  private final CallQuarantine quarantine;
   private final RowData predictedKey = new RowData();
   private long callStartNs;
 
   // For the watchdog, which reads them while it has locked the running call.
   private int runningProcessorId;
+  private int argumentsOffset;
+  private int argumentsLength;
   private long callerMemberId;
+  private @Nullable DirectBuffer requests;
   private @Nullable DirectBuffer runningEntry;
 
   public ProcessorRunner(MemberContext context) {
@@ -112,11 +117,18 @@ public final class ProcessorRunner {
     writeMerger = new WriteMerger(context.getDeclarationGate());
     invocation = new Invocation(context.getDeclarationGate());
     watchdog = new CallWatchdog(context, this, runningCall);
+    quarantine = new CallQuarantine(context);
+    context.addProblemSource(quarantine);
     for (Processor<?, ?> processor : context.getConfig().getProcessors()) {
       Registration<?, ?> registration = new Registration<>(processor, invocation);
       registrations.add(registration);
       registrationsById.put(processor.getId(), registration);
     }
+  }
+
+  public void onClusterState(ClusterState state) {
+    watchdog.setMembers(state.members());
+    quarantine.onClusterState(state);
   }
 
   /** Lets the current write batch load the rows that a request will probably access. */
@@ -144,10 +156,11 @@ public final class ProcessorRunner {
   }
 
   /**
-   * Starts consecutive calls for one caller, whose entries are built in {@code entry}. Each call
-   * then costs one clock read, not two.
+   * Starts consecutive calls for one caller, whose arguments are in {@code buffer} and whose
+   * entries are built in {@code entry}. Each call then costs one clock read, not two.
    */
-  public void beginBatch(long memberId, DirectBuffer entry) {
+  public void beginBatch(long memberId, DirectBuffer buffer, DirectBuffer entry) {
+    requests = buffer;
     callerMemberId = memberId;
     runningEntry = entry;
     callStartNs = context.readClockNs();
@@ -160,9 +173,30 @@ public final class ProcessorRunner {
 
   /**
    * Executes a request whose arguments are in {@code buffer}, and finishes {@code entry}, on which
-   * {@link LogEntry#begin} has been called.
+   * {@link LogEntry#begin} has been called. Returns false if the request must be repeated later.
    */
-  public void execute(
+  public boolean tryExecute(
+      RowSource source,
+      int processorId,
+      DirectBuffer buffer,
+      int offset,
+      int length,
+      MutableDirectBuffer entry) {
+    long routingKey = LogEntry.getRoutingKey(entry, 0);
+    CallQuarantine.Decision decision =
+        quarantine.checkRequest(processorId, routingKey, buffer, offset, length);
+    if (decision == CallQuarantine.Decision.RUN) {
+      execute(source, processorId, buffer, offset, length, entry);
+      return true;
+    }
+    String error = decision.getError();
+    if (error != null) {
+      writeFailure(entry, error);
+    }
+    return error != null;
+  }
+
+  private void execute(
       RowSource source,
       int processorId,
       DirectBuffer buffer,
@@ -186,6 +220,8 @@ public final class ProcessorRunner {
     }
     invocation.begin(source, LogEntry.getRoutingKey(entry, 0));
     runningProcessorId = processorId;
+    argumentsOffset = offset;
+    argumentsLength = length;
     runningCall.begin();
     try {
       registration.call(context.getDeclarationGate(), buffer, offset, length);
@@ -217,6 +253,19 @@ public final class ProcessorRunner {
 
   public CallWatchdog getWatchdog() {
     return watchdog;
+  }
+
+  public CallQuarantine getQuarantine() {
+    return quarantine;
+  }
+
+  BlockingCall describeRunningCall(long durationNs) {
+    int checksum =
+        BlockingCall.computeChecksum(
+            new CRC32C(), Objects.requireNonNull(requests), argumentsOffset, argumentsLength);
+    long routingKey = LogEntry.getRoutingKey(getRunningEntry(), 0);
+    return new BlockingCall(
+        context.getMemberId(), runningProcessorId, routingKey, checksum, durationNs, false);
   }
 
   String getRunningProcessorName() {
@@ -325,9 +374,10 @@ public final class ProcessorRunner {
     long endNs = context.readClockNs();
     long durationNs = endNs - callStartNs;
     callStartNs = endNs;
-    if (durationNs < SLOW_CALL_NS) {
+    if (durationNs < CallWatchdog.SLOW_DURATION_NS) {
       return;
     }
+    watchdog.reportReturn();
     context.increment(Counter.SLOW_PROCESSOR_CALLS);
     registration.slowCallCount++;
     if (endNs > registration.nextWarningNs) {

@@ -336,6 +336,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     declarations.updateCatalog(state.catalog());
     tickPolicy.setMembers(state.members());
     removedMembers.onClusterState(state, context.getNowNs());
+    runner.onClusterState(state);
     partitions.onClusterState(state);
     rowMemoryMonitor.onClusterState(state, partitions.isOwner());
     subscriber.onClusterState(state);
@@ -398,6 +399,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       case MessageType.READ_RESULT -> forwarder.onResult(sourceId, reader);
       case MessageType.EVERY_CHANGE -> conflation.onAnnouncement();
       case MessageType.ROW_MEMORY -> partitions.onRowMemory(sourceId, reader);
+      case MessageType.BLOCKING_CALLS -> runner.getQuarantine().onBlockingCalls(reader);
       case MessageType.RESULTS -> updates.onResults(sourceId, reader);
       case MessageType.REQUEST_GAP -> updates.onGap(reader.getPartitionId(), reader);
       case MessageType.CALL_RUNNING -> updates.onCallRunning(reader.getPartitionId(), reader);

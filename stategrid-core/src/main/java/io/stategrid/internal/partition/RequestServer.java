@@ -92,7 +92,7 @@ final class RequestServer {
       return;
     }
     ReplicaRows rows = primary.getReplica().getState().getRows();
-    runner.beginBatch(memberId, entry);
+    runner.beginBatch(memberId, reader.getBuffer(), entry);
     primary.recordTime(runner.getLastClockReadNs());
     for (; reader.getRemainingLength() > 0; sequence++) {
       int processorId = reader.getInt();
@@ -121,7 +121,10 @@ final class RequestServer {
       } else {
         int awaitedDistance = (int) (sequence - lowestAwaited);
         LogEntry.begin(entry, primary.getEpoch(), callerId, sequence, awaitedDistance, routingKey);
-        runner.execute(primary, processorId, reader.getBuffer(), offset, length, entry);
+        if (!runner.tryExecute(primary, processorId, reader.getBuffer(), offset, length, entry)) {
+          context.increment(Counter.REQUESTS_DROPPED);
+          return;
+        }
         String refusal = growthGate.findRefusal(entry, rows, primary.getSet());
         if (refusal != null) {
           runner.writeFailure(entry, refusal);

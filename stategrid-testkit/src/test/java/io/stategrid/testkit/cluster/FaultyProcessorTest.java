@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
+import io.stategrid.GridAdmin;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.ProcessorContext;
@@ -21,6 +22,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,8 +113,23 @@ class FaultyProcessorTest {
     assertEquals(TerminationCause.FAILED, termination.get(60, TimeUnit.SECONDS));
     try (Grid successor = Grid.join(cluster.getConfig(primaryIndex))) {
       assertEquals(new Count(2), successor.get(COUNTS, ROUTING_KEY, 0).value());
+      UpdateResult<Count> repeat = submit(successor, Defect.BLOCK_UNINTERRUPTIBLY).join();
+      assertEquals(Outcome.REJECTED, repeat.outcome(), repeat.error());
+      assertEquals(1, blockedCallCount.get());
+
+      testEnd.release(2);
+      List<Grid> members =
+          IntStream.range(0, 4)
+              .mapToObj(index -> index == primaryIndex ? successor : cluster.getMember(index))
+              .toList();
+      GridAdmin.retireProcessor(cluster.getConfig(0), "increment");
+      TestCluster.waitUntil(
+          "the retirement",
+          () -> members.stream().noneMatch(member -> member.isCallable(increment)));
+      GridAdmin.reinstateProcessor(cluster.getConfig(0), "increment", 1);
+      TestCluster.waitUntil("the reinstatement", () -> successor.isCallable(increment));
+      assertEquals(new Count(3), submit(successor, Defect.BLOCK_UNINTERRUPTIBLY).join().value());
     }
-    assertEquals(1, blockedCallCount.get());
   }
 
   private void assertCallIsCancelledOnce(Grid caller, Defect defect) throws Exception {

@@ -4,9 +4,12 @@ import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.MemberProblem;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.UpdateResult;
+import io.stategrid.internal.node.Node;
+import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.testkit.simulation.CounterCluster.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LongCallTest {
   public record Block(long durationMs, boolean isInterruptible) {}
 
+  private static final long ENDLESS_MS = 60_000;
+
+  private boolean isOwner = true;
   private final List<SimulatedProcess> blockedProcesses = new ArrayList<>();
   private final Processor<Block, Block> block =
       Processor.of(
@@ -35,7 +41,11 @@ class LongCallTest {
             blockAgent(arguments.get());
           });
   private final CounterCluster grid =
-      new CounterCluster(1, 5, builder -> builder.addProcessor(block).setUpdateTimeout(TIMEOUT));
+      new CounterCluster(
+          1,
+          5,
+          builder ->
+              builder.addProcessor(block).setUpdateTimeout(TIMEOUT).setOwnPartitions(isOwner));
   private final SimulatedCluster cluster = grid.cluster;
 
   @AfterEach
@@ -94,23 +104,84 @@ class LongCallTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3000, REJECTED, 2", "60000, NOT_APPLIED, 1"})
-  void refusesIdenticalCallUntilFirstOneHasReturned(
-      long durationMs, Outcome expectedLateOutcome, int expectedRunCount) {
-    SimulatedProcess caller = grid.getNonReplicas().getFirst();
+  @CsvSource({"3000, false, 2", "3000, true, 2", "60000, false, 1", "60000, true, 1"})
+  void rejectsIdenticalCallUntilFirstOneHasReturned(
+      long durationMs, boolean isOtherCaller, int expectedRunCount) {
+    SimulatedProcess firstCaller = grid.getNonReplicas().getFirst();
+    SimulatedProcess caller = isOtherCaller ? grid.getNonReplicas().getLast() : firstCaller;
     List<CompletableFuture<UpdateResult<Block>>> repeats = new ArrayList<>();
-    cluster
-        .getScheduler()
-        .schedule(1_500_000_000, () -> repeats.add(submitBlock(caller, durationMs, false)));
-    assertCancelled(cluster.awaitResult(submitBlock(caller, durationMs, false)));
-    assertEquals(Outcome.NOT_APPLIED, cluster.awaitResult(repeats.getFirst()).outcome());
+    for (long delayNs : new long[] {1_000_000, 100_000_000, 1_500_000_000}) {
+      cluster
+          .getScheduler()
+          .schedule(delayNs, () -> repeats.add(submitBlock(caller, durationMs, false)));
+    }
+    assertRejected(cluster.awaitResult(submitBlock(firstCaller, durationMs, false)), "cancelled");
+    repeats.forEach(repeat -> assertRejected(cluster.awaitResult(repeat), "cancelled"));
     assertEquals(1, blockedProcesses.size());
 
     cluster.runFor(Duration.ofSeconds(1));
-    assertEquals(
-        expectedLateOutcome, cluster.awaitResult(submitBlock(caller, durationMs, false)).outcome());
+    assertRejected(cluster.awaitResult(submitBlock(caller, durationMs, false)), "cancelled");
     assertEquals(expectedRunCount, blockedProcesses.size());
     assertEquals(Outcome.APPLIED, cluster.awaitResult(submitBlock(caller, 0, false)).outcome());
+  }
+
+  @Test
+  void runsCallOnceIfItsCallerReceivesNoReport() {
+    SimulatedProcess caller = grid.getNonReplicas().getFirst();
+    Node node = caller.getNode();
+    caller.interceptMessages((sourceId, buffer, offset, length) -> {
+      if (buffer.getByte(offset) != MessageType.CALL_RUNNING) {
+        node.onMessage(sourceId, buffer, offset, length);
+      }
+    });
+    assertRejected(cluster.awaitResult(submitBlock(caller, ENDLESS_MS, false)), "cancelled");
+    assertEquals(1, blockedProcesses.size());
+  }
+
+  @Test
+  void rejectsIdenticalCallAfterEveryMemberHasRestarted() {
+    assertCancelled(
+        cluster.awaitResult(submitBlock(grid.getNonReplicas().getFirst(), ENDLESS_MS, false)));
+    cluster.startAll();
+    for (SimulatedProcess process : cluster.getProcesses()) {
+      process.kill();
+      cluster.startAll();
+    }
+    UpdateResult<Block> result =
+        cluster.awaitResult(submitBlock(grid.getPrimary(), ENDLESS_MS, false));
+    assertRejected(result, "has not returned on another member");
+    assertEquals(1, blockedProcesses.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, 1", "0, 3, 1", "20, 3, 1", "1000, 3, 1", "1000, 3, 6", "9000, 3, 1"})
+  void suspendsProcessorThatHasEndedTwoMembersUntilOneIsReplaced(
+      long intervalMs, int callerCount, int routingKeyCount) {
+    List<SimulatedProcess> callers = addCallers();
+    List<CompletableFuture<UpdateResult<Block>>> calls = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      SimulatedProcess caller = callers.get(i % callerCount);
+      long routingKey = CounterCluster.KEY + i % routingKeyCount;
+      Block arguments = new Block(ENDLESS_MS + i, false);
+      cluster
+          .getScheduler()
+          .schedule(
+              i * intervalMs * 1_000_000,
+              () -> calls.add(caller.getClient().updateAsync(block, routingKey, arguments)));
+    }
+    cluster.runFor(Duration.ofMillis(6 * intervalMs + 10_000));
+    assertEquals(2, blockedProcesses.size());
+    assertEquals(6, calls.size());
+    calls.forEach(call -> assertRejected(cluster.awaitResult(call), "processor block"));
+    SimulatedProcess caller = callers.getFirst();
+    assertRejected(cluster.awaitResult(submitBlock(caller, 0, false)), "it is suspended");
+    assertEquals(List.of(MemberProblem.Kind.PROCESSOR_SUSPENDED), listProblems(grid.getPrimary()));
+    grid.assertIncrementReturns(caller, 1);
+
+    blockedProcesses.getFirst().start();
+    cluster.runUntil(blockedProcesses.getFirst()::isReady, TIMEOUT);
+    assertEquals(Outcome.APPLIED, cluster.awaitResult(submitBlock(caller, 0, false)).outcome());
+    assertEquals(List.of(), listProblems(grid.getPrimary()));
   }
 
   @ParameterizedTest
@@ -156,6 +227,25 @@ class LongCallTest {
         "processor block version 1 failed: it blocked its primary for over 500 ms, so it was"
             + " cancelled and had no effect",
         result.error());
+  }
+
+  private static void assertRejected(UpdateResult<Block> result, String expectedText) {
+    assertEquals(Outcome.REJECTED, result.outcome(), result.error());
+    assertTrue(String.valueOf(result.error()).contains(expectedText), result.error());
+  }
+
+  private static List<MemberProblem.Kind> listProblems(SimulatedProcess process) {
+    return process.getNode().getStatistics().problems().stream().map(MemberProblem::kind).toList();
+  }
+
+  /** Adds processes that own nothing, and so outlive every call. */
+  private List<SimulatedProcess> addCallers() {
+    isOwner = false;
+    List<SimulatedProcess> callers =
+        cluster.getHosts().stream().limit(3).map(SimulatedHost::addProcess).toList();
+    cluster.startAll();
+    isOwner = true;
+    return callers;
   }
 
   private CompletableFuture<UpdateResult<Block>> submitBlock(

@@ -40,6 +40,7 @@ public final class Oracle {
 
   private BooleanSupplier callBlocker = () -> false;
   private boolean mayRejectGrowth;
+  private boolean maySuspendProcessor;
 
   /** Creates an oracle for members with the default {@code max_staleness} and this lead. */
   public Oracle(Scheduler scheduler, Duration maxReadLead) {
@@ -76,6 +77,11 @@ public final class Oracle {
   /** Accepts that writing updates are rejected, because a member's row memory has been full. */
   public void allowGrowthRejections() {
     mayRejectGrowth = true;
+  }
+
+  /** Accepts that the processor is suspended, because several of its calls have been blocked. */
+  public void allowProcessorSuspension() {
+    maySuspendProcessor = true;
   }
 
   public void addRoutingKey(long routingKey, int partitionId) {
@@ -146,6 +152,7 @@ public final class Oracle {
     return completion.getOutcome() == Outcome.REJECTED
         && error != null
         && ((operation.wasBlocked && error.contains("was cancelled"))
+            || (maySuspendProcessor && error.contains("it is suspended"))
             || (mayRejectGrowth
                 && operation.behavior.kind() == Kind.WRITE
                 && error.contains("max_row_memory")));

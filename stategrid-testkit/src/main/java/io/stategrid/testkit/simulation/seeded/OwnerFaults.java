@@ -16,6 +16,7 @@ final class OwnerFaults {
   private final Oracle oracle;
   private @Nullable SimulatedHost forwardSteppingHost;
   private @Nullable SimulatedProcess blockTarget;
+  private int blockedCallCount;
 
   OwnerFaults(FaultContext context, Oracle oracle) {
     this.context = context;
@@ -60,6 +61,9 @@ final class OwnerFaults {
       return false;
     }
     blockTarget = null;
+    if (++blockedCallCount > 1) {
+      oracle.allowProcessorSuspension();
+    }
     long durationNs =
         random.drawBoolean(0.5)
             ? context.drawDurationNs()

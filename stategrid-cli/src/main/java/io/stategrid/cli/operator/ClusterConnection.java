@@ -28,6 +28,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -144,10 +145,7 @@ final class ClusterConnection implements AutoCloseable {
    */
   EmbeddedGrid startMember(Table<?>... copiedTables) {
     closeMember();
-    OperatorView view = fetchView();
-    if (!view.hasCoordinator()) {
-      throw new GridException("the cluster has no coordinator; see 'stategrid status'");
-    }
+    OperatorView view = fetchViewWithCoordinator();
     closeTransport();
     List<InetSocketAddress> memberAddresses = new ArrayList<>(config.getSeeds());
     view.status().members().stream()
@@ -241,12 +239,31 @@ final class ClusterConnection implements AutoCloseable {
     return builder;
   }
 
+  /** A coordinator that has just restarted is not in the member list for a moment. */
+  private OperatorView fetchViewWithCoordinator() {
+    for (long deadlineNs = getTimeNs() + timeout.toNanos(); getTimeNs() < deadlineNs; ) {
+      OperatorView view = fetchView();
+      if (!view.hasCoordinator()) {
+        break;
+      }
+      if (findCoordinator(view).isPresent()) {
+        return view;
+      }
+    }
+    throw new GridException("the cluster has no coordinator; see 'stategrid status'");
+  }
+
   /** A development cluster admits only processes of its voter's host. */
   private String chooseHostName(OperatorView view) {
-    List<MemberInfo> voters = view.status().members().stream().filter(MemberInfo::isVoter).toList();
-    return view.requiredBackups() == 0 && voters.size() == 1
-        ? voters.getFirst().hostName()
+    return view.requiredBackups() == 0 && view.voterGroups().getFirst().size() == 1
+        ? findCoordinator(view).orElseThrow().hostName()
         : config.getHostName();
+  }
+
+  private static Optional<MemberInfo> findCoordinator(OperatorView view) {
+    return view.status().members().stream()
+        .filter(other -> other.memberId() == view.status().coordinatorMemberId())
+        .findFirst();
   }
 
   private void closeMember() {

@@ -61,12 +61,22 @@ class InitCommandTest {
 
     runCommand(addresses.subList(0, 2), "stop").assertMatches(2, "different clusters");
     runCommand(addresses.subList(1, 3), "stop").assertMatches(2, "may be a foreign cluster");
-    Path file =
-        Files.writeString(
-            directory.resolve("positions.csv"),
-            "book,instrument,quantity,mark_price,limit\n1,7,100,12.5,5000\n");
-    runCommand(addresses.subList(1, 2), "import", file.toString()).assertMatches(0);
+    importPosition(addresses.subList(1, 2));
     members.forEach(member -> assertTrue(member.isRunning()));
+  }
+
+  @Test
+  void commandJoinsDevelopmentClusterThatIsRestarting() throws IOException {
+    List<InetSocketAddress> seeds = addresses.subList(0, 1);
+    startDevelopmentCluster(0);
+    importPosition(seeds);
+    for (int round = 0; round < 3; round++) {
+      members.removeLast().halt();
+      var result = CompletableFuture.supplyAsync(() -> runCommand(seeds, "get", "1", "7"));
+      startMember(0, List.of(), 0);
+
+      result.join().assertMatches(0, "quantity=100");
+    }
   }
 
   /** The JDK reads {@code jdk.net.hosts.file} at each lookup, in place of a name server. */
@@ -94,6 +104,14 @@ class InitCommandTest {
     } finally {
       init.destroyForcibly();
     }
+  }
+
+  private void importPosition(List<InetSocketAddress> seeds) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("positions.csv"),
+            "book,instrument,quantity,mark_price,limit\n1,7,100,12.5,5000\n");
+    runCommand(seeds, "import", file.toString()).assertMatches(0);
   }
 
   private void startDevelopmentCluster(int index) {

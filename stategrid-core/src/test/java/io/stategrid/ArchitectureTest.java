@@ -30,6 +30,7 @@ class ArchitectureTest {
       List.of(
           "platform.",
           "operator.",
+          "logging.",
           // The threads around a Node, which the simulation replaces with its scheduler.
           "node.EmbeddedGrid",
           "node.AgentThread",
@@ -110,6 +111,12 @@ class ArchitectureTest {
             .sorted()
             .toList();
     assertEquals(List.of("readPartitionTimeMs", "readWallTimeMs"), otherReadings);
+  }
+
+  @Test
+  void onlyMemberLoggerCallsTheApplicationsLogHandlers() {
+    checkAccessIsLimited(
+        Pattern.compile("java\\.lang\\.System\\.getLogger"), "logging.MemberLogger");
   }
 
   @Test

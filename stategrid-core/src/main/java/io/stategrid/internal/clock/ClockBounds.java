@@ -1,5 +1,7 @@
 package io.stategrid.internal.clock;
 
+import io.stategrid.internal.logging.MemberLogger;
+
 /**
  * Lower and upper bounds on the clock of one host instance, as functions of the local clock.
  *
@@ -39,7 +41,7 @@ public final class ClockBounds {
 
   private static final long SLOW_LINK_EVIDENCE_NS = 10_000_000_000L;
 
-  private static final System.Logger LOGGER = System.getLogger(ClockBounds.class.getName());
+  private static final System.Logger LOGGER = MemberLogger.of(ClockBounds.class);
 
   private final long driftFactor;
   private volatile long lowOffsetNs;

@@ -7,6 +7,7 @@ import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.CatalogMerger;
 import io.stategrid.internal.catalog.Conflict;
 import io.stategrid.internal.catalog.JoinRequest;
+import io.stategrid.internal.logging.MemberLogger;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * or does not make it an owner. Any thread may call {@link #describeObstacle}.
  */
 final class Admission {
-  private static final System.Logger LOGGER = System.getLogger(Admission.class.getName());
+  private static final System.Logger LOGGER = MemberLogger.of(Admission.class);
 
   /**
    * A start of the whole cluster may need this member's vote. A refused voter therefore stays for

@@ -5,6 +5,7 @@ import static io.stategrid.internal.protocol.MessageType.FIRST_DATA_PLANE_TYPE;
 import io.stategrid.internal.consensus.WireFormatException;
 import io.stategrid.internal.consensus.WireReader;
 import io.stategrid.internal.consensus.WireWriter;
+import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.transport.Transport;
 import java.io.ByteArrayOutputStream;
 import java.net.InetSocketAddress;
@@ -153,7 +154,7 @@ final class ControlChannel {
           handler.accept(message);
         }
       } catch (WireFormatException e) {
-        System.getLogger(ControlChannel.class.getName())
+        MemberLogger.of(ControlChannel.class)
             .log(
                 System.Logger.Level.WARNING,
                 "ignored a reply from memberId=" + source + ": " + e.getMessage());

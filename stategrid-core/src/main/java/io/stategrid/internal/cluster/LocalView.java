@@ -6,6 +6,7 @@ import io.stategrid.PartitionInfo;
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.consensus.Proposal;
+import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.transport.Peer;
 import io.stategrid.internal.transport.Transport;
 import java.net.InetSocketAddress;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * process started, whereas an earlier one might come from an old disk.
  */
 final class LocalView {
-  private static final System.Logger LOGGER = System.getLogger(LocalView.class.getName());
+  private static final System.Logger LOGGER = MemberLogger.of(LocalView.class);
   private static final long FIRST_WAIT_LOG_NS = 2_000_000_000;
   private static final long WAIT_LOG_INTERVAL_NS = 30_000_000_000L;
 

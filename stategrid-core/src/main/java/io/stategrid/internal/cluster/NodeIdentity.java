@@ -5,6 +5,7 @@ import io.stategrid.GridException;
 import io.stategrid.internal.consensus.WireFormatException;
 import io.stategrid.internal.consensus.WireReader;
 import io.stategrid.internal.consensus.WireWriter;
+import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.storage.DurableRegister;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeIdentity implements DurableRegister {
   private static final int FORMAT_VERSION = 2;
   private static final int OLDEST_FORMAT_VERSION = 1;
-  private static final System.Logger LOGGER = System.getLogger(NodeIdentity.class.getName());
+  private static final System.Logger LOGGER = MemberLogger.of(NodeIdentity.class);
 
   /** Two starts have one address if its DNS name or its IP address is the same. */
   private record Binding(long nodeId, String configuredAddress, InetSocketAddress address) {

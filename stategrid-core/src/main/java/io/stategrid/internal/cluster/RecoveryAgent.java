@@ -5,6 +5,7 @@ import io.stategrid.internal.consensus.NodeLocation;
 import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.ReplicatedRegister;
 import io.stategrid.internal.consensus.Voter;
+import io.stategrid.internal.logging.MemberLogger;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.Set;
 
 /** A member's side of a {@link VoterRecovery}, and its account of the voters that it waits for. */
 final class RecoveryAgent {
-  private static final System.Logger LOGGER = System.getLogger(RecoveryAgent.class.getName());
+  private static final System.Logger LOGGER = MemberLogger.of(RecoveryAgent.class);
 
   private final ControlChannel channel;
   private final ReplicatedRegister register;

@@ -1,5 +1,6 @@
 package io.stategrid.internal.cluster;
 
+import io.stategrid.internal.logging.MemberLogger;
 import java.lang.System.Logger.Level;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * would put a log handler's I/O on the agent thread during a failover.
  */
 final class StateChangeLog {
-  private static final System.Logger LOGGER = System.getLogger(StateChangeLog.class.getName());
+  private static final System.Logger LOGGER = MemberLogger.of(StateChangeLog.class);
 
   private long stateCount;
   private long epochCount;

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.stategrid.GridException;
 import io.stategrid.internal.cluster.Member;
 import io.stategrid.internal.log.LogEntry;
+import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.MessageWriter;
@@ -41,7 +42,6 @@ public final class CallWatchdog {
   /** A call that has run for this long has ignored its interrupt. */
   static final long UNINTERRUPTIBLE_DURATION_NS = 5_000_000_000L;
 
-  /** A logger can block, so it is used only after the caller has had time to cancel. */
   private static final long LOG_DURATION_NS = 750_000_000;
 
   private static final long INTERRUPT_DURATION_NS = 4_000_000_000L;
@@ -63,7 +63,7 @@ public final class CallWatchdog {
     void failMember(GridException cause);
   }
 
-  private static final Logger LOGGER = System.getLogger(CallWatchdog.class.getName());
+  private static final Logger LOGGER = MemberLogger.of(CallWatchdog.class);
 
   private final MemberContext context;
   private final ProcessorRunner runner;

@@ -8,6 +8,7 @@ import io.stategrid.internal.catalog.DeclarationGate;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.log.EntryKind;
 import io.stategrid.internal.log.LogEntry;
+import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.schema.HandleRing;
@@ -35,7 +36,7 @@ public final class ProcessorRunner {
   /** The processor id of a request that its caller has cancelled; see {@link CallWatchdog}. */
   public static final int CANCELLED_PROCESSOR_ID = 2;
 
-  private static final Logger LOGGER = System.getLogger(ProcessorRunner.class.getName());
+  private static final Logger LOGGER = MemberLogger.of(ProcessorRunner.class);
   private static final int MAX_ERROR_CHARACTERS = 300;
   private static final String CANCELLATION_ERROR =
       "it blocked its primary for over "

@@ -7,6 +7,7 @@ import io.stategrid.MemberProblem;
 import io.stategrid.MemberProblem.Kind;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.MemberState;
+import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.platform.MachineMemory;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageType;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowMemoryMonitor implements ProblemSource {
   static final long ANNOUNCEMENT_INTERVAL_NS = 100_000_000;
 
-  private static final Logger LOGGER = System.getLogger(RowMemoryMonitor.class.getName());
+  private static final Logger LOGGER = MemberLogger.of(RowMemoryMonitor.class);
   private static final long LOG_INTERVAL_NS = 60_000_000_000L;
   private static final int RECOVERY_ANNOUNCEMENT_COUNT = 5;
 

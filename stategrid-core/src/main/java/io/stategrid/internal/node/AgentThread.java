@@ -4,6 +4,7 @@ import io.stategrid.GridException;
 import io.stategrid.internal.caller.GuardedThread;
 import io.stategrid.internal.execution.CallWatchdog;
 import io.stategrid.internal.failure.FailureLatch;
+import io.stategrid.internal.logging.LogQueue;
 import io.stategrid.internal.node.CallTracker.Call;
 import io.stategrid.internal.platform.ThreadScheduling;
 import java.lang.ref.Reference;
@@ -46,8 +47,9 @@ final class AgentThread implements CallWatchdog.AgentControl {
   }
 
   /** Starts the thread, which unparks {@code watchdog} when it has ended. */
-  void start(Thread watchdog) {
-    Thread agent = new GuardedThread(ThreadScheduling.AGENT_THREAD_NAME, () -> run(watchdog));
+  void start(Thread watchdog, LogQueue logQueue) {
+    Thread agent =
+        new GuardedThread(ThreadScheduling.AGENT_THREAD_NAME, () -> run(watchdog, logQueue));
     agent.setUncaughtExceptionHandler(failureLatch);
     thread = agent;
     agent.start();
@@ -155,8 +157,9 @@ final class AgentThread implements CallWatchdog.AgentControl {
     return hasEnded;
   }
 
-  private void run(Thread watchdog) {
+  private void run(Thread watchdog, LogQueue logQueue) {
     try {
+      logQueue.bindCurrentThread();
       ThreadScheduling.requestShortTimeSlice();
       while (!isStopRequested
           && failureLatch.getFailure() == null

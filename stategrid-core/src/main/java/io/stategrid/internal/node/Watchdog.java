@@ -5,6 +5,8 @@ import io.stategrid.TerminationCause;
 import io.stategrid.internal.caller.UpdateAgent;
 import io.stategrid.internal.execution.CallWatchdog;
 import io.stategrid.internal.failure.FailureLatch;
+import io.stategrid.internal.logging.LogQueue;
+import io.stategrid.internal.logging.MemberLogger;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.locks.LockSupport;
@@ -18,7 +20,7 @@ final class Watchdog {
   /** An agent that completes no duty cycle for this long counts as blocked. */
   static final long BLOCKED_THRESHOLD_NS = 1_000_000_000;
 
-  private static final Logger LOGGER = System.getLogger(Watchdog.class.getName());
+  private static final Logger LOGGER = MemberLogger.of(Watchdog.class);
   private static final long TICK_NS = 50_000_000;
   private static final int TICKS_PER_DEADLINE_CHECK = 5;
 
@@ -28,6 +30,7 @@ final class Watchdog {
   private final CallTracker calls;
   private final FailureLatch failureLatch;
   private final Termination termination;
+  private final LogQueue logQueue = new LogQueue();
   private final long stopTimeoutNs;
   private volatile long stallNs;
   private long lastCycleCount = -1;
@@ -56,11 +59,13 @@ final class Watchdog {
   void startThreads() {
     Thread thread = Thread.ofPlatform().name("stategrid-watchdog").daemon().unstarted(this::run);
     try {
+      logQueue.start();
       callbacks.start();
       thread.start();
-      agent.start(thread);
+      agent.start(thread, logQueue);
     } catch (RuntimeException | Error failure) {
       failureLatch.report(failure);
+      logQueue.close();
       callbacks.close();
       node.close();
       throw failure;
@@ -87,6 +92,7 @@ final class Watchdog {
   }
 
   private void run() {
+    logQueue.bindCurrentThread();
     for (boolean isRunning = true; isRunning; ) {
       try {
         try {
@@ -145,7 +151,8 @@ final class Watchdog {
       node.abandonCalls();
       calls.abortAllCalls(UpdateAgent.FAILURE_ERROR);
       if (!isFailureLogged) {
-        logFailure(failure);
+        LOGGER.log(Level.ERROR, "the member has stopped because of an internal error", failure);
+        isFailureLogged = true;
       }
       if (hasAgentEnded || isOverdue || (isAgentBlocked() && !agent.isClosing())) {
         agent.closeNodeIfInProcessor();
@@ -160,16 +167,10 @@ final class Watchdog {
     }
   }
 
-  private void logFailure(Throwable failure) {
-    try {
-      LOGGER.log(Level.ERROR, "the member has stopped because of an internal error", failure);
-    } catch (RuntimeException | LinkageError _) {
-      // The application's logger is broken, perhaps by the same heap exhaustion.
-    }
-    isFailureLogged = true;
-  }
-
   private void terminate(TerminationCause cause) {
+    if (!hasTerminated) {
+      logQueue.close();
+    }
     termination.complete(cause);
     hasTerminated = true;
   }

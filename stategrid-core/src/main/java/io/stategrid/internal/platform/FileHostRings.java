@@ -5,6 +5,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import io.stategrid.GridException;
 import io.stategrid.internal.libc.Libc;
 import io.stategrid.internal.libc.Libc.SystemCall;
+import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.platform.RingDirectory.LockedRingFile;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -30,7 +31,7 @@ public final class FileHostRings implements HostRings {
   /** About 20 ms of the fastest change stream; see journal/transport.md. */
   private static final int RING_CAPACITY = 8 << 20;
 
-  private static final System.Logger LOGGER = System.getLogger(FileHostRings.class.getName());
+  private static final System.Logger LOGGER = MemberLogger.of(FileHostRings.class);
   private static final int EOPNOTSUPP = 95;
 
   /** A recursive deletion that is still running can remove a new file too. */

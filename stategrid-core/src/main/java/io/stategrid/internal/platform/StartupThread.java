@@ -1,5 +1,6 @@
 package io.stategrid.internal.platform;
 
+import io.stategrid.internal.logging.MemberLogger;
 import java.lang.System.Logger;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -12,7 +13,7 @@ import java.util.function.Supplier;
  * it has pinned. See journal/thread-scheduling.md.
  */
 public final class StartupThread {
-  private static final Logger LOGGER = System.getLogger(StartupThread.class.getName());
+  private static final Logger LOGGER = MemberLogger.of(StartupThread.class);
 
   /** In a container, the JVM answers every thread from one cache that lasts 20 ms. */
   private static final long PROCESSOR_CACHE_NS = 25_000_000;

@@ -3,6 +3,7 @@ package io.stategrid.internal.platform;
 import io.stategrid.GridException;
 import io.stategrid.internal.libc.Libc;
 import io.stategrid.internal.libc.Libc.SystemCall;
+import io.stategrid.internal.logging.MemberLogger;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A UDP socket that sends and receives a batch of datagrams per system call. */
 public final class UdpEndpoint implements DatagramEndpoint {
-  private static final System.Logger LOGGER = System.getLogger(UdpEndpoint.class.getName());
+  private static final System.Logger LOGGER = MemberLogger.of(UdpEndpoint.class);
   private static final AtomicBoolean HAS_REPORTED_BUFFER_LIMIT = new AtomicBoolean();
 
   private static final int SOCK_DGRAM_NONBLOCK_CLOEXEC = 0x2 | 0x800 | 0x80000;

@@ -6,6 +6,7 @@ import io.stategrid.internal.catalog.DeclarationGate;
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.config.TimingLimits;
+import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.transport.Transport;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the data plane components of one member share. Only the agent thread uses it. */
 public final class MemberContext {
-  private static final Logger LOGGER = System.getLogger(MemberContext.class.getName());
+  private static final Logger LOGGER = MemberLogger.of(MemberContext.class);
   private static final long WARNING_INTERVAL_NS = 1_000_000_000;
 
   private final long memberId;

@@ -5,6 +5,7 @@ import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.MemberProblem;
 import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.logging.MemberLogger;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything that a member keeps across restarts. Opening and closing block on the disk. */
 public final class DataDirectory implements AutoCloseable {
-  private static final System.Logger LOGGER = System.getLogger(DataDirectory.class.getName());
+  private static final System.Logger LOGGER = MemberLogger.of(DataDirectory.class);
 
   private final GridConfig config;
   private final Disk disk;

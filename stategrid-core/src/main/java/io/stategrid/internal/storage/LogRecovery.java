@@ -1,5 +1,6 @@
 package io.stategrid.internal.storage;
 
+import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.protocol.Partitioner;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * on behind it, and the manifest's applied positions tell which partitions have lost a record.
  */
 final class LogRecovery<S extends StoredReplica> {
-  private static final System.Logger LOGGER = System.getLogger(LogRecovery.class.getName());
+  private static final System.Logger LOGGER = MemberLogger.of(LogRecovery.class);
 
   private final Disk disk;
   private final LogSettings settings;

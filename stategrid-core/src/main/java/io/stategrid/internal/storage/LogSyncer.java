@@ -1,5 +1,6 @@
 package io.stategrid.internal.storage;
 
+import io.stategrid.internal.logging.MemberLogger;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * slow sync does not fill the ring.
  */
 final class LogSyncer extends RetryingTask {
-  private static final System.Logger LOGGER = System.getLogger(LogSyncer.class.getName());
+  private static final System.Logger LOGGER = MemberLogger.of(LogSyncer.class);
   private static final long UNKNOWN_USABLE_LENGTH = Long.MAX_VALUE / 2;
 
   private final Disk disk;

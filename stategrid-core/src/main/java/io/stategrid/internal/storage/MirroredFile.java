@@ -1,6 +1,7 @@
 package io.stategrid.internal.storage;
 
 import io.stategrid.GridException;
+import io.stategrid.internal.logging.MemberLogger;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * version stands for all formats of the directory. Raise it when any of them changes.
  */
 final class MirroredFile implements Closeable {
-  private static final System.Logger LOGGER = System.getLogger(MirroredFile.class.getName());
+  private static final System.Logger LOGGER = MemberLogger.of(MirroredFile.class);
   private static final int FORMAT_VERSION = 2;
   private static final int MIN_FORMAT_VERSION = 1;
   private static final int VERSION_OFFSET = 4;

@@ -2,6 +2,7 @@ package io.stategrid.internal.storage;
 
 import io.stategrid.GridException;
 import io.stategrid.internal.failure.FailureLatch;
+import io.stategrid.internal.logging.MemberLogger;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A locked directory on Linux, with staging memory in a memory-backed file system. */
 public final class NativeDisk implements Disk {
-  private static final System.Logger LOGGER = System.getLogger(NativeDisk.class.getName());
+  private static final System.Logger LOGGER = MemberLogger.of(NativeDisk.class);
   private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
 
   private final Path directory;

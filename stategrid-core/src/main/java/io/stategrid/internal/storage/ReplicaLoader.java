@@ -1,6 +1,7 @@
 package io.stategrid.internal.storage;
 
 import io.stategrid.GridException;
+import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.storage.LogScan.Checkpoint;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * ends before the first of its entries that a gap has taken.
  */
 final class ReplicaLoader<S extends StoredReplica> {
-  private static final System.Logger LOGGER = System.getLogger(ReplicaLoader.class.getName());
+  private static final System.Logger LOGGER = MemberLogger.of(ReplicaLoader.class);
 
   private final LogReader reader;
   private final LogScan scan;

@@ -1,5 +1,6 @@
 package io.stategrid.internal.storage;
 
+import io.stategrid.internal.logging.MemberLogger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * that a step throws ends the member.
  */
 abstract class RetryingTask implements DiskTask {
-  private static final System.Logger LOGGER = System.getLogger(RetryingTask.class.getName());
+  private static final System.Logger LOGGER = MemberLogger.of(RetryingTask.class);
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final String description;

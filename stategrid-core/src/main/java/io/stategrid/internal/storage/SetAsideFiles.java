@@ -1,5 +1,6 @@
 package io.stategrid.internal.storage;
 
+import io.stategrid.internal.logging.MemberLogger;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
@@ -13,7 +14,7 @@ import java.util.List;
 final class SetAsideFiles {
   static final String NAME_INFIX = ".damaged-";
 
-  private static final System.Logger LOGGER = System.getLogger(SetAsideFiles.class.getName());
+  private static final System.Logger LOGGER = MemberLogger.of(SetAsideFiles.class);
 
   private final Disk disk;
   private final String suffix;

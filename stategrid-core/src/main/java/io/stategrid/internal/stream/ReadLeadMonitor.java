@@ -2,6 +2,7 @@ package io.stategrid.internal.stream;
 
 import io.stategrid.MemberProblem;
 import io.stategrid.internal.config.SettingParser;
+import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.ProblemSource;
 import java.lang.System.Logger;
@@ -13,7 +14,7 @@ import java.util.function.Consumer;
  * max_read_lead}. It only reports: no read depends on it.
  */
 final class ReadLeadMonitor implements ProblemSource {
-  private static final Logger LOGGER = System.getLogger(ReadLeadMonitor.class.getName());
+  private static final Logger LOGGER = MemberLogger.of(ReadLeadMonitor.class);
   private static final long SAMPLE_INTERVAL_NS = 250_000_000;
 
   /** The problem begins or ends when this many consecutive samples, 3 s, agree. */

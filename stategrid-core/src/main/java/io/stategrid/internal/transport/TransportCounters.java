@@ -1,6 +1,7 @@
 package io.stategrid.internal.transport;
 
 import io.stategrid.internal.clock.Clock;
+import io.stategrid.internal.logging.MemberLogger;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.util.Locale;
@@ -29,7 +30,7 @@ final class TransportCounters {
     private final String metricName = "transport_" + name().toLowerCase(Locale.ROOT);
   }
 
-  private static final System.Logger LOGGER = System.getLogger(HostTransport.class.getName());
+  private static final System.Logger LOGGER = MemberLogger.of(HostTransport.class);
   private static final long LOG_INTERVAL_NS = 5_000_000_000L;
 
   private final Counter[] counters = Counter.values();

@@ -40,6 +40,7 @@ public final class AcceptLossCommand extends ClusterCommand {
   int execute(PrintWriter output) throws IOException, InterruptedException {
     try (ClusterConnection connection = openConnection()) {
       ClusterSurvey survey = connection.surveyCluster();
+      List<Long> memberIds;
       if (survey.view().hasCoordinator()) {
         List<String> description = describeLoss(survey);
         if (description.isEmpty()) {
@@ -53,11 +54,13 @@ public final class AcceptLossCommand extends ClusterCommand {
         if (!isConfirmed(description, output)) {
           return EXIT_NEGATIVE;
         }
-      } else if (!recoverVoters(connection, output)) {
+        memberIds = listUpMemberIds(survey);
+      } else if (recoverVoters(connection, output) instanceof RecoveryOrder order) {
+        memberIds = order.memberIds();
+      } else {
         return EXIT_NEGATIVE;
       }
-      connection.sendCommand(OperatorCommand.ACCEPT_LOSS);
-      if (waitUntil(() -> isServing(connection.surveyCluster()), VIEW_POLL_INTERVAL)) {
+      if (waitUntil(() -> continueAcceptance(connection, memberIds), VIEW_POLL_INTERVAL)) {
         output.println("Every partition is available again.");
         return 0;
       }
@@ -68,8 +71,29 @@ public final class AcceptLossCommand extends ClusterCommand {
     }
   }
 
-  /** Returns whether the recovery was confirmed. Its members have then joined. */
-  private boolean recoverVoters(ClusterConnection connection, PrintWriter output)
+  /**
+   * Returns whether every partition serves, and otherwise repeats the request: it expires, possibly
+   * before a partition is found to be unproven. The operator has not confirmed the loss of any of
+   * {@code memberIds}, so nothing is requested while one of them is down.
+   */
+  private static boolean continueAcceptance(ClusterConnection connection, List<Long> memberIds)
+      throws InterruptedException {
+    ClusterSurvey survey = connection.surveyCluster();
+    if (isServing(survey)) {
+      return true;
+    }
+    if (listUpMemberIds(survey).containsAll(memberIds)) {
+      connection.sendCommand(OperatorCommand.ACCEPT_LOSS);
+    }
+    return false;
+  }
+
+  private static List<Long> listUpMemberIds(ClusterSurvey survey) {
+    return survey.members().stream().filter(survey::isUp).map(SurveyedMember::memberId).toList();
+  }
+
+  /** Returns null unless the recovery was confirmed. Its members have then joined. */
+  private @Nullable RecoveryOrder recoverVoters(ClusterConnection connection, PrintWriter output)
       throws InterruptedException {
     RecoveryClient client = new RecoveryClient(connection.getTransport(), connection.selectSeeds());
     List<RecoveryReport> reports;
@@ -78,7 +102,7 @@ public final class AcceptLossCommand extends ClusterCommand {
     }
     VoterRecovery recovery = new VoterRecovery(reports);
     if (!isConfirmed(recovery.describeLoss(), output)) {
-      return false;
+      return null;
     }
     RecoveryOrder order = recovery.createOrder();
     if (!waitUntil(
@@ -94,7 +118,7 @@ public final class AcceptLossCommand extends ClusterCommand {
                   + " update was given up; see 'stategrid status', and repeat this command")
               .formatted(timeoutText));
     }
-    return true;
+    return order;
   }
 
   /** The code ties the confirmation to the loss that the operator has read about. */

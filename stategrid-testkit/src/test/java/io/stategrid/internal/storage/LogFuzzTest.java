@@ -32,9 +32,10 @@ class LogFuzzTest {
       for (int partitionId = 0; partitionId < 2; partitionId++) {
         if (process.storage.isComplete(partitionId)) {
           assertEquals(ENTRY_COUNT, process.getReplica(partitionId).getLastIndex(), "seed=" + seed);
-        } else {
-          incompleteCount++;
         }
+      }
+      if (!process.storage.isComplete(0)) {
+        incompleteCount++;
       }
     }
     assertTrue(incompleteCount > 1000, "incompleteCount=" + incompleteCount);

@@ -19,6 +19,13 @@
       <artifactId>stategrid-core</artifactId>
     </dependency>
     <dependency>
+      <!-- The operator commands, which run as processes. -->
+      <groupId>io.stategrid</groupId>
+      <artifactId>stategrid-cli</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
     </dependency>

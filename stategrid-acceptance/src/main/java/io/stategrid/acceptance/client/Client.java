@@ -3,6 +3,7 @@ package io.stategrid.acceptance.client;
 import io.stategrid.Grid;
 import io.stategrid.GridAdmin;
 import io.stategrid.GridConfig;
+import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.TerminationCause;
 import io.stategrid.UpdateResult;
@@ -82,17 +83,10 @@ public final class Client {
     Client client =
         new Client(grid, recorder, Long.parseLong(arguments[2]), Long.parseLong(arguments[3]));
     client.workload.startThreads(!settings.contains("copied_tables="));
-    StatusMonitor monitor = new StatusMonitor(grid, recorder);
-    for (long count = 0; !grid.getTermination().isDone() && !client.isClosing; count++) {
-      if (count % STATUS_REPORTS_PER_STATISTIC == 0) {
-        monitor.recordStatistics();
-      }
-      Command command = commands.poll(STATUS_INTERVAL_MS, TimeUnit.MILLISECONDS);
-      if (command != null) {
-        client.runCommand(command);
-        Files.writeString(outputDirectory.resolve(clientId + "." + command), "");
-      }
-      monitor.reportStatus();
+    try {
+      client.runCommands(commands, outputDirectory);
+    } catch (GridException exception) {
+      client.workload.rethrowUnlessTerminated(exception);
     }
     client.isClosing = true;
     if (grid.getTermination().join() == TerminationCause.FAILED) {
@@ -132,6 +126,23 @@ public final class Client {
       }
     }
     Runtime.getRuntime().halt(1);
+  }
+
+  /** Also reports the status, until the member closes. */
+  private void runCommands(BlockingQueue<Command> commands, Path outputDirectory)
+      throws IOException, InterruptedException {
+    StatusMonitor monitor = new StatusMonitor(grid, recorder);
+    for (long count = 0; !grid.getTermination().isDone() && !isClosing; count++) {
+      if (count % STATUS_REPORTS_PER_STATISTIC == 0) {
+        monitor.recordStatistics();
+      }
+      Command command = commands.poll(STATUS_INTERVAL_MS, TimeUnit.MILLISECONDS);
+      if (command != null) {
+        runCommand(command);
+        Files.writeString(outputDirectory.resolve(recorder.clientId() + "." + command), "");
+      }
+      monitor.reportStatus();
+    }
   }
 
   private void runCommand(Command command) throws InterruptedException {

@@ -12,6 +12,8 @@ import java.util.Map;
 
 /** Reports the cluster's health to the harness, and records replica sets and statistics. */
 final class StatusMonitor {
+  private static final int MIN_VOTER_COUNT = 3;
+
   private final Grid grid;
   private final Recorder recorder;
   private final Map<Integer, Integer> epochsByPartitionId = new HashMap<>();
@@ -27,6 +29,7 @@ final class StatusMonitor {
     long nowNs = System.nanoTime();
     ClusterStatus status = grid.getClusterStatus();
     if (status.coordinatorMemberId() != 0
+        && hasAllVoters(status)
         && status.partitions().stream().allMatch(PartitionInfo::hasAllBackups)) {
       long upMemberCount = status.members().stream().filter(MemberInfo::isUp).count();
       recorder.status().reportHealthy(recorder.clientId(), nowNs, upMemberCount);
@@ -49,6 +52,14 @@ final class StatusMonitor {
       }
     }
     lastCounters = counters;
+  }
+
+  /** Until then, the next fault could need an operator. */
+  private static boolean hasAllVoters(ClusterStatus status) {
+    List<MemberInfo> voters = status.members().stream().filter(MemberInfo::isVoter).toList();
+    int replicaCount = 1 + status.partitions().getFirst().backupMemberIds().size();
+    return voters.size() >= Math.min(replicaCount, MIN_VOTER_COUNT)
+        && voters.stream().allMatch(MemberInfo::isUp);
   }
 
   private void recordReplicaSet(PartitionInfo partition, List<MemberInfo> members, long nowNs) {

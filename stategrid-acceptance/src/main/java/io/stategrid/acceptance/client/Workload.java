@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -91,6 +92,18 @@ final class Workload {
     recorder.recordMarker(Kind.DRAINED);
   }
 
+  /** Calls such as {@code Subscription.poll} throw once the member has begun to terminate. */
+  void rethrowUnlessTerminated(GridException exception) {
+    boolean hasTerminated =
+        grid.getTermination()
+            .thenApply(_ -> true)
+            .completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+    if (!hasTerminated) {
+      throw exception;
+    }
+  }
+
   private interface KeyReader {
     void readKey(ReadLoad reads, int key);
   }
@@ -136,10 +149,7 @@ final class Workload {
         LockSupport.parkNanos(random.nextLong(2 * intervalNs));
       }
     } catch (GridException exception) {
-      // Subscription.poll is documented to throw once the member has closed.
-      if (!isClosing.getAsBoolean() && !grid.getTermination().isDone()) {
-        throw exception;
-      }
+      rethrowUnlessTerminated(exception);
     }
   }
 }

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Runs real processes through a {@link RunPlan}, and checks what they recorded. */
 public final class AcceptanceRun {
@@ -26,8 +28,17 @@ public final class AcceptanceRun {
       usage: stategrid acceptance SEED FAULT_COUNT
              stategrid acceptance SEED FAULT_COUNT HOST_INDEX HOST:PORT,HOST:PORT,... \\
                  HISTORY_DIRECTORY DATA_DIRECTORY REPORT_FILE [SETTING=VALUE...]
+             stategrid acceptance operator SEED [MISTAKE...]
              stategrid acceptance merge REPORT_FILE...
       """;
+
+  private static final String MISTAKE_PATTERN =
+      Stream.of(OperatorMistake.values()).map(Enum::name).collect(Collectors.joining("|"));
+
+  private interface HistorySource {
+    List<Event> recordHistory(Path outputDirectory)
+        throws IOException, InterruptedException, TimeoutException;
+  }
 
   private AcceptanceRun() {}
 
@@ -37,7 +48,14 @@ public final class AcceptanceRun {
     String line = String.join(" ", words);
     boolean hasPassed;
     if (line.matches("-?\\d{1,18} \\d{1,3}")) {
-      hasPassed = runLocally(parsePlan(words));
+      RunPlan plan = parsePlan(words);
+      hasPassed = runLocally(plan, directory -> recordHistory(plan, directory));
+    } else if (line.matches("operator -?\\d{1,18}( (%s))*".formatted(MISTAKE_PATTERN))) {
+      OperatorRun run =
+          OperatorRun.drawRun(
+              Long.parseLong(words.get(1)),
+              words.stream().skip(2).map(OperatorMistake::valueOf).toList());
+      hasPassed = runLocally(run.plan(), run::recordHistory);
     } else if (line.matches("-?\\d{1,18} \\d{1,3} \\d{1,2} .+") && words.size() >= 7) {
       Machine machine =
           new Machine(
@@ -72,14 +90,15 @@ public final class AcceptanceRun {
     return merger.hasPassed();
   }
 
-  private static boolean runLocally(RunPlan plan) throws IOException, InterruptedException {
+  private static boolean runLocally(RunPlan plan, HistorySource source)
+      throws IOException, InterruptedException {
     Path outputDirectory =
         Files.createTempDirectory(
             Files.createDirectories(Path.of("runs").toAbsolutePath()),
             "acceptance-" + plan.seed() + "-");
     printProgress(plan + " writes to " + outputDirectory);
     try {
-      List<Event> events = recordHistory(plan, outputDirectory);
+      List<Event> events = source.recordHistory(outputDirectory);
       printProgress("events: " + countEvents(events));
       Findings findings =
           PromiseChecker.checkHistory(events, ReadBounds.parseSettings(plan.settings()));
@@ -89,7 +108,7 @@ public final class AcceptanceRun {
         IO.println("PASSED seed=" + plan.seed());
         return true;
       }
-    } catch (TimeoutException exception) {
+    } catch (TimeoutException | OperatorCommands.UnexpectedResultException exception) {
       printProgress(exception.toString());
     }
     IO.println("FAILED seed=" + plan.seed() + "; the logs are in " + outputDirectory);
@@ -115,9 +134,7 @@ public final class AcceptanceRun {
         driver.injectFault(fault);
         cluster.awaitHealth();
       }
-      cluster.runAudit();
-      cluster.killProcesses(cluster.getAllIndexes());
-      return cluster.readEvents(1);
+      return cluster.finishHistory();
     }
   }
 

@@ -18,29 +18,33 @@ final class ClientProcess {
       throws IOException {
     this.outputDirectory = outputDirectory;
     this.clientId = clientId;
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
-                "--enable-native-access=ALL-UNNAMED",
-                "-Xmx512m",
-                "-XX:+UseSerialGC",
-                "-XX:-UsePerfData",
-                "-XX:TieredStopAtLevel=" + compilerLevel,
-                "-XX:ErrorFile=" + outputDirectory.resolve(clientId + ".crash"),
-                "-Djava.util.logging.SimpleFormatter.format=%1$tT.%1$tL %4$s %5$s%6$s%n",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Client.class.getName(),
-                outputDirectory.toString(),
-                Integer.toString(clientId)));
+    List<String> command = createJavaCommand(compilerLevel);
+    command.add("-XX:ErrorFile=" + outputDirectory.resolve(clientId + ".crash"));
+    command.add(Client.class.getName());
+    command.add(outputDirectory.toString());
+    command.add(Integer.toString(clientId));
     command.addAll(arguments);
     process =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(outputDirectory.resolve(clientId + ".log").toFile())
             .start();
+  }
+
+  /** Returns the start of the command line of a JVM with this JVM's class path. */
+  static List<String> createJavaCommand(int compilerLevel) {
+    return new ArrayList<>(
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+            "--enable-native-access=ALL-UNNAMED",
+            "-Xmx512m",
+            "-XX:+UseSerialGC",
+            "-XX:-UsePerfData",
+            "-XX:TieredStopAtLevel=" + compilerLevel,
+            "-Djava.util.logging.SimpleFormatter.format=%1$tT.%1$tL %4$s %5$s%6$s%n",
+            "-cp",
+            System.getProperty("java.class.path")));
   }
 
   int getClientId() {

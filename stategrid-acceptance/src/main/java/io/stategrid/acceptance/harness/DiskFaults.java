@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Saves, replaces and deletes the directories of processes that are not running. */
+/** Saves, replaces and deletes the directories of processes. */
 record DiskFaults(ProcessCluster cluster) {
   void saveDisks(List<Integer> indexes) throws IOException {
     for (int index : indexes) {

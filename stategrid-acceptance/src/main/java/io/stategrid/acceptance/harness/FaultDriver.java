@@ -32,7 +32,7 @@ final class FaultDriver {
   void injectFault(Fault fault) throws IOException, InterruptedException, TimeoutException {
     sleepRandomly(200, 1000);
     int index = chooseProcess();
-    List<Integer> host = getHostProcesses(index);
+    List<Integer> host = cluster.getHostProcesses(index);
     AcceptanceRun.printProgress(fault + " at process " + index);
     switch (fault) {
       case KILL_PROCESS -> {
@@ -145,7 +145,7 @@ final class FaultDriver {
     }
     // With the paused host, the replaced one could form a majority that has forgotten updates.
     List<Integer> otherHost =
-        getHostProcesses(host.getFirst() + random.nextInt(1, plan.hostCount()));
+        cluster.getHostProcesses(host.getFirst() + random.nextInt(1, plan.hostCount()));
     cluster.sendSignal(otherHost, "STOP");
     sleepRandomly(0, 400);
     cluster.killProcesses(host);
@@ -186,12 +186,6 @@ final class FaultDriver {
 
   private int chooseProcess() {
     return random.nextInt(plan.getProcessCount());
-  }
-
-  private List<Integer> getHostProcesses(int index) {
-    return cluster.getAllIndexes().stream()
-        .filter(other -> plan.getHostIndex(other) == plan.getHostIndex(index))
-        .toList();
   }
 
   private void sleepRandomly(int minMs, int maxMs) throws InterruptedException {

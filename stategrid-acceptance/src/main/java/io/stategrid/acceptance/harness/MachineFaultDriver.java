@@ -143,13 +143,8 @@ final class MachineFaultDriver {
   }
 
   private boolean awaitHealth() throws InterruptedException {
-    try {
-      cluster.awaitHealth(
-          machine.addresses().size() * cluster.getAllIndexes().size(), HEALTH_TIMEOUT);
-      return true;
-    } catch (TimeoutException _) {
-      return false;
-    }
+    return cluster.tryAwaitHealth(
+        machine.addresses().size() * cluster.getAllIndexes().size(), HEALTH_TIMEOUT);
   }
 
   private void sleepRandomly(int minMs, int maxMs) throws InterruptedException {

@@ -47,13 +47,7 @@ final class NetworkProxy implements AutoCloseable {
   private volatile Disturbance disturbance = Disturbance.NONE;
 
   NetworkProxy(int processCount) throws IOException {
-    // A loopback address of this run's own keeps the port of a stopped process free.
-    byte[] octets = new byte[4];
-    ThreadLocalRandom.current().nextBytes(octets);
-    octets[0] = 127;
-    octets[1] = (byte) ((octets[1] & 0x3F) | 0x80);
-    octets[3] = 1; // The JDK refuses to bind a loopback address that ends in 255.
-    InetAddress address = InetAddress.getByAddress(octets);
+    InetAddress address = LoopbackAddresses.drawHostAddress();
     for (int index = 0; index <= processCount; index++) {
       bindAddresses.add(new InetSocketAddress(address, 21_000 + index));
       advertisedAddresses.add(new InetSocketAddress(address, 22_000 + index));
@@ -72,11 +66,11 @@ final class NetworkProxy implements AutoCloseable {
   /** Returns the settings that route a process's traffic through this proxy. */
   List<String> getSettings(int index) {
     return List.of(
-        "bind_address=" + formatAddress(bindAddresses.get(index)),
-        "advertised_address=" + formatAddress(advertisedAddresses.get(index)),
+        "bind_address=" + LoopbackAddresses.formatAddress(bindAddresses.get(index)),
+        "advertised_address=" + LoopbackAddresses.formatAddress(advertisedAddresses.get(index)),
         advertisedAddresses.stream()
             .limit(operatorIndex)
-            .map(NetworkProxy::formatAddress)
+            .map(LoopbackAddresses::formatAddress)
             .collect(Collectors.joining(",", "seeds=", "")));
   }
 
@@ -99,10 +93,6 @@ final class NetworkProxy implements AutoCloseable {
       channel.close();
     }
     delays.shutdownNow();
-  }
-
-  private static String formatAddress(InetSocketAddress address) {
-    return address.getAddress().getHostAddress() + ":" + address.getPort();
   }
 
   private void forwardDatagrams(int targetIndex) {

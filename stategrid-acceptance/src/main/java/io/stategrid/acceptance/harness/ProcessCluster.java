@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 /** The client processes of a run, addressed by index, with their directories. */
 final class ProcessCluster implements AutoCloseable {
   /** The cluster needs seconds; only one that never recovers reaches this. */
-  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
+  static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
 
   private static final long MIN_SHARED_MEMORY_BYTES = 1L << 30;
 
@@ -34,7 +34,7 @@ final class ProcessCluster implements AutoCloseable {
   private final IntFunction<List<String>> networkSettings;
   private final SharedStatus status;
   private final Map<Integer, ClientProcess> running = new ConcurrentSkipListMap<>();
-  private final List<Event> isolations = new ArrayList<>();
+  private final List<Event> markers = new ArrayList<>();
   private final Thread shutdownHook = new Thread(this::releaseResources);
   private int nextClientId;
 
@@ -65,6 +65,17 @@ final class ProcessCluster implements AutoCloseable {
     return IntStream.range(0, plan.getProcessCount()).boxed().toList();
   }
 
+  List<Integer> getRunningIndexes() {
+    return List.copyOf(running.keySet());
+  }
+
+  /** Returns the plan's processes on the host of process {@code index}. */
+  List<Integer> getHostProcesses(int index) {
+    return getAllIndexes().stream()
+        .filter(other -> plan.getHostIndex(other) == plan.getHostIndex(index))
+        .toList();
+  }
+
   Path getDataDirectory(int index) {
     return diskRoot.resolve(Integer.toString(index));
   }
@@ -75,8 +86,13 @@ final class ProcessCluster implements AutoCloseable {
 
   /** Starts every process that is not running. */
   void startProcesses() throws IOException {
+    startProcesses(getAllIndexes());
+  }
+
+  /** The same for {@code indexes}, which may include additional processes beyond the plan's. */
+  void startProcesses(List<Integer> indexes) throws IOException {
     Files.createDirectories(diskRoot);
-    for (int index : getAllIndexes()) {
+    for (int index : indexes) {
       if (!running.containsKey(index)) {
         Files.createDirectories(getSharedMemoryDirectory(index));
         int clientId = nextClientId++;
@@ -143,7 +159,15 @@ final class ProcessCluster implements AutoCloseable {
   void addIsolation(List<Integer> indexes, long startNs) {
     for (int index : indexes) {
       int clientId = getProcess(index).getClientId();
-      isolations.add(Event.createMarker(Event.Kind.ISOLATED, clientId, startNs, System.nanoTime()));
+      markers.add(Event.createMarker(Event.Kind.ISOLATED, clientId, startNs, System.nanoTime()));
+    }
+  }
+
+  /** Notes that an operator is about to stop the running members. */
+  void addClosingMarkers() {
+    long nowNs = System.nanoTime();
+    for (ClientProcess process : running.values()) {
+      markers.add(Event.createMarker(Event.Kind.CLOSING, process.getClientId(), nowNs, nowNs));
     }
   }
 
@@ -157,7 +181,17 @@ final class ProcessCluster implements AutoCloseable {
     awaitHealth(memberCount, RECOVERY_TIMEOUT);
   }
 
-  void awaitHealth(int memberCount, Duration timeout)
+  /** Returns whether that happens within {@code timeout}. */
+  boolean tryAwaitHealth(int memberCount, Duration timeout) throws InterruptedException {
+    try {
+      awaitHealth(memberCount, timeout);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    }
+  }
+
+  private void awaitHealth(int memberCount, Duration timeout)
       throws InterruptedException, TimeoutException {
     long sinceNs = System.nanoTime();
     waitUntil(
@@ -176,9 +210,16 @@ final class ProcessCluster implements AutoCloseable {
     runCommand(getAllIndexes(), Command.READ_ALL);
   }
 
+  /** Runs the audit, kills the processes, and returns the events of all clients. */
+  List<Event> finishHistory() throws IOException, InterruptedException, TimeoutException {
+    runAudit();
+    killProcesses(getAllIndexes());
+    return readEvents(1);
+  }
+
   /** Returns the events of the clients from {@code firstClientId} on. */
   List<Event> readEvents(int firstClientId) throws IOException {
-    List<Event> events = new ArrayList<>(isolations);
+    List<Event> events = new ArrayList<>(markers);
     for (int clientId = firstClientId; clientId < nextClientId; clientId++) {
       Path file = outputDirectory.resolve(clientId + ".history");
       if (Files.exists(file)) {
@@ -213,13 +254,13 @@ final class ProcessCluster implements AutoCloseable {
     arguments.add(Long.toString(plan.seed() * 1_000_003 + clientId));
     arguments.add(Long.toString(plan.callInterval().toNanos()));
     arguments.addAll(plan.getSettings(index));
-    arguments.addAll(networkSettings.apply(index));
     arguments.add("data_directory=" + getDataDirectory(index));
     arguments.add("shared_memory_directory=" + getSharedMemoryDirectory(index));
+    arguments.addAll(networkSettings.apply(index));
     return arguments;
   }
 
-  private void awaitExit(List<Integer> indexes) throws InterruptedException, TimeoutException {
+  void awaitExit(List<Integer> indexes) throws InterruptedException, TimeoutException {
     waitUntil(
         "the exit of processes " + indexes,
         RECOVERY_TIMEOUT,
@@ -227,7 +268,7 @@ final class ProcessCluster implements AutoCloseable {
     indexes.forEach(running::remove);
   }
 
-  private static void waitUntil(String description, Duration timeout, BooleanSupplier condition)
+  static void waitUntil(String description, Duration timeout, BooleanSupplier condition)
       throws InterruptedException, TimeoutException {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {

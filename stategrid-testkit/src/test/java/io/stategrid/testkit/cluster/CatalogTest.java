@@ -13,6 +13,7 @@ import io.stategrid.GridException;
 import io.stategrid.MemberProblem;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
+import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.ScanResult;
 import io.stategrid.Table;
@@ -190,6 +191,24 @@ final class CatalogTest {
         () -> GridAdmin.setRetention(config, "limits", Duration.ofDays(1)));
     assertThrows(
         IllegalArgumentException.class, () -> GridAdmin.setRetention(config, "ids", Duration.ZERO));
+  }
+
+  @Test
+  void changedRetentionAppliesToStoredRowsAndToLaterOnes() throws InterruptedException {
+    Amount amount = new Amount(1, 2);
+    grid.put(IDS, BOOK, "stored", amount);
+    GridAdmin.setRetention(cluster.getConfig(0), "ids", Duration.ofMillis(50));
+    TestCluster.waitUntil(
+        "the expiry", () -> grid.get(IDS, BOOK, "stored").status() == ReadStatus.ABSENT);
+
+    GridAdmin.setRetention(cluster.getConfig(0), "ids", Duration.ofHours(24));
+    // The restart ends only once every member has a later state than the change.
+    cluster.leave(2);
+    cluster.restartStoppedMembers();
+    grid.put(IDS, BOOK, "later", amount);
+    Thread.sleep(300);
+    assertEquals(amount, grid.get(IDS, BOOK, "later").value());
+    assertEquals(ReadStatus.ABSENT, grid.get(IDS, BOOK, "stored").status());
   }
 
   private <T> void assertEveryEntryPointThrows(Table<T> table) {

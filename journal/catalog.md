@@ -29,7 +29,7 @@ The earlier README never declared its table. Declaring a table at its first use 
 a misspelt one, which is the fault. So it is an error that names `addTable`. An object that another member has declared passes, because
 its layout can be checked; that keeps callers without processors working, and lets the commands fit any retention.
 
-The check is a lookup of a 64-bit fingerprint that each row carries. Comparing `Table` references would have been as cheap, but a
+A reused row remembers the catalog that it has passed, so a read pays one comparison. Other objects are looked up by a 64-bit fingerprint. Comparing `Table` references would have been as cheap, but a
 program that calls `Table.of` repeatedly would grow the set without bound. A flag in the `Table` would be wrong for two grids in one JVM.
 
 ## Appending was not quite safe

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Checks the {@link Table} and {@link Processor} objects that an application passes against the
  * catalog. Admission checks only those of the {@link GridConfig}, and a call may use any others.
  *
- * <p>Any thread may call it. An object that has passed costs one lookup of its fingerprint, with no
- * lock and no allocation.
+ * <p>Any thread may call it. A row that has passed costs one comparison, and any other such object
+ * one lookup of its fingerprint, with no lock and no allocation.
  */
 public final class DeclarationGate {
   /** A catalog, and the fingerprints that have passed it. The set is copied on write. */
@@ -27,6 +27,9 @@ public final class DeclarationGate {
   private final Catalog ownDeclarations;
   private final AtomicReference<Snapshot> snapshot = new AtomicReference<>();
 
+  /** That of {@link #snapshot}, which is replaced first. A read loads only this field. */
+  private volatile Catalog catalog = Catalog.EMPTY;
+
   /** Creates a gate that accepts the declarations of {@code config} until its admission. */
   public DeclarationGate(GridConfig config) {
     this.config = config;
@@ -35,20 +38,22 @@ public final class DeclarationGate {
   }
 
   public Catalog getCatalog() {
-    return getSnapshot().catalog();
+    return catalog;
   }
 
-  /** Makes later checks use {@code catalog}. Agent thread only. */
-  public void updateCatalog(Catalog catalog) {
-    if (!catalog.equals(getCatalog())) {
-      replaceCatalog(catalog);
+  /** Makes later checks use {@code next}. Agent thread only. */
+  public void updateCatalog(Catalog next) {
+    if (!next.equals(catalog)) {
+      replaceCatalog(next);
     }
   }
 
   /** Throws an IllegalArgumentException unless the catalog includes the table of {@code row}. */
   public void requireDeclared(Row<?> row) {
-    if (!getSnapshot().fingerprints().contains(((RowBuffer<?>) row).getTableFingerprint())) {
+    Catalog current = catalog;
+    if (!((RowBuffer<?>) row).wasCheckedAgainst(current)) {
       requireDeclared(row.getTable());
+      ((RowBuffer<?>) row).setCheckedCatalog(current);
     }
   }
 
@@ -121,15 +126,16 @@ public final class DeclarationGate {
   }
 
   /** Checks the registered objects in advance, so that their first use allocates nothing. */
-  private void replaceCatalog(Catalog catalog) {
+  private void replaceCatalog(Catalog next) {
     LongHashSet fingerprints = new LongHashSet();
     config.getTables().stream()
-        .filter(table -> checkTable(catalog, table) == null)
+        .filter(table -> checkTable(next, table) == null)
         .forEach(table -> fingerprints.add(Fingerprints.computeForTable(table)));
     config.getProcessors().stream()
-        .filter(processor -> checkProcessor(catalog, processor) == null)
+        .filter(processor -> checkProcessor(next, processor) == null)
         .forEach(processor -> fingerprints.add(Fingerprints.computeForProcessor(processor)));
-    snapshot.set(new Snapshot(catalog, fingerprints));
+    snapshot.set(new Snapshot(next, fingerprints));
+    catalog = next;
   }
 
   /** Returns {@code error}. If the snapshot has been replaced, the next use repeats the check. */

@@ -6,18 +6,20 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link ValueBuffer} whose data also holds a table id, a key and a version. */
 public final class RowBuffer<T> extends ValueBuffer<T> implements Row<T> {
   private final Table<T> table;
-  private final long tableFingerprint;
   private final boolean isKeyFixed;
+
+  /** The last catalog known to include the table. A racing write only causes another check. */
+  private @Nullable Object checkedCatalog;
 
   /** Creates an absent row with long key 0. */
   public RowBuffer(Table<T> table) {
     super(table.getSchema());
     this.table = table;
-    tableFingerprint = Fingerprints.computeForTable(table);
     isKeyFixed = false;
     getData().setTableId(table.getId());
     getData().setAbsent();
@@ -26,7 +28,7 @@ public final class RowBuffer<T> extends ValueBuffer<T> implements Row<T> {
   private RowBuffer(RowBuffer<T> source, boolean isKeyFixed) {
     super(source.accessor, true);
     table = source.table;
-    tableFingerprint = source.tableFingerprint;
+    checkedCatalog = source.checkedCatalog;
     this.isKeyFixed = isKeyFixed;
   }
 
@@ -74,8 +76,13 @@ public final class RowBuffer<T> extends ValueBuffer<T> implements Row<T> {
     }
   }
 
-  public long getTableFingerprint() {
-    return tableFingerprint;
+  @SuppressWarnings("ReferenceEquality") // An equal catalog only needs one more check.
+  public boolean wasCheckedAgainst(Object catalog) {
+    return checkedCatalog == catalog;
+  }
+
+  public void setCheckedCatalog(Object catalog) {
+    checkedCatalog = catalog;
   }
 
   @Override

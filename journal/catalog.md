@@ -71,3 +71,6 @@ comes later is checked like any member, and waits if it stores a table that the 
 Seed 280 of the first 1,500 with wrong builds: a member started with `process_crash` in an `fsync` cluster, and lost power before its refusal.
 Opening the log had already recorded that its end might be unsynced, so three partitions waited for an operator. The manifest now records
 that only when a member begins to serve replicas.
+
+A later seed restarted the only eligible owner while two members without the processor were listed. No earlier owner remained, so the rule of
+half the would-be owners applied, promoted those two, and stopped the calls. That rule now applies only if the previous requirement leaves no owner.

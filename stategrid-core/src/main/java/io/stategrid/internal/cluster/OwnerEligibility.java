@@ -35,11 +35,30 @@ final class OwnerEligibility {
     if (next.members().stream().noneMatch(isUndecided)) {
       return next;
     }
-    boolean hasRemainingOwner =
-        next.members().stream().anyMatch(isUndecided.negate().and(Member::ownPartitions));
-    List<Integer> requiredIds = findRequiredIds(hasRemainingOwner ? committed : null, next);
-    return next.withMembers(
-        next.members().stream()
+    ClusterState planned = applyRequirement(findRequiredIds(committed, next), next, isUndecided);
+    return hasOwner(planned) ? planned : applyRequirement(findMajorityIds(next), next, isUndecided);
+  }
+
+  /** Returns why {@code member} of {@code state} is ineligible, or null if it is not. */
+  static @Nullable String describeIneligibility(ClusterState state, Member member) {
+    if (member.ownership() != Ownership.INELIGIBLE) {
+      return null;
+    }
+    List<String> names =
+        findMissingIds(findRequiredIds(state, state), member).stream()
+            .map(state.catalog().getProcessorsById()::get)
+            .map(ProcessorDeclaration::formatName)
+            .toList();
+    return names.isEmpty()
+        ? null
+        : "it has own_partitions=true, but is not an owner because it lacks the processors %s. Register them, set own_partitions=false, or run 'stategrid catalog retire' if nobody calls them"
+            .formatted(names);
+  }
+
+  private static ClusterState applyRequirement(
+      List<Integer> requiredIds, ClusterState state, Predicate<Member> isUndecided) {
+    return state.withMembers(
+        state.members().stream()
             .map(member ->
                 isUndecided.test(member)
                     ? member.withOwnership(
@@ -50,37 +69,24 @@ final class OwnerEligibility {
             .toList());
   }
 
-  /** Returns why {@code member} of {@code state} is ineligible, or null if it is not. */
-  static @Nullable String describeIneligibility(ClusterState state, Member member) {
-    if (member.ownership() != Ownership.INELIGIBLE) {
-      return null;
-    }
-    boolean hasOwner = state.members().stream().anyMatch(Member::ownPartitions);
-    List<String> names =
-        findMissingIds(findRequiredIds(hasOwner ? state : null, state), member).stream()
-            .map(state.catalog().getProcessorsById()::get)
-            .map(ProcessorDeclaration::formatName)
-            .toList();
-    return names.isEmpty()
-        ? null
-        : "it has own_partitions=true, but is not an owner because it lacks the processors %s. Register them, set own_partitions=false, or run 'stategrid catalog retire' if nobody calls them"
-            .formatted(names);
-  }
-
-  /** {@code owned} has the owners that set the requirement; it is null if there are none. */
-  private static List<Integer> findRequiredIds(@Nullable ClusterState owned, ClusterState state) {
-    if (owned == null || isUnassigned(state)) {
-      List<Member> candidates =
-          state.members().stream()
-              .filter(member -> member.ownership() != Ownership.NONE && member.hasCallerId())
-              .toList();
-      return findNewestIds(state.catalog(), candidates, Math.ceilDiv(candidates.size(), 2));
+  /** Returns what the owners of {@code owned} require of the members of {@code state}. */
+  private static List<Integer> findRequiredIds(ClusterState owned, ClusterState state) {
+    if (!hasOwner(owned) || isUnassigned(state)) {
+      return findMajorityIds(state);
     }
     List<Member> owners = owned.members().stream().filter(Member::ownPartitions).toList();
     List<Member> admitted = owners.stream().filter(Member::hasCallerId).toList();
     long admittedHostCount = admitted.stream().map(Member::hostName).distinct().count();
     List<Member> counted = admittedHostCount > owned.requiredBackups() ? admitted : owners;
     return findNewestIds(state.catalog(), counted, counted.size());
+  }
+
+  private static List<Integer> findMajorityIds(ClusterState state) {
+    List<Member> candidates =
+        state.members().stream()
+            .filter(member -> member.ownership() != Ownership.NONE && member.hasCallerId())
+            .toList();
+    return findNewestIds(state.catalog(), candidates, Math.ceilDiv(candidates.size(), 2));
   }
 
   /** Returns each processor's newest version that at least {@code minCount} members have. */
@@ -102,6 +108,10 @@ final class OwnerEligibility {
     return requiredIds.stream()
         .filter(id -> Collections.binarySearch(member.processorIds(), id) < 0)
         .toList();
+  }
+
+  private static boolean hasOwner(ClusterState state) {
+    return state.members().stream().anyMatch(Member::ownPartitions);
   }
 
   private static boolean isUnassigned(ClusterState state) {

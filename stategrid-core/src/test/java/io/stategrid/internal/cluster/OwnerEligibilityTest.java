@@ -102,6 +102,27 @@ final class OwnerEligibilityTest {
     cluster.processes.subList(1, 4).forEach(this::assertOwner);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void restartOfTheOnlyOwnerWithTheProcessorPromotesNobody(int index) {
+    cluster.startAll();
+    Node owner = cluster.processes.get(index);
+    fixture.setDeclarations(registerVersions());
+    owner.settings = registerVersions(1);
+    for (int startCount = 0; startCount < 2; startCount++) {
+      cluster.processes.forEach(Node::kill);
+      cluster.processes.forEach(Node::start);
+      cluster.runFor(2_000);
+
+      assertEquals(
+          List.of(owner.memberId),
+          cluster.getState().members().stream()
+              .filter(Member::ownPartitions)
+              .map(Member::memberId)
+              .toList());
+    }
+  }
+
   @Test
   void oneNewBuildAtAFullRestartDisqualifiesNobody() {
     cluster.startAll();

@@ -9,8 +9,10 @@ import io.stategrid.testkit.simulation.ProcessListener;
 import io.stategrid.testkit.simulation.SimulatedProcess;
 import io.stategrid.testkit.simulation.seeded.FaultModel.Damage;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,10 @@ final class DeclarationFaults implements ProcessListener {
 
   private final FaultContext context;
   private final Consumer<SimulatedProcess> restarter;
+
+  /** The processes that the member list may still hold without the processor. */
+  private final Set<SimulatedProcess> ineligibleProcesses = new HashSet<>();
+
   private @Nullable SimulatedProcess faultyProcess;
   private Build build = Build.NO_PROCESSOR;
   private @Nullable Build admittedExtension;
@@ -77,8 +83,14 @@ final class DeclarationFaults implements ProcessListener {
             List.of(Build.OTHER_SETTING, Build.SHORTER_RETENTION, Build.OTHER_ARGUMENTS)));
   }
 
+  /**
+   * It spares what may be the last owner: a build that all owners start with removes a processor.
+   */
   void deployBuildWithoutProcessor(SimulatedProcess target) {
-    deployBuild(target, Build.NO_PROCESSOR);
+    SimulatedProcess primary = context.cluster.findPrimary(0);
+    if (ineligibleProcesses.isEmpty() || (primary != null && !primary.equals(target))) {
+      deployBuild(target, Build.NO_PROCESSOR);
+    }
   }
 
   void deployExtendedBuild(SimulatedProcess target) {
@@ -88,10 +100,16 @@ final class DeclarationFaults implements ProcessListener {
 
   @Override
   public void onClusterStatus(SimulatedProcess process, ClusterStatus status) {
-    if (process.equals(faultyProcess)
-        && status.members().stream().anyMatch(each -> each.memberId() == status.localMemberId())) {
-      checkAdmission(process);
-    } else if (process.isRunning() && !process.equals(faultyProcess)) {
+    boolean isAdmitted =
+        status.members().stream().anyMatch(each -> each.memberId() == status.localMemberId());
+    if (process.equals(faultyProcess)) {
+      if (isAdmitted) {
+        checkAdmission(process);
+      }
+    } else if (process.isRunning()) {
+      if (isAdmitted) {
+        ineligibleProcesses.remove(process);
+      }
       for (Processor<?, ?> processor : processors) {
         if (!process.getNode().getUpdateAgent().isCallable(processor)) {
           throw context.scheduler.recordFailure(
@@ -120,6 +138,9 @@ final class DeclarationFaults implements ProcessListener {
     target.kill();
     faultyProcess = target;
     build = newBuild;
+    if (newBuild == Build.NO_PROCESSOR) {
+      ineligibleProcesses.add(target);
+    }
     target.setRefusalExpected(newBuild != Build.NO_PROCESSOR);
     context.beginFault(
         "build_with_" + newBuild.name().toLowerCase(Locale.ROOT),

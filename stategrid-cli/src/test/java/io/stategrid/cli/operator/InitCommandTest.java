@@ -83,6 +83,8 @@ class InitCommandTest {
   @Test
   void waitsForSeedNameThatResolvesLater() throws Exception {
     Path hostsFile = Files.writeString(directory.resolve("hosts"), "");
+    Path securityFile =
+        Files.writeString(directory.resolve("security"), "networkaddress.cache.negative.ttl=0");
     startMember(0, List.of(), 0);
     ProcessBuilder builder =
         TestProcesses.createJvm(
@@ -93,7 +95,9 @@ class InitCommandTest {
     builder
         .command()
         .addAll(
-            1, List.of("-Djdk.net.hosts.file=" + hostsFile, "-Dsun.net.inetaddr.negative.ttl=0"));
+            1,
+            List.of(
+                "-Djdk.net.hosts.file=" + hostsFile, "-Djava.security.properties=" + securityFile));
     Process init = builder.start();
     try {
       assertTrue(init.inputReader().readLine().contains("do not resolve yet"));

@@ -35,28 +35,16 @@ public final class TestCluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int PARTITION_COUNT = 8;
 
-  private final List<GridConfig> baseConfigs = new ArrayList<>();
+  private final Path directory;
+  private final List<InetSocketAddress> addresses;
   private final List<GridConfig> configs = new ArrayList<>();
   private final @Nullable EmbeddedGrid[] members;
 
   private TestCluster(Path directory, int hostCount, Consumer<GridConfig.Builder> configurer) {
     members = new EmbeddedGrid[hostCount];
-    List<InetSocketAddress> addresses = TestProcesses.findFreeAddresses(hostCount);
+    this.directory = directory;
+    addresses = TestProcesses.findFreeAddresses(hostCount);
     for (int index = 0; index < hostCount; index++) {
-      GridConfig.Builder builder =
-          GridConfig.builder()
-              .setClusterName("test-cluster")
-              .setHostName("host-" + index)
-              .setBindAddress(addresses.get(index))
-              .setSeeds(addresses)
-              .setDataDirectory(directory.resolve("data-" + index))
-              .setSharedMemoryDirectory(directory)
-              .setInitialHostCount(hostCount)
-              .setPartitionCount(PARTITION_COUNT)
-              .setJoinTimeout(TIMEOUT)
-              .setUpdateTimeout(TIMEOUT)
-              .setReadTimeout(TIMEOUT);
-      baseConfigs.add(builder.build());
       configs.add(createConfig(index, configurer));
     }
   }
@@ -155,7 +143,19 @@ public final class TestCluster implements AutoCloseable {
   }
 
   private GridConfig createConfig(int index, Consumer<GridConfig.Builder> configurer) {
-    GridConfig.Builder builder = baseConfigs.get(index).toBuilder();
+    GridConfig.Builder builder =
+        GridConfig.builder()
+            .setClusterName("test-cluster")
+            .setHostName("host-" + index)
+            .setBindAddress(addresses.get(index))
+            .setSeeds(addresses)
+            .setDataDirectory(directory.resolve("data-" + index))
+            .setSharedMemoryDirectory(directory)
+            .setInitialHostCount(members.length)
+            .setPartitionCount(PARTITION_COUNT)
+            .setJoinTimeout(TIMEOUT)
+            .setUpdateTimeout(TIMEOUT)
+            .setReadTimeout(TIMEOUT);
     configurer.accept(builder);
     return builder.build();
   }

@@ -2,7 +2,10 @@ package io.stategrid;
 
 import org.jspecify.annotations.Nullable;
 
-/** The end of one update of an {@link UpdateSession}. Valid only during the handler's call. */
+/**
+ * The end of one update of an {@link UpdateSession}. Valid only during the handler's call, and on
+ * its thread; otherwise it throws an {@link IllegalStateException}.
+ */
 public interface Completion {
   /** Returns the id that was submitted with the update. */
   long getCorrelationId();

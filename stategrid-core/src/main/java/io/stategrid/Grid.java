@@ -9,6 +9,13 @@ import java.util.concurrent.CompletableFuture;
  * <p>Reads never go backwards, include this process's acknowledged updates, and are at most {@link
  * GridConfig#getMaxStaleness} behind the primary. Updates are retried until {@link
  * GridConfig#getUpdateTimeout} and take effect at most once.
+ *
+ * <p>Every wait ends at its timeout, even if the member is blocked, and at an interrupt, whose flag
+ * stays set. An update then ends as {@code NOT_APPLIED} if it can be withdrawn and otherwise as
+ * {@code UNKNOWN}, a read as {@code UNAVAILABLE}, and a scan with a {@link GridException}.
+ *
+ * <p>Arguments are copied before a call returns. The callbacks of futures may block and may call
+ * the grid. They have the context class loader of the thread that called {@link #join}.
  */
 public interface Grid extends AutoCloseable {
   /**
@@ -37,7 +44,11 @@ public interface Grid extends AutoCloseable {
    */
   ReadStatus read(long routingKey, Row<?>... rows);
 
-  /** Reads as {@link #read} does. The rows belong to the grid until the future completes. */
+  /**
+   * Reads as {@link #read} does. The rows belong to the grid until the future completes in any way,
+   * including a timeout or a cancellation. If one is changed before that, the future fails with an
+   * {@link IllegalStateException}.
+   */
   CompletableFuture<ReadStatus> readAsync(long routingKey, Row<?>... rows);
 
   /**
@@ -80,7 +91,8 @@ public interface Grid extends AutoCloseable {
 
   /**
    * Waits until every later read and scan of the token's routing key in this process includes its
-   * version. Returns false if the read timeout passes first, or the member closes.
+   * version. Returns false if the read timeout passes first, the thread is interrupted, or the
+   * member closes.
    */
   boolean awaitVersion(VersionToken token);
 
@@ -95,7 +107,8 @@ public interface Grid extends AutoCloseable {
 
   /**
    * Submits {@link #update} without waiting for the outcome. While 16,384 updates outside sessions
-   * are in flight, every such submission waits for one to end, up to the update timeout.
+   * are in flight, or 32,768 futures are incomplete or in their callbacks, every such submission
+   * waits for one to end, up to the update timeout.
    */
   <A, R> CompletableFuture<UpdateResult<R>> updateAsync(
       Processor<A, R> processor, long routingKey, A arguments);
@@ -135,18 +148,28 @@ public interface Grid extends AutoCloseable {
   /** Returns the members and partitions as this member last learned them. */
   ClusterStatus getClusterStatus();
 
+  /**
+   * Returns this member's figures. If its agent thread has been blocked for a second, they show no
+   * partition as served or readable, and the problem {@link MemberProblem.Kind#AGENT_BLOCKED}.
+   *
+   * @throws GridException if the member has stopped, or the wait is interrupted
+   */
   MemberStatistics getStatistics();
 
   /**
    * Returns a future that completes once this member has stopped and closed its files. From then
-   * on, it answers no read and applies no update; to continue, join again.
+   * on, it answers no read and applies no update; to continue, join again. Only a {@code FAILED}
+   * member whose agent thread is blocked outside a processor may still have its files open. While
+   * 1,024 such futures are incomplete, further calls return the last one again.
    */
   CompletableFuture<TerminationCause> getTermination();
 
   /**
    * Lets the updates in flight finish, hands over this member's replicas, and leaves the cluster.
-   * Each of the two waits ends at the leave timeout. Later updates end as {@code NOT_APPLIED}. A
-   * concurrent call, such as a shutdown hook's, waits for the first one.
+   * Each of the two waits ends at the leave timeout, as does that for closing the files. Later
+   * updates end as {@code NOT_APPLIED}. A concurrent call, such as a shutdown hook's, waits for the
+   * first one. After an interrupt, the call returns and the member goes on closing; {@link
+   * #getTermination} tells when it has.
    */
   @Override
   void close();

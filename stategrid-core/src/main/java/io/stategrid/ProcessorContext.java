@@ -6,7 +6,7 @@ public interface ProcessorContext {
 
   /**
    * Returns the row, present or absent; the same object for the same key. A setter or {@link
-   * Row#delete} on it is the write. Do not change its key.
+   * Row#delete} on it is the write. Its key cannot be changed.
    */
   <T> Row<T> getRow(Table<T> table, long key);
 

@@ -10,6 +10,7 @@ public interface Subscription<T> extends AutoCloseable {
    * subscription is closed, because it could not continue without a gap.
    *
    * @return 0 if nothing was waiting, otherwise a positive number
+   * @throws IllegalStateException if the subscription is closed, or is being polled
    * @throws GridException if the member has closed and nothing is left in the buffer
    */
   int poll(ChangeListener<T> listener);

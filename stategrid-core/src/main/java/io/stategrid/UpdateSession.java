@@ -1,8 +1,9 @@
 package io.stategrid;
 
 /**
- * Submits updates without blocking or allocating. One thread at a time may use it. Updates to one
- * partition apply in submission order, and every submitted update gets exactly one completion.
+ * Submits updates without blocking or allocating. Thread-safe, but meant for one thread: while one
+ * is in a call, another gets back pressure or no completions. Updates to one partition apply in
+ * submission order, and every submitted update gets exactly one completion.
  */
 public interface UpdateSession extends AutoCloseable {
   /**

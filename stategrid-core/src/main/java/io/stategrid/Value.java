@@ -1,7 +1,13 @@
 package io.stategrid;
 
 /**
- * A reusable, encoded instance of record {@code T}. Not thread-safe.
+ * A reusable, encoded instance of record {@code T}. One thread at a time may use it, except that
+ * several may read or submit one that none changes.
+ *
+ * <p>It detects a call that overlaps a change, and a thread that goes on after another has
+ * overwritten its unused key, component or read result. It then throws an {@link
+ * IllegalStateException} from every call. One that the grid passes to a handler or a processor
+ * throws after that call, and on any other thread.
  *
  * <p>Only {@link #get}, {@link #getString} and {@link #getBytes} allocate, apart from the growth of
  * the buffer to the longest value that it has held. A setter throws {@link

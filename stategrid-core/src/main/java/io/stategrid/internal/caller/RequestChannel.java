@@ -65,6 +65,11 @@ final class RequestChannel {
     return deliverSequence == nextSequence;
   }
 
+  /** Returns the number of updates that have been added and not delivered. */
+  int getPendingCount() {
+    return (int) (nextSequence - deliverSequence);
+  }
+
   boolean isAwaitingResults() {
     return awaitedSequence < unsentSequence;
   }

@@ -26,6 +26,9 @@ public final class UpdateAgent {
   /** The error of a call that ends because its member has failed. */
   public static final String FAILURE_ERROR = "the member has failed";
 
+  /** Each session is bounded, but an application can open any number of them. */
+  private static final int MAX_PENDING_COUNT = 1 << 18;
+
   private final MemberContext context;
   private final int queueCapacity;
   private final int cycleBudgetBytes;
@@ -40,6 +43,7 @@ public final class UpdateAgent {
 
   private final Long2ObjectHashMap<SendWindow> windows = new Long2ObjectHashMap<>();
   private final ProcessorGate processorGate;
+  private int pendingCount;
   private int callerId;
   private int memberCount;
   private int firstPartitionId;
@@ -167,8 +171,10 @@ public final class UpdateAgent {
         if (channel.hasUnsentUpdates()) {
           channel.checkOverload(); // The detector must know when the backlog began.
         }
+        pendingCount -= channel.getPendingCount();
         dueTimesNs[id] =
             Math.min(channel.deliverCompletions(nowNs), channel.sendReceipt(callerId, nowNs));
+        pendingCount += channel.getPendingCount();
       }
       id = id + 1 == channels.length ? 0 : id + 1;
     }
@@ -223,7 +229,9 @@ public final class UpdateAgent {
 
   private void takeSubmissions() {
     for (int count = 0;
-        count < queueCapacity && submissions.drain(batchAdder, UpdateBatch.CAPACITY) > 0;
+        count < queueCapacity
+            && (pendingCount < MAX_PENDING_COUNT || isClosing)
+            && submissions.drain(batchAdder, UpdateBatch.CAPACITY) > 0;
         count += UpdateBatch.CAPACITY) {
       batch.prefetch();
       while (!batch.isEmpty()) {
@@ -283,6 +291,7 @@ public final class UpdateAgent {
       return;
     }
     channel.add(update);
+    pendingCount++;
   }
 
   /** Returns a channel, and has it served in this duty cycle. */

@@ -155,7 +155,7 @@ final class Invocation implements ProcessorContext {
   @Override
   public <T> Row<T> getRow(Table<T> table, long key) {
     Slot slot = getFreeSlot(table);
-    slot.row.setKey(key);
+    slot.row.getData().setKey(key);
     return accessRow(table, slot, Long.hashCode(key));
   }
 

@@ -22,6 +22,9 @@ final class AgentThread implements CallWatchdog.AgentControl {
   /** More than closing a node allocates. */
   private static final int CLOSE_HEAP_LENGTH = 2 << 20;
 
+  /** Threads that call in a loop would otherwise keep the next duty cycle from starting. */
+  private static final int MAX_TASKS_PER_CYCLE = 256;
+
   private static final long POLL_INTERVAL_NS = 2_000_000;
   private static final long HEAP_RETRY_INTERVAL_NS = 100_000_000;
 
@@ -184,7 +187,8 @@ final class AgentThread implements CallWatchdog.AgentControl {
     long startNs = node.getContext().readClockNs();
     node.doWork();
     callbacks.flush();
-    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+    Runnable task;
+    for (int count = 0; count < MAX_TASKS_PER_CYCLE && (task = tasks.poll()) != null; count++) {
       task.run();
     }
     cycleCount.setOpaque(cycleCount.getPlain() + 1);

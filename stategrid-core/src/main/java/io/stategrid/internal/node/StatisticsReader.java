@@ -6,6 +6,7 @@ import io.stategrid.MemberStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Gets the statistics from the agent, or else describes the blocked agent. Thread-safe. */
 final class StatisticsReader {
@@ -13,7 +14,8 @@ final class StatisticsReader {
   private final AgentThread agent;
   private final CallTracker calls;
   private final Watchdog watchdog;
-  private volatile Map<String, Long> lastCounters = Map.of();
+  private volatile @Nullable MemberStatistics lastStatistics;
+  private long lastCycleCount;
 
   StatisticsReader(Node node, AgentThread agent, CallTracker calls, Watchdog watchdog) {
     this.node = node;
@@ -27,16 +29,24 @@ final class StatisticsReader {
       return describeBlockedAgent();
     }
     try {
-      MemberStatistics statistics =
-          agent.call(node::getStatistics, System.nanoTime() + Watchdog.BLOCKED_THRESHOLD_NS);
-      lastCounters = statistics.counters();
-      return statistics;
+      return agent.call(this::collectStatistics, System.nanoTime() + Watchdog.BLOCKED_THRESHOLD_NS);
     } catch (GridException exception) {
       if (calls.getStopError() != null || Thread.currentThread().isInterrupted()) {
         throw exception;
       }
       return describeBlockedAgent();
     }
+  }
+
+  /** Agent thread only. The callers of one duty cycle share its figures. */
+  private MemberStatistics collectStatistics() {
+    MemberStatistics statistics = lastStatistics;
+    if (statistics == null || lastCycleCount != agent.getCycleCount()) {
+      statistics = node.getStatistics();
+      lastStatistics = statistics;
+      lastCycleCount = agent.getCycleCount();
+    }
+    return statistics;
   }
 
   /** Such a member serves no partition, and its copies fall behind by the time of the stall. */
@@ -50,7 +60,8 @@ final class StatisticsReader {
                 processorName == null
                     ? "a thread dump shows where it is"
                     : "it is running processor " + processorName);
-    Map<String, Long> counters = new HashMap<>(lastCounters);
+    MemberStatistics last = lastStatistics;
+    Map<String, Long> counters = new HashMap<>(last == null ? Map.of() : last.counters());
     node.collectReadCounters(counters::put);
     return new MemberStatistics(
         -1,

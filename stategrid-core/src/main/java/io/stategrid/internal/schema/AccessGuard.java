@@ -55,7 +55,7 @@ public abstract class AccessGuard {
   }
 
   /** Starts a read of the content, and returns the argument of {@link #endRead}. */
-  protected final long beginRead() {
+  long beginRead() {
     return beginUse(READ_RESULT, KEY);
   }
 
@@ -70,7 +70,7 @@ public abstract class AccessGuard {
   }
 
   /** Throws unless the loads since the start of the read saw one state of this object. */
-  public final void endRead(long stamp) {
+  public void endRead(long stamp) {
     VarHandle.acquireFence();
     if (ownerId != getThreadId() && stamp != getStamp()) {
       throw markBroken();
@@ -91,7 +91,7 @@ public abstract class AccessGuard {
   }
 
   /** Starts a write of {@code parts}. {@link #endWrite} must follow, also after an exception. */
-  final void beginWrite(int parts) {
+  void beginWrite(int parts) {
     long threadId = getThreadId();
     beginWrite(threadId, threadId, 0, parts);
     pendingParts = (pendingParts | parts) & ~READ_RESULT;
@@ -118,7 +118,7 @@ public abstract class AccessGuard {
         == stamp + 1;
   }
 
-  final void endWrite() {
+  void endWrite() {
     VarHandle.acquireFence();
     long threadId = getThreadId();
     if (ownerId == threadId) {
@@ -130,21 +130,22 @@ public abstract class AccessGuard {
 
   /** Ends the loan of a borrowed object. */
   public final void revoke() {
-    OWNER_ID.setRelease(this, NO_OWNER);
+    OWNER_ID.set(this, NO_OWNER);
   }
 
   /** Lends this borrowed object to the current thread, unless the application may still use it. */
   final boolean tryLend() {
-    if (isKept || ownerId != NO_OWNER) {
+    if (isKept || (long) OWNER_ID.get(this) != NO_OWNER) {
       return false;
     }
-    OWNER_ID.setRelease(this, getThreadId());
+    OWNER_ID.set(this, getThreadId());
     return true;
   }
 
   /** Throws unless this borrowed object is lent to the current thread. */
   protected final void requireLent() {
-    if (ownerId != getThreadId()) {
+    // A plain load suffices: only this thread stores its own id, and only it revokes that.
+    if ((long) OWNER_ID.get(this) != getThreadId()) {
       throw markKept();
     }
   }

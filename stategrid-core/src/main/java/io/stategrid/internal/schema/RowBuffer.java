@@ -9,9 +9,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link ValueBuffer} whose data also holds a table id, a key and a version. */
-public final class RowBuffer<T> extends ValueBuffer<T> implements Row<T> {
+public sealed class RowBuffer<T> extends ValueBuffer<T> implements Row<T> permits BorrowedRow {
   private final Table<T> table;
-  private final boolean isKeyFixed;
 
   /** The last catalog known to include the table. A racing write only causes another check. */
   private @Nullable Object checkedCatalog;
@@ -20,21 +19,19 @@ public final class RowBuffer<T> extends ValueBuffer<T> implements Row<T> {
   public RowBuffer(Table<T> table) {
     super(table.getSchema());
     this.table = table;
-    isKeyFixed = false;
     getData().setTableId(table.getId());
     getData().setAbsent();
   }
 
-  private RowBuffer(RowBuffer<T> source, boolean isKeyFixed) {
+  RowBuffer(RowBuffer<T> source) {
     super(source.accessor, true);
     table = source.table;
     checkedCatalog = source.checkedCatalog;
-    this.isKeyFixed = isKeyFixed;
   }
 
   /** Returns borrowed rows that share the key and the content of this one. */
   public HandleRing<RowBuffer<T>> createRowHandles(boolean isKeyFixed) {
-    return new HandleRing<>(() -> new RowBuffer<>(this, isKeyFixed));
+    return new HandleRing<>(() -> new BorrowedRow<>(this, isKeyFixed));
   }
 
   /** Starts a read of the grid into this row. {@link #endReadInto(ReadStatus)} must follow. */
@@ -92,7 +89,7 @@ public final class RowBuffer<T> extends ValueBuffer<T> implements Row<T> {
 
   @Override
   public RowBuffer<T> setKey(long key) {
-    beginKeyChange();
+    beginWrite(KEY | READ_RESULT);
     getData().setKey(key);
     endWrite();
     return this;
@@ -100,7 +97,7 @@ public final class RowBuffer<T> extends ValueBuffer<T> implements Row<T> {
 
   @Override
   public RowBuffer<T> setKey(CharSequence key) {
-    beginKeyChange();
+    beginWrite(KEY | READ_RESULT);
     try {
       Utf8Codec codec = accessor.getUtf8Codec();
       int length = codec.encode("key", key, Limits.MAX_KEY_LENGTH);
@@ -171,13 +168,5 @@ public final class RowBuffer<T> extends ValueBuffer<T> implements Row<T> {
   @Override
   protected String getTypeName() {
     return "Row";
-  }
-
-  private void beginKeyChange() {
-    if (isKeyFixed) {
-      throw new IllegalStateException(
-          "an entry processor must not change the key of a row; call getRow for the other key");
-    }
-    beginWrite(KEY | READ_RESULT);
   }
 }

@@ -12,7 +12,8 @@ import io.stategrid.Value;
 import io.stategrid.internal.store.RowData;
 
 /** A {@link FieldAccessor} as the application sees it: behind an {@link AccessGuard}. */
-public class ValueBuffer<T> extends AccessGuard implements Value<T> {
+public sealed class ValueBuffer<T> extends AccessGuard implements Value<T>
+    permits BorrowedValue, RowBuffer {
   final FieldAccessor<T> accessor;
 
   /** Creates a present value whose components are all zero or empty. */
@@ -27,7 +28,7 @@ public class ValueBuffer<T> extends AccessGuard implements Value<T> {
 
   /** Returns borrowed values that share the content of this one. */
   public final HandleRing<ValueBuffer<T>> createValueHandles() {
-    return new HandleRing<>(() -> new ValueBuffer<>(accessor, true));
+    return new HandleRing<>(() -> new BorrowedValue<>(this));
   }
 
   /** Returns the content, without any guard. */

@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -91,6 +93,27 @@ final class CallbackTest {
     waitUntil(() -> grid.put(COUNTS, 1, 1, new Count(1)).outcome() == Outcome.APPLIED);
     release.complete(null);
     waitUntil(() -> grid.deleteAsync(COUNTS, 1, 1).join().outcome() == Outcome.APPLIED);
+  }
+
+  @Test
+  void threadsThatPollTheStatisticsDoNotStopUpdates() {
+    grid = Counters.startMember(Counters.createConfig(directory).build());
+    try (ExecutorService pollers = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < CALLBACK_COUNT; i++) {
+        pollers.execute(() -> {
+          while (!release.isDone()) {
+            var _ = grid.getStatistics();
+          }
+        });
+      }
+      try {
+        for (long count = 1; count <= 20; count++) {
+          assertEquals(new Count(count), grid.update(ADD, 1, new Count(1)).getValueOrThrow());
+        }
+      } finally {
+        release.complete(null);
+      }
+    }
   }
 
   @Test

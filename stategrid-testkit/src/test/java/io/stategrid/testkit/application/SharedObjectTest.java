@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
 import io.stategrid.ChangeListener;
 import io.stategrid.Completion;
 import io.stategrid.CompletionHandler;
@@ -28,6 +29,7 @@ import io.stategrid.UpdateSession;
 import io.stategrid.Value;
 import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.testkit.application.Counters.Count;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -195,6 +197,33 @@ final class SharedObjectTest {
       }
     }
     assertEquals(2 * 128, grid.get(COUNTS, routingKey, 0).getValueOrThrow().value());
+  }
+
+  @Test
+  void checksAllocateNothingAlsoAfterHandover() {
+    Row<Count> row = COUNTS.newRow();
+    startThread(() -> row.setKey(0)).join();
+    Value<Count> amount = ADD.getArgumentSchema().newValue();
+    UpdateSession session = grid.openSession(64);
+    CompletionHandler handler =
+        completion -> {
+          if (completion.hasResult()) {
+            completion.copyResultTo(amount);
+          }
+        };
+    long routingKey = lastRoutingKey.incrementAndGet();
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    // The first rounds load classes and create the handles, and compilations allocate too.
+    waitUntil(() -> {
+      long startCount = threads.getCurrentThreadAllocatedBytes();
+      for (int count = 0; count < 256; count += session.poll(handler)) {
+        amount.setLong(VALUE, 0);
+        row.setKey(0).setLong(VALUE, 0);
+        session.trySubmit(ADD, routingKey, amount, 0);
+        session.tryPut(routingKey, row, 0);
+      }
+      return threads.getCurrentThreadAllocatedBytes() == startCount;
+    });
   }
 
   @Test

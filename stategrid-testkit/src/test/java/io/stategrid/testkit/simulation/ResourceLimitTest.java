@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
+import io.stategrid.Row;
 import io.stategrid.UpdateResult;
+import io.stategrid.UpdateSession;
 import io.stategrid.testkit.simulation.CounterCluster.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,6 +54,28 @@ class ResourceLimitTest {
               .toList());
 
       grid.assertIncrementReturns(caller, 1);
+    }
+  }
+
+  @Test
+  void manySessionsGetBackPressureUntilTheirUpdatesHaveEnded() {
+    try (CounterCluster grid =
+        new CounterCluster(1, 3, config -> config.setUpdateTimeout(Duration.ofSeconds(10)))) {
+      SimulatedProcess caller = grid.getPrimary();
+      grid.getReplicas().stream().skip(1).forEach(SimulatedProcess::kill);
+      Row<Counter> row = COUNTERS.newRow();
+      int submittedCount = 0;
+      for (int count = -1; count != 0 && submittedCount < 400_000; submittedCount += count) {
+        try (UpdateSession session = caller.getNode().openSession(256)) {
+          while (session.tryPut(KEY, row, 0)) {}
+          count = session.getInFlightCount();
+        }
+        grid.cluster.runFor(Duration.ofMillis(5));
+      }
+      assertEquals((1 << 18) + 256, submittedCount);
+
+      grid.cluster.runFor(Duration.ofSeconds(10));
+      assertTrue(caller.getNode().openSession(1).tryPut(KEY, row, 0));
     }
   }
 

@@ -40,6 +40,25 @@ that always lags. There is no index by routing key: that would cost every update
 A token is a routing key and a log index. A release time would be cheaper to wait for, but results and
 rows do not carry one, and it means nothing after a failover.
 
+## Long scans
+
+A scan of 4 million idle rows never succeeded. It was validated against the time up to which deletes *may* have been purged, which
+advances every 250 ms; the store's own record of purged deletes is exact, and is now the only check. A busy partition still
+outruns the undo ring.
+
+| Option | Result |
+| --- | --- |
+| A larger undo ring, or purging that waits for readers | Only moves the limit, or lets a paused reader hold memory without bound. |
+| Scan at any versions, then replay the changes | The log grows with the duration, and needs a marker for its end. |
+| **The agent saves each row before its first change** | At most one copy of each selected row. Used only after a failed attempt. |
+
+The pinned version is the last applied one, which may be unreleased. The scan checks that at its end instead of waiting, because a
+subscription must not block; attempts with and without a pin alternate. The changes during a long snapshot also overflowed the ring,
+so the subscriber moves them to the heap.
+
+With 4 million rows under about 200,000 inserts and deletes each per second, on a loaded machine, scans took 2.7 to 4.0 s and were
+consistent, and a subscription with a 1 MiB buffer had its snapshot after 3.8 s, without an overflow.
+
 ## Processor versions
 
 The caller refuses, from the cluster state. A refusal by the primary would need a new reply that keeps

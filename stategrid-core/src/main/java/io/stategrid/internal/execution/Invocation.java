@@ -39,7 +39,7 @@ final class Invocation implements ProcessorContext {
     Slot(RowPool pool) {
       this.pool = pool;
       this.row = new RowBuffer<>(pool.table);
-      handles = row.createRowHandles(true);
+      handles = row.createRowHandles(HandleRing.DEFAULT_CAPACITY, true);
     }
   }
 

@@ -30,6 +30,9 @@ final class SubscriptionReader<T> implements Subscription<T> {
   private static final int MAX_MESSAGES_PER_POLL = 256;
   private static final int NO_PARTITION = -1;
 
+  /** A listener that stores its rows uses them again after any number of calls. */
+  private static final int ROW_HANDLE_COUNT = 1021;
+
   private final SubscriptionChannel channel;
   private final LocalReader localReader;
   private final Table<T> table;
@@ -65,7 +68,7 @@ final class SubscriptionReader<T> implements Subscription<T> {
     this.table = table;
     messages = new MessageQueue(channel.ring);
     row = new RowBuffer<>(table);
-    rowHandles = row.createRowHandles(false);
+    rowHandles = row.createRowHandles(ROW_HANDLE_COUNT, false);
   }
 
   @Override

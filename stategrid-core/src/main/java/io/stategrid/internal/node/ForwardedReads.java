@@ -23,7 +23,7 @@ final class ForwardedReads {
 
   /** Waits for the answer, and copies it to {@code rows} on this thread. */
   ReadStatus read(long routingKey, Row<?>[] rows) {
-    DetachedRows detached = new DetachedRows(rows);
+    DetachedRows detached = new DetachedRows(rows, false);
     ReadStatus status = calls.await(submit(routingKey, detached));
     detached.copyBack(status);
     return status;
@@ -31,7 +31,7 @@ final class ForwardedReads {
 
   /** Starts a read without ever waiting. A callback thread copies its answer to {@code rows}. */
   CompletableFuture<ReadStatus> readAsync(long routingKey, Row<?>[] rows) {
-    DetachedRows detached = new DetachedRows(rows);
+    DetachedRows detached = new DetachedRows(rows, true);
     ReadFuture future = new ReadFuture(detached);
     Call<ReadStatus> call = submit(routingKey, detached);
     Semaphore permits = calls.getFuturePermits();

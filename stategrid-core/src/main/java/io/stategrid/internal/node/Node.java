@@ -270,7 +270,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     try {
       status = localReader.read(routingKey, rows);
     } finally {
-      RowBuffer.endReadInto(rows, status);
+      RowBuffer.endReadInto(rows, rows.length, status);
     }
     return status;
   }

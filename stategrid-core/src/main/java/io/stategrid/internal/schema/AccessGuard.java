@@ -92,33 +92,56 @@ public abstract class AccessGuard {
 
   /** Starts a write of {@code parts}. {@link #endWrite} must follow, also after an exception. */
   void beginWrite(int parts) {
-    long threadId = getThreadId();
-    beginWrite(threadId, threadId, 0, parts);
+    beginGuardedWrite(0, parts);
     pendingParts = (pendingParts | parts) & ~READ_RESULT;
   }
 
   /**
-   * Starts to replace the content with the result of a read that the thread with {@code readerId}
-   * has requested. {@link #endFill} must follow. It may be repeated before that.
+   * Starts to replace the content with a result. {@link #endFill} must follow. It may be repeated
+   * before that.
    */
-  final void beginFill(long readerId) {
-    beginWrite(getThreadId(), readerId, KEY, CONTENT);
+  final void beginFill() {
+    beginGuardedWrite(KEY, CONTENT);
+  }
+
+  /** Ends the ownership now, so that a later {@link #tryBeginDelivery} cannot race with it. */
+  final void prepareDeliveryByOtherThread() {
+    beginSharedWrite(getThreadId(), 0, 0);
+    endWrite();
+  }
+
+  /**
+   * Starts a fill for the thread with {@code readerId}, unless this object has been written since
+   * {@link #getStamp} gave {@code stamp}. It never breaks the object.
+   */
+  final boolean tryBeginDelivery(long stamp, long readerId) {
+    long threadId = getThreadId();
+    long sharedSequence = stamp - Integer.toUnsignedLong(ownerSequence & ~1);
+    if (ownerId == threadId && sharedSequence == 0) {
+      beginOwnerWrite();
+      return true;
+    }
+    Handover current = handover;
+    if (ownerId != HANDED_OVER
+        || current == null
+        || !current.tryBeginDelivery(sharedSequence, threadId)) {
+      return false;
+    }
+    current.recordWrite(readerId, CONTENT, pendingParts);
+    return true;
   }
 
   /** Ends a fill after which {@code parts} are still to be used. */
   final void endFill(int parts) {
     pendingParts = (pendingParts | READ_RESULT) & parts;
-    endWrite();
-  }
-
-  /** Returns whether the current write is the first since {@link #getStamp} gave {@code stamp}. */
-  final boolean isFirstWriteSince(long stamp) {
-    Handover current = handover;
-    return Integer.toUnsignedLong(ownerSequence) + (current == null ? 0 : current.getSequence())
-        == stamp + 1;
+    endGuardedWrite();
   }
 
   void endWrite() {
+    endGuardedWrite();
+  }
+
+  private void endGuardedWrite() {
     VarHandle.acquireFence();
     long threadId = getThreadId();
     if (ownerId == threadId) {
@@ -181,11 +204,12 @@ public abstract class AccessGuard {
     return stamp;
   }
 
-  private void beginWrite(long threadId, long writerId, int usedParts, int parts) {
+  private void beginGuardedWrite(int usedParts, int parts) {
+    long threadId = getThreadId();
     if (ownerId == threadId) {
       beginOwnerWrite();
     } else {
-      beginSharedWrite(threadId, writerId, usedParts, parts);
+      beginSharedWrite(threadId, usedParts, parts);
     }
   }
 
@@ -194,7 +218,7 @@ public abstract class AccessGuard {
     VarHandle.storeStoreFence();
   }
 
-  private void beginSharedWrite(long threadId, long writerId, int usedParts, int parts) {
+  private void beginSharedWrite(long threadId, int usedParts, int parts) {
     if (isBorrowed) {
       throw markKept();
     }
@@ -214,20 +238,24 @@ public abstract class AccessGuard {
     if (ownerId != HANDED_OVER
         || (sequence & 1) != 0
         || !current.isLastOwnerSequence(sequence)
-        || current.hasLost(writerId, usedParts)) {
+        || current.hasLost(threadId, usedParts)) {
       throw markBroken();
     }
-    current.recordWrite(writerId, parts, pendingParts);
+    current.recordWrite(threadId, parts, pendingParts);
   }
 
   private void endSharedWrite(long threadId) {
     Handover current = handover;
-    if (current == null
-        || ownerId != HANDED_OVER
-        || !current.isLastOwnerSequence((int) OWNER_SEQUENCE.getAcquire(this))) {
+    if (current == null) {
       throw markBroken();
     }
-    current.endWrite(threadId);
+    boolean isIntact =
+        ownerId == HANDED_OVER
+            && current.isLastOwnerSequence((int) OWNER_SEQUENCE.getAcquire(this));
+    current.endWrite(threadId); // Another thread may be waiting for a delivery.
+    if (!isIntact) {
+      throw markBroken();
+    }
   }
 
   private Handover getOrCreateHandover() {

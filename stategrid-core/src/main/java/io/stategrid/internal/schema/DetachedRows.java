@@ -2,6 +2,7 @@ package io.stategrid.internal.schema;
 
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
+import java.util.Arrays;
 
 /**
  * The private rows of a read that outlasts the local attempt. The agent works on these, and never
@@ -13,14 +14,22 @@ public final class DetachedRows {
   private final RowBuffer<?>[] copies;
   private final long[] stamps;
 
-  /** Copies the keys of {@code rows}. */
-  public DetachedRows(Row<?>[] rows) {
-    originals = new RowBuffer<?>[rows.length];
+  /**
+   * Copies the keys of {@code rows}.
+   *
+   * @param isAsynchronous whether another thread than this one will call {@link #copyBack}
+   */
+  public DetachedRows(Row<?>[] rows, boolean isAsynchronous) {
+    originals = Arrays.copyOf(rows, rows.length, RowBuffer[].class);
+    if (isAsynchronous) {
+      for (RowBuffer<?> original : originals) {
+        original.prepareDeliveryByOtherThread();
+      }
+    }
     copies = new RowBuffer<?>[rows.length];
     stamps = new long[rows.length];
     for (int index = 0; index < rows.length; index++) {
-      RowBuffer<?> original = (RowBuffer<?>) rows[index];
-      originals[index] = original;
+      RowBuffer<?> original = originals[index];
       copies[index] = new RowBuffer<>(original.getTable());
       long stamp = original.beginKeyCopy();
       stamps[index] = original.getStamp();
@@ -42,25 +51,20 @@ public final class DetachedRows {
     if (status != ReadStatus.PRESENT && status != ReadStatus.ABSENT) {
       return;
     }
-    for (int index = 0; index < originals.length; index++) {
-      requireUnchanged(originals[index].getStamp() == stamps[index]);
-    }
-    RowBuffer.beginReadInto(originals, readerId);
+    int count = 0;
+    ReadStatus copiedStatus = ReadStatus.STALE;
     try {
-      for (int index = 0; index < originals.length; index++) {
-        requireUnchanged(originals[index].isFirstWriteSince(stamps[index]));
+      for (; count < originals.length; count++) {
+        if (!originals[count].tryBeginDelivery(stamps[count], readerId)) {
+          throw new IllegalStateException("a row was changed before its read had completed");
+        }
       }
-      for (int index = 0; index < originals.length; index++) {
+      for (int index = 0; index < count; index++) {
         originals[index].getData().copyContent(copies[index].getData());
       }
+      copiedStatus = status;
     } finally {
-      RowBuffer.endReadInto(originals, status);
-    }
-  }
-
-  private static void requireUnchanged(boolean isUnchanged) {
-    if (!isUnchanged) {
-      throw new IllegalStateException("a row was changed before its read had completed");
+      RowBuffer.endReadInto(originals, count, copiedStatus);
     }
   }
 }

@@ -10,21 +10,26 @@ import org.jspecify.annotations.Nullable;
  * a time.
  */
 public final class HandleRing<H extends AccessGuard> {
-  /** A prime, so that a workload that repeats itself is unlikely to have the same period. */
-  private static final int CAPACITY = 31;
+  /** Small enough to stay in the cache. A prime is unlikely to be the period of a workload. */
+  public static final int DEFAULT_CAPACITY = 31;
 
   private final Supplier<H> factory;
-  private final @Nullable AccessGuard[] handles = new AccessGuard[CAPACITY];
+  private final @Nullable AccessGuard[] handles;
   private int index;
 
   public HandleRing(Supplier<H> factory) {
+    this(DEFAULT_CAPACITY, factory);
+  }
+
+  HandleRing(int capacity, Supplier<H> factory) {
     this.factory = factory;
+    handles = new AccessGuard[capacity];
   }
 
   /** Returns a handle that is valid on this thread until its {@link AccessGuard#revoke}. */
   @SuppressWarnings("unchecked") // Each handle has come from the factory.
   public H lend() {
-    index = index == CAPACITY - 1 ? 0 : index + 1;
+    index = index == handles.length - 1 ? 0 : index + 1;
     AccessGuard handle = handles[index];
     while (handle == null || !handle.tryLend()) {
       handle = handles[index] = factory.get();

@@ -15,6 +15,11 @@ final class Handover {
   /** The number of recent writers whose parts are known. */
   private static final int WRITER_COUNT = 4;
 
+  private static final long WRITING = 1;
+
+  /** The writer is the grid, which the application cannot synchronize with, and so waits for. */
+  private static final long DELIVERING = 2;
+
   private static final AtomicLongFieldUpdater<Handover> SEQUENCE =
       AtomicLongFieldUpdater.newUpdater(Handover.class, "sequence");
 
@@ -25,7 +30,7 @@ final class Handover {
 
   private final int[] lostParts = new int[WRITER_COUNT];
 
-  /** Odd during a write. */
+  /** Four times the number of writes, plus the flags of the current one. */
   private volatile long sequence;
 
   private long activeThreadId;
@@ -35,28 +40,36 @@ final class Handover {
 
   private int newestIndex;
 
+  /** Returns a number that every write changes, and that is odd during the application's. */
   long getSequence() {
-    return sequence;
+    long current;
+    while (((current = sequence) & DELIVERING) != 0) {
+      Thread.yield();
+    }
+    return current;
   }
 
-  /** Returns false if another thread is writing. */
+  /** Returns false if another thread of the application is writing. */
   boolean tryBeginWrite(long threadId) {
-    long current = sequence;
-    if ((current & 1) != 0) {
-      return activeThreadId == threadId;
-    }
-    if (!SEQUENCE.compareAndSet(this, current, current + 1)) {
-      return false;
-    }
-    activeThreadId = threadId;
-    VarHandle.storeStoreFence();
+    long current;
+    do {
+      current = getSequence();
+      if ((current & WRITING) != 0) {
+        return activeThreadId == threadId;
+      }
+    } while (!tryAdvance(current, WRITING, threadId));
     return true;
+  }
+
+  /** Returns false if a write has started since {@link #getSequence} gave {@code expected}. */
+  boolean tryBeginDelivery(long expected, long threadId) {
+    return activeThreadId == threadId || tryAdvance(expected, WRITING | DELIVERING, threadId);
   }
 
   void endWrite(long threadId) {
     if (activeThreadId == threadId) {
       activeThreadId = 0;
-      SEQUENCE.lazySet(this, sequence + 1);
+      SEQUENCE.lazySet(this, (sequence | WRITING | DELIVERING) + 1);
     }
   }
 
@@ -92,6 +105,15 @@ final class Handover {
   boolean hasLost(long threadId, int parts) {
     int index = findWriter(threadId);
     return index >= 0 && (lostParts[index] & parts) != 0;
+  }
+
+  private boolean tryAdvance(long expected, long flags, long threadId) {
+    if (!SEQUENCE.compareAndSet(this, expected, expected | flags)) {
+      return false;
+    }
+    activeThreadId = threadId;
+    VarHandle.storeStoreFence();
+    return true;
   }
 
   private int findWriter(long threadId) {

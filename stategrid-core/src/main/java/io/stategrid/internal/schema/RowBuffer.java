@@ -5,7 +5,6 @@ import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link ValueBuffer} whose data also holds a table id, a key and a version. */
@@ -30,13 +29,20 @@ public sealed class RowBuffer<T> extends ValueBuffer<T> implements Row<T> permit
   }
 
   /** Returns borrowed rows that share the key and the content of this one. */
-  public HandleRing<RowBuffer<T>> createRowHandles(boolean isKeyFixed) {
-    return new HandleRing<>(() -> new BorrowedRow<>(this, isKeyFixed));
+  public HandleRing<RowBuffer<T>> createRowHandles(int capacity, boolean isKeyFixed) {
+    return new HandleRing<>(capacity, () -> new BorrowedRow<>(this, isKeyFixed));
+  }
+
+  /** Lends a row that shares this one's key and content, and that is never lent again. */
+  public RowBuffer<T> lendOnce() {
+    RowBuffer<T> handle = new BorrowedRow<>(this, false);
+    handle.tryLend();
+    return handle;
   }
 
   /** Starts a read of the grid into this row. {@link #endReadInto(ReadStatus)} must follow. */
   public void beginReadInto() {
-    beginFill(getThreadId());
+    beginFill();
   }
 
   /** Ends that read. Without an answer, the key is still to be used, by a forwarded read. */
@@ -46,23 +52,28 @@ public sealed class RowBuffer<T> extends ValueBuffer<T> implements Row<T> permit
 
   /** Starts a read of the grid into all of {@code rows}, or throws and starts none. */
   public static void beginReadInto(Row<?>[] rows) {
-    beginReadInto(rows, getThreadId());
-  }
-
-  static void beginReadInto(Row<?>[] rows, long readerId) {
     for (int index = 0; index < rows.length; index++) {
       try {
-        ((RowBuffer<?>) rows[index]).beginFill(readerId);
+        ((RowBuffer<?>) rows[index]).beginFill();
       } catch (RuntimeException exception) {
-        endReadInto(Arrays.copyOf(rows, index), ReadStatus.STALE);
+        endReadInto(rows, index, ReadStatus.STALE);
         throw exception;
       }
     }
   }
 
-  public static void endReadInto(Row<?>[] rows, ReadStatus status) {
-    for (Row<?> row : rows) {
-      ((RowBuffer<?>) row).endReadInto(status);
+  /** Ends the read into the first {@code count} of {@code rows}, even if some of them throw. */
+  public static void endReadInto(Row<?>[] rows, int count, ReadStatus status) {
+    IllegalStateException failure = null;
+    for (int index = 0; index < count; index++) {
+      try {
+        ((RowBuffer<?>) rows[index]).endReadInto(status);
+      } catch (IllegalStateException exception) {
+        failure = exception;
+      }
+    }
+    if (failure != null) {
+      throw failure;
     }
   }
 

@@ -75,7 +75,7 @@ public sealed class ValueBuffer<T> extends AccessGuard implements Value<T>
 
   /** Replaces the content with an update's result: the first {@code length} {@code bytes}. */
   public final void fill(byte[] bytes, int length) {
-    beginFill(getThreadId());
+    beginFill();
     try {
       getData().setValue(bytes, length);
     } finally {

@@ -4,7 +4,6 @@ import io.stategrid.RowHandler;
 import io.stategrid.ScanResult;
 import io.stategrid.Table;
 import io.stategrid.internal.schema.Fingerprints;
-import io.stategrid.internal.schema.HandleRing;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.CopyRows.RowVisitor;
 import io.stategrid.internal.store.RowCursor;
@@ -60,12 +59,11 @@ public final class CopySnapshot implements ScanResult {
           "table=%s with this record is not among the scanned %s".formatted(table, tables));
     }
     RowBuffer<T> row = new RowBuffer<>(table);
-    HandleRing<RowBuffer<T>> handles = row.createRowHandles(false);
     visitRows(
         table.getId(),
         row.getData(),
         (routingKey, _) -> {
-          RowBuffer<T> handle = handles.lend();
+          RowBuffer<T> handle = row.lendOnce();
           try {
             handler.onRow(routingKey, handle);
           } finally {

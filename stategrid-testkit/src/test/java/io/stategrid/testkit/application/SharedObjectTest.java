@@ -171,6 +171,50 @@ final class SharedObjectTest {
   }
 
   @Test
+  void rowCanBeReusedWhileItsAbandonedReadCompletes() {
+    Row<Count> row = REMOTE_COUNTS.newRow();
+    Count expected = createCount(1);
+    for (int round = 0; round < RACE_COUNT; round++) {
+      CompletableFuture<ReadStatus> abandoned = grid.readAsync(ROUTING_KEY, row.setKey(3));
+      for (int spinCount = round * round; spinCount > 0 && !abandoned.isDone(); spinCount--) {
+        Thread.onSpinWait();
+      }
+      do {
+        row.setKey(1).set(expected);
+        assertEquals(expected, row.get());
+      } while (!abandoned.isDone());
+      assertEquals(expected, row.get());
+    }
+  }
+
+  @Test
+  void rowMayOccurTwiceInOneRead() {
+    for (Table<Count> table : List.of(COUNTS, REMOTE_COUNTS)) {
+      Row<Count> row = table.newRow();
+      assertEquals(ReadStatus.PRESENT, grid.read(ROUTING_KEY, row.setKey(1), row));
+      assertEquals(createCount(1), row.get());
+      assertEquals(ReadStatus.PRESENT, grid.readAsync(ROUTING_KEY, row.setKey(2), row).join());
+      assertEquals(createCount(2), row.get());
+    }
+  }
+
+  @Test
+  void scanRowCanBeReadIntoDuringItsCall() {
+    List<Long> values = new ArrayList<>();
+    Row<Count> remoteRow = REMOTE_COUNTS.newRow();
+    grid.scan(ROUTING_KEY + 2, COUNTS)
+        .forEachRow(
+            COUNTS,
+            (_, row) -> {
+              for (int key = 2; key < KEY_COUNT; key++) {
+                grid.read(ROUTING_KEY, row.setKey(key), remoteRow); // This one has it forwarded.
+                values.add(row.getLong(VALUE));
+              }
+            });
+    assertEquals(List.of(2L, 3L), values);
+  }
+
+  @Test
   void objectsCanBeHandedBetweenThreads() {
     Row<Count> row = COUNTS.newRow();
     Value<Count> amount = ADD.getArgumentSchema().newValue();

@@ -24,11 +24,15 @@ import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted failures around updates that are known to break other data grids. */
 class UpdateCasesTest {
+  /** One in each millisecond, until after the end of the move. */
+  private static final int MOVE_UPDATE_COUNT = 600;
+
   @Test
   void retriesAfterTimeoutAndAfterFailoverHaveOneEffectAndTheFirstResult() {
     try (CounterCluster grid = new CounterCluster(7)) {
@@ -147,20 +151,24 @@ class UpdateCasesTest {
     }
   }
 
-  /** Kills the old or the new primary after each successive millisecond of a partition move. */
+  /**
+   * Kills the old or the new primary after each successive millisecond of a partition move. The new
+   * one is a backup, or a sibling process that must first load a snapshot.
+   */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void crashAtAnyStepOfPartitionMoveLosesNothing(boolean isSourceKilled) {
+  @CsvSource({"true,false", "false,false", "true,true", "false,true"})
+  void crashAtAnyStepOfPartitionMoveLosesNothing(boolean isSourceKilled, boolean hasSibling) {
     long startTimeNs;
     long endTimeNs;
     int destinationIndex;
     try (CounterCluster grid = new CounterCluster(4)) {
-      SimulatedProcess source = beginMove(grid, new ArrayList<>());
+      SimulatedProcess source = beginMove(grid, hasSibling, new ArrayList<>());
       startTimeNs = grid.cluster.getScheduler().getNowNs();
       grid.cluster.runUntil(
           () -> grid.getPartition().isActive() && !grid.getPrimary().equals(source), TIMEOUT);
       endTimeNs = grid.cluster.getScheduler().getNowNs();
       destinationIndex = grid.cluster.getProcesses().indexOf(grid.getPrimary());
+      assertEquals(hasSibling, grid.getPrimary().getHost().equals(source.getHost()));
     }
     // The move itself takes the last few ticks; before them, the coordinator only waits.
     for (long timeNs = Math.max(startTimeNs, endTimeNs - 40_000_000);
@@ -168,26 +176,30 @@ class UpdateCasesTest {
         timeNs += 1_000_000) {
       try (CounterCluster grid = new CounterCluster(4)) {
         List<Outcome> outcomes = new ArrayList<>();
-        SimulatedProcess source = beginMove(grid, outcomes);
+        SimulatedProcess source = beginMove(grid, hasSibling, outcomes);
         grid.cluster.runFor(Duration.ofNanos(timeNs - startTimeNs));
+        assertTrue(outcomes.size() < MOVE_UPDATE_COUNT, "the load has ended before the crash");
         (isSourceKilled ? source : grid.cluster.getProcesses().get(destinationIndex)).kill();
-        grid.cluster.runUntil(() -> outcomes.size() == 400, TIMEOUT);
+        grid.cluster.runUntil(() -> outcomes.size() == MOVE_UPDATE_COUNT, TIMEOUT);
 
         assertEquals(List.of(Outcome.APPLIED), outcomes.stream().distinct().toList());
-        grid.assertEveryCopyHolds(400);
+        grid.assertEveryCopyHolds(MOVE_UPDATE_COUNT);
       }
     }
   }
 
   /** Makes the primary leave while a process without replicas submits an update per tick. */
-  private static SimulatedProcess beginMove(CounterCluster grid, List<Outcome> outcomes) {
-    // On the primary's host, the caller would become the destination and be killed.
+  private static SimulatedProcess beginMove(
+      CounterCluster grid, boolean hasSibling, List<Outcome> outcomes) {
+    if (hasSibling) {
+      grid.getPrimary().getHost().addProcess();
+    }
     SimulatedProcess caller = grid.getNonReplicas().getFirst().getHost().addProcess();
     grid.cluster.startAll();
-    UpdateSession session = caller.getNode().openSession(400);
+    UpdateSession session = caller.getNode().openSession(MOVE_UPDATE_COUNT);
     caller.startThread(() -> {
       session.poll(completion -> outcomes.add(completion.getOutcome()));
-      if (outcomes.size() + session.getInFlightCount() < 400) {
+      if (outcomes.size() + session.getInFlightCount() < MOVE_UPDATE_COUNT) {
         session.trySubmit(grid.increment, KEY, createArguments(grid), 0);
       }
       return 1_000_000;

@@ -54,6 +54,20 @@ Deferring only identical calls during the first 500 ms was wrong. In the simulat
 200 ms after the primary, before its epoch was active, and the partition stayed unavailable without the two. Now all calls of that processor
 and routing key wait for those 500 ms.
 
+## Bursts of short calls
+
+A primary ran each message of up to 128 requests without a break, so calls of 1 ms, which nothing reports as slow, together outlasted
+the lease. It now leaves the rest of a message at the head of its queue once the calls have taken a tick.
+
+Four owners and a caller in one JVM, default settings, 2 s of calls for one routing key, one run each on an overloaded machine:
+
+| Each call | New epochs before | After | Elapsed before | After |
+| --- | --- | --- | --- | --- |
+| 1 ms | 143 | 8 | 3.1 s | 2.4 s |
+| 3 ms | 310 | 5 | 3.5 s | 2.3 s |
+| 8 ms | 105 | 0 | 3.3 s | 2.2 s |
+| 20 ms | 302 | 0 | 4.8 s | 2.1 s |
+
 ## Limits
 
 - If the watchdog is late too, as in a pause of the whole process, the successor runs the call: nothing tells that case from a crash. The third primary does not.

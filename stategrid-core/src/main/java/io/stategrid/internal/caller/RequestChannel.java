@@ -21,7 +21,7 @@ final class RequestChannel {
   private static final int REQUEST_HEADER_LENGTH = 14;
   private static final int MAX_SENT_COUNT = 4096;
 
-  /** A primary runs a message without interruption. */
+  /** A primary serves no other caller until it has run a whole message. */
   private static final int MAX_REQUESTS_PER_MESSAGE = 128;
 
   private static final int MAX_BACKOFF_EXPONENT = 4;

@@ -27,7 +27,8 @@ final class AdmissionQueue {
 
   /** Handles a message that is positioned after its partition id. */
   interface Handler {
-    void handleMessage(byte type, long memberId, int partitionId, MessageReader reader);
+    /** Returns false to get the same message again in the next duty cycle. */
+    boolean handleMessage(byte type, long memberId, int partitionId, MessageReader reader);
   }
 
   private final MemberContext context;
@@ -86,7 +87,6 @@ final class AdmissionQueue {
       if (groupMessageCount == 0) {
         prefetchGroup();
       }
-      groupMessageCount--;
       messages.consume(serveConsumer, 1);
       long startNs = nowNs;
       nowNs = context.readClockNs();
@@ -116,17 +116,20 @@ final class AdmissionQueue {
 
   private boolean serveMessage(MutableDirectBuffer buffer, int offset, int length, int headOffset) {
     try {
-      passMessage(server, buffer, offset, length);
+      if (!passMessage(server, buffer, offset, length)) {
+        return false;
+      }
     } catch (MalformedMessageException exception) {
       context.reportMalformedMessage(buffer.getLong(offset), exception);
     }
+    groupMessageCount--;
     return true;
   }
 
-  private void passMessage(Handler handler, DirectBuffer buffer, int offset, int length) {
+  private boolean passMessage(Handler handler, DirectBuffer buffer, int offset, int length) {
     MessageReader reader = queuedReader.wrap(buffer, offset + Long.BYTES, length - Long.BYTES);
     byte type = reader.getByte();
     lastPartitionId = reader.getPartitionId();
-    handler.handleMessage(type, buffer.getLong(offset), lastPartitionId, reader);
+    return handler.handleMessage(type, buffer.getLong(offset), lastPartitionId, reader);
   }
 }

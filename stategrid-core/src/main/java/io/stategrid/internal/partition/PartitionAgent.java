@@ -282,23 +282,23 @@ public final class PartitionAgent {
     return saturation.isBusy() ? LoadLevel.BUSY : LoadLevel.LIGHT;
   }
 
-  private void prefetchRows(byte type, long memberId, int partitionId, MessageReader reader) {
+  private boolean prefetchRows(byte type, long memberId, int partitionId, MessageReader reader) {
     Primary primary = partitions[partitionId].getOpenPrimary();
     if (primary != null && type == MessageType.REQUESTS) {
       requestServer.prefetchRows(primary, reader);
     }
+    return true;
   }
 
-  private void serveCaller(byte type, long memberId, int partitionId, MessageReader reader) {
+  private boolean serveCaller(byte type, long memberId, int partitionId, MessageReader reader) {
     Primary primary = partitions[partitionId].getOpenPrimary();
     if (primary == null || state == null) {
-      return;
+      return true;
     }
     if (type == MessageType.READ) {
       readServer.onRead(memberId, primary, reader);
-    } else {
-
-      requestServer.onRequests(memberId, primary, state, reader);
+      return true;
     }
+    return requestServer.onRequests(memberId, primary, state, reader);
   }
 }

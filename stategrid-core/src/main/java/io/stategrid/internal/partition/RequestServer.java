@@ -38,6 +38,9 @@ final class RequestServer {
   private final ResultSender resultSender;
   private final UnsafeBuffer entry;
 
+  /** Where the last message was interrupted, or 0. Its earlier requests are not duplicates. */
+  private long interruptedSequence;
+
   RequestServer(
       PartitionServices services,
       ProcessorRunner runner,
@@ -65,8 +68,13 @@ final class RequestServer {
     }
   }
 
-  /** Handles REQUESTS, after its partition id. What cannot run now is dropped and retried. */
-  void onRequests(long memberId, Primary primary, ClusterState state, MessageReader reader) {
+  /**
+   * Handles REQUESTS, after its partition id. What cannot run now is dropped and retried. Returns
+   * false if its calls have taken a tick: the agent must renew its leases before the rest.
+   */
+  boolean onRequests(long memberId, Primary primary, ClusterState state, MessageReader reader) {
+    long resumeSequence = interruptedSequence;
+    interruptedSequence = 0;
     int callerId = reader.getInt();
     long lowestAwaited = reader.getLong();
     long sequence = reader.getLong();
@@ -89,23 +97,29 @@ final class RequestServer {
       if (canExecute && records != null && records.canRelease(lowestAwaited)) {
         primary.releaseResults(callerId, lowestAwaited);
       }
-      return;
+      return true;
     }
     ReplicaRows rows = primary.getReplica().getState().getRows();
     runner.beginBatch(memberId, reader.getBuffer(), entry);
     primary.recordTime(runner.getLastClockReadNs());
+    long sliceEndNs = runner.getLastClockReadNs() + context.getTickIntervalNs();
     for (; reader.getRemainingLength() > 0; sequence++) {
       int processorId = reader.getInt();
       long routingKey = reader.getLong();
       int length = reader.getUnsignedShort();
       int offset = reader.skip(length);
       if (sequence < expected) {
-        repeatResult(primary, callerId, records, sequence);
+        if (sequence >= resumeSequence) {
+          repeatResult(primary, callerId, records, sequence);
+        }
+      } else if (runner.getLastClockReadNs() > sliceEndNs) {
+        interruptedSequence = sequence;
+        return false;
       } else if (!canExecute || !primary.hasLeaseAt(runner.getLastClockReadNs())) {
         // After a long call, the rest of the message may already be running on the next primary.
         context.increment(
             storage.isStalled() ? Counter.REQUESTS_STALLED_BY_DISK : Counter.REQUESTS_DROPPED);
-        return;
+        return true;
       } else if (sequence > expected) {
         context.increment(Counter.REQUEST_GAPS);
         context
@@ -114,7 +128,7 @@ final class RequestServer {
             .putInt(callerId)
             .putLong(expected)
             .send(memberId);
-        return;
+        return true;
       } else if (sequence - lowestAwaited > LogEntry.MAX_AWAITED_DISTANCE) {
         throw new MalformedMessageException(
             "sequence=" + sequence + " is too far beyond lowestAwaitedSequence=" + lowestAwaited);
@@ -123,7 +137,7 @@ final class RequestServer {
         LogEntry.begin(entry, primary.getEpoch(), callerId, sequence, awaitedDistance, routingKey);
         if (!runner.tryExecute(primary, processorId, reader.getBuffer(), offset, length, entry)) {
           context.increment(Counter.REQUESTS_DROPPED);
-          return;
+          return true;
         }
         String refusal = growthGate.findRefusal(entry, rows, primary.getSet());
         if (refusal != null) {
@@ -134,6 +148,7 @@ final class RequestServer {
         expected++;
       }
     }
+    return true;
   }
 
   private void repeatResult(

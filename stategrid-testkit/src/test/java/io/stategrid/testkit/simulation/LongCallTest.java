@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.MemberProblem;
 import io.stategrid.Outcome;
+import io.stategrid.PartitionInfo;
 import io.stategrid.Processor;
 import io.stategrid.UpdateResult;
 import io.stategrid.internal.node.Node;
@@ -208,6 +209,21 @@ class LongCallTest {
           primary.blockProcessorCall(3_030_000_000L, false);
         };
     grid.assertAppliedInOrder(grid.submitIncrements(grid.getNonReplicas().getFirst(), 5), 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3, 8})
+  void keepsPrimaryThroughBurstOfCallsThatTogetherOutlastItsLease(long durationMs) {
+    SimulatedProcess primary = grid.getPrimary();
+    PartitionInfo partition = grid.getPartition();
+    grid.executionHook =
+        () -> {
+          assertTrue(primary.isAgentRunning(), "a call ran on another primary");
+          primary.blockProcessorCall(durationMs * 1_000_000, false);
+        };
+    grid.assertAppliedInOrder(grid.submitIncrements(grid.getNonReplicas().getFirst(), 200), 1);
+    assertEquals(partition, grid.getPartition());
+    assertEquals(200, grid.executionCount);
   }
 
   @Test

@@ -88,3 +88,24 @@ has lost data, an operator's recovery must now keep every acknowledged update; b
 
 Two of the first 6,000 restart seeds failed, both through the harness. It copied the disk of a stopped process that had just been erased or
 moved, and later restored that as a merely old disk. Stopped disks are now copied at the moment of a clean stop.
+
+Later seeds found three defects in the product, none of which gave a wrong answer:
+
+| Defect | Fix |
+| --- | --- |
+| Every holder of a log had restarted as a non-owner, so no primary was proposed and no loss could be accepted | A primary from outside the sets adopts the log |
+| A directory that was copied before its first save had its original's id, and was never admitted | Until that save, the id is derived from the address |
+| A moved member dropped its former id at once, since nothing named it. 10 ms later its dead predecessor, still counted as up, got a vote. | The former id stays until the predecessor is down |
+
+Each rule was removed in turn, for 2,000 seeds with `--faults RESTARTS` (the isolation: with all faults). Without a change, none of these seeds fails.
+
+| Mutation | Failed seeds | First symptom |
+| --- | --- | --- |
+| A moved directory keeps its node id | 488 | No coordinator, or no admission |
+| A moved member uses its saved addresses | 232 | A copy contacts the original |
+| A moved replica does not fence | 92 | A partition needs an operator |
+| A moved voter does not count | 62 | No coordinator |
+| The voters shrink to one | 20 | A cluster of several hosts becomes a development cluster |
+| An accepted loss keeps the new primary's own log | 6 | An acknowledged update is lost |
+| Restarted voters are trusted | 2 | A partition never opens |
+| A moved voter counts as being at its address | 1 | No admission; possibly the second defect above. `QuorumTrackerTest` covers this rule. |

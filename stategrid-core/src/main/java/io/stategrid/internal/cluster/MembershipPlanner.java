@@ -136,6 +136,10 @@ final class MembershipPlanner {
     }
     LongHashSet namedNodeIds = getReplicaNodeIds();
     voters.forEach(voter -> namedNodeIds.add(voter.nodeId()));
+    // A predecessor that is not yet known to be down can still be given a role.
+    membersByNodeId.values().stream()
+        .filter(Member::isRunning)
+        .forEach(member -> namedNodeIds.add(member.nodeId()));
     membersByNodeId.replaceAll((_, member) ->
         namedNodeIds.contains(member.formerNodeId()) && !isCopy(member)
             ? member

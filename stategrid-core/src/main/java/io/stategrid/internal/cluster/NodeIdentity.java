@@ -10,6 +10,7 @@ import io.stategrid.internal.storage.DurableRegister;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.util.Locale;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +65,7 @@ public final class NodeIdentity implements DurableRegister {
   /**
    * Reads the binding, and writes nothing yet.
    *
-   * @param initialNodeId the id of a directory that has saved no binding
+   * @param initialNodeId drawn when the directory was created; in version 1, its node id
    * @throws GridException if the saved value cannot be read
    */
   public NodeIdentity(
@@ -76,6 +77,10 @@ public final class NodeIdentity implements DurableRegister {
     try {
       if (savedValue != null) {
         decodeValue(savedValue);
+      } else {
+        // Until the first save, a copy of the directory differs from it only by its address.
+        long seed = initialNodeId + binding.configuredAddress().hashCode();
+        binding = Binding.create(new SplittableRandom(seed).nextLong(1, Long.MAX_VALUE), address);
       }
     } catch (WireFormatException e) {
       throw createReadFailure(config, e);

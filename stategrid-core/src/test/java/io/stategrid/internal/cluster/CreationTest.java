@@ -162,11 +162,13 @@ final class CreationTest {
   }
 
   @Test
-  void createsNothingWhileTwoSeedsRunOnCopiesOfOneDirectory() {
-    cluster.processes.getLast().nodeId = cluster.processes.get(1).nodeId;
+  void seedsOnCopiesOfOneEmptyDirectoryAreDifferentVoters() {
+    cluster.processes.getLast().copyDirectoryFrom(cluster.processes.get(1));
     cluster.processes.forEach(Node::start);
 
-    assertStatus(Kind.WAITING, "copies of one data directory", runInit());
+    assertStatus(Kind.CREATED, "clusterId=", runInit());
+    cluster.waitUntilStable();
+    assertEquals(3, cluster.getVoters().stream().map(voter -> voter.nodeId).distinct().count());
   }
 
   @Test

@@ -34,7 +34,8 @@ final class FakeCluster {
     final int hostIndex;
     final InetSocketAddress address;
     Consumer<GridConfig.Builder> settings = _ -> {};
-    long nodeId = random.nextLong();
+    long initialNodeId = random.nextLong();
+    long nodeId;
     long memberId;
     List<Integer> storedTableIds = List.of();
     byte[] savedValue;
@@ -73,7 +74,7 @@ final class FakeCluster {
       dataPlane = new FakeDataPlane(FakeCluster.this, this);
       pauseEndMs = 0;
       GridConfig config = builder.build();
-      NodeIdentity identity = new NodeIdentity(config, disk, nodeId, random);
+      NodeIdentity identity = new NodeIdentity(config, disk, initialNodeId, random);
       nodeId = identity.getNodeId();
       agent =
           new ClusterAgent(
@@ -104,13 +105,13 @@ final class FakeCluster {
      */
     void copyDirectoryFrom(Node source) {
       savedValue = source.agent == null ? source.savedValue : source.disk.getSyncedValue();
-      nodeId = source.nodeId;
+      initialNodeId = source.initialNodeId;
     }
 
     void eraseDirectory() {
       kill();
       savedValue = null;
-      nodeId = random.nextLong();
+      initialNodeId = random.nextLong();
     }
 
     boolean isScheduled() {

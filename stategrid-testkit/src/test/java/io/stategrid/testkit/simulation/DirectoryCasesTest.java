@@ -114,6 +114,19 @@ final class DirectoryCasesTest {
   }
 
   @Test
+  void copyFromBeforeFirstSaveJoinsBesideItsOriginal() {
+    try (CounterCluster grid = createWithCount(3, 10)) {
+      SimulatedProcess original = grid.getPrimary().getHost().addProcess();
+      original.start();
+      original.getHost().addProcess().replaceDisk(original.getDisk().copyWithMemory());
+
+      grid.cluster.startAll();
+
+      grid.assertEveryCopyHolds(10);
+    }
+  }
+
+  @Test
   void copiedClusterWithOwnSeedsNeverContactsTheOriginal() {
     List<InetSocketAddress> seeds = new ArrayList<>();
     try (CounterCluster grid = createWithSeeds(seeds)) {

@@ -18,6 +18,7 @@ record ColumnTitle(
     int index, String text, Column column, List<String> currencies, @Nullable String unit) {
   private static final Pattern WORD =
       Pattern.compile("\\p{Lu}*+[\\p{L}&&\\P{Lu}]++|\\p{L}+|\\d+s?|[\\p{Sc}%\\uFFFD]");
+  private static final Pattern PROFIT_AND_LOSS = Pattern.compile("(?i)\\bp ?[&/n] ?l\\b");
   private static final Pattern UNIT =
       Pattern.compile(
           "1?0{2,}s?|[kmb%\\u00a2\\uFFFD]|mm|mn|mio|bn|bps?|pct|percent|pence|cents|lots|contracts|(?:thousand|million|billion)s?");
@@ -31,13 +32,38 @@ record ColumnTitle(
           reference row index desk trader owner manager team strategy account portfolio fund entity
           broker custodian counterparty issuer sector industry region country location exchange
           venue mic symbol ticker isin cusip sedol ric figi source date time timestamp asof updated
-          cost pnl
+          cost pnl company security analyst pm user client customer business division department
+          office branch market rating tags gain loss change return weight
+          beta bid ask close high low created modified timezone lei wkn valor bbg bloomberg
           """);
 
   private static final Set<String> DESCRIPTIVE_FIRST_WORDS =
       splitWords(
-          "cost average avg entry previous prev realized unrealized realised unrealised updated");
-  private static final Set<String> DESCRIPTIVE_TITLES = Set.of("price", "p l", "as of", "line");
+          "cost average avg entry previous prev realized unrealized realised unrealised updated"
+              + " created modified purchase");
+
+  /** Whole titles, some of which have a significant word that does not describe the figures. */
+  private static final Set<String> DESCRIPTIVE_TITLES =
+      Set.of(
+          "price",
+          "last price",
+          "close price",
+          "closing price",
+          "trade price",
+          "as of",
+          "line",
+          "short name",
+          "long name",
+          "short description",
+          "long description",
+          "business unit",
+          "account type",
+          "book type",
+          "id type",
+          "identifier type",
+          "limit owner",
+          "prev qty",
+          "previous quantity");
 
   /** After another word, these leave its meaning unchanged, as in {@code Desk Code}. */
   private static final Set<String> SUFFIX_WORDS = splitWords("code number no");
@@ -48,13 +74,18 @@ record ColumnTitle(
           """
           side sign direction long short buy sell limit quantity qty unit scale status state type
           factor rate multiplier size delta strike expiry expiration maturity coupon delete deleted
+          currency ccy curr fx denomination
           """);
 
   static ColumnTitle parseTitle(int index, String text) {
     List<String> nameWords = new ArrayList<>();
     List<String> currencies = new ArrayList<>();
     String unit = null;
-    List<String> words = WORD.matcher(text).results().map(MatchResult::group).toList();
+    List<String> words =
+        WORD.matcher(PROFIT_AND_LOSS.matcher(text).replaceAll("pnl"))
+            .results()
+            .map(MatchResult::group)
+            .toList();
     for (String word : words) {
       String lowerCaseWord = word.toLowerCase(Locale.ROOT);
       if (UNIT.matcher(lowerCaseWord).matches() || CurrencyCheck.isMinorUnit(word)) {
@@ -74,7 +105,12 @@ record ColumnTitle(
     if (column != null && (column.isAmount() || currencies.isEmpty())) {
       return new ColumnTitle(index, text, column, currencies, unit);
     }
-    return new ColumnTitle(index, text, classifyWords(allWords), List.of(), null);
+    // A unit or a currency does not change what a figure is, as in "Cost (USD)".
+    column = classifyWords(allWords);
+    if (column == Column.UNKNOWN && classifyWords(nameWords) == Column.DESCRIPTION) {
+      column = Column.DESCRIPTION;
+    }
+    return new ColumnTitle(index, text, column, List.of(), null);
   }
 
   static ColumnTitle createIgnored(int index, String text) {
@@ -103,9 +139,11 @@ record ColumnTitle(
     if (words.size() <= 2 && Column.findByCompactName(words.getLast()) == Column.CURRENCY) {
       return Column.CURRENCY;
     }
+    if (DESCRIPTIVE_TITLES.contains(String.join(" ", words))) {
+      return Column.DESCRIPTION;
+    }
     boolean isDescriptive =
-        DESCRIPTIVE_TITLES.contains(String.join(" ", words))
-            || DESCRIPTIVE_FIRST_WORDS.contains(words.getFirst())
+        DESCRIPTIVE_FIRST_WORDS.contains(words.getFirst())
             || DESCRIPTIVE_LAST_WORDS.contains(words.getLast());
     return isDescriptive && words.stream().noneMatch(SIGNIFICANT_WORDS::contains)
         ? Column.DESCRIPTION

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In the tables, {@code ;} ends a line and {@code @} stands for the four required titles. */
 class ColumnMeaningTest {
@@ -59,6 +60,8 @@ class ColumnMeaningTest {
           @,Dr/Cr;1,7,15,2.5,Cr|column "Dr/Cr" is not understood
           @,Status;1,7,15,2.5,closed|pass --ignore-column "Status"
           @,Short Qty;1,7,15,2.5,40|column "Short Qty" is not understood
+          @,Currency Name;1,7,15,2.5,Euro;1,8,5,2.5,Yen|column "Currency Name" is not understood
+          @,Ccy Symbol;1,7,15,2.5,€;1,8,5,2.5,¥|column "Ccy Symbol" is not understood
           @,Credit Limit;1,7,15,2.5,40|column "Credit Limit" is not understood
           @,Credit Line;1,7,15,2.5,40|column "Credit Line" is not understood
           @,Limit (base ccy);1,7,15,2.5,40|column "Limit (base ccy)" is not understood
@@ -109,6 +112,34 @@ class ColumnMeaningTest {
           """)
   void refusesByCause(String text, String expected) {
     assertError(text, StandardCharsets.UTF_8, expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Company",
+        "Security",
+        "Short Name",
+        "Business Unit",
+        "Account Type",
+        "Updated By",
+        "Rating",
+        "Daily P&L",
+        "PnL",
+        "YTD P/L (USD)",
+        "Cost (USD)",
+        "Book Cost",
+        "Weight %",
+        "Last Price",
+        "Prev Qty",
+        "Settlement Date",
+        "Bloomberg Code"
+      })
+  void ignoresDescriptiveColumn(String title) throws IOException {
+    PositionFile file =
+        readText("@,limit," + title + ";1,7,15,2.50,900,A;1,8,-20,1.25,,3", StandardCharsets.UTF_8);
+    assertBook(file);
+    assertEquals(List.of(title), file.ignoredTitles());
   }
 
   @Test

@@ -52,6 +52,12 @@ timestamp stays a duplicate.
 A gap fill cannot halt: every reconnection has one, for the Logon. The status of the open orders reveals a skipped fill, and their
 reservations cover it until then.
 
+## Spreads
+
+A summary first released its quantity at once. Its legs were then neither reserved nor booked, and never if the venue sent none.
+Treating that as unreconciled would refuse orders in ordinary traffic. The quantity stays reserved instead, until enough legs have arrived.
+Legs are counted, because their ratios are unknown.
+
 ## Rejections
 
 A resent order can be refused with any reason while the first copy works. So no rejection releases an order that the venue has

@@ -53,5 +53,14 @@ never halve and restarted sequences do, so both conditions are required.
 ## What the property test found
 
 `LimitPropertyTest` computes the worst case from a venue's own records. It failed once, for open buys at a negative mark that then
-expired: they stay reserved on the sell side, although a fill at a positive price would now become the mark. No update happens at an
-expiry, so this counts as a move of the mark, and the test leaves such orders out.
+expired: they stay reserved on the sell side, although a fill at a positive price would now become the mark. The first response was to
+leave such orders out of the test. That was wrong: without a valid mark a buy counts at its price, and the limit could be passed.
+
+It also hid a second fault. Any change of the totals after an expiry revalued them at a mark of 0. Open sells fell back to their
+reserved price, and buys at a negative mark moved to the other side. The totals now keep the last valid mark.
+
+| No update happens at an expiry, so | Result |
+| --- | --- |
+| Always reserve such buys on both sides | Rejects orders that fit while the mark is valid. |
+| List those instruments, and revalue them at each check | Exact, but the list is unbounded. |
+| **Keep their sum and the oldest mark's time in the limit row** | 12 bytes and no lookup. With several such instruments the time cannot advance, which errs towards rejecting. |

@@ -36,6 +36,10 @@ import's start fails within the same second, and between two clocks. A receipt r
 file's digest once the comparison has passed: from then on, any tick is newer than the file. The digest also keeps a repeated import from closing
 a gate that the same file has opened.
 
+Failing was not enough. Closing prices differ from the last ticks, so every second morning failed, and no command or processor could
+set a quantity. Overwriting by default would let a repeated script undo the day's fills, so it is an option, and ends with the name's
+completion. Each quantity is replaced only if it is still the compared one. Marks, which all differ, go in batches without that check.
+
 ## Columns that are not imported
 
 Ignoring unknown columns loaded shorts as longs, dropped `Limit (USD)`, and valued futures at a thousandth. A list of dangerous titles can never be complete, so

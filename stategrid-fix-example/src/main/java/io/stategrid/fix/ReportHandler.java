@@ -120,19 +120,18 @@ final class ReportHandler {
     if (result.status() == RiskStatus.UNKNOWN_TRADE) {
       throw new IllegalArgumentException("the trade in ExecRefID is unknown");
     }
-    if (report.isLeg()) {
-      return;
-    }
     orders.recordResult(order, result);
     if (result.unreconciled()) {
       LOGGER.log(
           Level.WARNING,
           "book=%d refuses orders: the booked quantity of order=%s differs from the CumQty after report=%s"
               .formatted(order.book, arguments.orderId(), report));
-      if (!report.isStatusReply()) {
+      // A fill can overtake a status reply, so the first reply that differs is checked by another.
+      if (!report.isStatusReply() || !order.isUnreconciled) {
         orders.requestStatus(order);
       }
     }
+    order.isUnreconciled = result.unreconciled();
   }
 
   private void applyRejection(VenueReport rejection, TrackedOrder order) {

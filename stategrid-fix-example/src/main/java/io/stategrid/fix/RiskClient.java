@@ -111,7 +111,9 @@ final class RiskClient {
             "",
             "",
             "",
-            ""));
+            "",
+            false,
+            0));
   }
 
   /** Submits every halt before it waits, so that an unavailable book delays no other. */

@@ -24,6 +24,9 @@ final class TrackedOrder {
   /** Whether a status request of this logon is unanswered. */
   volatile boolean isStatusRequested;
 
+  /** Whether the booked quantity differed from the CumQty after the previous report. */
+  volatile boolean isUnreconciled;
+
   /**
    * Whether the venue has sent a rejection, which explains a status reply that denies the order.
    */

@@ -26,6 +26,7 @@ import quickfix.field.LastPx;
 import quickfix.field.LastQty;
 import quickfix.field.LeavesQty;
 import quickfix.field.MultiLegReportingType;
+import quickfix.field.NoLegs;
 import quickfix.field.OrdRejReason;
 import quickfix.field.OrdStatus;
 import quickfix.field.OrdStatusReqID;
@@ -46,6 +47,8 @@ import quickfix.field.TransactTime;
  * read throws an {@link IllegalArgumentException} or an {@link ArithmeticException}.
  */
 record VenueReport(FixFields fields) {
+  private static final int MIN_LEG_COUNT = 2;
+
   /** Also reads the codes of FIX 4.2, which some venues keep. */
   ReportType getType() {
     char transactionType = fields.getCode(ExecTransType.FIELD);
@@ -182,11 +185,13 @@ record VenueReport(FixFields fields) {
         computeOrderQuantity(cumulativeQuantity, leavesQuantity),
         cumulativeQuantity,
         leavesQuantity,
-        isLeg() ? "" : orderId,
+        orderId,
         computeReportId(scope),
         isAmendment ? computeId(scope, fields.getValue(ExecRefID.FIELD)) : "",
         changesPosition ? formatExecutionId(sessionName, ExecID.FIELD) : "",
-        changesPosition ? formatExecutionId(sessionName, ExecRefID.FIELD) : "");
+        changesPosition ? formatExecutionId(sessionName, ExecRefID.FIELD) : "",
+        isLeg(),
+        isSummary() ? Math.toIntExact(Math.max(MIN_LEG_COUNT, findQuantity(NoLegs.FIELD))) : 0);
   }
 
   @Override

@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.stategrid.risk.RiskStatus;
 import io.stategrid.risk.TradeArguments;
 import java.time.LocalDateTime;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,9 +25,12 @@ import quickfix.field.ExecID;
 import quickfix.field.ExecTransType;
 import quickfix.field.ExecType;
 import quickfix.field.LastQty;
+import quickfix.field.LegSymbol;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.MultiLegReportingType;
+import quickfix.field.NoLegs;
+import quickfix.field.NoPartyIDs;
 import quickfix.field.OrdRejReason;
 import quickfix.field.OrdStatus;
 import quickfix.field.OrderQty;
@@ -36,6 +42,7 @@ import quickfix.field.RefSeqNum;
 import quickfix.field.SecurityID;
 import quickfix.field.SendingTime;
 import quickfix.field.Side;
+import quickfix.field.Text;
 import quickfix.field.TradeDate;
 import quickfix.field.TransactTime;
 import quickfix.fix44.BusinessMessageReject;
@@ -166,6 +173,21 @@ class OrderGatewayTest extends GatewayFixture {
     assertTrading(30, 70);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"448,9001,447,452", "9001,448,447", "447,448", "448,452,447"})
+  void booksFillWithIrregularPartiesGroup(String tagList) throws Exception {
+    int[] tags = Stream.of(tagList.split(",")).mapToInt(Integer::parseInt).toArray();
+    Message fill = sendOrder("a", 100).createFill("1", 30);
+    fill.setString(Text.FIELD, "");
+    for (String value : List.of("1", "2")) {
+      Group group = new Group(NoPartyIDs.FIELD, tags[0], tags);
+      IntStream.of(tags).forEach(tag -> group.setString(tag, value));
+      fill.addGroup(group);
+    }
+    deliverMessages(fill);
+    assertTrading(30, 70);
+  }
+
   @Test
   void findsOrderOfReportWithoutAccountOrInstrument() throws Exception {
     VenueOrder order = sendOrder("a", -100);
@@ -213,6 +235,36 @@ class OrderGatewayTest extends GatewayFixture {
     assertTrading(0, 90);
     assertEquals(20, getQuantity(8));
     assertEquals(-20, getQuantity(9));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void spreadStaysReservedUntilItsLegsAreBooked(int legCount) throws Exception {
+    Message summary = sendOrder("a", 1000).createFill("1", 1000);
+    summary.setField(new MultiLegReportingType(MultiLegReportingType.MULTI_LEG_SECURITY));
+    for (int index = 0; legCount > 2 && index < legCount; index++) {
+      Group group = new Group(NoLegs.FIELD, LegSymbol.FIELD);
+      group.setField(new LegSymbol("leg" + index));
+      summary.addGroup(group);
+    }
+    deliverMessages(summary);
+    for (int index = 0; index < legCount; index++) {
+      assertTrading(0, 1000);
+      assertEquals(RiskStatus.LIMIT_EXCEEDED, submitOrder("b", 1));
+      Message leg = createLeg(summary, 8 + index, Side.BUY);
+      deliverMessages(leg, leg, summary);
+    }
+    assertTrading(0, 0);
+  }
+
+  @Test
+  void asksAgainWhenFillOvertakesStatusReply() throws Exception {
+    VenueOrder order = sendOrder("a", 100);
+    Message overtakenStatus = order.createReport(ExecType.ORDER_STATUS);
+    deliverMessages(order.createFill("1", 100), overtakenStatus);
+    venue.takeStatusRequest("a");
+    deliverMessages(order.createReport(ExecType.ORDER_STATUS));
+    assertTrading(100, 0);
   }
 
   @Test

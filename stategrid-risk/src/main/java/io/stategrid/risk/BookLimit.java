@@ -24,6 +24,9 @@ import io.stategrid.Table;
  *     venue's; new reservations are rejected unless it is 0
  * @param maxMarkAgeSeconds the age at which a mark becomes invalid; 0 for {@link
  *     RiskModel#DEFAULT_MAX_MARK_AGE}
+ * @param negativeMarkBuyAmount the open buys at negative marks, at their reserved prices. They also
+ *     count as {@code openBuyAmount} once {@code negativeMarkSeconds} has expired.
+ * @param negativeMarkSeconds no later than the {@link Position#markWriteSeconds} of those marks
  */
 public record BookLimit(
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long limit,
@@ -35,7 +38,9 @@ public record BookLimit(
     boolean halted,
     boolean hasOrders,
     int unreconciledOrderCount,
-    int maxMarkAgeSeconds) {
+    int maxMarkAgeSeconds,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long negativeMarkBuyAmount,
+    int negativeMarkSeconds) {
   public static final Table<BookLimit> TABLE = Table.of("risk.limits", BookLimit.class);
   public static final Schema<BookLimit> SCHEMA = TABLE.getSchema();
   public static final LongField<BookLimit> LIMIT = SCHEMA.getLongField("limit");
@@ -49,6 +54,10 @@ public record BookLimit(
       SCHEMA.getIntField("unreconciledOrderCount");
   static final BooleanField<BookLimit> HAS_ORDERS = SCHEMA.getBooleanField("hasOrders");
   static final IntField<BookLimit> MAX_MARK_AGE_SECONDS = SCHEMA.getIntField("maxMarkAgeSeconds");
+  static final LongField<BookLimit> NEGATIVE_MARK_BUY_AMOUNT =
+      SCHEMA.getLongField("negativeMarkBuyAmount");
+  static final IntField<BookLimit> NEGATIVE_MARK_SECONDS =
+      SCHEMA.getIntField("negativeMarkSeconds");
 
   /** The row key. */
   public static final long KEY = 0;

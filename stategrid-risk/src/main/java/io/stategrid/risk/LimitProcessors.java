@@ -66,8 +66,10 @@ final class LimitProcessors {
   }
 
   /** Returns whether the limit holds once every open order on one side has been filled. */
-  static boolean isWithinLimit(Row<BookLimit> limit, long exposure, boolean isIncrease) {
-    return Math.addExact(getUsedAmount(limit), computeWorstExposure(limit, exposure, isIncrease))
+  static boolean isWithinLimit(
+      ProcessorContext context, Row<BookLimit> limit, long exposure, boolean isIncrease) {
+    return Math.addExact(
+            getUsedAmount(limit), computeWorstExposure(context, limit, exposure, isIncrease))
         <= limit.getLong(BookLimit.LIMIT);
   }
 
@@ -88,14 +90,14 @@ final class LimitProcessors {
     return Math.addExact(
         used,
         Math.max(
-            computeWorstExposure(limit, exposure, true),
-            computeWorstExposure(limit, exposure, false)));
+            computeWorstExposure(context, limit, exposure, true),
+            computeWorstExposure(context, limit, exposure, false)));
   }
 
   private static long computeWorstExposure(
-      Row<BookLimit> limit, long exposure, boolean isIncrease) {
+      ProcessorContext context, Row<BookLimit> limit, long exposure, boolean isIncrease) {
     return isIncrease
-        ? Math.addExact(limit.getLong(BookLimit.OPEN_BUY_AMOUNT), exposure)
+        ? Math.addExact(OpenAmounts.computeIncreaseAmount(context, limit), exposure)
         : Math.subtractExact(limit.getLong(BookLimit.OPEN_SELL_AMOUNT), exposure);
   }
 

@@ -7,8 +7,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * Creates books and positions. They replace no quantity, price or limit, nor increment the update
- * counter. A position that only ticks have written counts as missing, and keeps a valid tick.
+ * Sets books and positions to a file's values, without incrementing the update counter. A position
+ * that only ticks have written counts as missing.
  */
 final class LoadProcessors {
   private LoadProcessors() {}
@@ -51,8 +51,36 @@ final class LoadProcessors {
     finishNewBook(context, limit, result);
   }
 
+  static void correctQuantity(
+      ProcessorContext context, Value<QuantityArguments> arguments, Value<LoadResult> result) {
+    Row<Position> position =
+        context.getRow(Position.TABLE, arguments.getLong(QuantityArguments.INSTRUMENT));
+    long quantity = arguments.getLong(QuantityArguments.QUANTITY);
+    if (position.exists()
+        && position.getLong(Position.QUANTITY)
+            == arguments.getLong(QuantityArguments.EXPECTED_QUANTITY)) {
+      PositionRows.importQuantity(context, position, quantity);
+    }
+    result.setInt(LoadResult.EXISTING_COUNT, position.exists() ? 1 : 0);
+    result.setInt(
+        LoadResult.DIFFERING_COUNT, position.getLong(Position.QUANTITY) == quantity ? 0 : 1);
+  }
+
   static void loadPositions(
       ProcessorContext context, Value<LoadArguments> arguments, Value<LoadResult> result) {
+    loadBatch(context, arguments, false, result);
+  }
+
+  static void reloadPositions(
+      ProcessorContext context, Value<LoadArguments> arguments, Value<LoadResult> result) {
+    loadBatch(context, arguments, true, result);
+  }
+
+  private static void loadBatch(
+      ProcessorContext context,
+      Value<LoadArguments> arguments,
+      boolean replacesMarks,
+      Value<LoadResult> result) {
     byte[] padding =
         new byte[PositionBatch.checkPaddingLength(arguments.getInt(LoadArguments.PADDING_LENGTH))];
     ByteBuffer items =
@@ -75,7 +103,7 @@ final class LoadProcessors {
       long markPrice = items.getLong();
       if (!position.exists() || position.getBoolean(Position.MARK_ONLY)) {
         boolean hasTick = Marks.hasValidTick(context, position, BookRows.getLimitRow(context));
-        long price = hasTick ? position.getLong(Position.MARK_PRICE) : markPrice;
+        long price = hasTick && !replacesMarks ? position.getLong(Position.MARK_PRICE) : markPrice;
         PositionRows.importPosition(context, position, quantity, price, sequence);
         position.setBytes(Position.PADDING, padding, 0, padding.length);
         createdCount++;
@@ -84,7 +112,7 @@ final class LoadProcessors {
         continue;
       }
       long storedQuantity = position.getLong(Position.QUANTITY);
-      if (position.getLong(Position.MARK_PRICE) == markPrice) {
+      if (replacesMarks || position.getLong(Position.MARK_PRICE) == markPrice) {
         differingCount += storedQuantity == quantity ? 0 : 1;
         PositionRows.importPosition(context, position, storedQuantity, markPrice, sequence);
       } else {

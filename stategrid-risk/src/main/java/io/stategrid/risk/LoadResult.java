@@ -7,7 +7,7 @@ import io.stategrid.Schema;
  * The result of a loader.
  *
  * @param createdCount the number of books or positions that were created
- * @param existingCount the number that existed and were left unchanged
+ * @param existingCount the number that existed
  * @param differingCount the number of either kind that keep another value than the arguments
  * @param tickedCount the number of the differing positions that differ only by the price of a tick
  */

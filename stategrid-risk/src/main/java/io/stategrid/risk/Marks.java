@@ -16,11 +16,16 @@ final class Marks {
   /** Returns the mark price, or 0 if it is missing or has reached the book's maximum age. */
   static long getValidPrice(
       ProcessorContext context, Row<Position> position, Row<BookLimit> limit) {
+    return isExpired(context, position.getInt(Position.MARK_WRITE_SECONDS), limit)
+        ? 0
+        : position.getLong(Position.MARK_PRICE);
+  }
+
+  /** Returns whether a mark that was written at {@code writeSeconds} has the book's maximum age. */
+  static boolean isExpired(ProcessorContext context, int writeSeconds, Row<BookLimit> limit) {
     int maxAgeSeconds = limit.getInt(BookLimit.MAX_MARK_AGE_SECONDS);
-    return isYoungerThan(
-            context, position, maxAgeSeconds == 0 ? DEFAULT_MAX_AGE_SECONDS : maxAgeSeconds)
-        ? position.getLong(Position.MARK_PRICE)
-        : 0;
+    return !isYoungerThan(
+        context, writeSeconds, maxAgeSeconds == 0 ? DEFAULT_MAX_AGE_SECONDS : maxAgeSeconds);
   }
 
   /** Returns whether the mark is a valid tick, which a trade's price does not replace. */
@@ -39,7 +44,8 @@ final class Marks {
     return markTime < newestMarkTime
         && hasValidTick(context, position, limit)
         && (markTime > newestMarkTime / 2
-            || isYoungerThan(context, position, FEED_RESTART_SECONDS));
+            || isYoungerThan(
+                context, position.getInt(Position.MARK_WRITE_SECONDS), FEED_RESTART_SECONDS));
   }
 
   /** Records that the mark price was written now. */
@@ -49,9 +55,8 @@ final class Marks {
   }
 
   /** A row without a write time reads as 0, which is decades ago. */
-  private static boolean isYoungerThan(
-      ProcessorContext context, Row<Position> position, int ageSeconds) {
-    int elapsedSeconds = getTimeSeconds(context) - position.getInt(Position.MARK_WRITE_SECONDS);
+  private static boolean isYoungerThan(ProcessorContext context, int writeSeconds, int ageSeconds) {
+    int elapsedSeconds = getTimeSeconds(context) - writeSeconds;
     return elapsedSeconds >= 0 && elapsedSeconds < ageSeconds;
   }
 

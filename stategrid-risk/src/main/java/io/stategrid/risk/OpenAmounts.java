@@ -19,6 +19,8 @@ final class OpenAmounts {
    * @param buyAmount the sum of quantity times {@link OpenOrder#price} over the buys
    * @param increaseAmount this row's part of {@link BookLimit#openBuyAmount}
    * @param decreaseAmount this row's part of {@link BookLimit#openSellAmount}
+   * @param negativeMarkBuyAmount this row's part of {@link BookLimit#negativeMarkBuyAmount}
+   * @param markPrice the last valid mark since the row was created, or 0
    */
   record OrderTotals(
       long buyQuantity,
@@ -26,7 +28,9 @@ final class OpenAmounts {
       long sellQuantity,
       @DecimalPlaces(RiskModel.DECIMAL_PLACES) long sellAmount,
       @DecimalPlaces(RiskModel.DECIMAL_PLACES) long increaseAmount,
-      @DecimalPlaces(RiskModel.DECIMAL_PLACES) long decreaseAmount) {}
+      @DecimalPlaces(RiskModel.DECIMAL_PLACES) long decreaseAmount,
+      @DecimalPlaces(RiskModel.DECIMAL_PLACES) long negativeMarkBuyAmount,
+      @DecimalPlaces(RiskModel.DECIMAL_PLACES) long markPrice) {}
 
   static final Table<OrderTotals> TABLE =
       Table.ofReplicasOnly("risk.order_totals", OrderTotals.class);
@@ -38,6 +42,9 @@ final class OpenAmounts {
   private static final LongField<OrderTotals> SELL_AMOUNT = SCHEMA.getLongField("sellAmount");
   private static final LongField<OrderTotals> INCREASE = SCHEMA.getLongField("increaseAmount");
   private static final LongField<OrderTotals> DECREASE = SCHEMA.getLongField("decreaseAmount");
+  private static final LongField<OrderTotals> NEGATIVE_MARK_BUYS =
+      SCHEMA.getLongField("negativeMarkBuyAmount");
+  private static final LongField<OrderTotals> MARK_PRICE = SCHEMA.getLongField("markPrice");
 
   private OpenAmounts() {}
 
@@ -54,10 +61,7 @@ final class OpenAmounts {
     Row<OrderTotals> totals = context.getRow(TABLE, instrument);
     addValue(totals, isBuy ? BUY_QUANTITY : SELL_QUANTITY, quantityChange);
     addValue(totals, isBuy ? BUY_AMOUNT : SELL_AMOUNT, amountChange);
-    revalueTotals(
-        totals,
-        limit,
-        Marks.getValidPrice(context, context.getRow(Position.TABLE, instrument), limit));
+    revalueTotals(context, totals, context.getRow(Position.TABLE, instrument), limit);
     if (totals.getLong(BUY_QUANTITY) == 0 && totals.getLong(SELL_QUANTITY) == 0) {
       totals.delete();
     }
@@ -70,8 +74,7 @@ final class OpenAmounts {
       return;
     }
     Row<OrderTotals> totals = context.getRow(TABLE, position.getLongKey());
-    if (totals.exists()
-        && revalueTotals(totals, limit, Marks.getValidPrice(context, position, limit))) {
+    if (totals.exists() && revalueTotals(context, totals, position, limit)) {
       BookRows.writeLimitSequence(limit, sequence);
     }
   }
@@ -81,20 +84,66 @@ final class OpenAmounts {
         || limit.getLong(BookLimit.OPEN_SELL_AMOUNT) != 0;
   }
 
-  /** Returns whether the limit row changed. */
+  /**
+   * Returns the value of the open orders that increase the exposure. Without a valid mark, a buy
+   * does so by its price. No update happens when a mark expires, so that is decided here.
+   */
+  static long computeIncreaseAmount(ProcessorContext context, Row<BookLimit> limit) {
+    long amount = limit.getLong(BookLimit.OPEN_BUY_AMOUNT);
+    long negativeMarkAmount = limit.getLong(BookLimit.NEGATIVE_MARK_BUY_AMOUNT);
+    return negativeMarkAmount != 0
+            && Marks.isExpired(context, limit.getInt(BookLimit.NEGATIVE_MARK_SECONDS), limit)
+        ? Math.addExact(amount, negativeMarkAmount)
+        : amount;
+  }
+
+  /**
+   * Returns whether the limit row changed. Orders that outlive their mark stay valued at it, except
+   * buys at a positive one, whose price bounds their fills.
+   */
   private static boolean revalueTotals(
-      Row<OrderTotals> totals, Row<BookLimit> limit, long markPrice) {
-    long buyValue = computeValue(totals, BUY_QUANTITY, BUY_AMOUNT, markPrice);
+      ProcessorContext context,
+      Row<OrderTotals> totals,
+      Row<Position> position,
+      Row<BookLimit> limit) {
+    long validPrice = Marks.getValidPrice(context, position, limit);
+    if (validPrice != 0 && validPrice != totals.getLong(MARK_PRICE)) {
+      totals.setLong(MARK_PRICE, validPrice);
+    }
+    long markPrice = totals.getLong(MARK_PRICE);
+    boolean isChanged =
+        updateNegativeMarkBuys(
+            totals, limit, validPrice == 0 ? 0 : position.getInt(Position.MARK_WRITE_SECONDS));
+    long buyValue =
+        computeValue(totals, BUY_QUANTITY, BUY_AMOUNT, markPrice < 0 ? markPrice : validPrice);
     long sellValue = computeValue(totals, SELL_QUANTITY, SELL_AMOUNT, markPrice);
     long increaseChange = (markPrice < 0 ? sellValue : buyValue) - totals.getLong(INCREASE);
     long decreaseChange = (markPrice < 0 ? buyValue : sellValue) - totals.getLong(DECREASE);
     if (increaseChange == 0 && decreaseChange == 0) {
-      return false;
+      return isChanged;
     }
     addValue(totals, INCREASE, increaseChange);
     addValue(totals, DECREASE, decreaseChange);
     addValue(limit, BookLimit.OPEN_BUY_AMOUNT, increaseChange);
     addValue(limit, BookLimit.OPEN_SELL_AMOUNT, decreaseChange);
+    return true;
+  }
+
+  /** Returns whether the limit row changed. The time advances only for its sole instrument. */
+  private static boolean updateNegativeMarkBuys(
+      Row<OrderTotals> totals, Row<BookLimit> limit, int markWriteSeconds) {
+    long oldAmount = totals.getLong(NEGATIVE_MARK_BUYS);
+    long amount = totals.getLong(MARK_PRICE) < 0 ? totals.getLong(BUY_AMOUNT) : 0;
+    if (amount == 0 && oldAmount == 0) {
+      return false;
+    }
+    long otherAmount = limit.getLong(BookLimit.NEGATIVE_MARK_BUY_AMOUNT) - oldAmount;
+    if (otherAmount == 0
+        || (amount != 0 && markWriteSeconds - limit.getInt(BookLimit.NEGATIVE_MARK_SECONDS) < 0)) {
+      limit.setInt(BookLimit.NEGATIVE_MARK_SECONDS, markWriteSeconds);
+    }
+    totals.setLong(NEGATIVE_MARK_BUYS, amount);
+    limit.setLong(BookLimit.NEGATIVE_MARK_BUY_AMOUNT, Math.addExact(otherAmount, amount));
     return true;
   }
 

@@ -49,6 +49,8 @@ final class OrderProcessors {
     CharSequence orderId = StringKeys.copyKey(arguments, IdArguments.ID);
     Row<OrderState> order = OrderRows.getState(context, orderId);
     order.setLong(OrderState.BOOKED, order.getLong(OrderState.CUMULATIVE));
+    order.setInt(OrderState.MISSING_LEG_COUNT, 0);
+    order.setLong(OrderState.SUMMARY_QUANTITY, 0);
     finishOrderUpdate(context, orderId, order, result);
   }
 
@@ -89,14 +91,16 @@ final class OrderProcessors {
     long exposure = BookRows.getExposureRow(context).getLong(BookExposure.EXPOSURE);
     boolean isIncrease = (quantity > 0) == (markPrice >= 0);
     boolean isWithinLimit =
-        LimitProcessors.isWithinLimit(limit, exposure, isIncrease)
+        LimitProcessors.isWithinLimit(context, limit, exposure, isIncrease)
             && (Marks.hasValidTick(context, position, limit)
-                || isWithinLimitAtPrice(limit, exposure, position, markPrice, quantity, price));
+                || isWithinLimitAtPrice(
+                    context, limit, exposure, position, markPrice, quantity, price));
     return isWithinLimit ? RiskStatus.APPLIED : RiskStatus.LIMIT_EXCEEDED;
   }
 
   /** Checks the exposure after a fill whose price becomes the mark of the whole position. */
   private static boolean isWithinLimitAtPrice(
+      ProcessorContext context,
       Row<BookLimit> limit,
       long exposure,
       Row<Position> position,
@@ -114,6 +118,6 @@ final class OrderProcessors {
             // The order itself is reserved on the side of the mark's sign.
             isOppositeSign ? Math.multiplyExact(quantity, price) : 0);
     return LimitProcessors.isWithinLimit(
-        limit, Math.addExact(exposure, exposureChange), (quantity > 0) == (price > 0));
+        context, limit, Math.addExact(exposure, exposureChange), (quantity > 0) == (price > 0));
   }
 }

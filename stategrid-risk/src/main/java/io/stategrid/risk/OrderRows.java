@@ -86,7 +86,11 @@ final class OrderRows {
       return false;
     }
     long missingQuantity = Math.subtractExact(order.getLong(CUMULATIVE), order.getLong(BOOKED));
-    long reservedQuantity = Math.addExact(order.getLong(LEAVES), Math.max(0, missingQuantity));
+    long reservedQuantity =
+        Math.addExact(
+            order.getLong(LEAVES),
+            Math.addExact(
+                Math.max(0, missingQuantity), order.getLong(OrderState.SUMMARY_QUANTITY)));
     boolean isUnreconciled = missingQuantity != 0;
     boolean isOpen = reservedQuantity != 0 || isUnreconciled;
     if (!isOpen && !isOpen(order)) {
@@ -132,6 +136,8 @@ final class OrderRows {
     target.setBoolean(UNRECONCILED, source.getBoolean(UNRECONCILED));
     target.setBoolean(FIXED_VALUE, source.getBoolean(FIXED_VALUE));
     target.setInt(TRADE_DAY, source.getInt(TRADE_DAY));
+    target.setInt(OrderState.MISSING_LEG_COUNT, source.getInt(OrderState.MISSING_LEG_COUNT));
+    target.setLong(OrderState.SUMMARY_QUANTITY, source.getLong(OrderState.SUMMARY_QUANTITY));
     source.delete();
   }
 }

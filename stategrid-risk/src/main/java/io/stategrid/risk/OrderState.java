@@ -25,6 +25,9 @@ import java.time.Duration;
  * @param unreconciled whether the order counts in {@link BookLimit#unreconciledOrderCount}
  * @param fixedValue whether the reservation ignores marks, because it was stored without a state
  * @param tradeDay the epoch day of the newest reported trade, or 0
+ * @param missingLegCount the legs of a spread's summaries that are not booked; negative while legs
+ *     are ahead of their summary
+ * @param summaryQuantity the quantity of those summaries, which stays reserved
  */
 public record OrderState(
     long instrument,
@@ -38,7 +41,9 @@ public record OrderState(
     boolean acknowledged,
     boolean unreconciled,
     boolean fixedValue,
-    int tradeDay) {
+    int tradeDay,
+    int missingLegCount,
+    long summaryQuantity) {
   /** The orders that have an {@link OpenOrder} row. */
   public static final Table<OrderState> OPEN_TABLE =
       Table.ofReplicasOnly("risk.order_states", OrderState.class);
@@ -60,4 +65,6 @@ public record OrderState(
   static final BooleanField<OrderState> UNRECONCILED = SCHEMA.getBooleanField("unreconciled");
   static final BooleanField<OrderState> FIXED_VALUE = SCHEMA.getBooleanField("fixedValue");
   static final IntField<OrderState> TRADE_DAY = SCHEMA.getIntField("tradeDay");
+  static final IntField<OrderState> MISSING_LEG_COUNT = SCHEMA.getIntField("missingLegCount");
+  static final LongField<OrderState> SUMMARY_QUANTITY = SCHEMA.getLongField("summaryQuantity");
 }

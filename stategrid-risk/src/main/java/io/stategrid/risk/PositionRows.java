@@ -72,6 +72,14 @@ final class PositionRows {
     OpenAmounts.revalueOrders(context, position, limit, sequence);
   }
 
+  /** Sets a position to a file's quantity, at its mark price. */
+  static void importQuantity(ProcessorContext context, Row<Position> position, long quantity) {
+    Row<BookExposure> exposure = BookRows.getExposureRow(context);
+    long sequence = BookRows.getSequence(exposure, BookRows.getLimitRow(context));
+    writePosition(position, exposure, quantity, position.getLong(Position.MARK_PRICE), sequence);
+    position.setBoolean(Position.MARK_ONLY, false);
+  }
+
   private static void addQuantity(
       Row<Position> position,
       Row<BookExposure> exposure,

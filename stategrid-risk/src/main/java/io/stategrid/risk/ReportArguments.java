@@ -22,12 +22,14 @@ import io.stategrid.Schema;
  * @param orderQuantity the order's total quantity
  * @param cumulativeQuantity the order's filled quantity after this report
  * @param leavesQuantity the quantity that can still be filled after this report
- * @param orderId the order; empty for the leg of a spread
+ * @param orderId the order; may be empty if a trade is involved
  * @param reportId the same in each copy of this report; may be empty unless a trade is involved
  * @param referenceId the {@code reportId} of the trade or correction that is busted or corrected
  * @param executionId the id with which {@link RiskModel#getTradeProcessor} may have booked this
  *     report; may be empty
  * @param referenceExecutionId the same for the trade that is busted or corrected
+ * @param leg whether the trade is a spread's leg, which changes a position but fills no order
+ * @param legCount the number of legs that are reported for a summary, or 0
  */
 public record ReportArguments(
     ReportType type,
@@ -45,7 +47,9 @@ public record ReportArguments(
     String reportId,
     String referenceId,
     String executionId,
-    String referenceExecutionId) {
+    String referenceExecutionId,
+    boolean leg,
+    int legCount) {
   /** Stands for a quantity that the report does not give. */
   public static final long UNREPORTED = -1;
 
@@ -68,4 +72,6 @@ public record ReportArguments(
   static final BytesField<ReportArguments> EXECUTION_ID = SCHEMA.getBytesField("executionId");
   static final BytesField<ReportArguments> REFERENCE_EXECUTION_ID =
       SCHEMA.getBytesField("referenceExecutionId");
+  static final BooleanField<ReportArguments> LEG = SCHEMA.getBooleanField("leg");
+  static final IntField<ReportArguments> LEG_COUNT = SCHEMA.getIntField("legCount");
 }

@@ -61,10 +61,11 @@ final class ReportProcessor {
     if (report.getLength(ReportArguments.ORDER_ID) > 0) {
       order = OrderRows.getState(context, StringKeys.copyKey(report, ReportArguments.ORDER_ID));
     }
+    Row<OrderState> filledOrder = report.getBoolean(ReportArguments.LEG) ? null : order;
     RiskStatus status =
         switch (report.getEnum(ReportArguments.TYPE)) {
-          case TRADE -> applyTrade(context, report, order, sequence);
-          case BUST, CORRECTION -> applyAmendment(context, report, order, sequence);
+          case TRADE -> applyTrade(context, report, filledOrder, sequence);
+          case BUST, CORRECTION -> applyAmendment(context, report, filledOrder, sequence);
           case STATUS, DELAYED_STATUS -> applyStatus(context, report, requireOrder(order));
           case REJECTION -> applyRejection(requireOrder(order));
         };
@@ -75,6 +76,7 @@ final class ReportProcessor {
     if (order != null) {
       CharSequence orderId = StringKeys.copyKey(report, ReportArguments.ORDER_ID);
       if (status == RiskStatus.APPLIED && limit.exists()) {
+        ReportedOrders.countLegs(order, report);
         OrderRows.saveState(context, orderId, order);
         BookRows.writeLimitSequence(limit, sequence);
       }

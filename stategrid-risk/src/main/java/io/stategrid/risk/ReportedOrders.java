@@ -84,6 +84,29 @@ final class ReportedOrders {
     }
   }
 
+  /**
+   * Keeps the quantity of a spread's summaries reserved until their legs are booked. The legs of a
+   * foreign order need not name it, so only a reserved order waits for them.
+   */
+  static void countLegs(Row<OrderState> order, Value<ReportArguments> report) {
+    boolean isLeg = report.getBoolean(ReportArguments.LEG);
+    if (!(isLeg || report.getBoolean(ReportArguments.SUMMARY))
+        || report.getEnum(ReportArguments.TYPE) != ReportType.TRADE
+        || !order.getBoolean(OrderState.RESERVED)) {
+      return;
+    }
+    int missingCount =
+        Math.addExact(
+            order.getInt(OrderState.MISSING_LEG_COUNT),
+            isLeg ? -1 : report.getInt(ReportArguments.LEG_COUNT));
+    long quantity =
+        Math.addExact(
+            order.getLong(OrderState.SUMMARY_QUANTITY),
+            isLeg ? 0 : report.getLong(ReportArguments.TRADE_QUANTITY));
+    order.setInt(OrderState.MISSING_LEG_COUNT, missingCount);
+    order.setLong(OrderState.SUMMARY_QUANTITY, missingCount > 0 ? quantity : 0);
+  }
+
   /** Returns 0 for an order whose id cannot restart: its total alone tells its trades apart. */
   static int getTradeDay(@Nullable Row<OrderState> order, Value<ReportArguments> report) {
     return order != null && order.getBoolean(OrderState.RESERVED)

@@ -126,6 +126,27 @@ public final class RiskModel {
           LoadResult.class,
           LoadProcessors::loadPositions);
 
+  /** Works as {@link #LOAD_POSITIONS}, and also replaces the mark prices. Safe to repeat. */
+  public static final Processor<LoadArguments, LoadResult> RELOAD_POSITIONS =
+      Processor.of(
+          "risk.reload_positions",
+          1,
+          LoadArguments.class,
+          LoadResult.class,
+          LoadProcessors::reloadPositions);
+
+  /**
+   * Replaces a position's quantity if it is the expected one, so that no concurrent fill is lost.
+   * Otherwise {@link LoadResult#differingCount} is 1, unless it already has the new quantity.
+   */
+  public static final Processor<QuantityArguments, LoadResult> CORRECT_QUANTITY =
+      Processor.of(
+          "risk.correct_quantity",
+          1,
+          QuantityArguments.class,
+          LoadResult.class,
+          LoadProcessors::correctQuantity);
+
   private final Processor<FillArguments, RiskResult> fillProcessor;
   private final Processor<TradeArguments, RiskResult> tradeProcessor;
   private final Processor<TradeArguments, RiskResult> bustProcessor;
@@ -215,6 +236,8 @@ public final class RiskModel {
             CREATE_BOOK,
             RESTORE_BOOK,
             LOAD_POSITIONS,
+            RELOAD_POSITIONS,
+            CORRECT_QUANTITY,
             fillProcessor,
             tradeProcessor,
             bustProcessor,

@@ -76,6 +76,6 @@ abstract class BookFixture {
         BookLimit.TABLE,
         BookLimit.KEY,
         new BookLimit(
-            LIMIT, 0, 0, 0, Math.max(0, amount), Math.max(0, -amount), false, false, 0, 0));
+            LIMIT, 0, 0, 0, Math.max(0, amount), Math.max(0, -amount), false, false, 0, 0, 0, 0));
   }
 }

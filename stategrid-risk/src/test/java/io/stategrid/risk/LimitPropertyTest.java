@@ -150,11 +150,11 @@ class LimitPropertyTest {
       long total = used + direction * getExposure();
       for (Order order : orders) {
         boolean isValid = hasValidMark(order.instrument);
-        // After its mark expires, a sell has no bound, and a buy at a negative mark has no side.
-        boolean isBounded = isValid || (order.side > 0 && marks[order.instrument] >= 0);
-        if (getDirection(order) == direction && isBounded) {
-          long markValue = isValid ? Math.abs(marks[order.instrument]) : 0;
-          long priceValue = isAtLimitPrice || !isValid ? Math.abs(order.price) : 0;
+        // Without a valid mark, a buy counts at its price, and a sell at the last mark.
+        boolean usesMark = isValid || order.side < 0;
+        if (getDirection(order) == direction) {
+          long markValue = usesMark ? Math.abs(marks[order.instrument]) : 0;
+          long priceValue = isAtLimitPrice || !usesMark ? Math.abs(order.price) : 0;
           total += order.leavesQuantity * Math.max(markValue, priceValue);
         }
       }
@@ -162,7 +162,7 @@ class LimitPropertyTest {
     }
 
     private int getDirection(Order order) {
-      return hasValidMark(order.instrument) && marks[order.instrument] < 0
+      return (hasValidMark(order.instrument) || order.side < 0) && marks[order.instrument] < 0
           ? -order.side
           : order.side;
     }
@@ -250,7 +250,9 @@ class LimitPropertyTest {
               "report" + ++idCount,
               referenceId,
               "",
-              "");
+              "",
+              false,
+              0);
       assertEquals(RiskStatus.APPLIED, book.update(MODEL.getReportProcessor(), report).status());
       reports.add(report);
       return report;

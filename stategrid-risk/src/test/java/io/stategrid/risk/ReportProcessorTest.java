@@ -216,7 +216,9 @@ class ReportProcessorTest extends BookFixture {
             reportId,
             referenceId,
             "stored/" + reportId,
-            "stored/" + referenceId);
+            "stored/" + referenceId,
+            false,
+            0);
     return book.update(MODEL.getReportProcessor(), report).status();
   }
 }

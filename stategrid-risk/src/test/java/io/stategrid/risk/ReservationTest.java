@@ -41,7 +41,9 @@ class ReservationTest extends BookFixture {
   @Test
   void storedNegativeCounterGrantsNoHeadroom() {
     book.putRecord(
-        BookLimit.TABLE, BookLimit.KEY, new BookLimit(LIMIT, -500, 0, 0, 0, 0, false, false, 0, 0));
+        BookLimit.TABLE,
+        BookLimit.KEY,
+        new BookLimit(LIMIT, -500, 0, 0, 0, 0, false, false, 0, 0, 0, 0));
     assertEquals(LIMIT_EXCEEDED, reserveOrder("a", 1001, 1));
     assertEquals(LIMIT_EXCEEDED, reserveAmount(1001));
   }

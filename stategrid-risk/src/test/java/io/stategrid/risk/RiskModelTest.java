@@ -180,7 +180,7 @@ class RiskModelTest {
             .map(table -> table.getRetention())
             .filter(Objects::nonNull)
             .toList());
-    assertEquals(15, config.getProcessors().size());
+    assertEquals(17, config.getProcessors().size());
   }
 
   @Property(tries = 50)

@@ -64,6 +64,55 @@ class ValuationTest extends BookFixture {
   }
 
   @Test
+  void openSellKeepsValueOfExpiredMark() {
+    applyMark(1, 1);
+    reserveOrder("a", -500, 1);
+    applyMark(2, 2);
+    book.advanceTime(Duration.ofHours(12));
+    assertEquals(APPLIED, reserveOrder("b", 10, 1));
+    assertOpenAmounts(10, 1000);
+    applyMark(0, 3);
+    assertOpenAmounts(10, 1000);
+  }
+
+  @Test
+  void openBuyCountsOnBothSidesAfterItsNegativeMarkExpires() {
+    applyMark(-5, 1);
+    reserveOrder("a", 100, 6);
+    book.advanceTime(Duration.ofHours(11));
+    applyMark(-5, 2);
+    book.advanceTime(Duration.ofHours(11));
+    assertEquals(APPLIED, reserveOtherInstrument("b", 1000));
+    closeOrder("b");
+    book.advanceTime(Duration.ofHours(1));
+    assertEquals(LIMIT_EXCEEDED, reserveOtherInstrument("c", 401));
+    assertEquals(APPLIED, reserveOrder("d", 1, 5));
+    assertEquals(LIMIT_EXCEEDED, reserveOtherInstrument("e", -401));
+    closeOrder("a");
+    closeOrder("d");
+    assertEquals(APPLIED, reserveOtherInstrument("f", 1000));
+  }
+
+  @Test
+  void correctionKeepsQuantityThatTradeHasChanged() {
+    importPosition(10, 5);
+    applyTrade("x", "", 1, 5);
+    QuantityArguments outdated = new QuantityArguments(INSTRUMENT, 10, 20);
+    assertEquals(1, book.update(RiskModel.CORRECT_QUANTITY, outdated).differingCount());
+    assertEquals(55, getExposure());
+    QuantityArguments current = new QuantityArguments(INSTRUMENT, 11, 20);
+    assertEquals(0, book.update(RiskModel.CORRECT_QUANTITY, current).differingCount());
+    assertEquals(0, book.update(RiskModel.CORRECT_QUANTITY, current).differingCount());
+    assertEquals(100, getExposure());
+  }
+
+  private RiskStatus reserveOtherInstrument(String orderId, long quantity) {
+    updateBook(RiskModel.MARK, new MarkArguments(OTHER_INSTRUMENT, 1, 1));
+    return updateBook(
+        RiskModel.RESERVE_ORDER, new OrderArguments(OTHER_INSTRUMENT, quantity, 1, orderId));
+  }
+
+  @Test
   void acceptsOnlyPositivelyPricedBuysWithoutMark() {
     assertEquals(NO_VALID_MARK, reserveOrder("a", -1, 10));
     assertEquals(NO_VALID_MARK, reserveOrder("a", 1, 0));

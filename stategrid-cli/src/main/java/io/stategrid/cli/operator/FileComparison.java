@@ -9,6 +9,7 @@ import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.operator.StoredBooks.StoredBook;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.Position;
+import io.stategrid.risk.QuantityArguments;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,8 +25,12 @@ final class FileComparison {
    * @param isResumed whether this import has passed the comparison before, so that any tick is
    *     newer than its file
    * @param dropsHistory whether open orders and execution ids may be lost
+   * @param overwrites whether the file's quantities, mark prices and limits replace the cluster's
    */
-  record Options(boolean isPartial, boolean isResumed, boolean dropsHistory) {}
+  record Options(boolean isPartial, boolean isResumed, boolean dropsHistory, boolean overwrites) {}
+
+  /** A quantity that differs from the file's. */
+  record QuantityCorrection(long book, QuantityArguments arguments) {}
 
   private static final int MAX_LISTED_COUNT = 50;
 
@@ -33,7 +38,10 @@ final class FileComparison {
   private final List<String> differences = new ArrayList<>();
   private final Set<Long> booksLosingOrders = new TreeSet<>();
   private final Set<Long> booksLosingExecutions = new TreeSet<>();
+  private final List<QuantityCorrection> quantityCorrections = new ArrayList<>();
+  private final Map<Long, Long> correctedLimitsByBook = new HashMap<>();
   private long differenceCount;
+  private long stateDifferenceCount;
   private long unlistedPositionCount;
   private long unlistedBookCount;
   private long missingLimitCount;
@@ -63,7 +71,21 @@ final class FileComparison {
 
   /** Returns whether the import must not proceed. */
   boolean hasObstacles() {
-    return differenceCount > 0 || isLossRefused();
+    return (options.overwrites() ? stateDifferenceCount : differenceCount) > 0 || isLossRefused();
+  }
+
+  /** Returns whether {@link Options#overwrites} would remove a difference. */
+  boolean hasCorrectableValues() {
+    return differenceCount > stateDifferenceCount;
+  }
+
+  List<QuantityCorrection> getQuantityCorrections() {
+    return quantityCorrections;
+  }
+
+  /** Returns the file's limit of each book that has another one. */
+  Map<Long, Long> getCorrectedLimitsByBook() {
+    return correctedLimitsByBook;
   }
 
   /** Returns whether the book's open orders are in neither the file nor the cluster. */
@@ -79,7 +101,13 @@ final class FileComparison {
         output.printf("  and %d more%n", differenceCount - differences.size());
       }
     }
-    if (unlistedPositionCount > 0) {
+    if (stateDifferenceCount > 0) {
+      output.println(
+          "No import changes an existing book's halted, reserved or max_mark_age_seconds. To keep"
+              + " the cluster's values, pass --ignore-column for each of the file's columns after"
+              + " limit.");
+    }
+    if (unlistedPositionCount > 0 && !options.overwrites()) {
       output.println(
           "If the file has only some positions of its books on purpose, pass --partial.");
     }
@@ -107,13 +135,16 @@ final class FileComparison {
     BookLimit storedLimit = stored.limit;
     Long limit = book.getLimit();
     missingLimitCount += limit == null && storedLimit == null ? 1 : 0;
-    if (limit != null && storedLimit != null) {
+    if (limit != null && storedLimit != null && limit != storedLimit.limit()) {
+      correctedLimitsByBook.put(book.getId(), limit);
       compareValue(
           "book=" + book.getId(), "limit", formatAmount(limit), formatAmount(storedLimit.limit()));
     }
     BookState state = book.getState();
     if (state != null) {
+      long previousCount = differenceCount;
       compareState(state, stored);
+      stateDifferenceCount += differenceCount - previousCount;
     }
     for (int index = 0; index < book.getPositionCount(); index++) {
       Position position = stored.positionsByInstrument.remove(book.getInstrument(index));
@@ -125,6 +156,7 @@ final class FileComparison {
       stored.positionsByInstrument.forEach((instrument, position) -> {
         if (position.quantity() != 0) {
           unlistedPositionCount++;
+          addQuantityCorrection(book, instrument, position, 0);
           compareValue(formatPosition(book, instrument), "quantity", "absent", position.quantity());
         }
       });
@@ -167,10 +199,19 @@ final class FileComparison {
       return;
     }
     String location = formatPosition(book, book.getInstrument(index));
+    addQuantityCorrection(book, book.getInstrument(index), position, book.getQuantity(index));
     compareValue(location, "quantity", book.getQuantity(index), position.quantity());
     if (!(position.ticked() && options.isResumed())) {
       compareValue(
           location, "mark_price", formatAmount(markPrice), formatAmount(position.markPrice()));
+    }
+  }
+
+  private void addQuantityCorrection(Book book, long instrument, Position stored, long quantity) {
+    if (options.overwrites() && stored.quantity() != quantity) {
+      quantityCorrections.add(
+          new QuantityCorrection(
+              book.getId(), new QuantityArguments(instrument, stored.quantity(), quantity)));
     }
   }
 

@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "import",
     description =
-        "Validates a CSV file, then creates its limits and positions. It overwrites nothing, and"
+        "Validates a CSV file, then creates its limits and positions. Without --overwrite, it"
             + " exits with 1 if the cluster has other values.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class ImportCommand extends ClusterCommand {
@@ -59,6 +59,13 @@ public final class ImportCommand extends ClusterCommand {
       names = "--partial",
       description = "The file's books may have positions that it does not list.")
   boolean isPartial;
+
+  @Option(
+      names = "--overwrite",
+      description =
+          "Sets the cluster's quantities, mark prices and limits to the file's. This undoes every"
+              + " fill that the file lacks, so use it before trading starts.")
+  boolean isOverwriteRequested;
 
   @Option(
       names = "--drop-orders-and-executions",
@@ -102,27 +109,40 @@ public final class ImportCommand extends ClusterCommand {
     boolean isSameFile = state != null && state.fileDigest() == digest;
     // Repeating a completed import must not stop the applications that start later in the day.
     boolean wasComplete = state != null && isSameFile && state.complete();
-    if (!isSameFile) {
+    // Since its completion, the differences are the day's fills and ticks.
+    boolean overwrites = isOverwriteRequested && !wasComplete;
+    if (!isSameFile || overwrites) {
       writeState(grid, importName, new ImportState(false, file.getPositionCount(), 0));
     }
-    FileComparison comparison = compareFile(grid, file, isSameFile && !wasComplete);
+    FileComparison comparison = compareFile(grid, file, isSameFile && !wasComplete, overwrites);
     comparison.printResult(output);
     if (comparison.hasObstacles()) {
       output.printf(
           "The import \"%s\" has FAILED, and has loaded nothing.%s%n",
           importName,
           wasComplete ? " An earlier import of this file under this name stays complete." : "");
+      if (comparison.hasCorrectableValues() && !overwrites) {
+        output.println(
+            (wasComplete
+                    ? "To load this file again for a new day, pass another --name and --overwrite."
+                    : "If the file is right, repeat the import with --overwrite.")
+                + " That undoes every fill that the file lacks. If the cluster is right, run"
+                + " 'stategrid export', and import that file under this name.");
+      }
       return EXIT_NEGATIVE;
     }
-    if (!isSameFile) {
+    // The digest says that no mark is older than the file, which an overwrite has yet to ensure.
+    if (!isSameFile && !overwrites) {
       writeState(grid, importName, new ImportState(false, file.getPositionCount(), digest));
     }
     // With its copies, this process would receive every row that it loads.
     grid = connection.joinCluster();
-    if (!new PositionLoader(grid, file, comparison::losesOrders, output).loadBooks()) {
-      compareFile(connection.joinCluster(StoredBooks.TABLES), file, true).printResult(output);
+    if (!new PositionLoader(grid, file, comparison, output).loadBooks(overwrites)) {
+      compareFile(connection.joinCluster(StoredBooks.TABLES), file, true, false)
+          .printResult(output);
       output.printf(
-          "The import \"%s\" has FAILED: rows were written by others before it loaded them.%n",
+          "The import \"%s\" has FAILED: rows were written by others before it loaded them. Stop"
+              + " trading, add those fills to the file, and import it with --overwrite.%n",
           importName);
       return EXIT_NEGATIVE;
     }
@@ -133,12 +153,14 @@ public final class ImportCommand extends ClusterCommand {
     return 0;
   }
 
-  private FileComparison compareFile(Grid grid, PositionFile file, boolean isResumed) {
+  private FileComparison compareFile(
+      Grid grid, PositionFile file, boolean isResumed, boolean overwrites) {
     boolean hasOnlyLimits = file.getPositionCount() == 0;
     return FileComparison.compareFile(
         grid,
         file,
-        new FileComparison.Options(isPartial || hasOnlyLimits, isResumed, dropsHistory));
+        new FileComparison.Options(
+            isPartial || hasOnlyLimits, isResumed, dropsHistory, overwrites));
   }
 
   private static @Nullable ImportState readState(Grid grid, String importName) {

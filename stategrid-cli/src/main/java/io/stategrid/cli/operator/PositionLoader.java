@@ -8,13 +8,13 @@ import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.workload.LoadWindow;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookArguments;
+import io.stategrid.risk.LoadArguments;
 import io.stategrid.risk.LoadResult;
 import io.stategrid.risk.PositionBatch;
 import io.stategrid.risk.RiskModel;
 import java.io.PrintWriter;
-import java.util.function.LongPredicate;
 
-/** Creates the books and positions of a file that do not exist yet. Loads are idempotent. */
+/** Writes the books and positions of a file. Loads are idempotent. */
 final class PositionLoader {
   /** Batches of 128 positions. See journal/position-files.md for other values. */
   private static final int MAX_IN_FLIGHT = 256;
@@ -32,15 +32,14 @@ final class PositionLoader {
 
   private final LoadWindow window;
   private final PositionFile file;
-  private final LongPredicate mustHalt;
+  private final FileComparison comparison;
   private final PrintWriter output;
   private final Totals limits = new Totals();
   private final Totals positions = new Totals();
   private long nextProgressNs = System.nanoTime() + PROGRESS_INTERVAL_NS;
 
-  /** Creates a loader that halts the new books for which {@code mustHalt} is true. */
-  PositionLoader(Grid grid, PositionFile file, LongPredicate mustHalt, PrintWriter output) {
-    this.mustHalt = mustHalt;
+  PositionLoader(Grid grid, PositionFile file, FileComparison comparison, PrintWriter output) {
+    this.comparison = comparison;
     window = new LoadWindow(grid, MAX_IN_FLIGHT, MAX_ATTEMPTS);
     this.file = file;
     this.output = output;
@@ -49,8 +48,13 @@ final class PositionLoader {
   /**
    * Loads the file, and prints the progress and the totals. Returns false if a row kept another
    * value, apart from a tick's price.
+   *
+   * @param overwrites whether to replace the values that the comparison has found to differ
    */
-  boolean loadBooks() {
+  boolean loadBooks(boolean overwrites) {
+    long uncorrectedCount = overwrites ? correctValues() : 0;
+    Processor<LoadArguments, LoadResult> processor =
+        overwrites ? RiskModel.RELOAD_POSITIONS : RiskModel.LOAD_POSITIONS;
     PositionBatch batch = new PositionBatch(0);
     for (Book book : file.books()) {
       Long limit = book.getLimit();
@@ -61,7 +65,7 @@ final class PositionLoader {
         batch.addPosition(
             book.getInstrument(index), book.getQuantity(index), book.getMarkPrice(index));
         if (batch.isFull() || index == book.getPositionCount() - 1) {
-          submitLoad(RiskModel.LOAD_POSITIONS, book.getId(), batch.takeArguments(), positions);
+          submitLoad(processor, book.getId(), batch.takeArguments(), positions);
         }
       }
     }
@@ -73,7 +77,26 @@ final class PositionLoader {
           "%d positions keep the price of a tick, which is newer than the file.%n",
           positions.tickedCount);
     }
-    return limits.differingCount + positions.differingCount == 0;
+    return limits.differingCount + positions.differingCount + uncorrectedCount == 0;
+  }
+
+  /** Returns the number of quantities that have changed since the comparison, and are kept. */
+  private long correctValues() {
+    Totals corrections = new Totals();
+    comparison
+        .getCorrectedLimitsByBook()
+        .forEach((book, limit) ->
+            window.submitLoad(RiskModel.SET_LIMIT, book, new AmountArguments(limit), _ -> {}));
+    for (FileComparison.QuantityCorrection correction : comparison.getQuantityCorrections()) {
+      submitLoad(
+          RiskModel.CORRECT_QUANTITY, correction.book(), correction.arguments(), corrections);
+    }
+    window.awaitLoads();
+    output.printf(
+        "Overwritten: %d limits and %d quantities. Mark prices follow.%n",
+        comparison.getCorrectedLimitsByBook().size(),
+        comparison.getQuantityCorrections().size() - corrections.differingCount);
+    return corrections.differingCount;
   }
 
   private void submitBook(Book book, long limit) {
@@ -81,7 +104,7 @@ final class PositionLoader {
     if (state == null) {
       submitLoad(RiskModel.CREATE_BOOK, book.getId(), new AmountArguments(limit), limits);
     } else {
-      boolean isHalted = state.halted() || mustHalt.test(book.getId());
+      boolean isHalted = state.halted() || comparison.losesOrders(book.getId());
       submitLoad(
           RiskModel.RESTORE_BOOK,
           book.getId(),

@@ -5,7 +5,6 @@ import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.UpdateResult;
-import io.stategrid.risk.LoadResult;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -16,18 +15,17 @@ import java.util.function.Supplier;
  * NOT_APPLIED} or {@code UNKNOWN} is repeated. For one thread.
  */
 public final class LoadWindow {
-  private record Load(
+  private record Load<R>(
       long book,
-      Supplier<CompletableFuture<UpdateResult<LoadResult>>> submission,
-      Consumer<LoadResult> resultHandler) {}
+      Supplier<CompletableFuture<UpdateResult<R>>> submission,
+      Consumer<R> resultHandler) {}
 
-  private record Attempt(
-      Load load, int number, CompletableFuture<UpdateResult<LoadResult>> result) {}
+  private record Attempt<R>(Load<R> load, int number, CompletableFuture<UpdateResult<R>> result) {}
 
   private final Grid grid;
   private final int maxInFlight;
   private final int maxAttemptCount;
-  private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
+  private final ArrayDeque<Attempt<?>> attempts = new ArrayDeque<>();
 
   public LoadWindow(Grid grid, int maxInFlight, int maxAttemptCount) {
     this.grid = grid;
@@ -41,14 +39,11 @@ public final class LoadWindow {
    * @param resultHandler is called by a later call of this window, once the load is applied
    * @throws GridException if an earlier load was rejected or has used all its attempts
    */
-  public <A> void submitLoad(
-      Processor<A, LoadResult> processor,
-      long book,
-      A arguments,
-      Consumer<LoadResult> resultHandler) {
+  public <A, R> void submitLoad(
+      Processor<A, R> processor, long book, A arguments, Consumer<R> resultHandler) {
     awaitAttempts(maxInFlight - 1);
     startAttempt(
-        new Load(book, () -> grid.updateAsync(processor, book, arguments), resultHandler), 1);
+        new Load<>(book, () -> grid.updateAsync(processor, book, arguments), resultHandler), 1);
   }
 
   /** Waits until every load is applied. Throws as {@link #submitLoad} does. */
@@ -56,23 +51,26 @@ public final class LoadWindow {
     awaitAttempts(0);
   }
 
-  private void startAttempt(Load load, int number) {
-    attempts.add(new Attempt(load, number, load.submission().get()));
+  private <R> void startAttempt(Load<R> load, int number) {
+    attempts.add(new Attempt<>(load, number, load.submission().get()));
   }
 
   private void awaitAttempts(int maxRemainingCount) {
     while (attempts.size() > maxRemainingCount) {
-      Attempt attempt = attempts.removeFirst();
-      UpdateResult<LoadResult> result = attempt.result().join();
-      if (result.outcome() == Outcome.APPLIED) {
-        attempt.load().resultHandler().accept(result.getValueOrThrow());
-      } else if (result.outcome() != Outcome.REJECTED && attempt.number() < maxAttemptCount) {
-        startAttempt(attempt.load(), attempt.number() + 1);
-      } else {
-        throw new GridException(
-            "cannot load book=%d: outcome=%s, error=%s. The import is incomplete; repeating it is safe"
-                .formatted(attempt.load().book(), result.outcome(), result.error()));
-      }
+      awaitAttempt(attempts.removeFirst());
+    }
+  }
+
+  private <R> void awaitAttempt(Attempt<R> attempt) {
+    UpdateResult<R> result = attempt.result().join();
+    if (result.outcome() == Outcome.APPLIED) {
+      attempt.load().resultHandler().accept(result.getValueOrThrow());
+    } else if (result.outcome() != Outcome.REJECTED && attempt.number() < maxAttemptCount) {
+      startAttempt(attempt.load(), attempt.number() + 1);
+    } else {
+      throw new GridException(
+          "cannot load book=%d: outcome=%s, error=%s. The import is incomplete; repeating it is safe"
+              .formatted(attempt.load().book(), result.outcome(), result.error()));
     }
   }
 }

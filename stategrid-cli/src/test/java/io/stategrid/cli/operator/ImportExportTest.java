@@ -15,6 +15,7 @@ import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.TradeArguments;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,6 +124,51 @@ class ImportExportTest {
           .runCommand("import", file, "--partial")
           .assertMatches(0, "2 positions keep the price of a tick");
       assertTrue(ImportState.awaitCompletion(grid, "positions.csv", Duration.ofSeconds(10)));
+    }
+  }
+
+  @Test
+  void overwritesYesterdaysValuesOnlyOnRequest() throws IOException, InterruptedException {
+    try (OperatedCluster cluster = new OperatedCluster(directory)) {
+      Grid grid = cluster.members.getMember(0);
+      Path file = writeFile("1,7,10,2.5,900", "1,8,5,1,", "1,9,3,1,");
+      cluster.runCommand("import", file, "--name=monday").assertMatches(0);
+      grid.update(RiskModel.MARK, 1, new MarkArguments(8, 1_2000, 1));
+      grid.update(RiskModel.RESERVE_ORDER, 1, new OrderArguments(8, -10, 1_0000, "open"));
+      grid.update(RiskModel.SET_HALTED, 1, new HaltArguments(true));
+
+      writeFile("1,7,11,2.5,800", "1,8,5,1.5,", "2,7,1,1,");
+      cluster
+          .runCommand("import", file, "--name=tuesday")
+          .assertMatches(1, "repeat the import with --overwrite");
+      cluster
+          .runCommand("import", file, "--name=tuesday", "--overwrite")
+          .assertMatches(0, "4 values", "1 limits and 2 quantities", "is complete");
+      assertTrue(ImportState.awaitCompletion(grid, "tuesday", Duration.ofSeconds(10)));
+      Path export = directory.resolve("export.csv");
+      cluster.runCommand("export", export).assertMatches(0);
+      assertEquals(
+          List.of(
+              "1,7,11,2.5000,800.0000,1,0.0000,0,1,0",
+              "1,8,5,1.5000,800.0000,1,0.0000,0,1,0",
+              "1,9,0,1.0000,800.0000,1,0.0000,0,1,0",
+              "2,7,1,1.0000,,0,0.0000,0,0,0"),
+          Files.readAllLines(export).stream().skip(1).toList());
+      cluster.runCommand("get", 1).assertMatches(0, "exposure: 35.0000", "open_sells=15.0000");
+
+      // A script that runs again during the day must not undo a fill.
+      grid.update(
+          OperatedCluster.MODEL.getTradeProcessor(), 1, new TradeArguments(7, 4, 2_5000, "x", ""));
+      cluster
+          .runCommand("import", file, "--name=tuesday", "--overwrite")
+          .assertMatches(1, "but 15 in the cluster", "pass another --name");
+
+      // An overwrite neither halts nor resumes a book.
+      grid.update(RiskModel.SET_HALTED, 1, new HaltArguments(false));
+      cluster
+          .runCommand("import", export, "--overwrite")
+          .assertMatches(1, "halted is true in the file", "has loaded nothing");
+      assertEquals(15, grid.get(Position.TABLE, 1, 7).getValueOrThrow().quantity());
     }
   }
 

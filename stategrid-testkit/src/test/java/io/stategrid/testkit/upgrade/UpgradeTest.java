@@ -159,7 +159,9 @@ class UpgradeTest {
               "resend",
               "",
               trade.executionId(),
-              "");
+              "",
+              false,
+              0);
       assertEquals(
           RiskStatus.DUPLICATE,
           grid.update(model.getReportProcessor(), book, resend).value().status());

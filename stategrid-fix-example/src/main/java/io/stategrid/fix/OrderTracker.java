@@ -97,6 +97,7 @@ final class OrderTracker implements AutoCloseable {
         risk.retryCall(
             () -> risk.isReserved(order) ? checkBook(order.book) : RiskStatus.ORDER_CLOSED);
     if (status == RiskStatus.APPLIED) {
+      order.isResent = order.stage == Stage.SENT;
       order.stage = Stage.SENT;
       return true;
     }

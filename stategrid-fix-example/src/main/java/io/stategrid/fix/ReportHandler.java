@@ -120,6 +120,9 @@ final class ReportHandler {
     if (result.status() == RiskStatus.UNKNOWN_TRADE) {
       throw new IllegalArgumentException("the trade in ExecRefID is unknown");
     }
+    if (result.status() == RiskStatus.EXECUTION_ID_REUSED) {
+      throw new IllegalArgumentException("the ExecID is that of a trade with another quantity");
+    }
     orders.recordResult(order, result);
     if (result.unreconciled()) {
       LOGGER.log(
@@ -137,8 +140,12 @@ final class ReportHandler {
   private void applyRejection(VenueReport rejection, TrackedOrder order) {
     if (rejection.isDuplicateRejection()) {
       orders.requestStatus(order);
+      return;
+    }
+    order.hasRejection = true;
+    if (order.isResent) {
+      orders.requestStatus(order);
     } else {
-      order.hasRejection = true;
       orders.releaseOrder(order);
     }
   }

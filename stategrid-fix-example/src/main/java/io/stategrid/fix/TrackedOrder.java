@@ -24,6 +24,9 @@ final class TrackedOrder {
   /** Whether a status request of this logon is unanswered. */
   volatile boolean isStatusRequested;
 
+  /** Whether the venue may have two copies, so that it can reject one while the other works. */
+  volatile boolean isResent;
+
   /** Whether the booked quantity differed from the CumQty after the previous report. */
   volatile boolean isUnreconciled;
 

@@ -96,6 +96,14 @@ class GatewayHaltTest extends GatewayFixture {
   }
 
   @Test
+  void haltsBookForOtherFillWithSameIdsAndNoHigherTotal() throws Exception {
+    VenueOrder order = sendOrder("a", 100);
+    deliverMessages(order.createFill("1", 30), new VenueOrder(order.request).createFill("1", 20));
+    assertEquals(30, getQuantity(INSTRUMENT));
+    assertEquals(RiskStatus.HALTED, submitOrder("b", 1));
+  }
+
+  @Test
   void haltsBookForCorrectionOfUnknownTrade() throws Exception {
     deliverMessages(sendOrder("a", 100).createCorrection("absent", 0, 5));
     assertEquals(RiskStatus.HALTED, submitOrder("b", 1));

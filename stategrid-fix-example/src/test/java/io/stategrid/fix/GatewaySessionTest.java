@@ -51,6 +51,20 @@ class GatewaySessionTest extends GatewayFixture {
   }
 
   @Test
+  void rejectionOfResentOrderReleasesNothingUntilStatusConfirmsIt() throws Exception {
+    VenueOrder order = sendOrder("a", 100);
+    awaitProcessing();
+    venue.getSession().setNextTargetMsgSeqNum(2);
+    venue.sendMessages(new ResendRequest(new BeginSeqNo(2), new EndSeqNo(0)));
+    venue.takeOrder("a");
+    deliverMessages(order.createRejection(ExecType.REJECTED));
+    assertTrading(0, 100);
+    venue.takeStatusRequest("a");
+    deliverMessages(order.createRejection(ExecType.ORDER_STATUS));
+    assertTrading(0, 0);
+  }
+
+  @Test
   void booksFillThatWasSentDuringDisconnection() throws Exception {
     VenueOrder order = sendOrder("a", 100);
     venue.getSession().disconnect("test", false);

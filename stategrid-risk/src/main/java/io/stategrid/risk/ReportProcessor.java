@@ -24,6 +24,8 @@ final class ReportProcessor {
    * @param cumulativeQuantity the order's filled quantity in the trade's report
    * @param tradeDay the trade's epoch day, or 0
    * @param tradeId for a correction, the id of the trade whose quantity it replaced
+   * @param rewritten whether an amendment or a reuse of the id has replaced {@code quantity}, so
+   *     that a copy of an earlier report may have another
    */
   record Report(
       boolean applied,
@@ -31,7 +33,8 @@ final class ReportProcessor {
       long quantity,
       long cumulativeQuantity,
       int tradeDay,
-      String tradeId) {}
+      String tradeId,
+      boolean rewritten) {}
 
   private static final Schema<Report> SCHEMA = Schema.of(Report.class);
   private static final BooleanField<Report> APPLIED = SCHEMA.getBooleanField("applied");
@@ -40,6 +43,7 @@ final class ReportProcessor {
   private static final LongField<Report> CUMULATIVE = SCHEMA.getLongField("cumulativeQuantity");
   private static final IntField<Report> TRADE_DAY = SCHEMA.getIntField("tradeDay");
   private static final BytesField<Report> TRADE_ID = SCHEMA.getBytesField("tradeId");
+  private static final BooleanField<Report> REWRITTEN = SCHEMA.getBooleanField("rewritten");
 
   private final Table<Report> reportTable;
   private final Table<Trade> tradeTable;
@@ -102,15 +106,20 @@ final class ReportProcessor {
             && isKnownOrder
             && order.getBoolean(OrderState.COUNTED)
             && report.getLong(ReportArguments.CUMULATIVE) > order.getLong(OrderState.CUMULATIVE);
-    if (trade.getBoolean(APPLIED)
-        ? !isReusedId(trade, report, isRaisingTotal)
-        : !isRaisingTotal && isBookedAsTrade(context, report, quantity)) {
+    boolean isApplied = trade.getBoolean(APPLIED);
+    if (isApplied && !isReusedId(trade, report, isRaisingTotal)) {
+      return trade.getBoolean(REWRITTEN) || trade.getLong(QUANTITY) == quantity
+          ? RiskStatus.DUPLICATE
+          : RiskStatus.EXECUTION_ID_REUSED;
+    }
+    if (!isApplied && !isRaisingTotal && isBookedAsTrade(context, report, quantity)) {
       return RiskStatus.DUPLICATE;
     }
-    boolean isBusted = trade.getBoolean(BUSTED) && !trade.getBoolean(APPLIED);
+    boolean isBusted = trade.getBoolean(BUSTED) && !isApplied;
     trade.clear();
     trade.setBoolean(APPLIED, true);
     trade.setBoolean(BUSTED, isBusted);
+    trade.setBoolean(REWRITTEN, isApplied);
     trade.setLong(QUANTITY, quantity);
     trade.setLong(CUMULATIVE, report.getLong(ReportArguments.CUMULATIVE));
     trade.setInt(TRADE_DAY, ReportedOrders.getTradeDay(order, report));
@@ -170,6 +179,7 @@ final class ReportProcessor {
         Math.subtractExact(newQuantity, trade.getBoolean(BUSTED) ? 0 : trade.getLong(QUANTITY));
     trade.setLong(QUANTITY, newQuantity);
     trade.setBoolean(BUSTED, isBust);
+    trade.setBoolean(REWRITTEN, true);
     changePosition(context, report, quantityChange, sequence);
     if (order != null) {
       ReportedOrders.prepareState(context, order, report);

@@ -221,3 +221,93 @@ carry them. The replacement had a second review. Accepted.
 
 After these changes, at `0d0b913`, seeds 1401 and 1402 passed on 6 VMs with every fault from outside, as did 100,000 simulated seeds and
 5,000 with `--faults RESTARTS`.
+
+## Operator mistakes
+
+### Problem
+
+Random kills, pauses and splits had broken no promise, but restored, copied and deleted directories had. The harness made only
+two such mistakes, and never ran a command. The manual now promises, with default settings:
+
+| Promise | Checked by |
+| --- | --- |
+| Only `init` creates a cluster, and it refuses while any member knows one | `REPEAT_INIT` |
+| One restored directory loses nothing, whether it is from a clean stop or from a running member | The three `RESTORE_` mistakes |
+| A copy replaces no member, and copies with their own seeds never reach the original | `START_COPY`, `START_TEST_CLUSTER` |
+| One moved host needs no operator. A cluster whose addresses have all changed needs one, and loses nothing. | The three `MOVE_` mistakes |
+| A directory has one user, and a deleted one saves nothing | `SHARE_DIRECTORIES`, `DELETE_DIRECTORY` |
+| After one lost disk, `accept-loss` restores service with every acknowledged update | `LOSE_DISK` |
+| A power loss of every host loses nothing | The run on VMs |
+
+### Design
+
+The checker is unchanged: a second history has a hash chain that the final journal does not produce. The clients of a test
+cluster are left out of the history, so an update of theirs in the journal has no submission. No rule forgives a loss after
+`accept-loss`. A cluster now counts as healthy only with three running voters, if it has three hosts.
+
+### Can it fail?
+
+Each row is one run of seed 3. Commit `f4c13b4` ran with `fsync`, and with `create_cluster` on the seeds in place of `init`.
+
+| Build | Mistake | Result |
+| --- | --- | --- |
+| `f4c13b4` | `RESTORE_STOPPED_COPY` | 1,928 of 9,281 acknowledged updates lost. An earlier run at a load average of 140 lost none. |
+| `f4c13b4` | `START_COPY`, `START_TEST_CLUSTER`, `REPEAT_INIT` | Not healthy within 40 s |
+| `f4c13b4` | `SHARE_DIRECTORIES` | The second processes did not exit. |
+| `f4c13b4` | `LOSE_DISK` | `accept-loss` did not restore service. |
+| `f4c13b4` | `MOVE_CLUSTER`, `DELETE_DIRECTORY` | Passed. Neither shows a fault of that commit: it let any directory move, and one deleted host has backups. |
+| A new primary adopts its own log, not the best | `RESTORE_LIVE_COPY_AFTER_KILL` | 121 of 1,329 lost |
+| The same | `MOVE_CLUSTER` | Passed |
+
+### The bug
+
+Three hosts closed 2 s apart, and the last one's disk was erased. On a saturated machine, a confirmed `accept-loss` then
+opened 58 of 60 partitions and timed out. The command sent one request, which expires after 5 s. The coordinator ignores it
+until no member has joined for 3 s, and a partition is found unproven only after that. Processes that keep joining make the failure
+certain, as in `AcceptLossCommandTest`.
+
+| Option | Result |
+| --- | --- |
+| A longer expiry | Any length can be exceeded, and an old request would accept losses that nobody has seen. |
+| **Repeat the request while the command waits** | It ends with the command, and pauses while a confirmed member is down. |
+
+### Runs
+
+| Seed | Where | Faults | Applied updates | Reads | Result |
+| --- | --- | --- | --- | --- | --- |
+| 11 | Loopback | 12 mistakes | 167,331 | 269,293 | Passed |
+| 22 | Loopback | 12 mistakes | 209,115 | 290,090 | Passed |
+| 5 | Loopback | 12 mistakes | 420,491 | 503,583 | Passed |
+| 2103 | Loopback | 19 random faults | 472,035 | 240,066 | Passed |
+| 2102 | 6 VMs, default settings | 20 intervals, 5 splits, 2 pauses, 3 power losses | 1,223,206 | 2,165,140 | Passed |
+
+These cases were run once with `stategrid member`, `import` and `export`. None lost a row or gave a wrong answer.
+
+- Both seeds of five hosts erased or unmounted; a seed name with three addresses that resolves late, with two concurrent `init` commands.
+- A foreign cluster at one seed's address, and a foreign directory at a member's address; two swapped directories.
+- A directory from before the creation, and one from before growth; `accept-loss` while the absent member was only paused.
+- A flipped bit, a record of an unknown version, unwritable `node` files, and a new `boot_id` after a kill.
+- All directories deleted under running members, which refused the next import; two members with the default `host_name`, which count as one host.
+
+### Wrong guesses
+
+- Seed 1 stayed unavailable after all members closed and one host moved. `close` first waits for the updates in flight, so under
+  load the members left over 1 s apart, and the voters shrank to 2. The manual says that neither of 2 voters may move without an
+  operator. `MOVE_HOST_DURING_RESTART` now follows only a kill or `stop`.
+- Seeds 3 and 5 first reported errors at each `stop`. A call throws just before `getTermination` completes, and the client took that
+  for a running member. It now waits for the termination, and reports the exception if none follows.
+- A record of an unknown version at position 0 was not refused. It lay before the log's start; one at 80% is refused, with no file changed.
+
+### Review of changed tests
+
+| Test | Judgement |
+| --- | --- |
+| `UpdateCasesTest.beginMove` | Weaker: the move to a sibling process, which loads a snapshot, had become the promotion of a backup. Before, the load had ended before the move. Both moves are now tested, with updates in flight. |
+| `LogFuzzTest` | Weaker: it counted two partitions for each seed against the same limit. It counts seeds again. |
+| `RestartTest`, `ReplicatedRegisterTest`, `QuorumTrackerTest` | Follow the design: a clean stop lowers no quorum, and no group shrinks to one voter. The deleted cases tested removed mechanisms, or moved to `ClusterSurveyTest`. No scripted case accepts a loss during a change of voters any more. |
+| `JoinTest` | Creation and copies moved to `CreationTest` and `DirectoryCasesTest`. A copy must now replace nobody. |
+| `VoterPlacementTest`, `FailoverTest` | Follow the design: 3 voters become 2, and 5 hosts have 5. |
+| `RestartCasesTest`, `SimulatedListenerTest`, `UnprovableLogCheckTest` | They name `process_crash`, which was their default. The limits are unchanged. |
+| `EarlyReadTest`, the history checker and the oracle | Stricter: the configured lead replaces an exemption by timing. |
+| `DataDirectoryTest`, `NativeDiskTest`, `CrashRecoveryTest` | Stricter: a refused start must change no file. The case of two damaged manifests moved to `DamagedLogTest`. |
+| `FaultModel` and the simulated operator | One exemption is new, and follows from the design: the loss of one of 2 voters may wait for an operator. In return, an operator must now lose nothing while at most one disk is damaged. |

@@ -40,6 +40,9 @@ Failing was not enough. Closing prices differ from the last ticks, so every seco
 set a quantity. Overwriting by default would let a repeated script undo the day's fills, so it is an option, and ends with the name's
 completion. Each quantity is replaced only if it is still the compared one. Marks, which all differ, go in batches without that check.
 
+A position that only ticks had written first kept any valid tick. Last night's tick thus outranked the morning's file, with exit code 0, and the
+import renewed its age. Now only a running feed does, as it would a moment after the load.
+
 ## Columns that are not imported
 
 Ignoring unknown columns loaded shorts as longs, dropped `Limit (USD)`, and valued futures at a thousandth. A list of dangerous titles can never be complete, so

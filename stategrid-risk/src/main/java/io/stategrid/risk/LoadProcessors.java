@@ -102,7 +102,7 @@ final class LoadProcessors {
       long quantity = items.getLong();
       long markPrice = items.getLong();
       if (!position.exists() || position.getBoolean(Position.MARK_ONLY)) {
-        boolean hasTick = Marks.hasValidTick(context, position, BookRows.getLimitRow(context));
+        boolean hasTick = Marks.hasRecentTick(context, position, BookRows.getLimitRow(context));
         long price = hasTick && !replacesMarks ? position.getLong(Position.MARK_PRICE) : markPrice;
         PositionRows.importPosition(context, position, quantity, price, sequence);
         position.setBytes(Position.PADDING, padding, 0, padding.length);

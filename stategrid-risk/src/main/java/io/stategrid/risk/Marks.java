@@ -8,8 +8,8 @@ final class Marks {
   private static final int DEFAULT_MAX_AGE_SECONDS =
       (int) RiskModel.DEFAULT_MAX_MARK_AGE.toSeconds();
 
-  /** How long a feed must have had no accepted tick before its sequence counts as restarted. */
-  private static final int FEED_RESTART_SECONDS = 60;
+  /** How long after its last accepted tick a feed counts as running. */
+  private static final int FEED_TIMEOUT_SECONDS = 60;
 
   private Marks() {}
 
@@ -43,9 +43,15 @@ final class Marks {
     long newestMarkTime = position.getLong(Position.MARK_TIME);
     return markTime < newestMarkTime
         && hasValidTick(context, position, limit)
-        && (markTime > newestMarkTime / 2
-            || isYoungerThan(
-                context, position.getInt(Position.MARK_WRITE_SECONDS), FEED_RESTART_SECONDS));
+        && (markTime > newestMarkTime / 2 || hasRecentTick(context, position, limit));
+  }
+
+  /** Returns whether the mark is a valid tick of a feed that is running. */
+  static boolean hasRecentTick(
+      ProcessorContext context, Row<Position> position, Row<BookLimit> limit) {
+    return hasValidTick(context, position, limit)
+        && isYoungerThan(
+            context, position.getInt(Position.MARK_WRITE_SECONDS), FEED_TIMEOUT_SECONDS);
   }
 
   /** Records that the mark price was written now. */

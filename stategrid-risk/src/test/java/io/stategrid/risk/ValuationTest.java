@@ -165,6 +165,14 @@ class ValuationTest extends BookFixture {
   }
 
   @Test
+  void importReplacesYesterdaysTickOfPositionThatItCreates() {
+    applyMark(10, 1);
+    book.advanceTime(Duration.ofHours(11));
+    importPosition(9, 20);
+    assertEquals(180, getExposure());
+  }
+
+  @Test
   void markExpiresAfterTwelveHoursAndFillDoesNotRenewIt() {
     applyMark(5, 1);
     book.advanceTime(Duration.ofHours(12).minusSeconds(1));

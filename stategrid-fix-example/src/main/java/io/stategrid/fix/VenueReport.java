@@ -159,7 +159,7 @@ record VenueReport(FixFields fields) {
             ? getInstrument()
             : order.instrument;
     boolean isBuy =
-        changesPosition && (isLeg() || fields.hasTag(Side.FIELD)) ? isBuy() : order.isBuy;
+        (changesPosition && (isLeg() || fields.hasTag(Side.FIELD))) ? isBuy() : order.isBuy;
     long tradeQuantity = isExecution ? findQuantity(LastQty.FIELD) : UNREPORTED;
     if (changesPosition
         && type != ReportType.BUST

@@ -11,14 +11,13 @@ import io.stategrid.Table;
 import io.stategrid.Value;
 import java.lang.management.ManagementFactory;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Runs the processors on one reused row for each table. */
 class AllocationTest implements ProcessorContext {
   private static final int CALL_COUNT = 20_000;
 
-  private final Map<Table<?>, Row<?>> rows = new IdentityHashMap<>();
+  private final IdentityHashMap<Table<?>, Row<?>> rows = new IdentityHashMap<>();
   private final Value<RiskResult> result = RiskResult.SCHEMA.newValue();
   private int rejectionCount;
 

@@ -127,7 +127,7 @@ record CsvLayout(
             .min(
                 Comparator.comparingInt((CsvRecord record) ->
                         findMissingColumns(parseTitles(record, ignoredColumns)).size())
-                    .thenComparing(record -> -record.getFieldCount()))
+                    .thenComparingInt(record -> -record.getFieldCount()))
             .orElse(null);
     List<ColumnTitle> titles = best == null ? List.of() : parseTitles(best, ignoredColumns);
     String message =

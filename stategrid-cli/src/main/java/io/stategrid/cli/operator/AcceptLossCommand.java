@@ -55,10 +55,12 @@ public final class AcceptLossCommand extends ClusterCommand {
           return EXIT_NEGATIVE;
         }
         memberIds = listUpMemberIds(survey);
-      } else if (recoverVoters(connection, output) instanceof RecoveryOrder order) {
-        memberIds = order.memberIds();
       } else {
-        return EXIT_NEGATIVE;
+        RecoveryOrder order = recoverVoters(connection, output);
+        if (order == null) {
+          return EXIT_NEGATIVE;
+        }
+        memberIds = order.memberIds();
       }
       if (waitUntil(() -> continueAcceptance(connection, memberIds), VIEW_POLL_INTERVAL)) {
         output.println("Every partition is available again.");
@@ -169,11 +171,12 @@ public final class AcceptLossCommand extends ClusterCommand {
     List<String> lines = new ArrayList<>();
     PartitionReasons.groupReasons(
             survey.partitions(),
-            partition ->
-                partition.unavailableReason() instanceof String reason
-                        && reason.startsWith(OperatorView.POSSIBLE_LOSS_PREFIX)
-                    ? reason
-                    : null)
+            partition -> {
+              String reason = partition.unavailableReason();
+              return reason != null && reason.startsWith(OperatorView.POSSIBLE_LOSS_PREFIX)
+                  ? reason
+                  : null;
+            })
         .forEach(loss -> lines.add("  " + loss));
     if (!lines.isEmpty()) {
       lines.addFirst("Acknowledged updates may be lost:");

@@ -1,7 +1,6 @@
 package io.stategrid.cli.operator;
 
 import io.stategrid.cli.csv.Book;
-import io.stategrid.cli.csv.BookState;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionWriter;
 import io.stategrid.cli.operator.StoredBooks.StoredBook;
@@ -42,9 +41,8 @@ public final class ExportCommand extends ClusterCommand {
     output.println("Exported " + file.describeTotals());
     long incompleteCount =
         books.stream()
-            .filter(book ->
-                book.getState() instanceof BookState state
-                    && (state.hasOpenOrders() || state.hasExecutions()))
+            .map(Book::getState)
+            .filter(state -> state != null && (state.hasOpenOrders() || state.hasExecutions()))
             .count();
     if (incompleteCount > 0) {
       output.printf(

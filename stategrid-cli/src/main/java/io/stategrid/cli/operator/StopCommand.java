@@ -68,9 +68,10 @@ public final class StopCommand extends ClusterCommand {
           MemberPoll.fetchAnswers(connection.getTransport(), addresses, ClusterSurveyor.DURATION);
       List<String> names =
           members.stream()
-              .filter(member ->
-                  answers.get(member.address()) instanceof Answer answer
-                      && answer.memberId() == member.memberId())
+              .filter(member -> {
+                Answer answer = answers.get(member.address());
+                return answer != null && answer.memberId() == member.memberId();
+              })
               .map(SurveyedMember::formatName)
               .toList();
       if (names.isEmpty()) {

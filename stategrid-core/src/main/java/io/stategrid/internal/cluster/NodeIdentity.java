@@ -94,8 +94,9 @@ public final class NodeIdentity implements DurableRegister {
     } else {
       binding = Binding.create(random.nextLong(1, Long.MAX_VALUE), address);
       former = former == null ? saved : former;
+      // Version 1 has no address of a member that had left, so that start may be no move.
       LOGGER.log(
-          Level.WARNING,
+          former.address().getPort() == 0 ? Level.DEBUG : Level.WARNING,
           "dataDirectory={0} was moved or copied from address={1}. It joins through its seeds as a"
               + " new node, and replaces no member.",
           config.getDataDirectory(),

@@ -210,6 +210,7 @@ final class AgentThread implements CallWatchdog.AgentControl {
   }
 
   /** A close that failed halfway would keep the port and the data directory from a new member. */
+  @SuppressWarnings("ReachabilityFenceUsage") // The fence only keeps the allocation.
   private static void awaitFreeHeap() {
     while (true) {
       try {

@@ -38,7 +38,7 @@ final class CallTracker {
   record Call<S extends @Nullable Object>(
       CompletableFuture<S> answer, long deadlineNs, String timeoutError, Consumer<String> abort) {}
 
-  private class Entry<S extends @Nullable Object> {
+  private static class Entry<S extends @Nullable Object> {
     final Call<S> call;
 
     Entry(Call<S> call) {

@@ -364,9 +364,9 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
         updates::close,
         forwarder::close,
         listeners::close,
-        transport::close,
-        resolver::close,
-        directory::close,
+        transport,
+        resolver,
+        directory,
         rowMemory);
   }
 

@@ -50,6 +50,7 @@ public final class StartupThread {
     });
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // Undoes the inherited priority.
   private static <T> T runWithProcessCores(Supplier<T> task) {
     FutureTask<T> result =
         new FutureTask<>(() -> {

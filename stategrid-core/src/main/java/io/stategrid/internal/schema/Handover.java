@@ -41,6 +41,7 @@ final class Handover {
   private int newestIndex;
 
   /** Returns a number that every write changes, and that is odd during the application's. */
+  @SuppressWarnings("ThreadPriorityCheck") // The writer may need this core.
   long getSequence() {
     long current;
     while (((current = sequence) & DELIVERING) != 0) {

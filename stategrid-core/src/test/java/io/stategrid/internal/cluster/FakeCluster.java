@@ -344,9 +344,9 @@ final class FakeCluster {
             set.getReplicas().stream()
                 // A new cluster id drops the absent members, but not the sets that name them.
                 .map(replica ->
-                    state.findMemberByNodeId(replica.nodeId()) instanceof Member member
-                        ? member.hostName()
-                        : replica)
+                    state.findMemberByNodeId(replica.nodeId()) == null
+                        ? replica
+                        : state.getMemberByNodeId(replica.nodeId()).hostName())
                 .distinct()
                 .count();
         assertEquals(set.backups().size() + 1, hostCount, set::toString);

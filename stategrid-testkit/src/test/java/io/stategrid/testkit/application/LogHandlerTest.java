@@ -106,6 +106,6 @@ final class LogHandlerTest {
     GridException cause = new GridException("planned failure");
     platform.failureLatch().report(cause);
     assertEquals(TerminationCause.FAILED, grid.getTermination().join());
-    Counters.waitUntil(() -> records.stream().anyMatch(record -> record.getThrown() == cause));
+    Counters.waitUntil(() -> records.stream().anyMatch(record -> cause.equals(record.getThrown())));
   }
 }

@@ -57,6 +57,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A reusable object that is shared between threads, or kept after its call, works or throws. */
 @Timeout(120)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@SuppressWarnings("ThreadPriorityCheck") // Spinning threads must share 2 cores.
 final class SharedObjectTest {
   private static final long ROUTING_KEY = 100;
   private static final int KEY_COUNT = 4;

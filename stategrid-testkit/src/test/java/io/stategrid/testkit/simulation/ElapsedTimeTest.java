@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Retention and the processors' clock across stops, reboots and steps of the wall clocks. */
+@SuppressWarnings("LongDoubleConversion") // The values compared with a delta are below 2^53.
 class ElapsedTimeTest {
   public record Stamp(long partitionTimeMs, long wallTimeMs) {}
 

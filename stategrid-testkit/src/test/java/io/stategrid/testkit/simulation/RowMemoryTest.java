@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** The limit of the row memory, and memory that follows the live rows and results. */
+@SuppressWarnings("LongDoubleConversion") // The values compared with a delta are below 2^53.
 class RowMemoryTest {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record Blob(byte[] content) {}

@@ -68,11 +68,6 @@ final class Bootstrap {
     localMinUptimeNs = minUptimeNs;
   }
 
-  /** Returns the status of the latest {@link #requestCreation}, or null. Any thread. */
-  @Nullable CreationStatus getCreationStatus() {
-    return localStatus;
-  }
-
   /** Notes the cluster of any message that this member receives. */
   void observeMessage(Message message, @Nullable InetSocketAddress source) {
     if (message.clusterId() != 0 && source != null && register.getAccepted() == null) {

@@ -204,11 +204,6 @@ public final class ClusterAgent {
     bootstrap.requestCreation(minUptimeNs);
   }
 
-  /** Returns the status of the latest {@link #requestCreation}; null until there is one. */
-  public @Nullable CreationStatus getCreationStatus() {
-    return bootstrap.getCreationStatus();
-  }
-
   /** Returns the id of this member's cluster, or 0. Agent thread only. */
   public long getClusterId() {
     return channel.getClusterId();

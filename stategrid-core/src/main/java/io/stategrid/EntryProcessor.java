@@ -4,9 +4,9 @@ package io.stategrid;
  * A function that a partition's primary executes atomically on the rows of one routing key.
  *
  * <p>It runs on the grid's thread, so it must be short, must not block and must not call the {@link
- * Grid}. Its writes apply exactly once, but after a failover the function itself may run again, so
- * it must have no side effects outside the grid. If it throws, no row changes and the outcome is
- * {@link Outcome#REJECTED}.
+ * Grid} or {@link System#exit}. Its writes apply exactly once, but after a failover the function
+ * itself may run again, so it must have no side effects outside the grid. If it throws, no row
+ * changes and the outcome is {@link Outcome#REJECTED}.
  */
 @FunctionalInterface
 public interface EntryProcessor<A, R> {

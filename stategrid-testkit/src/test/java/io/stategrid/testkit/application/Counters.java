@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
-/** The model and the helpers of the tests in which an application misuses its member. */
+/** The model and the shared methods of the tests in which an application misuses its member. */
 final class Counters {
   record Count(long value, String text) {
     Count(long value) {

@@ -234,7 +234,7 @@ two such mistakes, and never ran a command. The manual now promises, with defaul
 | Only `init` creates a cluster, and it refuses while any member knows one | `REPEAT_INIT` |
 | One restored directory loses nothing, whether it is from a clean stop or from a running member | The three `RESTORE_` mistakes |
 | A copy replaces no member, and copies with their own seeds never reach the original | `START_COPY`, `START_TEST_CLUSTER` |
-| One moved host needs no operator. A cluster whose addresses have all changed needs one, and loses nothing. | The three `MOVE_` mistakes |
+| One moved host needs no operator. A cluster whose addresses have all changed needs one, and loses nothing. | The four `MOVE_` mistakes |
 | A directory has one user, and a deleted one saves nothing | `SHARE_DIRECTORIES`, `DELETE_DIRECTORY` |
 | After one lost disk, `accept-loss` restores service with every acknowledged update | `LOSE_DISK` |
 | A power loss of every host loses nothing | The run on VMs |
@@ -278,6 +278,9 @@ certain, as in `AcceptLossCommandTest`.
 | 11 | Loopback | 12 mistakes | 167,331 | 269,293 | Passed |
 | 22 | Loopback | 12 mistakes | 209,115 | 290,090 | Passed |
 | 5 | Loopback | 12 mistakes | 420,491 | 503,583 | Passed |
+| 1 | Loopback | 12 mistakes | 92,847 | 182,672 | Passed |
+| 40 | Loopback | 12 mistakes | 158,036 | 246,917 | Passed |
+| 61 | Loopback | 13 mistakes | 181,235 | 293,215 | Passed |
 | 2103 | Loopback | 19 random faults | 472,035 | 240,066 | Passed |
 | 2102 | 6 VMs, default settings | 20 intervals, 5 splits, 2 pauses, 3 power losses | 1,223,206 | 2,165,140 | Passed |
 
@@ -293,7 +296,7 @@ These cases were run once with `stategrid member`, `import` and `export`. None l
 
 - Seed 1 stayed unavailable after all members closed and one host moved. `close` first waits for the updates in flight, so under
   load the members left over 1 s apart, and the voters shrank to 2. The manual says that neither of 2 voters may move without an
-  operator. `MOVE_HOST_DURING_RESTART` now follows only a kill or `stop`.
+  operator. That case is now `MOVE_HOST_AFTER_CLOSE`, which allows `accept-loss` but no loss.
 - Seeds 3 and 5 first reported errors at each `stop`. A call throws just before `getTermination` completes, and the client took that
   for a running member. It now waits for the termination, and reports the exception if none follows.
 - A record of an unknown version at position 0 was not refused. It lay before the log's start; one at 80% is refused, with no file changed.

@@ -18,11 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 class OperatorMistakesTest {
   @Test
-  void keepsOneHistoryWithCopiedAndMovedDirectory(
+  void keepsOneHistoryWithCopyOfRunningMember(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path outputDirectory) throws Exception {
-    OperatorRun run =
-        OperatorRun.createRun(
-            1, 3, 0, List.of(OperatorMistake.START_COPY, OperatorMistake.MOVE_HOST));
+    OperatorRun run = OperatorRun.createRun(1, 3, 0, List.of(OperatorMistake.START_COPY));
 
     Findings findings =
         PromiseChecker.checkHistory(run.recordHistory(outputDirectory), ReadBounds.DEFAULT);

@@ -60,13 +60,17 @@ final class MistakeDriver {
         addresses.moveProcesses(host);
       }
       case MOVE_HOST_DURING_RESTART -> {
-        // Members that close one after another can leave 2 voters, of which neither may move.
         if (random.nextBoolean()) {
           commands.stopCluster();
         } else {
           cluster.killProcesses(cluster.getAllIndexes());
         }
         addresses.moveProcesses(host);
+      }
+      case MOVE_HOST_AFTER_CLOSE -> {
+        cluster.closeProcesses(cluster.getAllIndexes());
+        addresses.moveProcesses(host);
+        restartAndAcceptLoss();
       }
       case MOVE_CLUSTER -> {
         endCluster();

@@ -13,8 +13,10 @@ public enum OperatorMistake {
   RESTORE_LIVE_COPY_AFTER_KILL,
   /** Restarts one host at new addresses. */
   MOVE_HOST,
-  /** The same during a restart of the whole cluster. */
+  /** The same after a kill or a stop of the whole cluster. */
   MOVE_HOST_DURING_RESTART,
+  /** The same after all members close. That can leave 2 voters, and need {@code accept-loss}. */
+  MOVE_HOST_AFTER_CLOSE,
   /** Restarts every host at new addresses, which needs {@code accept-loss}. */
   MOVE_CLUSTER,
   /** Starts a member on a copy of a running member's directory, and may restart the original. */

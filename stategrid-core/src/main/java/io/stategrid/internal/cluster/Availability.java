@@ -109,6 +109,7 @@ final class Availability {
     if (newest == null
         || (newest.acceptLoss()
             && !assignment.proposed().isEmpty()
+            && assignment.unprovenLog() == null
             && isMemberRunning(state, newest.primary()))) {
       return null;
     }

@@ -306,7 +306,11 @@ public final class ClusterAgent {
   private void endIsolation() {
     if (isIsolated) {
       isIsolated = false;
-      recoverSavedState();
+      // After a recovery, the saved state may be a copy's, whose addresses are the original's.
+      Proposal accepted = register.getAccepted();
+      if (accepted != null && view.decodeRecord(accepted).clusterId() == channel.getClusterId()) {
+        recoverSavedState();
+      }
     }
   }
 

@@ -41,6 +41,7 @@ final class ClusterPlanner {
   private final FailureDetector detector;
   private final CatalogPlanner catalogPlanner;
   private final PlacementTracker placement;
+  private final LossAcceptance lossAcceptance = new LossAcceptance();
   private final Map<Long, Long> handoffEndTimesNs = new HashMap<>();
   private final int[] newestEpochs;
   private final long[] newestEpochTimesNs;
@@ -84,7 +85,10 @@ final class ClusterPlanner {
     FailoverPlanner failover =
         new FailoverPlanner(state, detector, reports, placement.getTargets());
     List<Assignment> assignments = new ArrayList<>(state.assignments());
-    boolean isUrgent = repairPartitions(assignments, failover, nowNs);
+    boolean isLossAccepted =
+        lossAcceptance.pollAcceptance(state, detector, isRequested(Heartbeat.ACCEPT_LOSS))
+            && !isAwaitingRestarts;
+    boolean isUrgent = repairPartitions(assignments, failover, isLossAccepted, nowNs);
     failover.getSuspectedMemberIds().forEach(detector::addSuspicion);
     if (!isUrgent && !isAwaitingRestarts && !placement.getTargets().isEmpty()) {
       migratePartitions(state, assignments, reports, voters, nowNs);
@@ -95,7 +99,7 @@ final class ClusterPlanner {
     return new Plan(
         new ClusterRecord(
             record.clusterId(),
-            record.formerClusterIds(),
+            record.formerClusters(),
             state.withTable(assignments, isStopping),
             false,
             detector.getFalseSuspicionScore(),
@@ -111,8 +115,7 @@ final class ClusterPlanner {
   }
 
   private boolean repairPartitions(
-      List<Assignment> assignments, FailoverPlanner failover, long nowNs) {
-    boolean isLossAccepted = isRequested(Heartbeat.ACCEPT_LOSS) && !isAwaitingRestarts;
+      List<Assignment> assignments, FailoverPlanner failover, boolean isLossAccepted, long nowNs) {
     boolean hasRepaired = false;
     for (int partitionId = 0; partitionId < assignments.size(); partitionId++) {
       Assignment assignment = failover.applyProgress(partitionId, assignments.get(partitionId));
@@ -247,7 +250,7 @@ final class ClusterPlanner {
     boolean isStopped = record.isStopped() || isSealed || nowNs - stopStartNs >= SEAL_TIMEOUT_NS;
     return new ClusterRecord(
         record.clusterId(),
-        record.formerClusterIds(),
+        record.formerClusters(),
         state.withTable(assignments, true),
         isStopped,
         0,

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * formatVersion u8 | clusterId i64 | requiredBackups | catalog (absent in format version 2)
- * count | formerClusterId i64* (absent in format version 2)
+ * count | formerCluster* (absent in format version 2)
  * (1 | member identity)* | 0
  * (state | callerId | formerNodeId (absent in format version 2)) for each member
  * nextCallerId | isStopping u8 | isStopped u8 | falseSuspicionScore | count | weight*
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId random and not 0; chosen when the cluster is created, and by each {@link
  *     VoterRecovery}
- * @param formerClusterIds the earlier ids whose directories may still join
+ * @param formerClusters the earlier ids whose directories may still join
  * @param state its version is the proposal's, and is not encoded
  * @param isStopped a cluster stop is complete: every member exits
  * @param falseSuspicionScore passes the damping of an overloaded cluster to the next coordinator
@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ClusterRecord(
     long clusterId,
-    List<Long> formerClusterIds,
+    List<FormerCluster> formerClusters,
     ClusterState state,
     boolean isStopped,
     int falseSuspicionScore,
@@ -61,7 +61,7 @@ record ClusterRecord(
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
     writer.writeLong(clusterId).writeVarint(state.requiredBackups());
     CatalogCodec.write(writer, state.catalog());
-    writer.writeList(formerClusterIds, writer::writeLong);
+    writer.writeList(formerClusters, former -> former.write(writer));
     Long2LongHashMap references = new Long2LongHashMap(0);
     HostCodec hosts = new HostCodec();
     ProcessorSetCodec processorSets = new ProcessorSetCodec();
@@ -95,7 +95,8 @@ record ClusterRecord(
     long clusterId = reader.readLong();
     int requiredBackups = reader.readInt();
     Catalog catalog = isOldestFormat ? Catalog.EMPTY : CatalogCodec.read(reader, knownCatalog);
-    List<Long> formerClusterIds = isOldestFormat ? List.of() : reader.readList(reader::readLong);
+    List<FormerCluster> formerClusters =
+        isOldestFormat ? List.of() : reader.readList(() -> FormerCluster.read(reader));
     List<Member> members = new ArrayList<>();
     HostCodec hosts = new HostCodec();
     ProcessorSetCodec processorSets = new ProcessorSetCodec();
@@ -123,7 +124,7 @@ record ClusterRecord(
     long version = proposal.ballot().version();
     return new ClusterRecord(
         clusterId,
-        formerClusterIds,
+        formerClusters,
         new ClusterState(
             version, requiredBackups, isStopping, nextCallerId, members, assignments, catalog),
         isStopped,

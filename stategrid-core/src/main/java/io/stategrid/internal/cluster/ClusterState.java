@@ -105,6 +105,15 @@ public final class ClusterState {
     return moved == null || (member != null && member.isRunning()) ? member : moved;
   }
 
+  /**
+   * Returns whether {@code member} may own partitions, or has a directory that a partition names.
+   */
+  public boolean mayHoldLog(Member member) {
+    return member.ownPartitions()
+        || assignments.stream()
+            .anyMatch(row -> row.hasNode(member.nodeId()) || row.hasNode(member.formerNodeId()));
+  }
+
   /** Returns the member that holds {@code callerId}; null if that id is expired or unassigned. */
   public @Nullable Member findMemberByCallerId(int callerId) {
     return membersByCallerId.get(callerId);

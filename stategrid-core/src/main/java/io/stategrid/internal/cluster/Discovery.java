@@ -27,7 +27,7 @@ final class Discovery {
   private final Sightings sightings;
   private final Runnable contactListener;
 
-  /** {@code contactListener} runs on contact with a member that has a state of this cluster. */
+  /** {@code contactListener} runs when a member that has a state of this cluster answers. */
   Discovery(
       GridConfig config,
       Member self,
@@ -72,9 +72,7 @@ final class Discovery {
       observeNode(sender.toLocation(), nowNs);
     }
     if (isCompatible) {
-      if (!heartbeat.hasFlag(Heartbeat.NO_STATE)) {
-        contactListener.run();
-      }
+
       if (heartbeat.hasFlag(Heartbeat.NEEDS_STATE)
           && heartbeat.version() < register.getCommittedVersion()) {
         disseminator.sendLatest(sender.address(), nowNs);
@@ -85,7 +83,9 @@ final class Discovery {
         channel.send(leader.address(), MessageType.FORWARDED_HEARTBEAT, heartbeat::write);
       }
       heartbeats.observeVersion(heartbeat.version());
-      if (heartbeat.version() > register.getCommittedVersion()) {
+      // A moved directory follows no process that it has not been led to by its seeds.
+      boolean isWithheld = register.getAccepted() != null && !heartbeats.hasState();
+      if (!isWithheld && heartbeat.version() > register.getCommittedVersion()) {
         heartbeats.setHint(sender.address());
       }
     }
@@ -99,7 +99,7 @@ final class Discovery {
             config.getRequiredBackups(),
             register.getCommittedVersion(),
             heartbeats.hasState(),
-            !isOwnCluster && isFormerClusterId(message.clusterId()) ? message.clusterId() : 0,
+            !isOwnCluster && isFormerCluster(message.clusterId(), sender) ? message.clusterId() : 0,
             leader != null ? register.getTerm() : heartbeats.getCoordinatorTerm(),
             refusal,
             leader != null ? leader : heartbeats.getConfirmedCoordinator(nowNs),
@@ -134,11 +134,12 @@ final class Discovery {
     heartbeats.onReply(reply, nowNs);
   }
 
-  private boolean isFormerClusterId(long clusterId) {
+  private boolean isFormerCluster(long clusterId, Member sender) {
     Proposal accepted = register.getAccepted();
     return accepted != null
         && heartbeats.hasState()
-        && view.decodeRecord(accepted).formerClusterIds().contains(clusterId);
+        && view.decodeRecord(accepted).formerClusters().stream()
+            .anyMatch(former -> former.includes(clusterId, sender.nodeId()));
   }
 
   private void observeNode(NodeLocation location, long nowNs) {

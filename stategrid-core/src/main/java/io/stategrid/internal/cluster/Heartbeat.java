@@ -45,9 +45,6 @@ record Heartbeat(
   /** Nothing has reached the sender at its advertised address yet, so that may be another's. */
   static final int NEVER_ANSWERED = 16;
 
-  /** The sender has no cluster state, or withholds it because its directory has moved. */
-  static final int NO_STATE = 64;
-
   private static final long MIN_INTERVAL_NS = 40_000_000;
 
   /** Limits the coordinator to 1,250 heartbeats and as many replies per second. */

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param partitionCount the sender's setting
  * @param requiredBackups the sender's setting
  * @param version the sender's committed version, or 0
- * @param hasState the opposite of {@link Heartbeat#NO_STATE}
+ * @param hasState false if the sender has no cluster state, or withholds it because its directory
+ *     has moved
  * @param formerClusterId the receiver's cluster id, if the sender's cluster continues it; else 0
  * @param term the term of {@code coordinator}
  * @param refusal why the cluster will never admit the receiver; otherwise empty

@@ -260,7 +260,6 @@ final class HeartbeatSender {
         pauseMeter.getLongestPauseNs(),
         flags
             | (needsState ? Heartbeat.NEEDS_STATE : 0)
-            | (hasState() ? 0 : Heartbeat.NO_STATE)
             | (wasAnswered ? 0 : Heartbeat.NEVER_ANSWERED),
         collector.collectReports(),
         isAdmitted() || getCoordinator(nowNs) == null ? null : admission.getRequest());

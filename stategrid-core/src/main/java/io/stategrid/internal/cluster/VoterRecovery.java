@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The cluster gets a new id, so that two recoveries from one state never mix their histories.
  * Absent directories may take that id only if a majority of the voters runs at its recorded
- * addresses, since they can then never form a quorum. Equal reports give equal orders, so two
- * operators do not create two clusters.
+ * addresses, since they can then form no quorum unless one of those is an old copy. Equal reports
+ * give equal orders, so two operators do not create two clusters.
  */
 public final class VoterRecovery {
   private final List<RecoveryReport> reports;
@@ -69,12 +69,15 @@ public final class VoterRecovery {
     List<Long> memberIds = members.stream().map(Member::memberId).toList();
     long term = reports.stream().mapToLong(RecoveryReport::term).max().orElseThrow();
     Ballot ballot = ReplicatedRegister.createBallotAfterLoss(base.ballot(), term);
-    List<Long> formerClusterIds = new ArrayList<>();
+    List<FormerCluster> formerClusters = new ArrayList<>();
     ClusterState state = record.state();
     if (hasVoterMajority) {
-      formerClusterIds.addAll(record.formerClusterIds());
-      formerClusterIds.add(record.clusterId());
+      formerClusters.addAll(record.formerClusters());
+      formerClusters.add(new FormerCluster(record.clusterId(), List.of()));
     } else {
+      // A listed member that misses the order must still be able to follow.
+      formerClusters.add(
+          new FormerCluster(record.clusterId(), members.stream().map(Member::nodeId).toList()));
       // If this is a copy, the recorded addresses belong to the original and must get no packet.
       state =
           state.withMembers(
@@ -86,7 +89,7 @@ public final class VoterRecovery {
     ClusterRecord next =
         new ClusterRecord(
             new SplittableRandom(seed).nextLong() | 1,
-            formerClusterIds,
+            formerClusters,
             state,
             record.isStopped(),
             0,
@@ -133,7 +136,8 @@ public final class VoterRecovery {
     }
     lines.add(
         hasVoterMajority
-            ? "A majority of the voters runs, so absent members can join later."
+            ? "A majority of the voters runs, so absent members can join later. Start them one at a"
+                  + " time, each after the last has joined."
             : "No majority of the voters runs at its recorded addresses, so this becomes a separate"
                 + " cluster with a new id. No directory that is not listed can join it. Erase"
                 + " those, unless they are the originals of these copies: the old cluster can"

@@ -85,6 +85,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   private final RemovedMembers removedMembers = new RemovedMembers();
   private final LongAdder staleReadCount = new LongAdder();
   private boolean isAdmitted;
+  private boolean wasReady;
 
   /** Opens the data directory, recovers its replicas, and prepares to join. */
   public Node(GridConfig config, Platform platform) {
@@ -163,6 +164,10 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       return messageCount;
     }
     subscriber.doWork();
+    if (!wasReady && isReady()) {
+      wasReady = true;
+      partitions.allowDiscards();
+    }
     rowMemoryMonitor.doWork();
     partitions.doWork();
     transport.flush();

@@ -146,6 +146,10 @@ final class FenceTally {
     return null;
   }
 
+  boolean hasReplyFromNode(long nodeId) {
+    return findRestartedReply(nodeId) != null;
+  }
+
   private @Nullable FenceReply findRestartedReply(long nodeId) {
     for (FenceReply reply : replies.reversed()) {
       if (reply.nodeId() == nodeId) {

@@ -40,6 +40,7 @@ final class Partition implements LogSource {
   private Assignment assignment = Assignment.UNASSIGNED;
   private long formerNodeId;
   private boolean isAssigned;
+  private boolean mayDiscard;
   private int promisedEpoch;
   private long promisedMemberId;
   private long issuedUntilNs;
@@ -98,13 +99,7 @@ final class Partition implements LogSource {
     if (active != null && active.epoch() > promisedEpoch) {
       promiseEpoch(active.epoch(), 0);
     }
-    if (!isAssigned
-        && active != null
-        && active.epoch() == promisedEpoch
-        && (replica.isAttached() || follower.isLoadingSnapshot())) {
-      promiseEpoch(promisedEpoch, 0);
-      replica.discard();
-    }
+    discardIfUnassigned();
     if (recovery != null && primary == null && recovery.getSet().epoch() < newest.epoch()) {
       context.increment(Counter.RECOVERIES_SUPERSEDED);
       promiseEpoch(promisedEpoch, 0);
@@ -118,6 +113,12 @@ final class Partition implements LogSource {
     if (primary != null) {
       updatePrimary(primary, state);
     }
+  }
+
+  /** Until the member has seen the partition served, its log may be the best that is left. */
+  void allowDiscard() {
+    mayDiscard = true;
+    discardIfUnassigned();
   }
 
   void onFence(long memberId, int epoch) {
@@ -244,6 +245,16 @@ final class Partition implements LogSource {
     }
   }
 
+  private void discardIfUnassigned() {
+    if (mayDiscard
+        && !isAssigned
+        && isActiveEpoch()
+        && (replica.isAttached() || follower.isLoadingSnapshot())) {
+      promiseEpoch(promisedEpoch, 0);
+      replica.discard();
+    }
+  }
+
   /** Takes {@code memberId} as the primary of {@code epoch}, unless that epoch is fenced. */
   private boolean acceptEpoch(int epoch, long memberId) {
     if (epoch > promisedEpoch || (epoch == promisedEpoch && promisedMemberId == 0)) {
@@ -268,9 +279,10 @@ final class Partition implements LogSource {
     follower.follow(epoch, memberId);
   }
 
-  private void startRecovery(int epoch) {
+  private Recovery startRecovery(int epoch) {
     promiseEpoch(epoch, context.getMemberId());
     recovery = new Recovery(context, replica, follower, assignment, createFenceReply());
+    return recovery;
   }
 
   private void continueRecovery(Recovery current, ClusterState state) {
@@ -282,7 +294,7 @@ final class Partition implements LogSource {
       primary = new Primary(services, replica, current.getSet(), knownPublishedIndex);
       updatePrimary(primary, state);
     } else if (current.hasLostSource()) {
-      startRecovery(promisedEpoch);
+      startRecovery(promisedEpoch).inheritAwaitedNodes(current);
     }
   }
 

@@ -159,6 +159,11 @@ public final class PartitionAgent {
     }
   }
 
+  /** Frees the replicas that no epoch names, from now on. Every partition has been seen served. */
+  public void allowDiscards() {
+    Arrays.stream(partitions).forEach(Partition::allowDiscard);
+  }
+
   public LogFollower getFollower(int partitionId) {
     return partitions[partitionId].getFollower();
   }

@@ -16,6 +16,7 @@ import io.stategrid.internal.transfer.LogFollower;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,11 @@ final class Recovery {
   private final ReplicaSet set;
   private final FenceTally tally;
   private final long startRunTimeNs;
+
+  /** An accepted loss waits for every directory that has run since, even if it stops. */
+  private final LongHashSet awaitedNodeIds = new LongHashSet();
+
+  private boolean isAwaitingAbsentNode;
   private long[] receiverIds = {};
   private long nextFenceNs;
   private long openTimeNs;
@@ -60,6 +66,11 @@ final class Recovery {
     this.startRunTimeNs = context.getRunTimeNs();
     tally.add(localReply, context.readClockNs());
     openTimeNs = tally.getOpenTimeNs();
+  }
+
+  /** Continues the wait of {@code previous}, an abandoned attempt in the same epoch. */
+  void inheritAwaitedNodes(Recovery previous) {
+    awaitedNodeIds.addAll(previous.awaitedNodeIds);
   }
 
   ReplicaSet getSet() {
@@ -103,6 +114,9 @@ final class Recovery {
             .distinct()
             .toArray();
     Arrays.stream(receiverIds).forEach(fence::sendDirect);
+    if (set.acceptLoss()) {
+      updateAwaitedNodes(state);
+    }
   }
 
   /** Continues the adoption, and returns whether the replica now holds every committed entry. */
@@ -140,7 +154,9 @@ final class Recovery {
 
   void collectReports(ReportSink sink) {
     int partitionId = replica.getPartitionId();
-    if (openTimeNs == FenceTally.NEVER && getAgeNs() > UNPROVEN_DELAY_NS && !set.acceptLoss()) {
+    if (openTimeNs == FenceTally.NEVER
+        && getAgeNs() > UNPROVEN_DELAY_NS
+        && (!set.acceptLoss() || isAwaitingAbsentNode)) {
       FenceReply best = tally.getBestReply();
       sink.addReport(
           ReportKind.UNPROVEN, partitionId, set.epoch(), best.lastEpoch(), best.lastIndex());
@@ -165,12 +181,29 @@ final class Recovery {
         && context.getNowNs() < openTimeNs;
   }
 
+  private void updateAwaitedNodes(ClusterState state) {
+    LongHashSet runningNodeIds = new LongHashSet();
+    for (Member member : state.members()) {
+      if (member.isRunning() && state.mayHoldLog(member)) {
+        runningNodeIds.add(member.nodeId());
+      }
+    }
+    awaitedNodeIds.addAll(runningNodeIds);
+    isAwaitingAbsentNode =
+        awaitedNodeIds.stream()
+            .anyMatch(
+                nodeId -> !runningNodeIds.contains(nodeId) && !tally.hasReplyFromNode(nodeId));
+  }
+
   private boolean isFenced() {
     if (set.acceptLoss()
         && Arrays.stream(receiverIds).anyMatch(memberId -> tally.findReply(memberId) == null)) {
       return false;
     }
-    if (openTimeNs == FenceTally.NEVER && set.acceptLoss() && getAgeNs() > ACCEPT_LOSS_DELAY_NS) {
+    if (openTimeNs == FenceTally.NEVER
+        && set.acceptLoss()
+        && getAgeNs() > ACCEPT_LOSS_DELAY_NS
+        && awaitedNodeIds.stream().allMatch(tally::hasReplyFromNode)) {
       context.increment(Counter.LOSSES_ACCEPTED);
       openTimeNs = context.readClockNs() + LeasePolicy.addDrift(LeasePolicy.MAX_LEASE_NS);
     }

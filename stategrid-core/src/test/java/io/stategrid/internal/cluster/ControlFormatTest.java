@@ -122,7 +122,7 @@ final class ControlFormatTest {
     }
     return new ClusterRecord(
         -5,
-        List.of(-7L),
+        List.of(new FormerCluster(-7, List.of(8L))),
         new ClusterState(77, 1, true, memberCount, members, assignments, Catalog.EMPTY),
         true,
         3,

@@ -4,9 +4,11 @@ import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.MemberInfo;
+import io.stategrid.internal.cluster.RecoveryOrder;
 import io.stategrid.internal.cluster.VoterRecovery;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -329,6 +331,88 @@ final class DirectoryCasesTest {
       grid.cluster.startAll();
 
       grid.assertEveryCopyHolds(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100, 400})
+  void crashOfLastReplicaDuringAcceptanceDoesNotWidenTheLoss(int delayMs) {
+    try (CounterCluster grid = createWithCount(3, 10)) {
+      List<SimulatedProcess> replicas = grid.getReplicas();
+      List<SimulatedProcess> voters = grid.addVoterProcesses();
+      SimulatedProcess survivor = replicas.getLast();
+      replicas.subList(0, 2).forEach(SimulatedProcess::kill);
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      voters.getFirst().getNode().getClusterAgent().requestAcceptLoss();
+      grid.cluster.runFor(Duration.ofMillis(delayMs));
+
+      survivor.kill();
+      grid.cluster.runFor(Duration.ofSeconds(8));
+      assertNotNull(grid.getPartition().unavailableReason());
+
+      survivor.start();
+      grid.acceptLoss(grid.cluster.getRunningProcesses());
+      grid.assertEveryCopyHolds(10);
+    }
+  }
+
+  @Test
+  void listedMemberThatMissesTheRecoveryOrderStillJoins() {
+    try (CounterCluster grid = createWithCount(3, 10)) {
+      List<SimulatedProcess> all = grid.cluster.getProcesses();
+      all.forEach(SimulatedProcess::kill);
+      all.forEach(SimulatedProcess::moveToNewAddress);
+      all.forEach(SimulatedProcess::start);
+      grid.cluster.runFor(OBSERVATION);
+      RecoveryOrder order = new VoterRecovery(SimulatedOperator.collectReports(all)).createOrder();
+      all.getFirst().kill();
+      all.getFirst().start();
+
+      all.forEach(process -> process.getNode().getClusterAgent().applyRecoveryOrder(order));
+      grid.acceptLoss(all);
+
+      grid.assertEveryCopyHolds(10);
+    }
+  }
+
+  @Test
+  void logThatNoEpochNamesIsKeptWhileItsPartitionIsUnavailable() {
+    try (CounterCluster grid = createWithCount(3, 10)) {
+      List<SimulatedProcess> others = List.copyOf(grid.cluster.getProcesses().subList(0, 2));
+      SimulatedProcess removed = grid.cluster.getProcesses().getLast();
+      others.getFirst().getHost().addProcess();
+      grid.cluster.startAll();
+      removed.kill();
+      grid.cluster.runFor(Duration.ofSeconds(7));
+
+      others.forEach(SimulatedProcess::kill);
+      // The added process has the newest state, whose replica sets name only these directories.
+      others.forEach(process -> process.replaceDisk(grid.cluster.createDisk()));
+
+      grid.cluster.getProcesses().stream()
+          .filter(process -> !process.isRunning())
+          .forEach(SimulatedProcess::start);
+      grid.acceptLoss(grid.cluster.getProcesses());
+
+      grid.assertEveryCopyHolds(10);
+    }
+  }
+
+  @Test
+  void copyAtAnObsoleteSeedAddressOfTheOriginalStaysIsolated() {
+    List<InetSocketAddress> seeds = new ArrayList<>();
+    try (CounterCluster grid = createWithSeeds(seeds)) {
+      List<SimulatedProcess> originals = List.copyOf(grid.cluster.getProcesses());
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      SimulatedProcess copy = grid.cluster.addHost(1).getProcesses().getFirst();
+      copy.replaceDisk(originals.getFirst().getDisk().copyWithMemory());
+      seeds.add(copy.getAddress());
+      copy.start();
+
+      originals.getLast().kill();
+      originals.getLast().start(); // Its only seed is the copy.
+
+      assertNoneBecomesReady(grid, List.of(copy));
     }
   }
 

@@ -109,3 +109,16 @@ Each rule was removed in turn, for 2,000 seeds with `--faults RESTARTS` (the iso
 | An accepted loss keeps the new primary's own log | 6 | An acknowledged update is lost |
 | Restarted voters are trusted | 2 | A partition never opens |
 | A moved voter counts as being at its address | 1 | No admission; possibly the second defect above. `QuorumTrackerTest` covers this rule. |
+
+A review by reading found four more sequences that 30,000 seeds had not, because the simulated operator acts only after all faults have ended.
+Each now has a test in `DirectoryCasesTest` that failed first.
+
+| Sequence | Fix |
+| --- | --- |
+| The last replica crashes within 500 ms after the confirmation. The request was still active, so the partition opened empty. | The request is suspended, and the new primary waits, while a directory that ran during it is down |
+| A listed member restarts between its report and the order, and could never take the new id | The record lists the node ids that may follow |
+| A start deleted a log that no epoch names, although the named replicas were lost | Nothing is discarded until the member has seen every partition served |
+| A heartbeat from the original ended the isolation of a copy at one of its obsolete seed addresses | Only a seed's answer ends it. A sole seed that moves now needs another seed. |
+
+One sequence has no fix. With a restored voter, a "majority" can be one of an outdated voter list, and the absent members can then be a quorum of
+the real one. No count of replies excludes that, so the command says to start them one at a time.

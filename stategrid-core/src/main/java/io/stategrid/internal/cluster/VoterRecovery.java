@@ -137,7 +137,7 @@ public final class VoterRecovery {
     lines.add(
         hasVoterMajority
             ? "A majority of the voters runs, so absent members can join later. Start them one at a"
-                  + " time, each after the last has joined."
+                + " time, each after the last has joined."
             : "No majority of the voters runs at its recorded addresses, so this becomes a separate"
                 + " cluster with a new id. No directory that is not listed can join it. Erase"
                 + " those, unless they are the originals of these copies: the old cluster can"

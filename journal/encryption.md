@@ -38,9 +38,21 @@ scrypt and Argon2 resist special hardware better, but the JDK has neither, and h
 The salt is the cluster name, the only value that all members share before their first packet. Keys are cached for each
 process, so a simulation of thousands of members derives one. A random secret remains the advice: stretching adds about 18 bits.
 
+## Replies from another address
+
+A sender that knows only an address learns the target's member id from a reply. It stored that id under the reply's source address.
+A wildcard socket sends from the address that the kernel selects, so with `advertised_address=127.0.0.2` the id was stored under
+127.0.0.1, and every retry was refused again.
+
+| Option | Result |
+| --- | --- |
+| Accept packets without a target id | Allows replays to a restarted process. |
+| Reply from the address at which the packet arrived (`IP_PKTINFO`) | Needs `recvmsg` and `sendmsg`, and does not cover NAT. |
+| Name the advertised address in the reply | Fails for a seed that is another address of the same member. |
+| Repeat a number that the sender gave the address | Chosen. It is authenticated, and uses echo fields that these packets do not need. |
+
 ## Reviewed and unchanged
 
 - A refusal is not authenticated. It only supplies the text of an error, is never longer than its cause, and is rate-limited.
-- A packet for another member id is answered before the replay check. The answer is no longer than the packet, and its echo is true
-  whenever the packet was sent.
+- A packet for another member id is answered before the replay check. The answer is no longer than the packet, and is not answered itself.
 - The replay window advances only after head and body are both authenticated and the target has matched.

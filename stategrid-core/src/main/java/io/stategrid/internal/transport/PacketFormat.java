@@ -21,7 +21,9 @@ import java.util.zip.CRC32C;
  *
  * <p>Head and body each end in a {@link SectionGuard}'s tag, so the body is sealed once for all its
  * targets. The echo states that a packet which the echoed host sent at echoSendTimeNs, on that
- * host's clock, had arrived by echoReceiveTimeNs on the source's clock.
+ * host's clock, had arrived by echoReceiveTimeNs on the source's clock. A packet with {@link
+ * #BY_ADDRESS} or {@link #IDENTITY} has no echo: its echoHostInstanceId is 0, and offset 72 holds
+ * addressId i64, the asking process's number for the address that it sent to.
  *
  * <p>A refusal is the first 16 bytes of the refused packet, with the kind of a {@link Refusal}.
  * These bytes keep their meaning in every version.
@@ -48,6 +50,7 @@ final class PacketFormat {
   static final int SEND_TIME_OFFSET = 56;
   static final int ECHO_HOST_OFFSET = 64;
   static final int ECHO_SEND_TIME_OFFSET = 72;
+  static final int ADDRESS_ID_OFFSET = ECHO_SEND_TIME_OFFSET;
   static final int ECHO_RECEIVE_TIME_OFFSET = 80;
   static final int BODY_SEQUENCE_OFFSET = 88;
   static final int UNREACHABLE_OFFSET = 96;
@@ -69,6 +72,9 @@ final class PacketFormat {
 
   /** The source's host is often late, so routes should avoid it. */
   static final int SLOW_HOST = 32;
+
+  /** Answers a {@link #BY_ADDRESS} packet whose targetMemberId was not that of its receiver. */
+  static final int IDENTITY = 64;
 
   static final int MAX_UNREACHABLE_COUNT = 64;
 

@@ -81,7 +81,7 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
     if (!addressSender.isLocalTarget(packet.getLong(PacketFormat.TARGET_OFFSET))) {
       context.counters().increment(Counter.MISADDRESSED_PACKETS);
       if (isByAddress) {
-        writer.sendReply(address, source, null, packet, nowNs);
+        writer.sendIdentity(address, packet.getLong(PacketFormat.ADDRESS_ID_OFFSET), source);
       }
       return;
     }
@@ -90,6 +90,9 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
       return;
     }
     addressSender.recordMemberId(address, source);
+    if ((flags & PacketFormat.IDENTITY) != 0) {
+      addressSender.recordIdentity(packet.getLong(PacketFormat.ADDRESS_ID_OFFSET), source);
+    }
     Link link = peers.findLink(source);
     RemoteHost host = link == null ? null : link.host;
     if (host != null && host.hostInstanceId == packet.getLong(PacketFormat.SOURCE_HOST_OFFSET)) {

@@ -64,9 +64,17 @@ final class PacketWriter {
   }
 
   /** Sends frames to a process that need not be a peer; {@code memberId} is 0 if it is unknown. */
-  void sendToAddress(InetSocketAddress address, long memberId, FrameBuffer frames) {
-    writeEcho(null);
+  void sendToAddress(InetSocketAddress address, long addressId, long memberId, FrameBuffer frames) {
+    writeAddressId(addressId);
     transmit(address, memberId, PacketFormat.BY_ADDRESS, null, frames, noFrames);
+  }
+
+  /**
+   * Tells {@code memberId} the local member id, for the address that it calls {@code addressId}.
+   */
+  void sendIdentity(InetSocketAddress address, long addressId, long memberId) {
+    writeAddressId(addressId);
+    transmit(address, memberId, PacketFormat.IDENTITY, null, noFrames, noFrames);
   }
 
   /** Answers {@code request} with an empty packet that echoes it, whether or not from a peer. */
@@ -80,8 +88,12 @@ final class PacketWriter {
         request.getLong(PacketFormat.SOURCE_HOST_OFFSET),
         request.getLong(PacketFormat.SEND_TIME_OFFSET),
         receiveTimeNs);
-    int flags = request.getChar(PacketFormat.FLAGS_OFFSET) & PacketFormat.BY_ADDRESS;
-    transmit(address, memberId, flags, host, noFrames, noFrames);
+    transmit(address, memberId, 0, host, noFrames, noFrames);
+  }
+
+  private void writeAddressId(long addressId) {
+    writeEcho(null);
+    head.putLong(PacketFormat.ADDRESS_ID_OFFSET, addressId);
   }
 
   private void writeEcho(@Nullable RemoteHost host) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridConfig;
 import io.stategrid.internal.transport.TestNetwork.Datagram;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -155,16 +156,34 @@ class PacketValidationTest {
   }
 
   @Test
-  void commandByAddressCannotBeReplayedToRestartedProcess() {
+  void reachesProcessesThatAnswerFromAnotherAddress() {
+    TestNetwork network = new TestNetwork(useSecret(SECRET)).startHosts(3, 1);
+    List<TestProcess> members = List.copyOf(network.processes);
+    members.forEach(PacketValidationTest::changeSourceAddress);
+    TestProcess client = network.addProcess(network.createHost(4));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      members.forEach(member -> client.sendValueToAddress(member, 1));
+      network.runTicks(3);
+    }
+    members.forEach(member -> assertEquals(1, member.countMessages(client, 1)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commandByAddressCannotBeReplayedToRestartedProcess(boolean hasOtherSourceAddress) {
     TestNetwork network = new TestNetwork(useSecret(SECRET)).startHosts(1, 1);
     TestProcess member = network.processes.getFirst();
     TestProcess client = network.addProcess(network.createHost(2));
+    if (hasOtherSourceAddress) {
+      changeSourceAddress(member);
+    }
     network.isRecording = true;
     sendWithRetry(network, client, member);
     assertEquals(1, member.countMessages(client, 1));
 
     network.processes.remove(member);
     TestProcess restarted = network.addProcess(member.host, 10_000, useSecret(SECRET));
+    restarted.sourceAddress = member.sourceAddress;
     restarted.socketQueue.addAll(
         network.sentDatagrams.stream().filter(item -> item.target().equals(member)).toList());
     network.runTicks(3);
@@ -184,6 +203,10 @@ class PacketValidationTest {
       boolean expected = sequence % 2 == 0 && highest - sequence < ReplayWindow.WINDOW_SIZE;
       assertEquals(expected, window.acceptSequence(sequence), "sequence=" + sequence);
     }
+  }
+
+  private static void changeSourceAddress(TestProcess process) {
+    process.sourceAddress = new InetSocketAddress("127.0.0.9", process.peer.address().getPort());
   }
 
   private static void sendWithRetry(TestNetwork network, TestProcess client, TestProcess member) {

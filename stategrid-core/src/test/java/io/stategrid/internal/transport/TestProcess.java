@@ -26,6 +26,9 @@ final class TestProcess implements DatagramEndpoint, MessageHandler {
   final List<Message> messages = new ArrayList<>();
   boolean isPaused;
 
+  /** The source address of its datagrams, which the kernel selects for a wildcard socket. */
+  InetSocketAddress sourceAddress;
+
   private final TestNetwork network;
 
   record Message(long source, long value, int length, @Nullable InetSocketAddress address) {}
@@ -35,6 +38,7 @@ final class TestProcess implements DatagramEndpoint, MessageHandler {
     this.host = host;
     long memberId = network.random.nextLong();
     peer = new Peer(memberId, host.getHostInstanceId(), config.getBindAddress(), true);
+    sourceAddress = peer.address();
     transport = new HostTransport(config, memberId, host.clock, this, host);
   }
 
@@ -106,7 +110,7 @@ final class TestProcess implements DatagramEndpoint, MessageHandler {
     }
     for (Datagram datagram : arrived) {
       byte[] bytes = datagram.bytes();
-      handler.onDatagram(datagram.source().peer.address(), new UnsafeBuffer(bytes), bytes.length);
+      handler.onDatagram(datagram.source().sourceAddress, new UnsafeBuffer(bytes), bytes.length);
     }
     return arrived.size();
   }

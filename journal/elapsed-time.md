@@ -43,6 +43,18 @@ No file format changed: the records are rows of the system table, in ordinary ma
 first word, the expired version, and its length tells the two versions apart. The old marks have no times and were made
 under an unknown retention, so they are dropped.
 
+## Wrong guesses
+
+| Guess | Counterexample | Now |
+| --- | --- | --- |
+| Rewriting the record after a step makes the step harmless | All clocks step back 30 days, and a reboot corrects them. Rows of 23 hours were 31 days old. | The lower record ignores backward steps within a boot. If the step was itself a correction, the next reboot's downtime is undercounted by that much, once. |
+| The first samples of an epoch suffice for the upper clock | All hosts boot 30 days behind, and a backup is corrected. A night of 13 hours measured 3 s. | After a reboot of every host, each later sample of the epoch can raise it. |
+| A set of one replica has only one clock to trust | One of three hosts returns alone, 30 days ahead, and expires every row. | One wall clock counts only if the record has one sample too. |
+| A table without a retention has no marks | A retention is removed, and set again 3 days later. The old deadline dated every row, so a row of 1 s expired. | Every replicas-only table of the catalog has its deadline withdrawn. |
+
+The mirror image of the first case remains: all clocks step forward, data is written, and a reboot corrects them. The upper clock then
+misses that downtime. Ignoring forward steps in its record would count each of them again at every failover, including each correction at boot.
+
 ## Sweeping
 
 The sweep visited 6 slots for each entry, whatever the entry wrote, and 256 slots per 100 ms when idle. It now visits 6 for

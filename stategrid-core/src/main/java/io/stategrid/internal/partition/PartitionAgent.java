@@ -119,7 +119,7 @@ public final class PartitionAgent {
   public void onClusterState(ClusterState newState) {
     boolean wasOwner = hasAssignment();
     if (state == null || !state.catalog().equals(newState.catalog())) {
-      services.retentions().setRetentions(newState.catalog().getRetentions());
+      services.retentions().setCatalog(newState.catalog());
     }
     state = newState;
     services.resultSender().onClusterState(newState);

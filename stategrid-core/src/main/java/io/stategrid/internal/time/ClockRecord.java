@@ -92,6 +92,19 @@ record ClockRecord(long timeMs, List<ClockSample> samples) {
     return elapsedMs;
   }
 
+  /**
+   * Returns {@code current} with each host's backward steps since this record undone. A reboot may
+   * correct such a step, and the correction would count as downtime.
+   */
+  List<ClockSample> undoBackwardSteps(List<ClockSample> current) {
+    return current.stream()
+        .map(sample -> {
+          ClockSample earlier = findSample(sample.nodeId());
+          return earlier == null ? sample : sample.undoBackwardSteps(earlier);
+        })
+        .toList();
+  }
+
   private boolean isSameBoot(ClockSample sample) {
     ClockSample earlier = findSample(sample.nodeId());
     return earlier != null && earlier.bootId() == sample.bootId();

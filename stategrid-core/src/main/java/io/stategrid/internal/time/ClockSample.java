@@ -8,6 +8,14 @@ package io.stategrid.internal.time;
  */
 record ClockSample(long nodeId, long bootId, long monotonicMs, long wallMs, long uncertaintyMs) {
 
+  /** Returns this sample with the backward steps of its wall clock since {@code earlier} undone. */
+  ClockSample undoBackwardSteps(ClockSample earlier) {
+    long maxWallMs = Math.max(wallMs, earlier.wallMs + monotonicMs - earlier.monotonicMs);
+    return bootId == earlier.bootId
+        ? new ClockSample(nodeId, bootId, monotonicMs, maxWallMs, uncertaintyMs)
+        : this;
+  }
+
   /** Returns the least time since {@code earlier}: monotonic, unless the host has rebooted. */
   long getMinElapsedMs(ClockSample earlier) {
     long elapsedMs =

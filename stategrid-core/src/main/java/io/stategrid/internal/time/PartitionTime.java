@@ -32,13 +32,15 @@ public final class PartitionTime {
   private final HostClocks host;
   private final Retentions retentions;
   private final ReplicaRows rows;
-  private final int minWallClockCount;
+  private final int replicaCount;
   private final FollowerClocks followers = new FollowerClocks();
   private final List<ExpiryMarks> marks = new ArrayList<>();
   private final RowData row = new RowData();
 
-  // The records of an earlier epoch, until their clocks have been continued from them.
+  /** From an earlier epoch. After a reboot of every host, a later sample can show more downtime. */
   private @Nullable ClockRecord upperRecord;
+
+  /** From an earlier epoch, until the lower clock has been continued from it. */
   private @Nullable ClockRecord lowerRecord;
 
   private boolean hasStarted;
@@ -55,7 +57,7 @@ public final class PartitionTime {
     this.host = host;
     this.retentions = retentions;
     this.rows = rows;
-    minWallClockCount = Math.min(2, replicaCount);
+    this.replicaCount = replicaCount;
     upperRecord = readRecord(SystemRows.UPPER_CLOCK_KEY);
     lowerRecord = readRecord(SystemRows.LOWER_CLOCK_KEY);
   }
@@ -84,10 +86,15 @@ public final class PartitionTime {
     dueTimeNs = Long.MAX_VALUE;
     if (!hasStarted) {
       startClocks(nowMs, samples);
+    } else if (upperRecord != null) {
+      upperOffsetMs += Math.max(0, computeUpperMs(upperRecord, samples) - getUpperTimeMs(nowNs));
     }
     writeRecord(SystemRows.UPPER_CLOCK_KEY, getUpperTimeMs(nowNs), samples, writer);
     if (tryContinueLowerClock(nowMs, samples)) {
-      writeRecord(SystemRows.LOWER_CLOCK_KEY, nowMs + lowerOffsetMs, samples, writer);
+      ClockRecord previous = readRecord(SystemRows.LOWER_CLOCK_KEY);
+      List<ClockSample> lowerSamples =
+          previous == null ? samples : previous.undoBackwardSteps(samples);
+      writeRecord(SystemRows.LOWER_CLOCK_KEY, nowMs + lowerOffsetMs, lowerSamples, writer);
     }
     for (int tableIndex = 0; tableIndex < retentions.getTableCount(); tableIndex++) {
       writeMarks(tableIndex, lastIndex, nowMs, writer);
@@ -112,17 +119,21 @@ public final class PartitionTime {
   }
 
   private void startClocks(long nowMs, List<ClockSample> samples) {
-    long upperMs = samples.getFirst().wallMs();
-    if (upperRecord != null) {
-      long elapsedMs = upperRecord.getMaxElapsedMs(samples);
-      long minElapsedMs = upperRecord.hasSameBoot(samples) ? 0 : RECORD_INTERVAL_MS;
-      upperMs =
-          upperRecord.timeMs() + Math.max(minElapsedMs, elapsedMs + elapsedMs / DRIFT_DIVISOR + 1);
-    }
+    long upperMs =
+        upperRecord == null ? samples.getFirst().wallMs() : computeUpperMs(upperRecord, samples);
     upperOffsetMs = upperMs - nowMs - host.getForwardStepsMs();
     lowerOffsetMs = -nowMs;
-    upperRecord = null;
+    if (upperRecord != null && upperRecord.hasSameBoot(samples)) {
+      upperRecord = null;
+    }
     hasStarted = true;
+  }
+
+  /** Returns the upper clock at the instant of {@code samples}, continued from {@code record}. */
+  private static long computeUpperMs(ClockRecord record, List<ClockSample> samples) {
+    long elapsedMs = record.getMaxElapsedMs(samples);
+    long minElapsedMs = record.hasSameBoot(samples) ? 0 : RECORD_INTERVAL_MS;
+    return record.timeMs() + Math.max(minElapsedMs, elapsedMs + elapsedMs / DRIFT_DIVISOR + 1);
   }
 
   /** Returns whether the lower clock runs. After a reboot of every host, that takes a while. */
@@ -135,6 +146,7 @@ public final class PartitionTime {
       scheduleWrite(correctedMs);
       return false;
     }
+    int minWallClockCount = replicaCount == 1 && lowerRecord.samples().size() == 1 ? 1 : 2;
     long elapsedMs = lowerRecord.getMinElapsedMs(samples, minWallClockCount);
     lowerOffsetMs = lowerRecord.timeMs() + elapsedMs - nowMs;
     lowerRecord = null;

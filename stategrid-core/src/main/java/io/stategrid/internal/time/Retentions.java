@@ -1,6 +1,7 @@
 package io.stategrid.internal.time;
 
 import io.stategrid.Table;
+import io.stategrid.internal.catalog.Catalog;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -8,8 +9,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The tables whose rows expire, each with a stable index. A table that is only declared locally has
- * no retention in force: its expired rows stay absent, but no other row expires.
+ * The tables that can have {@link ExpiryMarks}, each with a stable index. While a table has no
+ * retention in force, its expired rows stay absent, but no other row expires.
  */
 public final class Retentions {
   /** The retention of a table for which none is in force. */
@@ -28,8 +29,19 @@ public final class Retentions {
     retentionsMs = new long[tableIds.length];
   }
 
+  /**
+   * Puts the retentions of {@code catalog} in force. A replicas-only table without one may have had
+   * one before, and the deadline of its marks must then be withdrawn.
+   */
+  public void setCatalog(Catalog catalog) {
+    catalog.getTables().stream()
+        .filter(table -> !table.isCopied())
+        .forEach(table -> addTable(table.computeId()));
+    setRetentions(catalog.getRetentions());
+  }
+
   /** Puts the retentions of {@code retentionsByTableId} in force, and no others. */
-  public void setRetentions(Map<Integer, Duration> retentionsByTableId) {
+  void setRetentions(Map<Integer, Duration> retentionsByTableId) {
     Arrays.fill(retentionsMs, NONE);
     new TreeMap<>(retentionsByTableId).forEach(this::setRetention);
     changeCount++;
@@ -62,11 +74,15 @@ public final class Retentions {
   }
 
   private void setRetention(int tableId, Duration retention) {
+    addTable(tableId);
+    retentionsMs[findTableIndex(tableId)] = retention.plusNanos(999_999).toMillis();
+  }
+
+  private void addTable(int tableId) {
     if (findTableIndex(tableId) < 0) {
       tableIds = Arrays.copyOf(tableIds, tableIds.length + 1);
       retentionsMs = Arrays.copyOf(retentionsMs, tableIds.length);
       tableIds[tableIds.length - 1] = tableId;
     }
-    retentionsMs[findTableIndex(tableId)] = retention.plusNanos(999_999).toMillis();
   }
 }

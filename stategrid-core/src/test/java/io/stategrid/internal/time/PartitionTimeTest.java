@@ -96,6 +96,25 @@ class PartitionTimeTest {
     assertEquals(LAST_INDEX, countExpiredVersions(single));
   }
 
+  @Test
+  void ignoresWallClockOfOnlyRemainingReplica() {
+    setRetention(RETENTION);
+    runFor(openEpoch(3), Duration.ofSeconds(1));
+    List<ClockSample> samples =
+        LongStream.rangeClosed(1, 3)
+            .mapToObj(nodeId -> new ClockSample(nodeId, bootId, 1000, wallMs, 0))
+            .toList();
+    RowData record = SystemRows.selectRow(SystemRows.LOWER_CLOCK_KEY, new RowData());
+    new ClockRecord(1000, samples).encode(record);
+    writeRow(record);
+
+    rebootAfter(Duration.ZERO);
+    wallMs += Duration.ofDays(30).toMillis();
+    PartitionTime time = openEpoch(1);
+    runFor(time, Duration.ofHours(1));
+    assertEquals(0, countExpiredVersions(time));
+  }
+
   private void setRetention(Duration retention) {
     retentions.setRetentions(Map.of(IDS.getId(), retention));
   }

@@ -38,6 +38,11 @@ public final class SimulatedInit implements AutoCloseable {
     return client.pollStatus(scheduler.getNowNs());
   }
 
+  /** Returns the transport, on which the client of another operator command can run. */
+  HostTransport getTransport() {
+    return transport;
+  }
+
   @Override
   public void close() {
     process.setExternallyBound(false);

@@ -9,6 +9,8 @@ import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.ReadStatus;
 import io.stategrid.Table;
+import io.stategrid.internal.catalog.CatalogChange;
+import io.stategrid.internal.cluster.CatalogClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retention and the processors' clock across stops, reboots and steps of the wall clocks. */
 @SuppressWarnings("LongDoubleConversion") // The values compared with a delta are below 2^53.
@@ -46,13 +49,14 @@ class ElapsedTimeTest {
           (context, _, result) ->
               result.set(new Stamp(context.getPartitionTimeMs(), context.getWallTimeMs())));
 
+  private Table<Stamp> declaredIds = IDS;
   private final CounterCluster counters =
       new CounterCluster(
           1,
           3,
           builder ->
               builder
-                  .addTable(IDS)
+                  .addTable(declaredIds)
                   .addTable(BRIEF_IDS)
                   .addProcessor(READ_TIME)
                   .set("durability", "fsync"));
@@ -87,6 +91,32 @@ class ElapsedTimeTest {
     stopCluster(outage);
     restartAfter(RETENTION.minusMinutes(1));
     assertEquals(ReadStatus.PRESENT, readRow(IDS));
+  }
+
+  @Test
+  void keepsRecentRowWhenRemovedRetentionIsSetAgain() {
+    stopCluster(Outage.STOP);
+    declaredIds = Table.ofReplicasOnly("ids", Stamp.class);
+    restartAfter(Duration.ofDays(3));
+    writeRow(declaredIds);
+
+    try (SimulatedInit operator = new SimulatedInit(cluster)) {
+      CatalogClient client =
+          new CatalogClient(
+              operator.getTransport(),
+              cluster.getProcesses().stream().map(SimulatedProcess::getAddress).toList(),
+              CatalogChange.setRetention("ids", RETENTION),
+              1);
+      cluster.runUntil(
+          () -> client.pollCatalog(cluster.getScheduler().getNowNs()) != null, TIMEOUT);
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+    assertEquals(ReadStatus.PRESENT, readRow(declaredIds));
+
+    stopCluster(Outage.STOP);
+    declaredIds = IDS;
+    restartAfter(Duration.ofHours(27));
+    assertEquals(ReadStatus.ABSENT, readRow(IDS));
   }
 
   @Test
@@ -129,6 +159,26 @@ class ElapsedTimeTest {
     assertEquals(ReadStatus.PRESENT, readRow(IDS));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsRowsWhenRebootCorrectsBackwardStep(boolean isRestartedBeforeReboot) {
+    stepWallClocks(cluster.getProcesses(), -MONTH_MS);
+    cluster.runFor(Duration.ofMillis(1200));
+    if (isRestartedBeforeReboot) {
+      stopCluster(Outage.STOP);
+      restartAfter(Duration.ofHours(1));
+    }
+    writeRow(IDS);
+    stopCluster(Outage.POWER_LOSS);
+    stepWallClocks(cluster.getProcesses(), MONTH_MS);
+    restartAfter(Duration.ofHours(23));
+    assertEquals(ReadStatus.PRESENT, readRow(IDS));
+
+    stopCluster(Outage.POWER_LOSS);
+    restartAfter(Duration.ofHours(4));
+    assertEquals(ReadStatus.ABSENT, readRow(IDS));
+  }
+
   @Test
   void keepsRowsWhenNewPrimaryHasWrongClock() {
     writeRow(IDS);
@@ -164,6 +214,19 @@ class ElapsedTimeTest {
     long ageMs = readTime().partitionTimeMs() - startMs;
     assertTrue(ageMs >= Duration.ofHours(13).toMillis(), "ageMs=" + ageMs);
     assertTrue(ageMs < Duration.ofHours(13).plusMinutes(1).toMillis(), "ageMs=" + ageMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void partitionTimeCountsNightOnceOneRebootedHostIsCorrected(int correctedIndex) {
+    long startMs = readTime().partitionTimeMs();
+    stopCluster(Outage.POWER_LOSS);
+    stepWallClocks(cluster.getProcesses(), -MONTH_MS);
+    restartAfter(Duration.ofHours(13));
+    stepWallClocks(List.of(counters.getReplicas().get(correctedIndex)), MONTH_MS);
+    cluster.runFor(Duration.ofMillis(1200));
+    long ageMs = readTime().partitionTimeMs() - startMs;
+    assertTrue(ageMs >= Duration.ofHours(13).toMillis(), "ageMs=" + ageMs);
   }
 
   @Test

@@ -39,6 +39,7 @@ public final class ClusterAgent {
   private static final long WAIT_DESCRIPTION_INTERVAL_NS = 100_000_000;
 
   private final GridConfig config;
+  private final long maxActiveStepNs;
   private final NodeIdentity identity;
   private final Member self;
   private final Transport transport;
@@ -50,6 +51,7 @@ public final class ClusterAgent {
   private final Bootstrap bootstrap;
   private final Discovery discovery;
   private final RecoveryAgent recovery;
+  private final OperatorServer operatorServer;
   private final Departure departure;
   private final LocalView view;
   private final Admission admission;
@@ -66,7 +68,7 @@ public final class ClusterAgent {
 
   private long nextWaitDescriptionNs;
   private long lastClockNs;
-  private final long maxActiveStepNs;
+
   private long activeNs;
   private long stateChangeNs;
   private long exitDeadlineNs = Long.MAX_VALUE;
@@ -124,6 +126,9 @@ public final class ClusterAgent {
     } catch (WireFormatException e) {
       throw NodeIdentity.createReadFailure(config, e);
     }
+    operatorServer =
+        new OperatorServer(
+            channel, register, view, heartbeats, operatorRequests, this::getCoordinator);
     Sightings sightings = new Sightings();
     recovery = new RecoveryAgent(channel, register, heartbeats, sightings);
     bootstrap =
@@ -415,23 +420,33 @@ public final class ClusterAgent {
         }
       }
       case ADMISSION_NOTICE -> admission.onNotice(AdmissionNotice.read(body), activeNs);
-      case CATALOG_REQUEST -> onCatalogRequest(CatalogRequest.read(body));
-      case CATALOG_REPLY -> malformedMessageCount++;
-      case OPERATOR_REQUEST -> onOperatorRequest(OperatorMessages.Request.read(body));
-      case CLUSTER_QUERY, CLUSTER_ANSWER, CREATION_REQUEST, CREATION_QUERY, SEED_REPORT -> {
+      default -> {
         if (source != null) {
-          bootstrap.onMessage(message, source, activeNs);
+          dispatchAddressedMessage(message, source);
         }
       }
+    }
+  }
+
+  /**
+   * Handles a message that may come from outside the cluster, and is answered at {@code source}.
+   */
+  private void dispatchAddressedMessage(Message message, InetSocketAddress source) {
+    WireReader body = message.body();
+    switch (message.type()) {
+      case OPERATOR_REQUEST ->
+          operatorServer.onOperatorRequest(OperatorMessages.Request.read(body), source);
+      case CATALOG_REQUEST ->
+          operatorServer.onCatalogRequest(CatalogRequest.read(body), source, activeNs);
+      case CLUSTER_QUERY, CLUSTER_ANSWER, CREATION_REQUEST, CREATION_QUERY, SEED_REPORT ->
+          bootstrap.onMessage(message, source, activeNs);
       case RECOVERY_QUERY, RECOVERY_ORDER -> {
         if (message.type() == MessageType.RECOVERY_ORDER) {
           applyRecoveryOrder(RecoveryOrder.read(body));
         }
-        if (source != null) {
-          channel.send(source, MessageType.RECOVERY_REPORT, createRecoveryReport()::write);
-        }
+        channel.send(source, MessageType.RECOVERY_REPORT, createRecoveryReport()::write);
       }
-      case RECOVERY_REPORT, OPERATOR_REPLY, CREATION_REPLY, FRAGMENT -> malformedMessageCount++;
+      default -> malformedMessageCount++; // A reply to a command, or a nested fragment.
     }
   }
 
@@ -476,38 +491,6 @@ public final class ClusterAgent {
       admission.onNotice(notice, activeNs);
     } else {
       channel.send(receiver.address(), MessageType.ADMISSION_NOTICE, notice::write);
-    }
-  }
-
-  private void onCatalogRequest(CatalogRequest request) {
-    InetSocketAddress address = transport.getSourceAddress();
-    Voter leader = heartbeats.getCoordinator(activeNs);
-    if (address == null || leader == null) {
-      return;
-    }
-    ClusterRecord record = register.canPropose() ? view.getRecord() : null;
-    if (record != null && request.change() != null) {
-      getCoordinator().onCatalogRequest(request, activeNs);
-    }
-    CatalogRequest.Reply reply =
-        new CatalogRequest.Reply(
-            request.requestId(),
-            leader.address(),
-            record == null ? null : record.state().catalog());
-    channel.send(address, MessageType.CATALOG_REPLY, reply::write);
-  }
-
-  private void onOperatorRequest(OperatorMessages.Request request) {
-    InetSocketAddress address = transport.getSourceAddress();
-    operatorRequests.addCommand(request.command());
-    if (address != null) {
-      OperatorMessages.Reply reply =
-          new OperatorMessages.Reply(
-              request.requestId(),
-              self.memberId(),
-              view.getCoordinatorMemberId(),
-              isIsolated ? null : register.getCommitted());
-      channel.send(address, MessageType.OPERATOR_REPLY, reply::write);
     }
   }
 

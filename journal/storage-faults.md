@@ -39,6 +39,13 @@ hard links, which work on a full disk. A copy would have needed the log's size a
    the same. Every incomplete replica of a log with gaps now starts a new generation.
 3. Seed 19580: the log continued in a truncated segment that no replica needed, and the writer took the short file for a lost one.
 
+A review found a fourth. Without a ring, a defect beyond the synced position counted as a torn end even when valid records
+followed it in the same boot, which a kill cannot cause. All replicas are now incomplete then. The boot id alone is not enough, because a
+start after a power loss saves it before it cuts the log; the manifest must also show that appending had begun.
+
+Still open: a record's checksum does not include the node id. Another member's `log-0000000000000000`, copied over a shorter log of
+one segment, is read without a gap and counts as complete. Closing that needs a new record format.
+
 ## A log without its node files
 
 The released version kept the replicas under a new node id. Nothing then says which cluster they are from, and two young

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * they may refuse the directory, and {@link #openLog} repairs it.
  *
  * <p>A defect beyond everything that is known to have been written is a harmless torn end, unless
- * entries were reported as saved before they were synced. An earlier defect is a gap: reading goes
- * on behind it, and the manifest's applied positions tell which partitions have lost a record.
+ * entries were reported as saved before they were synced, or valid records follow it although the
+ * machine has not restarted. An earlier defect is a gap: reading goes on behind it, and the
+ * manifest's applied positions tell which partitions have lost a record.
  */
 final class LogRecovery<S extends StoredReplica> {
   private static final System.Logger LOGGER = MemberLogger.of(LogRecovery.class);
@@ -88,9 +89,12 @@ final class LogRecovery<S extends StoredReplica> {
 
   /** Repairs the log, starts the register and then the log's workers. */
   MemberLog openLog(SetAsideFiles setAside) throws IOException {
-    BitSet damagedPartitions = findDamagedPartitions();
+    reader.seek(scan.getEndPosition());
+    // A power loss may leave valid records behind a torn one, but so does damage to the log's end.
+    boolean hasLaterRecords = ring == null && reader.skipDefect(segments.getEndPosition());
+    BitSet damagedPartitions = findDamagedPartitions(hasLaterRecords);
     boolean hasUnreadableRecords = scan.hasGaps() || !loader.getFailedPartitions().isEmpty();
-    setAsideLog(hasUnreadableRecords, damagedPartitions, setAside);
+    setAsideLog(hasUnreadableRecords, hasLaterRecords, damagedPartitions, setAside);
     long intactPosition = hasUnreadableRecords ? scan.getEndPosition() : manifest.startPosition();
     RecoveredRing reusedRing =
         recoveredRing != null && recoveredRing.isReusable() ? recoveredRing : null;
@@ -141,11 +145,12 @@ final class LogRecovery<S extends StoredReplica> {
   }
 
   /** Returns the partitions that may lack a saved entry. */
-  private BitSet findDamagedPartitions() {
+  private BitSet findDamagedPartitions(boolean hasLaterRecords) {
     BitSet damaged = (BitSet) loader.getFailedPartitions().clone();
     damaged.or(loader.getTruncatedPartitions());
     List<Long> expectedPositions = manifest.appliedPositions();
     if (isEndMissing()
+        || (hasLaterRecords && isPowerLossExcluded())
         || scan.getLastGapEnd() > manifest.syncedPosition()
         || (scan.hasGaps() && expectedPositions.size() != partitions.length)) {
       damaged.set(0, Partitioner.MAX_PARTITION_COUNT);
@@ -158,6 +163,15 @@ final class LogRecovery<S extends StoredReplica> {
           .forEach(damaged::set);
     }
     return damaged;
+  }
+
+  /**
+   * Returns whether the log was appended to in this boot. The boot id alone does not show that: a
+   * start saves it before cutting off an end that was torn in an earlier boot.
+   */
+  private boolean isPowerLossExcluded() {
+    return manifest.bootId() == disk.getBootId()
+        && (manifest.isStaged() || manifest.unsyncedLimit() == Manifest.NO_LIMIT);
   }
 
   /** Returns whether entries beyond the log's end may have been reported as saved. */
@@ -184,12 +198,12 @@ final class LogRecovery<S extends StoredReplica> {
    * segments. Of any other log, it keeps valid records that the cut at its end would delete.
    */
   private void setAsideLog(
-      boolean hasUnreadableRecords, BitSet damagedPartitions, SetAsideFiles setAside)
+      boolean hasUnreadableRecords,
+      boolean hasLaterRecords,
+      BitSet damagedPartitions,
+      SetAsideFiles setAside)
       throws IOException {
     long endPosition = scan.getEndPosition();
-    reader.seek(endPosition);
-    // A power loss may leave valid records behind a torn one, but so does damage to the log's end.
-    boolean hasLaterRecords = ring == null && reader.skipDefect(segments.getEndPosition());
     boolean keepsWholeLog = isForeignLog || hasUnreadableRecords;
     List<Long> segmentStarts = segments.listSegments();
     if (segmentStarts.isEmpty() || !(keepsWholeLog || hasLaterRecords)) {

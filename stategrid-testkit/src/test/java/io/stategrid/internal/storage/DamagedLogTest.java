@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.Durability;
+import io.stategrid.GridException;
 import io.stategrid.MemberProblem;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts on a log of three replicas in which some records cannot be read. */
@@ -173,6 +176,61 @@ class DamagedLogTest {
     }
 
     assertEquals(expected, readSetAsideFile(name));
+  }
+
+  /** PROCESS_CRASH mode runs without a ring file; FSYNC mode loses the file after the kill. */
+  @ParameterizedTest
+  @EnumSource(Durability.class)
+  void defectBeforeValidRecordsAfterKillWithoutRingMakesReplicasIncomplete(Durability durability) {
+    damageEndOfKilledLog(durability);
+    machine.disk.deleteStagingMemory();
+
+    machine.startProcess(durability).close();
+
+    StorageProcess process = machine.startProcess(durability);
+    assertEquals(ENTRY_COUNT + 1, process.getReplica(0).getLastIndex());
+    assertEquals(List.of(0, 1, 2, 3, 4), getIncompleteIds(process));
+  }
+
+  @Test
+  void endTornByPowerLossLeavesReplicasCompleteAfterKillAtEachStepOfStart() {
+    boolean isKilled = true;
+    for (int operationCount = 0; isKilled; operationCount++) {
+      damageEndOfKilledLog(FSYNC);
+      machine.disk.losePower();
+      machine.disk.killProcessAfter(operationCount);
+      try {
+        machine.startProcess(FSYNC);
+      } catch (GridException e) {
+        assertFalse(machine.disk.isKillPending(), e::toString);
+      }
+      isKilled = !machine.disk.isKillPending();
+      machine.disk.killProcessAfter(-1);
+      machine.disk.killProcess();
+
+      StorageProcess process = machine.startProcess(FSYNC);
+
+      assertEquals(List.of(), getIncompleteIds(process), "operationCount=" + operationCount);
+    }
+  }
+
+  /** Saves four entries beyond the manifest's synced position, kills, and corrupts the first. */
+  private void damageEndOfKilledLog(Durability durability) {
+    writeLog();
+    int defectPosition = readLog().limit() + LogRecord.HEADER_LENGTH + 130;
+    machine.disk.setStagingFull(durability != FSYNC);
+    StorageProcess process = machine.startProcess(durability);
+    process.runCycle(); // In PROCESS_CRASH mode, the first flush requests Manifest.NO_LIMIT.
+    process.appendEntries(0, 1, 100);
+    process.waitUntilSaved();
+    List<String> manifestNames = List.of("manifest-0", "manifest-1");
+    manifestNames.forEach(name -> machine.disk.setUnwritable(name, true));
+    process.appendEntries(0, 4, 100);
+    process.waitUntil(
+        "the entries are saved", () -> process.storage.getSavedIndex(0) == ENTRY_COUNT + 5);
+    machine.disk.killProcess();
+    manifestNames.forEach(name -> machine.disk.setUnwritable(name, false));
+    flipBit(defectPosition);
   }
 
   /** Stores a cleanly closed log on a new machine, and returns its records. */

@@ -37,7 +37,7 @@ final class Bootstrap {
   private Selection selection = new Selection(0, null);
   private boolean hasNewAnswer;
   private long nextPollNs;
-  private volatile long localMinUptimeNs = -1;
+  private volatile boolean isCreationRequested;
   private volatile @Nullable CreationStatus localStatus;
 
   /** {@code stateLoader} makes the member use the register's state, once that is synced. */
@@ -63,9 +63,9 @@ final class Bootstrap {
   }
 
   /** Repeats a request as a {@link CreationClient} would, until its status is final. Any thread. */
-  void requestCreation(long minUptimeNs) {
+  void requestCreation() {
     localStatus = null;
-    localMinUptimeNs = minUptimeNs;
+    isCreationRequested = true;
   }
 
   /** Notes the cluster of any message that this member receives. */
@@ -120,7 +120,7 @@ final class Bootstrap {
 
   void doWork(long nowNs) {
     reporter.doWork();
-    if (localMinUptimeNs >= 0 && (localStatus == null || nowNs >= nextPollNs)) {
+    if (isCreationRequested && (localStatus == null || nowNs >= nextPollNs)) {
       repeatLocalRequest(nowNs);
     }
     creator.doWork(nowNs);
@@ -142,10 +142,10 @@ final class Bootstrap {
   private void repeatLocalRequest(long nowNs) {
     Request request =
         new Request(
-            self.memberId(), self.address(), SeedAddresses.copyFrom(seeds), localMinUptimeNs);
+            self.memberId(), self.address(), SeedAddresses.copyFrom(seeds), /* minUptimeNs= */ 0);
     CreationStatus status = creator.onRequest(request, nowNs);
     if (status.isFinal()) {
-      localMinUptimeNs = -1;
+      isCreationRequested = false;
     }
     localStatus = status;
   }

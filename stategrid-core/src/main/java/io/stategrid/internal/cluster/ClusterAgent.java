@@ -200,13 +200,11 @@ public final class ClusterAgent {
 
   /**
    * Does what {@code stategrid init} asks of this seed, for a harness that runs it in-process. It
-   * has an effect only on the member with the lowest seed address.
-   *
-   * @param minUptimeNs how long every seed must have listened for an existing cluster; 0 if the
-   *     caller has started all members itself
+   * has an effect only on the member with the lowest seed address. It does not wait for the seeds
+   * to listen for an existing cluster, so the caller must have started all members itself.
    */
-  public void requestCreation(long minUptimeNs) {
-    bootstrap.requestCreation(minUptimeNs);
+  public void requestCreation() {
+    bootstrap.requestCreation();
   }
 
   /** Returns the id of this member's cluster, or 0. Agent thread only. */

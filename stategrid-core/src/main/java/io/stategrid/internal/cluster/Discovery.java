@@ -72,7 +72,6 @@ final class Discovery {
       observeNode(sender.toLocation(), nowNs);
     }
     if (isCompatible) {
-
       if (heartbeat.hasFlag(Heartbeat.NEEDS_STATE)
           && heartbeat.version() < register.getCommittedVersion()) {
         disseminator.sendLatest(sender.address(), nowNs);

@@ -1,5 +1,6 @@
 package io.stategrid.internal.cluster;
 
+import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.Voter;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -108,7 +109,7 @@ final class VoterPlanner {
     }
     Set<String> otherVoterHosts = new HashSet<>();
     for (Member other : state.members()) {
-      if (other.nodeId() != member.nodeId() && hasNode(voters, other.nodeId())) {
+      if (other.nodeId() != member.nodeId() && Proposal.findIndex(voters, other.nodeId()) >= 0) {
         otherVoterHosts.add(other.hostName());
       }
     }
@@ -116,10 +117,6 @@ final class VoterPlanner {
         || state.members().stream()
             .filter(other -> other.state() == MemberState.UP && other.ownPartitions())
             .anyMatch(other -> !otherVoterHosts.contains(other.hostName()));
-  }
-
-  private static boolean hasNode(List<Voter> voters, long nodeId) {
-    return voters.stream().anyMatch(voter -> voter.nodeId() == nodeId);
   }
 
   private static boolean isSuitable(Member member, FailureDetector detector) {
@@ -135,7 +132,7 @@ final class VoterPlanner {
       impairedVoters.forEach(
           member -> ReplicaSet.addOnNewHost(chosen, member, REDUCED_LARGE_GROUP_SIZE));
     } else if (chosen.size() == REDUCED_LARGE_GROUP_SIZE) {
-      chosen.removeLast();
+      chosen.removeLast(); // A small group grows only when there are hosts for a large one.
     }
     return chosen;
   }

@@ -76,7 +76,8 @@ public record Proposal(
         reader.readBytes());
   }
 
-  static int findIndex(List<Voter> voters, long nodeId) {
+  /** Returns the index of {@code nodeId} in {@code voters}, or -1. */
+  public static int findIndex(List<Voter> voters, long nodeId) {
     for (int i = 0; i < voters.size(); i++) {
       if (voters.get(i).nodeId() == nodeId) {
         return i;

@@ -127,7 +127,7 @@ public final class EmbeddedGrid implements Grid {
 
   /** See {@link ClusterAgent#requestCreation}; the caller must have started all members itself. */
   public void requestCreation() {
-    node.getClusterAgent().requestCreation(0);
+    node.getClusterAgent().requestCreation();
   }
 
   public boolean isRunning() {

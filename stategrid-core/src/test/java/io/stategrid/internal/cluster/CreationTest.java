@@ -257,7 +257,7 @@ final class CreationTest {
   private void createRecordWithout(Node seed) {
     cluster.processes.forEach(Node::start);
     Node creator = cluster.processes.getFirst();
-    creator.agent.requestCreation(0);
+    creator.agent.requestCreation();
     cluster.waitUntil(() -> creator.agent.getClusterId() != 0, TIMEOUT_MS);
     seed.kill();
     cluster.runFor(100);

@@ -87,7 +87,7 @@ final class FakeCluster {
               FakeCluster.this::resolveName,
               dataPlane);
       if (isCreationAutomatic && states.isEmpty()) {
-        agent.requestCreation(0);
+        agent.requestCreation();
       }
     }
 

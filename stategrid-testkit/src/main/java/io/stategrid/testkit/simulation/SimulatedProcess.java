@@ -111,7 +111,7 @@ public final class SimulatedProcess {
       throw e;
     }
     if (cluster.isCreationAutomatic()) {
-      getNode().getClusterAgent().requestCreation(0);
+      getNode().getClusterAgent().requestCreation();
     }
     cluster.addMember(getNode().getMemberId(), this);
     scheduler.trace(name + " started as member " + getNode().getMemberId());

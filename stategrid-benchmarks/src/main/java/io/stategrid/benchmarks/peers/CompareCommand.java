@@ -96,7 +96,7 @@ final class CompareCommand implements Callable<Integer> {
     Comparison comparison = new Comparison();
     try (Report report = clusterOptions.openReport()) {
       report.printLine(
-          "members=%d members_per_host=%d cores=%d keys=%d read_rate=%d seconds=%d settings=%s jvm_options=%s output=%s"
+          "members=%d members_per_host=%d cores=%d keys=%d read_rate=%d seconds=%d tuned=%s settings=%s jvm_options=%s output=%s"
               .formatted(
                   memberCount,
                   clusterOptions.membersPerHost,
@@ -104,15 +104,16 @@ final class CompareCommand implements Callable<Integer> {
                   keyCount,
                   readRate,
                   durationSeconds,
+                  clusterOptions.isTuned,
                   clusterOptions.gridSettings,
                   clusterOptions.jvmOptions,
                   clusterOptions.outputDirectory));
-      for (Contender contender : listContenders()) {
+      for (ProductConfig productConfig : listProductConfigs()) {
         try (MemberCluster cluster =
-            new MemberCluster(contender, memberCount, keyCount, clusterOptions)) {
-          new ContenderBenchmark(contender, cluster, this, report, comparison).runWorkloads();
+            new MemberCluster(productConfig, memberCount, 0, keyCount, clusterOptions)) {
+          new ProductBenchmark(productConfig, cluster, this, report, comparison).runWorkloads();
         } catch (IOException | RuntimeException exception) {
-          comparison.addError(contender, exception);
+          comparison.addError(productConfig, exception);
         }
       }
       report.printLine("");
@@ -127,13 +128,13 @@ final class CompareCommand implements Callable<Integer> {
   }
 
   /** The peers have far more code to compile. */
-  Duration getWarmup(Contender contender) {
+  Duration getWarmup(ProductConfig productConfig) {
     return Duration.ofSeconds(
-        Objects.requireNonNullElse(warmupSeconds, contender.isStateGrid() ? 6 : 20));
+        Objects.requireNonNullElse(warmupSeconds, productConfig.isStateGrid() ? 6 : 20));
   }
 
-  int getWindow(Contender contender, Workload workload) {
-    return contender.isStateGrid() && stateGridWindow != null
+  int getWindow(ProductConfig productConfig, Workload workload) {
+    return productConfig.isStateGrid() && stateGridWindow != null
         ? stateGridWindow
         : workload.getDefaultWindow();
   }
@@ -149,15 +150,16 @@ final class CompareCommand implements Callable<Integer> {
     requireAtLeast("--window", Objects.requireNonNullElse(stateGridWindow, 1), 1);
   }
 
-  private List<Contender> listContenders() {
-    List<Contender> contenders = new ArrayList<>();
+  private List<ProductConfig> listProductConfigs() {
+    List<ProductConfig> productConfigs = new ArrayList<>();
     for (Product product : products) {
       if (product == Product.STATEGRID) {
-        contenders.add(Contender.STATEGRID);
+        productConfigs.add(ProductConfig.STATEGRID);
       } else {
-        peerCopies.forEach(copies -> contenders.add(new Contender(product, copies == Copies.FULL)));
+        peerCopies.forEach(
+            copies -> productConfigs.add(new ProductConfig(product, copies == Copies.FULL)));
       }
     }
-    return contenders;
+    return productConfigs;
   }
 }

@@ -4,10 +4,11 @@ import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.TerminationCause;
-import io.stategrid.cli.Main;
+import io.stategrid.cli.RootCommand;
 import io.stategrid.internal.config.SettingParser;
-import io.stategrid.internal.node.EmbeddedGrid;
-import io.stategrid.internal.platform.Platforms;
+import io.stategrid.internal.platform.linux.Platforms;
+import io.stategrid.internal.runtime.EmbeddedGrid;
+import io.stategrid.internal.startup.WarmUp;
 import io.stategrid.risk.RiskModel;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
@@ -46,7 +47,8 @@ public final class MemberCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     PrintWriter output = new PrintWriter(spec.commandLine().getOut(), true);
-    GridConfig config = createModel().registerWith(settings.createBuilder()).build();
+    GridConfig config =
+        createModel().registerWith(settings.createBuilder().setDedicated(true)).build();
     output.printf(
         "Joining cluster %s as %s at %s.%n",
         config.getClusterName(),
@@ -59,9 +61,10 @@ public final class MemberCommand implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(new Thread(grid::close));
       CompletableFuture<TerminationCause> termination = grid.getTermination();
       awaitReady(grid, output);
+      WarmUp.start(config, grid);
       TerminationCause cause = termination.join();
       output.println("Stopped: " + cause);
-      return cause == TerminationCause.FAILED ? Main.EXIT_FAILURE : 0;
+      return cause == TerminationCause.FAILED ? RootCommand.EXIT_FAILURE : 0;
     }
   }
 

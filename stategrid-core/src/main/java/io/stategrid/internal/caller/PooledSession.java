@@ -9,9 +9,9 @@ import io.stategrid.Value;
 import io.stategrid.internal.schema.HandleRing;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
-import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,24 +23,29 @@ public final class PooledSession implements UpdateSession {
   private static final int MAX_IN_FLIGHT_LIMIT = 1 << 20;
   private static final long NO_THREAD = 0;
 
-  private final class SessionUpdate extends PendingUpdate {
+  /** Static, so that the agent loads nothing from the session, which the application writes. */
+  private static final class SessionUpdate extends PendingUpdate {
+    final CompletionRing completions;
     final int index;
 
     /** It has been submitted, and its handler has not been called yet. */
     boolean isOutstanding;
 
-    SessionUpdate(int index) {
+    SessionUpdate(CompletionRing completions, int index) {
+      this.completions = completions;
       this.index = index;
     }
 
     @Override
     protected void deliver() {
-      completions.add(this);
+      completions.add(index);
     }
   }
 
   private final UpdateAgent agent;
-  private final OneToOneConcurrentArrayQueue<PendingUpdate> completions;
+  private final SubmissionQueue<PendingUpdate> submissions;
+  private final AtomicBoolean isAbandoned;
+  private final CompletionRing completions;
   private final SessionUpdate[] updates;
 
   /** A stack, so that a light load reuses a few updates that stay in the cache. */
@@ -49,7 +54,6 @@ public final class PooledSession implements UpdateSession {
   private final HandleRing<CompletionHandle> handles;
   private final UnsafeBuffer encoder = new UnsafeBuffer();
   private final UpdateBatch completedBatch = new UpdateBatch();
-  private final Consumer<PendingUpdate> batchAdder = completedBatch::add;
   private final AtomicLong activeThreadId = new AtomicLong(NO_THREAD);
 
   /** Replaces {@link #completions} once the member has failed. */
@@ -64,9 +68,11 @@ public final class PooledSession implements UpdateSession {
           "maxInFlight=" + maxInFlight + " must be between 1 and " + MAX_IN_FLIGHT_LIMIT);
     }
     this.agent = agent;
-    completions = new OneToOneConcurrentArrayQueue<>(maxInFlight);
+    submissions = agent.getSubmissionQueue();
+    isAbandoned = agent.getAbandonedFlag();
+    completions = new CompletionRing(agent.getCompletionPublisher(), maxInFlight);
     updates = new SessionUpdate[maxInFlight];
-    Arrays.setAll(updates, SessionUpdate::new);
+    Arrays.setAll(updates, index -> new SessionUpdate(completions, index));
     freeUpdates = updates.clone();
     freeCount = maxInFlight;
     handles = new HandleRing<>(() -> new CompletionHandle(updates));
@@ -105,7 +111,7 @@ public final class PooledSession implements UpdateSession {
   @Override
   public int poll(CompletionHandler handler) {
     boolean isNested = isActiveThread();
-    if ((completions.isEmpty() && completedBatch.isEmpty() && !agent.isAbandoned())
+    if ((completions.getSize() == 0 && completedBatch.isEmpty() && !isAbandoned.get())
         || !tryEnter(isNested)) {
       return 0;
     }
@@ -118,6 +124,19 @@ public final class PooledSession implements UpdateSession {
     } finally {
       exit(isNested);
     }
+  }
+
+  @Override
+  public int poll(CompletionHandler handler, long timeout, TimeUnit unit) {
+    GuardedThread.checkCallingThread();
+    long remainingNs = unit.toNanos(timeout);
+    int count;
+    while ((count = poll(handler)) == 0
+        && remainingNs > 0
+        && !Thread.currentThread().isInterrupted()) {
+      remainingNs -= completions.awaitPublication(remainingNs);
+    }
+    return count;
   }
 
   @Override
@@ -164,10 +183,10 @@ public final class PooledSession implements UpdateSession {
 
   private boolean submitTopUpdate() {
     SessionUpdate update = freeUpdates[freeCount - 1];
-    if (agent.isAbandoned()) {
+    if (isAbandoned.get()) {
       update.setFailure(Outcome.NOT_APPLIED, UpdateAgent.FAILURE_ERROR);
       getFinalCompletions().add(update);
-    } else if (!agent.trySubmit(update)) {
+    } else if (!submissions.offer(update)) {
       return false;
     }
     update.isOutstanding = true;
@@ -195,13 +214,17 @@ public final class PooledSession implements UpdateSession {
   }
 
   private @Nullable PendingUpdate removeCompletion() {
-    return agent.isAbandoned() ? getFinalCompletions().poll() : removeDelivered();
+    return isAbandoned.get() ? getFinalCompletions().poll() : removeDelivered();
   }
 
   private @Nullable PendingUpdate removeDelivered() {
     if (completedBatch.isEmpty()) {
-      if (completions.drain(batchAdder, UpdateBatch.CAPACITY) == 0) {
+      int count = Math.min(completions.getSize(), UpdateBatch.CAPACITY);
+      if (count == 0) {
         return null;
+      }
+      for (int i = 0; i < count; i++) {
+        completedBatch.add(updates[completions.remove()]);
       }
       completedBatch.prefetch();
     }
@@ -224,7 +247,7 @@ public final class PooledSession implements UpdateSession {
     queue.forEach(update -> isDelivered[((SessionUpdate) update).index] = true);
     for (SessionUpdate update : updates) {
       if (update.isOutstanding && !isDelivered[update.index]) {
-        SessionUpdate replacement = new SessionUpdate(update.index);
+        SessionUpdate replacement = new SessionUpdate(completions, update.index);
         replacement.isOutstanding = true;
         replacement.setCorrelationId(update.getCorrelationId());
         replacement.setFailure(Outcome.UNKNOWN, UpdateAgent.FAILURE_ERROR);

@@ -9,8 +9,8 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One immutable version of the member list, the partition table and the catalog. Lookups do not
- * allocate.
+ * One immutable version of the member list, the partition table, the placement and the catalog.
+ * Lookups do not allocate.
  */
 public final class ClusterState {
   private final long version;
@@ -20,10 +20,31 @@ public final class ClusterState {
   private final List<Member> members;
   private final List<Assignment> assignments;
   private final Catalog catalog;
+  private final Placement placement;
   private final Long2ObjectHashMap<Member> membersById = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<Member> membersByNodeId = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<Member> movedMembersByFormerId = new Long2ObjectHashMap<>();
   private final Int2ObjectHashMap<Member> membersByCallerId = new Int2ObjectHashMap<>();
+
+  /** Creates a state with an empty placement. */
+  public ClusterState(
+      long version,
+      int requiredBackups,
+      boolean isStopping,
+      int nextCallerId,
+      List<Member> members,
+      List<Assignment> assignments,
+      Catalog catalog) {
+    this(
+        version,
+        requiredBackups,
+        isStopping,
+        nextCallerId,
+        members,
+        assignments,
+        catalog,
+        Placement.EMPTY);
+  }
 
   /** Creates a state. No two {@code members} share a member id or a node id. */
   public ClusterState(
@@ -33,7 +54,8 @@ public final class ClusterState {
       int nextCallerId,
       List<Member> members,
       List<Assignment> assignments,
-      Catalog catalog) {
+      Catalog catalog,
+      Placement placement) {
     this.version = version;
     this.requiredBackups = requiredBackups;
     this.isStopping = isStopping;
@@ -41,6 +63,7 @@ public final class ClusterState {
     this.members = List.copyOf(members);
     this.assignments = List.copyOf(assignments);
     this.catalog = catalog;
+    this.placement = placement;
     for (Member member : members) {
       membersById.put(member.memberId(), member);
       membersByNodeId.put(member.nodeId(), member);
@@ -54,13 +77,18 @@ public final class ClusterState {
   }
 
   /** Returns a number that rises with each committed state, not necessarily by one. */
-  public long version() {
+  public long getVersion() {
     return version;
   }
 
   /** Returns the number of backups that must hold an update before it commits. */
-  public int requiredBackups() {
+  public int getRequiredBackups() {
     return requiredBackups;
+  }
+
+  /** Returns the size of a complete replica set, if there are as many hosts. */
+  public int getMaxReplicaCount() {
+    return requiredBackups + 2;
   }
 
   /** Returns whether the whole cluster is stopping: primaries seal their logs. */
@@ -69,22 +97,31 @@ public final class ClusterState {
   }
 
   /** Returns the lowest unassigned caller id. A lower id that no member has is expired forever. */
-  public int nextCallerId() {
+  public int getNextCallerId() {
     return nextCallerId;
   }
 
   /** Returns the members in order of admission. */
-  public List<Member> members() {
+  public List<Member> getMembers() {
     return members;
   }
 
   /** Returns the partition table, indexed by partition id. */
-  public List<Assignment> assignments() {
+  public List<Assignment> getAssignments() {
     return assignments;
   }
 
+  /** Returns whether no partition has had a replica yet. */
+  public boolean isUnassigned() {
+    return assignments.stream().allMatch(assignment -> assignment.getNewest() == null);
+  }
+
+  public Placement getPlacement() {
+    return placement;
+  }
+
   /** Returns the declarations of all members that have ever been admitted. */
-  public Catalog catalog() {
+  public Catalog getCatalog() {
     return catalog;
   }
 
@@ -124,16 +161,16 @@ public final class ClusterState {
    * not used. Replicas may hold higher ones, from states that an accepted loss has dropped. Such a
    * loss raises the version, and both numbers rise more slowly than it does.
    */
-  int skipLostIds(int next) {
+  public int skipLostIds(int next) {
     return Math.max(
         next, Math.toIntExact(version - version % ReplicatedRegister.MAX_LOST_VERSION_COUNT));
   }
 
-  Member getMemberByNodeId(long nodeId) {
+  public Member getMemberByNodeId(long nodeId) {
     return Objects.requireNonNull(membersByNodeId.get(nodeId));
   }
 
-  ClusterState withTable(List<Assignment> newAssignments, boolean isNowStopping) {
+  public ClusterState withTable(List<Assignment> newAssignments, boolean isNowStopping) {
     return isNowStopping == isStopping && newAssignments.equals(assignments)
         ? this
         : new ClusterState(
@@ -143,21 +180,44 @@ public final class ClusterState {
             nextCallerId,
             members,
             newAssignments,
-            catalog);
+            catalog,
+            placement);
   }
 
-  ClusterState withMembers(List<Member> newMembers) {
+  public ClusterState withMembers(List<Member> newMembers) {
     return new ClusterState(
-        version, requiredBackups, isStopping, nextCallerId, newMembers, assignments, catalog);
+        version,
+        requiredBackups,
+        isStopping,
+        nextCallerId,
+        newMembers,
+        assignments,
+        catalog,
+        placement);
+  }
+
+  public ClusterState withPlacement(Placement newPlacement) {
+    return newPlacement.equals(placement)
+        ? this
+        : new ClusterState(
+            version,
+            requiredBackups,
+            isStopping,
+            nextCallerId,
+            members,
+            assignments,
+            catalog,
+            newPlacement);
   }
 
   /** Returns whether everything but the version is equal. */
-  boolean hasSameContent(ClusterState other) {
+  public boolean hasSameContent(ClusterState other) {
     return requiredBackups == other.requiredBackups
         && isStopping == other.isStopping
         && nextCallerId == other.nextCallerId
         && members.equals(other.members)
         && assignments.equals(other.assignments)
+        && placement.equals(other.placement)
         && catalog.equals(other.catalog);
   }
 

@@ -40,7 +40,8 @@ public record Member(
     long formerNodeId) {
 
   /** Describes this process before its admission. */
-  static Member createLocal(GridConfig config, long memberId, long nodeId, long hostInstanceId) {
+  public static Member createLocal(
+      GridConfig config, long memberId, long nodeId, long hostInstanceId) {
     return new Member(
         memberId,
         nodeId,
@@ -80,12 +81,12 @@ public record Member(
   /**
    * Returns whether the member runs on the directory {@code directoryId}, or on one moved from it.
    */
-  boolean answersFor(long directoryId) {
+  public boolean answersFor(long directoryId) {
     return nodeId == directoryId || formerNodeId == directoryId;
   }
 
   /** Returns whether both members fail together, although their own host names may differ. */
-  boolean isOnHostOf(Member other) {
+  public boolean isOnHostOf(Member other) {
     return hostName.equals(other.hostName) || isOnMachineOf(other);
   }
 
@@ -93,11 +94,11 @@ public record Member(
     return machineId != 0 && machineId == other.machineId;
   }
 
-  NodeLocation toLocation() {
+  public NodeLocation toLocation() {
     return new NodeLocation(nodeId, formerNodeId, address);
   }
 
-  Voter toVoter() {
+  public Voter toVoter() {
     return new Voter(nodeId, memberId, address);
   }
 
@@ -105,7 +106,7 @@ public record Member(
    * Takes the host name under which {@code members} know this machine, if they do. The default name
    * in a container is the container's, and would make each one a failure domain.
    */
-  Member withHostNameOfMachine(Collection<Member> members) {
+  public Member withHostNameOfMachine(Collection<Member> members) {
     String name =
         members.stream()
             .filter(this::isOnMachineOf)
@@ -126,7 +127,7 @@ public record Member(
         formerNodeId);
   }
 
-  Member withOwnership(Ownership newOwnership) {
+  public Member withOwnership(Ownership newOwnership) {
     return new Member(
         memberId,
         nodeId,
@@ -141,7 +142,7 @@ public record Member(
         formerNodeId);
   }
 
-  Member withState(MemberState newState, int newCallerId) {
+  public Member withState(MemberState newState, int newCallerId) {
     return new Member(
         memberId,
         nodeId,
@@ -156,7 +157,7 @@ public record Member(
         formerNodeId);
   }
 
-  Member withFormerNodeId(long newFormerNodeId) {
+  public Member withFormerNodeId(long newFormerNodeId) {
     return newFormerNodeId == formerNodeId
         ? this
         : new Member(

@@ -1,4 +1,4 @@
-/** Membership, the partition table, and the coordinator that changes both. */
+/** The model of members and partitions, and the reports that the coordinator receives. */
 @NullMarked
 package io.stategrid.internal.cluster;
 

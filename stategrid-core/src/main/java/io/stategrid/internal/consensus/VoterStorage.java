@@ -1,6 +1,8 @@
 package io.stategrid.internal.consensus;
 
 import io.stategrid.internal.storage.DurableRegister;
+import io.stategrid.internal.wire.WireReader;
+import io.stategrid.internal.wire.WireWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -128,7 +128,7 @@ public final class ProcessorRunner {
   }
 
   public void onClusterState(ClusterState state) {
-    watchdog.setMembers(state.members());
+    watchdog.setMembers(state.getMembers());
     quarantine.onClusterState(state);
   }
 
@@ -158,16 +158,21 @@ public final class ProcessorRunner {
 
   /**
    * Starts consecutive calls for one caller, whose arguments are in {@code buffer} and whose
-   * entries are built in {@code entry}. Each call then costs one clock read, not two.
+   * entries are built in {@code entry}.
    */
   public void beginBatch(long memberId, DirectBuffer buffer, DirectBuffer entry) {
     requests = buffer;
     callerMemberId = memberId;
     runningEntry = entry;
-    callStartNs = context.readClockNs();
   }
 
-  /** Returns the time at which the last call ended, or the batch began. */
+  /** Reads the clock. The next call counts as starting at that time, so it needs only one read. */
+  public long readClockNs() {
+    callStartNs = context.readClockNs();
+    return callStartNs;
+  }
+
+  /** Returns the time at which the last call ended, or of a later {@link #readClockNs}. */
   public long getLastClockReadNs() {
     return callStartNs;
   }
@@ -372,9 +377,9 @@ public final class ProcessorRunner {
   }
 
   private void checkDuration(Registration<?, ?> registration) {
-    long endNs = context.readClockNs();
-    long durationNs = endNs - callStartNs;
-    callStartNs = endNs;
+    long startNs = callStartNs;
+    long endNs = readClockNs();
+    long durationNs = endNs - startNs;
     if (durationNs < CallWatchdog.SLOW_DURATION_NS) {
       return;
     }

@@ -77,6 +77,7 @@ public final class LogTail {
     if (toIndex > previousIndex) {
       LogSegment segment = findSegment(previousIndex + 1);
       range.lastIndex = Math.min(toIndex, segment.getLastIndex());
+      range.segment = segment;
       range.buffer = segment.buffer;
       range.offset = segment.getOffset(previousIndex + 1);
       range.length = segment.getOffset(range.lastIndex + 1) - range.offset;
@@ -89,15 +90,14 @@ public final class LogTail {
     for (long index = previousIndex + 1; index <= toIndex; ) {
       LogSegment segment = findSegment(index);
       for (long last = Math.min(toIndex, segment.getLastIndex()); index <= last; index++) {
-        LogEntry.setReleaseTimeNs(segment.buffer, segment.getOffset(index), releaseTimeNs);
+        segment.setReleaseTimeNs(index, releaseTimeNs);
       }
     }
   }
 
   /** Returns the release time of the retained entry {@code index}. */
   public long getReleaseTimeNs(long index) {
-    LogSegment segment = findSegment(index);
-    return LogEntry.getReleaseTimeNs(segment.buffer, segment.getOffset(index));
+    return findSegment(index).getReleaseTimeNs(index);
   }
 
   /** Returns the segments to the pool. */

@@ -1,10 +1,8 @@
 package io.stategrid.internal.platform;
 
-import io.stategrid.internal.clock.Clock;
-import io.stategrid.internal.clock.WallClock;
-import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.failure.FailureLatch;
-import io.stategrid.internal.storage.Disk;
+import io.stategrid.internal.timing.Clock;
+import io.stategrid.internal.timing.WallClock;
 import java.util.random.RandomGenerator;
 
 /**
@@ -18,8 +16,11 @@ public record Platform(
     WallClock wallClock,
     RandomGenerator random,
     DatagramEndpoint endpoint,
+    StreamEndpoint streams,
+    Waker waker,
     AddressResolver resolver,
     HostRings rings,
+    HostMappings mappings,
     Disk disk,
     MachineMemory memory,
     FailureLatch failureLatch,

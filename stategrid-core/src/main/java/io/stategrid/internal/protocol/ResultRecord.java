@@ -1,5 +1,6 @@
 package io.stategrid.internal.protocol;
 
+import io.stategrid.internal.wire.MessageReader;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 

@@ -1,4 +1,4 @@
-/** Message encoding and the services that every data plane component of a member shares. */
+/** The services that every data plane component of a member shares. */
 @NullMarked
 package io.stategrid.internal.protocol;
 

@@ -111,17 +111,14 @@ public final class ReplicaState implements StoredReplica {
     }
     batch.begin();
     try {
-      addEntries(buffer, offset, length, null);
+      addEntries(buffer, offset, length);
     } finally {
       batch.end();
     }
   }
 
-  /**
-   * Applies entries, in the caller's write batch if there is one. {@code applier}, if any, defers
-   * their results.
-   */
-  void addEntries(DirectBuffer buffer, int offset, int length, @Nullable BackupApplier applier) {
+  /** Applies entries, in the caller's write batch if there is one. */
+  void addEntries(DirectBuffer buffer, int offset, int length) {
     for (int entry = offset; entry < offset + length; ) {
       int end = entry + LogEntry.getLength(buffer, entry);
       long index = ++lastIndex;
@@ -133,15 +130,9 @@ public final class ReplicaState implements StoredReplica {
       }
       byte kind = LogEntry.getKind(buffer, entry);
       if (EntryKind.isResult(kind)) {
-        if (applier != null) {
-          applier.addResult(callers, index, buffer, entry);
-        } else {
-          callers.addResult(index, buffer, entry);
-        }
+        callers.addResult(index, buffer, entry);
       } else if (kind == EntryKind.CALLER_EXPIRY || kind == EntryKind.RESULTS_RECEIVED) {
-        if (applier != null) {
-          applier.flushResults();
-        }
+
         int callerId = LogEntry.getCallerId(buffer, entry);
         if (kind == EntryKind.CALLER_EXPIRY) {
           callers.expireCaller(callerId, LogEntry.getSequence(buffer, entry));

@@ -9,7 +9,8 @@ import java.util.List;
 
 /**
  * What recovery must find in the log. Encoded as the components in order: the bit set in 128 bytes,
- * and the others as i64. Version 1 ends with a bit set of at most that length.
+ * and the others as i64. Version 1 ends with a bit set of at most that length, and version 2 with
+ * the applied positions.
  *
  * @param bootId the boot in which this was written
  * @param stagingId the name of this log's staging memory
@@ -23,6 +24,8 @@ import java.util.List;
  * @param nodeId the identity under which the log was written, or 0 if that is unknown
  * @param appliedPositions for each partition, the end of its last record that recovery must apply.
  *     They cover at least the log up to {@code syncedPosition}. Empty if they are unknown.
+ * @param basePositions for each partition, the position before which its checkpoints are obsolete
+ *     and may have lost their files. As many as there are applied positions.
  */
 record Manifest(
     long bootId,
@@ -34,21 +37,23 @@ record Manifest(
     long damagePosition,
     BitSet incompletePartitions,
     long nodeId,
-    List<Long> appliedPositions) {
+    List<Long> appliedPositions,
+    List<Long> basePositions) {
   static final String FILE_NAME = "manifest";
   static final long NO_LIMIT = Long.MAX_VALUE;
 
   private static final int LEADING_FIELD_COUNT = 7;
   private static final int BIT_SET_LENGTH = Partitioner.MAX_PARTITION_COUNT / Byte.SIZE;
 
-  static Manifest decode(ByteBuffer source) {
+  static Manifest decode(ByteBuffer source, boolean isLegacy) {
     int bitSetOffset = LEADING_FIELD_COUNT * Long.BYTES;
     int bitSetLength = Math.min(BIT_SET_LENGTH, source.limit() - bitSetOffset);
     int nodeIdOffset = bitSetOffset + bitSetLength;
-    List<Long> appliedPositions = new ArrayList<>();
+    List<Long> positions = new ArrayList<>();
     for (int offset = nodeIdOffset + Long.BYTES; offset < source.limit(); offset += Long.BYTES) {
-      appliedPositions.add(source.getLong(offset));
+      positions.add(source.getLong(offset));
     }
+    int partitionCount = isLegacy ? positions.size() : positions.size() / 2;
     return new Manifest(
         source.getLong(),
         source.getLong(),
@@ -59,13 +64,21 @@ record Manifest(
         source.getLong(),
         BitSet.valueOf(source.slice(bitSetOffset, bitSetLength)),
         nodeIdOffset < source.limit() ? source.getLong(nodeIdOffset) : 0,
-        appliedPositions);
+        positions.subList(0, partitionCount),
+        positions.subList(partitionCount, positions.size()));
+  }
+
+  /** Returns the position before which the partition's checkpoints are obsolete. */
+  long getBasePosition(int partitionId) {
+    return Math.max(
+        startPosition, partitionId < basePositions.size() ? basePositions.get(partitionId) : 0);
   }
 
   ByteBuffer encode() {
     ByteBuffer content =
         MirroredFile.allocateBuffer(
-                (LEADING_FIELD_COUNT + 1 + appliedPositions.size()) * Long.BYTES + BIT_SET_LENGTH)
+                (LEADING_FIELD_COUNT + 1 + 2 * appliedPositions.size()) * Long.BYTES
+                    + BIT_SET_LENGTH)
             .putLong(bootId)
             .putLong(stagingId)
             .putLong(isStaged ? 1 : 0)
@@ -76,6 +89,7 @@ record Manifest(
             .put(Arrays.copyOf(incompletePartitions.toByteArray(), BIT_SET_LENGTH))
             .putLong(nodeId);
     appliedPositions.forEach(content::putLong);
+    basePositions.forEach(content::putLong);
     return content.flip();
   }
 
@@ -90,13 +104,14 @@ record Manifest(
         damagePosition,
         incompletePartitions,
         nodeId,
-        appliedPositions);
+        appliedPositions,
+        basePositions);
   }
 
   Manifest withProgress(
       long newStartPosition,
       long newSyncedPosition,
-      BitSet newIncomplete,
+      Retention retention,
       List<Long> newAppliedPositions) {
     return new Manifest(
         bootId,
@@ -106,8 +121,9 @@ record Manifest(
         newSyncedPosition,
         unsyncedLimit,
         damagePosition,
-        newIncomplete,
+        retention.incompletePartitions(),
         nodeId,
-        newAppliedPositions);
+        newAppliedPositions,
+        retention.basePositions());
   }
 }

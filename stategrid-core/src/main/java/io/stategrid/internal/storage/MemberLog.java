@@ -2,7 +2,11 @@ package io.stategrid.internal.storage;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.agrona.DirectBuffer;
@@ -11,6 +15,7 @@ import org.agrona.DirectBuffer;
 final class MemberLog implements ReplicaStorage, Closeable {
   private final LogPipeline pipeline;
   private final PartitionLog[] partitions;
+  private final CheckpointWriter checkpointWriter;
   private final Checkpointer checkpointer;
   private final Consumer<LogRecord> savedRecordHandler = this::onRecordSaved;
   private final BitSet incompletePartitions;
@@ -31,21 +36,23 @@ final class MemberLog implements ReplicaStorage, Closeable {
   MemberLog(
       LogSettings settings,
       LogPipeline pipeline,
-      PartitionLog[] partitions,
+      StoredLog<?> log,
       BitSet incompletePartitions,
-      LogScan scan) {
+      long nextSnapshotId) {
     this.pipeline = pipeline;
-    this.partitions = partitions;
+    this.partitions = log.loader.getPartitions();
+    this.checkpointWriter =
+        new CheckpointWriter(pipeline, settings, nextSnapshotId, this::onCheckpointWritten);
     this.checkpointer =
-        new Checkpointer(partitions, settings, pipeline::getCapacity, this::onCheckpointWritten);
+        new Checkpointer(partitions, settings, pipeline::getAvailableLength, checkpointWriter);
     this.incompletePartitions = incompletePartitions;
     this.loggedIncompletePartitions = (BitSet) incompletePartitions.clone();
-    this.recoveredPosition = scan.getEndPosition();
+    this.recoveredPosition = log.scan.getEndPosition();
     this.completenessPosition = recoveredPosition;
-    this.lastGeneration = scan.getMaxGeneration();
+    this.lastGeneration = log.scan.getMaxGeneration();
     for (PartitionLog partition : partitions) {
       // Its generation may have later entries behind a gap, or in one that a later start can read.
-      if (scan.hasGaps() && incompletePartitions.get(partition.partitionId)) {
+      if (log.hasUnreadableData() && incompletePartitions.get(partition.partitionId)) {
         startGeneration(partition);
       }
     }
@@ -122,7 +129,8 @@ final class MemberLog implements ReplicaStorage, Closeable {
     if (partitions[partitionId].replica == null) {
       return;
     }
-    PartitionLog emptyPartition = new PartitionLog(partitionId);
+    partitions[partitionId].cancelSnapshot();
+    PartitionLog emptyPartition = new PartitionLog(partitionId, getTailPosition());
     emptyPartition.needsDiscardRecord = true;
     partitions[partitionId] = emptyPartition;
     startGeneration(emptyPartition);
@@ -158,8 +166,8 @@ final class MemberLog implements ReplicaStorage, Closeable {
   void collectProblems(StorageProblems problems) {
     pipeline.collectProblems(problems);
     // The margin is for the file system's own use, and for segments that await their deletion.
-    if (pipeline.getCapacity() < checkpointer.getRequiredCapacity() / 4 * 3) {
-      problems.addLowSpace(pipeline.getCapacity(), checkpointer.getRequiredCapacity());
+    if (checkpointer.getCapacity() < checkpointer.getRequiredCapacity() / 4 * 3) {
+      problems.addLowSpace(checkpointer.getCapacity(), checkpointer.getRequiredCapacity());
     }
   }
 
@@ -184,7 +192,7 @@ final class MemberLog implements ReplicaStorage, Closeable {
   public void collectCounters(ObjLongConsumer<String> counters) {
     pipeline.collectCounters(counters);
     counters.accept("storage_replica_bytes", checkpointer.getLiveLength());
-    counters.accept("storage_checkpoints", checkpointer.getCompletedCount());
+    counters.accept("storage_checkpoints", checkpointWriter.getCompletedCount());
     counters.accept("storage_dropped_appends", droppedAppendCount);
   }
 
@@ -195,11 +203,16 @@ final class MemberLog implements ReplicaStorage, Closeable {
   }
 
   private void startGeneration(PartitionLog partition) {
+    boolean hasPartialFile = partition.openSnapshot != null;
     partition.startGeneration(++lastGeneration);
     checkpointer.resetSelection();
+    if (hasPartialFile) {
+      publishRetention();
+    }
   }
 
   private void onCheckpointWritten() {
+    checkpointer.resetSelection();
     hasPendingMarkers |= !loggedIncompletePartitions.equals(incompletePartitions);
     publishRetention();
   }
@@ -253,16 +266,39 @@ final class MemberLog implements ReplicaStorage, Closeable {
     return true;
   }
 
-  private void publishRetention() {
+  private long getTailPosition() {
     LogAppender appender = pipeline.getAppender();
-    long startPosition = appender == null ? recoveredPosition : appender.getTailPosition();
+    return appender == null ? recoveredPosition : appender.getTailPosition();
+  }
+
+  private void publishRetention() {
+    long startPosition = getTailPosition();
     long requiredPosition = completenessPosition;
+    List<Long> basePositions = new ArrayList<>(partitions.length);
+    Map<Long, SnapshotFile> snapshots = new HashMap<>();
     for (PartitionLog partition : partitions) {
       startPosition = Math.min(startPosition, partition.getRetainedPosition());
-      requiredPosition = Math.max(requiredPosition, partition.checkpointEndPosition);
+      basePositions.add(partition.basePosition);
+      Checkpoint checkpoint = partition.checkpoint;
+      if (checkpoint != null) {
+        requiredPosition = Math.max(requiredPosition, checkpoint.endPosition());
+        if (checkpoint.file() != null) {
+          snapshots.put(checkpoint.file().id(), checkpoint.file());
+        }
+      }
+      if (partition.openSnapshot != null) {
+        SnapshotFile file = partition.openSnapshot.file;
+        snapshots.put(file.id(), file);
+      }
     }
     pipeline.requestRetention(
         new Retention(
-            startPosition, requiredPosition, (BitSet) loggedIncompletePartitions.clone()));
+            startPosition,
+            requiredPosition,
+            (BitSet) loggedIncompletePartitions.clone(),
+            basePositions,
+            snapshots,
+            checkpointWriter.getNextSnapshotId(),
+            checkpointer.getMaxLogLength()));
   }
 }

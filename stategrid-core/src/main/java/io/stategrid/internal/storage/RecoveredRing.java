@@ -1,5 +1,7 @@
 package io.stategrid.internal.storage;
 
+import io.stategrid.internal.platform.Disk;
+import io.stategrid.internal.platform.StagingMemory;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 record RecoveredRing(
     StagingMemory memory, @Nullable StagingRing ring, boolean isOwned, boolean isObsolete) {
   /** Returns null if the memory is missing or another member uses it. Changes nothing. */
-  static @Nullable RecoveredRing find(Disk disk, Manifest manifest, int capacity)
+  static @Nullable RecoveredRing find(Disk disk, Manifest manifest, LogFormat format)
       throws IOException {
     StagingMemory memory = disk.findStagingMemory(manifest.stagingId());
     if (memory == null) {
@@ -25,15 +27,15 @@ record RecoveredRing(
     return new RecoveredRing(
         memory,
         isCurrent
-            ? StagingRing.recover(memory.getBuffer(), capacity, manifest.syncedPosition())
+            ? StagingRing.recover(memory.getBuffer(), format, manifest.syncedPosition())
             : null,
         !StagingRing.isOfOtherDirectory(memory.getBuffer(), disk.getDirectoryId()),
         !isCurrent);
   }
 
   /** Returns whether the log goes on in this ring. Otherwise it must be released. */
-  boolean isReusable() {
-    return ring != null && isOwned;
+  boolean isReusable(int capacity) {
+    return ring != null && isOwned && ring.getCapacity() == capacity;
   }
 
   void release() throws IOException {

@@ -1,6 +1,7 @@
 package io.stategrid.internal.storage;
 
 import io.stategrid.internal.logging.MemberLogger;
+import io.stategrid.internal.platform.DiskTask;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Repeats a step that failed with an I/O error, and logs each run of failures once. Anything else
  * that a step throws ends the member.
  */
-abstract class RetryingTask implements DiskTask {
+public abstract class RetryingTask implements DiskTask {
   private static final System.Logger LOGGER = MemberLogger.of(RetryingTask.class);
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -20,12 +21,12 @@ abstract class RetryingTask implements DiskTask {
   private volatile @Nullable IOException failure;
   private long retryTimeNs;
 
-  RetryingTask(String description) {
+  public RetryingTask(String description) {
     this.description = description;
   }
 
   /** Like {@link #runStep}; must be safe to repeat after a failure at any point. */
-  abstract long tryStep(long nowNs) throws IOException;
+  protected abstract long tryStep(long nowNs) throws IOException;
 
   final String getDescription() {
     return description;

@@ -29,6 +29,11 @@ final class ChecksumGuard implements SectionGuard {
   }
 
   @Override
+  public char getKeyId() {
+    return 0;
+  }
+
+  @Override
   public void seal(Section section, long sequence, byte[] bytes, int offset, int limit) {
     sealed.wrap(bytes);
     sealed.putInt(limit, computeTag(section, localMemberId, sequence, sealed, offset, limit));
@@ -36,10 +41,16 @@ final class ChecksumGuard implements SectionGuard {
 
   @Override
   public @Nullable DirectBuffer open(
-      Section section, long source, long sequence, DirectBuffer packet, int offset, int limit) {
+      Section section,
+      long source,
+      char keyId,
+      long sequence,
+      DirectBuffer packet,
+      int offset,
+      int limit) {
     int tagOffset = limit - Integer.BYTES;
     int expectedTag = computeTag(section, source, sequence, packet, offset, tagOffset);
-    return packet.getInt(tagOffset) == expectedTag ? packet : null;
+    return keyId == 0 && packet.getInt(tagOffset) == expectedTag ? packet : null;
   }
 
   @Override
@@ -59,7 +70,8 @@ final class ChecksumGuard implements SectionGuard {
       checksum.update(bytes, offset, limit - offset);
     } else {
       ByteBuffer byteBuffer = buffer.byteBuffer();
-      checksum.update(byteBuffer.limit(limit).position(offset));
+      int start = buffer.wrapAdjustment() + offset;
+      checksum.update(byteBuffer.limit(start + limit - offset).position(start));
       byteBuffer.clear();
     }
     return (int) checksum.getValue();

@@ -3,6 +3,7 @@ package io.stategrid.internal.partition;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.internal.cluster.Assignment;
+import io.stategrid.internal.cluster.EpochReason;
 import io.stategrid.internal.cluster.ReplicaId;
 import io.stategrid.internal.cluster.ReplicaSet;
 import java.util.ArrayList;
@@ -107,7 +108,8 @@ class FenceTallyTest {
 
   @Test
   void copyOfPrimaryWithoutRequiredBackupDoesNotFence() {
-    ReplicaSet unreplicated = new ReplicaSet(1, new ReplicaId(1, 1), List.of(), 0, false);
+    ReplicaSet unreplicated =
+        new ReplicaSet(1, new ReplicaId(1, 1), List.of(), 0, EpochReason.FIRST_EPOCH);
 
     assertEquals(RESTARTED_NS, getOpenTimeNs(List.of(unreplicated), createRestartedReply(1)));
     assertEquals(FenceTally.NEVER, getOpenTimeNs(List.of(unreplicated), createMovedReply(11, 1)));
@@ -173,7 +175,8 @@ class FenceTallyTest {
   private static ReplicaSet createSet(int epoch, long primary, long... backups) {
     List<ReplicaId> backupIds =
         Arrays.stream(backups).mapToObj(id -> new ReplicaId(id, id)).toList();
-    return new ReplicaSet(epoch, new ReplicaId(primary, primary), backupIds, 1, false);
+    return new ReplicaSet(
+        epoch, new ReplicaId(primary, primary), backupIds, 1, EpochReason.FIRST_EPOCH);
   }
 
   private static FenceReply createLiveReply(long id) {

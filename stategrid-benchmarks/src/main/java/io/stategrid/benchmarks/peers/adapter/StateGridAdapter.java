@@ -3,7 +3,6 @@ package io.stategrid.benchmarks.peers.adapter;
 import io.stategrid.ClusterStatus;
 import io.stategrid.Completion;
 import io.stategrid.CompletionHandler;
-import io.stategrid.Durability;
 import io.stategrid.Grid;
 import io.stategrid.GridAdmin;
 import io.stategrid.GridConfig;
@@ -21,16 +20,13 @@ import io.stategrid.Schema;
 import io.stategrid.Table;
 import io.stategrid.UpdateSession;
 import io.stategrid.Value;
-import io.stategrid.internal.platform.ThreadPinner;
-import io.stategrid.internal.platform.ThreadScheduling;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -45,7 +41,7 @@ public final class StateGridAdapter implements GridAdapter {
 
   private static final int BASE_PORT = 7400;
   private static final int INSERT_WINDOW = 16384;
-  private static final long POLL_INTERVAL_NS = 100_000;
+  private static final long POLL_TIMEOUT_NS = 1_000_000;
   private static final Table<Position> POSITIONS = Table.of("positions", Position.class);
   private static final LongField<Position> COUNTER = getField("counter");
   private static final LongField<Position> QUANTITY = getField("quantity");
@@ -59,7 +55,6 @@ public final class StateGridAdapter implements GridAdapter {
 
   private final MemberSpec spec;
   private final Grid grid;
-  private final List<Integer> cores = ThreadScheduling.getAllowedCores();
 
   StateGridAdapter(MemberSpec spec) {
     this.spec = spec;
@@ -72,8 +67,7 @@ public final class StateGridAdapter implements GridAdapter {
             .setDataDirectory(Path.of(spec.dataDirectory(), "member-" + index))
             .setSharedMemoryDirectory(Path.of(spec.sharedMemoryDirectory()))
             .setInitialHostCount(Math.ceilDiv(spec.memberCount(), spec.membersPerHost()))
-            .setDurability(Durability.PROCESS_CRASH) // All members share one disk.
-            .setPollWhenPinned(cores.size() >= 2 * spec.memberCount())
+            .setClusterSecret("the secret of benchmarks on loopback")
             .addTable(POSITIONS)
             .addProcessor(INCREMENT);
     for (int seedIndex = 0; seedIndex < spec.memberCount(); seedIndex++) {
@@ -87,19 +81,9 @@ public final class StateGridAdapter implements GridAdapter {
     grid = Grid.join(config);
   }
 
-  /** Gives the agent a core of its own, as a deployment would, if every member can have two. */
-  private void placeThreads() {
-    if (cores.size() < 2 * spec.memberCount()) {
-      return;
-    }
-    ThreadPinner pinner = new ThreadPinner(cores.subList(spec.memberCount(), cores.size()));
-    pinner.pinNewThreads((_, _) -> {});
-    pinner.pinAgent(List.of(cores.get(spec.memberIndex())));
-  }
-
   @Override
   public boolean isStable() {
-    placeThreads();
+
     ClusterStatus status = grid.getClusterStatus();
     Map<Long, Long> primaryCounts =
         status.partitions().stream()
@@ -135,11 +119,11 @@ public final class StateGridAdapter implements GridAdapter {
           .forEach(key -> {
             writeFields(row.setKey(key), 0);
             while (!session.tryPut(key, row, key)) {
-              pollOrSleep(session, handler);
+              awaitCompletions(session, handler);
             }
           });
       while (session.getInFlightCount() > 0) {
-        pollOrSleep(session, handler);
+        awaitCompletions(session, handler);
       }
     }
   }
@@ -232,13 +216,11 @@ public final class StateGridAdapter implements GridAdapter {
     return counter;
   }
 
-  private static void pollOrSleep(UpdateSession session, CompletionHandler handler) {
-    if (session.poll(handler) == 0) {
-      LockSupport.parkNanos(POLL_INTERVAL_NS);
-    }
+  private static void awaitCompletions(UpdateSession session, CompletionHandler handler) {
+    session.poll(handler, POLL_TIMEOUT_NS, TimeUnit.NANOSECONDS);
   }
 
-  /** Submits and polls on the caller's thread, which sleeps between polls instead of spinning. */
+  /** Submits and polls on the caller's thread, which blocks until a completion arrives. */
   private static final class SessionUpdater implements Updater, CompletionHandler {
     private final UpdateSession session;
     private final Listener listener;
@@ -277,12 +259,12 @@ public final class StateGridAdapter implements GridAdapter {
 
     @Override
     public void idleUntil(long deadlineNs) {
-      LockSupport.parkNanos(Math.min(POLL_INTERVAL_NS, deadlineNs - System.nanoTime()));
+      session.poll(this, deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
 
     @Override
     public void awaitCapacity() {
-      LockSupport.parkNanos(POLL_INTERVAL_NS);
+      awaitCompletions(session, this);
     }
 
     @Override

@@ -1,0 +1,224 @@
+package io.stategrid.internal.copy;
+
+import io.stategrid.GridConfig;
+import io.stategrid.Row;
+import io.stategrid.Table;
+import io.stategrid.internal.log.ChangeEncoder;
+import io.stategrid.internal.log.EntryKind;
+import io.stategrid.internal.log.LogEntry;
+import io.stategrid.internal.log.LogMemory;
+import io.stategrid.internal.log.LogRange;
+import io.stategrid.internal.log.LogTail;
+import io.stategrid.internal.log.SnapshotChunk;
+import io.stategrid.internal.partition.ConflationPolicy;
+import io.stategrid.internal.partition.FramePublisher;
+import io.stategrid.internal.platform.Capacities;
+import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.TestContexts;
+import io.stategrid.internal.schema.RowBuffer;
+import io.stategrid.internal.store.CopyMemory;
+import io.stategrid.internal.store.MemoryPool;
+import io.stategrid.internal.store.RowData;
+import io.stategrid.internal.store.RowRecord;
+import io.stategrid.internal.timing.ClockBounds;
+import io.stategrid.internal.transport.Transport;
+import io.stategrid.internal.wire.MessageReader;
+import io.stategrid.internal.wire.MessageType;
+import io.stategrid.internal.wire.MessageWriter;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * One partition's log, publisher and copy on one clock. The test decides which frames and fetch
+ * responses arrive. Each time parameter is an offset from the current time, in milliseconds.
+ */
+public final class ScriptedStream implements AutoCloseable {
+  public record Cell(long value) {}
+
+  private static final Table<Cell> CELLS = Table.of("cells", Cell.class);
+  private static final long MEMBER_ID = 1;
+  private static final long MILLISECOND_NS = 1_000_000;
+
+  public final LocalReader reader;
+  public PartitionCopy copy;
+
+  /** Runs once, between the next read's clock read and its row loads. */
+  public Runnable readerPause = () -> {};
+
+  private final MemoryPool pool = new MemoryPool(Capacities.SMALL, 0);
+  private final LogTail log = new LogMemory(pool).createLog(0, 0);
+  private final UnsafeBuffer entry = new UnsafeBuffer(new byte[LogEntry.MAX_LENGTH]);
+  private final List<DirectBuffer> sentFrames = new ArrayList<>();
+  private final MemberContext context;
+  private final FramePublisher publisher;
+  private final List<CopyMemory> memories = new ArrayList<>();
+  private CopyWriter copyWriter;
+  private long nowNs;
+
+  public ScriptedStream() {
+    GridConfig config =
+        GridConfig.builder()
+            .setDataDirectory(Path.of("unused"))
+            .setBindAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 1))
+            .setPartitionCount(1)
+            .build();
+    Object transport =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {Transport.class}, this::invokeTransport);
+    context =
+        new MemberContext(
+            MEMBER_ID, config, () -> nowNs, TestContexts.createWaker(), (Transport) transport);
+    reader = new LocalReader(config, this::readClockAndPause, context.getWaker());
+    publisher = new FramePublisher(context, new ConflationPolicy(context));
+    copyWriter = CopyWriter.createDetached(context, Capacities.SMALL, reader);
+    copy = copyWriter.getCopy(0);
+    memories.add(copyWriter.getMemory());
+    log.setEvictionLimit(0);
+    advanceTime(1000); // A new member does not conflate.
+  }
+
+  public static Row<Cell> createRow(long key) {
+    return CELLS.newRow().setKey(key);
+  }
+
+  public void advanceTime(long durationMs) {
+    advanceTimeNs(durationMs * MILLISECOND_NS);
+  }
+
+  void advanceTimeNs(long durationNs) {
+    nowNs += durationNs;
+    context.beginCycle(durationNs, 0);
+  }
+
+  /** Returns the copy that receives the frames. */
+  MappedCopy getWrittenCopy() {
+    return new MappedCopy(copyWriter.getMemory().getReader(), new CopyLayout(1));
+  }
+
+  /** Gives all later frames to a new copy, which has imported {@code source}. */
+  void replaceWriter(MappedCopy source) {
+    CopyLayout layout = new CopyLayout(1);
+    memories.add(CopyMemory.createPrivate(Capacities.SMALL, layout.getLength()));
+    copyWriter = new CopyWriter(context, memories.getLast(), layout, List.of(source));
+    copy = copyWriter.getCopy(0);
+    copyWriter.doWork();
+  }
+
+  /** Appends an entry that sets a row to the entry's index. */
+  public void appendPut(int epoch, long key, long releaseMs) {
+    appendEntry(epoch, createData(key, log.getLastIndex() + 1), releaseMs);
+  }
+
+  public void appendDelete(int epoch, long key, long releaseMs) {
+    RowData data = createData(key, 0);
+    data.setAbsent();
+    appendEntry(epoch, data, releaseMs);
+  }
+
+  public List<DirectBuffer> createFrames(
+      int epoch, long previousIndex, long lastIndex, long closedMs) {
+    sentFrames.clear();
+    publisher.beginFrame(false);
+    publisher.publish(0, epoch, log, previousIndex, lastIndex, nowNs + closedMs * MILLISECOND_NS);
+    publisher.endFrame();
+    return List.copyOf(sentFrames);
+  }
+
+  public void deliverFrame(DirectBuffer frame) {
+    copyWriter.onFrame(MEMBER_ID, new Frame().readFrom(openMessage(frame, frame.capacity())));
+  }
+
+  public void deliverEntries(int epoch, long previousIndex, long lastIndex, long closedMs) {
+    createFrames(epoch, previousIndex, lastIndex, closedMs).forEach(this::deliverFrame);
+  }
+
+  /** Answers a fetch with a chunk of one row, of a snapshot that began at {@code startIndex}. */
+  public void deliverChunk(int chunkIndex, int flags, long startIndex, long key, long version) {
+    MessageWriter writer = beginResponse(MessageType.FETCH_CHUNK);
+    int chunk = writer.putLong(1).putInt(chunkIndex).putBoolean(false).getPosition();
+    SnapshotChunk.putHeader(writer.getBuffer(), chunk, flags, 1, startIndex, startIndex);
+    writer.setPosition(chunk + SnapshotChunk.HEADER_LENGTH);
+    int record = writer.putLong(0).putLong(version).getPosition();
+    writer.setPosition(RowRecord.encode(createData(key, version), writer.getBuffer(), record));
+    deliverResponse(writer);
+  }
+
+  /** Answers a fetch with the entries after {@code previousIndex}. */
+  public void deliverFetchedEntries(long previousIndex) {
+    MessageWriter writer = beginResponse(MessageType.FETCH_ENTRIES);
+    LogRange entries = log.read(previousIndex, log.getLastIndex(), new LogRange());
+    new ChangeEncoder()
+        .writeSection(entries, writer.putBoolean(false).putLong(log.getLastIndex()), false);
+    deliverResponse(writer);
+  }
+
+  @Override
+  public void close() {
+    memories.forEach(CopyMemory::close);
+    pool.close();
+  }
+
+  private void appendEntry(int epoch, RowData data, long releaseMs) {
+    LogEntry.begin(entry, epoch, 1, 1, 0, 0);
+    int length = RowRecord.encode(data, entry, LogEntry.HEADER_LENGTH);
+    LogEntry.finish(entry, EntryKind.APPLIED, 0, length);
+    log.append(entry, 0, length);
+    long index = log.getLastIndex();
+    log.setReleaseTimeNs(index - 1, index, nowNs + releaseMs * MILLISECOND_NS);
+  }
+
+  private MessageWriter beginResponse(byte type) {
+    copy.getFollower().requestEntries();
+    long requestId = copy.getFollower().getProgress();
+    return new MessageWriter(context.getTransport())
+        .begin(type)
+        .putLong(requestId)
+        .putLong(MEMBER_ID)
+        .putInt(copy.getEpoch())
+        .putLong(log.getBaseIndex());
+  }
+
+  private void deliverResponse(MessageWriter writer) {
+    DirectBuffer response = writer.getBuffer();
+    copy.getFollower()
+        .onResponse(response.getByte(0), MEMBER_ID, openMessage(response, writer.getPosition()));
+  }
+
+  private long readClockAndPause() {
+    long timeNs = nowNs;
+    Runnable pause = readerPause;
+    readerPause = () -> {};
+    pause.run();
+    return timeNs;
+  }
+
+  private Object invokeTransport(Object proxy, Method method, Object[] arguments) {
+    return switch (method.getName()) {
+      case "getRoundTripNs" -> 0L;
+      case "getClockBounds" -> ClockBounds.createExact();
+      case "broadcast" -> {
+        byte[] frame = new byte[(int) arguments[2]];
+        ((DirectBuffer) arguments[0]).getBytes((int) arguments[1], frame);
+        yield sentFrames.add(new UnsafeBuffer(frame));
+      }
+      default -> throw new UnsupportedOperationException(method.getName());
+    };
+  }
+
+  private static MessageReader openMessage(DirectBuffer message, int length) {
+    return new MessageReader(1).wrap(message, Byte.BYTES, length - Byte.BYTES);
+  }
+
+  private static RowData createData(long key, long value) {
+    Row<Cell> row = createRow(key);
+    row.set(new Cell(value));
+    return ((RowBuffer<?>) row).getData();
+  }
+}

@@ -1,0 +1,198 @@
+package io.stategrid.scenario.launcher;
+
+import static io.stategrid.internal.config.SettingParser.formatAddress;
+import static java.util.stream.Collectors.joining;
+
+import io.stategrid.GridConfig;
+import io.stategrid.internal.config.SettingParser;
+import io.stategrid.scenario.definition.Phase;
+import io.stategrid.scenario.definition.Scenario;
+import io.stategrid.scenario.definition.ScenarioException;
+import io.stategrid.scenario.fault.LinkFaults;
+import io.stategrid.scenario.report.WorkerSetup;
+import io.stategrid.scenario.worker.Worker;
+import io.stategrid.scenario.worker.WorkerSpec;
+import io.stategrid.scenario.workload.FastRandom;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Derives each worker's grid settings and command line, and starts its JVM. */
+final class WorkerFactory {
+  private static final long SEED_SALT = 8;
+  private static final long MAX_CLOCK_OFFSET_NS = 1_000_000_000_000L;
+
+  /**
+   * The initial heaps of a machine together, apart from the data. A collector touches all of it.
+   */
+  private static final long MACHINE_HEAP_MIB = 8192;
+
+  private static final long MIN_BASE_HEAP_MIB = 32;
+  private static final long MAX_BASE_HEAP_MIB = 128;
+
+  /** The heap can grow by this much beyond its initial size. */
+  private static final long HEAP_RESERVE_MIB = 896;
+
+  /** The heap has space for the objects that a phase allocates in this time. */
+  private static final long GARBAGE_SECONDS = 3;
+
+  /** The read checks keep the last version of every key on the heap. */
+  private static final long HEAP_BYTES_PER_KEY = 16;
+
+  /** Members on loopback need no secret, but would skip the encryption that users pay for. */
+  private static final String LOOPBACK_SECRET = "the secret of scenarios on loopback";
+
+  private final Scenario scenario;
+  private final MachineLayout layout;
+  private final RunDirectories directories;
+  private final RunOptions options;
+
+  WorkerFactory(
+      Scenario scenario, MachineLayout layout, RunDirectories directories, RunOptions options) {
+    this.scenario = scenario;
+    this.layout = layout;
+    this.directories = directories;
+    this.options = options;
+  }
+
+  /** Returns the configuration of a local worker, or throws an error that names a bad setting. */
+  GridConfig validateSettings() {
+    try {
+      int processIndex = layout.getLocalProcesses().getFirst();
+      return WorkerSpec.createConfigBuilder(createGridSettings(processIndex)).build();
+    } catch (IllegalArgumentException e) {
+      throw new ScenarioException("grid: " + e.getMessage(), e);
+    }
+  }
+
+  WorkerSpec createSpec(
+      int processIndex, int incarnation, boolean isRejoining, LinkFaults linkFaults) {
+    int hostIndex = layout.plan().getHostIndex(processIndex);
+    return new WorkerSpec(
+        scenario,
+        processIndex,
+        incarnation,
+        isRejoining,
+        createGridSettings(processIndex),
+        layout.addresses(),
+        new FastRandom(scenario.seed(), SEED_SALT, hostIndex).nextLong(MAX_CLOCK_OFFSET_NS),
+        linkFaults,
+        layout.getLocalProcesses().size(),
+        directories.getHistoryDirectory().toString(),
+        directories.getHistoryRingDirectory().toString(),
+        directories.getMetricsDirectory().toString());
+  }
+
+  /** Returns how the first local worker differs from a default one. */
+  WorkerSetup describeSetup() {
+    Map<String, String> settings = createChosenSettings(layout.getLocalProcesses().getFirst());
+    return new WorkerSetup(
+        options.isTuned(),
+        settings.entrySet().stream()
+            .filter(setting -> !setting.getKey().toLowerCase(Locale.ROOT).contains("secret"))
+            .map(Object::toString)
+            .sorted()
+            .toList(),
+        Stream.concat(createHeapOptions().stream(), options.jvmOptions().stream()).toList());
+  }
+
+  /** Starts a JVM, which the kernel kills when the calling thread ends. */
+  Process startJvm(int processIndex, Path controlSocket) throws IOException {
+    Path logFile = directories.getLogFile(processIndex);
+    Files.createDirectories(logFile.resolveSibling(""));
+    Files.createDirectories(getHostMemoryDirectory(processIndex));
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED");
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.addAll(createHeapOptions());
+    command.add("-XX:ErrorFile=" + logFile.resolveSibling("crash-%p.log"));
+    for (String option : options.jvmOptions()) {
+      command.add(option.replace("{process}", Integer.toString(processIndex)));
+    }
+    command.add(Worker.class.getName());
+    command.add(controlSocket.toString());
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return builder.start();
+  }
+
+  private List<String> createHeapOptions() {
+    long baseMib =
+        Math.clamp(
+            MACHINE_HEAP_MIB / layout.getLocalProcesses().size(),
+            MIN_BASE_HEAP_MIB,
+            MAX_BASE_HEAP_MIB);
+    long heapMib = baseMib + scenario.data().getKeyCount() * HEAP_BYTES_PER_KEY / (1 << 20);
+    long garbageMib =
+        scenario.phases().stream()
+            .map(Phase::allocation)
+            .filter(Objects::nonNull)
+            .mapToLong(allocation ->
+                2L * allocation.retainedMib() + GARBAGE_SECONDS * allocation.mibPerSecond())
+            .max()
+            .orElse(0);
+    long initialMib = heapMib + garbageMib;
+    return List.of("-Xms" + initialMib + "m", "-Xmx" + (initialMib + HEAP_RESERVE_MIB) + "m");
+  }
+
+  /** Returns the settings that come from the scenario and the command line. */
+  private Map<String, String> createChosenSettings(int processIndex) {
+    Map<String, String> settings = new LinkedHashMap<>();
+    if (options.isTuned()) {
+      List<Integer> processes = layout.getLocalProcesses();
+      settings.putAll(
+          TunedSettings.createSettings(processes.size(), processes.indexOf(processIndex)));
+    }
+    settings.putAll(scenario.gridSettings());
+    settings.putAll(options.gridOverrides());
+    return settings;
+  }
+
+  private Map<String, String> createGridSettings(int processIndex) {
+    Map<String, String> assigned = new LinkedHashMap<>();
+    assigned.put("host_name", "host-" + layout.plan().getHostIndex(processIndex));
+    assigned.put("bind_address", formatAddress(layout.addresses().get(processIndex)));
+    assigned.put("advertised_address", formatAddress(layout.addresses().get(processIndex)));
+    // A cluster is created only once every seed runs, so the processes that join later are none.
+    assigned.put(
+        "seeds",
+        layout.addresses().stream()
+            .limit(scenario.topology().getProcessCount())
+            .map(SettingParser::formatAddress)
+            .collect(joining(",")));
+    assigned.put("data_directory", directories.getDataDirectory(processIndex).toString());
+    assigned.put("shared_memory_directory", getHostMemoryDirectory(processIndex).toString());
+    assigned.put("initial_host_count", Integer.toString(scenario.topology().hostCount()));
+    assigned.put("required_backups", Integer.toString(scenario.topology().requiredBackups()));
+    Map<String, String> settings = new LinkedHashMap<>();
+    if (layout.addresses().stream().allMatch(address -> address.getAddress().isLoopbackAddress())) {
+      settings.put("cluster_secret", LOOPBACK_SECRET);
+    }
+    settings.putAll(createChosenSettings(processIndex));
+    for (String name : settings.keySet()) {
+      if (assigned.containsKey(name.toLowerCase(Locale.ROOT).replace('-', '_'))) {
+        throw new IllegalArgumentException(
+            name + " cannot be set: the runner derives it from the topology and its own options");
+      }
+    }
+    settings.putAll(assigned);
+    return settings;
+  }
+
+  private Path getHostMemoryDirectory(int processIndex) {
+    return directories
+        .getGridMemoryDirectory()
+        .resolve("host-" + layout.plan().getHostIndex(processIndex));
+  }
+}

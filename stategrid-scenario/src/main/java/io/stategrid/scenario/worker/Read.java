@@ -1,0 +1,98 @@
+package io.stategrid.scenario.worker;
+
+import io.stategrid.Grid;
+import io.stategrid.ReadStatus;
+import io.stategrid.Row;
+import io.stategrid.risk.BookExposure;
+import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.Position;
+import io.stategrid.testkit.history.HistoryRecorder;
+import io.stategrid.testkit.history.ReadKind;
+import io.stategrid.testkit.history.ReadTicket;
+import java.util.concurrent.CompletableFuture;
+
+/** The reusable rows and state of one read, from its start to its entry in the history. */
+final class Read {
+  private final Grid grid;
+  private final HistoryRecorder history;
+
+  private final ReadTicket ticket = new ReadTicket();
+  private final Row<Position> positionRow = Position.TABLE.newRow();
+  private final Row<BookExposure> exposureRow =
+      BookExposure.TABLE.newRow().setKey(BookExposure.KEY);
+  private final Row<BookLimit> limitRow = BookLimit.TABLE.newRow().setKey(BookLimit.KEY);
+  private final Row<?>[][] rowsByKind = new Row<?>[ReadKind.values().length][];
+  private int kindIndex;
+  private int instrument;
+  private int book;
+  private long tag;
+  private CompletableFuture<ReadStatus> forwardedStatus = new CompletableFuture<>();
+
+  Read(Grid grid, HistoryRecorder history) {
+    this.grid = grid;
+    this.history = history;
+
+    for (ReadKind kind : ReadKind.values()) {
+      rowsByKind[kind.ordinal()] =
+          switch (kind) {
+            case POSITION -> new Row<?>[] {positionRow};
+            case EXPOSURE -> new Row<?>[] {exposureRow};
+            case LIMIT -> new Row<?>[] {limitRow};
+            case BOOK_SNAPSHOT -> new Row<?>[] {positionRow, exposureRow, limitRow};
+          };
+    }
+  }
+
+  /** Selects the rows; the kinds that read no position ignore it and its instrument. */
+  void beginRead(ReadKind kind, int book, int position, int instrument) {
+    this.book = book;
+    this.instrument = instrument;
+    kindIndex = kind.ordinal();
+    positionRow.setKey(instrument);
+    history.beginRead(ticket, kind, book, position);
+  }
+
+  /** Returns whether the local copy has answered. */
+  boolean tryLocalRead() {
+    Row<?>[] rows = rowsByKind[kindIndex];
+    return isAnswer(rows.length == 1 ? grid.tryRead(book, rows[0]) : grid.tryRead(book, rows));
+  }
+
+  /**
+   * Asks the primary for the rows of {@code missed}. The caller gets {@code tag} with the answer.
+   */
+  void forwardRead(Read missed, long tag) {
+    book = missed.book;
+    kindIndex = missed.kindIndex;
+    positionRow.setKey(missed.instrument);
+    ticket.continueRead(missed.ticket);
+    this.tag = tag;
+    history.forwardRead(ticket);
+    forwardedStatus = grid.readAsync(book, rowsByKind[kindIndex]);
+  }
+
+  boolean hasForwardingEnded() {
+    return forwardedStatus.isDone();
+  }
+
+  boolean hasForwardedAnswer() {
+    return isAnswer(forwardedStatus.join());
+  }
+
+  /** Checks and records the rows of a read that was answered. */
+  void recordAnswer() {
+    history.completeRead(ticket, positionRow, exposureRow, limitRow);
+  }
+
+  int getBook() {
+    return book;
+  }
+
+  long getTag() {
+    return tag;
+  }
+
+  private static boolean isAnswer(ReadStatus status) {
+    return status == ReadStatus.PRESENT || status == ReadStatus.ABSENT;
+  }
+}

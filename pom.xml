@@ -18,9 +18,6 @@
     <module>stategrid-testkit</module>
     <module>stategrid-micrometer</module>
     <module>stategrid-cli</module>
-    <module>stategrid-scenario</module>
-    <module>stategrid-system-tests</module>
-    <module>stategrid-distribution</module>
     <module>stategrid-fix-example</module>
     <module>stategrid-acceptance</module>
     <module>stategrid-benchmarks</module>
@@ -34,12 +31,8 @@
     <jcstress.version>0.16</jcstress.version>
     <!-- Enum ordinals are the tags of the versioned binary formats. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:EnumOrdinal:OFF -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
-    <!-- One test JVM for every 8 cores, and at least one: a test may run a whole cluster. -->
-    <forkCount>0.125C</forkCount>
     <!-- Agrona needs the export; the libc calls need native access. -->
     <stategrid.jvm.flags>--add-exports java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED</stategrid.jvm.flags>
-    <!-- Resolved in the toolchain. -->
-    <stategrid.java>java</stategrid.java>
   </properties>
 
   <dependencyManagement>
@@ -57,16 +50,6 @@
       <dependency>
         <groupId>io.stategrid</groupId>
         <artifactId>stategrid-testkit</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.stategrid</groupId>
-        <artifactId>stategrid-cli</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.stategrid</groupId>
-        <artifactId>stategrid-scenario</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -159,15 +142,6 @@
                 <silent>true</silent>
               </configuration>
             </execution>
-            <execution>
-              <!-- For ClassPathTest. A module enables this by adding the goal build-classpath. -->
-              <id>write-runtime-class-path</id>
-              <phase>generate-test-resources</phase>
-              <configuration>
-                <includeScope>runtime</includeScope>
-                <outputFile>${project.build.directory}/runtime-class-path.txt</outputFile>
-              </configuration>
-            </execution>
           </executions>
         </plugin>
         <plugin>
@@ -193,23 +167,6 @@
           <groupId>org.codehaus.mojo</groupId>
           <artifactId>exec-maven-plugin</artifactId>
           <version>3.6.4</version>
-          <executions>
-            <execution>
-              <!-- For the modules that name this goal; see journal/compiler-load.md. -->
-              <id>limit-inlining</id>
-              <phase>compile</phase>
-              <configuration>
-                <executable>${stategrid.java}</executable>
-                <arguments>
-                  <argument>-XX:TieredStopAtLevel=1</argument>
-                  <argument>-classpath</argument>
-                  <classpath/>
-                  <argument>io.stategrid.internal.jit.InliningLimiter</argument>
-                  <argument>${project.build.outputDirectory}</argument>
-                </arguments>
-              </configuration>
-            </execution>
-          </executions>
         </plugin>
       </plugins>
     </pluginManagement>
@@ -258,16 +215,6 @@
   </build>
 
   <profiles>
-    <profile>
-      <!-- Maven selects no toolchain if its own JDK matches. -->
-      <id>own-jdk</id>
-      <activation>
-        <jdk>[25,26)</jdk>
-      </activation>
-      <properties>
-        <stategrid.java>${java.home}/bin/java</stategrid.java>
-      </properties>
-    </profile>
     <profile>
       <!-- The formatter check, Error Prone and NullAway. -Dquick skips them. -->
       <id>analysis</id>

@@ -1,3 +1,5 @@
+**Not shipped.** This describes the data path rewrite, whose code is in commit 87df54d. No release contains it.
+
 # Spinning by default
 
 Times are from `peer-bench` with `process_crash`: 12 members on 24 vCPUs of an otherwise idle 32-vCPU AMD EPYC VM, each with one update in flight.

@@ -98,53 +98,3 @@ deoptimized later.
 
 Without the comparison of release times, 16 of the 39 cases of `CopyRowsTest` fail. Without the
 comparison of structure versions, that test crashes its JVM.
-
-## Owners
-
-A primary may spend about 1 us on an update of the comparison benchmark, and a backup 0.3 us. `OwnerBenchmark` runs the real `PartitionAgent`s of a primary
-and two backups on one thread, with a disk log on tmpfs, 12 callers and a 1 ms tick, but without sockets and encryption. `counter` is the comparison's
-increment, and `risk` the risk model's mix.
-
-The variants ran in one JVM with G1, each in its own class loader, and alternated every 8,000 updates. Five such JVMs ran side by side on an otherwise idle
-32-core VM. Figures are medians of five runs; a sixth timed out while the VM waited for its host. Between runs, a ratio varied by up to 8% either way
-for `counter`'s primary, and by about 2% for `risk`.
-
-| ns per update, after these changes | Primary | Each backup |
-| --- | --- | --- |
-| `counter`, 270 updates in one duty cycle per tick | 750 (725 to 832) | 170 (161 to 181) |
-| `risk`, 330 in one duty cycle | 1,550 (1,538 to 1,685) | 430 (411 to 452) |
-| `counter`, 14 in each of 20 duty cycles | 1,060 | 280 |
-
-`counter` meets both goals in large batches, as it already did before. A `risk` update costs its owners 2.4 us in all, so 2M updates/s take 0.8 of each of six
-agents before any packet. **An owner with a key of 300,000 updates/s on top of its share does not fit one thread.**
-
-Each change by itself, as the change in time for `counter` and for `risk`:
-
-| Change | Primary | Backup | Kept |
-| --- | --- | --- | --- |
-| [Frames compressed by table](frame-encoding.md) | -3%, -2% | | yes |
-| Visit only busy partitions between ticks: an idle cycle, with its share of the tick (15 and 30 replicas) | -39%, -52% | -39%, -51% | yes |
-| The same, with one request in each cycle | -1%, -4% | -14%, -20% | yes |
-| One clock read for each request, not up to three | within the noise, -1% | | yes |
-| Skip the prefetch of a row that was just prefetched | within the noise, -2% | | yes |
-| Record a backup's results at once, and not in overlapped loops | | -10%, -3%; +10% with 240 callers | yes |
-| One array and a fingerprint in the conflation table | none | | no |
-| Check the result buffer's capacity once for each result | none | | no |
-| Completion records in an array, without the buffer around it | none | -2%, -1% | no |
-
-The overlapped loops for results, which `7973120e` has, do pay with 240 callers: 55 ns on each backup, or 0.04 cores in all at the firm's rate. They cost 20 ns
-with 12, which is 0.13 cores at the comparison's rate, on threads that are saturated. The shorter code won.
-
-The wrong guess was that the safety checks had made the primary slow. Its profile is flat. In `risk`, the processor and its 3 row reads take 27% of the time, the
-append with its row writes 18%, the prefetch 13%, the frame 9%, replication 5% and results 4%. Removing a part, to find its cost, gave these changes
-in one run on a loaded machine, where two equal instances differed by up to 5%:
-
-| Removed | `counter` | `risk` |
-| --- | --- | --- |
-| Agrona's bounds checks | -8% | -4% |
-| The clock read after each call | -5% | -3% |
-| The compare-and-set that ends a call for the watchdog | -11% | 0 |
-| The prefetch (`counter`'s rows of one primary fit the L3 cache) | -7% | +6% |
-
-Not tried: results encoded as runs, since their 33-byte headers mostly repeat; passing a row's slot from its read to its write; and
-a fence-free handshake with the watchdog, through `membarrier`.

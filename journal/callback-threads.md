@@ -39,47 +39,6 @@ their own, or a producer would take each permit that a callback needs in order t
 Every future that `getTermination` returns has to be retained, since a callback can be attached at any time. One shared future would let
 any caller's `orTimeout` fail the others. They are therefore separate up to 1,024, and shared beyond.
 
-## The cost of a future
-
-Twelve members that complete 3.2M futures a second on 32 cores can spend about 3 us on each, the application's own code included.
-A call made two futures, five lambdas, two `Value`s, a hash set entry and a pool task, and took two semaphores.
-
-| Part | Before | Now |
-| --- | --- | --- |
-| Registry and permit | A `ConcurrentHashMap` and a `Semaphore` | One compare-and-set on a slot of an array, which is both |
-| Limit of updates in flight | A `Semaphore` that the agent released | Two counters; the agent's needs no atomic operation |
-| Hand-off | The agent woke a pool thread, which forked a task for each future and so woke a second | One thread runs the batch. The future is its own task. |
-| Arguments and result | A new `Value` for each | A buffer that the schema lends, in 16 stripes |
-| Blocking call | A future, a registry entry and a timed `get` | The agent unparks the caller |
-
-One caller with 4,096 updates in flight through `updateAsync(...).thenApply(...).whenComplete(...)`, and three owners, in one JVM on a
-quiet 32-core AMD EPYC VM with `process_crash`. Thread CPU time and allocation for each update, in three alternating runs. The parts
-were not timed separately.
-
-| Thread | `1d28820` | Now |
-| --- | --- | --- |
-| Submitting | 801, 563, 752 ns; 904 bytes | 416, 386 ns; 385 bytes |
-| Callback | 1,199, 971, 1,440 ns; 472 bytes | 599, 579 ns; 80 bytes |
-| A session's, for comparison | 464, 414, 448 ns | 447, 444 ns |
-
-The third run's figures on the new side were lost. About 150 of the remaining bytes are the test's own stages.
-
-A list that the sweep unlinks would register a future as cheaply, but would keep finished ones alive through a young collection. Not built.
-
-One thread for a batch means that a blocked callback holds up the rest. Tasks are therefore claimed one at a time, and while one waits
-behind a running one, the watchdog checks the queue every 2.5 ms and adds a thread. The agent does not wait for that if it sees that the
-running thread is parked. The checks go on for 20 ms after the queue is empty, or each batch would cost a second wake-up.
-
-Sessions had two cases of false sharing: each submission read a flag next to the agent's counters, and each delivery read a field next
-to the session's. Both are gone, and completions are published once per duty cycle. The session's thread gained nothing measurable
-from that. `trySubmit` in the benchmark is limited by the agents.
-
-## An idle process
-
-The watchdog woke every 5 ms to look for long processor calls. It now does so only once its member has become an owner, and otherwise
-every 50 ms. The first callback thread starts with the first future. The logger, the resolver and the page populator already slept.
-A member's live heap is about 5 MiB. Its largest fixed cost was the log's staging ring of 32 MiB, which now comes with the first replica.
-
 ## Unloading
 
 Three things outlived a member: a thread-local value of one of the grid's classes on each reading thread, the thread of a private

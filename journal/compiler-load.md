@@ -1,3 +1,5 @@
+**Not shipped.** This describes the data path rewrite, whose code is in commit 87df54d. No release contains it.
+
 # The JIT compiler's load on a cold cluster
 
 Each figure is one run, untuned.

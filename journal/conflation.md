@@ -20,20 +20,12 @@ in applying frames, 27% in sending and receiving, and 5% in scanning other calle
 
 ## Listeners need every change
 
-A member with a subscription broadcasts `EVERY_CHANGE` with its table ids four times a second, and no primary conflates those
-tables for 2 s after one. Correctness does not depend on that message: a subscriber treats a section that lacks a write to one of
-its tables as lost and fetches it, and fetched sections are never conflated. `ConflationTest` drops the announcements to show this.
+A member with a subscription broadcasts `EVERY_CHANGE` four times a second, and no primary conflates for 2 s after one.
+Correctness does not depend on that message: a copy with an observer treats a conflated section as lost and fetches it,
+and fetched sections are never conflated. `ConflationTest` drops the announcements to show this.
 
-The switch was global at first, so a listener on limits also stopped the conflation of positions. A subscriber has to know in
-which tables a batch lacks writes:
-
-| Option | Verdict |
-| --- | --- |
-| A mask of 8 table hashes in the batch's flag byte | Not built. One table in eight would lose its conflation because of another's name. |
-| A list of table ids in the batch | Not built. It changes the header's length, and costs bytes in every conflated batch. |
-| **A spare bit in the tag of a row that has replaced a write** | Built. It is exact and costs no byte. The encoder looks a table up only when it has found a row to replace. |
-
-A feed can hold conflated entries of a table when the first subscription to that table begins. Its snapshot waits until they are released.
+The switch is global. A set of table ids would let a listener on limits keep the conflation of positions, but a copy
+would then have to know which tables a batch had conflated.
 
 ## Why it is safe
 

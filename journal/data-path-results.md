@@ -1,3 +1,5 @@
+**Not shipped.** This describes the data path rewrite, whose code is in commit 87df54d. No release contains it.
+
 # The new data path against its targets
 
 Untuned, with a secret, on 32-vCPU VMs (16 physical cores), in January 2027. No run had a violation. Only the first table alternates two

@@ -1,3 +1,5 @@
+**Not shipped.** This describes the data path rewrite, whose code is in commit 87df54d. No release contains it.
+
 # Datagram size, repair and congestion
 
 ## Problem

@@ -1,7 +1,5 @@
 # The disk log
 
-`prewritten-log.md` replaces the growing segments and the checkpoints inside the log, and `fsync` is now the default.
-
 All timings were measured on a loaded machine: a 32-core EPYC VM, ext4 without a journal, a virtual disk that writes
 299 MB/s (`dd conv=fsync`). They are indicative.
 

@@ -51,27 +51,6 @@ A wildcard socket sends from the address that the kernel selects, so with `adver
 | Name the advertised address in the reply | Fails for a seed that is another address of the same member. |
 | Repeat a number that the sender gave the address | Chosen. It is authenticated, and uses echo fields that these packets do not need. |
 
-## Segments
-
-A packet that exceeds the MTU could be sealed whole and then cut. Anyone could then add a false segment, which spoils the packet only
-after reassembly, or a false NAK. So each datagram is a sealed head and an optional sealed slice of the body, and numbers,
-acknowledgements and NAKs are inside the head. Nothing reaches a flow before its tags and the replay window have passed it.
-
-A retransmission seals its head again under a new sequence. Repeating the bytes would need no cipher, but the replay window counts the
-datagrams to all targets, so it would refuse a late repair, and the acknowledgement and clock sample in it would be stale. A slice is
-repeated as it is: only a fresh head that names its sequence makes it valid.
-
-## Replacing the secret
-
-Each datagram has a 16-bit id of its secret, derived from the stretched key. Testing a guess against it costs the same stretching as
-testing it against a tag. An unknown id is refused without a key derivation, and if two accepted secrets share an id, both are tried.
-
-| Option | Result |
-| --- | --- |
-| No id: try each accepted secret | A forged packet from a new source costs a derivation for each secret. |
-| Keys in the replicated catalog, changed by a command | Needs no restart, but puts secrets on disk, and a joining member still needs the current one. |
-| A second accepted secret, and three rolling restarts | Chosen. A member id seals with one secret for life, so the cached ciphers and the replay window are unchanged. |
-
 ## Reviewed and unchanged
 
 - A refusal is not authenticated. It only supplies the text of an error, is never longer than its cause, and is rate-limited.

@@ -1,3 +1,5 @@
+**Not shipped.** This describes the data path rewrite, whose code is in commit 87df54d. No release contains it.
+
 # When the agent runs, and when its messages leave
 
 Times are from 32-vCPU AMD EPYC VMs (16 physical cores), untuned, with a secret. **Each figure is one run**, and the machines' speed varied

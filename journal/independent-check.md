@@ -314,21 +314,3 @@ These cases were run once with `stategrid member`, `import` and `export`. None l
 | `EarlyReadTest`, the history checker and the oracle | Stricter: the configured lead replaces an exemption by timing. |
 | `DataDirectoryTest`, `NativeDiskTest`, `CrashRecoveryTest` | Stricter: a refused start must change no file. The case of two damaged manifests moved to `DamagedLogTest`. |
 | `FaultModel` and the simulated operator | One exemption is new, and follows from the design: the loss of one of 2 voters may wait for an operator. In return, an operator must now lose nothing while at most one disk is damaged. |
-
-## The shared copy and the event-driven agent
-
-All runs were on cloud VMs with 8 virtual cores, whose speed differs by up to a factor of 2.
-
-The acceptance test had at most two processes with a copy on a host, so one was the writer and the other its standby, and it reported no
-takeovers. `shared-copy` adds a third process and the counters. Seed 8300 had 42 takeovers and 103 switches in 25 faults.
-
-| Finding | Cause | Change |
-| --- | --- | --- |
-| Replicas moved to a process that was closing | A writer announced its leave only after the handover of its copy. | It announces it at once, and `HANDING_OVER_COPY` delays its removal. `HostCopyTest.leavingWriterGetsNoReplicaWhileItHandsOver` fails without that. |
-| The warm-up ran on 2 saturated cores under `taskset` | It measured the whole machine. | It also measures the cores that it may use. Not timed by itself. |
-| `demo` on 2 cores completed 446 and 645 of 4,305 updates/s, with 0.3% local reads | The runner had stopped turning off the optimizing compiler. | `demo` turns it off below 6 cores: all updates, and 28% local reads beside three other demos or 76% alone on another VM. |
-| `small-faults.yaml` ended with unprovable partitions in 4 of 11 completed runs | Its kill of all comes 4 s after a host starts to leave, and that host never restarts. On 8 saturated cores the leave took 1.4 to 3.4 s in the runs that passed, and was unfinished in those that failed. A restart then needs the absent replica, as the manual says. | None. A variant that kills 0.1 s into the leave and restarts the host passed. |
-| `small-faults.yaml` has partitions that are unwritable for up to 6.5 s in its first 10 s of load | Eight cold JVMs share 8 cores, and their compilers take 2.6 of them on average. The pauses of 300 ms only coincide with that backlog. | None |
-
-Wrong guess: the late announcement was first taken for the cause of the unprovable partitions. The failure returned after its fix, and
-the absent replica was the host's owner, not its writer.

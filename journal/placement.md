@@ -102,7 +102,7 @@ which was judged not worth its complexity.
   started from zero. The score now travels in the replicated value, and 27 did.
 - **A cold planner.** On real processes, a new coordinator's first failover plan took 18 and 30 ms of
   wall time, and later plans 1 to 3 ms (measured on a loaded machine). The rest was class loading and
-  lambda linkage. `PlannerWarmUp` now plans an imaginary failover in the background after a join. A new coordinator's first
+  lambda linkage. `PlannerWarmUp` now plans an imaginary failover at start-up. A new coordinator's first
   plan then took 3 to 7 ms of CPU time (measured on a loaded machine, so wall times were not comparable).
 - **Planning every 50 ms when nothing happens** costs the agent thread those 1 to 3 ms until the code is
   compiled. A quiet cluster is now planned every 500 ms, with a check for silent members in between.

@@ -18,10 +18,6 @@ shared row could also corrupt the heap. Handing an object to another thread was 
 The owner's store of its sequence can still be in its store buffer when another thread takes over. No fence is needed: that store
 precedes the owner's other stores, so whoever sees one of those also sees a sequence that differs from the recorded one.
 
-The first writer gets its plain stores back once it has overwritten every part, as `setKey` does after a `readAsync`. Without that, each row that a
-callback thread had filled once stayed on the atomic path. Moving the ownership to any thread was rejected: the former owner may be paused between its
-check and its first store, and a new owner's plain calls would not see that write.
-
 Overlap is not enough. If A sets a key, B sets another and A reads, no calls overlap. The guard therefore also refuses a thread whose
 write was overwritten before anyone used it, which a correct handover has no reason to do. Wrong rows in 20,000 races of two threads,
 each on a new row:

@@ -92,6 +92,6 @@ members, each on its own tmpfs, one run each:
 
 ## The upgrade test
 
-The archives in `stategrid-system-tests/src/test/resources/upgrade` come from the released jars; `generate` there has the method. In the
+The archives in `stategrid-testkit/src/test/resources/upgrade` come from the released jars; `generate` there has the method. In the
 first killed clusters, the writer had drained every ring before the signal arrived, although that followed the last acknowledgement
 directly. The generator now keeps puts in flight, and all three rings of the `process_crash` archive hold entries that the segments lack.

@@ -20,14 +20,14 @@ in one short run each. They are indicative only.
 | 60,000 B | 158 us | 207 us |
 
 UDP was chosen. Requests and streams need end-to-end repair for failover anyway, and a connection to
-a paused process fills with stale frames that delay fresh ones. `datagram-size.md` describes how
-packets are cut to the MTU and repaired.
+a paused process fills with stale frames that delay fresh ones. The cost: at an MTU of 1,500 bytes,
+one lost fragment loses a datagram of up to 64 KB. `real-machines.md` has a run at that MTU.
 
 ## One packet per neighbour and tick
 
 - One process per host, the relay, uses the network. Its siblings use shared-memory rings.
 - A packet has a head for its target (unicast frames, clock samples, link state) and a body of
-  broadcast frames. The body is checksummed or encrypted once for all targets.
+  broadcast frames. The body is checksummed or encrypted once and shared through an iovec.
 - Above 16 hosts, the hosts form rows and columns, and a message takes at most two hops. The layout
   includes hosts that are down, so a failure does not shift it. A circulant layout would have no
   incomplete row, but it delivers twice to the hosts where it wraps around; it was not built.

@@ -1,3 +1,5 @@
+**Not shipped.** This describes the data path rewrite, whose code is in commit 87df54d. No release contains it.
+
 # The first join and the first burst of a JVM
 
 Times are from a quiet 32-core AMD EPYC VM (16 physical cores), with default JVM options and `process_crash`, unless stated.

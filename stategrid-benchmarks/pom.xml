@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>stategrid-benchmarks</artifactId>
-  <description>JMH benchmarks and the comparison with other grids.</description>
+  <description>JMH benchmarks, jcstress tests and the comparison with other grids.</description>
 
   <properties>
     <!-- This module is a program, not a library. -->
@@ -34,7 +34,8 @@
     </dependency>
     <dependency>
       <groupId>io.stategrid</groupId>
-      <artifactId>stategrid-scenario</artifactId>
+      <artifactId>stategrid-cli</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>com.hazelcast</groupId>
@@ -56,6 +57,11 @@
       <artifactId>jmh-core</artifactId>
       <version>${jmh.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.openjdk.jcstress</groupId>
+      <artifactId>jcstress-core</artifactId>
+      <version>${jcstress.version}</version>
+    </dependency>
   </dependencies>
 
   <build>
@@ -68,6 +74,11 @@
               <groupId>org.openjdk.jmh</groupId>
               <artifactId>jmh-generator-annprocess</artifactId>
               <version>${jmh.version}</version>
+            </path>
+            <path>
+              <groupId>org.openjdk.jcstress</groupId>
+              <artifactId>jcstress-core</artifactId>
+              <version>${jcstress.version}</version>
             </path>
           </annotationProcessorPaths>
         </configuration>

@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>stategrid-cli</artifactId>
-  <description>The operator commands.</description>
+  <description>The scenario runner and operator commands.</description>
 
   <properties>
     <!-- This module is a program, not a library. -->
@@ -30,27 +30,21 @@
     </dependency>
     <dependency>
       <groupId>io.stategrid</groupId>
+      <artifactId>stategrid-testkit</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.stategrid</groupId>
       <artifactId>stategrid-micrometer</artifactId>
       <version>${project.version}</version>
-      <exclusions>
-        <exclusion>
-          <!-- Only percentile meters need it, and GridMetrics has none. -->
-          <groupId>org.hdrhistogram</groupId>
-          <artifactId>HdrHistogram</artifactId>
-        </exclusion>
-      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
       <version>${micrometer.version}</version>
-      <exclusions>
-        <exclusion>
-          <!-- Only percentile meters need it, and GridMetrics has none. -->
-          <groupId>org.hdrhistogram</groupId>
-          <artifactId>HdrHistogram</artifactId>
-        </exclusion>
-      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -67,14 +61,21 @@
       <artifactId>fastcsv</artifactId>
       <version>4.4.0</version>
     </dependency>
-    <dependency>
-      <groupId>io.stategrid</groupId>
-      <artifactId>stategrid-testkit</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../scenarios</directory>
+        <targetPath>scenarios</targetPath>
+        <includes>
+          <include>small.yaml</include>
+        </includes>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
@@ -91,14 +92,38 @@
               <goal>copy-dependencies</goal>
             </goals>
           </execution>
-          <execution>
-            <id>write-runtime-class-path</id>
-            <goals>
-              <goal>build-classpath</goal>
-            </goals>
-          </execution>
         </executions>
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>release</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-assembly-plugin</artifactId>
+            <version>3.7.1</version>
+            <configuration>
+              <finalName>stategrid-${project.version}</finalName>
+              <appendAssemblyId>false</appendAssemblyId>
+              <tarLongFileMode>posix</tarLongFileMode>
+              <descriptors>
+                <descriptor>src/assembly/archive.xml</descriptor>
+              </descriptors>
+            </configuration>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals>
+                  <goal>single</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -11,28 +11,20 @@
   </parent>
 
   <artifactId>stategrid-testkit</artifactId>
-  <description>A cluster inside a test's JVM, on real or simulated time.</description>
+  <description>Deterministic simulation, fault injection and history checking.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.stategrid</groupId>
       <artifactId>stategrid-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.stategrid</groupId>
+      <artifactId>stategrid-risk</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
-        <executions>
-          <execution>
-            <id>write-runtime-class-path</id>
-            <goals>
-              <goal>build-classpath</goal>
-            </goals>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

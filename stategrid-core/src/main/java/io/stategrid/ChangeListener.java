@@ -20,8 +20,7 @@ public interface ChangeListener<T> {
 
   /**
    * Signals that changes of {@code partitionId} were lost, because the subscription's buffer was
-   * full or this process fell too far behind the change stream. Discard that partition's rows; a
-   * new snapshot follows.
+   * full or the local copy had to reload. Discard that partition's rows; a new snapshot follows.
    */
   void onOverflow(int partitionId);
 }

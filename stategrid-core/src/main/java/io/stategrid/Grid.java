@@ -1,6 +1,6 @@
 package io.stategrid;
 
-import io.stategrid.internal.startup.MemberStarter;
+import io.stategrid.internal.node.EmbeddedGrid;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -24,7 +24,7 @@ public interface Grid extends AutoCloseable {
    * @throws GridException if the cluster refuses it, or {@link GridConfig#getJoinTimeout} passes
    */
   static Grid join(GridConfig config) {
-    return MemberStarter.join(config);
+    return EmbeddedGrid.join(config);
   }
 
   /** Reads a row from the local copy, or else from the primary within the read timeout. */
@@ -64,7 +64,7 @@ public interface Grid extends AutoCloseable {
 
   /**
    * Copies the rows that {@code tables} have under {@code routingKey} from the local copy, at one
-   * version and as fresh as a read. It takes time in proportion to the number of those rows.
+   * version and as fresh as a read. It takes time in proportion to the partition's size.
    *
    * @throws IllegalArgumentException if this member does not copy one of the tables
    * @throws GridException if the copy is not fresh within the read timeout

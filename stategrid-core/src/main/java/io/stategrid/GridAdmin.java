@@ -2,7 +2,7 @@ package io.stategrid;
 
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.CatalogChange;
-import io.stategrid.internal.membership.CreationStatus;
+import io.stategrid.internal.cluster.CreationStatus;
 import io.stategrid.internal.operator.SeedConnection;
 import io.stategrid.internal.transport.Transport;
 import java.time.Duration;

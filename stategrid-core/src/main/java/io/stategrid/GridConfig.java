@@ -11,13 +11,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
-import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class GridConfig {
   private final Map<String, Object> values;
   private final String hostName;
-  private final @Nullable ThreadFactory threadFactory;
   private final List<Table<?>> tables;
   private final List<Processor<?, ?>> processors;
 
@@ -35,7 +31,6 @@ public final class GridConfig {
     JvmOptions.checkExports();
     values = new HashMap<>(builder.values);
     hostName = isHostNameSet() ? getValue(Setting.HOST_NAME) : Machine.readName();
-    threadFactory = builder.threadFactory;
     tables = List.copyOf(builder.tables.values());
     processors = List.copyOf(builder.processors.values());
     checkCombinations();
@@ -50,7 +45,6 @@ public final class GridConfig {
   public Builder toBuilder() {
     Builder builder = new Builder();
     builder.values.putAll(values);
-    builder.threadFactory = threadFactory;
     tables.forEach(builder::addTable);
     processors.forEach(builder::addProcessor);
     return builder;
@@ -74,22 +68,6 @@ public final class GridConfig {
   /** Returns the secret that authenticates members, or null to allow only loopback addresses. */
   public @Nullable String getClusterSecret() {
     return findValue(values, Setting.CLUSTER_SECRET);
-  }
-
-  /**
-   * Returns a second secret whose packets are accepted, or null. Nothing is sent with it. It lets
-   * rolling restarts replace the cluster secret.
-   */
-  public @Nullable String getAcceptedClusterSecret() {
-    return findValue(values, Setting.ACCEPTED_CLUSTER_SECRET);
-  }
-
-  /**
-   * Returns the length of the longest IP packet that is sent, where the route allows more (default
-   * 65535).
-   */
-  public int getMtu() {
-    return getValue(Setting.MTU);
   }
 
   /** Returns the failure domain of this process (default: the machine's name). */
@@ -162,24 +140,6 @@ public final class GridConfig {
     return findValue(values, Setting.COPIED_TABLES);
   }
 
-  /** Returns where this member keeps its copy (default: in the host's shared memory). */
-  public LocalCopy getLocalCopy() {
-    return getValue(Setting.LOCAL_COPY);
-  }
-
-  /** Returns whether this member may keep a second shared copy for its host (default true). */
-  public boolean isStandbyCopy() {
-    return getValue(Setting.STANDBY_COPY);
-  }
-
-  /**
-   * Returns whether this process runs no application, which makes it the first choice to write its
-   * host's copy (default false).
-   */
-  public boolean isDedicated() {
-    return getValue(Setting.DEDICATED);
-  }
-
   /** Returns how many processes of each host hold replicas (default 1). */
   public int getOwnersPerHost() {
     return getValue(Setting.OWNERS_PER_HOST);
@@ -213,19 +173,17 @@ public final class GridConfig {
     return findValue(values, Setting.TICK_INTERVAL);
   }
 
-  /** Returns whether the agent always spins, by {@code busy_spin} or {@code idle_strategy}. */
+  /** Returns whether the grid's thread spins when idle, which needs a core (default false). */
   public boolean isBusySpin() {
-    return getIdleStrategy() == IdleStrategy.SPIN;
+    return getValue(Setting.BUSY_SPIN);
   }
 
-  /** Returns how the agent waits (default: it sleeps). {@code busy_spin=true} selects spinning. */
-  public IdleStrategy getIdleStrategy() {
-    return getValue(Setting.BUSY_SPIN) ? IdleStrategy.SPIN : getValue(Setting.IDLE_STRATEGY);
-  }
-
-  /** Returns whether the JVM's hot paths are compiled in the background after a join (default). */
-  public boolean isWarmUp() {
-    return getValue(Setting.WARM_UP);
+  /**
+   * Returns whether the grid's thread spins while it executes updates and is pinned to one core
+   * (default false).
+   */
+  public boolean isPollWhenPinned() {
+    return getValue(Setting.POLL_WHEN_PINNED);
   }
 
   /** Returns how change streams travel between hosts (default automatic). */
@@ -253,11 +211,6 @@ public final class GridConfig {
     return getValue(Setting.JOIN_TIMEOUT);
   }
 
-  /** Returns how long an absent owner is awaited before its replicas are rebuilt (default 12 s). */
-  public Duration getRebuildDelay() {
-    return getValue(Setting.REBUILD_DELAY);
-  }
-
   /** Returns how long a graceful leave waits for the handover (default 10 s). */
   public Duration getLeaveTimeout() {
     return getValue(Setting.LEAVE_TIMEOUT);
@@ -276,35 +229,11 @@ public final class GridConfig {
     return getValue(Setting.MAX_FORWARDED_READS);
   }
 
-  /** Returns the CPUs of the agent thread; empty, the default, for those of the process. */
-  public List<Integer> getAgentCpus() {
-    return getValue(Setting.AGENT_CPUS);
-  }
-
-  /**
-   * Returns the CPUs of the member's other threads; empty, the default, for those of the process
-   * without the {@linkplain #getAgentCpus agent's}.
-   */
-  public List<Integer> getBackgroundCpus() {
-    return getValue(Setting.BACKGROUND_CPUS);
-  }
-
-  /**
-   * Returns the factory of the member's threads, or null for plain threads. It must return
-   * unstarted platform threads, whose name and daemon status the member then sets.
-   */
-  public @Nullable ThreadFactory getThreadFactory() {
-    return threadFactory;
-  }
-
   private void checkCombinations() {
     getValue(Setting.DATA_DIRECTORY);
     if (getClusterSecret() == null && !getBindAddress().getAddress().isLoopbackAddress()) {
       throw createError(
           "bind_address", getBindAddress(), "be a loopback address unless cluster_secret is set");
-    }
-    if (getClusterSecret() == null && getAcceptedClusterSecret() != null) {
-      throw new IllegalArgumentException("accepted_cluster_secret requires cluster_secret");
     }
     if (getAdvertisedAddress().getAddress().isAnyLocalAddress()) {
       throw createError(
@@ -344,8 +273,6 @@ public final class GridConfig {
     private final Map<String, Object> values = new HashMap<>();
     private final Map<Integer, Table<?>> tables = new LinkedHashMap<>();
     private final Map<Integer, Processor<?, ?>> processors = new LinkedHashMap<>();
-
-    private @Nullable ThreadFactory threadFactory;
 
     private Builder() {}
 
@@ -412,14 +339,6 @@ public final class GridConfig {
       return setValue(Setting.CLUSTER_SECRET, clusterSecret);
     }
 
-    public Builder setAcceptedClusterSecret(@Nullable String acceptedClusterSecret) {
-      return setValue(Setting.ACCEPTED_CLUSTER_SECRET, acceptedClusterSecret);
-    }
-
-    public Builder setMtu(int mtu) {
-      return setValue(Setting.MTU, mtu);
-    }
-
     public Builder setHostName(String hostName) {
       return setValue(Setting.HOST_NAME, hostName);
     }
@@ -464,31 +383,6 @@ public final class GridConfig {
       return setValue(Setting.COPIED_TABLES, tableNames == null ? null : List.copyOf(tableNames));
     }
 
-    public Builder setLocalCopy(LocalCopy localCopy) {
-      return setValue(Setting.LOCAL_COPY, localCopy);
-    }
-
-    public Builder setStandbyCopy(boolean standbyCopy) {
-      return setValue(Setting.STANDBY_COPY, standbyCopy);
-    }
-
-    public Builder setDedicated(boolean dedicated) {
-      return setValue(Setting.DEDICATED, dedicated);
-    }
-
-    public Builder setAgentCpus(Collection<Integer> agentCpus) {
-      return setValue(Setting.AGENT_CPUS, List.copyOf(new TreeSet<>(agentCpus)));
-    }
-
-    public Builder setBackgroundCpus(Collection<Integer> backgroundCpus) {
-      return setValue(Setting.BACKGROUND_CPUS, List.copyOf(new TreeSet<>(backgroundCpus)));
-    }
-
-    public Builder setThreadFactory(@Nullable ThreadFactory threadFactory) {
-      this.threadFactory = threadFactory;
-      return this;
-    }
-
     public Builder setOwnersPerHost(int ownersPerHost) {
       return setValue(Setting.OWNERS_PER_HOST, ownersPerHost);
     }
@@ -517,12 +411,8 @@ public final class GridConfig {
       return setValue(Setting.BUSY_SPIN, busySpin);
     }
 
-    public Builder setIdleStrategy(IdleStrategy idleStrategy) {
-      return setValue(Setting.IDLE_STRATEGY, idleStrategy);
-    }
-
-    public Builder setWarmUp(boolean warmUp) {
-      return setValue(Setting.WARM_UP, warmUp);
+    public Builder setPollWhenPinned(boolean pollWhenPinned) {
+      return setValue(Setting.POLL_WHEN_PINNED, pollWhenPinned);
     }
 
     public Builder setFanOut(FanOut fanOut) {
@@ -543,10 +433,6 @@ public final class GridConfig {
 
     public Builder setJoinTimeout(Duration joinTimeout) {
       return setValue(Setting.JOIN_TIMEOUT, joinTimeout);
-    }
-
-    public Builder setRebuildDelay(Duration rebuildDelay) {
-      return setValue(Setting.REBUILD_DELAY, rebuildDelay);
     }
 
     public Builder setLeaveTimeout(Duration leaveTimeout) {

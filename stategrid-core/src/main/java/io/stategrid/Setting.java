@@ -2,7 +2,6 @@ package io.stategrid;
 
 import static io.stategrid.internal.config.SettingParser.createError;
 
-import io.stategrid.internal.config.CpuLists;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.schema.Identifiers;
@@ -37,9 +36,6 @@ record Setting<T>(
       defineText("cluster_name", "stategrid", Identifiers::checkName);
   static final Setting<String> CLUSTER_SECRET =
       defineText("cluster_secret", null, Setting::checkSecret);
-  static final Setting<String> ACCEPTED_CLUSTER_SECRET =
-      defineText("accepted_cluster_secret", null, Setting::checkSecret);
-  static final Setting<Integer> MTU = defineInt("mtu", 65_535, 576, 65_535);
   static final Setting<String> HOST_NAME = defineText("host_name", null, Setting::checkHostName);
   static final Setting<InetSocketAddress> BIND_ADDRESS =
       new Setting<>(
@@ -70,11 +66,7 @@ record Setting<T>(
           null,
           (_, text) -> text.strip().equals("*") ? null : SettingParser.parseList(text),
           (name, tables) -> tables.forEach(table -> Identifiers.checkName(name, table)));
-  static final Setting<LocalCopy> LOCAL_COPY = defineEnum("local_copy", LocalCopy.SHARED);
-  static final Setting<Boolean> STANDBY_COPY = defineBoolean("standby_copy", true);
-  static final Setting<Boolean> DEDICATED = defineBoolean("dedicated", false);
   static final Setting<Integer> OWNERS_PER_HOST = defineInt("owners_per_host", 1, 1, 64);
-  static final Setting<Duration> REBUILD_DELAY = defineDuration("rebuild_delay", "12s", "0", "24h");
   static final Setting<Duration> RELEASE_DELAY =
       defineDuration("release_delay", null, "0", "100ms");
   static final Setting<Duration> MAX_STALENESS =
@@ -85,11 +77,7 @@ record Setting<T>(
   static final Setting<Duration> TICK_INTERVAL =
       defineDuration("tick_interval", null, "100us", "20ms");
   static final Setting<Boolean> BUSY_SPIN = defineBoolean("busy_spin", false);
-  static final Setting<IdleStrategy> IDLE_STRATEGY =
-      defineEnum("idle_strategy", IdleStrategy.BACKOFF);
-  static final Setting<List<Integer>> AGENT_CPUS = defineCpus("agent_cpus");
-  static final Setting<List<Integer>> BACKGROUND_CPUS = defineCpus("background_cpus");
-  static final Setting<Boolean> WARM_UP = defineBoolean("warm_up", true);
+  static final Setting<Boolean> POLL_WHEN_PINNED = defineBoolean("poll_when_pinned", false);
   static final Setting<FanOut> FAN_OUT = defineEnum("fan_out", FanOut.AUTOMATIC);
   static final Setting<Durability> DURABILITY = defineEnum("durability", Durability.FSYNC);
   static final Setting<Duration> UPDATE_TIMEOUT = defineTimeout("update_timeout", "10s");
@@ -109,12 +97,10 @@ record Setting<T>(
       List.of(
           CLUSTER_NAME,
           CLUSTER_SECRET,
-          ACCEPTED_CLUSTER_SECRET,
           HOST_NAME,
           BIND_ADDRESS,
           ADVERTISED_ADDRESS,
           SEEDS,
-          MTU,
           DATA_DIRECTORY,
           SHARED_MEMORY_DIRECTORY,
           INITIAL_HOST_COUNT,
@@ -122,19 +108,14 @@ record Setting<T>(
           REQUIRED_BACKUPS,
           OWN_PARTITIONS,
           COPIED_TABLES,
-          LOCAL_COPY,
-          STANDBY_COPY,
-          DEDICATED,
           OWNERS_PER_HOST,
-          REBUILD_DELAY,
           RELEASE_DELAY,
           MAX_STALENESS,
           MAX_READ_LEAD,
           LEASE_DURATION,
           TICK_INTERVAL,
           BUSY_SPIN,
-          IDLE_STRATEGY,
-          WARM_UP,
+          POLL_WHEN_PINNED,
           FAN_OUT,
           DURABILITY,
           UPDATE_TIMEOUT,
@@ -142,9 +123,7 @@ record Setting<T>(
           JOIN_TIMEOUT,
           LEAVE_TIMEOUT,
           MAX_ROW_MEMORY,
-          MAX_FORWARDED_READS,
-          AGENT_CPUS,
-          BACKGROUND_CPUS);
+          MAX_FORWARDED_READS);
 
   /** Finds a setting by its name in snake_case, kebab-case or camelCase. */
   static Setting<?> findByName(String name) {
@@ -201,10 +180,6 @@ record Setting<T>(
             throw createError(name, value, "be between " + min + " and " + max);
           }
         });
-  }
-
-  private static Setting<List<Integer>> defineCpus(String name) {
-    return new Setting<>(name, List.of(), CpuLists::parseCpus, CpuLists::checkCpus);
   }
 
   private static Setting<Duration> defineTimeout(String name, String defaultText) {

@@ -1,30 +1,19 @@
 package io.stategrid;
 
-import java.util.concurrent.TimeUnit;
-
-/** A bounded buffer of one table's changes. One thread at a time may poll it; any may close it. */
+/** A bounded buffer of one table's changes. One thread at a time may use it; it never blocks. */
 public interface Subscription<T> extends AutoCloseable {
   /** The smallest buffer, in bytes. */
   int MIN_BUFFER_SIZE = 512 << 10;
 
   /**
-   * Passes waiting events to {@code listener}, on the calling thread, without blocking. If the
-   * listener throws, the subscription is closed, because it could not continue without a gap.
+   * Passes waiting events to {@code listener}, on the calling thread. If the listener throws, the
+   * subscription is closed, because it could not continue without a gap.
    *
    * @return 0 if nothing was waiting, otherwise a positive number
    * @throws IllegalStateException if the subscription is closed, or is being polled
    * @throws GridException if the member has closed and nothing is left in the buffer
    */
   int poll(ChangeListener<T> listener);
-
-  /**
-   * Like {@link #poll(ChangeListener)}, but waits for up to {@code timeout} until there is an
-   * event.
-   *
-   * @return 0 if the timeout has passed, the subscription was closed meanwhile, or the thread is
-   *     interrupted, whose flag stays set; otherwise a positive number
-   */
-  int poll(ChangeListener<T> listener, long timeout, TimeUnit unit);
 
   /**
    * Returns whether every subscribed partition has delivered a snapshot since its last overflow.

@@ -1,7 +1,5 @@
 package io.stategrid;
 
-import java.util.concurrent.TimeUnit;
-
 /**
  * Submits updates without blocking or allocating. Thread-safe, but meant for one thread: while one
  * is in a call, another gets back pressure or no completions. Updates to one partition apply in
@@ -25,14 +23,6 @@ public interface UpdateSession extends AutoCloseable {
 
   /** Passes the waiting completions to {@code handler}, and returns their number. */
   int poll(CompletionHandler handler);
-
-  /**
-   * Waits for a completion, and then acts as {@link #poll(CompletionHandler)}. Other threads can
-   * submit meanwhile. It does not allocate.
-   *
-   * @return 0 after the timeout, or after an interrupt, whose flag stays set
-   */
-  int poll(CompletionHandler handler, long timeout, TimeUnit unit);
 
   /** Returns the number of submitted updates whose completions have not been polled. */
   int getInFlightCount();

@@ -12,17 +12,9 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.stategrid.internal.platform.Capacities;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
+import io.stategrid.internal.config.Capacities;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 
@@ -33,49 +25,6 @@ class ArchitectureTest {
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .importPackages("io.stategrid");
 
-  /** The internal packages, lowest first. Each may import only those before it. */
-  private static final List<String> PACKAGE_ORDER =
-      List.of(
-          "jit",
-          "failure",
-          "logging",
-          "config",
-          "timing",
-          "platform",
-          "platform.linux",
-          "transport",
-          "wire",
-          "store",
-          "schema",
-          "catalog",
-          "protocol",
-          "storage",
-          "consensus",
-          "log",
-          "cluster",
-          "transfer",
-          "replication",
-          "time",
-          "memory",
-          "execution",
-          "copy",
-          "partition",
-          "caller",
-          "listener",
-          "coordinator",
-          "membership",
-          "operator",
-          "node",
-          "runtime",
-          "startup");
-
-  private static final Path INTERNAL_SOURCE_DIRECTORY =
-      Path.of("src/main/java/io/stategrid/internal");
-
-  /** Matches an import or a qualified name; group 1 is the package. */
-  private static final Pattern INTERNAL_REFERENCE =
-      Pattern.compile("io\\.stategrid\\.internal\\.([a-z][a-z0-9.]*)\\.[A-Z*]");
-
   /** The packages and classes that connect the protocol to the system and the application. */
   private static final List<String> ENVIRONMENT_PREFIXES =
       List.of(
@@ -83,11 +32,21 @@ class ArchitectureTest {
           "operator.",
           "logging.",
           // The threads around a Node, which the simulation replaces with its scheduler.
-          "runtime.",
-          "startup.",
-          "caller.CompletionRing",
+          "node.EmbeddedGrid",
+          "node.AgentThread",
+          "node.CallTracker",
+          "node.ForwardedReads",
+          "node.MemberCloser",
+          "node.ReadFuture",
+          "node.StatisticsReader",
+          "node.Termination",
+          "node.UpdateSubmitter",
+          "node.Watchdog",
+          "node.BlockingScanner",
+          "node.CallbackExecutor",
           "caller.GuardedThread",
-          "listener.WakeSignal",
+          "storage.Native",
+          "storage.ThreadWorker",
           // Only a pool with huge pages, which the simulation does not use, has this thread.
           "store.PagePopulator");
 
@@ -108,34 +67,7 @@ class ArchitectureTest {
 
   @Test
   void internalPackagesHaveNoCycles() {
-    slices().matching("io.stategrid.internal.(**)").should().beFreeOfCycles().check(CLASSES);
-  }
-
-  /**
-   * Reads the sources, because a class file has no reference to the owner of an inlined constant.
-   */
-  @Test
-  void sourcesImportOnlyLowerPackages() throws IOException {
-    List<Path> sourceFiles;
-    try (Stream<Path> paths = Files.walk(INTERNAL_SOURCE_DIRECTORY)) {
-      sourceFiles = paths.filter(path -> path.toString().endsWith(".java")).sorted().toList();
-    }
-    Set<String> sourcePackages = new TreeSet<>();
-    List<String> violations = new ArrayList<>();
-    for (Path file : sourceFiles) {
-      String sourcePackage =
-          INTERNAL_SOURCE_DIRECTORY.relativize(file.getParent()).toString().replace('/', '.');
-      sourcePackages.add(sourcePackage);
-      Matcher reference = INTERNAL_REFERENCE.matcher(Files.readString(file));
-      while (reference.find()) {
-        if (PACKAGE_ORDER.indexOf(reference.group(1)) > PACKAGE_ORDER.indexOf(sourcePackage)) {
-          violations.add(file + " imports the higher package " + reference.group(1));
-        }
-      }
-    }
-    assertEquals(
-        new TreeSet<>(PACKAGE_ORDER), sourcePackages, "PACKAGE_ORDER must list every package");
-    assertEquals(List.of(), violations);
+    slices().matching("io.stategrid.internal.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test
@@ -159,7 +91,7 @@ class ArchitectureTest {
 
   @Test
   void onlyPlatformWallClockReadsTheSystemWallClock() {
-    checkAccessIsLimited(WALL_CLOCK, "platform.linux.SystemWallClock");
+    checkAccessIsLimited(WALL_CLOCK, "platform.SystemWallClock");
   }
 
   /** Leases, timeouts and freshness proofs therefore cannot depend on the wall clock. */

@@ -14,7 +14,7 @@ import io.stategrid.PartitionInfo;
 import io.stategrid.Processor;
 import io.stategrid.ReadStatus;
 import io.stategrid.Table;
-import io.stategrid.internal.platform.linux.Platforms;
+import io.stategrid.internal.platform.Platforms;
 import io.stategrid.testkit.cluster.TestCluster;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

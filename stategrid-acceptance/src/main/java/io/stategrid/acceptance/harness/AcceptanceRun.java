@@ -28,7 +28,6 @@ public final class AcceptanceRun {
       usage: stategrid acceptance SEED FAULT_COUNT
              stategrid acceptance SEED FAULT_COUNT HOST_INDEX HOST:PORT,HOST:PORT,... \\
                  HISTORY_DIRECTORY DATA_DIRECTORY REPORT_FILE [SETTING=VALUE...]
-             stategrid acceptance shared-copy SEED FAULT_COUNT
              stategrid acceptance operator SEED [MISTAKE...]
              stategrid acceptance merge REPORT_FILE...
       """;
@@ -50,10 +49,6 @@ public final class AcceptanceRun {
     boolean hasPassed;
     if (line.matches("-?\\d{1,18} \\d{1,3}")) {
       RunPlan plan = parsePlan(words);
-      hasPassed = runLocally(plan, directory -> recordHistory(plan, directory));
-    } else if (line.matches("shared-copy -?\\d{1,18} \\d{1,3}")) {
-      RunPlan plan =
-          RunPlan.drawSharedCopyPlan(Long.parseLong(words.get(1)), Integer.parseInt(words.get(2)));
       hasPassed = runLocally(plan, directory -> recordHistory(plan, directory));
     } else if (line.matches("operator -?\\d{1,18}( (%s))*".formatted(MISTAKE_PATTERN))) {
       OperatorRun run =

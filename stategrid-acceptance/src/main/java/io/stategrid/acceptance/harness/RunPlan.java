@@ -11,8 +11,8 @@ import java.util.random.RandomGenerator;
 /**
  * What a run does. Process {@code i} is on host {@code i % hostCount}.
  *
- * @param extraProcessCount processes beyond one for each host; the second of them has no local
- *     copy, and with an odd seed no replica
+ * @param extraProcessCount hosts with a second process; of two, the last has no local copy, and
+ *     with an odd seed no replica
  * @param callInterval the mean time between two steps of an application thread
  * @param compilerLevel of the JIT: 4, or 1 for a short run on few cores without a cluster secret
  * @param settings of every member, as {@code name=value}
@@ -43,25 +43,14 @@ public record RunPlan(
     settings.add(chooseSetting(random, "required_backups", "1", "1", "1", "2"));
     settings.add(chooseSetting(random, "tick_interval", "automatic", "automatic", "5ms"));
     settings.add(chooseSetting(random, "lease_duration", "adaptive", "adaptive", "200ms"));
-    List<Fault> faults = drawFaults(random, List.of(Fault.values()), faultCount);
-    return new RunPlan(seed, hostCount, 2, Duration.ofMillis(6), 4, settings, faults);
-  }
-
-  /**
-   * Draws faults of single processes for 3 hosts with 3 processes each, so that a process keeps
-   * reading the shared copy while its writer or its standby fails. An odd seed has no standby.
-   */
-  static RunPlan drawSharedCopyPlan(long seed, int faultCount) {
-    List<Fault> kinds =
-        List.of(
-            Fault.KILL_PROCESS,
-            Fault.PAUSE_PROCESS,
-            Fault.PAUSE_REPEATEDLY,
-            Fault.KILL_DURING_RECOVERY,
-            Fault.DISTURB_NETWORK);
-    List<String> settings = List.of("partition_count=7", "standby_copy=" + (seed % 2 == 0));
-    List<Fault> faults = drawFaults(new SplittableRandom(seed), kinds, faultCount);
-    return new RunPlan(seed, 3, 6, Duration.ofMillis(12), 4, settings, faults);
+    List<Fault> faults = new ArrayList<>();
+    while (faults.size() < faultCount) {
+      List<Fault> round = new ArrayList<>(List.of(Fault.values()));
+      Collections.shuffle(round, new Random(random.nextLong()));
+      faults.addAll(round);
+    }
+    return new RunPlan(
+        seed, hostCount, 2, Duration.ofMillis(6), 4, settings, faults.subList(0, faultCount));
   }
 
   int getProcessCount() {
@@ -82,16 +71,6 @@ public record RunPlan(
       all.add("own_partitions=" + (seed % 2 == 0));
     }
     return all;
-  }
-
-  private static List<Fault> drawFaults(RandomGenerator random, List<Fault> kinds, int faultCount) {
-    List<Fault> faults = new ArrayList<>();
-    while (faults.size() < faultCount) {
-      List<Fault> round = new ArrayList<>(kinds);
-      Collections.shuffle(round, new Random(random.nextLong()));
-      faults.addAll(round);
-    }
-    return faults.subList(0, faultCount);
   }
 
   private static String chooseSetting(RandomGenerator random, String name, String... values) {

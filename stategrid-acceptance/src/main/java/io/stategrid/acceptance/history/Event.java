@@ -39,9 +39,6 @@ public record Event(
   public static final List<String> STATISTIC_NAMES =
       List.of(
           "copy_snapshots",
-          "copy_imports",
-          "copy_takeovers",
-          "copy_switches",
           "shared_snapshots",
           "writes_conflated",
           "low_priority_refusals",

@@ -23,9 +23,6 @@ import picocli.CommandLine.Option;
     sortOptions = false)
 final class CapacityCommand implements Callable<Integer> {
   private static final Map<String, String> COPY_ONLY = Map.of("own_partitions", "false");
-  private static final Map<String, String> NO_ROLE =
-      Map.of("own_partitions", "false", "host_name", "host-0");
-  private static final int JOINER_COUNT = 3;
 
   @Option(
       names = "--keys",
@@ -50,17 +47,13 @@ final class CapacityCommand implements Callable<Integer> {
     keyCounts.forEach(keyCount -> requireAtLeast("--keys", keyCount, 1));
     requireAtLeast("--owners", ownerCount, 3L * clusterOptions.membersPerHost);
     requireAtLeast("--idle-seconds", idleSeconds, 1);
-    // The first seconds after a join, in which these figures are taken, would show the warm-up.
-    clusterOptions.gridSettings.putIfAbsent("warm_up", "false");
     try (Report report = clusterOptions.openReport()) {
       for (int keyCount : keyCounts) {
         report.printLine(
-            "keys=%d owners=%d tuned=%s settings=%s"
-                .formatted(
-                    keyCount, ownerCount, clusterOptions.isTuned, clusterOptions.gridSettings));
+            "keys=%d owners=%d settings=%s"
+                .formatted(keyCount, ownerCount, clusterOptions.gridSettings));
         try (MemberCluster cluster =
-            new MemberCluster(
-                ProductConfig.STATEGRID, ownerCount, JOINER_COUNT, keyCount, clusterOptions)) {
+            new MemberCluster(Contender.STATEGRID, ownerCount, keyCount, clusterOptions)) {
           measureCluster(cluster, keyCount);
         }
       }
@@ -69,43 +62,31 @@ final class CapacityCommand implements Callable<Integer> {
     return 0;
   }
 
-  /**
-   * One copy-only host joins before the load, as the memory baseline, and one after it. Then a
-   * member without a role joins an owner's host, after two that take the writer's and the standby's
-   * roles.
-   */
+  /** One copy-only member joins before the load, as the memory baseline, and one after it. */
   private void measureCluster(MemberCluster cluster, int keyCount) throws IOException {
     int earlyIndex = ownerCount;
     int lateIndex = ownerCount + 1;
-    int siblingIndex = ownerCount + 4;
     addFigure("Keys", keyCount);
     cluster.startMembers();
     addFigure(
         "Join of an empty cluster, s", cluster.startMember(earlyIndex, COPY_ONLY).join() / 1e9);
     sleepIdleTime();
-    long emptyBytes = cluster.getMember(earlyIndex).readResidentBytes();
+    long emptyBytes = cluster.getMember(earlyIndex).readAnonymousBytes();
 
     double insertSeconds = cluster.insertKeys().toNanos() / 1e9;
     addFigure("Bulk load, s", insertSeconds);
     addFigure("Bulk load, keys/s", keyCount / insertSeconds);
     addFigure(
         "Join of the loaded cluster, s", cluster.startMember(lateIndex, COPY_ONLY).join() / 1e9);
-    cluster.startMember(siblingIndex - 2, NO_ROLE).join();
-    cluster.startMember(siblingIndex - 1, NO_ROLE).join();
-    sleepIdleTime();
-    addFigure("Join of a running host, s", cluster.startMember(siblingIndex, NO_ROLE).join() / 1e9);
     sleepIdleTime();
     for (int index : List.of(earlyIndex, lateIndex)) {
       addFigure(
           index == earlyIndex
               ? "Copy that grew with the load, bytes/key"
               : "Copy from a join, bytes/key",
-          (cluster.getMember(index).readResidentBytes() - emptyBytes) / (double) keyCount);
+          (cluster.getMember(index).readAnonymousBytes() - emptyBytes) / (double) keyCount);
     }
-    measureIdleCpu(
-        List.of(
-            cluster.getMember(0), cluster.getMember(earlyIndex), cluster.getMember(siblingIndex)),
-        List.of("owner", "copy-only member", "member without a role"));
+    measureIdleCpu(cluster.getMember(0), cluster.getMember(earlyIndex));
 
     cluster.getMember(1).killProcess();
     addFigure("Join of an owner after kill -9, s", cluster.startMember(1, Map.of()).join() / 1e9);
@@ -115,13 +96,16 @@ final class CapacityCommand implements Callable<Integer> {
     }
   }
 
-  private void measureIdleCpu(List<MemberProcess> members, List<String> labels) {
-    List<Duration> startTimes = members.stream().map(MemberProcess::getCpuTime).toList();
+  private void measureIdleCpu(MemberProcess owner, MemberProcess copyOnly) {
+    Duration ownerTime = owner.getCpuTime();
+    Duration copyOnlyTime = copyOnly.getCpuTime();
     sleepIdleTime();
-    for (int i = 0; i < members.size(); i++) {
-      long cpuNs = members.get(i).getCpuTime().minus(startTimes.get(i)).toNanos();
-      addFigure("Idle " + labels.get(i) + ", % of a core", 100 * cpuNs / (idleSeconds * 1e9));
-    }
+    double percentPerNs = 100 / (idleSeconds * 1e9);
+    addFigure(
+        "Idle owner, % of a core", owner.getCpuTime().minus(ownerTime).toNanos() * percentPerNs);
+    addFigure(
+        "Idle copy-only member, % of a core",
+        copyOnly.getCpuTime().minus(copyOnlyTime).toNanos() * percentPerNs);
   }
 
   private void sleepIdleTime() {

@@ -22,12 +22,6 @@ final class ClusterOptions {
   Map<String, String> gridSettings = new LinkedHashMap<>();
 
   @Option(
-      names = "--tuned",
-      description =
-          "Gives each StateGrid agent its own core and lets it spin; needs two per member.")
-  boolean isTuned;
-
-  @Option(
       names = "--jvm-option",
       paramLabel = "OPTION",
       description = "An extra option for each member JVM. {member} becomes the member's index.")

@@ -96,7 +96,7 @@ final class CompareCommand implements Callable<Integer> {
     Comparison comparison = new Comparison();
     try (Report report = clusterOptions.openReport()) {
       report.printLine(
-          "members=%d members_per_host=%d cores=%d keys=%d read_rate=%d seconds=%d tuned=%s settings=%s jvm_options=%s output=%s"
+          "members=%d members_per_host=%d cores=%d keys=%d read_rate=%d seconds=%d settings=%s jvm_options=%s output=%s"
               .formatted(
                   memberCount,
                   clusterOptions.membersPerHost,
@@ -104,16 +104,15 @@ final class CompareCommand implements Callable<Integer> {
                   keyCount,
                   readRate,
                   durationSeconds,
-                  clusterOptions.isTuned,
                   clusterOptions.gridSettings,
                   clusterOptions.jvmOptions,
                   clusterOptions.outputDirectory));
-      for (ProductConfig productConfig : listProductConfigs()) {
+      for (Contender contender : listContenders()) {
         try (MemberCluster cluster =
-            new MemberCluster(productConfig, memberCount, 0, keyCount, clusterOptions)) {
-          new ProductBenchmark(productConfig, cluster, this, report, comparison).runWorkloads();
+            new MemberCluster(contender, memberCount, keyCount, clusterOptions)) {
+          new ContenderBenchmark(contender, cluster, this, report, comparison).runWorkloads();
         } catch (IOException | RuntimeException exception) {
-          comparison.addError(productConfig, exception);
+          comparison.addError(contender, exception);
         }
       }
       report.printLine("");
@@ -128,13 +127,13 @@ final class CompareCommand implements Callable<Integer> {
   }
 
   /** The peers have far more code to compile. */
-  Duration getWarmup(ProductConfig productConfig) {
+  Duration getWarmup(Contender contender) {
     return Duration.ofSeconds(
-        Objects.requireNonNullElse(warmupSeconds, productConfig.isStateGrid() ? 6 : 20));
+        Objects.requireNonNullElse(warmupSeconds, contender.isStateGrid() ? 6 : 20));
   }
 
-  int getWindow(ProductConfig productConfig, Workload workload) {
-    return productConfig.isStateGrid() && stateGridWindow != null
+  int getWindow(Contender contender, Workload workload) {
+    return contender.isStateGrid() && stateGridWindow != null
         ? stateGridWindow
         : workload.getDefaultWindow();
   }
@@ -150,16 +149,15 @@ final class CompareCommand implements Callable<Integer> {
     requireAtLeast("--window", Objects.requireNonNullElse(stateGridWindow, 1), 1);
   }
 
-  private List<ProductConfig> listProductConfigs() {
-    List<ProductConfig> productConfigs = new ArrayList<>();
+  private List<Contender> listContenders() {
+    List<Contender> contenders = new ArrayList<>();
     for (Product product : products) {
       if (product == Product.STATEGRID) {
-        productConfigs.add(ProductConfig.STATEGRID);
+        contenders.add(Contender.STATEGRID);
       } else {
-        peerCopies.forEach(
-            copies -> productConfigs.add(new ProductConfig(product, copies == Copies.FULL)));
+        peerCopies.forEach(copies -> contenders.add(new Contender(product, copies == Copies.FULL)));
       }
     }
-    return productConfigs;
+    return contenders;
   }
 }

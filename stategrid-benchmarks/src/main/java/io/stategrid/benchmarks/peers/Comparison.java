@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 final class Comparison {
   private final List<Run> runs = new ArrayList<>();
   private final List<Run> unrestrictedRuns = new ArrayList<>();
-  private final Map<ProductConfig, LoadResult> checks = new LinkedHashMap<>();
+  private final Map<Contender, LoadResult> checks = new LinkedHashMap<>();
   private final List<String> errors = new ArrayList<>();
   private int failedSearchCount;
 
@@ -61,17 +61,17 @@ final class Comparison {
   }
 
   /** Adds the anomalies of any run or audit, including those that yield no figure. */
-  void addChecks(ProductConfig productConfig, LoadResult result) {
-    checks.computeIfAbsent(productConfig, _ -> new LoadResult()).addResult(result);
+  void addChecks(Contender contender, LoadResult result) {
+    checks.computeIfAbsent(contender, _ -> new LoadResult()).addResult(result);
   }
 
-  void addError(ProductConfig productConfig, Exception error) {
-    errors.add(productConfig.getLabel() + " did not finish: " + error);
+  void addError(Contender contender, Exception error) {
+    errors.add(contender.getLabel() + " did not finish: " + error);
   }
 
   /** Returns whether every contender finished, and StateGrid broke no guarantee. */
   boolean isSuccessful() {
-    LoadResult result = checks.getOrDefault(ProductConfig.STATEGRID, new LoadResult());
+    LoadResult result = checks.getOrDefault(Contender.STATEGRID, new LoadResult());
     return errors.isEmpty()
         && Arrays.stream(Count.values())
             .noneMatch(count -> count.isViolation() && result.getCount(count) > 0);
@@ -80,12 +80,10 @@ final class Comparison {
   /** Returns the lines that qualify the table. */
   List<String> describeChecks() {
     List<String> lines = new ArrayList<>(errors);
-    checks.forEach((productConfig, result) -> {
+    checks.forEach((contender, result) -> {
       String anomalies = Run.describeAnomalies(result);
       lines.add(
-          productConfig.getLabel()
-              + " checks:"
-              + (anomalies.isEmpty() ? " no anomaly" : anomalies));
+          contender.getLabel() + " checks:" + (anomalies.isEmpty() ? " no anomaly" : anomalies));
     });
     createSeries(Measure.THROUGHPUT, unrestrictedRuns.stream())
         .ifPresent(series ->
@@ -119,7 +117,7 @@ final class Comparison {
     List<Optional<Series>> peerSeries =
         peers.stream().map(peer -> findPeerSeries(measure, peer)).toList();
     Optional<Series> best = selectBest(measure, peerSeries.stream().flatMap(Optional::stream));
-    Optional<Series> own = findSeries(measure, ProductConfig.STATEGRID);
+    Optional<Series> own = findSeries(measure, Contender.STATEGRID);
     List<String> row = new ArrayList<>(List.of(measure.getTitle()));
     Stream.concat(peerSeries.stream(), Stream.of(own))
         .forEach(series -> row.add(series.map(Series::formatFigures).orElse("-")));
@@ -133,8 +131,8 @@ final class Comparison {
     row.add(own.map(series -> series.getMedianRun().describeConditions()).orElse("-"));
     row.add(
         best.map(Series::getMedianRun)
-            .map(run ->
-                run.productConfig().product().getDisplayName() + ", " + run.describeConditions())
+            .map(
+                run -> run.contender().product().getDisplayName() + ", " + run.describeConditions())
             .orElse("-"));
     return row;
   }
@@ -145,16 +143,15 @@ final class Comparison {
         measure,
         Stream.of(true, false)
             .filter(measure::acceptsPeer)
-            .flatMap(hasCopy -> findSeries(measure, new ProductConfig(peer, hasCopy)).stream()));
+            .flatMap(hasCopy -> findSeries(measure, new Contender(peer, hasCopy)).stream()));
   }
 
-  private Optional<Series> findSeries(Measure measure, ProductConfig productConfig) {
+  private Optional<Series> findSeries(Measure measure, Contender contender) {
     return createSeries(
         measure,
         runs.stream()
             .filter(run ->
-                run.productConfig().equals(productConfig)
-                    && run.workload() == measure.getWorkload()));
+                run.contender().equals(contender) && run.workload() == measure.getWorkload()));
   }
 
   private static Optional<Series> createSeries(Measure measure, Stream<Run> runs) {

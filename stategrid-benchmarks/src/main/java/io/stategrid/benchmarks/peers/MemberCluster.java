@@ -4,7 +4,6 @@ import io.stategrid.benchmarks.peers.adapter.MemberSpec;
 import io.stategrid.benchmarks.peers.adapter.Product;
 import io.stategrid.benchmarks.peers.member.Deadlines;
 import io.stategrid.benchmarks.peers.member.MemberServer.Request;
-import io.stategrid.scenario.launcher.TunedSettings;
 import java.io.IOException;
 import java.io.Serializable;
 import java.net.NetworkInterface;
@@ -26,9 +25,8 @@ final class MemberCluster implements AutoCloseable {
   private static final long POLL_INTERVAL_NS = Duration.ofMillis(200).toNanos();
   private static final int IDLE_CORE_COUNT = 2;
 
-  private final ProductConfig productConfig;
+  private final Contender contender;
   private final int memberCount;
-  private final int processCount;
   private final int keyCount;
   private final ClusterOptions options;
   private final Path logDirectory;
@@ -38,26 +36,14 @@ final class MemberCluster implements AutoCloseable {
   private final Map<Integer, MemberProcess> members = new TreeMap<>();
   private final Thread shutdownHook = new Thread(this::stopMembers);
 
-  /** {@code joinerCount} more members may follow the initial {@code memberCount}. */
-  MemberCluster(
-      ProductConfig productConfig,
-      int memberCount,
-      int joinerCount,
-      int keyCount,
-      ClusterOptions options)
+  MemberCluster(Contender contender, int memberCount, int keyCount, ClusterOptions options)
       throws IOException {
-    requireLoopbackOnly(productConfig.product());
-    this.productConfig = productConfig;
+    requireLoopbackOnly(contender.product());
+    this.contender = contender;
     this.memberCount = memberCount;
-    processCount = memberCount + joinerCount;
-    if (options.isTuned && TunedSettings.createSettings(processCount, 0).isEmpty()) {
-      throw new IllegalArgumentException(
-          "--tuned needs two cores for each of processCount=" + processCount);
-    }
     this.keyCount = keyCount;
     this.options = options;
-    logDirectory =
-        Files.createDirectories(options.outputDirectory.resolve(productConfig.getLabel()));
+    logDirectory = Files.createDirectories(options.outputDirectory.resolve(contender.getLabel()));
     dataDirectory = Files.createTempDirectory(logDirectory, "data-");
     sharedMemoryDirectory = Files.createTempDirectory(Path.of("/dev/shm"), "stategrid-benchmark-");
     // A hosts file replaces DNS in the members.
@@ -72,7 +58,7 @@ final class MemberCluster implements AutoCloseable {
     for (int index = 0; index < memberCount; index++) {
       joins.add(startMember(index, Map.of()));
       // The other products could form several clusters; StateGrid's join waits for all hosts.
-      if (index == 0 && !productConfig.isStateGrid()) {
+      if (index == 0 && !contender.isStateGrid()) {
         joins.getFirst().join();
       }
     }
@@ -83,19 +69,15 @@ final class MemberCluster implements AutoCloseable {
   /** Starts one member, and returns the duration of its join in nanoseconds. */
   CompletableFuture<Long> startMember(int index, Map<String, String> extraSettings)
       throws IOException {
-    List<String> jvmOptions = new ArrayList<>(productConfig.product().getJvmOptions());
+    List<String> jvmOptions = new ArrayList<>(contender.product().getJvmOptions());
     jvmOptions.add("-Djdk.net.hosts.file=" + dataDirectory.resolve("hosts"));
     options.jvmOptions.forEach(option -> jvmOptions.add(option.replace("{member}", "" + index)));
-    Map<String, String> settings = new LinkedHashMap<>();
-    if (options.isTuned) {
-      settings.putAll(TunedSettings.createSettings(processCount, index));
-    }
-    settings.putAll(options.gridSettings);
+    Map<String, String> settings = new LinkedHashMap<>(options.gridSettings);
     settings.putAll(extraSettings);
     MemberSpec spec =
         new MemberSpec(
-            productConfig.product(),
-            productConfig.hasCopy(),
+            contender.product(),
+            contender.hasCopy(),
             index,
             memberCount,
             options.membersPerHost,
@@ -187,7 +169,7 @@ final class MemberCluster implements AutoCloseable {
     stopMembers();
   }
 
-  long sumCpuNs() {
+  private long sumCpuNs() {
     return members.values().stream().mapToLong(member -> member.getCpuTime().toNanos()).sum();
   }
 

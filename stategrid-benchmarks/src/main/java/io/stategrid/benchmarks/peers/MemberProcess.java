@@ -52,12 +52,14 @@ final class MemberProcess {
         .orTimeout(REPLY_TIMEOUT_SECONDS + expectedDuration.toSeconds(), TimeUnit.SECONDS);
   }
 
-  /** Returns the resident anonymous and shared memory, which excludes files on a disk. */
-  long readResidentBytes() throws IOException {
-    return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
-        .filter(line -> line.startsWith("RssAnon:") || line.startsWith("RssShmem:"))
-        .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
-        .sum();
+  /** Returns the resident anonymous memory, which excludes mapped files and ring buffers. */
+  long readAnonymousBytes() throws IOException {
+    for (String line : Files.readAllLines(Path.of("/proc/" + process.pid() + "/status"))) {
+      if (line.startsWith("RssAnon:")) {
+        return 1024 * Long.parseLong(line.replaceAll("\\D", ""));
+      }
+    }
+    throw new IOException("the status of pid=" + process.pid() + " has no RssAnon line");
   }
 
   Duration getCpuTime() {

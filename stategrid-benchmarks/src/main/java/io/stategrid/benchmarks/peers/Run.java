@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
  * @param window the most updates in flight per member
  */
 record Run(
-    ProductConfig productConfig,
+    Contender contender,
     Workload workload,
     long offeredUpdateRate,
     long offeredReadRate,
@@ -57,7 +57,7 @@ record Run(
     if (!hasSustainedUpdateRate()) {
       text += " of " + formatNumber((double) offeredUpdateRate) + " offered";
     }
-    if (productConfig.isStateGrid()) {
+    if (contender.isStateGrid()) {
       return text
           + String.format(
               Locale.ROOT,
@@ -66,8 +66,7 @@ record Run(
               formatMs(Distribution.RELEASE_DELAY, 50),
               formatMs(Distribution.UPDATE_LATENCY, 99));
     }
-    return text
-        + (productConfig.hasCopy() ? ", " + formatStalePercent() + "% stale" : ", no copies");
+    return text + (contender.hasCopy() ? ", " + formatStalePercent() + "% stale" : ", no copies");
   }
 
   /** Returns all figures as {@code name=value} pairs. */
@@ -89,7 +88,7 @@ record Run(
       text.append(" stale=").append(formatStalePercent()).append('%');
       text.append(" stale_max_ms=").append(formatMs(Distribution.STALENESS, 100));
     }
-    if (productConfig.isStateGrid()) {
+    if (contender.isStateGrid()) {
       text.append(" delay_ms(p50/max)=")
           .append(formatPercentiles(Distribution.RELEASE_DELAY, 1e6, 50, 100));
     }

@@ -4,11 +4,11 @@ import static io.stategrid.benchmarks.storage.RowReplica.ENTRY_LENGTH;
 
 import io.stategrid.Durability;
 import io.stategrid.GridConfig;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.failure.FailureLatch;
-import io.stategrid.internal.platform.Capacities;
-import io.stategrid.internal.platform.linux.NativeDisk;
 import io.stategrid.internal.storage.DataDirectory;
 import io.stategrid.internal.storage.DurableRegister;
+import io.stategrid.internal.storage.NativeDisk;
 import io.stategrid.internal.storage.ReplicaStorage;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.RowData;
@@ -32,14 +32,14 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Runs several members' storage on one disk at a fixed rate, then times their recovery.
  *
  * <p>Arguments: parent directory, durability, member count, MB/s per member, keys per member,
- * seconds. At 0 MB/s, each member appends one entry as soon as the previous one is saved.
+ * seconds.
  */
 public final class StorageBenchmark {
   private static final int PARTITION_COUNT = 64;
   private static final int MAX_CYCLE_ENTRIES = 4096;
   private static final long CYCLE_NS = 250_000;
   private static final long WARMUP_NS = 2_000_000_000L;
-  private static final long REGISTER_INTERVAL_NS = 500_000_000;
+  private static final long REGISTER_INTERVAL_NS = 50_000_000;
 
   private final GridConfig config;
   private final int keyCount;
@@ -113,14 +113,12 @@ public final class StorageBenchmark {
   }
 
   private DataDirectory openDirectory() {
-    Thread agentThread = Thread.currentThread();
     return DataDirectory.open(
         config,
         NativeDisk.open(
             config.getDataDirectory(), config.getSharedMemoryDirectory(), new FailureLatch()),
         random,
-        Capacities.STANDARD,
-        () -> LockSupport.unpark(agentThread));
+        Capacities.STANDARD);
   }
 
   private void runMember(int entriesPerCycle, long durationNs) {
@@ -157,19 +155,13 @@ public final class StorageBenchmark {
   private void runCycles(
       ReplicaStorage storage, DurableRegister register, int entriesPerCycle, long durationNs) {
     long startNs = System.nanoTime();
-    for (long cycleNs = startNs; cycleNs < startNs + durationNs; ) {
-      cycleNs = entriesPerCycle == 0 ? System.nanoTime() : cycleNs + CYCLE_NS;
-      while (entriesPerCycle == 0 ? probeIndex >= 0 : System.nanoTime() < cycleNs) {
-        LockSupport.parkNanos(entriesPerCycle == 0 ? 10 * CYCLE_NS : cycleNs - System.nanoTime());
-        storage.flush();
-        long nowNs = System.nanoTime();
-        probeSavedIndex(storage, nowNs, nowNs);
-      }
+    for (long cycleNs = startNs; cycleNs < startNs + durationNs; cycleNs += CYCLE_NS) {
+      LockSupport.parkNanos(cycleNs - System.nanoTime());
       boolean isStalled = storage.isStalled();
       stalledCycleCount += isStalled ? 1 : 0;
-      int entryCount = isStalled ? 0 : Math.max(1, entriesPerCycle);
+      int entryCount = isStalled ? 0 : entriesPerCycle;
       for (int i = 0; i < entryCount; i++) {
-        RowReplica replica = applyEntry(entriesPerCycle == 0 ? 0 : random.nextInt(keyCount), i);
+        RowReplica replica = applyEntry(random.nextInt(keyCount), i);
         entryPartitionIds[i] = replica.getPartitionId();
         entryIndexes[i] = replica.getLastIndex();
       }
@@ -198,7 +190,7 @@ public final class StorageBenchmark {
     return replica;
   }
 
-  /** Times one entry of partition 0 at a time, until the agent sees it saved. */
+  /** Times one entry of partition 0 at a time, to the first cycle that sees it saved. */
   private void probeSavedIndex(ReplicaStorage storage, long appendNs, long nowNs) {
     long lastIndex = replicas.getFirst().getLastIndex();
     if (probeIndex < 0 && lastIndex > observedIndex) {

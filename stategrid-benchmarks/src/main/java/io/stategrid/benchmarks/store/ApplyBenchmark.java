@@ -8,26 +8,26 @@ import static io.stategrid.benchmarks.store.UpdateStream.PARTITION_COUNT;
 import io.stategrid.GridConfig;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
-import io.stategrid.internal.copy.CopyWriter;
-import io.stategrid.internal.copy.Frame;
-import io.stategrid.internal.copy.LocalReader;
+import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.LogTail;
-import io.stategrid.internal.partition.ConflationPolicy;
-import io.stategrid.internal.partition.FramePublisher;
-import io.stategrid.internal.platform.Capacities;
-import io.stategrid.internal.platform.Waker;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.replication.BackupApplier;
 import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.storage.ReplicaStorage;
+import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.RowData;
-import io.stategrid.internal.timing.ClockBounds;
+import io.stategrid.internal.stream.ConflationPolicy;
+import io.stategrid.internal.stream.FramePacker;
+import io.stategrid.internal.stream.FramePublisher;
+import io.stategrid.internal.stream.LocalReader;
+import io.stategrid.internal.stream.StreamSubscriber;
 import io.stategrid.internal.transport.Transport;
-import io.stategrid.internal.wire.MessageReader;
 import io.stategrid.risk.Position;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -85,7 +85,6 @@ public final class ApplyBenchmark {
   private final Timer readTimer = new Timer();
   private final ClockBounds bounds = ClockBounds.createExact();
   private final MessageReader message = new MessageReader(PARTITION_COUNT);
-  private final Frame frame = new Frame();
   private final LogRange range = new LogRange();
   private final long[] publishedIndexes = new long[PARTITION_COUNT];
   private final Replica[] replicas = new Replica[PARTITION_COUNT];
@@ -94,9 +93,10 @@ public final class ApplyBenchmark {
   private final byte[] applicationData = new byte[16 << 20];
   private final UpdateStream updates;
   private final MemberContext context;
+  private final FramePacker packer = new FramePacker();
   private final FramePublisher publisher;
   private final LocalReader reader;
-  private final CopyWriter copyWriter;
+  private final StreamSubscriber subscriber;
   private final BackupApplier backupApplier;
   private long nowNs = 1;
   private long frameEntryCount;
@@ -120,12 +120,10 @@ public final class ApplyBenchmark {
     ReplicaStorage storage = createMock(ReplicaStorage.class, (_, _, _) -> null);
     backupApplier = new BackupApplier(pool);
     updates = new UpdateStream(logMemory, callerCount);
-    context =
-        new MemberContext(
-            1, config, () -> nowNs, createMock(Waker.class, (_, _, _) -> null), transport);
+    context = new MemberContext(1, config, () -> nowNs, transport);
     publisher = new FramePublisher(context, new ConflationPolicy(context));
-    reader = new LocalReader(config, () -> nowNs, context.getWaker());
-    copyWriter = CopyWriter.createDetached(context, Capacities.STANDARD, reader);
+    reader = new LocalReader(config, () -> nowNs);
+    subscriber = new StreamSubscriber(context, new CopyMemory(pool), reader);
     Arrays.setAll(replicas, id -> new Replica(id, pool, logMemory, storage, null));
   }
 
@@ -178,7 +176,7 @@ public final class ApplyBenchmark {
 
   private void publishUpdates(int primary) {
     nowNs += TICK_NS / PRIMARY_COUNT;
-    context.beginCycle(TICK_NS, 0);
+    context.advanceTime(TICK_NS);
     long releaseTimeNs = nowNs + RELEASE_DELAY_NS;
     long entryCount = 0;
     publisher.beginFrame(true);
@@ -203,9 +201,16 @@ public final class ApplyBenchmark {
   }
 
   private boolean receiveFrame(DirectBuffer buffer, int length) {
+    // A host's relay expands a frame once for all members, so that is no cost of a copy.
+    DirectBuffer expanded = packer.expandMessage(buffer, 0, length);
     long startNs = System.nanoTime();
-    message.wrap(buffer, 0, length).getByte();
-    copyWriter.onFrame(1, frame.readFrom(message));
+    message
+        .wrap(
+            expanded == null ? buffer : expanded,
+            0,
+            expanded == null ? length : expanded.capacity())
+        .getByte();
+    subscriber.onFrame(1, message, _ -> {});
     copyTimer.recordCall(startNs, frameEntryCount);
     frameEntryCount = 0;
     return true;

@@ -3,9 +3,13 @@ package io.stategrid.benchmarks.store;
 import static io.stategrid.benchmarks.store.RowWorkload.getPartitionId;
 import static io.stategrid.benchmarks.store.RowWorkload.getRoutingKey;
 
+import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.CopyRows;
+import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.openjdk.jmh.annotations.Benchmark;
@@ -23,7 +27,7 @@ import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.TearDown;
 import org.openjdk.jmh.annotations.Warmup;
 
-/** Reads and writes of a full shared copy, with Zipf 0.99 keys. Every answer is checked. */
+/** Reads and writes of a full local copy, with Zipf 0.99 keys. Every answer is checked. */
 @State(Scope.Benchmark)
 @BenchmarkMode(Mode.AverageTime)
 @OutputTimeUnit(TimeUnit.NANOSECONDS)
@@ -45,7 +49,8 @@ public class CopyRowsBenchmark {
   @Param("48")
   public int valueLength;
 
-  private SharedCopy copy;
+  private final CopyRows[] partitions = new CopyRows[RowWorkload.PARTITION_COUNT];
+  private MemoryPool pool;
 
   /** One thread's access sequence and buffers. */
   @State(Scope.Thread)
@@ -71,13 +76,20 @@ public class CopyRowsBenchmark {
 
   @Setup
   public void loadCopy() {
-    copy = new SharedCopy(1);
-    copy.loadRows(new RowWorkload(keyLength, valueLength), keyCount);
+    pool = new MemoryPool(Capacities.STANDARD, 1);
+    CopyMemory memory = new CopyMemory(pool);
+    Arrays.setAll(partitions, _ -> new CopyRows(memory));
+    RowWorkload workload = new RowWorkload(keyLength, valueLength);
+    UnsafeBuffer record = new UnsafeBuffer(new byte[RowRecord.MAX_LENGTH]);
+    for (int keyNumber = 0; keyNumber < keyCount; keyNumber++) {
+      workload.encodeRecord(keyNumber, record, 0);
+      partitions[getPartitionId(keyNumber)].load(getRoutingKey(keyNumber), record, 0, 1);
+    }
   }
 
   @TearDown
-  public void closeCopy() {
-    copy.close();
+  public void closePool() {
+    pool.close();
   }
 
   /** Independent reads, whose cache misses the CPU may overlap. With {@code -bm sample}: tails. */
@@ -105,9 +117,9 @@ public class CopyRowsBenchmark {
   @OperationsPerInvocation(BATCH_LENGTH)
   public void applyInWriteBatch(Caller caller) {
     int firstSample = encodeBatch(caller);
-    copy.memory.getWriteBatch().begin();
+    pool.getWriteBatch().begin();
     applyBatch(caller, firstSample);
-    copy.memory.getWriteBatch().end();
+    pool.getWriteBatch().end();
   }
 
   /** The benchmark's own share of the two apply figures. */
@@ -133,12 +145,12 @@ public class CopyRowsBenchmark {
 
   private int readKey(Caller caller, int keyNumber) {
     caller.workload.selectKey(keyNumber, caller.row);
-    long root = copy.roots[getPartitionId(keyNumber)];
+    CopyRows rows = partitions[getPartitionId(keyNumber)];
     long routingKey = getRoutingKey(keyNumber);
-    boolean hasAnswer = copy.reader.read(root, routingKey, caller.row, Long.MAX_VALUE, 0);
+    boolean hasAnswer = rows.read(routingKey, caller.row, Long.MAX_VALUE, 0);
     if (!hasAnswer) {
       // A reader that is descheduled while the undo ring wraps gets no answer once.
-      hasAnswer = copy.reader.read(root, routingKey, caller.row, Long.MAX_VALUE, 0);
+      hasAnswer = rows.read(routingKey, caller.row, Long.MAX_VALUE, 0);
     }
     return RowWorkload.checkRow(keyNumber, hasAnswer, caller.row);
   }
@@ -158,7 +170,7 @@ public class CopyRowsBenchmark {
     int offset = 0;
     for (int index = 0; index < BATCH_LENGTH; index++) {
       int keyNumber = caller.keyNumbers[firstSample + index];
-      CopyRows rows = copy.partitions[getPartitionId(keyNumber)];
+      CopyRows rows = partitions[getPartitionId(keyNumber)];
       offset = rows.apply(getRoutingKey(keyNumber), caller.batch, offset, version, version);
     }
   }

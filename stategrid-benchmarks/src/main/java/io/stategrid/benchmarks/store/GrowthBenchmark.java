@@ -1,6 +1,6 @@
 package io.stategrid.benchmarks.store;
 
-import io.stategrid.internal.platform.Capacities;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.internal.store.RowRecord;

@@ -11,7 +11,7 @@ final class RowWorkload {
   static final int TABLE_ID = 16;
   static final int PARTITION_COUNT = 128;
 
-  static final int KEYS_PER_ROUTING_KEY = 100;
+  private static final int KEYS_PER_ROUTING_KEY = 100;
   private static final double ZIPF_EXPONENT = 0.99;
   private static final long SCATTER_PRIME = 2_654_435_761L;
 

@@ -1,7 +1,7 @@
 package io.stategrid.benchmarks.transport;
 
-import io.stategrid.internal.platform.linux.RawMonotonicClock;
-import io.stategrid.internal.timing.ClockBounds;
+import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.platform.RawMonotonicClock;
 import java.util.concurrent.TimeUnit;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;

@@ -1,7 +1,7 @@
 package io.stategrid.benchmarks.transport;
 
 import io.stategrid.internal.platform.DatagramEndpoint.DatagramHandler;
-import io.stategrid.internal.platform.linux.UdpEndpoint;
+import io.stategrid.internal.platform.UdpEndpoint;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,7 +1,18 @@
 package io.stategrid.benchmarks.transport;
 
+import io.stategrid.GridConfig;
+import io.stategrid.internal.platform.FileHostRings;
+import io.stategrid.internal.platform.RawMonotonicClock;
+import io.stategrid.internal.platform.UdpEndpoint;
 import io.stategrid.internal.transport.HostTransport;
 import io.stategrid.internal.transport.MessageHandler;
+import io.stategrid.internal.transport.Peer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.openjdk.jmh.annotations.Benchmark;
@@ -32,17 +43,30 @@ public class TransportBenchmark {
   @Param({"false", "true"})
   public boolean hasSecret;
 
-  @Param("65535")
-  public int mtu;
-
-  private HostTransport[] transports = {};
+  private final HostTransport[] transports = new HostTransport[PROCESS_COUNT];
   private final UnsafeBuffer message = new UnsafeBuffer(new byte[HostTransport.MAX_MESSAGE_LENGTH]);
   private long receivedByteCount;
   private final MessageHandler handler = (_, _, _, length) -> receivedByteCount += length;
 
   @Setup
   public void startTransports() {
-    transports = LoopbackTransports.startTransports(PROCESS_COUNT / 2, 2, hasSecret, mtu);
+    String clusterName = "benchmark-" + UUID.randomUUID();
+    List<Peer> peers = new ArrayList<>();
+    for (int index = 0; index < PROCESS_COUNT; index++) {
+      UdpEndpoint endpoint =
+          new UdpEndpoint(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+      GridConfig.Builder builder =
+          GridConfig.builder().setClusterName(clusterName).setDataDirectory(Path.of("unused"));
+      GridConfig config = (hasSecret ? builder.setClusterSecret(clusterName) : builder).build();
+      FileHostRings rings =
+          new FileHostRings(config.getSharedMemoryDirectory(), clusterName, "host" + index / 2);
+      transports[index] =
+          new HostTransport(config, index + 1, RawMonotonicClock.INSTANCE, endpoint, rings);
+      peers.add(new Peer(index + 1, rings.getHostInstanceId(), endpoint.getLocalAddress(), true));
+    }
+    for (HostTransport transport : transports) {
+      transport.setPeers(peers);
+    }
   }
 
   @TearDown

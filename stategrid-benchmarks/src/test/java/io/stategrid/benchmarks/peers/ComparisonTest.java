@@ -12,8 +12,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ComparisonTest {
-  private static final ProductConfig WITH_COPIES = new ProductConfig(Product.HAZELCAST, true);
-  private static final ProductConfig WITHOUT_COPIES = new ProductConfig(Product.HAZELCAST, false);
+  private static final Contender WITH_COPIES = new Contender(Product.HAZELCAST, true);
+  private static final Contender WITHOUT_COPIES = new Contender(Product.HAZELCAST, false);
   private static final List<Product> PRODUCTS = List.of(Product.STATEGRID, Product.HAZELCAST);
 
   private final Comparison comparison = new Comparison();
@@ -21,7 +21,7 @@ class ComparisonTest {
   @Test
   void comparesMedianRatesWithTheEligibleCluster() {
     for (long rate : List.of(9000L, 2000L, 3000L)) {
-      comparison.addRun(createRun(ProductConfig.STATEGRID, Workload.THROUGHPUT, rate, 1));
+      comparison.addRun(createRun(Contender.STATEGRID, Workload.THROUGHPUT, rate, 1));
     }
     comparison.addRun(createRun(WITH_COPIES, Workload.THROUGHPUT, 100, 1));
     comparison.addRun(createRun(WITHOUT_COPIES, Workload.THROUGHPUT, 1500, 1));
@@ -33,7 +33,7 @@ class ComparisonTest {
 
   @Test
   void comparesAStallWithThePeersShortest() {
-    comparison.addRun(createRun(ProductConfig.STATEGRID, Workload.KILL, 1, 10));
+    comparison.addRun(createRun(Contender.STATEGRID, Workload.KILL, 1, 10));
     comparison.addRun(createRun(WITH_COPIES, Workload.KILL, 1, 200));
     comparison.addRun(createRun(WITHOUT_COPIES, Workload.KILL, 1, 50));
 
@@ -46,7 +46,7 @@ class ComparisonTest {
     result.addCount(Count.STALE_READS, 1);
     comparison.addChecks(WITH_COPIES, result);
     assertTrue(comparison.isSuccessful());
-    comparison.addChecks(ProductConfig.STATEGRID, result);
+    comparison.addChecks(Contender.STATEGRID, result);
     assertFalse(comparison.isSuccessful());
   }
 
@@ -57,18 +57,17 @@ class ComparisonTest {
     assertFalse(createReadRun(900, 900).hasLocalReads());
   }
 
-  private static Run createRun(
-      ProductConfig productConfig, Workload workload, long rate, long latencyNs) {
+  private static Run createRun(Contender contender, Workload workload, long rate, long latencyNs) {
     LoadResult result = new LoadResult();
     result.addCount(Count.ACKNOWLEDGEMENTS, rate);
     result.getHistogram(Distribution.UPDATE_LATENCY).recordValue(latencyNs);
-    return new Run(productConfig, workload, 0, 0, 1, 1, result);
+    return new Run(contender, workload, 0, 0, 1, 1, result);
   }
 
   private static Run createReadRun(long readCount, long localCount) {
     LoadResult result = new LoadResult();
     result.addCount(Count.LOCAL_READS, localCount);
     result.getHistogram(Distribution.READ_LATENCY).recordValueWithCount(1, readCount);
-    return new Run(ProductConfig.STATEGRID, Workload.THROUGHPUT, 0, 1000, 1, 1, result);
+    return new Run(Contender.STATEGRID, Workload.THROUGHPUT, 0, 1000, 1, 1, result);
   }
 }

@@ -2,12 +2,12 @@ package io.stategrid.cli.operator;
 
 import io.stategrid.GridException;
 import io.stategrid.MemberInfo;
+import io.stategrid.internal.cluster.OperatorCommand;
 import io.stategrid.internal.cluster.OperatorView;
-import io.stategrid.internal.membership.OperatorCommand;
-import io.stategrid.internal.membership.RecoveryClient;
-import io.stategrid.internal.membership.RecoveryOrder;
-import io.stategrid.internal.membership.RecoveryReport;
-import io.stategrid.internal.membership.VoterRecovery;
+import io.stategrid.internal.cluster.RecoveryClient;
+import io.stategrid.internal.cluster.RecoveryOrder;
+import io.stategrid.internal.cluster.RecoveryReport;
+import io.stategrid.internal.cluster.VoterRecovery;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

@@ -3,20 +3,20 @@ package io.stategrid.cli.operator;
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
-import io.stategrid.IdleStrategy;
 import io.stategrid.MemberInfo;
 import io.stategrid.Table;
+import io.stategrid.cli.launcher.FileTrees;
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.CatalogChange;
+import io.stategrid.internal.cluster.CreationStatus;
+import io.stategrid.internal.cluster.OperatorClient;
+import io.stategrid.internal.cluster.OperatorCommand;
 import io.stategrid.internal.cluster.OperatorView;
 import io.stategrid.internal.config.SettingParser;
-import io.stategrid.internal.membership.CreationStatus;
-import io.stategrid.internal.membership.OperatorClient;
-import io.stategrid.internal.membership.OperatorCommand;
+import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.internal.operator.SeedConnection;
-import io.stategrid.internal.platform.linux.Platforms;
-import io.stategrid.internal.platform.linux.RawMonotonicClock;
-import io.stategrid.internal.runtime.EmbeddedGrid;
+import io.stategrid.internal.platform.Platforms;
+import io.stategrid.internal.platform.RawMonotonicClock;
 import io.stategrid.internal.transport.Transport;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
@@ -78,7 +78,6 @@ final class ClusterConnection implements AutoCloseable {
             .setHostName(HOST_NAME_PREFIX + "%08x".formatted(random.nextInt()))
             .setOwnPartitions(false)
             .setBusySpin(false)
-            .setIdleStrategy(IdleStrategy.SLEEP)
             .setJoinTimeout(timeout)
             .setReadTimeout(timeout)
             .setUpdateTimeout(timeout)

@@ -1,7 +1,7 @@
 package io.stategrid.cli.operator;
 
 import io.stategrid.GridException;
-import io.stategrid.internal.membership.CreationStatus;
+import io.stategrid.internal.cluster.CreationStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.HashSet;

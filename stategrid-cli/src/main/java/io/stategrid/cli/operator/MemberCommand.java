@@ -4,11 +4,10 @@ import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.TerminationCause;
-import io.stategrid.cli.RootCommand;
+import io.stategrid.cli.Main;
 import io.stategrid.internal.config.SettingParser;
-import io.stategrid.internal.platform.linux.Platforms;
-import io.stategrid.internal.runtime.EmbeddedGrid;
-import io.stategrid.internal.startup.WarmUp;
+import io.stategrid.internal.node.EmbeddedGrid;
+import io.stategrid.internal.platform.Platforms;
 import io.stategrid.risk.RiskModel;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
@@ -47,8 +46,7 @@ public final class MemberCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     PrintWriter output = new PrintWriter(spec.commandLine().getOut(), true);
-    GridConfig config =
-        createModel().registerWith(settings.createBuilder().setDedicated(true)).build();
+    GridConfig config = createModel().registerWith(settings.createBuilder()).build();
     output.printf(
         "Joining cluster %s as %s at %s.%n",
         config.getClusterName(),
@@ -61,10 +59,9 @@ public final class MemberCommand implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(new Thread(grid::close));
       CompletableFuture<TerminationCause> termination = grid.getTermination();
       awaitReady(grid, output);
-      WarmUp.start(config, grid);
       TerminationCause cause = termination.join();
       output.println("Stopped: " + cause);
-      return cause == TerminationCause.FAILED ? RootCommand.EXIT_FAILURE : 0;
+      return cause == TerminationCause.FAILED ? Main.EXIT_FAILURE : 0;
     }
   }
 

@@ -2,7 +2,7 @@ package io.stategrid.cli.operator;
 
 import io.stategrid.internal.node.MemberReply;
 import io.stategrid.internal.node.StatisticsMessages;
-import io.stategrid.internal.platform.linux.Platforms;
+import io.stategrid.internal.platform.Platforms;
 import io.stategrid.internal.transport.Transport;
 import java.io.IOException;
 import java.net.DatagramPacket;

@@ -5,6 +5,7 @@ import io.stategrid.Processor;
 import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.BookState;
 import io.stategrid.cli.csv.PositionFile;
+import io.stategrid.cli.workload.LoadWindow;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookArguments;
 import io.stategrid.risk.LoadArguments;

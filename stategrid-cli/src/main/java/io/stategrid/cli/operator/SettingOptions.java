@@ -21,7 +21,6 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 /** The options that give a command its {@link GridConfig} settings and the cluster secret. */
 public final class SettingOptions {
   public static final String SECRET_VARIABLE = "STATEGRID_CLUSTER_SECRET";
-  private static final String ACCEPTED_SECRET_VARIABLE = "STATEGRID_ACCEPTED_CLUSTER_SECRET";
 
   @Option(
       names = {"-c", "--settings"},
@@ -40,16 +39,6 @@ public final class SettingOptions {
           "A file with the cluster secret (default: the value of $" + SECRET_VARIABLE + ").")
   @Nullable Path secretFile;
 
-  @Option(
-      names = "--accepted-secret-file",
-      paramLabel = "FILE",
-      description =
-          "A file with a second secret to accept while the secret is replaced (default: the value"
-              + " of $"
-              + ACCEPTED_SECRET_VARIABLE
-              + ").")
-  @Nullable Path acceptedSecretFile;
-
   /** Returns a builder with the file's settings, the overrides and the secret. */
   GridConfig.Builder createBuilder() {
     GridConfig.Builder builder = GridConfig.builder();
@@ -58,31 +47,16 @@ public final class SettingOptions {
         readSettings(settingsFile).forEach((name, text) -> applySetting(builder, name, text));
       }
       overrides.forEach((name, text) -> applySetting(builder, name, text));
-      applySecret(builder, "cluster_secret", secretFile, SECRET_VARIABLE);
-      applySecret(builder, "accepted_cluster_secret", acceptedSecretFile, ACCEPTED_SECRET_VARIABLE);
-      return builder;
+      String secret =
+          secretFile == null ? System.getenv(SECRET_VARIABLE) : Files.readString(secretFile);
+      return secret == null ? builder : builder.set("cluster_secret", secret);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the settings or the secret", e);
     }
   }
 
-  private static void applySecret(
-      GridConfig.Builder builder, String name, @Nullable Path file, String variable)
-      throws IOException {
-    String secret = file == null ? System.getenv(variable) : Files.readString(file);
-    if (secret != null) {
-      builder.set(name, secret);
-    }
-  }
-
   private static void applySetting(GridConfig.Builder builder, String name, String text) {
-    String compactName = name.replaceAll("[\\s_-]", "");
-    if (compactName.equalsIgnoreCase("acceptedclustersecret")) {
-      throw new IllegalArgumentException(
-          "accepted_cluster_secret must come from --accepted-secret-file or the variable "
-              + ACCEPTED_SECRET_VARIABLE);
-    }
-    if (compactName.equalsIgnoreCase("clustersecret")) {
+    if (name.replaceAll("[\\s_-]", "").equalsIgnoreCase("clustersecret")) {
       throw new IllegalArgumentException(
           "cluster_secret must come from --secret-file or the variable " + SECRET_VARIABLE);
     }

@@ -3,7 +3,7 @@ package io.stategrid.cli.operator;
 import io.stategrid.GridException;
 import io.stategrid.cli.operator.MemberPoll.Answer;
 import io.stategrid.cli.operator.SurveyedMember.Contact;
-import io.stategrid.internal.membership.OperatorCommand;
+import io.stategrid.internal.cluster.OperatorCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetSocketAddress;

@@ -1,9 +1,10 @@
 package io.stategrid.cli.operator;
 
 import io.stategrid.GridConfig;
+import io.stategrid.cli.launcher.FileTrees;
 import io.stategrid.cli.operator.OperatedCluster.Result;
-import io.stategrid.internal.platform.linux.Platforms;
-import io.stategrid.internal.runtime.EmbeddedGrid;
+import io.stategrid.internal.node.EmbeddedGrid;
+import io.stategrid.internal.platform.Platforms;
 import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
 import java.nio.file.Path;

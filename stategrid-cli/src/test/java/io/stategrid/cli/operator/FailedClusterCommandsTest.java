@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
-import io.stategrid.internal.platform.linux.Platforms;
-import io.stategrid.internal.runtime.EmbeddedGrid;
+import io.stategrid.internal.node.EmbeddedGrid;
+import io.stategrid.internal.platform.Platforms;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.nio.file.Path;

@@ -5,17 +5,15 @@ import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.Row;
-import io.stategrid.Schema;
 import io.stategrid.Value;
+import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.log.EntryKind;
-import io.stategrid.internal.schema.RecordConverter;
+import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.schema.ValueBuffer;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
-import io.stategrid.internal.timing.ClockBounds;
-import io.stategrid.internal.wire.MessageWriter;
 import java.nio.charset.StandardCharsets;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
@@ -57,21 +55,13 @@ public abstract class PendingUpdate implements Completion {
   public final void setCall(
       Processor<?, ?> processor, long routingKey, Value<?> arguments, long correlationId) {
     ValueBuffer<?> value = (ValueBuffer<?>) arguments;
+    this.processor = processor;
+    this.routingKey = routingKey;
     this.correlationId = correlationId;
     long stamp = value.beginCopy();
-    setArguments(processor, routingKey, value.getData(), value.getEncodedLength());
+    setPayloadLength(value.getEncodedLength());
+    System.arraycopy(value.getData().getValueBytes(), 0, payload, 0, payloadLength);
     value.endRead(stamp);
-  }
-
-  /** Makes this a call of {@code processor}, with the arguments in a record. */
-  public final <A> void setCall(Processor<A, ?> processor, long routingKey, A arguments) {
-    RecordConverter<A> converter = RecordConverter.acquire(processor.getArgumentSchema());
-    try {
-      RowData data = converter.encode(arguments);
-      setArguments(processor, routingKey, data, data.getValueLength());
-    } finally {
-      converter.release();
-    }
   }
 
   /**
@@ -207,25 +197,6 @@ public abstract class PendingUpdate implements Completion {
             ? "the write"
             : "processor " + processor.getName() + " version " + processor.getVersion();
     return operation + " failed: " + new String(payload, 0, payloadLength, StandardCharsets.UTF_8);
-  }
-
-  /** Decodes the result, which must exist. */
-  protected final <R> R decodeResult(Schema<R> schema) {
-    RecordConverter<R> converter = RecordConverter.acquire(schema);
-    try {
-      return converter.decode(payload, payloadLength);
-    } finally {
-      converter.release();
-    }
-  }
-
-  private void setArguments(Processor<?, ?> processor, long routingKey, RowData data, int length) {
-    if (this.processor != processor) { // A store of a reference costs the collector's barrier.
-      this.processor = processor;
-    }
-    this.routingKey = routingKey;
-    setPayloadLength(length);
-    System.arraycopy(data.getValueBytes(), 0, payload, 0, length);
   }
 
   private void setPayloadLength(int length) {

@@ -9,9 +9,9 @@ import io.stategrid.Value;
 import io.stategrid.internal.schema.HandleRing;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,29 +23,24 @@ public final class PooledSession implements UpdateSession {
   private static final int MAX_IN_FLIGHT_LIMIT = 1 << 20;
   private static final long NO_THREAD = 0;
 
-  /** Static, so that the agent loads nothing from the session, which the application writes. */
-  private static final class SessionUpdate extends PendingUpdate {
-    final CompletionRing completions;
+  private final class SessionUpdate extends PendingUpdate {
     final int index;
 
     /** It has been submitted, and its handler has not been called yet. */
     boolean isOutstanding;
 
-    SessionUpdate(CompletionRing completions, int index) {
-      this.completions = completions;
+    SessionUpdate(int index) {
       this.index = index;
     }
 
     @Override
     protected void deliver() {
-      completions.add(index);
+      completions.add(this);
     }
   }
 
   private final UpdateAgent agent;
-  private final SubmissionQueue<PendingUpdate> submissions;
-  private final AtomicBoolean isAbandoned;
-  private final CompletionRing completions;
+  private final OneToOneConcurrentArrayQueue<PendingUpdate> completions;
   private final SessionUpdate[] updates;
 
   /** A stack, so that a light load reuses a few updates that stay in the cache. */
@@ -54,6 +49,7 @@ public final class PooledSession implements UpdateSession {
   private final HandleRing<CompletionHandle> handles;
   private final UnsafeBuffer encoder = new UnsafeBuffer();
   private final UpdateBatch completedBatch = new UpdateBatch();
+  private final Consumer<PendingUpdate> batchAdder = completedBatch::add;
   private final AtomicLong activeThreadId = new AtomicLong(NO_THREAD);
 
   /** Replaces {@link #completions} once the member has failed. */
@@ -68,11 +64,9 @@ public final class PooledSession implements UpdateSession {
           "maxInFlight=" + maxInFlight + " must be between 1 and " + MAX_IN_FLIGHT_LIMIT);
     }
     this.agent = agent;
-    submissions = agent.getSubmissionQueue();
-    isAbandoned = agent.getAbandonedFlag();
-    completions = new CompletionRing(agent.getCompletionPublisher(), maxInFlight);
+    completions = new OneToOneConcurrentArrayQueue<>(maxInFlight);
     updates = new SessionUpdate[maxInFlight];
-    Arrays.setAll(updates, index -> new SessionUpdate(completions, index));
+    Arrays.setAll(updates, SessionUpdate::new);
     freeUpdates = updates.clone();
     freeCount = maxInFlight;
     handles = new HandleRing<>(() -> new CompletionHandle(updates));
@@ -111,7 +105,7 @@ public final class PooledSession implements UpdateSession {
   @Override
   public int poll(CompletionHandler handler) {
     boolean isNested = isActiveThread();
-    if ((completions.getSize() == 0 && completedBatch.isEmpty() && !isAbandoned.get())
+    if ((completions.isEmpty() && completedBatch.isEmpty() && !agent.isAbandoned())
         || !tryEnter(isNested)) {
       return 0;
     }
@@ -124,19 +118,6 @@ public final class PooledSession implements UpdateSession {
     } finally {
       exit(isNested);
     }
-  }
-
-  @Override
-  public int poll(CompletionHandler handler, long timeout, TimeUnit unit) {
-    GuardedThread.checkCallingThread();
-    long remainingNs = unit.toNanos(timeout);
-    int count;
-    while ((count = poll(handler)) == 0
-        && remainingNs > 0
-        && !Thread.currentThread().isInterrupted()) {
-      remainingNs -= completions.awaitPublication(remainingNs);
-    }
-    return count;
   }
 
   @Override
@@ -183,10 +164,10 @@ public final class PooledSession implements UpdateSession {
 
   private boolean submitTopUpdate() {
     SessionUpdate update = freeUpdates[freeCount - 1];
-    if (isAbandoned.get()) {
+    if (agent.isAbandoned()) {
       update.setFailure(Outcome.NOT_APPLIED, UpdateAgent.FAILURE_ERROR);
       getFinalCompletions().add(update);
-    } else if (!submissions.offer(update)) {
+    } else if (!agent.trySubmit(update)) {
       return false;
     }
     update.isOutstanding = true;
@@ -214,17 +195,13 @@ public final class PooledSession implements UpdateSession {
   }
 
   private @Nullable PendingUpdate removeCompletion() {
-    return isAbandoned.get() ? getFinalCompletions().poll() : removeDelivered();
+    return agent.isAbandoned() ? getFinalCompletions().poll() : removeDelivered();
   }
 
   private @Nullable PendingUpdate removeDelivered() {
     if (completedBatch.isEmpty()) {
-      int count = Math.min(completions.getSize(), UpdateBatch.CAPACITY);
-      if (count == 0) {
+      if (completions.drain(batchAdder, UpdateBatch.CAPACITY) == 0) {
         return null;
-      }
-      for (int i = 0; i < count; i++) {
-        completedBatch.add(updates[completions.remove()]);
       }
       completedBatch.prefetch();
     }
@@ -247,7 +224,7 @@ public final class PooledSession implements UpdateSession {
     queue.forEach(update -> isDelivered[((SessionUpdate) update).index] = true);
     for (SessionUpdate update : updates) {
       if (update.isOutstanding && !isDelivered[update.index]) {
-        SessionUpdate replacement = new SessionUpdate(completions, update.index);
+        SessionUpdate replacement = new SessionUpdate(update.index);
         replacement.isOutstanding = true;
         replacement.setCorrelationId(update.getCorrelationId());
         replacement.setFailure(Outcome.UNKNOWN, UpdateAgent.FAILURE_ERROR);

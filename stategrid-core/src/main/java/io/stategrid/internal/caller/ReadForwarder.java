@@ -3,20 +3,21 @@ package io.stategrid.internal.caller;
 import io.stategrid.GridException;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
-import io.stategrid.internal.copy.LocalReader;
-import io.stategrid.internal.copy.PrimaryDirectory;
+import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.protocol.Counter;
+import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
-import io.stategrid.internal.timing.ClockBounds;
+import io.stategrid.internal.stream.LocalReader;
+import io.stategrid.internal.stream.PartitionCopy;
+import io.stategrid.internal.stream.StreamSubscriber;
 import io.stategrid.internal.transport.Transport;
-import io.stategrid.internal.wire.MalformedMessageException;
-import io.stategrid.internal.wire.MessageReader;
-import io.stategrid.internal.wire.MessageType;
-import io.stategrid.internal.wire.MessageWriter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -47,8 +48,6 @@ public final class ReadForwarder {
   private static final long TICK_NS_PER_READ = 4_000;
 
   private static final int MIN_READS_PER_DUTY_CYCLE = 32;
-
-  private static final int MAX_SATURATED_READ_COUNT = 8;
 
   private static final class PendingRead {
     final long routingKey;
@@ -86,7 +85,7 @@ public final class ReadForwarder {
   }
 
   private final MemberContext context;
-  private final PrimaryDirectory primaries;
+  private final StreamSubscriber subscriber;
   private final LocalReader localReader;
 
   private final int maxReadCount;
@@ -98,12 +97,12 @@ public final class ReadForwarder {
   private final WaitingReads[] waitingReads;
   private final ArrayDeque<PendingRead> answeredReads = new ArrayDeque<>();
   private final Long2ObjectHashMap<PendingRead> unansweredReads = new Long2ObjectHashMap<>();
-  private volatile boolean isSaturated;
   private long lastReadId;
 
-  public ReadForwarder(MemberContext context, PrimaryDirectory primaries, LocalReader localReader) {
+  public ReadForwarder(
+      MemberContext context, StreamSubscriber subscriber, LocalReader localReader) {
     this.context = context;
-    this.primaries = primaries;
+    this.subscriber = subscriber;
     this.localReader = localReader;
     waitingReads = new WaitingReads[context.getConfig().getPartitionCount()];
     Arrays.setAll(waitingReads, _ -> new WaitingReads());
@@ -111,9 +110,7 @@ public final class ReadForwarder {
     timeoutNs = context.getConfig().getReadTimeout().toNanos();
     submissions =
         new SubmissionQueue<>(
-            Math.max(2, maxReadCount),
-            context.getWaker(),
-            read -> completeRead(read, ReadStatus.UNAVAILABLE));
+            Math.max(2, maxReadCount), read -> completeRead(read, ReadStatus.UNAVAILABLE));
   }
 
   /**
@@ -134,18 +131,6 @@ public final class ReadForwarder {
       refuseRead(read.answer);
     }
     return read.answer;
-  }
-
-  /**
-   * Refuses a read of copied tables if the agent is saturated and already has some. Serving them
-   * all would keep it late, and the copy stale. Any thread may call this.
-   */
-  public boolean tryShedRead(Row<?>[] rows) {
-    boolean isShed = isSaturated && readCount.get() >= MAX_SATURATED_READ_COUNT && areCopied(rows);
-    if (isShed) {
-      refusedCount.increment();
-    }
-    return isShed;
   }
 
   /** Ends a read as UNAVAILABLE, unless it has ended. Any thread may call this. */
@@ -189,14 +174,9 @@ public final class ReadForwarder {
   }
 
   public void doWork() {
-    boolean isLate = context.isSaturated();
-    if (isSaturated != isLate) {
-      isSaturated = isLate; // Readers load this field, so it is written only when it changes.
-    }
     if (readCount.get() == 0) {
       return;
     }
-    context.requestTick();
     for (int count = answeredReads.size(); count > 0; count--) {
       PendingRead read = answeredReads.remove();
       if (!tryDeliverAnswer(read)) {
@@ -208,7 +188,7 @@ public final class ReadForwarder {
     for (int partitionId = 0; partitionId < waitingReads.length && budget > 0; partitionId++) {
       WaitingReads waiting = waitingReads[partitionId];
       if (!waiting.reads.isEmpty() && isRetryDue(partitionId, waiting)) {
-        waiting.epoch = primaries.getEpoch(partitionId);
+        waiting.epoch = subscriber.getCopy(partitionId).getEpoch();
         waiting.nextRetryRunTimeNs = context.getRunTimeNs() + context.getRetryTimeoutNs();
         budget -= waiting.reads.size();
         for (int count = waiting.reads.size(); count > 0; count--) {
@@ -258,7 +238,7 @@ public final class ReadForwarder {
   /** A stale partition costs one check per duty cycle, however many reads wait for it. */
   private boolean isRetryDue(int partitionId, WaitingReads waiting) {
     return context.getRunTimeNs() > waiting.nextRetryRunTimeNs
-        || waiting.epoch != primaries.getEpoch(partitionId)
+        || waiting.epoch != subscriber.getCopy(partitionId).getEpoch()
         || localReader.isFresh(partitionId, waiting.reads.getFirst().startNs);
   }
 
@@ -273,13 +253,12 @@ public final class ReadForwarder {
       completeRead(read, status == ReadStatus.STALE ? ReadStatus.UNAVAILABLE : status);
       return;
     }
-    long primaryMemberId = primaries.getReachablePrimaryId(partitionId);
-    if (primaryMemberId != 0
+    PartitionCopy copy = subscriber.getCopy(partitionId);
+    if (copy.getReachablePrimaryId() != 0
         && !read.isOversized
-        && !shouldDeferForwarding(read, partitionId)
-        && (read.sendEpoch != primaries.getEpoch(partitionId)
-            || context.getRunTimeNs() > read.resendRunTimeNs)) {
-      sendRead(read, partitionId, primaryMemberId);
+        && !isWaitingFaster(read, partitionId, copy)
+        && (read.sendEpoch != copy.getEpoch() || context.getRunTimeNs() > read.resendRunTimeNs)) {
+      sendRead(read, partitionId, copy);
     }
     waitingReads[partitionId].reads.add(read);
   }
@@ -288,7 +267,7 @@ public final class ReadForwarder {
    * A copy that is late but advancing answers sooner than the primary could over the same path, and
    * forwarding would add to the load that has made it late.
    */
-  private boolean shouldDeferForwarding(PendingRead read, int partitionId) {
+  private boolean isWaitingFaster(PendingRead read, int partitionId, PartitionCopy copy) {
     if (!areCopied(read.rows)) {
       return false;
     }
@@ -296,7 +275,7 @@ public final class ReadForwarder {
       return true;
     }
     long retryTimeoutNs = context.getRetryTimeoutNs();
-    return localReader.hasAdvancedSince(partitionId, context.getNowNs() - retryTimeoutNs)
+    return copy.hasAdvancedWithin(retryTimeoutNs)
         && context.getNowNs() - read.startNs < MAX_HOLD_RETRY_TIMEOUTS * retryTimeoutNs
         && (!localReader.isFresh(partitionId, read.startNs)
             || localReader.isReleaseUncertain(partitionId, read.startNs, context.getNowNs()));
@@ -330,7 +309,7 @@ public final class ReadForwarder {
     } else if (Objects.requireNonNull(read.bounds).getLowNs(context.getNowNs())
         >= read.releaseTimeNs) {
       int partitionId = Partitioner.getPartitionId(read.routingKey, waitingReads.length);
-      localReader.raiseMinimumReadTime(partitionId, read.epoch, read.releaseTimeNs);
+      subscriber.getCopy(partitionId).raiseFloor(read.epoch, read.releaseTimeNs);
       completeRead(read, read.isAnyPresent ? ReadStatus.PRESENT : ReadStatus.ABSENT);
     } else {
       return false;
@@ -338,12 +317,12 @@ public final class ReadForwarder {
     return true;
   }
 
-  private void sendRead(PendingRead read, int partitionId, long primaryMemberId) {
+  private void sendRead(PendingRead read, int partitionId, PartitionCopy copy) {
     if (read.sendCount == 0) {
       context.increment(Counter.READS_FORWARDED);
       waitingReads[partitionId].sentCount++;
     }
-    read.sendEpoch = primaries.getEpoch(partitionId);
+    read.sendEpoch = copy.getEpoch();
     read.resendRunTimeNs =
         context.getRunTimeNs() + (context.getRetryTimeoutNs() << Math.min(++read.sendCount, 5));
     MessageWriter writer = context.getWriter().begin(MessageType.READ, partitionId);
@@ -352,7 +331,7 @@ public final class ReadForwarder {
       writer.setPosition(
           RowRecord.encodeKey(getData(row), writer.getBuffer(), writer.getPosition()));
     }
-    writer.send(primaryMemberId);
+    writer.send(copy.getReachablePrimaryId());
   }
 
   private void completeRead(PendingRead read, ReadStatus status) {

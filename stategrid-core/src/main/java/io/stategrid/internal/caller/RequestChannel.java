@@ -1,14 +1,12 @@
 package io.stategrid.internal.caller;
 
 import io.stategrid.Outcome;
-import io.stategrid.Processor;
-import io.stategrid.internal.copy.LocalReader;
-import io.stategrid.internal.copy.PrimaryDirectory;
+import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
-import io.stategrid.internal.timing.ClockBounds;
-import io.stategrid.internal.wire.MessageType;
-import io.stategrid.internal.wire.MessageWriter;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.MessageWriter;
+import io.stategrid.internal.stream.PartitionCopy;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  * they have a result or time out, and delivers each once its release time has certainly passed.
  *
  * <p>A timeout repeats only the newest request. A primary that is merely slow ignores it; one that
- * has missed requests names the first; and a result that stays out of order shows that others were
- * lost.
+ * has missed requests names the first; and a result out of order shows that others were lost.
  */
 final class RequestChannel {
   private static final int REQUEST_HEADER_LENGTH = 14;
@@ -27,17 +24,12 @@ final class RequestChannel {
   /** A primary serves no other caller until it has run a whole message. */
   private static final int MAX_REQUESTS_PER_MESSAGE = 128;
 
-  /** A direct request that would have to repeat more relayed ones follows them instead. */
-  private static final int MAX_REPEATED_COUNT = 4;
-
   private static final int MAX_BACKOFF_EXPONENT = 4;
   private static final int MAX_PREFETCHED_DELIVERIES = 8;
 
   private final MemberContext context;
   private final int partitionId;
-  private final PrimaryDirectory primaries;
-  private final LocalReader localReader;
-  private final RequestRouter router;
+  private final PartitionCopy copy;
   private final long updateTimeoutNs;
   private final TimeoutStreak timeoutStreak;
   private final OverloadDetector overloadDetector = new OverloadDetector();
@@ -55,32 +47,16 @@ final class RequestChannel {
   /** The updates from here on have no deadline yet. */
   private long untimedSequence = 1;
 
-  /** The newest update whose processor does not have a low priority. */
-  private long urgentSequence;
-
-  /** The first of the latest requests that went through the relays, or Long.MAX_VALUE. */
-  private long relayedSequence = Long.MAX_VALUE;
-
-  /** Whether a result has overtaken the awaited one. Results take several paths. */
-  private boolean hasResultGap;
-
   private int sendEpoch;
   private long retryTimeoutNs;
   private int timeoutCount;
   private long progressRunTimeNs;
   private long nextRewindRunTimeNs;
 
-  RequestChannel(
-      MemberContext context,
-      int partitionId,
-      PrimaryDirectory primaries,
-      LocalReader localReader,
-      RequestRouter router) {
+  RequestChannel(MemberContext context, int partitionId, PartitionCopy copy) {
     this.context = context;
-    this.router = router;
     this.partitionId = partitionId;
-    this.primaries = primaries;
-    this.localReader = localReader;
+    this.copy = copy;
     updateTimeoutNs = context.getConfig().getUpdateTimeout().toNanos();
     timeoutStreak = new TimeoutStreak(updateTimeoutNs);
   }
@@ -111,7 +87,7 @@ final class RequestChannel {
   }
 
   long getReachablePrimaryId() {
-    return primaries.getReachablePrimaryId(partitionId);
+    return copy.getReachablePrimaryId();
   }
 
   /** Returns whether a lasting backlog precedes the next update. */
@@ -134,10 +110,6 @@ final class RequestChannel {
     }
     update.isResolved = false;
     update.isCancelled = false;
-    Processor<?, ?> processor = update.getProcessor();
-    if (processor == null || !processor.isLowPriority()) {
-      urgentSequence = nextSequence;
-    }
     updates[(int) nextSequence++ & (updates.length - 1)] = update;
   }
 
@@ -161,13 +133,10 @@ final class RequestChannel {
   int sendRequests(int callerId, SendWindow window, int budgetBytes) {
     long runTimeNs = context.getRunTimeNs();
     retryTimeoutNs = context.getRetryTimeoutNs() + 2 * window.getLatencyNs();
-    if (sendEpoch != primaries.getEpoch(partitionId) || !isAwaitingResults()) {
-      sendEpoch = primaries.getEpoch(partitionId);
+    if (sendEpoch != copy.getEpoch() || !isAwaitingResults()) {
+      sendEpoch = copy.getEpoch();
       sendSequence = awaitedSequence;
       recordProgress();
-    } else if (hasResultGap && runTimeNs - progressRunTimeNs > retryTimeoutNs / 2) {
-      hasResultGap = false;
-      rewind(awaitedSequence);
     } else if (runTimeNs - progressRunTimeNs > retryTimeoutNs << timeoutCount) {
       context.increment(Counter.REQUEST_TIMEOUTS);
       timeoutCount = Math.min(timeoutCount + 1, MAX_BACKOFF_EXPONENT);
@@ -178,10 +147,7 @@ final class RequestChannel {
     long limit = Math.min(nextSequence, awaitedSequence + MAX_SENT_COUNT);
     limit = Math.min(limit, longCall.getSendLimit(awaitedSequence, sendEpoch, runTimeNs));
     int remainingBytes = budgetBytes;
-    boolean isDirect = sendSequence < limit && remainingBytes > 0 && selectPath(window);
-    while (sendSequence < limit
-        && remainingBytes > 0
-        && sendMessage(callerId, window, limit, isDirect)) {
+    while (sendSequence < limit && remainingBytes > 0 && sendMessage(callerId, window, limit)) {
       if (sendSequence > unsentSequence) {
         unsentSequence = sendSequence;
         receipt.clear();
@@ -241,7 +207,9 @@ final class RequestChannel {
     if (sequence < awaitedSequence || sequence >= unsentSequence) {
       return null;
     }
-    hasResultGap |= sequence > awaitedSequence;
+    if (sequence > awaitedSequence) {
+      rewind(awaitedSequence);
+    }
     PendingUpdate update = getUpdate(sequence);
     if (update.isResolved) {
       return null;
@@ -275,7 +243,7 @@ final class RequestChannel {
         if (lowNs < update.releaseTimeNs) {
           return nowNs + Math.min(idleNs, update.releaseTimeNs - lowNs);
         }
-        localReader.raiseMinimumReadTime(partitionId, update.epoch, update.releaseTimeNs);
+        copy.raiseFloor(update.epoch, update.releaseTimeNs);
       }
       deliverOldest();
     }
@@ -318,25 +286,8 @@ final class RequestChannel {
     }
   }
 
-  /**
-   * Returns whether the next requests go straight to the primary. They would overtake relayed ones,
-   * so they take those along (I6). A retry uses the relays, which route around a broken link.
-   */
-  private boolean selectPath(SendWindow window) {
-    long firstRelayed = Math.clamp(relayedSequence, awaitedSequence, sendSequence);
-    if (timeoutCount == 0
-        && router.selectDirectPath(window.primaryMemberId, urgentSequence >= sendSequence)
-        && sendSequence - firstRelayed <= MAX_REPEATED_COUNT) {
-      sendSequence = firstRelayed;
-      relayedSequence = Long.MAX_VALUE;
-      return true;
-    }
-    relayedSequence = firstRelayed;
-    return false;
-  }
-
   /** Sends one message of consecutive requests. Returns false if the window admits none. */
-  private boolean sendMessage(int callerId, SendWindow window, long limit, boolean isDirect) {
+  private boolean sendMessage(int callerId, SendWindow window, long limit) {
     while (sendSequence < limit && getUpdate(sendSequence).isResolved) {
       sendSequence++;
     }
@@ -354,18 +305,10 @@ final class RequestChannel {
       }
       update.writeRequest(writer);
     }
-    if (sendSequence == firstSequence) {
-      return false;
-    }
-    if (isDirect) {
-      context.increment(Counter.DIRECT_REQUEST_MESSAGES);
-      writer.sendDirect(window.primaryMemberId);
-    } else if (timeoutCount == 0 && router.isThrottling()) {
-      writer.sendDeferred(window.primaryMemberId);
-    } else {
+    if (sendSequence > firstSequence) {
       writer.send(window.primaryMemberId);
     }
-    return true;
+    return sendSequence > firstSequence;
   }
 
   private MessageWriter beginRequests(int callerId, long firstSequence) {
@@ -395,7 +338,6 @@ final class RequestChannel {
   }
 
   private void recordProgress() {
-    hasResultGap = false;
     timeoutCount = 0;
     progressRunTimeNs = context.getRunTimeNs();
   }

@@ -3,16 +3,11 @@ package io.stategrid.internal.caller;
 /**
  * Limits what this process has sent to one primary without a result, so that all callers together
  * fit that primary's socket buffer. Overload then waits at the callers, where it is back pressure.
- *
- * <p>While the network to the primary or behind it is congested, the limit halves in each round
- * trip. It grows again with each result.
  */
 final class SendWindow {
   private static final int CLUSTER_BUDGET_BYTES = 3 << 20;
   private static final int MIN_LIMIT_BYTES = 32 << 10;
   private static final int MAX_LIMIT_BYTES = 256 << 10;
-
-  private static final int MIN_CONGESTED_LIMIT_BYTES = 2 << 10;
 
   /** A request also costs its primary a log entry to replicate and broadcast. */
   private static final int REQUEST_OVERHEAD_BYTES = 96;
@@ -20,9 +15,7 @@ final class SendWindow {
   private static final long MAX_LATENCY_NS = 100_000_000;
 
   final long primaryMemberId;
-  private int maxLimitBytes;
-  private int limitBytes = MAX_LIMIT_BYTES;
-  private long nextReductionRunTimeNs;
+  private int limitBytes;
   private int usedBytes;
   private long smoothedLatencyNs;
 
@@ -32,17 +25,9 @@ final class SendWindow {
   }
 
   void setMemberCount(int memberCount) {
-    maxLimitBytes =
+    limitBytes =
         Math.clamp(
             CLUSTER_BUDGET_BYTES / Math.max(1, memberCount), MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
-    limitBytes = Math.min(limitBytes, maxLimitBytes);
-  }
-
-  void recordCongestion(long runTimeNs) {
-    if (runTimeNs >= nextReductionRunTimeNs) {
-      nextReductionRunTimeNs = runTimeNs + smoothedLatencyNs;
-      limitBytes = Math.max(MIN_CONGESTED_LIMIT_BYTES, Math.min(limitBytes, usedBytes) / 2);
-    }
   }
 
   /** Returns the recent time from sending a request to its result, queueing included. */
@@ -70,11 +55,8 @@ final class SendWindow {
 
   /** Returns the charge of {@code update}, whose payload is still its arguments. */
   static void release(PendingUpdate update) {
-    SendWindow window = update.window;
-    if (window != null) {
-      int charge = REQUEST_OVERHEAD_BYTES + update.getPayloadLength();
-      window.usedBytes -= charge;
-      window.limitBytes = Math.min(window.limitBytes + charge / 4, window.maxLimitBytes);
+    if (update.window != null) {
+      update.window.usedBytes -= REQUEST_OVERHEAD_BYTES + update.getPayloadLength();
       update.window = null;
     }
   }

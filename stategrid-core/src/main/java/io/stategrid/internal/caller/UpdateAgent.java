@@ -4,20 +4,18 @@ import io.stategrid.MemberProblem;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.Row;
+import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.Member;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.config.SettingParser;
-import io.stategrid.internal.copy.LocalReader;
-import io.stategrid.internal.copy.PrimaryDirectory;
-import io.stategrid.internal.platform.Capacities;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.protocol.ResultRecord;
-import io.stategrid.internal.timing.ClockBounds;
-import io.stategrid.internal.wire.MessageReader;
+import io.stategrid.internal.stream.StreamSubscriber;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -32,7 +30,6 @@ public final class UpdateAgent {
   private static final int MAX_PENDING_COUNT = 1 << 18;
 
   private final MemberContext context;
-  private final PrimaryDirectory primaries;
   private final int queueCapacity;
   private final int cycleBudgetBytes;
   private final SubmissionQueue<PendingUpdate> submissions;
@@ -46,52 +43,35 @@ public final class UpdateAgent {
 
   private final Long2ObjectHashMap<SendWindow> windows = new Long2ObjectHashMap<>();
   private final ProcessorGate processorGate;
-  private final RequestRouter router;
-  private final CompletionPublisher completionPublisher = new CompletionPublisher();
-  private final AtomicBoolean isAbandoned = new AtomicBoolean();
   private int pendingCount;
-  private long takenCount;
   private int callerId;
   private int memberCount;
   private int firstPartitionId;
   private boolean isClosing;
+  private volatile boolean isAbandoned;
 
   public UpdateAgent(
-      MemberContext context,
-      PrimaryDirectory primaries,
-      LocalReader localReader,
-      Capacities.Requests capacities) {
+      MemberContext context, StreamSubscriber subscriber, Capacities.Requests capacities) {
     this.context = context;
-    this.primaries = primaries;
     processorGate = new ProcessorGate(context);
-    router = new RequestRouter(context);
     queueCapacity = capacities.queueCapacity();
     cycleBudgetBytes = capacities.cycleBudgetBytes();
     submissions =
         new SubmissionQueue<>(
             queueCapacity,
-            context.getWaker(),
             update -> {
               update.setFailure(Outcome.NOT_APPLIED, "the member has closed");
               update.deliver();
-              completionPublisher.publishCompletions();
             });
     channels = new RequestChannel[context.getConfig().getPartitionCount()];
     dueTimesNs = new long[channels.length];
-    Arrays.setAll(channels, id -> new RequestChannel(context, id, primaries, localReader, router));
+    Arrays.setAll(channels, id -> new RequestChannel(context, id, subscriber.getCopy(id)));
     context.addProblemSource(this::collectProblems);
   }
 
-  /**
-   * Returns the queue that any thread submits to. Submitters keep it, so that they load nothing
-   * from this object, whose cache lines the agent writes for each update.
-   */
-  public SubmissionQueue<PendingUpdate> getSubmissionQueue() {
-    return submissions;
-  }
-
-  CompletionPublisher getCompletionPublisher() {
-    return completionPublisher;
+  /** Queues an update, from any thread. Returns false for back pressure. */
+  public boolean trySubmit(PendingUpdate update) {
+    return submissions.offer(update);
   }
 
   /** Throws unless the table of {@code row} is declared. Any thread may call this. */
@@ -105,7 +85,7 @@ public final class UpdateAgent {
   }
 
   public void onClusterState(ClusterState state) {
-    processorGate.setMembers(state.getMembers());
+    processorGate.setMembers(state.members());
     Member self = state.findMember(context.getMemberId());
     int newCallerId = self == null ? 0 : self.callerId();
     if (newCallerId != callerId) {
@@ -113,7 +93,7 @@ public final class UpdateAgent {
       Arrays.stream(channels).forEach(RequestChannel::failSentRequests);
       Arrays.fill(dueTimesNs, 0);
     }
-    memberCount = state.getMembers().size();
+    memberCount = state.members().size();
     windows.keySet().removeIf(memberId -> state.findMember(memberId) == null);
     windows.values().forEach(window -> window.setMemberCount(memberCount));
   }
@@ -136,10 +116,8 @@ public final class UpdateAgent {
       if (resultCallerId != callerId || bounds == null) {
         return;
       }
-      int partitionId = ResultRecord.getPartitionId(buffer, result);
-      primaries.observePrimary(partitionId, ResultRecord.getEpoch(buffer, result), memberId);
       PendingUpdate update =
-          activateChannel(partitionId)
+          activateChannel(ResultRecord.getPartitionId(buffer, result))
               .resolve(
                   ResultRecord.getSequence(buffer, result),
                   ResultRecord.getEpoch(buffer, result),
@@ -155,11 +133,6 @@ public final class UpdateAgent {
             ResultRecord.getResultLength(buffer, result));
       }
     }
-  }
-
-  /** Handles SLOW_DOWN, which has no content: the primary's paths to its backups are congested. */
-  public void onSlowDown(long primaryMemberId) {
-    getWindow(primaryMemberId).recordCongestion(context.getRunTimeNs());
   }
 
   /** Handles REQUEST_GAP, after its partition id. */
@@ -203,29 +176,8 @@ public final class UpdateAgent {
             Math.min(channel.deliverCompletions(nowNs), channel.sendReceipt(callerId, nowNs));
         pendingCount += channel.getPendingCount();
       }
-      // A channel that is always due waits for a window or a primary, which a message announces.
-      context.requestCycleAt(
-          dueTimesNs[id] > nowNs ? dueTimesNs[id] : nowNs + context.getTickIntervalNs());
       id = id + 1 == channels.length ? 0 : id + 1;
     }
-    if (!submissions.isEmpty()) {
-      context.requestTick();
-    }
-    completionPublisher.publishCompletions();
-  }
-
-  /** Returns whether updates come so fast that they wait for the relay's next packet. */
-  public boolean isOverBudget() {
-    return router.isOverBudget();
-  }
-
-  public long getTakenCount() {
-    return takenCount;
-  }
-
-  /** Returns the number of updates that the agent has taken and not delivered. */
-  public int getPendingCount() {
-    return pendingCount;
   }
 
   /** Returns whether every update that the agent has taken is delivered. */
@@ -237,7 +189,6 @@ public final class UpdateAgent {
   public void refuseNewUpdates() {
     takeSubmissions();
     isClosing = true;
-    completionPublisher.publishCompletions();
   }
 
   /**
@@ -245,21 +196,19 @@ public final class UpdateAgent {
    * never run again, or may have stopped halfway through a change. Any thread may call this.
    */
   public void abandon() {
-    isAbandoned.set(true);
+    isAbandoned = true;
   }
 
-  /** Returns the flag that {@link #abandon} sets. */
-  AtomicBoolean getAbandonedFlag() {
+  public boolean isAbandoned() {
     return isAbandoned;
   }
 
   /** Completes every update, now and from now on, unless they have been abandoned. */
   public void close() {
-    if (isAbandoned.get()) {
+    if (isAbandoned) {
       return;
     }
     Arrays.stream(channels).forEach(RequestChannel::close);
-    completionPublisher.publishCompletions();
     submissions.close();
   }
 
@@ -343,7 +292,6 @@ public final class UpdateAgent {
     }
     channel.add(update);
     pendingCount++;
-    takenCount++;
   }
 
   /** Returns a channel, and has it served in this duty cycle. */
@@ -357,9 +305,6 @@ public final class UpdateAgent {
     if (window == null) {
       window = new SendWindow(primaryMemberId, memberCount);
       windows.put(primaryMemberId, window);
-    }
-    if (context.getTransport().isCongested(primaryMemberId)) {
-      window.recordCongestion(context.getRunTimeNs());
     }
     return window;
   }

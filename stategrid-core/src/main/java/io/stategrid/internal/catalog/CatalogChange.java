@@ -1,8 +1,8 @@
 package io.stategrid.internal.catalog;
 
+import io.stategrid.internal.consensus.WireReader;
+import io.stategrid.internal.consensus.WireWriter;
 import io.stategrid.internal.schema.Identifiers;
-import io.stategrid.internal.wire.WireReader;
-import io.stategrid.internal.wire.WireWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

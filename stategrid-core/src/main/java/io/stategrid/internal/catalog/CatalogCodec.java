@@ -1,11 +1,11 @@
 package io.stategrid.internal.catalog;
 
+import io.stategrid.internal.consensus.WireFormatException;
+import io.stategrid.internal.consensus.WireReader;
+import io.stategrid.internal.consensus.WireWriter;
 import io.stategrid.internal.schema.ComponentLayout;
 import io.stategrid.internal.schema.FieldKind;
 import io.stategrid.internal.schema.RecordLayout;
-import io.stategrid.internal.wire.WireFormatException;
-import io.stategrid.internal.wire.WireReader;
-import io.stategrid.internal.wire.WireWriter;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;

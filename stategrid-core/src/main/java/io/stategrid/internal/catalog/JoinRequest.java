@@ -1,7 +1,7 @@
 package io.stategrid.internal.catalog;
 
-import io.stategrid.internal.wire.WireReader;
-import io.stategrid.internal.wire.WireWriter;
+import io.stategrid.internal.consensus.WireReader;
+import io.stategrid.internal.consensus.WireWriter;
 import java.util.List;
 
 /**

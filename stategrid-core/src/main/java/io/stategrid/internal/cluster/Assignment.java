@@ -74,7 +74,7 @@ public record Assignment(
   }
 
   /** Returns this row with a new epoch, whose members are removed from {@code newLearners}. */
-  public Assignment withProposal(ReplicaSet set, List<ReplicaId> newLearners) {
+  Assignment withProposal(ReplicaSet set, List<ReplicaId> newLearners) {
     List<ReplicaSet> newProposed = new ArrayList<>(proposed);
     newProposed.add(set);
     List<ReplicaId> remainingLearners = new ArrayList<>(newLearners);

@@ -13,13 +13,13 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Derives from a committed state which partitions can serve, and explains those that cannot. */
-public final class Availability {
+final class Availability {
   private Availability() {}
 
   /** Returns the number of hosts with a member that is up and may own partitions. */
-  public static int countOwnerHosts(ClusterState state) {
+  static int countOwnerHosts(ClusterState state) {
     Set<String> hostNames = new HashSet<>();
-    for (Member member : state.getMembers()) {
+    for (Member member : state.members()) {
       if (member.state() == MemberState.UP && member.ownPartitions()) {
         hostNames.add(member.hostName());
       }
@@ -28,12 +28,12 @@ public final class Availability {
   }
 
   /** Returns N, the number of backups that a partition should have on {@code hostCount} hosts. */
-  public static int getTargetBackupCount(int requiredBackups, int hostCount) {
+  static int getTargetBackupCount(int requiredBackups, int hostCount) {
     return Math.min(requiredBackups + 1, hostCount - 1);
   }
 
   /** Returns the first set since the active one that the reachable replicas cannot fence. */
-  public static @Nullable ReplicaSet findUnfenceableSet(
+  static @Nullable ReplicaSet findUnfenceableSet(
       Assignment assignment, Predicate<ReplicaId> isReachable) {
     for (ReplicaSet set : assignment.getSets()) {
       if (!isReachable.test(set.primary())
@@ -51,10 +51,10 @@ public final class Availability {
   }
 
   /** Returns the status of {@code state}, which is the value of {@code proposal}. */
-  public static ClusterStatus createStatus(
+  static ClusterStatus createStatus(
       long localMemberId, long coordinatorMemberId, ClusterState state, Proposal proposal) {
     List<MemberInfo> members = new ArrayList<>();
-    for (Member member : state.getMembers()) {
+    for (Member member : state.members()) {
       members.add(
           new MemberInfo(
               member.memberId(),
@@ -66,7 +66,7 @@ public final class Availability {
     }
     int hostCount = countOwnerHosts(state);
     List<PartitionInfo> partitions = new ArrayList<>();
-    for (Assignment assignment : state.getAssignments()) {
+    for (Assignment assignment : state.assignments()) {
       partitions.add(describePartition(state, partitions.size(), assignment, hostCount));
     }
     return new ClusterStatus(localMemberId, coordinatorMemberId, members, partitions);
@@ -92,7 +92,7 @@ public final class Availability {
         isActive
             && reason == null
             && isMemberRunning(state, newest.primary())
-            && backupCount >= getTargetBackupCount(state.getRequiredBackups(), hostCount);
+            && backupCount >= getTargetBackupCount(state.requiredBackups(), hostCount);
     return new PartitionInfo(
         partitionId,
         newest.epoch(),
@@ -104,7 +104,7 @@ public final class Availability {
   }
 
   /** Returns what accepting the partition's loss could drop, or null if nothing is in doubt. */
-  public static @Nullable String describePossibleLoss(ClusterState state, Assignment assignment) {
+  static @Nullable String describePossibleLoss(ClusterState state, Assignment assignment) {
     ReplicaSet newest = assignment.getNewest();
     if (newest == null
         || (newest.acceptLoss()

@@ -5,8 +5,9 @@ import io.stategrid.internal.catalog.CatalogCodec;
 import io.stategrid.internal.cluster.Assignment.LogPosition;
 import io.stategrid.internal.cluster.HostCodec.Host;
 import io.stategrid.internal.consensus.Proposal;
-import io.stategrid.internal.wire.WireReader;
-import io.stategrid.internal.wire.WireWriter;
+import io.stategrid.internal.consensus.WireFormatException;
+import io.stategrid.internal.consensus.WireReader;
+import io.stategrid.internal.consensus.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
@@ -21,15 +22,13 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * formatVersion u8 | clusterId i64 | requiredBackups | catalog (absent in format version 2)
  * count | formerCluster* (absent in format version 2)
- * placement (from format version 4 on)
  * (1 | member identity)* | 0
  * (state | callerId | formerNodeId (absent in format version 2)) for each member
- * nextCallerId | isStopping u8 | isStopped u8 | falseSuspicionScore
- * count | weight* (before format version 4; ignored)
+ * nextCallerId | isStopping u8 | isStopped u8 | falseSuspicionScore | count | weight*
  * partitionCount | assignment*
  *
  * assignment: hasActive u8 | set? | count | set* | count | replica* | isUnproven u8 | (epoch | index)?
- * set:        epoch | replica | count | replica* | requiredAcks | reason
+ * set:        epoch | replica | count | replica* | requiredAcks | acceptLoss u8
  * replica:    member index + 1, or 0 | memberId i64 | nodeId i64
  * </pre>
  *
@@ -39,58 +38,57 @@ import org.jspecify.annotations.Nullable;
  * @param state its version is the proposal's, and is not encoded
  * @param isStopped a cluster stop is complete: every member exits
  * @param falseSuspicionScore passes the damping of an overloaded cluster to the next coordinator
+ * @param partitionWeights passes {@link LoadMonitor#getWeights} to the next coordinator
  */
-public record ClusterRecord(
+record ClusterRecord(
     long clusterId,
     List<FormerCluster> formerClusters,
     ClusterState state,
     boolean isStopped,
-    int falseSuspicionScore) {
-  private static final int FORMAT_VERSION = 4;
+    int falseSuspicionScore,
+    List<Integer> partitionWeights) {
+  private static final int FORMAT_VERSION = 3;
   private static final int OLDEST_FORMAT_VERSION = 2;
-  private static final int FIRST_PLACEMENT_VERSION = 4;
-  private static final List<EpochReason> REASONS = List.of(EpochReason.values());
   private static final List<Ownership> OWNERSHIPS = List.of(Ownership.values());
   private static final List<MemberState> MEMBER_STATES = List.of(MemberState.values());
 
   /** Returns the first record of a cluster. */
-  public static ClusterRecord createFirst(long clusterId, ClusterState state) {
-    return new ClusterRecord(clusterId, List.of(), state, false, 0);
+  static ClusterRecord createFirst(long clusterId, ClusterState state) {
+    return new ClusterRecord(clusterId, List.of(), state, false, 0, List.of());
   }
 
-  public byte[] encode() {
+  byte[] encode() {
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
-    writer.writeLong(clusterId).writeVarint(state.getRequiredBackups());
-    CatalogCodec.write(writer, state.getCatalog());
+    writer.writeLong(clusterId).writeVarint(state.requiredBackups());
+    CatalogCodec.write(writer, state.catalog());
     writer.writeList(formerClusters, former -> former.write(writer));
-    state.getPlacement().write(writer);
     Long2LongHashMap references = new Long2LongHashMap(0);
     HostCodec hosts = new HostCodec();
     ProcessorSetCodec processorSets = new ProcessorSetCodec();
-    for (Member member : state.getMembers()) {
+    for (Member member : state.members()) {
       references.put(member.memberId(), references.size() + 1L);
       writeIdentity(writer.writeBoolean(true), member, hosts, processorSets);
     }
     writer.writeBoolean(false);
-    for (Member member : state.getMembers()) {
+    for (Member member : state.members()) {
       writer
           .writeVarint(MEMBER_STATES.indexOf(member.state()))
           .writeVarint(member.callerId())
           .writeVarint(member.formerNodeId());
     }
-    writer.writeVarint(state.getNextCallerId()).writeBoolean(state.isStopping());
+    writer.writeVarint(state.nextCallerId()).writeBoolean(state.isStopping());
     writer.writeBoolean(isStopped).writeVarint(falseSuspicionScore);
-
-    writer.writeList(state.getAssignments(), row -> writeAssignment(writer, row, references));
+    writer.writeList(partitionWeights, weight -> writer.writeVarint(weight));
+    writer.writeList(state.assignments(), row -> writeAssignment(writer, row, references));
     return writer.toByteArray();
   }
 
-  public static ClusterRecord decode(Proposal proposal) {
+  static ClusterRecord decode(Proposal proposal) {
     return decode(proposal, Catalog.EMPTY);
   }
 
   /** Decodes a record, but not its catalog if that equals {@code knownCatalog}. */
-  public static ClusterRecord decode(Proposal proposal, Catalog knownCatalog) {
+  static ClusterRecord decode(Proposal proposal, Catalog knownCatalog) {
     WireReader reader = new WireReader(proposal.value());
     int formatVersion = reader.readFormatVersion(OLDEST_FORMAT_VERSION, FORMAT_VERSION);
     boolean isOldestFormat = formatVersion == OLDEST_FORMAT_VERSION;
@@ -99,8 +97,6 @@ public record ClusterRecord(
     Catalog catalog = isOldestFormat ? Catalog.EMPTY : CatalogCodec.read(reader, knownCatalog);
     List<FormerCluster> formerClusters =
         isOldestFormat ? List.of() : reader.readList(() -> FormerCluster.read(reader));
-    boolean hasPlacement = formatVersion >= FIRST_PLACEMENT_VERSION;
-    Placement placement = hasPlacement ? Placement.read(reader) : Placement.EMPTY;
     List<Member> members = new ArrayList<>();
     HostCodec hosts = new HostCodec();
     ProcessorSetCodec processorSets = new ProcessorSetCodec();
@@ -115,36 +111,35 @@ public record ClusterRecord(
     boolean isStopping = reader.readBoolean();
     boolean isStopped = reader.readBoolean();
     int falseSuspicionScore = reader.readInt();
-    if (!hasPlacement) {
-      reader.readList(reader::readInt);
-    }
+    List<Integer> partitionWeights = reader.readList(reader::readInt);
     List<Assignment> assignments = reader.readList(() -> readAssignment(reader, members));
-    placement.checkPartitionCount(assignments.size());
+    if (partitionWeights.contains(0)
+        || !(partitionWeights.isEmpty() || partitionWeights.size() == assignments.size())) {
+      throw new WireFormatException(
+          "partitionWeights="
+              + partitionWeights
+              + " must be positive, for partitionCount="
+              + assignments.size());
+    }
     long version = proposal.ballot().version();
     return new ClusterRecord(
         clusterId,
         formerClusters,
         new ClusterState(
-            version,
-            requiredBackups,
-            isStopping,
-            nextCallerId,
-            members,
-            assignments,
-            catalog,
-            placement),
+            version, requiredBackups, isStopping, nextCallerId, members, assignments, catalog),
         isStopped,
-        falseSuspicionScore);
+        falseSuspicionScore,
+        partitionWeights);
   }
 
   /** Writes what a process says about itself. */
-  public static void writeSender(WireWriter writer, Member sender) {
+  static void writeSender(WireWriter writer, Member sender) {
     writeIdentity(writer, sender, new HostCodec(), new ProcessorSetCodec());
     writer.writeVarint(sender.formerNodeId());
   }
 
   /** Reads what {@link #writeSender} wrote, as a member that is up and has no caller id. */
-  public static Member readSender(WireReader reader) {
+  static Member readSender(WireReader reader) {
     return readIdentity(reader, new HostCodec(), new ProcessorSetCodec())
         .withFormerNodeId(reader.readVarint());
   }
@@ -206,7 +201,7 @@ public record ClusterRecord(
   private static void writeSet(WireWriter writer, ReplicaSet set, Long2LongHashMap references) {
     writeReplica(writer.writeVarint(set.epoch()), set.primary(), references);
     writer.writeList(set.backups(), backup -> writeReplica(writer, backup, references));
-    writer.writeVarint(set.requiredAcks()).writeVarint(REASONS.indexOf(set.reason()));
+    writer.writeVarint(set.requiredAcks()).writeBoolean(set.acceptLoss());
   }
 
   private static ReplicaSet readSet(WireReader reader, List<Member> members) {
@@ -215,7 +210,7 @@ public record ClusterRecord(
         readReplica(reader, members),
         reader.readList(() -> readReplica(reader, members)),
         reader.readInt(),
-        reader.readChoice(REASONS));
+        reader.readBoolean());
   }
 
   private static void writeReplica(

@@ -9,8 +9,8 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One immutable version of the member list, the partition table, the placement and the catalog.
- * Lookups do not allocate.
+ * One immutable version of the member list, the partition table and the catalog. Lookups do not
+ * allocate.
  */
 public final class ClusterState {
   private final long version;
@@ -20,31 +20,10 @@ public final class ClusterState {
   private final List<Member> members;
   private final List<Assignment> assignments;
   private final Catalog catalog;
-  private final Placement placement;
   private final Long2ObjectHashMap<Member> membersById = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<Member> membersByNodeId = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<Member> movedMembersByFormerId = new Long2ObjectHashMap<>();
   private final Int2ObjectHashMap<Member> membersByCallerId = new Int2ObjectHashMap<>();
-
-  /** Creates a state with an empty placement. */
-  public ClusterState(
-      long version,
-      int requiredBackups,
-      boolean isStopping,
-      int nextCallerId,
-      List<Member> members,
-      List<Assignment> assignments,
-      Catalog catalog) {
-    this(
-        version,
-        requiredBackups,
-        isStopping,
-        nextCallerId,
-        members,
-        assignments,
-        catalog,
-        Placement.EMPTY);
-  }
 
   /** Creates a state. No two {@code members} share a member id or a node id. */
   public ClusterState(
@@ -54,8 +33,7 @@ public final class ClusterState {
       int nextCallerId,
       List<Member> members,
       List<Assignment> assignments,
-      Catalog catalog,
-      Placement placement) {
+      Catalog catalog) {
     this.version = version;
     this.requiredBackups = requiredBackups;
     this.isStopping = isStopping;
@@ -63,7 +41,6 @@ public final class ClusterState {
     this.members = List.copyOf(members);
     this.assignments = List.copyOf(assignments);
     this.catalog = catalog;
-    this.placement = placement;
     for (Member member : members) {
       membersById.put(member.memberId(), member);
       membersByNodeId.put(member.nodeId(), member);
@@ -77,18 +54,13 @@ public final class ClusterState {
   }
 
   /** Returns a number that rises with each committed state, not necessarily by one. */
-  public long getVersion() {
+  public long version() {
     return version;
   }
 
   /** Returns the number of backups that must hold an update before it commits. */
-  public int getRequiredBackups() {
+  public int requiredBackups() {
     return requiredBackups;
-  }
-
-  /** Returns the size of a complete replica set, if there are as many hosts. */
-  public int getMaxReplicaCount() {
-    return requiredBackups + 2;
   }
 
   /** Returns whether the whole cluster is stopping: primaries seal their logs. */
@@ -97,31 +69,22 @@ public final class ClusterState {
   }
 
   /** Returns the lowest unassigned caller id. A lower id that no member has is expired forever. */
-  public int getNextCallerId() {
+  public int nextCallerId() {
     return nextCallerId;
   }
 
   /** Returns the members in order of admission. */
-  public List<Member> getMembers() {
+  public List<Member> members() {
     return members;
   }
 
   /** Returns the partition table, indexed by partition id. */
-  public List<Assignment> getAssignments() {
+  public List<Assignment> assignments() {
     return assignments;
   }
 
-  /** Returns whether no partition has had a replica yet. */
-  public boolean isUnassigned() {
-    return assignments.stream().allMatch(assignment -> assignment.getNewest() == null);
-  }
-
-  public Placement getPlacement() {
-    return placement;
-  }
-
   /** Returns the declarations of all members that have ever been admitted. */
-  public Catalog getCatalog() {
+  public Catalog catalog() {
     return catalog;
   }
 
@@ -161,16 +124,16 @@ public final class ClusterState {
    * not used. Replicas may hold higher ones, from states that an accepted loss has dropped. Such a
    * loss raises the version, and both numbers rise more slowly than it does.
    */
-  public int skipLostIds(int next) {
+  int skipLostIds(int next) {
     return Math.max(
         next, Math.toIntExact(version - version % ReplicatedRegister.MAX_LOST_VERSION_COUNT));
   }
 
-  public Member getMemberByNodeId(long nodeId) {
+  Member getMemberByNodeId(long nodeId) {
     return Objects.requireNonNull(membersByNodeId.get(nodeId));
   }
 
-  public ClusterState withTable(List<Assignment> newAssignments, boolean isNowStopping) {
+  ClusterState withTable(List<Assignment> newAssignments, boolean isNowStopping) {
     return isNowStopping == isStopping && newAssignments.equals(assignments)
         ? this
         : new ClusterState(
@@ -180,44 +143,21 @@ public final class ClusterState {
             nextCallerId,
             members,
             newAssignments,
-            catalog,
-            placement);
+            catalog);
   }
 
-  public ClusterState withMembers(List<Member> newMembers) {
+  ClusterState withMembers(List<Member> newMembers) {
     return new ClusterState(
-        version,
-        requiredBackups,
-        isStopping,
-        nextCallerId,
-        newMembers,
-        assignments,
-        catalog,
-        placement);
-  }
-
-  public ClusterState withPlacement(Placement newPlacement) {
-    return newPlacement.equals(placement)
-        ? this
-        : new ClusterState(
-            version,
-            requiredBackups,
-            isStopping,
-            nextCallerId,
-            members,
-            assignments,
-            catalog,
-            newPlacement);
+        version, requiredBackups, isStopping, nextCallerId, newMembers, assignments, catalog);
   }
 
   /** Returns whether everything but the version is equal. */
-  public boolean hasSameContent(ClusterState other) {
+  boolean hasSameContent(ClusterState other) {
     return requiredBackups == other.requiredBackups
         && isStopping == other.isStopping
         && nextCallerId == other.nextCallerId
         && members.equals(other.members)
         && assignments.equals(other.assignments)
-        && placement.equals(other.placement)
         && catalog.equals(other.catalog);
   }
 

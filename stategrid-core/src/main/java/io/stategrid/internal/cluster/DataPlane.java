@@ -10,11 +10,6 @@ public interface DataPlane {
   /** Returns the ids of the application's tables of which the recovered replicas hold rows. */
   List<Integer> findStoredTableIds();
 
-  /** Hands over the roles on this host, on each call. The leave can end once it returns true. */
-  default boolean prepareToLeave() {
-    return true;
-  }
-
   /** Adds every condition that holds now. Reports are level-triggered: repeat them on each call. */
   void collectReports(ReportSink sink);
 }

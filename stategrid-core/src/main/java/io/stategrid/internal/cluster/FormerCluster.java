@@ -1,16 +1,16 @@
 package io.stategrid.internal.cluster;
 
-import io.stategrid.internal.wire.WireReader;
-import io.stategrid.internal.wire.WireWriter;
+import io.stategrid.internal.consensus.WireReader;
+import io.stategrid.internal.consensus.WireWriter;
 import java.util.List;
 
 /**
- * The id that a cluster had before a {@code VoterRecovery}.
+ * The id that a cluster had before a {@link VoterRecovery}.
  *
  * @param nodeIds the directories that may exchange it for the new id; empty if any may
  */
-public record FormerCluster(long clusterId, List<Long> nodeIds) {
-  public boolean includes(long directoryClusterId, long nodeId) {
+record FormerCluster(long clusterId, List<Long> nodeIds) {
+  boolean includes(long directoryClusterId, long nodeId) {
     return clusterId == directoryClusterId && (nodeIds.isEmpty() || nodeIds.contains(nodeId));
   }
 

@@ -2,8 +2,8 @@ package io.stategrid.internal.cluster;
 
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.JoinRequest;
-import io.stategrid.internal.wire.WireReader;
-import io.stategrid.internal.wire.WireWriter;
+import io.stategrid.internal.consensus.WireReader;
+import io.stategrid.internal.consensus.WireWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  * @param version the sender's committed version, or 0
  * @param nextCallerId from the sender's committed state: it has seen every earlier admission
  * @param unansweredNs for how long nobody has answered the sender, which reveals one-way isolation
- * @param longestPauseNs from the sender's {@code PauseMeter}
+ * @param longestPauseNs from the sender's {@link PauseMeter}
  * @param flags a combination of this class's constants
  * @param reports the conditions of the sender's replicas
  * @param joinRequest null unless the sender knows a coordinator and is not admitted
  */
-public record Heartbeat(
+record Heartbeat(
     Member sender,
     int partitionCount,
     int requiredBackups,
@@ -36,17 +36,14 @@ public record Heartbeat(
     List<Report> reports,
     @Nullable JoinRequest joinRequest) {
 
-  public static final int LEAVING = 1;
-  public static final int STOP_CLUSTER = 2;
-  public static final int ACCEPT_LOSS = 4;
-  public static final int NEEDS_STATE = 8;
-  public static final int SLOW_HOST = 32;
+  static final int LEAVING = 1;
+  static final int STOP_CLUSTER = 2;
+  static final int ACCEPT_LOSS = 4;
+  static final int NEEDS_STATE = 8;
+  static final int SLOW_HOST = 32;
 
   /** Nothing has reached the sender at its advertised address yet, so that may be another's. */
-  public static final int NEVER_ANSWERED = 16;
-
-  /** The sender is leaving, but must stay a member until a sibling writes its host's copy. */
-  public static final int HANDING_OVER_COPY = 64;
+  static final int NEVER_ANSWERED = 16;
 
   private static final long MIN_INTERVAL_NS = 40_000_000;
 
@@ -54,15 +51,15 @@ public record Heartbeat(
   private static final long INTERVAL_PER_MEMBER_NS = 800_000;
 
   /** Returns the time between the heartbeats of a member that has nothing new to report. */
-  public static long getIntervalNs(int memberCount) {
+  static long getIntervalNs(int memberCount) {
     return Math.max(MIN_INTERVAL_NS, memberCount * INTERVAL_PER_MEMBER_NS);
   }
 
-  public boolean hasFlag(int flag) {
+  boolean hasFlag(int flag) {
     return (flags & flag) != 0;
   }
 
-  public void write(WireWriter writer) {
+  void write(WireWriter writer) {
     ClusterRecord.writeSender(writer, sender);
     writer.writeVarint(partitionCount).writeVarint(requiredBackups).writeVarint(sequence);
     writer.writeVarint(version).writeVarint(nextCallerId).writeVarint(unansweredNs);
@@ -76,8 +73,7 @@ public record Heartbeat(
     }
   }
 
-  public static Heartbeat read(
-      WireReader reader, ReportCache reportCache, Catalog knownDeclarations) {
+  static Heartbeat read(WireReader reader, ReportCache reportCache, Catalog knownDeclarations) {
     Member sender = ClusterRecord.readSender(reader);
     int partitionCount = reader.readInt();
     return new Heartbeat(

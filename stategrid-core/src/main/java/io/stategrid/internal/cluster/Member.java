@@ -40,8 +40,7 @@ public record Member(
     long formerNodeId) {
 
   /** Describes this process before its admission. */
-  public static Member createLocal(
-      GridConfig config, long memberId, long nodeId, long hostInstanceId) {
+  static Member createLocal(GridConfig config, long memberId, long nodeId, long hostInstanceId) {
     return new Member(
         memberId,
         nodeId,
@@ -81,12 +80,12 @@ public record Member(
   /**
    * Returns whether the member runs on the directory {@code directoryId}, or on one moved from it.
    */
-  public boolean answersFor(long directoryId) {
+  boolean answersFor(long directoryId) {
     return nodeId == directoryId || formerNodeId == directoryId;
   }
 
   /** Returns whether both members fail together, although their own host names may differ. */
-  public boolean isOnHostOf(Member other) {
+  boolean isOnHostOf(Member other) {
     return hostName.equals(other.hostName) || isOnMachineOf(other);
   }
 
@@ -94,11 +93,11 @@ public record Member(
     return machineId != 0 && machineId == other.machineId;
   }
 
-  public NodeLocation toLocation() {
+  NodeLocation toLocation() {
     return new NodeLocation(nodeId, formerNodeId, address);
   }
 
-  public Voter toVoter() {
+  Voter toVoter() {
     return new Voter(nodeId, memberId, address);
   }
 
@@ -106,7 +105,7 @@ public record Member(
    * Takes the host name under which {@code members} know this machine, if they do. The default name
    * in a container is the container's, and would make each one a failure domain.
    */
-  public Member withHostNameOfMachine(Collection<Member> members) {
+  Member withHostNameOfMachine(Collection<Member> members) {
     String name =
         members.stream()
             .filter(this::isOnMachineOf)
@@ -127,7 +126,7 @@ public record Member(
         formerNodeId);
   }
 
-  public Member withOwnership(Ownership newOwnership) {
+  Member withOwnership(Ownership newOwnership) {
     return new Member(
         memberId,
         nodeId,
@@ -142,7 +141,7 @@ public record Member(
         formerNodeId);
   }
 
-  public Member withState(MemberState newState, int newCallerId) {
+  Member withState(MemberState newState, int newCallerId) {
     return new Member(
         memberId,
         nodeId,
@@ -157,7 +156,7 @@ public record Member(
         formerNodeId);
   }
 
-  public Member withFormerNodeId(long newFormerNodeId) {
+  Member withFormerNodeId(long newFormerNodeId) {
     return newFormerNodeId == formerNodeId
         ? this
         : new Member(

@@ -10,10 +10,10 @@ import java.util.List;
  * @param primary orders the updates
  * @param backups on other hosts than the primary; at least {@code requiredAcks} of them
  * @param requiredAcks the number of backups that must hold an entry before it commits
- * @param reason why the coordinator proposed this set
+ * @param acceptLoss an operator allows the primary to open with a log that is not proven complete
  */
 public record ReplicaSet(
-    int epoch, ReplicaId primary, List<ReplicaId> backups, int requiredAcks, EpochReason reason) {
+    int epoch, ReplicaId primary, List<ReplicaId> backups, int requiredAcks, boolean acceptLoss) {
 
   /** Copies {@code backups}. */
   public ReplicaSet {
@@ -21,25 +21,18 @@ public record ReplicaSet(
   }
 
   /** Returns the set whose primary is the first of {@code replicas}. */
-  public static ReplicaSet create(
-      int epoch, List<Member> replicas, int requiredAcks, EpochReason reason) {
+  static ReplicaSet create(int epoch, List<Member> replicas, int requiredAcks, boolean acceptLoss) {
     List<ReplicaId> ids = replicas.stream().map(Member::toReplicaId).toList();
-    return new ReplicaSet(epoch, ids.getFirst(), ids.subList(1, ids.size()), requiredAcks, reason);
+    return new ReplicaSet(
+        epoch, ids.getFirst(), ids.subList(1, ids.size()), requiredAcks, acceptLoss);
   }
 
   /** Appends {@code member} unless {@code replicas} is full or has a member of the same host. */
-  public static void addOnNewHost(List<Member> replicas, Member member, int maxReplicaCount) {
+  static void addOnNewHost(List<Member> replicas, Member member, int maxReplicaCount) {
     if (replicas.size() < maxReplicaCount
         && replicas.stream().noneMatch(replica -> replica.hostName().equals(member.hostName()))) {
       replicas.add(member);
     }
-  }
-
-  /**
-   * Returns whether an operator allows the primary to open with a log that is not proven complete.
-   */
-  public boolean acceptLoss() {
-    return reason == EpochReason.LOSS_ACCEPTED;
   }
 
   /** Returns the primary followed by the backups, in a new list. */

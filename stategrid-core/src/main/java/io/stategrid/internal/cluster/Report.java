@@ -1,11 +1,11 @@
 package io.stategrid.internal.cluster;
 
-import io.stategrid.internal.wire.WireReader;
-import io.stategrid.internal.wire.WireWriter;
+import io.stategrid.internal.consensus.WireReader;
+import io.stategrid.internal.consensus.WireWriter;
 import java.util.List;
 
 /** One call of {@link ReportSink#addReport}, encoded as varints in the order of its components. */
-public record Report(ReportKind kind, int partitionId, int epoch, long subject, long value) {
+record Report(ReportKind kind, int partitionId, int epoch, long subject, long value) {
   private static final List<ReportKind> KINDS = List.of(ReportKind.values());
 
   void write(WireWriter writer) {
@@ -14,8 +14,7 @@ public record Report(ReportKind kind, int partitionId, int epoch, long subject, 
   }
 
   /** Returns whether this report is about the same condition, whatever its value. */
-  public boolean hasKey(
-      ReportKind otherKind, int otherPartitionId, int otherEpoch, long otherSubject) {
+  boolean hasKey(ReportKind otherKind, int otherPartitionId, int otherEpoch, long otherSubject) {
     return kind == otherKind
         && partitionId == otherPartitionId
         && epoch == otherEpoch

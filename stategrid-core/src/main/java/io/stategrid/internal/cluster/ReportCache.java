@@ -5,16 +5,16 @@ import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /** Reuses the {@link Report}s that heartbeats repeat. A hash collision costs an allocation. */
-public final class ReportCache {
+final class ReportCache {
   private static final int SLOTS_PER_PARTITION = 32;
 
   private final @Nullable Report[] slots;
 
-  public ReportCache(int partitionCount) {
+  ReportCache(int partitionCount) {
     slots = new Report[BitUtil.findNextPositivePowerOfTwo(partitionCount * SLOTS_PER_PARTITION)];
   }
 
-  public Report getReport(ReportKind kind, int partitionId, int epoch, long subject, long value) {
+  Report getReport(ReportKind kind, int partitionId, int epoch, long subject, long value) {
     int index =
         Hashing.hash(
             subject + ((long) partitionId << 32) + kind.name().hashCode(), slots.length - 1);

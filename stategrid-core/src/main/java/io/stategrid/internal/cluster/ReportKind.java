@@ -22,7 +22,7 @@ public enum ReportKind {
    * By the primary; subject = the member id of a backup or learner that has caught up; value = its
    * {@link LoadLevel}.
    */
-  REPLICA_CAUGHT_UP,
+  LEARNER_READY,
   /**
    * By any member that may own partitions, for partition 0 and epoch 0: it cannot save entries or
    * votes, so its roles should move away.

@@ -28,7 +28,7 @@ public final class SaturationBackoff {
   }
 
   /** Returns whether the next saturation would count as the first. */
-  public boolean isExpired(long nowNs) {
+  boolean isExpired(long nowNs) {
     return nowNs >= endNs + REPETITION_WINDOW_NS;
   }
 }

@@ -1,4 +1,4 @@
-/** The model of members and partitions, and the reports that the coordinator receives. */
+/** Membership, the partition table, and the coordinator that changes both. */
 @NullMarked
 package io.stategrid.internal.cluster;
 

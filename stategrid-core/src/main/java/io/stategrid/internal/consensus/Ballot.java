@@ -1,8 +1,5 @@
 package io.stategrid.internal.consensus;
 
-import io.stategrid.internal.wire.WireReader;
-import io.stategrid.internal.wire.WireWriter;
-
 /** Identifies a proposal and orders it as Raft orders logs: by term, then by version. */
 public record Ballot(long term, long version) {
   /** Precedes every proposal. */

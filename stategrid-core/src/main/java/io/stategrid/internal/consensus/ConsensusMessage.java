@@ -1,7 +1,5 @@
 package io.stategrid.internal.consensus;
 
-import io.stategrid.internal.wire.WireReader;
-import io.stategrid.internal.wire.WireWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -62,7 +62,7 @@ public final class ReplicatedRegister {
   private long electionCount;
 
   /**
-   * Recovers the saved state. Throws {@code WireFormatException} for an unknown format.
+   * Recovers the saved state. Throws {@link WireFormatException} for an unknown format.
    *
    * @param isSoleVoterTrusted whether a group of one resumes after a restart, on a disk that may be
    *     old

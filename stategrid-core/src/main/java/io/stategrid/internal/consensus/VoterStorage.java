@@ -1,8 +1,6 @@
 package io.stategrid.internal.consensus;
 
 import io.stategrid.internal.storage.DurableRegister;
-import io.stategrid.internal.wire.WireReader;
-import io.stategrid.internal.wire.WireWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.stategrid.internal.execution;
 
-import io.stategrid.internal.wire.MessageReader;
-import io.stategrid.internal.wire.MessageWriter;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.MessageWriter;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 

@@ -5,10 +5,10 @@ import io.stategrid.internal.catalog.ProcessorDeclaration;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.Member;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.protocol.ProblemSource;
-import io.stategrid.internal.wire.MessageReader;
-import io.stategrid.internal.wire.MessageType;
-import io.stategrid.internal.wire.MessageWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -76,12 +76,12 @@ public final class CallQuarantine implements ProblemSource {
   }
 
   public void onClusterState(ClusterState newState) {
-    for (Member member : newState.getMembers()) {
+    for (Member member : newState.members()) {
       if (state != null && member.ownPartitions() && member.callerId() > maxCallerId) {
         replaceLostMember();
       }
     }
-    newState.getMembers().forEach(member -> maxCallerId = Math.max(maxCallerId, member.callerId()));
+    newState.members().forEach(member -> maxCallerId = Math.max(maxCallerId, member.callerId()));
     state = newState;
     reports.removeIf(report -> report.call().isPermanent() && isRetired(report.call()));
     if (!reports.isEmpty() && isOldestOwner(newState)) {
@@ -216,7 +216,7 @@ public final class CallQuarantine implements ProblemSource {
   }
 
   private boolean isOldestOwner(ClusterState current) {
-    return current.getMembers().stream()
+    return current.members().stream()
         .filter(member -> member.ownPartitions() && member.isRunning() && member.hasCallerId())
         .min(Comparator.comparingInt(Member::callerId))
         .filter(member -> member.memberId() == context.getMemberId())
@@ -234,6 +234,6 @@ public final class CallQuarantine implements ProblemSource {
   }
 
   private @Nullable ProcessorDeclaration findProcessor(int processorId) {
-    return state == null ? null : state.getCatalog().findProcessor(processorId);
+    return state == null ? null : state.catalog().findProcessor(processorId);
   }
 }

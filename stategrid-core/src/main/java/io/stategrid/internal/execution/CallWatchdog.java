@@ -7,9 +7,9 @@ import io.stategrid.internal.cluster.Member;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.protocol.Partitioner;
-import io.stategrid.internal.wire.MessageType;
-import io.stategrid.internal.wire.MessageWriter;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.util.List;
@@ -78,24 +78,11 @@ public final class CallWatchdog {
   private long[] ownerMemberIds = {};
   private boolean hasNotifiedOwners;
 
-  private volatile boolean isPollingNeeded;
-  private Runnable pollingListener = () -> {};
-
   CallWatchdog(MemberContext context, ProcessorRunner runner, RunningCall call) {
     this.context = context;
     this.runner = runner;
     this.call = call;
     writer = new MessageWriter(context.getTransport());
-  }
-
-  /** Returns whether this member has become an owner. No processor runs before that. */
-  public boolean isPollingNeeded() {
-    return isPollingNeeded;
-  }
-
-  /** Sets what the agent runs when polling becomes needed. Call it before the agent starts. */
-  public void setPollingListener(Runnable listener) {
-    pollingListener = listener;
   }
 
   /** Checks the running call. One thread, which is not the agent, calls this at every interval. */
@@ -166,11 +153,6 @@ public final class CallWatchdog {
             .mapToLong(Member::memberId)
             .filter(memberId -> memberId != context.getMemberId())
             .toArray();
-    if (!isPollingNeeded
-        && members.stream().filter(Member::ownPartitions).count() > ownerMemberIds.length) {
-      isPollingNeeded = true;
-      pollingListener.run();
-    }
   }
 
   /** Tells the owners that the call has returned, if they know of it. Agent only. */

@@ -128,7 +128,7 @@ public final class ProcessorRunner {
   }
 
   public void onClusterState(ClusterState state) {
-    watchdog.setMembers(state.getMembers());
+    watchdog.setMembers(state.members());
     quarantine.onClusterState(state);
   }
 
@@ -158,21 +158,16 @@ public final class ProcessorRunner {
 
   /**
    * Starts consecutive calls for one caller, whose arguments are in {@code buffer} and whose
-   * entries are built in {@code entry}.
+   * entries are built in {@code entry}. Each call then costs one clock read, not two.
    */
   public void beginBatch(long memberId, DirectBuffer buffer, DirectBuffer entry) {
     requests = buffer;
     callerMemberId = memberId;
     runningEntry = entry;
-  }
-
-  /** Reads the clock. The next call counts as starting at that time, so it needs only one read. */
-  public long readClockNs() {
     callStartNs = context.readClockNs();
-    return callStartNs;
   }
 
-  /** Returns the time at which the last call ended, or of a later {@link #readClockNs}. */
+  /** Returns the time at which the last call ended, or the batch began. */
   public long getLastClockReadNs() {
     return callStartNs;
   }
@@ -377,9 +372,9 @@ public final class ProcessorRunner {
   }
 
   private void checkDuration(Registration<?, ?> registration) {
-    long startNs = callStartNs;
-    long endNs = readClockNs();
-    long durationNs = endNs - startNs;
+    long endNs = context.readClockNs();
+    long durationNs = endNs - callStartNs;
+    callStartNs = endNs;
     if (durationNs < CallWatchdog.SLOW_DURATION_NS) {
       return;
     }

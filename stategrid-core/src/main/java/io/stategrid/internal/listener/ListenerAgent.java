@@ -5,83 +5,66 @@ import io.stategrid.Subscription;
 import io.stategrid.Table;
 import io.stategrid.VersionToken;
 import io.stategrid.internal.caller.GuardedThread;
-import io.stategrid.internal.copy.Frame;
-import io.stategrid.internal.copy.LocalReader;
-import io.stategrid.internal.partition.ConflationPolicy;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.Partitioner;
-import io.stategrid.internal.timing.ClockBounds;
-import io.stategrid.internal.wire.MessageReader;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import io.stategrid.internal.protocol.TableFilter;
+import io.stategrid.internal.stream.ConflationPolicy;
+import io.stategrid.internal.stream.LocalReader;
+import io.stategrid.internal.stream.StreamSubscriber;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.IntFunction;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.agrona.BitUtil;
-import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.ArrayListUtil;
 
-/**
- * Starts the subscriptions, scans and version waits of one member, from any thread, and feeds the
- * subscriptions on the agent thread. Without a subscription, a duty cycle costs it two branches.
- */
+/** Serves the subscriptions and version waits of one member. Without any, it costs one branch. */
 public final class ListenerAgent {
-  /** Bounds the agent's work for each change. */
-  private static final int MAX_SUBSCRIPTION_COUNT = 4096;
+  /** Bounds the agent's work for each change, and both queues. */
+  private static final int MAX_CLIENT_COUNT = 4096;
 
   private static final int MAX_BUFFER_SIZE = 1 << 30;
 
   private final MemberContext context;
+  private final StreamSubscriber subscriber;
   private final LocalReader localReader;
   private final ConflationPolicy conflation;
-  private final int partitionCount;
-  private final int maxSubscriptionCount;
+  private final TableFilter tableFilter;
+  private final PartitionFeed[] feeds;
+  private final Queue<SubscriptionChannel> newChannels = new ConcurrentLinkedQueue<>();
+  private final Queue<VersionWait> newWaits = new ConcurrentLinkedQueue<>();
+  private final ArrayList<SubscriptionWriter> writers = new ArrayList<>();
+  private final ArrayList<VersionWait> waits = new ArrayList<>();
 
-  /** The channels that the agent has not yet seen closed. */
-  private final Set<SubscriptionChannel> openChannels = ConcurrentHashMap.newKeySet();
+  /** Subscriptions plus version waits, including the queued ones. */
+  private final AtomicInteger clientCount = new AtomicInteger();
 
-  private final Queue<SubscriptionChannel> changedChannels = new ConcurrentLinkedQueue<>();
   private volatile boolean isClosed;
 
-  // Only the agent thread uses the other fields.
-  private final Map<SubscriptionChannel, SubscriptionWriter> writers = new HashMap<>();
-  private final Set<SubscriptionWriter> busyWriters = new LinkedHashSet<>();
-
-  /** By partition id, for the partitions that have a subscription. */
-  private final Int2ObjectHashMap<ChangeFollower> followers = new Int2ObjectHashMap<>();
-
-  private final BitSet nonEmptyFeeds = new BitSet();
-  private final RequestWindow requestWindow = new RequestWindow();
-
   public ListenerAgent(
-      MemberContext context, LocalReader localReader, ConflationPolicy conflation) {
-    this(context, localReader, conflation, MAX_SUBSCRIPTION_COUNT);
-  }
-
-  ListenerAgent(
       MemberContext context,
+      StreamSubscriber subscriber,
       LocalReader localReader,
-      ConflationPolicy conflation,
-      int maxSubscriptionCount) {
-    this.maxSubscriptionCount = maxSubscriptionCount;
-    this.context = context;
-    this.localReader = localReader;
+      ConflationPolicy conflation) {
     this.conflation = conflation;
-    partitionCount = context.getConfig().getPartitionCount();
+    this.context = context;
+    this.subscriber = subscriber;
+    this.localReader = localReader;
+    tableFilter = context.getTableFilter();
+    feeds = new PartitionFeed[context.getConfig().getPartitionCount()];
+    Arrays.setAll(feeds, id -> new PartitionFeed(id, subscriber.getCopy(id)));
   }
 
-  /** Subscribes to one routing key of {@code table}, or else to all. */
+  /** Subscribes to one routing key of {@code table}, or else to all. Any thread may call this. */
   public <T> Subscription<T> subscribe(Table<T> table, OptionalLong routingKey, int bufferSize) {
     GuardedThread.checkCallingThread();
     context.getDeclarationGate().requireDeclared(table);
-    context.getTableFilter().requireCopied(table);
+    tableFilter.requireCopied(table);
     if (bufferSize < Subscription.MIN_BUFFER_SIZE || bufferSize > MAX_BUFFER_SIZE) {
       throw new IllegalArgumentException(
           "bufferSize=%d must be between %d and %d"
@@ -89,160 +72,101 @@ public final class ListenerAgent {
     }
     List<Integer> partitionIds =
         routingKey.isPresent()
-            ? List.of(Partitioner.getPartitionId(routingKey.getAsLong(), partitionCount))
-            : IntStream.range(0, partitionCount).boxed().toList();
-    Selection selection = new Selection(List.of(table), routingKey);
-    SubscriptionChannel channel;
-    synchronized (openChannels) {
-      if (openChannels.size() >= maxSubscriptionCount && !isClosed) {
-        throw new GridException(
-            "this member has reached limit=" + maxSubscriptionCount + " of subscriptions");
-      }
-      channel =
-          openChannel(selection, partitionIds, BitUtil.findNextPositivePowerOfTwo(bufferSize));
-    }
-    IntFunction<CopyScan> scanFactory =
-        id -> new CopyScan(() -> localReader.openView(id), selection, false);
-    return new SubscriptionReader<>(
-        channel, table, sink -> createReader(channel, scanFactory, sink));
+            ? List.of(Partitioner.getPartitionId(routingKey.getAsLong(), feeds.length))
+            : IntStream.range(0, feeds.length).boxed().toList();
+    SubscriptionChannel channel =
+        new SubscriptionChannel(
+            table, routingKey, partitionIds, BitUtil.findNextPositivePowerOfTwo(bufferSize));
+    addClient(newChannels, channel);
+    return new SubscriptionReader<>(channel, localReader, table, () -> isClosed);
   }
 
   /**
-   * Prepares a scan of copied {@code tables}: of one routing key, or else of all.
-   *
-   * @param progressHandler is called at short intervals while rows are being copied, and may throw
+   * Starts a wait, from any thread. The future is completed inside {@link #doWork}: with false if
+   * the read timeout passes or the member closes.
    */
-  public PartitionScan startScan(
-      int partitionId, OptionalLong routingKey, List<Table<?>> tables, Runnable progressHandler) {
-    Selection selection = new Selection(tables, routingKey);
-    CopyScan scan = new CopyScan(() -> localReader.openView(partitionId), selection, true);
-    return new PartitionScan(this, partitionId, selection, scan, progressHandler);
-  }
-
-  public VersionWait startVersionWait(VersionToken token) {
-    int partitionId = Partitioner.getPartitionId(token.routingKey(), partitionCount);
-    return new VersionWait(localReader, partitionId, token.version());
-  }
-
-  /** Ends every subscription, now and from now on. */
-  public void close() {
-    isClosed = true;
-    openChannels.forEach(SubscriptionChannel::onMemberClosed);
-  }
-
-  /** Handles a frame, without changing it. Agent thread only. */
-  public void onFrame(long memberId, Frame frame) {
-    ClockBounds bounds =
-        followers.isEmpty() ? null : context.observeClock(memberId, frame.getSendTimeNs());
-    for (int i = 0; bounds != null && i < frame.getSectionCount(); i++) {
-      Frame.Section section = frame.getSection(i);
-      ChangeFollower follower = followers.get(section.partitionId);
-      if (follower != null) {
-        follower.onSection(memberId, bounds, section);
-        nonEmptyFeeds.set(section.partitionId, follower.getFeed().hasItems());
-      }
-    }
-  }
-
-  /** Handles CHANGES, after its partition id. Agent thread only. */
-  public void onChanges(int partitionId, MessageReader response) {
-    ChangeFollower follower = followers.get(partitionId);
-    if (follower != null) {
-      follower.onChanges(response);
-      nonEmptyFeeds.set(partitionId, follower.getFeed().hasItems());
-    }
-  }
-
-  /** Returns whether this member needs frames for a subscription. Agent thread only. */
-  public boolean hasSubscriptions() {
-    return !writers.isEmpty();
+  public CompletableFuture<Boolean> awaitVersion(VersionToken token) {
+    CompletableFuture<Boolean> future = new CompletableFuture<>();
+    int partitionId = Partitioner.getPartitionId(token.routingKey(), feeds.length);
+    long deadlineNs = context.readClockNs() + context.getConfig().getReadTimeout().toNanos();
+    addClient(
+        newWaits,
+        new VersionWait(subscriber.getCopy(partitionId), token.version(), deadlineNs, future));
+    return future;
   }
 
   public void doWork() {
-    for (SubscriptionChannel channel; (channel = changedChannels.poll()) != null; ) {
-      if (channel.isClosed()) {
-        removeWriter(channel);
-      } else if (!writers.containsKey(channel)) {
-        addWriter(channel);
-      }
-    }
-    if (writers.isEmpty()) {
-      return;
-    }
-    conflation.announceSubscriptions();
-    for (int id = nonEmptyFeeds.nextSetBit(0); id >= 0; id = nonEmptyFeeds.nextSetBit(id + 1)) {
-      PartitionFeed feed = getFeed(id);
-      feed.doWork();
-      nonEmptyFeeds.set(id, feed.hasItems());
-    }
-    if (!busyWriters.isEmpty()) {
-      busyWriters.removeIf(SubscriptionWriter::doWork);
+    if (clientCount.get() != 0) {
+      serveWaits();
+      serveSubscriptions();
     }
   }
 
-  SubscriptionChannel openChannel(Selection selection, List<Integer> partitionIds, int bufferSize) {
-    SubscriptionChannel channel =
-        new SubscriptionChannel(selection, partitionIds, bufferSize, this::onChannelChanged);
-    openChannels.add(channel);
-    channel.notifyAgent();
-    return channel;
+  /** Ends every subscription, and every later wait. Any thread may call this. */
+  public void abandon() {
+    isClosed = true;
   }
 
-  ChannelReader createReader(
-      SubscriptionChannel channel, IntFunction<CopyScan> scanFactory, ChannelReader.Sink sink) {
-    long timeoutNs = context.getConfig().getReadTimeout().toNanos();
-    return new ChannelReader(channel, scanFactory, context::readClockNs, timeoutNs, sink);
+  /** Ends every subscription and wait, now and from now on. */
+  public void close() {
+    abandon();
+    writers.forEach(writer -> writer.getChannel().releasePin());
+    waits.forEach(VersionWait::cancel);
+    cancelQueuedClients();
   }
 
-  private void onChannelChanged(SubscriptionChannel channel) {
+  private <C> void addClient(Queue<C> queue, C client) {
+    if (clientCount.incrementAndGet() > MAX_CLIENT_COUNT && !isClosed) {
+      clientCount.decrementAndGet();
+      throw new GridException(
+          "this member has reached limit=" + MAX_CLIENT_COUNT + " of subscriptions and waits");
+    }
+    queue.add(client);
     if (isClosed) {
-      channel.onMemberClosed();
-      openChannels.remove(channel);
-    } else {
-      changedChannels.add(channel);
-      context.getWaker().wake();
+      cancelQueuedClients();
     }
   }
 
-  private PartitionFeed getFeed(int partitionId) {
-    return Objects.requireNonNull(followers.get(partitionId)).getFeed();
+  private void cancelQueuedClients() {
+    newChannels.clear();
+    for (VersionWait wait; (wait = newWaits.poll()) != null; ) {
+      wait.cancel();
+    }
   }
 
-  private void addWriter(SubscriptionChannel channel) {
-    SubscriptionWriter writer =
-        new SubscriptionWriter(channel, this::getFeed, localReader, busyWriters);
-    writers.put(channel, writer);
-    busyWriters.add(writer);
-    for (int tableId : channel.selection.tableIds) {
-      if (conflation.addSubscription(tableId)) {
-        followers.values().forEach(ChangeFollower::onTableSubscribed);
+  private void serveWaits() {
+    for (VersionWait wait; (wait = newWaits.poll()) != null; ) {
+      waits.add(wait);
+    }
+    for (int i = waits.size() - 1; i >= 0; i--) {
+      if (waits.get(i).tryComplete(context.getNowNs())) {
+        ArrayListUtil.fastUnorderedRemove(waits, i);
+        clientCount.decrementAndGet();
       }
     }
-    for (int id : channel.partitionIds) {
-      if (!followers.containsKey(id)) {
-        PartitionFeed feed = new PartitionFeed(context, id, localReader);
-        followers.put(
-            id, new ChangeFollower(context, requestWindow, id, feed, conflation::isSubscribed));
-      }
-      getFeed(id).addWriter(writer);
-    }
   }
 
-  private void removeWriter(SubscriptionChannel channel) {
-    openChannels.remove(channel);
-    SubscriptionWriter writer = writers.remove(channel);
-    if (writer == null) {
-      return;
+  private void serveSubscriptions() {
+    for (SubscriptionChannel channel; (channel = newChannels.poll()) != null; ) {
+      SubscriptionWriter writer = new SubscriptionWriter(channel);
+      writers.add(writer);
+      channel.partitionIds.forEach(id -> feeds[id].addWriter(writer));
     }
-    busyWriters.remove(writer);
-    for (int tableId : channel.selection.tableIds) {
-      conflation.removeSubscription(tableId);
+    if (!writers.isEmpty()) {
+      conflation.requestEveryChange();
     }
-    for (int id : channel.partitionIds) {
-      getFeed(id).removeWriter(writer);
-      if (!getFeed(id).hasWriters()) {
-        followers.remove(id);
-        nonEmptyFeeds.clear(id);
+    for (PartitionFeed feed : feeds) {
+      feed.doWork();
+    }
+    for (int i = writers.size() - 1; i >= 0; i--) {
+      SubscriptionWriter writer = writers.get(i);
+      if (writer.getChannel().isClosed) {
+        writer.getChannel().partitionIds.forEach(id -> feeds[id].removeWriter(writer));
+        writer.getChannel().releasePin();
+        ArrayListUtil.fastUnorderedRemove(writers, i);
+        clientCount.decrementAndGet();
+      } else {
+        writer.doWork(feeds);
       }
     }
   }

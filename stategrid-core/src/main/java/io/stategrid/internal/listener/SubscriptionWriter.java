@@ -1,10 +1,9 @@
 package io.stategrid.internal.listener;
 
-import io.stategrid.internal.copy.LocalReader;
 import io.stategrid.internal.listener.SubscriptionChannel.ScanStatus;
+import io.stategrid.internal.store.RowRecord;
 import java.util.BitSet;
-import java.util.Set;
-import java.util.function.IntFunction;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
@@ -19,12 +18,6 @@ final class SubscriptionWriter {
   private static final int NO_PARTITION = -1;
 
   private final SubscriptionChannel channel;
-  private final IntFunction<PartitionFeed> feeds;
-  private final LocalReader localReader;
-
-  /** The member's writers that need {@link #doWork}. */
-  private final Set<SubscriptionWriter> busyWriters;
-
   private final ExpandableArrayBuffer message = new ExpandableArrayBuffer();
 
   // Each subscribed partition is in exactly one of these sets.
@@ -32,72 +25,56 @@ final class SubscriptionWriter {
   private final BitSet streaming = new BitSet();
   private final BitSet overflowed = new BitSet();
 
-  /** The length of the unfinished change in {@link #message}, or 0. */
-  private int changeLength;
+  /** Partitions whose last scan failed without a pinned version, perhaps for taking too long. */
+  private final BitSet needingPin = new BitSet();
 
   private int scannedPartitionId = NO_PARTITION;
-  private boolean hasWrittenProgress;
   private int nextPartitionId;
 
-  SubscriptionWriter(
-      SubscriptionChannel channel,
-      IntFunction<PartitionFeed> feeds,
-      LocalReader localReader,
-      Set<SubscriptionWriter> busyWriters) {
+  SubscriptionWriter(SubscriptionChannel channel) {
     this.channel = channel;
-    this.feeds = feeds;
-    this.localReader = localReader;
-    this.busyWriters = busyWriters;
     channel.partitionIds.forEach(awaitingSnapshot::set);
   }
 
-  boolean selectsRow(int partitionId, long routingKey, int tableId) {
-    return channel.selection.includesRow(routingKey, tableId) && streaming.get(partitionId);
+  SubscriptionChannel getChannel() {
+    return channel;
   }
 
-  /** Adds a selected RowRecord to the change of its update, which is queued whole or not at all. */
-  void addRow(
-      int partitionId, long version, long routingKey, DirectBuffer buffer, int offset, int length) {
-    if (message.getLong(ChangeRecord.VERSION_OFFSET) != version) {
-      finishChange();
+  /** Queues the writes of a {@link ChangeRecord} that the subscription selects, all or none. */
+  void writeChange(int partitionId, DirectBuffer buffer, int offset, int length) {
+    long routingKey = buffer.getLong(offset + ChangeRecord.ROUTING_KEY_OFFSET);
+    if (channel.routingKey.orElse(routingKey) != routingKey || !streaming.get(partitionId)) {
+      return;
     }
-    if (changeLength == 0) {
-      message.putInt(0, partitionId);
-      message.putLong(ChangeRecord.VERSION_OFFSET, version);
-      message.putLong(ChangeRecord.ROUTING_KEY_OFFSET, routingKey);
-      changeLength = ChangeRecord.HEADER_LENGTH;
+    int messageLength = ChangeRecord.HEADER_LENGTH;
+    for (int record = offset + ChangeRecord.HEADER_LENGTH; record < offset + length; ) {
+      int end = RowRecord.skip(buffer, record);
+      if (RowRecord.getTableId(buffer, record) == channel.table.getId()) {
+        message.putBytes(messageLength, buffer, record, end - record);
+        messageLength += end - record;
+      }
+      record = end;
     }
-    message.putBytes(changeLength, buffer, offset, length);
-    changeLength += length;
-  }
-
-  /** Queues the change of the last update. It must follow the last row of each batch. */
-  void finishChange() {
-    int partitionId = message.getInt(0);
-    if (changeLength > 0
-        && streaming.get(partitionId)
-        && !channel.writeMessage(ChangeRecord.CHANGE_TYPE, message, changeLength)) {
-      signalOverflow(partitionId);
+    if (messageLength > ChangeRecord.HEADER_LENGTH) {
+      message.putBytes(0, buffer, offset, ChangeRecord.HEADER_LENGTH);
+      if (!channel.ring.write(ChangeRecord.CHANGE_TYPE, message, 0, messageLength)) {
+        signalOverflow(partitionId);
+      }
     }
-    changeLength = 0;
   }
 
   void signalOverflow(int partitionId) {
     if (streaming.get(partitionId)) {
       streaming.clear(partitionId);
       overflowed.set(partitionId);
-      busyWriters.add(this);
     }
   }
 
-  /**
-   * Writes the overflow signals that fit, and starts the next partition if it is time to. Returns
-   * whether every partition is now streaming.
-   */
-  boolean doWork() {
+  /** Writes the overflow signals that fit, and starts the next partition if it is time to. */
+  void doWork(PartitionFeed[] feeds) {
     for (int id = overflowed.nextSetBit(0); id >= 0; id = overflowed.nextSetBit(id + 1)) {
       if (!writeSignal(ChangeRecord.OVERFLOW_TYPE, id)) {
-        return false;
+        return;
       }
       overflowed.clear(id);
       awaitingSnapshot.set(id);
@@ -105,61 +82,47 @@ final class SubscriptionWriter {
     if (scannedPartitionId != NO_PARTITION) {
       ScanStatus status = channel.scanStatus;
       if (status == ScanStatus.PENDING) {
-        writeProgressIfDue();
-        return false;
+        return;
       }
       if (status == ScanStatus.FAILED) {
         streaming.clear(scannedPartitionId);
         awaitingSnapshot.set(scannedPartitionId);
       }
+      needingPin.set(scannedPartitionId, status == ScanStatus.FAILED && channel.pin == null);
+      channel.releasePin();
       scannedPartitionId = NO_PARTITION;
     }
-    if (awaitingSnapshot.isEmpty()) {
-      return true;
-    }
-    if (channel.ring.size() < channel.ring.capacity() / 2) {
-      startNextPartition();
-    }
-    return false;
-  }
-
-  private void writeProgressIfDue() {
-    long awaitedVersion = channel.awaitedVersion;
-    if (!hasWrittenProgress
-        && awaitedVersion != SubscriptionChannel.NO_VERSION
-        && streaming.get(scannedPartitionId)
-        && feeds.apply(scannedPartitionId).getDispatchedIndex() >= awaitedVersion) {
-      hasWrittenProgress = writeSignal(ChangeRecord.PROGRESS_TYPE, scannedPartitionId);
+    if (!awaitingSnapshot.isEmpty() && channel.ring.size() < channel.ring.capacity() / 2) {
+      startNextPartition(feeds);
     }
   }
 
   /** Takes turns, so that a partition that keeps overflowing or is unavailable starves no other. */
-  private void startNextPartition() {
+  private void startNextPartition(PartitionFeed[] feeds) {
     int partitionId = awaitingSnapshot.nextSetBit(nextPartitionId);
     if (partitionId < 0) {
       partitionId = awaitingSnapshot.nextSetBit(0);
     }
     nextPartitionId = partitionId + 1;
-    if (!feeds.apply(partitionId).isReadyForSnapshot()
-        || localReader.openView(partitionId) == null) {
+    channel.scanStatus = ScanStatus.PENDING;
+    if (!feeds[partitionId].isReadyForSnapshot()) {
       return;
     }
-    channel.scanStatus = ScanStatus.PENDING;
-    channel.awaitedVersion = SubscriptionChannel.NO_VERSION;
+    if (needingPin.get(partitionId)) {
+      channel.pin =
+          feeds[partitionId].getCopy().pinVersion(channel.routingKey, List.of(channel.table));
+    }
     if (writeSignal(ChangeRecord.SNAPSHOT_TYPE, partitionId)) {
       scannedPartitionId = partitionId;
-      hasWrittenProgress = false;
       awaitingSnapshot.clear(partitionId);
       streaming.set(partitionId);
+    } else {
+      channel.releasePin();
     }
   }
 
   private boolean writeSignal(int type, int partitionId) {
-    PartitionFeed feed = feeds.apply(partitionId);
     message.putInt(0, partitionId);
-    message.putInt(ChangeRecord.EPOCH_OFFSET, feed.getDispatchedEpoch());
-    message.putLong(ChangeRecord.VERSION_OFFSET, feed.getDispatchedIndex());
-    message.putLong(ChangeRecord.READ_TIME_OFFSET, feed.getDispatchedTimeNs());
-    return channel.writeMessage(type, message, ChangeRecord.HEADER_LENGTH);
+    return channel.ring.write(type, message, 0, Integer.BYTES);
   }
 }

@@ -1,42 +1,44 @@
 package io.stategrid.internal.listener;
 
-import io.stategrid.internal.copy.LocalReader;
-import io.stategrid.internal.copy.PartitionView;
+import io.stategrid.internal.stream.CopyPosition;
+import io.stategrid.internal.stream.PartitionCopy;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Tells when every read of a partition in this process includes a version. It only reads the copy,
- * on any one thread.
- */
-public final class VersionWait {
-  private static final int NO_EPOCH = -1;
-
-  private final LocalReader reader;
-  private final int partitionId;
+/** Waits until every read of a partition in this process includes a version. */
+final class VersionWait {
+  private final PartitionCopy copy;
   private final long version;
+  private final long deadlineNs;
+  private final CompletableFuture<Boolean> future;
 
-  // The release of the first applied index that was seen at or after the version. It stands still,
-  // because the newest entry of a busy partition is never released yet.
-  private int epoch = NO_EPOCH;
-  private long releaseTimeNs;
+  /** The copy's first position at or after the version. Newer ones may never be released yet. */
+  private @Nullable CopyPosition position;
 
-  VersionWait(LocalReader reader, int partitionId, long version) {
-    this.reader = reader;
-    this.partitionId = partitionId;
+  VersionWait(
+      PartitionCopy copy, long version, long deadlineNs, CompletableFuture<Boolean> future) {
+    this.copy = copy;
     this.version = version;
+    this.deadlineNs = deadlineNs;
+    this.future = future;
   }
 
-  public boolean isVisible() {
-    PartitionView view = reader.openView(partitionId);
-    if (view == null || view.getAppliedIndex() < version) {
-      return false;
+  /** Completes the future if the version is visible or the deadline has passed. */
+  boolean tryComplete(long nowNs) {
+    if (position == null || position.version() < version) {
+      position = copy.getPosition();
     }
-    long timeNs = view.getEpoch() == epoch ? releaseTimeNs : view.getAppliedReleaseTimeNs();
-    boolean isReleased = timeNs <= view.getReleasedTimeNs();
-    if (!view.isValid()) {
-      return false;
+    boolean isVisible =
+        position != null
+            && position.version() >= version
+            && copy.isReleased(position.version(), position.releaseTimeNs());
+    if (isVisible || nowNs > deadlineNs) {
+      future.complete(isVisible);
     }
-    epoch = view.getEpoch();
-    releaseTimeNs = timeNs;
-    return isReleased;
+    return future.isDone();
+  }
+
+  void cancel() {
+    future.complete(false);
   }
 }

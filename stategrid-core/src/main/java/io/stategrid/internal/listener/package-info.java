@@ -1,11 +1,9 @@
 /**
- * Subscriptions, scans and version waits. They only read the local copy, so they work alike whether
- * or not this process writes it. See journal/listeners.md.
+ * Change subscriptions and version waits, on top of the local copies. See journal/listeners.md.
  *
  * <pre>
- * agent:      frames -> ChangeFollower -> PartitionFeed (until released) -> SubscriptionWriter
- * subscriber: one ring for each subscription -> ChannelReader -> SubscriptionReader, PartitionScan
- *                      local copy -> CopyScan -> PendingSnapshot --^
+ * agent:      PartitionCopy -> PartitionFeed (until released) -> SubscriptionWriter
+ * subscriber:                        one ring for each subscription -> SubscriptionReader
  * </pre>
  */
 @NullMarked

@@ -1,36 +1,30 @@
 package io.stategrid.internal.log;
 
 import io.stategrid.Limits;
+import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.store.RowRecord;
-import io.stategrid.internal.wire.MalformedMessageException;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /**
  * Codec of a log entry. Backups and the disk log carry these same bytes; copies get {@link
- * ChangeBatch}es. The index of an entry follows from its position. Its release time exists only on
- * the primary, in the {@link LogTail}.
+ * ChangeBatch}es. The index of an entry follows from its position.
  *
  * <pre>
  *  0 length u16          of the whole entry
- *  2 kind u8             see EntryKind; the highest bit is set if sections follow the result
+ *  2 kind u8             see EntryKind
  *  3 epoch i32
- *  7 callerId i32        0 in an entry without a caller
- * 11 sequence i64
- * 19 awaitedDistance u16 sequence minus the lowest sequence that the caller still awaits
- * 21 routingKey i64
- * 29 resultLength u16
- * 31 result
- *    optional: sectionsLength u16, then that many bytes of sections
- *    zero or more RowRecords
+ *  7 releaseTimeNs i64   on the primary's clock; set when the entry is published
+ * 15 callerId i32
+ * 19 sequence i64
+ * 27 awaitedDistance u16 sequence minus the lowest sequence that the caller still awaits
+ * 29 routingKey i64
+ * 37 resultLength u16
+ * 39 result, then zero or more RowRecords
  * </pre>
- *
- * <p>Sections are for what few entries have, such as a wall-clock time or calls to other
- * partitions. This version writes none and skips them, so a release that defines one keeps the
- * stored entries as they are, and raises the versions of the packet and the data directory.
  */
 public final class LogEntry {
-  public static final int HEADER_LENGTH = 31;
+  public static final int HEADER_LENGTH = 39;
   public static final int MAX_LENGTH =
       HEADER_LENGTH + Limits.MAX_RESULT_LENGTH + Limits.MAX_UPDATE_LENGTH;
   public static final int MAX_AWAITED_DISTANCE = 0xFFFF;
@@ -38,12 +32,12 @@ public final class LogEntry {
 
   private static final int KIND_OFFSET = 2;
   private static final int EPOCH_OFFSET = 3;
-  private static final int CALLER_ID_OFFSET = 7;
-  private static final int SEQUENCE_OFFSET = 11;
-  private static final int AWAITED_DISTANCE_OFFSET = 19;
-  private static final int ROUTING_KEY_OFFSET = 21;
-  private static final int RESULT_LENGTH_OFFSET = 29;
-  private static final int SECTIONS_FLAG = 0x80;
+  private static final int RELEASE_TIME_OFFSET = 7;
+  private static final int CALLER_ID_OFFSET = 15;
+  private static final int SEQUENCE_OFFSET = 19;
+  private static final int AWAITED_DISTANCE_OFFSET = 27;
+  private static final int ROUTING_KEY_OFFSET = 29;
+  private static final int RESULT_LENGTH_OFFSET = 37;
 
   private LogEntry() {}
 
@@ -56,6 +50,7 @@ public final class LogEntry {
       int awaitedDistance,
       long routingKey) {
     entry.putInt(EPOCH_OFFSET, epoch);
+    entry.putLong(RELEASE_TIME_OFFSET, 0);
     entry.putInt(CALLER_ID_OFFSET, callerId);
     entry.putLong(SEQUENCE_OFFSET, sequence);
     entry.putShort(AWAITED_DISTANCE_OFFSET, (short) awaitedDistance);
@@ -74,11 +69,19 @@ public final class LogEntry {
   }
 
   public static byte getKind(DirectBuffer buffer, int offset) {
-    return (byte) (buffer.getByte(offset + KIND_OFFSET) & ~SECTIONS_FLAG);
+    return buffer.getByte(offset + KIND_OFFSET);
   }
 
   public static int getEpoch(DirectBuffer buffer, int offset) {
     return buffer.getInt(offset + EPOCH_OFFSET);
+  }
+
+  public static long getReleaseTimeNs(DirectBuffer buffer, int offset) {
+    return buffer.getLong(offset + RELEASE_TIME_OFFSET);
+  }
+
+  static void setReleaseTimeNs(MutableDirectBuffer buffer, int offset, long releaseTimeNs) {
+    buffer.putLong(offset + RELEASE_TIME_OFFSET, releaseTimeNs);
   }
 
   public static int getCallerId(DirectBuffer buffer, int offset) {
@@ -105,10 +108,7 @@ public final class LogEntry {
 
   /** Returns the offset of the first RowRecord. */
   public static int getWritesOffset(DirectBuffer buffer, int offset) {
-    int resultEnd = offset + HEADER_LENGTH + getResultLength(buffer, offset);
-    return hasSections(buffer, offset)
-        ? resultEnd + Character.BYTES + buffer.getChar(resultEnd)
-        : resultEnd;
+    return offset + HEADER_LENGTH + getResultLength(buffer, offset);
   }
 
   /**
@@ -127,24 +127,20 @@ public final class LogEntry {
     return count;
   }
 
-  private static boolean hasSections(DirectBuffer buffer, int offset) {
-    return (buffer.getByte(offset + KIND_OFFSET) & SECTIONS_FLAG) != 0;
-  }
-
   private static boolean isValid(DirectBuffer buffer, int offset, int limit) {
     if (limit - offset < HEADER_LENGTH) {
       return false;
     }
-    int end = offset + getLength(buffer, offset);
-    int resultEnd = offset + HEADER_LENGTH + getResultLength(buffer, offset);
+    int length = getLength(buffer, offset);
+    int writesOffset = getWritesOffset(buffer, offset);
+    int end = offset + length;
     if (end > limit
         || getResultLength(buffer, offset) > Limits.MAX_RESULT_LENGTH
-        || end - resultEnd > Limits.MAX_UPDATE_LENGTH
-        || (hasSections(buffer, offset) && end - resultEnd < Character.BYTES)
+        || end - writesOffset > Limits.MAX_UPDATE_LENGTH
         || Byte.toUnsignedInt(getKind(buffer, offset)) > EntryKind.MAX_KIND) {
       return false;
     }
-    int record = getWritesOffset(buffer, offset);
+    int record = writesOffset;
     for (int count = 0; count < MAX_WRITE_COUNT && record >= 0 && record < end; count++) {
       record = RowRecord.skipChecked(buffer, record, end);
     }

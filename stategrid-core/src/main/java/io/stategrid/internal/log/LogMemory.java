@@ -46,9 +46,9 @@ public final class LogMemory {
     evictSegments();
     LogSegment segment = minimumLength <= segmentLength ? freeSegments.pollLast() : null;
     if (segment == null) {
-      segment = new LogSegment(pool, Math.max(minimumLength, segmentLength));
+      segment = new LogSegment(pool.allocateBuffer(Math.max(minimumLength, segmentLength)));
     }
-    segment.removeEntries();
+    segment.entryCount = 0;
     segment.allocationNumber = allocationCount++;
     usedSegmentCount++;
     return segment;

@@ -1,13 +1,10 @@
 package io.stategrid.internal.log;
 
-import io.stategrid.internal.wire.MessageReader;
-import io.stategrid.internal.wire.MessageWriter;
-import java.util.Objects;
-import java.util.function.IntPredicate;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.MessageWriter;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reusable view of consecutive entries, valid until any log is next appended to. The bytes are
@@ -21,7 +18,6 @@ public final class LogRange {
   int previousEpoch;
   long previousIndex;
   long lastIndex;
-  @Nullable LogSegment segment;
 
   /** Creates a view of log entries. */
   public LogRange() {
@@ -49,11 +45,6 @@ public final class LogRange {
     return lastIndex;
   }
 
-  /** Returns the release time of an entry in a range that {@link LogTail#read} has selected. */
-  public long getReleaseTimeNs(long index) {
-    return Objects.requireNonNull(segment).getReleaseTimeNs(index);
-  }
-
   /** Encodes the range as a section: previousEpoch i32, previousIndex i64, length u16, entries. */
   public MessageWriter writeTo(MessageWriter writer) {
     writer.putInt(previousEpoch).putLong(previousIndex).putShort(length);
@@ -62,23 +53,9 @@ public final class LogRange {
 
   /** Decodes and validates a section. The view is valid as long as the message. */
   public LogRange readFrom(MessageReader reader) {
-    return setPosition(reader.getInt(), reader.getLong())
-        .readEntries(reader, reader.getUnsignedShort());
-  }
-
-  /** Makes this the empty range after a log position. */
-  public LogRange setPosition(int epoch, long index) {
-    previousEpoch = epoch;
-    previousIndex = index;
-    lastIndex = index;
-    offset = 0;
-    length = 0;
-    return this;
-  }
-
-  /** Validates the next {@code entriesLength} bytes, and makes them the entries of this range. */
-  LogRange readEntries(MessageReader reader, int entriesLength) {
-    length = entriesLength;
+    previousEpoch = reader.getInt();
+    previousIndex = reader.getLong();
+    length = reader.getUnsignedShort();
     offset = reader.skip(length);
     buffer = reader.getBuffer();
     lastIndex =
@@ -118,12 +95,12 @@ public final class LogRange {
     }
   }
 
-  /** Returns whether this range of changes lacks a write to one of {@code tableIds}. */
-  public boolean isConflated(IntPredicate tableIds) {
+  /** Returns whether this range of changes lacks a write. */
+  public boolean isConflated() {
     for (int batch = offset;
         batch < offset + length;
         batch += ChangeBatch.getLength(buffer, batch)) {
-      if (ChangeBatch.isConflated(buffer, batch, tableIds)) {
+      if (ChangeBatch.isConflated(buffer, batch)) {
         return true;
       }
     }

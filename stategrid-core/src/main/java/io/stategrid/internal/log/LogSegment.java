@@ -1,6 +1,5 @@
 package io.stategrid.internal.log;
 
-import io.stategrid.internal.store.MemoryPool;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -11,33 +10,15 @@ final class LogSegment {
   /** Element i is the offset of entry i; element {@code entryCount} is the end of the last. */
   final char[] offsets;
 
-  /** The release time of each entry as i64; 0 until this member publishes it. */
-  private final UnsafeBuffer releaseTimes;
-
   long firstIndex;
   int entryCount;
 
   /** Orders the segments of all partitions by age. */
   long allocationNumber;
 
-  LogSegment(MemoryPool pool, int length) {
-    buffer = pool.allocateBuffer(length);
-    offsets = new char[buffer.capacity() / LogEntry.HEADER_LENGTH + 2];
-    releaseTimes = pool.allocateBuffer(offsets.length * Long.BYTES);
-    releaseTimes.setMemory(0, releaseTimes.capacity(), (byte) 0);
-  }
-
-  void removeEntries() {
-    releaseTimes.setMemory(0, entryCount * Long.BYTES, (byte) 0);
-    entryCount = 0;
-  }
-
-  long getReleaseTimeNs(long index) {
-    return releaseTimes.getLong((int) (index - firstIndex) * Long.BYTES);
-  }
-
-  void setReleaseTimeNs(long index, long releaseTimeNs) {
-    releaseTimes.putLong((int) (index - firstIndex) * Long.BYTES, releaseTimeNs);
+  LogSegment(UnsafeBuffer buffer) {
+    this.buffer = buffer;
+    this.offsets = new char[buffer.capacity() / LogEntry.HEADER_LENGTH + 2];
   }
 
   long getLastIndex() {

@@ -77,7 +77,6 @@ public final class LogTail {
     if (toIndex > previousIndex) {
       LogSegment segment = findSegment(previousIndex + 1);
       range.lastIndex = Math.min(toIndex, segment.getLastIndex());
-      range.segment = segment;
       range.buffer = segment.buffer;
       range.offset = segment.getOffset(previousIndex + 1);
       range.length = segment.getOffset(range.lastIndex + 1) - range.offset;
@@ -90,14 +89,15 @@ public final class LogTail {
     for (long index = previousIndex + 1; index <= toIndex; ) {
       LogSegment segment = findSegment(index);
       for (long last = Math.min(toIndex, segment.getLastIndex()); index <= last; index++) {
-        segment.setReleaseTimeNs(index, releaseTimeNs);
+        LogEntry.setReleaseTimeNs(segment.buffer, segment.getOffset(index), releaseTimeNs);
       }
     }
   }
 
   /** Returns the release time of the retained entry {@code index}. */
   public long getReleaseTimeNs(long index) {
-    return findSegment(index).getReleaseTimeNs(index);
+    LogSegment segment = findSegment(index);
+    return LogEntry.getReleaseTimeNs(segment.buffer, segment.getOffset(index));
   }
 
   /** Returns the segments to the pool. */

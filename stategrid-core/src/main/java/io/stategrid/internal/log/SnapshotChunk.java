@@ -1,10 +1,10 @@
 package io.stategrid.internal.log;
 
+import io.stategrid.internal.protocol.MalformedMessageException;
+import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.store.RowCursor;
 import io.stategrid.internal.store.RowRecord;
 import io.stategrid.internal.store.WriteBatch;
-import io.stategrid.internal.wire.MalformedMessageException;
-import io.stategrid.internal.wire.MessageReader;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 

@@ -1,7 +1,6 @@
 package io.stategrid.internal.logging;
 
 import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -17,19 +16,15 @@ public final class LogQueue {
   private static final int MAX_ATTEMPT_COUNT = 100;
   private static final ThreadLocal<LogQueue> BOUND_QUEUE = new ThreadLocal<>();
 
-  private final ThreadPoolExecutor executor;
-
-  public LogQueue(ThreadFactory threadFactory) {
-    executor =
-        new ThreadPoolExecutor(
-            1,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(CAPACITY),
-            threadFactory,
-            new ThreadPoolExecutor.DiscardPolicy());
-  }
+  private final ThreadPoolExecutor executor =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(CAPACITY),
+          Thread.ofPlatform().name("stategrid-logger").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
 
   /** Starts the thread, which would otherwise inherit the core and the priority of the agent. */
   public void start() {

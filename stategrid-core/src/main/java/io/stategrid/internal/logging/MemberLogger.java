@@ -6,8 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A system logger that no handler can make throw, nor block a thread with a {@link LogQueue}. */
 public final class MemberLogger implements Logger {
-  private static final ThreadLocal<Boolean> IS_MUTED = new ThreadLocal<>();
-
   private final Logger delegate;
 
   private MemberLogger(Logger delegate) {
@@ -18,11 +16,6 @@ public final class MemberLogger implements Logger {
     return new MemberLogger(System.getLogger(type.getName()));
   }
 
-  /** Drops the records of the current thread. */
-  public static void setMuted(boolean isMuted) {
-    IS_MUTED.set(isMuted);
-  }
-
   @Override
   public String getName() {
     return delegate.getName();
@@ -30,7 +23,7 @@ public final class MemberLogger implements Logger {
 
   @Override
   public boolean isLoggable(Level level) {
-    return !Boolean.TRUE.equals(IS_MUTED.get()) && delegate.isLoggable(level);
+    return delegate.isLoggable(level);
   }
 
   @Override

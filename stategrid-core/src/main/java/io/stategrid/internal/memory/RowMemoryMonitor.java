@@ -10,9 +10,9 @@ import io.stategrid.internal.cluster.MemberState;
 import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.platform.MachineMemory;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.ProblemSource;
 import io.stategrid.internal.store.MemoryPool;
-import io.stategrid.internal.wire.MessageType;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.util.function.Consumer;
@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares this member's rows with its {@code max_row_memory}. A member must store whatever has
  * been committed, so a full owner asks every primary's {@link GrowthGate} to commit no more. A
- * member without replicas must not stop the others: if it writes a copy, it fails alone, well
- * beyond its limit.
+ * member without replicas must not stop the others: it fails alone, well beyond its limit.
  *
  * <pre>
  * ROW_MEMORY: isFull u8
@@ -47,7 +46,6 @@ public final class RowMemoryMonitor implements ProblemSource {
 
   private final MemberContext context;
   private final MemoryPool pool;
-  private final CopyUsage copy;
   private final MachineMemory machine;
   private final @Nullable Long configuredLimitBytes;
   private final long[] nextLogTimesNs = new long[Usage.values().length];
@@ -57,11 +55,9 @@ public final class RowMemoryMonitor implements ProblemSource {
   private int remainingAnnouncementCount;
   private long nextAnnouncementNs;
 
-  public RowMemoryMonitor(
-      MemberContext context, MemoryPool pool, CopyUsage copy, MachineMemory machine) {
+  public RowMemoryMonitor(MemberContext context, MemoryPool pool, MachineMemory machine) {
     this.context = context;
     this.pool = pool;
-    this.copy = copy;
     this.machine = machine;
     configuredLimitBytes = context.getConfig().getMaxRowMemory();
   }
@@ -71,7 +67,7 @@ public final class RowMemoryMonitor implements ProblemSource {
     this.isOwner = isOwner;
     String hostName = context.getConfig().getHostName();
     long otherMemberCount =
-        state.getMembers().stream()
+        state.members().stream()
             .filter(
                 member -> member.hostName().equals(hostName) && member.state() != MemberState.DOWN)
             .filter(member -> member.memberId() != context.getMemberId())
@@ -87,7 +83,7 @@ public final class RowMemoryMonitor implements ProblemSource {
   public void doWork() {
     long nowNs = context.getNowNs();
     long limitBytes = getLimitBytes();
-    if (!isOwner && copy.getWrittenBytes() > 0 && getRowBytes() > limitBytes + limitBytes / 2) {
+    if (!isOwner && pool.getRowBytes() > limitBytes + limitBytes / 2) {
       throw new GridException(describeUsage() + ", so this member stops. " + describeRemedy());
     }
     Usage previous = usage;
@@ -106,17 +102,6 @@ public final class RowMemoryMonitor implements ProblemSource {
     }
   }
 
-  /**
-   * Counts a shared copy in each member that reads it, because any of them may have to write it.
-   */
-  public long getRowBytes() {
-    return pool.getRowBytes() + copy.getRowBytes();
-  }
-
-  public boolean isFull() {
-    return usage == Usage.FULL;
-  }
-
   @Override
   public void collectProblems(Consumer<MemberProblem> consumer) {
     if (usage != Usage.NORMAL) {
@@ -125,9 +110,9 @@ public final class RowMemoryMonitor implements ProblemSource {
   }
 
   public void collectCounters(ObjLongConsumer<String> consumer) {
-    consumer.accept("row_memory_bytes", getRowBytes());
+    consumer.accept("row_memory_bytes", pool.getRowBytes());
     consumer.accept("row_memory_limit_bytes", getLimitBytes());
-    consumer.accept("off_heap_bytes", pool.getFootprintByteCount() + copy.getWrittenBytes());
+    consumer.accept("off_heap_bytes", pool.getFootprintByteCount());
   }
 
   /** The last quarter of the pool is for the replicas that a failure adds, and for free slots. */
@@ -135,27 +120,19 @@ public final class RowMemoryMonitor implements ProblemSource {
     long limitBytes =
         configuredLimitBytes != null
             ? configuredLimitBytes
-            : Math.min(machine.getContainerBytes(), machine.getHostBytes() / getShareCount()) / 2;
+            : Math.min(machine.getContainerBytes(), machine.getHostBytes() / hostMemberCount) / 2;
     return Math.min(limitBytes, pool.getCapacities().poolLength() / 4 * 3);
-  }
-
-  /** With a shared copy, only the owners and one more process, a second writer, hold rows. */
-  private int getShareCount() {
-    return copy.isShared()
-        ? Math.min(hostMemberCount, context.getConfig().getOwnersPerHost() + 1)
-        : hostMemberCount;
   }
 
   private Usage classifyUsage(long limitBytes) {
     // Rows that expire free a little at a time, which must not look like a recovery.
     long fullBytes = usage == Usage.FULL ? limitBytes - limitBytes / 64 : limitBytes;
     // After many deletes, the free slots of one table are of no use to another.
-    long allocatedBytes =
-        pool.getAllocatedByteCount() + copy.getAllocatedBytes() - OTHER_ALLOCATIONS_BYTES;
-    if (getRowBytes() >= fullBytes || allocatedBytes >= fullBytes + fullBytes / 4) {
+    long allocatedBytes = pool.getAllocatedByteCount() - OTHER_ALLOCATIONS_BYTES;
+    if (pool.getRowBytes() >= fullBytes || allocatedBytes >= fullBytes + fullBytes / 4) {
       return Usage.FULL;
     }
-    return getRowBytes() >= limitBytes / 5 * 4 ? Usage.HIGH : Usage.NORMAL;
+    return pool.getRowBytes() >= limitBytes / 5 * 4 ? Usage.HIGH : Usage.NORMAL;
   }
 
   private boolean isRejectingGrowth() {
@@ -173,14 +150,14 @@ public final class RowMemoryMonitor implements ProblemSource {
     String consequence =
         isOwner
             ? "; at the limit, updates that add rows or bytes are rejected. "
-            : "; at 1.5 times the limit, this member stops if it has to write a copy. ";
+            : "; at 1.5 times the limit, this member stops. ";
     return MemberProblem.createWarning(
         Kind.ROW_MEMORY_FULL, describeUsage() + consequence + describeRemedy());
   }
 
   private String describeUsage() {
     return "rows take %s of max_row_memory=%s"
-        .formatted(formatByteCount(getRowBytes()), formatByteCount(getLimitBytes()));
+        .formatted(formatByteCount(pool.getRowBytes()), formatByteCount(getLimitBytes()));
   }
 
   private String describeRemedy() {

@@ -31,7 +31,7 @@ final class RemovedMembers {
         }
       }
     }
-    members = state.getMembers();
+    members = state.members();
     for (Member member : members) {
       if (member.state() == MemberState.LEAVING) {
         leavingMemberIds.add(member.memberId());

@@ -1,4 +1,4 @@
-/** Assembles a member from its components, and runs their duty cycle. */
+/** Assembles a member from its components, and runs it on a thread inside the application. */
 @NullMarked
 package io.stategrid.internal.node;
 

@@ -1,11 +1,10 @@
 package io.stategrid.internal.partition;
 
-import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.protocol.Counter;
+import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.store.WriteBatch;
-import io.stategrid.internal.wire.MalformedMessageException;
-import io.stategrid.internal.wire.MessageReader;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.ExpandableRingBuffer;
@@ -34,7 +33,6 @@ final class AdmissionQueue {
 
   private final MemberContext context;
   private final SaturationMeter saturation;
-  private final ProcessorRunner runner;
   private final WriteBatch batch;
   private final Handler prefetcher;
   private final Handler server;
@@ -49,13 +47,11 @@ final class AdmissionQueue {
   AdmissionQueue(
       MemberContext context,
       SaturationMeter saturation,
-      ProcessorRunner runner,
       WriteBatch batch,
       Handler prefetcher,
       Handler server) {
     this.context = context;
     this.saturation = saturation;
-    this.runner = runner;
     this.batch = batch;
     this.prefetcher = prefetcher;
     this.server = server;
@@ -73,22 +69,19 @@ final class AdmissionQueue {
   }
 
   /** Serves waiting messages for about one tick. */
-  void doWork(boolean isTick) {
+  void doWork() {
     if (!messages.isEmpty()) {
       serveMessages();
     }
     boolean hasBacklog = !messages.isEmpty();
-    if (isTick || hasBacklog) {
-      saturation.recordCycle(hasBacklog);
-    }
+    saturation.recordCycle(hasBacklog);
     if (hasBacklog) {
-      context.requestCycleAt(context.getNowNs());
       context.increment(Counter.SATURATED_DUTY_CYCLES);
     }
   }
 
   private void serveMessages() {
-    long nowNs = runner.readClockNs();
+    long nowNs = context.readClockNs();
     long endNs = nowNs + context.getTickIntervalNs();
     do {
       if (groupMessageCount == 0) {
@@ -96,11 +89,7 @@ final class AdmissionQueue {
       }
       messages.consume(serveConsumer, 1);
       long startNs = nowNs;
-      // A message that has called a processor has just read the clock.
-      nowNs =
-          runner.getLastClockReadNs() > startNs
-              ? runner.getLastClockReadNs()
-              : runner.readClockNs();
+      nowNs = context.readClockNs();
       saturation.recordService(lastPartitionId, nowNs - startNs);
     } while (!messages.isEmpty() && nowNs < endNs);
   }

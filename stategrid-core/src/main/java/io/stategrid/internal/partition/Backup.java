@@ -1,10 +1,10 @@
 package io.stategrid.internal.partition;
 
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.time.HostClocks;
-import io.stategrid.internal.wire.MessageType;
-import io.stategrid.internal.wire.MessageWriter;
 
 /**
  * The backup or learner side of replication for one partition: grants leases, acknowledges saved
@@ -83,13 +83,6 @@ final class Backup {
     }
   }
 
-  /** Returns whether entries of this epoch wait for the storage. */
-  boolean hasUnacknowledgedEntries() {
-    return primaryMemberId != 0
-        && replica.getLog().getLastEpoch() == epoch
-        && replica.getLog().getLastIndex() > acknowledgedIndex;
-  }
-
   /** Acknowledges a new lease request, or entries that have been saved since the last time. */
   void acknowledge(byte loadLevel) {
     if (primaryMemberId == 0) {
@@ -97,7 +90,6 @@ final class Backup {
     }
     long savedIndex = replica.getLog().getLastEpoch() == epoch ? replica.getSavedIndex() : 0;
     if (isAckDue || savedIndex > acknowledgedIndex) {
-      boolean isRenewal = savedIndex == acknowledgedIndex;
       isAckDue = false;
       acknowledgedIndex = savedIndex;
       MessageWriter writer =
@@ -114,7 +106,7 @@ final class Backup {
         sampledGrantSendTimeNs = grantSendTimeNs;
         hostClocks.writeSample(writer);
       }
-      writer.sendDirect(primaryMemberId, isRenewal);
+      writer.sendDirect(primaryMemberId);
     }
   }
 

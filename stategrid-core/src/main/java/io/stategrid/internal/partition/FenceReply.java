@@ -1,7 +1,7 @@
 package io.stategrid.internal.partition;
 
-import io.stategrid.internal.wire.MessageReader;
-import io.stategrid.internal.wire.MessageWriter;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.MessageWriter;
 
 /**
  * What a replica says once it has promised to take nothing more from older epochs. All times are on

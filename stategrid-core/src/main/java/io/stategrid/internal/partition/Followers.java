@@ -7,11 +7,11 @@ import io.stategrid.internal.cluster.ReportKind;
 import io.stategrid.internal.cluster.ReportSink;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.time.PartitionTime;
-import io.stategrid.internal.wire.MessageReader;
-import io.stategrid.internal.wire.MessageType;
-import io.stategrid.internal.wire.MessageWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -111,17 +111,14 @@ final class Followers {
     }
   }
 
-  /** Sends the new entries, or at a tick an empty section if the lease is due for renewal. */
-  void sendEntries(long publishedIndex, boolean isTick) {
+  /** Sends the new entries, or an empty section if the lease is due for renewal. */
+  void sendEntries(long publishedIndex) {
     long lastIndex = replica.getLog().getLastIndex();
     long nowNs = context.getNowNs();
-    if (sentIndex == lastIndex && (!isTick || nowNs < nextRenewalNs)) {
+    if (sentIndex == lastIndex && nowNs < nextRenewalNs) {
       return;
     }
-    // All partitions renew in the same tick, so that their renewals share packets.
-    long intervalNs = leasePolicy.getRenewalIntervalNs();
-    nextRenewalNs = nowNs - nowNs % intervalNs + intervalNs;
-    boolean isRenewal = sentIndex == lastIndex && replicatedIndex >= lastIndex;
+    nextRenewalNs = nowNs + leasePolicy.getRenewalIntervalNs();
     do {
       sentIndex = replica.getLog().read(sentIndex, lastIndex, range).getLastIndex();
       MessageWriter writer =
@@ -134,7 +131,7 @@ final class Followers {
               .putLong(publishedIndex);
       range.writeTo(writer);
       for (int i = 0; i < followers.size(); i++) {
-        writer.sendDirect(followers.get(i).memberId, isRenewal);
+        writer.sendDirect(followers.get(i).memberId);
       }
     } while (sentIndex < lastIndex);
   }
@@ -170,15 +167,6 @@ final class Followers {
     }
   }
 
-  /** Returns whether too few backups have a free path. One slow backup slows no caller. */
-  boolean isQuorumCongested() {
-    int freeCount = 0;
-    for (int i = 0; i < backupValues.length; i++) {
-      freeCount += context.getTransport().isCongested(followers.get(i).memberId) ? 0 : 1;
-    }
-    return freeCount < set.requiredAcks();
-  }
-
   /** Returns whether every follower that answers has saved {@code index}. */
   boolean hasReachedAll(long index) {
     return followers.stream().allMatch(f -> f.savedIndex >= index || isUnreachable(f));
@@ -194,7 +182,7 @@ final class Followers {
             ReportKind.BACKUP_UNREACHABLE, partitionId, set.epoch(), follower.memberId, 0);
       } else if (follower.savedIndex >= readyIndex) {
         sink.addReport(
-            ReportKind.REPLICA_CAUGHT_UP,
+            ReportKind.LEARNER_READY,
             partitionId,
             set.epoch(),
             follower.memberId,

@@ -1,7 +1,7 @@
 package io.stategrid.internal.partition;
 
+import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.protocol.MemberContext;
-import io.stategrid.internal.timing.ClockBounds;
 import java.time.Duration;
 
 /**

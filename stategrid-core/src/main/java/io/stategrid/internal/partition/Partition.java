@@ -2,16 +2,18 @@ package io.stategrid.internal.partition;
 
 import io.stategrid.internal.cluster.Assignment;
 import io.stategrid.internal.cluster.ClusterState;
-import io.stategrid.internal.cluster.EpochReason;
 import io.stategrid.internal.cluster.Member;
-import io.stategrid.internal.cluster.MemberState;
 import io.stategrid.internal.cluster.ReplicaSet;
 import io.stategrid.internal.cluster.ReportKind;
 import io.stategrid.internal.cluster.ReportSink;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.LogTail;
 import io.stategrid.internal.protocol.Counter;
+import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.replication.ReplicaState;
@@ -19,10 +21,6 @@ import io.stategrid.internal.storage.ReplicaStorage;
 import io.stategrid.internal.storage.SnapshotCursor;
 import io.stategrid.internal.transfer.LogFollower;
 import io.stategrid.internal.transfer.LogSource;
-import io.stategrid.internal.wire.MalformedMessageException;
-import io.stategrid.internal.wire.MessageReader;
-import io.stategrid.internal.wire.MessageType;
-import io.stategrid.internal.wire.MessageWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,14 +40,12 @@ final class Partition implements LogSource {
   private Assignment assignment = Assignment.UNASSIGNED;
   private long formerNodeId;
   private boolean isAssigned;
-  private boolean isRetained;
   private boolean mayDiscard;
   private int promisedEpoch;
   private long promisedMemberId;
   private long issuedUntilNs;
   private long olderGrantsUntilNs;
   private long knownPublishedIndex;
-  private long countedIndex;
   private @Nullable Recovery recovery;
   private @Nullable Primary primary;
 
@@ -66,10 +62,6 @@ final class Partition implements LogSource {
   /** Returns the primary role if it is open. */
   @Nullable Primary getOpenPrimary() {
     return primary != null && primary.isOpen() ? primary : null;
-  }
-
-  int getId() {
-    return partitionId;
   }
 
   Replica getReplica() {
@@ -91,15 +83,10 @@ final class Partition implements LogSource {
   }
 
   void onClusterState(ClusterState state) {
-    assignment = state.getAssignments().get(partitionId);
+    assignment = state.assignments().get(partitionId);
     Member self = state.findMember(context.getMemberId());
     formerNodeId = self == null ? formerNodeId : self.formerNodeId();
     isAssigned = assignment.hasNode(services.nodeId()) || assignment.hasNode(formerNodeId);
-    // A member that leaves or is absent is expected back, and then fetches only the log it missed.
-    isRetained =
-        self == null
-            || self.state() != MemberState.UP
-            || state.getPlacement().getNodeIds(partitionId).contains(services.nodeId());
     ReplicaSet newest = assignment.getNewest();
     if (newest == null) {
       return;
@@ -165,7 +152,7 @@ final class Partition implements LogSource {
     }
     knownPublishedIndex = publishedIndex;
     backup.grantLease(memberId, sendTimeNs, leaseDurationNs);
-    follower.offerRange(range);
+    follower.offer(range);
     if (!isAssigned) {
       replica.applyPendingEntries(); // Until the cluster state arrives, no duty cycle does it.
     }
@@ -178,22 +165,20 @@ final class Partition implements LogSource {
   }
 
   /** The part of a duty cycle that precedes the flush of the storage. */
-  void replicate(ClusterState state, boolean isTick) {
+  void replicate(ClusterState state) {
     if (recovery != null) {
       continueRecovery(recovery, state);
     }
     if (primary != null) {
-      if ((state.isStopping() || primary.getSet().reason() == EpochReason.SEAL)
-          && assignment.proposed().isEmpty()
-          && isActiveEpoch()) {
+      if (state.isStopping() && assignment.proposed().isEmpty() && isActiveEpoch()) {
         primary.seal();
       }
-      primary.replicate(isTick);
+      primary.replicate();
     }
   }
 
   /** The part of a duty cycle that follows the flush of the storage. */
-  void commit(byte loadLevel) {
+  void commit(long releaseDelayNs, boolean isHeartbeatDue, byte loadLevel) {
     if (primary == null) {
       backup.acknowledge(loadLevel);
       return;
@@ -202,24 +187,9 @@ final class Partition implements LogSource {
       primary.openIfCommitted();
     }
     if (primary.isOpen()) {
-
+      primary.publish(releaseDelayNs, isHeartbeatDue || recovery != null);
       recovery = null;
     }
-  }
-
-  /** Returns whether a later duty cycle may have work here, even if no message arrives. */
-  boolean hasPendingWork() {
-    return recovery != null
-        || (primary != null
-            ? primary.getPublishedIndex() < replica.getLog().getLastIndex()
-            : backup.hasUnacknowledgedEntries());
-  }
-
-  /** Returns by how much the last index has changed since the previous call. */
-  long takeAppendedCount() {
-    long previousIndex = countedIndex;
-    countedIndex = replica.getLog().getLastIndex();
-    return Math.abs(countedIndex - previousIndex);
   }
 
   void collectReports(ReportSink sink) {
@@ -278,7 +248,6 @@ final class Partition implements LogSource {
   private void discardIfUnassigned() {
     if (mayDiscard
         && !isAssigned
-        && !isRetained
         && isActiveEpoch()
         && (replica.isAttached() || follower.isLoadingSnapshot())) {
       promiseEpoch(promisedEpoch, 0);
@@ -298,7 +267,7 @@ final class Partition implements LogSource {
   private void promiseEpoch(int epoch, long memberId) {
     if (primary != null) {
       issuedUntilNs = Math.max(issuedUntilNs, primary.getClosedTimestampNs());
-      knownPublishedIndex = primary.getBroadcastIndex();
+      knownPublishedIndex = primary.getPublishedIndex();
       primary.close();
       primary = null;
     }
@@ -307,7 +276,7 @@ final class Partition implements LogSource {
     promisedMemberId = memberId;
     olderGrantsUntilNs = backup.getGrantedUntilNs();
     backup.beginEpoch(epoch);
-    follower.setSource(epoch, memberId);
+    follower.follow(epoch, memberId);
   }
 
   private Recovery startRecovery(int epoch) {

@@ -9,7 +9,10 @@ import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.memory.GrowthGate;
+import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.replication.BackupApplier;
 import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.replication.ReplicaState;
@@ -17,14 +20,17 @@ import io.stategrid.internal.schema.Identifiers;
 import io.stategrid.internal.storage.DataDirectory;
 import io.stategrid.internal.storage.ReplicaStorage;
 import io.stategrid.internal.store.MemoryPool;
+import io.stategrid.internal.stream.ConflationPolicy;
+import io.stategrid.internal.stream.CongestionMonitor;
+import io.stategrid.internal.stream.FramePublisher;
+import io.stategrid.internal.stream.GapRepairer;
+import io.stategrid.internal.stream.ReleaseDelayPolicy;
 import io.stategrid.internal.time.ExpirySweeper;
 import io.stategrid.internal.time.HostClocks;
 import io.stategrid.internal.time.Retentions;
 import io.stategrid.internal.transfer.FetchScheduler;
 import io.stategrid.internal.transfer.FetchServer;
 import io.stategrid.internal.transfer.LogFollower;
-import io.stategrid.internal.wire.MessageReader;
-import io.stategrid.internal.wire.MessageType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
@@ -39,12 +45,9 @@ public final class PartitionAgent {
   private final BackupApplier backupApplier;
   private final PartitionServices services;
   private final Partition[] partitions;
-  private final BusyPartitions busyPartitions;
   private final FetchServer fetchServer;
-  private final ChangeServer changeServer;
   private final RequestServer requestServer;
   private final ReadServer readServer;
-  private final ChangeStream changeStream;
   private final GrowthGate growthGate;
   private final BufferTrimmer bufferTrimmer;
   private final ExpirySweeper expirySweeper;
@@ -56,7 +59,7 @@ public final class PartitionAgent {
   private @Nullable ClusterState state;
   private Partition[] assignedPartitions = {};
   private Replica[] assignedReplicas = {};
-  private long appendedCount;
+  private long nextHeartbeatNs;
 
   /** Recovers the replicas that {@code directory} holds. */
   public PartitionAgent(
@@ -91,7 +94,6 @@ public final class PartitionAgent {
             new ResultSender(context),
             new UnsafeBuffer(new byte[LogEntry.MAX_LENGTH]));
     partitions = new Partition[partitionCount];
-    busyPartitions = new BusyPartitions(partitionCount);
     for (int id = 0; id < partitionCount; id++) {
       Replica replica = new Replica(id, rowMemory, logMemory, storage, recovered.get(id));
       partitions[id] = new Partition(services, replica);
@@ -101,30 +103,23 @@ public final class PartitionAgent {
             context,
             partitionId -> partitions[partitionId],
             new GapRepairer(context, services.publisher()));
-    changeServer = new ChangeServer(context);
     bufferTrimmer = new BufferTrimmer(runner);
     growthGate = new GrowthGate(context);
     requestServer = new RequestServer(services, runner, logMemory, growthGate);
     expirySweeper = new ExpirySweeper(services.retentions());
     readServer = new ReadServer(context);
-    changeStream = new ChangeStream(services);
     saturation = new SaturationMeter(context);
     admissionQueue =
         new AdmissionQueue(
-            context,
-            saturation,
-            runner,
-            rowMemory.getWriteBatch(),
-            this::prefetchRows,
-            this::serveCaller);
+            context, saturation, rowMemory.getWriteBatch(), this::prefetchRows, this::serveCaller);
     congestion = new CongestionMonitor(context);
     releaseDelayPolicy = new ReleaseDelayPolicy(context, congestion);
   }
 
   public void onClusterState(ClusterState newState) {
     boolean wasOwner = hasAssignment();
-    if (state == null || !state.getCatalog().equals(newState.getCatalog())) {
-      services.retentions().setCatalog(newState.getCatalog());
+    if (state == null || !state.catalog().equals(newState.catalog())) {
+      services.retentions().setCatalog(newState.catalog());
     }
     state = newState;
     services.resultSender().onClusterState(newState);
@@ -136,42 +131,25 @@ public final class PartitionAgent {
         Arrays.stream(partitions).filter(Partition::isAssigned).toArray(Partition[]::new);
     assignedReplicas =
         Arrays.stream(assignedPartitions).map(Partition::getReplica).toArray(Replica[]::new);
-    busyPartitions.replaceAll(assignedPartitions);
+    context.getTransport().setRelayPreferred(hasAssignment());
     if (!wasOwner && Arrays.stream(assignedPartitions).anyMatch(Partition::isLearner)) {
       // Loading the snapshots with cold code will saturate this agent.
       relayBackoff.recordSaturation(context.getNowNs());
     }
   }
 
-  /** Handles REQUESTS or READ. */
-  public void onCallerMessage(long memberId, MessageReader reader) {
-    readPartition(reader);
-    admissionQueue.add(memberId, reader);
-  }
-
-  public void onAppend(long memberId, MessageReader reader) {
-    readPartition(reader).onAppend(memberId, reader.getInt(), reader);
-  }
-
-  public void onAck(long memberId, MessageReader reader) {
-    readPartition(reader).onAck(memberId, reader.getInt(), reader);
-  }
-
-  public void onFence(long memberId, MessageReader reader) {
-    readPartition(reader).onFence(memberId, reader.getInt());
-  }
-
-  public void onFenceReply(long memberId, MessageReader reader) {
-    readPartition(reader).onFenceReply(memberId, reader.getInt(), reader);
-  }
-
-  public void onChangesRequest(long memberId, MessageReader reader) {
-    Partition partition = readPartition(reader);
-    changeServer.onRequest(memberId, partition.getId(), partition, reader);
-  }
-
-  public void onFetch(long memberId, MessageReader reader) {
-    fetchServer.onFetch(memberId, readPartition(reader).getId(), reader);
+  /** Handles a message that starts with a partition id and is meant for a replica. */
+  public void onMessage(byte type, long memberId, int partitionId, MessageReader reader) {
+    Partition partition = partitions[partitionId];
+    switch (type) {
+      case MessageType.REQUESTS, MessageType.READ -> admissionQueue.add(memberId, reader);
+      case MessageType.APPEND -> partition.onAppend(memberId, reader.getInt(), reader);
+      case MessageType.APPEND_ACK -> partition.onAck(memberId, reader.getInt(), reader);
+      case MessageType.FENCE -> partition.onFence(memberId, reader.getInt());
+      case MessageType.FENCE_REPLY -> partition.onFenceReply(memberId, reader.getInt(), reader);
+      case MessageType.FETCH -> fetchServer.onFetch(memberId, partitionId, reader);
+      default -> throw new MalformedMessageException("message type=" + type + " is unknown");
+    }
   }
 
   /** Handles ROW_MEMORY. */
@@ -186,18 +164,12 @@ public final class PartitionAgent {
     Arrays.stream(partitions).forEach(Partition::allowDiscard);
   }
 
-  /** Returns the follower to which a fetch response goes. */
   public LogFollower getFollower(int partitionId) {
-    busyPartitions.add(partitions[partitionId]);
     return partitions[partitionId].getFollower();
   }
 
   public ReleaseDelayPolicy getReleaseDelayPolicy() {
     return releaseDelayPolicy;
-  }
-
-  public boolean wasRecentlySaturated() {
-    return relayBackoff.isActive(context.getNowNs());
   }
 
   /** Returns whether this member holds replicas, or is about to. */
@@ -210,58 +182,35 @@ public final class PartitionAgent {
     return hasAssignment() || Arrays.stream(partitions).anyMatch(p -> p.getReplica().isAttached());
   }
 
-  /** Runs the waiting requests and reads. This is the first step of a duty cycle. */
-  public void serveRequests(boolean isTick) {
+  /** Replicates, acknowledges and publishes whatever the received messages have made possible. */
+  public void doWork() {
     services.hostClocks().detectStep(context.getNowNs());
-    admissionQueue.doWork(isTick);
-    if (isTick) {
-      updateRelayRole();
-    }
-  }
-
-  /** Sends and stores the new entries, and acknowledges the saved ones. */
-  public void replicateEntries(boolean isTick) {
+    admissionQueue.doWork();
+    updateRelayRole();
     if (state == null || !hasAssignment()) {
       return;
     }
-    if (isTick) {
-      busyPartitions.replaceAll(assignedPartitions);
-    }
-    List<Partition> visited = busyPartitions.getPartitions();
-    for (int index = 0; index < visited.size(); index++) {
-      visited.get(index).replicate(state, isTick);
+
+    for (Partition partition : assignedPartitions) {
+      partition.replicate(state);
     }
     services.storage().flush();
-    byte loadLevel = getLoadLevel();
-    for (int index = 0; index < visited.size(); index++) {
-      visited.get(index).commit(loadLevel);
-      appendedCount += visited.get(index).takeAppendedCount();
-    }
-  }
-
-  /** Ends a tick: publishes the committed entries, and new closed timestamps. */
-  public void publishTick() {
-    if (hasAssignment()) {
+    boolean isHeartbeatDue = context.getNowNs() >= nextHeartbeatNs;
+    if (isHeartbeatDue) {
       congestion.recordHeartbeat();
-      long releaseDelayNs = releaseDelayPolicy.getDelayNs();
-      services.leasePolicy().update(releaseDelayNs, congestion.isOverloaded());
-      changeStream.publishTick(assignedPartitions, releaseDelayNs);
-      services.fetchScheduler().doWork();
-      endCycle();
+      nextHeartbeatNs = context.getNowNs() + context.getTickIntervalNs() * 3 / 4;
     }
-  }
-
-  /** Ends a duty cycle between ticks: publishes the entries that cannot wait for the next one. */
-  public void publishEarly(long nextTickNs) {
-    if (hasAssignment()) {
-      changeStream.publishEarly(busyPartitions.getPartitions(), nextTickNs);
-      endCycle();
+    long releaseDelayNs = releaseDelayPolicy.getDelayNs();
+    services.leasePolicy().update(releaseDelayNs, congestion.isOverloaded());
+    services.publisher().beginFrame(isHeartbeatDue);
+    byte loadLevel = getLoadLevel();
+    for (Partition partition : assignedPartitions) {
+      partition.commit(releaseDelayNs, isHeartbeatDue, loadLevel);
     }
-  }
-
-  /** Returns a number that rises with each entry of any replica. */
-  public long getAppendedCount() {
-    return appendedCount;
+    services.publisher().endFrame();
+    services.resultSender().flush();
+    readServer.doWork();
+    services.fetchScheduler().doWork();
   }
 
   /** Does the work that no update waits for. It follows the flush of the transport. */
@@ -322,27 +271,13 @@ public final class PartitionAgent {
     consumer.accept("lease_duration_us", services.leasePolicy().getDurationNs() / 1000);
   }
 
-  /** Reads a message's partition id, and has that partition visited in this duty cycle. */
-  private Partition readPartition(MessageReader reader) {
-    Partition partition = partitions[reader.getPartitionId()];
-    busyPartitions.add(partition);
-    return partition;
-  }
-
-  private void endCycle() {
-    readServer.doWork();
-    busyPartitions.removeIdle();
-  }
-
-  /**
-   * A saturated owner would make its host's copy stale. Any other relay is as good as its siblings.
-   */
+  /** A saturated relay would make every copy on its host stale. */
   private void updateRelayRole() {
     long nowNs = context.getNowNs();
     if (relayBackoff.isActive(nowNs) ? saturation.isBusy() : saturation.isSaturated()) {
       relayBackoff.recordSaturation(nowNs);
     }
-    context.getTransport().setRelayPriorityLow(hasAssignment() && relayBackoff.isActive(nowNs));
+    context.getTransport().setRelayAvoided(relayBackoff.isActive(nowNs));
   }
 
   private byte getLoadLevel() {
@@ -369,10 +304,6 @@ public final class PartitionAgent {
       readServer.onRead(memberId, primary, reader);
       return true;
     }
-    if (primary.isReplicationCongested()) {
-      context.getWriter().begin(MessageType.SLOW_DOWN).send(memberId);
-    }
-    busyPartitions.add(partitions[partitionId]); // The message may be from an earlier duty cycle.
     return requestServer.onRequests(memberId, primary, state, reader);
   }
 }

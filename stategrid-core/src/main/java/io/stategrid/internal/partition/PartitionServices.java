@@ -2,6 +2,7 @@ package io.stategrid.internal.partition;
 
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.storage.ReplicaStorage;
+import io.stategrid.internal.stream.FramePublisher;
 import io.stategrid.internal.time.HostClocks;
 import io.stategrid.internal.time.Retentions;
 import io.stategrid.internal.transfer.FetchScheduler;

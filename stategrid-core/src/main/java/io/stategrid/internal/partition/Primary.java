@@ -33,13 +33,7 @@ final class Primary implements RowSource {
   private final Followers followers;
   private final long startIndex;
   private final PartitionTime time;
-
-  /** The last entry that has a release time. */
   private long publishedIndex;
-
-  /** The last entry that has been sent to all hosts. */
-  private long broadcastIndex;
-
   private long openTimeNs;
   private long lastReleaseTimeNs;
   private long closedTimestampNs;
@@ -68,8 +62,7 @@ final class Primary implements RowSource {
     long oldestIndex =
         Math.max(replica.getLog().getBaseIndex(), lastIndex - MAX_REPUBLISHED_ENTRIES);
     this.publishedIndex = Math.clamp(publishedIndex, oldestIndex, lastIndex);
-    broadcastIndex = this.publishedIndex;
-    replica.getLog().setEvictionLimit(broadcastIndex);
+    replica.getLog().setEvictionLimit(this.publishedIndex);
     startIndex = lastIndex + 1;
     sampleIndex = startIndex;
     readyIndex = startIndex;
@@ -90,10 +83,6 @@ final class Primary implements RowSource {
 
   Followers getFollowers() {
     return followers;
-  }
-
-  long getBroadcastIndex() {
-    return broadcastIndex;
   }
 
   long getPublishedIndex() {
@@ -170,9 +159,9 @@ final class Primary implements RowSource {
   void expireCallers(ClusterState state) {
     for (int callerId : replica.getState().getCallers().getCallerIds()) {
       // An earlier primary may have known a newer state, and admitted callers beyond this one's.
-      if (callerId < state.getNextCallerId() && state.findMemberByCallerId(callerId) == null) {
+      if (callerId < state.nextCallerId() && state.findMemberByCallerId(callerId) == null) {
         context.increment(Counter.CALLERS_EXPIRED);
-        appendControlEntry(EntryKind.CALLER_EXPIRY, callerId, state.getVersion());
+        appendControlEntry(EntryKind.CALLER_EXPIRY, callerId, state.version());
       }
     }
   }
@@ -193,11 +182,9 @@ final class Primary implements RowSource {
   }
 
   /** Sends the new entries to the followers and to the storage. */
-  void replicate(boolean isTick) {
-    if (isTick) {
-      recordTime(context.getNowNs());
-    }
-    followers.sendEntries(broadcastIndex, isTick);
+  void replicate() {
+    recordTime(context.getNowNs());
+    followers.sendEntries(publishedIndex);
     replica.storeEntries();
   }
 
@@ -215,68 +202,26 @@ final class Primary implements RowSource {
     releaseEntries(startIndex);
   }
 
-  /**
-   * Gives the newly committed entries the earliest release time that is not closed yet, and closes
-   * it. Returns whether there were any.
-   */
-  boolean releaseCommittedEntries() {
-    if (replica.getLog().getLastIndex() == publishedIndex) {
-      return false;
-    }
-    long commitIndex = getCommitIndex();
-    long releaseTimeNs = Math.max(context.getNowNs(), closedTimestampNs + 1);
-    if (commitIndex <= publishedIndex || releaseTimeNs > getLeaseEndNs()) {
-      return false;
-    }
-    closedTimestampNs = releaseTimeNs;
-    releaseEntries(commitIndex);
-    return true;
-  }
-
-  /** Closes the time up to {@code releaseDelayNs} ahead. Returns false without a lease. */
-  boolean closeTimestamp(long releaseDelayNs) {
+  /** Publishes the newly committed entries with a closed timestamp, or that timestamp alone. */
+  void publish(long releaseDelayNs, boolean isHeartbeatDue) {
     long leaseEndNs = getLeaseEndNs();
     boolean hadLease = hasLease;
     hasLease = leaseEndNs >= context.getNowNs();
-    if (hasLease) {
-      closedTimestampNs =
-          Math.clamp(
-              context.getNowNs() + releaseDelayNs,
-              closedTimestampNs,
-              Math.max(closedTimestampNs, leaseEndNs));
-    } else if (hadLease) {
-      context.increment(Counter.LEASES_EXPIRED);
+    if (!hasLease) {
+      if (hadLease) {
+        context.increment(Counter.LEASES_EXPIRED);
+      }
+      return;
     }
-    return hasLease;
-  }
-
-  boolean hasUnsentEntries() {
-    return broadcastIndex < publishedIndex;
-  }
-
-  /** Adds the closed timestamp, and the entries that not every host has, to the current frame. */
-  void writeSection() {
-    services
-        .publisher()
-        .publish(
-            replica.getPartitionId(),
-            set.epoch(),
-            replica.getLog(),
-            broadcastIndex,
-            publishedIndex,
-            closedTimestampNs);
-  }
-
-  /** Adds a section to a frame that goes to all hosts. */
-  void broadcastSection() {
-    writeSection();
-    broadcastIndex = publishedIndex;
-    replica.getLog().setEvictionLimit(broadcastIndex);
-  }
-
-  /** Returns whether new entries would wait for the network before they can commit. */
-  boolean isReplicationCongested() {
-    return followers.isQuorumCongested();
+    long commitIndex = getCommitIndex();
+    long targetNs = Math.min(context.getNowNs() + releaseDelayNs, leaseEndNs);
+    if (commitIndex > publishedIndex && closedTimestampNs < leaseEndNs) {
+      closedTimestampNs = Math.max(targetNs, closedTimestampNs + 1);
+      releaseEntries(commitIndex);
+    } else if (isHeartbeatDue) {
+      closedTimestampNs = Math.max(targetNs, closedTimestampNs);
+      releaseEntries(publishedIndex);
+    }
   }
 
   void collectReports(ReportSink sink, boolean isActive) {
@@ -312,7 +257,7 @@ final class Primary implements RowSource {
     replica.getLog().setEvictionLimit(Long.MAX_VALUE);
   }
 
-  /** Makes the closed timestamp the release time of the entries up to {@code index}. */
+  /** Publishes the entries up to {@code index}, with the closed timestamp as their release time. */
   private void releaseEntries(long index) {
     LogTail log = replica.getLog();
     if (index > publishedIndex) {
@@ -322,7 +267,12 @@ final class Primary implements RowSource {
           .resultSender()
           .addResults(replica.getPartitionId(), set.epoch(), log, publishedIndex, index);
     }
+    services
+        .publisher()
+        .publish(
+            replica.getPartitionId(), set.epoch(), log, publishedIndex, index, closedTimestampNs);
     publishedIndex = index;
+    log.setEvictionLimit(index);
   }
 
   private long getCommitIndex() {

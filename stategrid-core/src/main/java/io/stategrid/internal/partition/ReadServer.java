@@ -1,13 +1,13 @@
 package io.stategrid.internal.partition;
 
 import io.stategrid.internal.protocol.Counter;
+import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
-import io.stategrid.internal.wire.MalformedMessageException;
-import io.stategrid.internal.wire.MessageReader;
-import io.stategrid.internal.wire.MessageType;
-import io.stategrid.internal.wire.MessageWriter;
 import java.util.ArrayDeque;
 import org.agrona.concurrent.UnsafeBuffer;
 

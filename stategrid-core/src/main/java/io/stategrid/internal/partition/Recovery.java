@@ -8,11 +8,11 @@ import io.stategrid.internal.cluster.ReportKind;
 import io.stategrid.internal.cluster.ReportSink;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.replication.ReplicaState;
 import io.stategrid.internal.transfer.LogFollower;
-import io.stategrid.internal.wire.MessageType;
-import io.stategrid.internal.wire.MessageWriter;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -103,7 +103,7 @@ final class Recovery {
     // An accepted loss takes the best log that is left, also from outside the recorded sets.
     Stream<Member> receivers =
         set.acceptLoss()
-            ? state.getMembers().stream().filter(Member::isRunning)
+            ? state.members().stream().filter(Member::isRunning)
             : assignment.getSetReplicas().stream()
                 .map(id -> state.findHolder(id.nodeId()))
                 .filter(Objects::nonNull);
@@ -128,18 +128,18 @@ final class Recovery {
       source = tally.getBestReply();
       if (source.memberId() != context.getMemberId()) {
         context.increment(Counter.LOGS_ADOPTED);
-        follower.setSource(set.epoch(), source.memberId());
+        follower.follow(set.epoch(), source.memberId());
       }
     }
     ReplicaState state = replica.getState();
     if (state.getLastEpoch() == source.lastEpoch() && state.getLastIndex() == source.lastIndex()) {
-      follower.setSource(set.epoch(), 0);
+      follower.follow(set.epoch(), 0);
       if (tally.isColdStart()) {
         context.increment(source.isSealed() ? Counter.SEALED_STARTS : Counter.COLD_STARTS);
       }
       return true;
     }
-    follower.requestEntries();
+    follower.fetch();
     if (follower.getProgress() != progress) {
       progress = follower.getProgress();
       progressRunTimeNs = context.getRunTimeNs();
@@ -183,7 +183,7 @@ final class Recovery {
 
   private void updateAwaitedNodes(ClusterState state) {
     LongHashSet runningNodeIds = new LongHashSet();
-    for (Member member : state.getMembers()) {
+    for (Member member : state.members()) {
       if (member.isRunning() && state.mayHoldLog(member)) {
         runningNodeIds.add(member.nodeId());
       }

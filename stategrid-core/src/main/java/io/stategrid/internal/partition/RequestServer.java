@@ -6,14 +6,14 @@ import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.memory.GrowthGate;
 import io.stategrid.internal.protocol.Counter;
+import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.replication.CallerTable;
 import io.stategrid.internal.replication.CompletionRecords;
 import io.stategrid.internal.storage.ReplicaStorage;
 import io.stategrid.internal.store.ReplicaRows;
-import io.stategrid.internal.wire.MalformedMessageException;
-import io.stategrid.internal.wire.MessageReader;
-import io.stategrid.internal.wire.MessageType;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -89,16 +89,12 @@ final class RequestServer {
             && !logMemory.isExhausted()
             && !storage.isStalled()
             && (records != null
-                || (state.getVersion() >= callers.getExpiryStateVersion()
+                || (state.version() >= callers.getExpiryStateVersion()
                     && state.findMemberByCallerId(callerId) != null));
     // The caller has given up the sequences below lowestAwaited, so any that are missing never run.
     long expected = Math.max(lowestAwaited, records == null ? 1 : records.getLastSequence() + 1);
     if (reader.getRemainingLength() == 0) {
-      // A receipt frees more memory than its entry takes.
-      if (primary.isWritable()
-          && !storage.isStalled()
-          && records != null
-          && records.canRelease(lowestAwaited)) {
+      if (canExecute && records != null && records.canRelease(lowestAwaited)) {
         primary.releaseResults(callerId, lowestAwaited);
       }
       return true;

@@ -7,10 +7,10 @@ import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.LogTail;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.protocol.ResultRecord;
 import io.stategrid.internal.transport.Transport;
-import io.stategrid.internal.wire.MessageType;
-import io.stategrid.internal.wire.MessageWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -27,13 +27,6 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 final class ResultSender {
   private static final int MESSAGE_HEADER_LENGTH = 13;
-
-  /** The way that results take, which is that of their frame. */
-  enum Route {
-    RELAYS,
-    RELAYS_DEFERRED,
-    REMOTE_RELAY
-  }
 
   /** The results that wait for one caller. */
   private static final class Recipient {
@@ -64,7 +57,7 @@ final class ResultSender {
    */
   void onClusterState(ClusterState state) {
     recipients.values().removeIf(old -> state.findMemberByCallerId(old.callerId) == null);
-    for (Member member : state.getMembers()) {
+    for (Member member : state.members()) {
       if (member.hasCallerId() && !recipients.containsKey(member.callerId())) {
         recipients.put(member.callerId(), new Recipient(member.callerId(), member.memberId()));
       }
@@ -85,7 +78,7 @@ final class ResultSender {
               LogEntry.getCallerId(buffer, entry),
               partitionId,
               epoch,
-              range.getReleaseTimeNs(index),
+              LogEntry.getReleaseTimeNs(buffer, entry),
               LogEntry.getSequence(buffer, entry),
               index,
               kind,
@@ -117,7 +110,7 @@ final class ResultSender {
       waitingRecipients.add(recipient);
     } else if (MESSAGE_HEADER_LENGTH + recipient.length + ResultRecord.HEADER_LENGTH + length
         > Transport.MAX_MESSAGE_LENGTH) {
-      sendResults(recipient, Route.RELAYS);
+      sendResults(recipient);
     }
     int start = recipient.length;
     recipient.length += ResultRecord.HEADER_LENGTH + length;
@@ -126,33 +119,20 @@ final class ResultSender {
     recipient.results.putBytes(start + ResultRecord.HEADER_LENGTH, buffer, offset, length);
   }
 
-  int getRecipientCount() {
-    return waitingRecipients.size();
-  }
-
-  /** Returns the member id of a caller for which results are waiting. */
-  long getRecipientId(int index) {
-    return waitingRecipients.get(index).memberId;
-  }
-
-  void flush(Route route) {
+  void flush() {
     for (int i = 0; i < waitingRecipients.size(); i++) {
-      sendResults(waitingRecipients.get(i), route);
+      sendResults(waitingRecipients.get(i));
     }
     waitingRecipients.clear();
   }
 
-  private void sendResults(Recipient recipient, Route route) {
+  private void sendResults(Recipient recipient) {
     writer
         .begin(MessageType.RESULTS)
         .putInt(recipient.callerId)
         .putLong(context.getNowNs())
-        .putBytes(recipient.results, 0, recipient.length);
-    switch (route) {
-      case RELAYS -> writer.send(recipient.memberId);
-      case RELAYS_DEFERRED -> writer.sendDeferred(recipient.memberId);
-      case REMOTE_RELAY -> writer.sendThroughRemoteRelay(recipient.memberId);
-    }
+        .putBytes(recipient.results, 0, recipient.length)
+        .send(recipient.memberId);
     recipient.length = 0;
   }
 }

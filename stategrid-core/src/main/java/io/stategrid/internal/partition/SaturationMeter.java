@@ -54,9 +54,7 @@ final class SaturationMeter {
     long tickIntervalNs = context.getTickIntervalNs();
     long gapNs = Math.min(nowNs - lastCycleNs, MAX_COUNTED_GAP_NS);
     lastCycleNs = nowNs;
-    boolean isLate =
-        context.isTicking()
-            && gapNs - tickIntervalNs > Math.max(tickIntervalNs / 2, MAX_WAKE_UP_DELAY_NS);
+    boolean isLate = gapNs - tickIntervalNs > Math.max(tickIntervalNs / 2, MAX_WAKE_UP_DELAY_NS);
     overrunNs += hasBacklog || isLate ? gapNs : 0;
     windowAgeNs += gapNs;
     if (windowAgeNs >= WINDOW_NS) {

@@ -25,7 +25,7 @@ public final class BroadcastRing {
   /** The smallest capacity that holds the longest message. */
   public static final int MIN_CAPACITY = 128 * 1024;
 
-  private static final int VERSION = 4;
+  private static final int VERSION = 3;
   private static final int DEADLINE_OFFSET = 64;
   private static final int STATUS_OFFSET = 72;
   private static final int CLAIMED_OFFSET = 128;
@@ -170,11 +170,6 @@ public final class BroadcastRing {
         payload.wrap(new byte[BitUtil.findNextPositivePowerOfTwo(length)]);
       }
       payload.putBytes(0, ring, offset, length);
-    }
-
-    @Override
-    public boolean hasUnreadRecords() {
-      return position < ring.getLongVolatile(PUBLISHED_OFFSET);
     }
 
     @Override

@@ -1,8 +1,10 @@
 package io.stategrid.internal.platform;
 
+import io.stategrid.internal.clock.Clock;
+import io.stategrid.internal.clock.WallClock;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.failure.FailureLatch;
-import io.stategrid.internal.timing.Clock;
-import io.stategrid.internal.timing.WallClock;
+import io.stategrid.internal.storage.Disk;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,11 +18,8 @@ public record Platform(
     WallClock wallClock,
     RandomGenerator random,
     DatagramEndpoint endpoint,
-    StreamEndpoint streams,
-    Waker waker,
     AddressResolver resolver,
     HostRings rings,
-    HostMappings mappings,
     Disk disk,
     MachineMemory memory,
     FailureLatch failureLatch,

@@ -16,9 +16,6 @@ public interface RingReader {
   /** Reads records until {@code byteLimit} is reached, and returns how many were delivered. */
   int poll(RecordHandler handler, int byteLimit);
 
-  /** Returns whether the writer has appended a record that {@link #poll} has not passed. */
-  boolean hasUnreadRecords();
-
   /** Returns the time at which the last heartbeat expires, or 0 before the first one. */
   long getHeartbeatDeadlineNs();
 

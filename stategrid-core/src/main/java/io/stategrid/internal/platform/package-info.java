@@ -1,4 +1,4 @@
-/** The interfaces of network, shared memory and disk, which Linux or a simulation implements. */
+/** The clock, network and shared memory of Linux, behind the interfaces that are simulated. */
 @NullMarked
 package io.stategrid.internal.platform;
 

@@ -3,14 +3,11 @@ package io.stategrid.internal.protocol;
 import io.stategrid.GridConfig;
 import io.stategrid.MemberProblem;
 import io.stategrid.internal.catalog.DeclarationGate;
+import io.stategrid.internal.clock.Clock;
+import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.config.TimingLimits;
 import io.stategrid.internal.logging.MemberLogger;
-import io.stategrid.internal.platform.Waker;
-import io.stategrid.internal.timing.Clock;
-import io.stategrid.internal.timing.ClockBounds;
 import io.stategrid.internal.transport.Transport;
-import io.stategrid.internal.wire.MalformedMessageException;
-import io.stategrid.internal.wire.MessageWriter;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -23,14 +20,11 @@ public final class MemberContext {
   private static final Logger LOGGER = MemberLogger.of(MemberContext.class);
   private static final long WARNING_INTERVAL_NS = 1_000_000_000;
 
-  private static final long SATURATED_DEBT_NS = 10_000_000;
-
   private final long memberId;
   private final GridConfig config;
   private final TableFilter tableFilter;
   private final DeclarationGate declarationGate;
   private final Clock clock;
-  private final Waker waker;
   private final Transport transport;
   private final MessageWriter writer;
   private final long[] counters = new long[Counter.values().length];
@@ -41,82 +35,26 @@ public final class MemberContext {
   private long tickIntervalNs;
   private long retryTimeoutNs;
   private long nextWarningNs;
-  private long latenessDebtNs;
-  private long requestedCycleNs = Long.MAX_VALUE;
-  private boolean isTicking = true;
 
-  public MemberContext(
-      long memberId, GridConfig config, Clock clock, Waker waker, Transport transport) {
+  public MemberContext(long memberId, GridConfig config, Clock clock, Transport transport) {
     this.memberId = memberId;
     this.config = config;
     this.tableFilter = TableFilter.of(config);
     this.declarationGate = new DeclarationGate(config);
     this.clock = clock;
-    this.waker = waker;
     this.transport = transport;
     this.writer = new MessageWriter(transport);
     this.startTimeNs = clock.getTimeNs();
     this.nowNs = startTimeNs;
   }
 
-  /**
-   * Starts a duty cycle, and returns the time.
-   *
-   * @param idleNs by how much the sleep before this cycle was meant to exceed a tick
-   */
-  public long beginCycle(long tickIntervalNs, long idleNs) {
-    this.tickIntervalNs = tickIntervalNs;
-    retryTimeoutNs =
-        3_000_000 + 8 * tickIntervalNs + 4 * transport.getRoundTripNs() + latenessDebtNs;
-    requestedCycleNs = Long.MAX_VALUE;
-    isTicking = idleNs == 0;
-    return advanceTime(idleNs);
-  }
-
   /** Reads the clock for the next step of a duty cycle, and returns the time. */
-  public long advanceTime() {
-    return advanceTime(0);
-  }
-
-  /** Returns whether duty cycles keep starting late, so that optional work must wait. */
-  public boolean isSaturated() {
-    return latenessDebtNs >= SATURATED_DEBT_NS;
-  }
-
-  /** Lengthens the retry timeout: on saturated cores, a retry would only add to the delay. */
-  public void setLatenessDebtNs(long debtNs) {
-    latenessDebtNs = debtNs;
-  }
-
-  /** Makes the next duty cycle start by {@code timeNs}. The request lasts for this cycle only. */
-  public void requestCycleAt(long timeNs) {
-    requestedCycleNs = Math.min(requestedCycleNs, timeNs);
-  }
-
-  /** Makes the next duty cycle start within a tick, also in a member without a role. */
-  public void requestTick() {
-    requestCycleAt(nowNs + tickIntervalNs);
-  }
-
-  /** Returns the earliest time that has been requested in this cycle, or Long.MAX_VALUE. */
-  public long getRequestedCycleNs() {
-    return requestedCycleNs;
-  }
-
-  /** Returns whether this duty cycle was due within a tick of the previous one. */
-  public boolean isTicking() {
-    return isTicking;
-  }
-
-  /** Returns the agent's waker, which any thread may call. */
-  public Waker getWaker() {
-    return waker;
-  }
-
-  private long advanceTime(long idleNs) {
+  public long advanceTime(long tickIntervalNs) {
     long timeNs = clock.getTimeNs();
-    runTimeNs += Math.min(timeNs - nowNs, TimingLimits.getMaxCycleGapNs(tickIntervalNs) + idleNs);
+    runTimeNs += Math.min(timeNs - nowNs, TimingLimits.getMaxCycleGapNs(tickIntervalNs));
     nowNs = timeNs;
+    this.tickIntervalNs = tickIntervalNs;
+    retryTimeoutNs = 3_000_000 + 8 * tickIntervalNs + 4 * transport.getRoundTripNs();
     return timeNs;
   }
 

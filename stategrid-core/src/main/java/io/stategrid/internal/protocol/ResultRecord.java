@@ -1,6 +1,5 @@
 package io.stategrid.internal.protocol;
 
-import io.stategrid.internal.wire.MessageReader;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 

@@ -3,8 +3,6 @@ package io.stategrid.internal.protocol;
 import io.stategrid.GridConfig;
 import io.stategrid.Table;
 import io.stategrid.internal.schema.Identifiers;
-import io.stategrid.internal.wire.MessageReader;
-import io.stategrid.internal.wire.MessageWriter;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,16 +53,6 @@ public final class TableFilter {
   /** Returns false for a replicas-only table, which has bit 0 set. */
   public static boolean isCopiedAnywhere(int tableId) {
     return (tableId & 1) == 0;
-  }
-
-  /** Returns a hash that is equal for filters that select the same tables. */
-  public long computeFingerprint() {
-    return tableIds == null
-        ? 0
-        : Arrays.stream(tableIds)
-            .distinct()
-            .asLongStream()
-            .reduce(1, (hash, tableId) -> hash * 0x1_0000_000fL + tableId);
   }
 
   public boolean isUnrestricted() {

@@ -1,4 +1,4 @@
-/** The services that every data plane component of a member shares. */
+/** Message encoding and the services that every data plane component of a member shares. */
 @NullMarked
 package io.stategrid.internal.protocol;
 

@@ -1,8 +1,8 @@
 package io.stategrid.internal.replication;
 
 import io.stategrid.internal.log.LogEntry;
-import io.stategrid.internal.wire.MalformedMessageException;
-import io.stategrid.internal.wire.MessageReader;
+import io.stategrid.internal.protocol.MalformedMessageException;
+import io.stategrid.internal.protocol.MessageReader;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -37,7 +37,7 @@ public final class CallerTable {
     getOrCreateRecords(LogEntry.getCallerId(buffer, entryOffset)).add(index, buffer, entryOffset);
   }
 
-  private CompletionRecords getOrCreateRecords(int callerId) {
+  CompletionRecords getOrCreateRecords(int callerId) {
     CompletionRecords records = recordsByCaller.get(callerId);
     if (records == null) {
       records = new CompletionRecords();

@@ -1,7 +1,7 @@
 package io.stategrid.internal.replication;
 
 import io.stategrid.internal.log.LogEntry;
-import io.stategrid.internal.wire.MessageReader;
+import io.stategrid.internal.protocol.MessageReader;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.BitUtil;
@@ -86,6 +86,12 @@ public final class CompletionRecords {
   /** Returns the bytes that the two buffers occupy. */
   int getCapacity() {
     return slots.capacity() + longResults.capacity();
+  }
+
+  /** Loads the slot of the next result into the cache, and returns a meaningless word. */
+  long loadNextSlot() {
+    int offset = getOffset(lastSequence + 1);
+    return slots.getLong(offset) + slots.getLong(offset + slotLength - Long.BYTES);
   }
 
   /** Records the result in a log entry, and frees the results that its caller has received. */

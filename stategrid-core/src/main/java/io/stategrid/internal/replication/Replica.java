@@ -86,26 +86,33 @@ public final class Replica implements LogSink {
     }
     applyPendingEntries();
     // The processor has just read these rows, so a write batch would have no misses to overlap.
-    content.state().addEntries(buffer, offset, length);
+    content.state().addEntries(buffer, offset, length, null);
     content.log().append(buffer, offset, length);
   }
 
   /** Brings the state up to the end of the log. */
   public void applyPendingEntries() {
+    if (hasUnappliedEntries) {
+      rowMemory.getWriteBatch().begin();
+      try {
+        applyPendingEntries(null);
+      } finally {
+        rowMemory.getWriteBatch().end();
+      }
+    }
+  }
+
+  /** No log may be appended to until {@code applier} has finished, because that evicts entries. */
+  void applyPendingEntries(@Nullable BackupApplier applier) {
     if (!hasUnappliedEntries) {
       return;
     }
     hasUnappliedEntries = false;
     ReplicaState state = content.state();
     LogTail log = content.log();
-    rowMemory.getWriteBatch().begin();
-    try {
-      while (state.getLastIndex() < log.getLastIndex()) {
-        log.read(state.getLastIndex(), log.getLastIndex(), range);
-        state.addEntries(range.getBuffer(), range.getOffset(), range.getLength());
-      }
-    } finally {
-      rowMemory.getWriteBatch().end();
+    while (state.getLastIndex() < log.getLastIndex()) {
+      log.read(state.getLastIndex(), log.getLastIndex(), range);
+      state.addEntries(range.getBuffer(), range.getOffset(), range.getLength(), applier);
     }
     log.setEvictionLimit(Long.MAX_VALUE);
   }

@@ -111,14 +111,17 @@ public final class ReplicaState implements StoredReplica {
     }
     batch.begin();
     try {
-      addEntries(buffer, offset, length);
+      addEntries(buffer, offset, length, null);
     } finally {
       batch.end();
     }
   }
 
-  /** Applies entries, in the caller's write batch if there is one. */
-  void addEntries(DirectBuffer buffer, int offset, int length) {
+  /**
+   * Applies entries, in the caller's write batch if there is one. {@code applier}, if any, defers
+   * their results.
+   */
+  void addEntries(DirectBuffer buffer, int offset, int length, @Nullable BackupApplier applier) {
     for (int entry = offset; entry < offset + length; ) {
       int end = entry + LogEntry.getLength(buffer, entry);
       long index = ++lastIndex;
@@ -130,9 +133,15 @@ public final class ReplicaState implements StoredReplica {
       }
       byte kind = LogEntry.getKind(buffer, entry);
       if (EntryKind.isResult(kind)) {
-        callers.addResult(index, buffer, entry);
+        if (applier != null) {
+          applier.addResult(callers, index, buffer, entry);
+        } else {
+          callers.addResult(index, buffer, entry);
+        }
       } else if (kind == EntryKind.CALLER_EXPIRY || kind == EntryKind.RESULTS_RECEIVED) {
-
+        if (applier != null) {
+          applier.flushResults();
+        }
         int callerId = LogEntry.getCallerId(buffer, entry);
         if (kind == EntryKind.CALLER_EXPIRY) {
           callers.expireCaller(callerId, LogEntry.getSequence(buffer, entry));

@@ -14,12 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The first thread that writes is the owner. It marks its writes in {@link #ownerSequence} with
  * plain stores, and checks after each call that it still is the owner. The first write of another
- * thread ends the ownership; every write then takes the {@link Handover}'s atomic flag. An owner's
- * write that started unseen is still detected, because its sequence store precedes its other
- * stores.
- *
- * <p>The former owner becomes the owner again once it has overwritten every part. No other thread
- * ever does: its plain calls would miss a write that the former owner had started unseen.
+ * thread ends the ownership for good; every write then takes the {@link Handover}'s atomic flag. An
+ * owner's write that started unseen is still detected, because its sequence store precedes its
+ * other stores.
  */
 public abstract class AccessGuard {
   // The parts of an object, as bits. A component has one of the higher bits.
@@ -75,13 +72,9 @@ public abstract class AccessGuard {
   /** Throws unless the loads since the start of the read saw one state of this object. */
   public void endRead(long stamp) {
     VarHandle.acquireFence();
-    if (!isOwnedByCurrentThread() && stamp != getStamp()) {
+    if (ownerId != getThreadId() && stamp != getStamp()) {
       throw markBroken();
     }
-  }
-
-  final boolean isOwnedByCurrentThread() {
-    return ownerId == getThreadId();
   }
 
   /** Returns a number that every write changes. Throws during a write. */
@@ -89,11 +82,9 @@ public abstract class AccessGuard {
     int sequence = (int) OWNER_SEQUENCE.getAcquire(this);
     Handover current = handover;
     long sharedSequence = current == null ? 0 : current.getSequence();
-    long currentOwnerId = ownerId;
-    if (currentOwnerId == BROKEN
+    if (ownerId == BROKEN
         || ((sequence | sharedSequence) & 1) != 0
-        || (currentOwnerId == HANDED_OVER
-            && (current == null || !current.isLastOwnerSequence(sequence)))) {
+        || (sharedSequence != 0 && current != null && !current.isLastOwnerSequence(sequence))) {
       throw markBroken();
     }
     return Integer.toUnsignedLong(sequence) + sharedSequence;
@@ -126,11 +117,11 @@ public abstract class AccessGuard {
   final boolean tryBeginDelivery(long stamp, long readerId) {
     long threadId = getThreadId();
     long sharedSequence = stamp - Integer.toUnsignedLong(ownerSequence & ~1);
-    Handover current = handover;
-    if (ownerId == threadId && sharedSequence == (current == null ? 0 : current.getSequence())) {
+    if (ownerId == threadId && sharedSequence == 0) {
       beginOwnerWrite();
       return true;
     }
+    Handover current = handover;
     if (ownerId != HANDED_OVER
         || current == null
         || !current.tryBeginDelivery(sharedSequence, threadId)) {
@@ -251,13 +242,6 @@ public abstract class AccessGuard {
       throw markBroken();
     }
     current.recordWrite(threadId, parts, pendingParts);
-    if (parts != 0 && current.isSoleWriterAndFormerOwner(threadId)) {
-      if (!OWNER_ID.compareAndSet(this, HANDED_OVER, threadId)) {
-        throw markBroken();
-      }
-      beginOwnerWrite();
-      current.endWrite(threadId);
-    }
   }
 
   private void endSharedWrite(long threadId) {

@@ -13,8 +13,6 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lays out the components of a record. The encoding is versioned by the frames and files that
@@ -35,8 +33,6 @@ public final class RecordSchema<T> implements Schema<T> {
   private final long fingerprint;
   private final int emptyLength;
   private final RecordCodec<T> codec;
-  private final AtomicReferenceArray<@Nullable RecordConverter<T>> converters =
-      new AtomicReferenceArray<>(RecordConverter.STRIPE_COUNT);
 
   public RecordSchema(Class<T> recordType) {
     JvmOptions.checkExports();
@@ -127,10 +123,6 @@ public final class RecordSchema<T> implements Schema<T> {
 
   RecordCodec<T> getCodec() {
     return codec;
-  }
-
-  AtomicReferenceArray<@Nullable RecordConverter<T>> getConverters() {
-    return converters;
   }
 
   private FieldLayout<T, ?> findField(String name, Class<?>... expectedTypes) {

@@ -28,13 +28,6 @@ public sealed class RowBuffer<T> extends ValueBuffer<T> implements Row<T> permit
     checkedCatalog = source.checkedCatalog;
   }
 
-  /** Creates an absent row for the current thread, whose first write then needs no atomic. */
-  public static <T> RowBuffer<T> createOwned(Table<T> table) {
-    RowBuffer<T> row = new RowBuffer<>(table);
-    row.tryLend();
-    return row;
-  }
-
   /** Returns borrowed rows that share the key and the content of this one. */
   public HandleRing<RowBuffer<T>> createRowHandles(int capacity, boolean isKeyFixed) {
     return new HandleRing<>(capacity, () -> new BorrowedRow<>(this, isKeyFixed));

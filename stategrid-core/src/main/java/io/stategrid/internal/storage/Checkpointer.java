@@ -1,65 +1,66 @@
 package io.stategrid.internal.storage;
 
+import io.stategrid.internal.storage.PartitionLog.OpenCheckpoint;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which partition gets a checkpoint, and paces it in small steps.
+ * Writes checkpoints into the log in small, paced steps.
  *
  * <p>Replicas without a checkpoint come first, smallest first, because their acknowledgements wait.
  * Otherwise, while the log is longer than {@link #LOG_TO_LIVE_RATIO} times the replicas, the oldest
  * checkpoint is replaced, which makes the start of the log obsolete. A small disk lowers that
- * length, because a full one has no room for the snapshots that would free it.
+ * length, because a full one has no room for the checkpoints that would free it.
  */
 final class Checkpointer {
   private static final int LOG_TO_LIVE_RATIO = 4;
+  private static final int MIN_LOG_TO_LIVE_RATIO = 2;
 
-  /** Leaves room for an overdue log, for the snapshots and for undeleted files. */
+  /** Leaves room for an overdue log, for one round of checkpoints and for undeleted segments. */
   private static final int CAPACITY_TO_LOG_RATIO = 3;
 
   private static final int REQUIRED_CAPACITY_TO_LIVE_RATIO = 8;
   private static final int REQUIRED_SPARE_SEGMENT_COUNT = 16;
   private static final long URGENT_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(200);
-  private static final long COMPACTION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_URGENT_STEP_NS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long COMPACTION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /** A step ends with the chunk that reaches this length. */
+  /** A step ends with the record that reaches this length. */
   private static final int STEP_LENGTH = 16 << 10;
 
-  private static final int MAX_STEP_LENGTH = 1 << 20;
-
-  /** The least length that a chunk is charged, which bounds the chunks of one step. */
-  private static final int MIN_CHUNK_COST = 1 << 10;
+  /** The least length that a record is charged, which bounds the records of one step. */
+  private static final int MIN_RECORD_COST = 1 << 10;
 
   private final PartitionLog[] partitions;
   private final LogSettings settings;
-  private final LongSupplier availableLengthSupplier;
-  private final CheckpointWriter writer;
+  private final LongSupplier capacitySupplier;
+  private final Runnable completionHandler;
   private @Nullable PartitionLog selected;
   private long nextSelectionPosition;
 
-  /** Whether the log is so long that snapshots must be written as fast as entries. */
+  /** Whether the log is so long that checkpoints must be written as fast as entries. */
   private boolean isOverdue;
 
-  private long previousStepPosition;
+  private long previousTailPosition;
   private long previousStepNs;
   private long previousCallNs;
+  private long completedCount;
   private long damagedPosition;
 
-  /** {@code availableLengthSupplier} returns the length of the log plus the free space. */
   Checkpointer(
       PartitionLog[] partitions,
       LogSettings settings,
-      LongSupplier availableLengthSupplier,
-      CheckpointWriter writer) {
+      LongSupplier capacitySupplier,
+      Runnable completionHandler) {
     this.partitions = partitions;
     this.settings = settings;
-    this.availableLengthSupplier = availableLengthSupplier;
-    this.writer = writer;
+    this.capacitySupplier = capacitySupplier;
+    this.completionHandler = completionHandler;
   }
 
-  /** Must be called when a partition's generation or checkpoint changes. */
+  /** Must be called when a partition's generation changes. */
   void resetSelection() {
     nextSelectionPosition = 0;
   }
@@ -74,25 +75,25 @@ final class Checkpointer {
     resetSelection();
   }
 
-  /** Returns the length of one snapshot of every replica. */
+  long getCompletedCount() {
+    return completedCount;
+  }
+
+  /** Returns the length of one checkpoint of every replica. */
   long getLiveLength() {
     long liveLength = 0;
     for (PartitionLog partition : partitions) {
-      liveLength += partition.getLiveLength();
+      if (partition.replica != null) {
+        liveLength +=
+            getSnapshotLength(partition, partition.replica)
+                + LogRecord.HEADER_LENGTH
+                + LogRecord.CHECKPOINT_PAYLOAD_LENGTH;
+      }
     }
     return liveLength;
   }
 
-  /** Returns the length that the log and the snapshots could reach on their file system. */
-  long getCapacity() {
-    long capacity = availableLengthSupplier.getAsLong();
-    for (PartitionLog partition : partitions) {
-      capacity += partition.snapshotLength;
-    }
-    return capacity;
-  }
-
-  /** Returns the disk space in which the directory stays, or 0 without a replica. */
+  /** Returns the disk space in which the log stays, or 0 without a replica. */
   long getRequiredCapacity() {
     long liveLength = getLiveLength();
     return liveLength == 0
@@ -101,44 +102,22 @@ final class Checkpointer {
             + (long) REQUIRED_SPARE_SEGMENT_COUNT * settings.segmentLength();
   }
 
-  /** Returns the log length at which compaction is overdue, or 0 without a replica. */
-  long getMaxLogLength() {
-    return getTargetLength() / 2 * 3;
-  }
-
   void doWork(LogAppender appender, long nowNs) {
-    writer.pollWrittenFiles(appender);
+    long appendedLength = appender.getTailPosition() - previousTailPosition;
     PartitionLog partition = selectPartition(appender);
-    long appendedLength = appender.getTailPosition() - previousStepPosition;
-    if (partition == null) {
-      previousStepPosition = appender.getTailPosition();
-    } else if ((isOverdue && appendedLength >= STEP_LENGTH)
-        || nowNs - previousStepNs >= getIntervalNs(partition)) {
-      long budget =
-          isOverdue ? Math.clamp(appendedLength, STEP_LENGTH, MAX_STEP_LENGTH) : STEP_LENGTH;
-      runStep(
-          appender,
-          partition.hasCheckpoint ? budget : Math.max(budget, getUrgentBudget(nowNs)),
-          nowNs);
+    if (partition != null && (isOverdue || nowNs - previousStepNs >= getIntervalNs(partition))) {
+      long budget = isOverdue ? Math.clamp(appendedLength, STEP_LENGTH, 1 << 20) : STEP_LENGTH;
+      if (!partition.hasCheckpoint) {
+        budget = Math.max(budget, getUrgentBudget(nowNs));
+      }
+      while (partition != null && budget > 0 && canWrite(appender, partition)) {
+        budget -= Math.max(MIN_RECORD_COST, writeRecord(appender, partition));
+        previousStepNs = nowNs;
+        partition = selectPartition(appender);
+      }
     }
+    previousTailPosition = appender.getTailPosition();
     previousCallNs = nowNs;
-  }
-
-  private void runStep(LogAppender appender, long budget, long nowNs) {
-    PartitionLog partition = selected;
-    for (long cost = 0; partition != null && cost < budget && canWrite(appender, partition); ) {
-      int length = writer.writeChunk(appender, partition);
-      if (length < 0) {
-        return;
-      }
-      cost += Math.max(MIN_CHUNK_COST, length);
-      previousStepNs = nowNs;
-      previousStepPosition = appender.getTailPosition();
-      if (partition.isAwaitingSnapshotFile()) {
-        resetSelection();
-      }
-      partition = selectPartition(appender);
-    }
   }
 
   /** Long ticks allow few steps, so each must write more while acknowledgements are waiting. */
@@ -151,21 +130,57 @@ final class Checkpointer {
     return partition.hasCheckpoint ? COMPACTION_INTERVAL_NS : URGENT_INTERVAL_NS;
   }
 
-  /** A snapshot that starts while the ring is filling would lose its entries. */
+  /** Leaves most of the ring to entries, unless that would let the log grow without bound. */
   private boolean canWrite(LogAppender appender, PartitionLog partition) {
-    return appender.getBacklogLength() < settings.ringCapacity() / 2
+    return appender.getBacklogLength() < settings.ringCapacity() / (isOverdue ? 2 : 4)
         && appender.hasRoom(SnapshotCursor.MAX_CHUNK_LENGTH)
         && partition.replica != null
         && partition.replica.getLastIndex() == partition.appendedIndex;
+  }
+
+  /** Writes the partition's next chunk or its CHECKPOINT record, and returns the payload length. */
+  private int writeRecord(LogAppender appender, PartitionLog partition) {
+    OpenCheckpoint checkpoint = partition.openCheckpoint;
+    if (checkpoint == null) {
+      SnapshotCursor cursor = Objects.requireNonNull(partition.replica).openSnapshot();
+      checkpoint = new OpenCheckpoint(cursor, appender.getTailPosition());
+      partition.openCheckpoint = checkpoint;
+    }
+    LogRecord record = appender.getNextRecord();
+    if (!checkpoint.cursor.isDone()) {
+      int length = checkpoint.cursor.writeChunk(record.getBuffer(), record.getPayloadOffset());
+      if (length > 0) {
+        appender.publishRecord(LogRecord.CHUNK, partition, length);
+        checkpoint.length += length;
+        checkpoint.chunkCount++;
+      }
+      return length;
+    }
+    record.getBuffer().putLong(record.getPayloadOffset(), checkpoint.position);
+    record.getBuffer().putInt(record.getPayloadOffset() + Long.BYTES, checkpoint.chunkCount);
+    appender.publishRecord(LogRecord.CHECKPOINT, partition, LogRecord.CHECKPOINT_PAYLOAD_LENGTH);
+    partition.openCheckpoint = null;
+    partition.hasCheckpoint = true;
+    partition.checkpointPosition = checkpoint.position;
+    partition.checkpointEndPosition = appender.getTailPosition();
+    partition.checkpointLength = checkpoint.length;
+    completedCount++;
+    resetSelection();
+    completionHandler.run();
+    return LogRecord.CHECKPOINT_PAYLOAD_LENGTH;
+  }
+
+  private static long getSnapshotLength(PartitionLog partition, StoredReplica replica) {
+    return Math.max(replica.getByteCount(), partition.checkpointLength);
   }
 
   /** Returns the log length at which compaction starts. */
   private long getTargetLength() {
     long liveLength = getLiveLength();
     long preferredLength = Math.max(settings.minCompactionLength(), LOG_TO_LIVE_RATIO * liveLength);
-    return liveLength == 0
-        ? 0
-        : Math.clamp(getCapacity() / CAPACITY_TO_LOG_RATIO, liveLength, preferredLength);
+    return Math.max(
+        MIN_LOG_TO_LIVE_RATIO * liveLength,
+        Math.min(preferredLength, capacitySupplier.getAsLong() / CAPACITY_TO_LOG_RATIO));
   }
 
   private @Nullable PartitionLog selectPartition(LogAppender appender) {
@@ -178,31 +193,33 @@ final class Checkpointer {
     PartitionLog smallestUnsaved = null;
     PartitionLog oldest = null;
     long smallestLength = Long.MAX_VALUE;
-    long oldestPosition = tailPosition;
+    long startPosition = tailPosition;
     for (PartitionLog partition : partitions) {
-      if (partition.replica == null || partition.isAwaitingSnapshotFile()) {
+      if (partition.replica == null) {
         continue;
       }
-      if (!partition.hasCheckpoint && partition.getLiveLength() < smallestLength) {
+      long length = getSnapshotLength(partition, partition.replica);
+      if (!partition.hasCheckpoint && length < smallestLength) {
         smallestUnsaved = partition;
-        smallestLength = partition.getLiveLength();
+        smallestLength = length;
       }
-      if (partition.getRetainedPosition() < oldestPosition) {
+      if (partition.getRetainedPosition() < startPosition) {
         oldest = partition;
-        oldestPosition = partition.getRetainedPosition();
+        startPosition = partition.getRetainedPosition();
       }
     }
 
-    long logLength = tailPosition - oldestPosition;
-    isOverdue = logLength > getMaxLogLength();
+    long logLength = tailPosition - startPosition;
+    long targetLength = getTargetLength();
+    isOverdue = logLength > targetLength + targetLength / 2;
     if (smallestUnsaved != null) {
       selected = smallestUnsaved;
     } else {
       boolean isDue =
           oldest != null
-              && (logLength > getTargetLength()
-                  || oldestPosition < damagedPosition
-                  || oldest.openSnapshot != null);
+              && (logLength > targetLength
+                  || startPosition < damagedPosition
+                  || oldest.openCheckpoint != null);
       selected = isDue ? oldest : null;
     }
     return selected;

@@ -4,9 +4,8 @@ import io.stategrid.Durability;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.MemberProblem;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.logging.MemberLogger;
-import io.stategrid.internal.platform.Capacities;
-import io.stategrid.internal.platform.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -25,7 +24,6 @@ public final class DataDirectory implements AutoCloseable {
   private final GridConfig config;
   private final Disk disk;
   private final RandomGenerator random;
-  private final Runnable agentWaker;
   private final LogSettings settings;
   private final Deque<Closeable> resources = new ArrayDeque<>();
   private final MirroredFile nodeFile;
@@ -33,22 +31,15 @@ public final class DataDirectory implements AutoCloseable {
   private final NodeRegister register;
   private @Nullable MemberLog log;
 
-  private DataDirectory(
-      GridConfig config,
-      Disk disk,
-      RandomGenerator random,
-      Capacities capacities,
-      Runnable agentWaker)
+  private DataDirectory(GridConfig config, Disk disk, RandomGenerator random, Capacities capacities)
       throws IOException {
     this.config = config;
     this.disk = disk;
     this.random = random;
-    this.agentWaker = agentWaker;
     settings = LogSettings.create(config.getDurability() == Durability.FSYNC, capacities.diskLog());
     nodeFile = MirroredFile.read(disk, NodeRegister.FILE_NAME);
     register =
-        new NodeRegister(
-            nodeFile, config.getClusterName(), settings.getCheckIntervalNs(), random, agentWaker);
+        new NodeRegister(nodeFile, config.getClusterName(), settings.getCheckIntervalNs(), random);
     manifestFile = MirroredFile.read(disk, Manifest.FILE_NAME);
     resources.push(disk::close);
     resources.push(nodeFile);
@@ -59,17 +50,12 @@ public final class DataDirectory implements AutoCloseable {
   /**
    * Reads the directory's identity without changing anything, and takes ownership of {@code disk}.
    *
-   * @param agentWaker is called by a disk thread that has saved something for which the agent waits
    * @throws GridException if it is of another cluster or format version, or cannot be read
    */
   public static DataDirectory open(
-      GridConfig config,
-      Disk disk,
-      RandomGenerator random,
-      Capacities capacities,
-      Runnable agentWaker) {
+      GridConfig config, Disk disk, RandomGenerator random, Capacities capacities) {
     try {
-      return new DataDirectory(config, disk, random, capacities, agentWaker);
+      return new DataDirectory(config, disk, random, capacities);
     } catch (IOException | GridException e) {
       disk.close();
       throw createOpenFailure(config, e);
@@ -99,18 +85,13 @@ public final class DataDirectory implements AutoCloseable {
       throw new IllegalStateException("openReplicaStorage was called already");
     }
     try {
-      MemberLog recoveredLog =
-          new LogRecovery<S>(
-                  disk,
-                  settings,
-                  nodeFile,
-                  manifestFile,
-                  register,
-                  config.getPartitionCount(),
-                  random)
-              .openLog(emptyReplicaFactory, recoveredHandler, agentWaker);
+      LogRecovery<S> recovery =
+          new LogRecovery<>(
+              disk, settings, manifestFile, register, config.getPartitionCount(), random);
+      MemberLog recoveredLog = recoverLog(recovery, emptyReplicaFactory);
       log = recoveredLog;
       resources.push(recoveredLog);
+      recovery.getReplicas().forEach(recoveredHandler);
       return recoveredLog;
     } catch (IOException | GridException e) {
       close();
@@ -135,6 +116,20 @@ public final class DataDirectory implements AutoCloseable {
     closeResources();
     if (isInterrupted) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private <S extends StoredReplica> MemberLog recoverLog(
+      LogRecovery<S> recovery, IntFunction<S> emptyReplicaFactory) throws IOException {
+    try {
+      recovery.readLog(emptyReplicaFactory);
+      SetAsideFiles setAside = new SetAsideFiles(disk, random.nextInt());
+      nodeFile.openForWriting(setAside);
+      manifestFile.openForWriting(setAside);
+      return recovery.openLog(setAside);
+    } catch (IOException | RuntimeException e) {
+      recovery.getReplicas().forEach(StoredReplica::close);
+      throw e;
     }
   }
 

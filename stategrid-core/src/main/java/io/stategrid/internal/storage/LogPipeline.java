@@ -1,64 +1,39 @@
 package io.stategrid.internal.storage;
 
-import io.stategrid.internal.platform.Disk;
-import io.stategrid.internal.platform.DiskWorker;
-import io.stategrid.internal.platform.FileLostException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The agent thread's handle on the log's background workers, and on their health. */
+/** The agent thread's handle on the log's two background workers, and on their health. */
 final class LogPipeline {
   private final LogSettings settings;
   private final SegmentWriter writer;
   private final LogSyncer syncer;
-  private final SnapshotWriter snapshotWriter;
   private final NodeRegister register;
   private final ProgressTimer writeTimer = new ProgressTimer();
-  private final ProgressTimer snapshotTimer = new ProgressTimer();
   private final ProgressTimer registerTimer = new ProgressTimer();
   private final DiskWorker writerWorker;
   private final DiskWorker syncerWorker;
-  private final DiskWorker allocatorWorker;
-  private final DiskWorker snapshotWorker;
   private @Nullable LogAppender appender;
   private boolean isRingRequested;
   private long retainedPosition;
   private long submittedPosition;
   private boolean isClosed;
 
-  /** The log may have gaps before {@code intactPosition}. */
   LogPipeline(
       Disk disk,
-      Segments segments,
       LogSettings settings,
+      SegmentWriter writer,
       LogSyncer syncer,
-      NodeRegister register,
-      long intactPosition,
-      Runnable agentWaker) {
+      NodeRegister register) {
     this.settings = settings;
+    this.writer = writer;
     this.syncer = syncer;
     this.register = register;
-    SegmentAllocator allocator = new SegmentAllocator(disk, segments, settings, syncer);
-    allocatorWorker = disk.startWorker("log-allocator", allocator);
-    snapshotWriter = new SnapshotWriter(disk, settings, syncer::getSavedRetention, agentWaker);
-    snapshotWorker = disk.startWorker("log-snapshots", snapshotWriter);
-    writer =
-        new SegmentWriter(
-            disk,
-            segments,
-            settings,
-            syncer::getRing,
-            allocator,
-            intactPosition,
-            allocatorWorker::wake,
-            agentWaker);
-    writerWorker = disk.startWorker("log-writer", writer);
-    syncer.setRetentionListener(this::wakeFileWorkers);
-    syncerWorker = disk.startWorker("log-syncer", syncer);
+    this.writerWorker = disk.startWorker("log-writer", writer);
+    this.syncerWorker = disk.startWorker("log-syncer", syncer);
   }
 
   /** Starts to create the ring, which a member without replicas does not need. */
@@ -113,32 +88,6 @@ final class LogPipeline {
     }
   }
 
-  /** Returns whether a power loss makes all replicas incomplete, whatever is synced. */
-  boolean hasUnsyncedEnd() {
-    return syncer.getManifest().unsyncedLimit() == Manifest.NO_LIMIT;
-  }
-
-  /** Returns whether the checkpoint is synced, and no failed sync can have affected it. */
-  boolean isSyncedIntact(Checkpoint checkpoint) {
-    return checkpoint.endPosition() <= syncer.getManifest().syncedPosition()
-        && checkpoint.position() >= getDamagedPosition();
-  }
-
-  /** Returns null while all buffers are waiting for the disk. */
-  @Nullable UnsafeBuffer pollSnapshotBuffer() {
-    return snapshotWriter.pollBuffer();
-  }
-
-  void submitSnapshotBlock(SnapshotWriter.Block block) {
-    snapshotWriter.submitBlock(block);
-    snapshotWorker.wake();
-  }
-
-  /** Must precede the CHECKPOINT record, at {@code position}, of a file that is not synced. */
-  void requestFileSync(SnapshotFile file, long position) {
-    syncer.requestFileSync(file, position);
-  }
-
   void requestRetention(Retention retention) {
     retainedPosition = retention.startPosition();
     syncer.requestRetention(retention);
@@ -155,8 +104,6 @@ final class LogPipeline {
     }
     writeTimer.observeProgress(
         appender.getWrittenPosition(), appender.getBacklogLength() > 0, nowNs);
-    snapshotTimer.observeProgress(
-        snapshotWriter.getWrittenBlockCount(), snapshotWriter.hasBacklog(), nowNs);
     if (appender.pollRingDeletion()) {
       syncer.setRingSavedPosition(appender.getTailPosition());
     }
@@ -174,9 +121,7 @@ final class LogPipeline {
 
   boolean isStalled() {
     return writeTimer.isOverdue()
-        || snapshotTimer.isOverdue()
         || writer.getFailure() != null
-        || snapshotWriter.getFailure() != null
         || syncer.getFailure() != null
         || hasLostFiles()
         || isOverSpaceLimit()
@@ -186,7 +131,6 @@ final class LogPipeline {
   /** Returns whether a file was deleted or replaced, so that a restart would not find the log. */
   boolean hasLostFiles() {
     return writer.getFailure() instanceof FileLostException
-        || snapshotWriter.getFailure() instanceof FileLostException
         || syncer.getFailure() instanceof FileLostException
         || register.getFailure() instanceof FileLostException;
   }
@@ -196,16 +140,14 @@ final class LogPipeline {
   }
 
   /** Returns the length that the log could reach on its file system. */
-  long getAvailableLength() {
-    return syncer.getAvailableLength();
+  long getCapacity() {
+    Manifest manifest = syncer.getManifest();
+    return manifest.syncedPosition() - manifest.startPosition() + syncer.getUsableLength();
   }
 
   void collectProblems(StorageProblems problems) {
-    problems.addFailures(List.of(writer, syncer, snapshotWriter, register));
-    if (writeTimer.isOverdue()
-        || snapshotTimer.isOverdue()
-        || registerTimer.isOverdue()
-        || isOverSpaceLimit()) {
+    problems.addFailures(List.of(writer, syncer, register));
+    if (writeTimer.isOverdue() || registerTimer.isOverdue() || isOverSpaceLimit()) {
       problems.addTimeout();
     }
     if (syncer.hasSetAsideFiles()) {
@@ -227,8 +169,6 @@ final class LogPipeline {
   void close() throws IOException {
     writerWorker.stop();
     syncerWorker.stop();
-    allocatorWorker.stop();
-    snapshotWorker.stop();
     isClosed = true;
     appender = null;
     try (Closeable _ = syncer::deleteUnneededRing;
@@ -239,10 +179,5 @@ final class LogPipeline {
       }
       syncer.closeLog();
     }
-  }
-
-  private void wakeFileWorkers() {
-    allocatorWorker.wake();
-    snapshotWorker.wake();
   }
 }

@@ -4,7 +4,6 @@ import io.stategrid.GridException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,25 +16,21 @@ final class LogReader {
   /** Holds the log from windowPosition on, up to the buffer's position. */
   private final ByteBuffer window = ByteBuffer.allocate(2 * LogRecord.MAX_LENGTH);
 
-  private final LogRecord record;
+  private final LogRecord record = new LogRecord(window);
   private long windowPosition;
   private long recordPosition;
   private long endPosition;
 
-  LogReader(
-      LogFormat format, Segments segments, List<Long> segmentStarts, @Nullable StagingRing ring) {
-    this.record = new LogRecord(window, format);
+  LogReader(Segments segments, @Nullable StagingRing ring) throws IOException {
     this.segments = segments;
-    this.segmentStarts = new HashSet<>(segmentStarts);
+    this.segmentStarts = new HashSet<>(segments.listSegments());
     this.ring = ring;
   }
 
   /** Makes the record at {@code position} the next one. */
   void seek(long position) {
-    if (position < windowPosition || position > windowPosition + window.position()) {
-      window.clear();
-      windowPosition = position;
-    }
+    window.clear();
+    windowPosition = position;
     endPosition = position;
   }
 

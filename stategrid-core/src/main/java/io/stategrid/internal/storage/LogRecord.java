@@ -8,8 +8,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * A flyweight over one log record in a buffer.
  *
  * <pre>
- * offset  0  checksum i32: CRC-32C of the bytes from offset 4 on, XOR hashes of the log position
- *            and of the node id
+ * offset  0  checksum i32: CRC-32C of the bytes from offset 4 on, XOR a hash of the log position
  *         4  format version u8
  *         5  type u8
  *         6  partition id u16
@@ -21,18 +20,19 @@ import org.agrona.concurrent.UnsafeBuffer;
  *
  * A generation is an unbroken run of one replica's entries. It changes when the replica is replaced
  * or an append is dropped.
- *
- * <p>A later release adds a type, such as a truncation to the index, without a migration: this one
- * refuses a log with an intact record that it does not know.
  */
 final class LogRecord {
   /** Entries that end at the index. */
   static final byte ENTRIES = 1;
 
-  /** One chunk of a snapshot that has no file. */
+  /** One chunk of a snapshot. */
   static final byte CHUNK = 2;
 
-  /** Makes a {@link Checkpoint} the partition's content. The entries up to the index precede it. */
+  /**
+   * Completes the checkpoint whose snapshot was opened at the log position in the payload (i64).
+   * The number of chunks (i32) follows, except in logs of the first release. The entries up to the
+   * index precede this record.
+   */
   static final byte CHECKPOINT = 3;
 
   /** The partition's earlier records are obsolete. */
@@ -42,8 +42,10 @@ final class LogRecord {
   static final byte COMPLETE = 5;
 
   static final int HEADER_LENGTH = 24;
+  static final int CHECKPOINT_PAYLOAD_LENGTH = Long.BYTES + Integer.BYTES;
   static final int MAX_LENGTH = HEADER_LENGTH + ReplicaStorage.MAX_APPEND_LENGTH;
 
+  private static final byte FORMAT_VERSION = 1;
   private static final int VERSION_OFFSET = 4;
   private static final int TYPE_OFFSET = 5;
   private static final int PARTITION_OFFSET = 6;
@@ -54,13 +56,9 @@ final class LogRecord {
   private final UnsafeBuffer buffer;
   private final ByteBuffer checksumView;
   private final CRC32C checksum = new CRC32C();
-  private final byte formatVersion;
-  private final int nodeHash;
   private int offset;
 
-  LogRecord(ByteBuffer memory, LogFormat format) {
-    formatVersion = (byte) format.version();
-    nodeHash = Long.hashCode(format.nodeId());
+  LogRecord(ByteBuffer memory) {
     buffer = new UnsafeBuffer(memory);
     checksumView = memory.duplicate();
   }
@@ -73,7 +71,7 @@ final class LogRecord {
   /** Writes the header of a record whose payload is written already. */
   void writeHeader(
       long position, byte type, int partitionId, int generation, long index, int payloadLength) {
-    buffer.putByte(offset + VERSION_OFFSET, formatVersion);
+    buffer.putByte(offset + VERSION_OFFSET, FORMAT_VERSION);
     buffer.putByte(offset + TYPE_OFFSET, type);
     buffer.putShort(offset + PARTITION_OFFSET, (short) partitionId);
     buffer.putInt(offset + LENGTH_OFFSET, payloadLength);
@@ -134,7 +132,7 @@ final class LogRecord {
   }
 
   private boolean isKnown() {
-    return getFormatVersion() == formatVersion && getType() >= ENTRIES && getType() <= COMPLETE;
+    return getFormatVersion() == FORMAT_VERSION && getType() >= ENTRIES && getType() <= COMPLETE;
   }
 
   private boolean isIntact(long position, int availableLength) {
@@ -143,14 +141,10 @@ final class LogRecord {
         && buffer.getInt(offset) == computeChecksum(position);
   }
 
-  /**
-   * Includes the position, so that an intact record at the wrong position is invalid. That is
-   * certain for the earlier records of a recycled segment: their positions differ from the current
-   * ones only in bits 24 to 55, which the hash maps to distinct bits.
-   */
+  /** Includes the position, so that an intact record at the wrong position is invalid. */
   private int computeChecksum(long position) {
     checksum.reset();
     checksum.update(checksumView.limit(offset + getLength()).position(offset + VERSION_OFFSET));
-    return (int) checksum.getValue() ^ Long.hashCode(position) ^ nodeHash;
+    return (int) checksum.getValue() ^ Long.hashCode(position);
   }
 }

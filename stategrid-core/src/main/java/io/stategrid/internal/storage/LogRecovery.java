@@ -1,239 +1,246 @@
 package io.stategrid.internal.storage;
 
 import io.stategrid.internal.logging.MemberLogger;
-import io.stategrid.internal.platform.Disk;
-import io.stategrid.internal.platform.DiskFile;
 import io.stategrid.internal.protocol.Partitioner;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens the log at start-up: reads it whole, migrates it if it is of the legacy format, repairs it
- * and starts its workers. A crash at any step leaves a directory from which it can start again.
+ * Opens the log at start-up, in two phases: the constructor and {@link #readLog} change nothing, so
+ * they may refuse the directory, and {@link #openLog} repairs it.
+ *
+ * <p>A defect beyond everything that is known to have been written is a harmless torn end, unless
+ * entries were reported as saved before they were synced, or valid records follow it although the
+ * machine has not restarted. An earlier defect is a gap: reading goes on behind it, and the
+ * manifest's applied positions tell which partitions have lost a record.
  */
 final class LogRecovery<S extends StoredReplica> {
   private static final System.Logger LOGGER = MemberLogger.of(LogRecovery.class);
 
   private final Disk disk;
   private final LogSettings settings;
-  private final MirroredFile nodeFile;
+  private final Segments segments;
   private final MirroredFile manifestFile;
   private final NodeRegister register;
-  private final int partitionCount;
-  private final LogFormat format;
-  private final Segments segments;
-  private final long nextStagingId;
-  private final SetAsideFiles setAside;
 
+  /**
+   * Whether the log was written under another node id. Its cluster is then unknown, and its entries
+   * could pass for those with the same epochs and indexes in this one.
+   */
+  private final boolean isForeignLog;
+
+  private final Manifest manifest;
+  private final long nextStagingId;
+  private final @Nullable RecoveredRing recoveredRing;
+  private final @Nullable StagingRing ring;
+  private final LogReader reader;
+  private final LogScan scan;
+  private final PartitionLog[] partitions;
+  private final ReplicaLoader<S> loader;
+
+  /** Reads the manifest and scans the log. */
   LogRecovery(
       Disk disk,
       LogSettings settings,
-      MirroredFile nodeFile,
       MirroredFile manifestFile,
       NodeRegister register,
       int partitionCount,
-      RandomGenerator random) {
+      RandomGenerator random)
+      throws IOException {
     this.disk = disk;
     this.settings = settings;
-    this.nodeFile = nodeFile;
+    this.segments = new Segments(disk, settings.segmentLength());
     this.manifestFile = manifestFile;
     this.register = register;
-    this.partitionCount = partitionCount;
-    this.format = LogFormat.createCurrent(register.getNodeId());
-    this.segments = new Segments(disk, settings, format);
     this.nextStagingId = random.nextLong();
-    this.setAside = new SetAsideFiles(disk, random.nextInt());
-  }
-
-  /** Returns the running log, after passing each of its replicas to {@code recoveredHandler}. */
-  MemberLog openLog(
-      IntFunction<S> emptyReplicaFactory, Consumer<S> recoveredHandler, Runnable agentWaker)
-      throws IOException {
     ByteBuffer content = manifestFile.getRecoveredValue();
-    boolean isLegacy =
-        content == null
-            ? disk.listFiles().stream().anyMatch(Segments::isLegacyName)
-            : manifestFile.isRecoveredValueOlder();
-    Manifest stored = content == null ? null : Manifest.decode(content, isLegacy);
-    // The cluster of such a log is unknown, and its entries could pass for those with the same
-    // epochs and indexes in this one.
-    boolean isForeign =
+    Manifest stored = content == null ? null : Manifest.decode(content);
+    isForeignLog =
         !register.hasRecoveredIdentity()
-            || (stored != null && stored.nodeId() != 0 && stored.nodeId() != format.nodeId());
-    if (isForeign) {
-      stored = null;
-    } else if (isLegacy) {
-      stored = migrateLog(stored, emptyReplicaFactory);
-    }
-    StoredLog<S> log = scanLog(format, isForeign ? List.of() : segments.listSegments(), stored);
-    try {
-      BitSet damagedPartitions = log.loadReplicas(emptyReplicaFactory);
-      openMirroredFiles();
-      if (isForeign) {
-        setAsideForeignLog();
-      }
-      log.setAsideDamage(damagedPartitions, setAside);
-      MemberLog memberLog = startLog(log, damagedPartitions, agentWaker);
-      log.loader.getLoadedReplicas().forEach(recoveredHandler);
-      return memberLog;
-    } catch (IOException | RuntimeException e) {
-      log.closeReplicas();
-      throw e;
-    }
+            || (stored != null && stored.nodeId() != 0 && stored.nodeId() != register.getNodeId());
+    manifest = stored != null && !isForeignLog ? stored : createManifest();
+    recoveredRing = RecoveredRing.find(disk, manifest, settings.ringCapacity());
+    ring = recoveredRing == null ? null : recoveredRing.ring();
+    reader = new LogReader(segments, ring);
+    long writtenPosition = ring == null ? manifest.syncedPosition() : ring.getTailPosition();
+    scan = new LogScan(reader, manifest, writtenPosition, partitionCount);
+    partitions = new PartitionLog[partitionCount];
+    Arrays.setAll(partitions, PartitionLog::new);
+    loader = new ReplicaLoader<>(reader, scan, partitions);
   }
 
-  /** Returns the new manifest, whose write is the step that replaces the legacy log. */
-  private Manifest migrateLog(@Nullable Manifest stored, IntFunction<S> emptyReplicaFactory)
-      throws IOException {
-    List<Long> segmentStarts = new Segments(disk, settings, LogFormat.LEGACY).listSegments();
-    StoredLog<S> log = scanLog(LogFormat.LEGACY, segmentStarts, stored);
-    try {
-      BitSet damagedPartitions = log.loadReplicas(emptyReplicaFactory);
-      openMirroredFiles();
-      register.start(disk); // From here on, an older release refuses the directory.
-      // Only an interrupted migration leaves newer files beside a legacy manifest.
-      boolean isRepeated = stored != null && !nodeFile.hasOlderVersion();
-      for (String name : listLogFiles()) {
-        if (Segments.isLegacyName(name)) {
-          continue;
-        }
-        if (isRepeated) {
-          disk.deleteFile(name);
-        } else {
-          setAside.moveFile(name);
-        }
-      }
-      log.setAsideDamage(damagedPartitions, setAside);
-      Manifest migrated = new LogMigration(disk, settings, format).writeLog(log, damagedPartitions);
-      writeManifest(migrated);
-      if (log.recoveredRing != null) {
-        log.recoveredRing.memory().close();
-      }
-      return migrated;
-    } finally {
-      log.closeReplicas();
+  /** Loads the replicas. */
+  void readLog(IntFunction<S> emptyReplicaFactory) throws IOException {
+    loader.loadReplicas(emptyReplicaFactory);
+  }
+
+  /** Returns the loaded replicas, which the caller must close if the start fails. */
+  List<S> getReplicas() {
+    return loader.getLoadedReplicas();
+  }
+
+  /** Repairs the log, starts the register and then the log's workers. */
+  MemberLog openLog(SetAsideFiles setAside) throws IOException {
+    reader.seek(scan.getEndPosition());
+    // A power loss may leave valid records behind a torn one, but so does damage to the log's end.
+    boolean hasLaterRecords = ring == null && reader.skipDefect(segments.getEndPosition());
+    BitSet damagedPartitions = findDamagedPartitions(hasLaterRecords);
+    boolean hasUnreadableRecords = scan.hasGaps() || !loader.getFailedPartitions().isEmpty();
+    setAsideLog(hasUnreadableRecords, hasLaterRecords, damagedPartitions, setAside);
+    long intactPosition = hasUnreadableRecords ? scan.getEndPosition() : manifest.startPosition();
+    RecoveredRing reusedRing =
+        recoveredRing != null && recoveredRing.isReusable() ? recoveredRing : null;
+    Manifest repaired = repairLog(reusedRing != null, damagedPartitions, intactPosition);
+    // The manifest is saved before a new identity, so an identity without a manifest is damage.
+    register.start(disk);
+    LogSyncer syncer =
+        new LogSyncer(disk, segments, settings, manifestFile, repaired, reusedRing, intactPosition);
+    if (reusedRing != null || !getReplicas().isEmpty()) {
+      syncer.openRing();
     }
+    SegmentWriter writer =
+        new SegmentWriter(disk, segments, settings, syncer::getRing, intactPosition);
+    damagedPartitions.or(scan.getIncompletePartitions());
+    return new MemberLog(
+        settings,
+        new LogPipeline(disk, settings, writer, syncer, register),
+        partitions,
+        damagedPartitions,
+        scan);
   }
 
-  private StoredLog<S> scanLog(
-      LogFormat logFormat, List<Long> segmentStarts, @Nullable Manifest stored) throws IOException {
-    Segments logSegments = new Segments(disk, settings, logFormat);
-    Manifest manifest = stored != null ? stored : createManifest(logSegments, segmentStarts);
-    return new StoredLog<>(disk, logFormat, logSegments, segmentStarts, manifest, partitionCount);
-  }
-
-  /** Describes whatever is in the segments at {@code segmentStarts}. */
-  private Manifest createManifest(Segments logSegments, List<Long> segmentStarts)
-      throws IOException {
+  /** Describes whatever segments exist or, if they are foreign, an empty log behind them. */
+  private Manifest createManifest() throws IOException {
     BitSet incompletePartitions = new BitSet();
     if (register.hasRecoveredIdentity()) { // A new node id has reported nothing as saved.
       LOGGER.log(Level.WARNING, "this node has no valid manifest; all replicas are incomplete");
       incompletePartitions.set(0, Partitioner.MAX_PARTITION_COUNT);
     }
-    long endPosition = segmentStarts.isEmpty() ? 0 : logSegments.getEndPosition();
+    List<Long> segmentStarts = segments.listSegments();
+    long startPosition = 0;
+    if (!segmentStarts.isEmpty()) {
+      startPosition =
+          isForeignLog ? segments.getSegmentEnd(segmentStarts.getLast()) : segmentStarts.getFirst();
+    }
+    long endPosition = Math.max(startPosition, segments.getEndPosition());
     return new Manifest(
         disk.getBootId(),
         nextStagingId,
         false,
-        segmentStarts.isEmpty() ? 0 : segmentStarts.getFirst(),
+        startPosition,
         endPosition,
         0,
         endPosition,
         incompletePartitions,
-        format.nodeId(),
-        List.of(),
+        register.getNodeId(),
         List.of());
   }
 
-  private void openMirroredFiles() throws IOException {
-    nodeFile.openForWriting(setAside);
-    manifestFile.openForWriting(setAside);
+  /** Returns the partitions that may lack a saved entry. */
+  private BitSet findDamagedPartitions(boolean hasLaterRecords) {
+    BitSet damaged = (BitSet) loader.getFailedPartitions().clone();
+    damaged.or(loader.getTruncatedPartitions());
+    List<Long> expectedPositions = manifest.appliedPositions();
+    if (isEndMissing()
+        || (hasLaterRecords && isPowerLossExcluded())
+        || scan.getLastGapEnd() > manifest.syncedPosition()
+        || (scan.hasGaps() && expectedPositions.size() != partitions.length)) {
+      damaged.set(0, Partitioner.MAX_PARTITION_COUNT);
+    } else if (scan.hasGaps()) {
+      List<Long> appliedPositions = loader.getAppliedPositions();
+      IntStream.range(0, partitions.length)
+          .filter(id ->
+              expectedPositions.get(id)
+                  > Math.max(appliedPositions.get(id), manifest.startPosition()))
+          .forEach(damaged::set);
+    }
+    return damaged;
   }
 
-  private void setAsideForeignLog() throws IOException {
-    List<String> names = listLogFiles();
-    if (names.isEmpty()) {
-      return;
+  /**
+   * Returns whether the log was appended to in this boot. The boot id alone does not show that: a
+   * start saves it before cutting off an end that was torn in an earlier boot.
+   */
+  private boolean isPowerLossExcluded() {
+    return manifest.bootId() == disk.getBootId()
+        && (manifest.isStaged() || manifest.unsyncedLimit() == Manifest.NO_LIMIT);
+  }
+
+  /** Returns whether entries beyond the log's end may have been reported as saved. */
+  private boolean isEndMissing() {
+    boolean isSameBoot = manifest.bootId() == disk.getBootId();
+    if (ring != null
+        || (isSameBoot && !manifest.isStaged())
+        || scan.getEndPosition() >= manifest.unsyncedLimit()) {
+      return false;
     }
-    for (String name : names) {
-      setAside.moveFile(name);
-    }
-    disk.syncDirectory();
     LOGGER.log(
         Level.WARNING,
-        "the log is set aside as {0}, because it was not written under the node id of this"
-            + " directory; the member starts empty",
-        setAside.getPattern());
+        "the log may lack saved entries after position=%d, because %s; all replicas are incomplete"
+            .formatted(
+                scan.getEndPosition(),
+                isSameBoot
+                    ? "its end is missing from sharedMemoryDirectory"
+                    : "the machine restarted before the log was closed"));
+    return true;
   }
 
-  /** Returns the names of the segments of both formats, and of the snapshots. */
-  private List<String> listLogFiles() throws IOException {
-    return disk.listFiles().stream()
-        .filter(name -> Segments.isSegmentName(name) || SnapshotFile.parseId(name) >= 0)
-        .toList();
-  }
-
-  private MemberLog startLog(StoredLog<S> log, BitSet damagedPartitions, Runnable agentWaker)
+  /**
+   * Keeps a log that is foreign or has unreadable records whole, because compaction will delete its
+   * segments. Of any other log, it keeps valid records that the cut at its end would delete.
+   */
+  private void setAsideLog(
+      boolean hasUnreadableRecords,
+      boolean hasLaterRecords,
+      BitSet damagedPartitions,
+      SetAsideFiles setAside)
       throws IOException {
-    RecoveredRing reusedRing =
-        log.recoveredRing != null && log.recoveredRing.isReusable(settings.ringCapacity())
-            ? log.recoveredRing
-            : null;
-    Manifest repaired = repairLog(log, reusedRing != null, damagedPartitions);
-    // The manifest is saved before a new identity, so an identity without a manifest is damage.
-    register.start(disk);
-    long maxSnapshotId = log.scan.getMaxSnapshotId();
-    for (String name : disk.listFiles()) {
-      maxSnapshotId = Math.max(maxSnapshotId, SnapshotFile.parseId(name));
+    long endPosition = scan.getEndPosition();
+    boolean keepsWholeLog = isForeignLog || hasUnreadableRecords;
+    List<Long> segmentStarts = segments.listSegments();
+    if (segmentStarts.isEmpty() || !(keepsWholeLog || hasLaterRecords)) {
+      return;
     }
-    long intactPosition =
-        log.hasUnreadableData() ? log.scan.getEndPosition() : repaired.startPosition();
-    LogSyncer syncer =
-        new LogSyncer(
-            disk,
-            segments,
-            settings,
-            manifestFile,
-            repaired,
-            reusedRing,
-            intactPosition,
-            agentWaker);
-    if (reusedRing != null || !log.loader.getLoadedReplicas().isEmpty()) {
-      syncer.openRing();
+    for (long segmentStart : segmentStarts) {
+      String name = Segments.getName(segmentStart);
+      if (hasLaterRecords && segmentStart == segments.getSegmentStart(endPosition)) {
+        setAside.tryCopyFile(name);
+      } else if (keepsWholeLog || segmentStart > endPosition) {
+        setAside.linkFile(name);
+      }
     }
-    damagedPartitions.or(log.scan.getIncompletePartitions());
-    return new MemberLog(
-        settings,
-        new LogPipeline(disk, segments, settings, syncer, register, intactPosition, agentWaker),
-        log,
-        damagedPartitions,
-        maxSnapshotId + 1);
+    disk.syncDirectory();
+    String reason =
+        isForeignLog
+            ? "it was not written under this directory's node id; the member starts empty"
+            : "it is damaged at position=%d; incompletePartitionIds=%s"
+                .formatted(
+                    scan.hasGaps() ? scan.getFirstGapPosition() : endPosition,
+                    damagedPartitions.get(0, partitions.length));
+    LOGGER.log(
+        Level.WARNING, "the log is set aside as {0}, because {1}", setAside.getPattern(), reason);
   }
 
   /** Records the damage before cutting off a torn end, so a crash in between hides nothing. */
-  private Manifest repairLog(StoredLog<S> log, boolean reusesRing, BitSet damagedPartitions)
+  private Manifest repairLog(boolean reusesRing, BitSet damagedPartitions, long intactPosition)
       throws IOException {
-    Manifest manifest = log.manifest;
-    long endPosition = log.scan.getEndPosition();
-    long writtenPosition =
-        reusesRing ? Objects.requireNonNull(log.ring).getWrittenPosition() : endPosition;
-    if (log.ring != null && !reusesRing) {
-      copyRing(log.ring);
-    }
-    syncSnapshots(log);
-    // In PROCESS_CRASH mode the writer does not wait until a segment's new name is synced. If a
-    // power loss has undone that name, the file's records would be valid again after recycling.
-    if (manifest.unsyncedLimit() == Manifest.NO_LIMIT && manifest.bootId() != disk.getBootId()) {
-      segments.deleteSegmentsBefore(manifest.startPosition());
+    long endPosition = scan.getEndPosition();
+    long writtenPosition = ring != null && reusesRing ? ring.getWrittenPosition() : endPosition;
+    if (ring != null && reusesRing) {
+      ring.setDirectoryId(disk.getDirectoryId());
+    } else if (ring != null) {
+      try (SegmentWriter writer =
+          new SegmentWriter(disk, segments, settings, () -> null, intactPosition)) {
+        writer.copyRecords(ring);
+      }
     }
     segments.syncRange(manifest.syncedPosition(), writtenPosition);
     BitSet incompletePartitions = (BitSet) damagedPartitions.clone();
@@ -250,52 +257,14 @@ final class LogRecovery<S extends StoredReplica> {
                 ? Math.min(endPosition, manifest.damagePosition())
                 : endPosition,
             incompletePartitions,
-            format.nodeId(),
-            log.loader.getAppliedPositions(),
-            IntStream.range(0, partitionCount)
-                .mapToObj(id -> Math.min(endPosition, manifest.getBasePosition(id)))
-                .toList());
-    if (log.recoveredRing != null && !reusesRing) {
-      log.recoveredRing.release();
+            register.getNodeId(),
+            loader.getAppliedPositions());
+    if (recoveredRing != null && !reusesRing) {
+      recoveredRing.release();
     }
-    writeManifest(repaired);
-    for (String name : disk.listFiles()) {
-      if (Segments.isLegacyName(name)) {
-        disk.deleteFile(name);
-      }
-    }
+    manifestFile.write(repaired.encode());
+    manifestFile.syncMirror();
     segments.truncate(writtenPosition);
     return repaired;
-  }
-
-  /** Writes what the segments lack, without changing the ring. */
-  private void copyRing(StagingRing ring) throws IOException {
-    for (long position = ring.getWrittenPosition(); position < ring.getTailPosition(); ) {
-      ByteBuffer bytes = ring.getBytes(position, ring.getTailPosition() - position);
-      int length = bytes.remaining();
-      segments.write(position, bytes);
-      position += length;
-    }
-  }
-
-  /** Syncs the files of the checkpoints that the manifest does not cover. */
-  private void syncSnapshots(StoredLog<S> log) throws IOException {
-    for (int partitionId = 0; partitionId < partitionCount; partitionId++) {
-      for (Checkpoint checkpoint : log.scan.getCheckpoints(partitionId)) {
-        SnapshotFile snapshot = checkpoint.file();
-        if (snapshot != null
-            && checkpoint.endPosition() > log.manifest.syncedPosition()
-            && disk.getFileLength(snapshot.getName()) >= 0) {
-          try (DiskFile file = disk.openFile(snapshot.getName())) {
-            file.sync();
-          }
-        }
-      }
-    }
-  }
-
-  private void writeManifest(Manifest manifest) throws IOException {
-    manifestFile.write(manifest.encode());
-    manifestFile.syncMirror();
   }
 }

@@ -2,38 +2,37 @@ package io.stategrid.internal.storage;
 
 import io.stategrid.GridException;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The first pass of recovery: verifies the log, and finds its gaps and each partition's
- * checkpoints. A gap is a range without a valid record inside the part of the log that is known to
- * have been written.
+ * The first pass of recovery: verifies the log, and finds its gaps and each partition's newest
+ * whole checkpoint. A gap is a range without a valid record inside the part of the log that is
+ * known to have been written.
  */
 final class LogScan {
-  private static final class PartitionScan {
-    /** The checkpoints that are neither obsolete nor discarded, oldest first. */
-    final List<Checkpoint> checkpoints = new ArrayList<>();
+  /** A whole checkpoint: its chunks are in [position, endPosition), its entries end at index. */
+  record Checkpoint(long position, long endPosition, int generation, long index) {}
 
-    /** The positions of the chunks since the last CHECKPOINT record. */
-    final List<Long> chunkPositions = new ArrayList<>();
+  private final long startPosition;
+  private final @Nullable Checkpoint[] checkpoints;
 
-    /** The end of the last record that left the partition without a checkpoint. */
-    long removalPosition;
-  }
+  /** For each partition, the end of its checkpoint or of the record that left it without one. */
+  private final long[] basePositions;
 
-  private final Manifest manifest;
-  private final List<PartitionScan> partitions = new ArrayList<>();
+  /** For each partition, the positions of its chunks since its last CHECKPOINT record. */
+  private final LongArrayList[] chunkPositions;
+
   private final NavigableMap<Long, Long> gapEndsByStart = new TreeMap<>();
   private final BitSet partitionsWithLostCheckpoint = new BitSet();
   private final BitSet incompletePartitions;
   private final long endPosition;
   private int maxGeneration;
-  private long maxSnapshotId;
 
   /**
    * Reads the log to its first defect at or after {@code writtenPosition}.
@@ -42,17 +41,18 @@ final class LogScan {
    */
   LogScan(LogReader reader, Manifest manifest, long writtenPosition, int partitionCount)
       throws IOException {
-    this.manifest = manifest;
-    while (partitions.size() < partitionCount) {
-      partitions.add(new PartitionScan());
-    }
+    startPosition = manifest.startPosition();
+    checkpoints = new Checkpoint[partitionCount];
+    basePositions = new long[partitionCount];
+    chunkPositions = new LongArrayList[partitionCount];
+    Arrays.setAll(chunkPositions, _ -> new LongArrayList());
     incompletePartitions = (BitSet) manifest.incompletePartitions().clone();
-    reader.seek(manifest.startPosition());
+    reader.seek(startPosition);
     while (true) {
       long position = reader.getEndPosition();
       LogRecord record = reader.readRecord();
       if (record != null) {
-        addRecord(record, position);
+        addRecord(record, position, manifest.damagePosition());
       } else if (position < writtenPosition) {
         reader.skipDefect(writtenPosition);
         gapEndsByStart.put(position, reader.getEndPosition());
@@ -63,14 +63,13 @@ final class LogScan {
     endPosition = reader.getEndPosition();
   }
 
-  /** Returns the checkpoints from which a partition may be loaded, newest first. */
-  List<Checkpoint> getCheckpoints(int partitionId) {
-    return partitions.get(partitionId).checkpoints.reversed();
+  @Nullable Checkpoint getCheckpoint(int partitionId) {
+    return checkpoints[partitionId];
   }
 
-  /** Returns the end of the last record that left a partition without a checkpoint, or 0. */
-  long getRemovalPosition(int partitionId) {
-    return partitions.get(partitionId).removalPosition;
+  /** Returns the end of a partition's last CHECKPOINT or DISCARD record that takes effect, or 0. */
+  long getBasePosition(int partitionId) {
+    return basePositions[partitionId];
   }
 
   /** Returns the partitions whose newest checkpoint has lost a chunk to a gap. */
@@ -90,10 +89,6 @@ final class LogScan {
 
   int getMaxGeneration() {
     return maxGeneration;
-  }
-
-  long getMaxSnapshotId() {
-    return maxSnapshotId;
   }
 
   boolean hasGaps() {
@@ -116,48 +111,54 @@ final class LogScan {
     return gap == null ? position : Math.max(position, gap.getValue());
   }
 
-  private void addRecord(LogRecord record, long position) {
+  private void addRecord(LogRecord record, long position, long damagePosition) {
     int partitionId = record.getPartitionId();
-    if (partitionId >= partitions.size()) {
+    if (partitionId >= checkpoints.length) {
       throw new GridException(
           "its log holds partitionId=%d, but this member has partitionCount=%d"
-              .formatted(partitionId, partitions.size()));
+              .formatted(partitionId, checkpoints.length));
     }
     maxGeneration = Math.max(maxGeneration, record.getGeneration());
     long recordEnd = position + record.getLength();
     if (record.getType() == LogRecord.CHUNK) {
-      partitions.get(partitionId).chunkPositions.add(position);
+      chunkPositions[partitionId].addLong(position);
     } else if (record.getType() == LogRecord.CHECKPOINT) {
       addCheckpoint(record, recordEnd);
     } else if (record.getType() == LogRecord.DISCARD) {
-      removeCheckpoints(partitionId, recordEnd);
-    } else if (record.getType() == LogRecord.COMPLETE && position >= manifest.damagePosition()) {
+      setBase(partitionId, null, recordEnd);
+    } else if (record.getType() == LogRecord.COMPLETE && position >= damagePosition) {
       incompletePartitions.clear(partitionId);
     }
   }
 
   private void addCheckpoint(LogRecord record, long recordEnd) {
     int partitionId = record.getPartitionId();
-    PartitionScan partition = partitions.get(partitionId);
-    Checkpoint checkpoint = Checkpoint.decode(record, recordEnd, partition.chunkPositions);
-    partition.chunkPositions.clear();
-    if (checkpoint.file() != null) {
-      maxSnapshotId = Math.max(maxSnapshotId, checkpoint.file().id());
-    }
-    if (checkpoint.position() < manifest.getBasePosition(partitionId)) {
-      removeCheckpoints(partitionId, recordEnd);
-    } else if (getLastGapEnd() <= checkpoint.position()
-        || Checkpoint.getChunkCount(record) == checkpoint.chunkPositions().size()) {
-      partition.checkpoints.add(checkpoint);
-      partitionsWithLostCheckpoint.clear(partitionId);
+    long position = record.getBuffer().getLong(record.getPayloadOffset());
+    if (position < startPosition) {
+      setBase(partitionId, null, recordEnd);
+    } else if (getLastGapEnd() <= position || hasAllChunks(record, position)) {
+      setBase(
+          partitionId,
+          new Checkpoint(position, recordEnd, record.getGeneration(), record.getIndex()),
+          recordEnd);
     } else {
       partitionsWithLostCheckpoint.set(partitionId);
     }
+    chunkPositions[partitionId].clear();
   }
 
-  private void removeCheckpoints(int partitionId, long recordEnd) {
-    partitions.get(partitionId).checkpoints.clear();
-    partitions.get(partitionId).removalPosition = recordEnd;
+  private boolean hasAllChunks(LogRecord checkpoint, long position) {
+    return checkpoint.getPayloadLength() >= LogRecord.CHECKPOINT_PAYLOAD_LENGTH
+        && checkpoint.getBuffer().getInt(checkpoint.getPayloadOffset() + Long.BYTES)
+            == chunkPositions[checkpoint.getPartitionId()]
+                .longStream()
+                .filter(chunkPosition -> chunkPosition >= position)
+                .count();
+  }
+
+  private void setBase(int partitionId, @Nullable Checkpoint checkpoint, long recordEnd) {
+    checkpoints[partitionId] = checkpoint;
+    basePositions[partitionId] = recordEnd;
     partitionsWithLostCheckpoint.clear(partitionId);
   }
 }

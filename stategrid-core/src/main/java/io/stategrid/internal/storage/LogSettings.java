@@ -1,6 +1,6 @@
 package io.stategrid.internal.storage;
 
-import io.stategrid.internal.platform.Capacities;
+import io.stategrid.internal.config.Capacities;
 
 /**
  * The durability mode, and the sizes and intervals that {@link Capacities.DiskLog} describes.
@@ -24,21 +24,6 @@ record LogSettings(
         capacities.maxObsoleteLength(),
         capacities.writeIntervalNs(),
         capacities.syncIntervalNs());
-  }
-
-  /** Returns the length of the first two segments. Each later one doubles it, up to the maximum. */
-  int getFirstSegmentLength() {
-    return Math.max(1 << 10, segmentLength >> 8);
-  }
-
-  /** Returns how much of a snapshot or of a pre-written segment one background sync covers. */
-  int getBlockLength() {
-    return Math.max(4 << 10, segmentLength >> 6);
-  }
-
-  /** Returns the length up to which a snapshot is stored in the log, and not in a file. */
-  int getMaxLoggedSnapshotLength() {
-    return Math.min(4 << 10, getBlockLength() / 8);
   }
 
   /** Returns how often the files that are not being written are checked. */

@@ -1,31 +1,22 @@
 package io.stategrid.internal.storage;
 
 import io.stategrid.internal.logging.MemberLogger;
-import io.stategrid.internal.platform.Disk;
-import io.stategrid.internal.platform.DiskFile;
-import io.stategrid.internal.platform.FileLostException;
-import io.stategrid.internal.platform.StagingMemory;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Owns the manifest: creates the staging ring on demand, syncs what the writers leave unsynced, and
- * verifies that the segments still exist. It is separate from the {@link SegmentWriter}, so no
- * update waits for the manifest.
+ * Owns the manifest: creates the staging ring on demand, syncs the segments, deletes obsolete ones,
+ * and verifies that the others still exist. It is separate from the {@link SegmentWriter}, so a
+ * slow sync does not fill the ring.
  */
 final class LogSyncer extends RetryingTask {
   private static final System.Logger LOGGER = MemberLogger.of(LogSyncer.class);
   private static final long UNKNOWN_USABLE_LENGTH = Long.MAX_VALUE / 2;
-
-  /** A snapshot file, and the position of its CHECKPOINT record. */
-  private record UnsyncedFile(SnapshotFile file, long position) {}
 
   private final Disk disk;
   private final Segments segments;
@@ -33,22 +24,19 @@ final class LogSyncer extends RetryingTask {
   private final MirroredFile manifestFile;
   private final long intactPosition;
   private final AtomicLongArray appliedPositions;
-  private final Runnable agentWaker;
-  private final Queue<UnsyncedFile> unsyncedFiles = new ConcurrentLinkedQueue<>();
-  private volatile Runnable retentionListener = () -> {};
   private volatile Manifest manifest;
-  private volatile Retention savedRetention;
   private volatile @Nullable StagingRing ring;
   private volatile boolean isRingRequested;
   private volatile boolean isUnsyncedEndRequested;
   private volatile @Nullable Retention newestRetention;
   private volatile long damagedPosition;
   private volatile long ringSavedPosition = Long.MAX_VALUE;
-  private volatile long availableLength = UNKNOWN_USABLE_LENGTH;
+  private volatile long usableLength = UNKNOWN_USABLE_LENGTH;
   private volatile boolean hasSetAsideFiles;
   private @Nullable Retention earlierRetention;
   private @Nullable StagingMemory memory;
   private @Nullable StagingRing preparedRing;
+  private long deletedPosition;
   private long checkTimeNs;
   private boolean isClosed;
 
@@ -60,16 +48,13 @@ final class LogSyncer extends RetryingTask {
       MirroredFile manifestFile,
       Manifest manifest,
       @Nullable RecoveredRing recoveredRing,
-      long intactPosition,
-      Runnable agentWaker) {
+      long intactPosition) {
     super("syncing the log");
     this.disk = disk;
     this.segments = segments;
     this.settings = settings;
     this.manifestFile = manifestFile;
     this.manifest = manifest;
-    this.savedRetention = Retention.createUnchanged(manifest);
-    this.agentWaker = agentWaker;
     this.intactPosition = intactPosition;
     this.damagedPosition = intactPosition;
     this.appliedPositions =
@@ -96,30 +81,9 @@ final class LogSyncer extends RetryingTask {
     return damagedPosition;
   }
 
-  /** Any thread: returns the free space of the file system plus the length of the segments. */
-  long getAvailableLength() {
-    return availableLength;
-  }
-
-  /** Any thread: returns the position up to which the segments hold the log. */
-  long getWrittenPosition() {
-    StagingRing currentRing = ring;
-    return currentRing == null ? manifest.syncedPosition() : currentRing.getWrittenPosition();
-  }
-
-  /** Any thread: returns the retention of the synced manifest, which makes files obsolete. */
-  Retention getSavedRetention() {
-    return savedRetention;
-  }
-
-  /** Has {@code listener} called after each change of the saved retention or of the ring. */
-  void setRetentionListener(Runnable listener) {
-    retentionListener = listener;
-  }
-
-  /** Has {@code file} synced before a manifest covers the record that will be at the position. */
-  void requestFileSync(SnapshotFile file, long position) {
-    unsyncedFiles.add(new UnsyncedFile(file, position));
+  /** Any thread: returns the free space of the file system. */
+  long getUsableLength() {
+    return usableLength;
   }
 
   /** Any thread: returns whether the directory has {@link SetAsideFiles}. */
@@ -155,23 +119,20 @@ final class LogSyncer extends RetryingTask {
   }
 
   @Override
-  protected long tryStep(long nowNs) throws IOException {
+  long tryStep(long nowNs) throws IOException {
     manifestFile.verifyPaths();
     manifestFile.verifyContent();
     if (nowNs - checkTimeNs >= settings.getCheckIntervalNs() || checkTimeNs == 0) {
       verifySegments();
       hasSetAsideFiles = SetAsideFiles.containsAny(disk.listFiles());
-      measureAvailableLength();
       checkTimeNs = nowNs;
     }
+    usableLength = Math.min(disk.getUsableLength(), UNKNOWN_USABLE_LENGTH);
     if (isRingRequested && ring == null) {
       openRing();
-      retentionListener.run();
-      agentWaker.run();
     }
     if (isUnsyncedEndRequested && ring != null && manifest.unsyncedLimit() != Manifest.NO_LIMIT) {
       recordUnsyncedEnd();
-      agentWaker.run();
     }
     verifyRing();
     syncLog();
@@ -220,15 +181,8 @@ final class LogSyncer extends RetryingTask {
   }
 
   private void verifySegments() throws IOException {
-    segments.verifyRange(Math.max(intactPosition, manifest.startPosition()), getWrittenPosition());
-  }
-
-  private void measureAvailableLength() throws IOException {
-    long length = Math.min(disk.getUsableLength(), UNKNOWN_USABLE_LENGTH);
-    for (long start : segments.listSegments()) {
-      length += Math.max(0, segments.getFileLength(start));
-    }
-    availableLength = length;
+    long writtenPosition = ring == null ? manifest.syncedPosition() : ring.getWrittenPosition();
+    segments.verifyRange(Math.max(intactPosition, manifest.startPosition()), writtenPosition);
   }
 
   /**
@@ -253,12 +207,14 @@ final class LogSyncer extends RetryingTask {
   }
 
   private StagingRing createRing() throws IOException {
-    LogFormat format = LogFormat.createCurrent(manifest.nodeId());
-    int length = StagingRing.getMemoryLength(settings.ringCapacity());
+    int capacity = settings.ringCapacity();
+    int length = StagingRing.getMemoryLength(capacity);
     try {
       memory = disk.createStagingMemory(manifest.stagingId(), length);
-      return StagingRing.create(
-          memory.getBuffer(), format, disk.getDirectoryId(), true, manifest.syncedPosition());
+      StagingRing created =
+          StagingRing.create(memory.getBuffer(), capacity, true, manifest.syncedPosition());
+      created.setDirectoryId(disk.getDirectoryId());
+      return created;
     } catch (IOException e) {
       LOGGER.log(
           Level.WARNING,
@@ -266,45 +222,37 @@ final class LogSyncer extends RetryingTask {
           length,
           e);
       return StagingRing.create(
-          ByteBuffer.allocateDirect(length), format, 0, false, manifest.syncedPosition());
+          ByteBuffer.allocateDirect(length), capacity, false, manifest.syncedPosition());
     }
   }
 
   private void syncLog() throws IOException {
     Manifest previous = manifest;
-    long writtenPosition = getWrittenPosition();
+    long writtenPosition = ring == null ? previous.syncedPosition() : ring.getWrittenPosition();
     Retention retention = selectRetention(writtenPosition);
     long startPosition = Math.min(retention.startPosition(), writtenPosition);
     // Read after the written position, so that they cover every record before it.
     List<Long> positions =
         IntStream.range(0, appliedPositions.length()).mapToObj(appliedPositions::get).toList();
-    Manifest next = previous.withProgress(startPosition, writtenPosition, retention, positions);
+    Manifest next =
+        previous.withProgress(
+            startPosition, writtenPosition, retention.incompletePartitions(), positions);
     if (!next.equals(previous) || !manifestFile.isContentKnown()) {
       if (!settings.syncsBeforeSaving()) {
         // Skipping what is already obsolete bounds the work when the disk is slower than the log.
-        syncFiles(retention, Math.max(startPosition, previous.syncedPosition()), writtenPosition);
+        syncSegments(Math.max(startPosition, previous.syncedPosition()), writtenPosition);
       }
       writeManifest(next);
     }
-    if (!retention.equals(savedRetention)) {
-      savedRetention = retention;
-      retentionListener.run();
+    if (deletedPosition < segments.getSegmentStart(startPosition)) {
+      segments.deleteBefore(startPosition);
+      deletedPosition = startPosition;
     }
   }
 
   /** After a failure the kernel drops the unsynced bytes, and the retry succeeds without them. */
-  private void syncFiles(Retention retention, long fromPosition, long toPosition)
-      throws IOException {
+  private void syncSegments(long fromPosition, long toPosition) throws IOException {
     try {
-      for (UnsyncedFile unsynced;
-          (unsynced = unsyncedFiles.peek()) != null && unsynced.position() < toPosition;
-          unsyncedFiles.remove()) {
-        if (!retention.isObsoleteSnapshot(unsynced.file().id())) {
-          try (DiskFile file = disk.openFile(unsynced.file().getName())) {
-            file.sync();
-          }
-        }
-      }
       segments.syncRange(fromPosition, toPosition);
     } catch (IOException e) {
       damagedPosition = ring == null ? toPosition : ring.getTailPosition();
@@ -325,7 +273,7 @@ final class LogSyncer extends RetryingTask {
       return earlier;
     }
     earlierRetention = earlier == null ? newest : earlier;
-    return savedRetention;
+    return new Retention(manifest.startPosition(), 0, manifest.incompletePartitions());
   }
 
   private void writeManifest(Manifest next) throws IOException {

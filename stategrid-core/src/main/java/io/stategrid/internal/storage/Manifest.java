@@ -9,8 +9,7 @@ import java.util.List;
 
 /**
  * What recovery must find in the log. Encoded as the components in order: the bit set in 128 bytes,
- * and the others as i64. Version 1 ends with a bit set of at most that length, and version 2 with
- * the applied positions.
+ * and the others as i64. Version 1 ends with a bit set of at most that length.
  *
  * @param bootId the boot in which this was written
  * @param stagingId the name of this log's staging memory
@@ -24,8 +23,6 @@ import java.util.List;
  * @param nodeId the identity under which the log was written, or 0 if that is unknown
  * @param appliedPositions for each partition, the end of its last record that recovery must apply.
  *     They cover at least the log up to {@code syncedPosition}. Empty if they are unknown.
- * @param basePositions for each partition, the position before which its checkpoints are obsolete
- *     and may have lost their files. As many as there are applied positions.
  */
 record Manifest(
     long bootId,
@@ -37,23 +34,21 @@ record Manifest(
     long damagePosition,
     BitSet incompletePartitions,
     long nodeId,
-    List<Long> appliedPositions,
-    List<Long> basePositions) {
+    List<Long> appliedPositions) {
   static final String FILE_NAME = "manifest";
   static final long NO_LIMIT = Long.MAX_VALUE;
 
   private static final int LEADING_FIELD_COUNT = 7;
   private static final int BIT_SET_LENGTH = Partitioner.MAX_PARTITION_COUNT / Byte.SIZE;
 
-  static Manifest decode(ByteBuffer source, boolean isLegacy) {
+  static Manifest decode(ByteBuffer source) {
     int bitSetOffset = LEADING_FIELD_COUNT * Long.BYTES;
     int bitSetLength = Math.min(BIT_SET_LENGTH, source.limit() - bitSetOffset);
     int nodeIdOffset = bitSetOffset + bitSetLength;
-    List<Long> positions = new ArrayList<>();
+    List<Long> appliedPositions = new ArrayList<>();
     for (int offset = nodeIdOffset + Long.BYTES; offset < source.limit(); offset += Long.BYTES) {
-      positions.add(source.getLong(offset));
+      appliedPositions.add(source.getLong(offset));
     }
-    int partitionCount = isLegacy ? positions.size() : positions.size() / 2;
     return new Manifest(
         source.getLong(),
         source.getLong(),
@@ -64,21 +59,13 @@ record Manifest(
         source.getLong(),
         BitSet.valueOf(source.slice(bitSetOffset, bitSetLength)),
         nodeIdOffset < source.limit() ? source.getLong(nodeIdOffset) : 0,
-        positions.subList(0, partitionCount),
-        positions.subList(partitionCount, positions.size()));
-  }
-
-  /** Returns the position before which the partition's checkpoints are obsolete. */
-  long getBasePosition(int partitionId) {
-    return Math.max(
-        startPosition, partitionId < basePositions.size() ? basePositions.get(partitionId) : 0);
+        appliedPositions);
   }
 
   ByteBuffer encode() {
     ByteBuffer content =
         MirroredFile.allocateBuffer(
-                (LEADING_FIELD_COUNT + 1 + 2 * appliedPositions.size()) * Long.BYTES
-                    + BIT_SET_LENGTH)
+                (LEADING_FIELD_COUNT + 1 + appliedPositions.size()) * Long.BYTES + BIT_SET_LENGTH)
             .putLong(bootId)
             .putLong(stagingId)
             .putLong(isStaged ? 1 : 0)
@@ -89,7 +76,6 @@ record Manifest(
             .put(Arrays.copyOf(incompletePartitions.toByteArray(), BIT_SET_LENGTH))
             .putLong(nodeId);
     appliedPositions.forEach(content::putLong);
-    basePositions.forEach(content::putLong);
     return content.flip();
   }
 
@@ -104,14 +90,13 @@ record Manifest(
         damagePosition,
         incompletePartitions,
         nodeId,
-        appliedPositions,
-        basePositions);
+        appliedPositions);
   }
 
   Manifest withProgress(
       long newStartPosition,
       long newSyncedPosition,
-      Retention retention,
+      BitSet newIncomplete,
       List<Long> newAppliedPositions) {
     return new Manifest(
         bootId,
@@ -121,9 +106,8 @@ record Manifest(
         newSyncedPosition,
         unsyncedLimit,
         damagePosition,
-        retention.incompletePartitions(),
+        newIncomplete,
         nodeId,
-        newAppliedPositions,
-        retention.basePositions());
+        newAppliedPositions);
   }
 }

@@ -2,11 +2,7 @@ package io.stategrid.internal.storage;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.agrona.DirectBuffer;
@@ -15,7 +11,6 @@ import org.agrona.DirectBuffer;
 final class MemberLog implements ReplicaStorage, Closeable {
   private final LogPipeline pipeline;
   private final PartitionLog[] partitions;
-  private final CheckpointWriter checkpointWriter;
   private final Checkpointer checkpointer;
   private final Consumer<LogRecord> savedRecordHandler = this::onRecordSaved;
   private final BitSet incompletePartitions;
@@ -36,23 +31,21 @@ final class MemberLog implements ReplicaStorage, Closeable {
   MemberLog(
       LogSettings settings,
       LogPipeline pipeline,
-      StoredLog<?> log,
+      PartitionLog[] partitions,
       BitSet incompletePartitions,
-      long nextSnapshotId) {
+      LogScan scan) {
     this.pipeline = pipeline;
-    this.partitions = log.loader.getPartitions();
-    this.checkpointWriter =
-        new CheckpointWriter(pipeline, settings, nextSnapshotId, this::onCheckpointWritten);
+    this.partitions = partitions;
     this.checkpointer =
-        new Checkpointer(partitions, settings, pipeline::getAvailableLength, checkpointWriter);
+        new Checkpointer(partitions, settings, pipeline::getCapacity, this::onCheckpointWritten);
     this.incompletePartitions = incompletePartitions;
     this.loggedIncompletePartitions = (BitSet) incompletePartitions.clone();
-    this.recoveredPosition = log.scan.getEndPosition();
+    this.recoveredPosition = scan.getEndPosition();
     this.completenessPosition = recoveredPosition;
-    this.lastGeneration = log.scan.getMaxGeneration();
+    this.lastGeneration = scan.getMaxGeneration();
     for (PartitionLog partition : partitions) {
       // Its generation may have later entries behind a gap, or in one that a later start can read.
-      if (log.hasUnreadableData() && incompletePartitions.get(partition.partitionId)) {
+      if (scan.hasGaps() && incompletePartitions.get(partition.partitionId)) {
         startGeneration(partition);
       }
     }
@@ -129,8 +122,7 @@ final class MemberLog implements ReplicaStorage, Closeable {
     if (partitions[partitionId].replica == null) {
       return;
     }
-    partitions[partitionId].cancelSnapshot();
-    PartitionLog emptyPartition = new PartitionLog(partitionId, getTailPosition());
+    PartitionLog emptyPartition = new PartitionLog(partitionId);
     emptyPartition.needsDiscardRecord = true;
     partitions[partitionId] = emptyPartition;
     startGeneration(emptyPartition);
@@ -166,8 +158,8 @@ final class MemberLog implements ReplicaStorage, Closeable {
   void collectProblems(StorageProblems problems) {
     pipeline.collectProblems(problems);
     // The margin is for the file system's own use, and for segments that await their deletion.
-    if (checkpointer.getCapacity() < checkpointer.getRequiredCapacity() / 4 * 3) {
-      problems.addLowSpace(checkpointer.getCapacity(), checkpointer.getRequiredCapacity());
+    if (pipeline.getCapacity() < checkpointer.getRequiredCapacity() / 4 * 3) {
+      problems.addLowSpace(pipeline.getCapacity(), checkpointer.getRequiredCapacity());
     }
   }
 
@@ -192,7 +184,7 @@ final class MemberLog implements ReplicaStorage, Closeable {
   public void collectCounters(ObjLongConsumer<String> counters) {
     pipeline.collectCounters(counters);
     counters.accept("storage_replica_bytes", checkpointer.getLiveLength());
-    counters.accept("storage_checkpoints", checkpointWriter.getCompletedCount());
+    counters.accept("storage_checkpoints", checkpointer.getCompletedCount());
     counters.accept("storage_dropped_appends", droppedAppendCount);
   }
 
@@ -203,16 +195,11 @@ final class MemberLog implements ReplicaStorage, Closeable {
   }
 
   private void startGeneration(PartitionLog partition) {
-    boolean hasPartialFile = partition.openSnapshot != null;
     partition.startGeneration(++lastGeneration);
     checkpointer.resetSelection();
-    if (hasPartialFile) {
-      publishRetention();
-    }
   }
 
   private void onCheckpointWritten() {
-    checkpointer.resetSelection();
     hasPendingMarkers |= !loggedIncompletePartitions.equals(incompletePartitions);
     publishRetention();
   }
@@ -266,39 +253,16 @@ final class MemberLog implements ReplicaStorage, Closeable {
     return true;
   }
 
-  private long getTailPosition() {
-    LogAppender appender = pipeline.getAppender();
-    return appender == null ? recoveredPosition : appender.getTailPosition();
-  }
-
   private void publishRetention() {
-    long startPosition = getTailPosition();
+    LogAppender appender = pipeline.getAppender();
+    long startPosition = appender == null ? recoveredPosition : appender.getTailPosition();
     long requiredPosition = completenessPosition;
-    List<Long> basePositions = new ArrayList<>(partitions.length);
-    Map<Long, SnapshotFile> snapshots = new HashMap<>();
     for (PartitionLog partition : partitions) {
       startPosition = Math.min(startPosition, partition.getRetainedPosition());
-      basePositions.add(partition.basePosition);
-      Checkpoint checkpoint = partition.checkpoint;
-      if (checkpoint != null) {
-        requiredPosition = Math.max(requiredPosition, checkpoint.endPosition());
-        if (checkpoint.file() != null) {
-          snapshots.put(checkpoint.file().id(), checkpoint.file());
-        }
-      }
-      if (partition.openSnapshot != null) {
-        SnapshotFile file = partition.openSnapshot.file;
-        snapshots.put(file.id(), file);
-      }
+      requiredPosition = Math.max(requiredPosition, partition.checkpointEndPosition);
     }
     pipeline.requestRetention(
         new Retention(
-            startPosition,
-            requiredPosition,
-            (BitSet) loggedIncompletePartitions.clone(),
-            basePositions,
-            snapshots,
-            checkpointWriter.getNextSnapshotId(),
-            checkpointer.getMaxLogLength()));
+            startPosition, requiredPosition, (BitSet) loggedIncompletePartitions.clone()));
   }
 }

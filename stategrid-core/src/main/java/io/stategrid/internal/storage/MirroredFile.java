@@ -2,9 +2,6 @@ package io.stategrid.internal.storage;
 
 import io.stategrid.GridException;
 import io.stategrid.internal.logging.MemberLogger;
-import io.stategrid.internal.platform.Disk;
-import io.stategrid.internal.platform.DiskFile;
-import io.stategrid.internal.platform.FileLostException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -41,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MirroredFile implements Closeable {
   private static final System.Logger LOGGER = MemberLogger.of(MirroredFile.class);
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 2;
   private static final int MIN_FORMAT_VERSION = 1;
   private static final int VERSION_OFFSET = 4;
   private static final int SEQUENCE_OFFSET = 8;
@@ -65,7 +62,6 @@ final class MirroredFile implements Closeable {
   private long sequenceNumber;
   private int syncedCopyIndex;
   private boolean hasOlderVersion;
-  private boolean isRecoveredValueOlder;
 
   /** What both copies hold, or null if that is uncertain because a write or sync has failed. */
   private @Nullable ByteBuffer writtenContent;
@@ -104,12 +100,9 @@ final class MirroredFile implements Closeable {
 
   /**
    * Creates the missing copies. An unreadable one is set aside, and so are corrupt ones unless the
-   * other copy has the value. Idempotent.
+   * other copy has the value.
    */
   void openForWriting(SetAsideFiles setAside) throws IOException {
-    if (!copies.isEmpty()) {
-      return;
-    }
     for (String fileName : recoveredValue == null ? corruptNames : readErrors.keySet()) {
       setAside.moveFile(fileName);
       LOGGER.log(
@@ -129,11 +122,6 @@ final class MirroredFile implements Closeable {
   /** Returns whether a copy had an older format version at the time of opening. */
   boolean hasOlderVersion() {
     return hasOlderVersion;
-  }
-
-  /** Returns whether {@link #getRecoveredValue} is of an older format version. */
-  boolean isRecoveredValueOlder() {
-    return isRecoveredValueOlder;
   }
 
   /** Returns the newest value at the time of opening, or null if no copy was valid. */
@@ -240,7 +228,6 @@ final class MirroredFile implements Closeable {
     if (content.getLong(SEQUENCE_OFFSET) > sequenceNumber) {
       sequenceNumber = content.getLong(SEQUENCE_OFFSET);
       syncedCopyIndex = copyIndex;
-      isRecoveredValueOlder = version < FORMAT_VERSION;
       recoveredValue = content.slice(HEADER_LENGTH, valueLength).order(ByteOrder.LITTLE_ENDIAN);
     }
   }

@@ -3,8 +3,6 @@ package io.stategrid.internal.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stategrid.GridException;
-import io.stategrid.internal.platform.Disk;
-import io.stategrid.internal.platform.DiskWorker;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -35,7 +33,6 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
   private final MirroredFile file;
   private final byte[] clusterName;
   private final long checkIntervalNs;
-  private final Runnable agentWaker;
   private final long nodeId;
   private final byte @Nullable [] recoveredValue;
   private @Nullable DiskWorker worker;
@@ -47,14 +44,9 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
 
   /** Reads the identity, or draws a new one. Writes nothing. */
   NodeRegister(
-      MirroredFile file,
-      String clusterName,
-      long checkIntervalNs,
-      RandomGenerator random,
-      Runnable agentWaker) {
+      MirroredFile file, String clusterName, long checkIntervalNs, RandomGenerator random) {
     super("saving the cluster register");
     this.file = file;
-    this.agentWaker = agentWaker;
     this.checkIntervalNs = checkIntervalNs;
     this.clusterName = clusterName.getBytes(UTF_8);
     ByteBuffer content = file.getRecoveredValue();
@@ -77,12 +69,9 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
 
   /**
    * Saves a new identity, repairs a damaged copy or raises the format version, and starts the
-   * background worker. From then on, an older release refuses the directory. Idempotent.
+   * background worker. From then on, an older release refuses the directory.
    */
   void start(Disk disk) throws IOException {
-    if (worker != null) {
-      return;
-    }
     try {
       writeRequest(newestRequest);
       file.syncMirror();
@@ -136,13 +125,12 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
    */
   @Override
   @SuppressWarnings("NonAtomicVolatileUpdate") // Single writer.
-  protected long tryStep(long nowNs) throws IOException {
+  long tryStep(long nowNs) throws IOException {
     stepCount++;
     Request request = newestRequest;
     boolean isSaving = request.ticket() != savedTicket || !file.isContentKnown();
     if (isSaving) {
       writeRequest(request);
-      agentWaker.run();
     }
     if (getFailure() != null || nowNs - checkTimeNs >= checkIntervalNs || checkTimeNs == 0) {
       file.verifyPaths();

@@ -18,33 +18,28 @@ final class PartitionLog {
   /** The last index at start-up, if the current generation was recovered; otherwise -1. */
   long recoveredIndex = -1;
 
-  /** Whether the log holds a checkpoint of the current generation. */
+  /** Whether the log holds a whole checkpoint of the current generation. */
   boolean hasCheckpoint;
 
   /** Whether that checkpoint is saved, so that each saved entry advances {@link #savedIndex}. */
   boolean hasSavedCheckpoint;
 
-  /** The newest checkpoint. It may be of an earlier generation. */
-  @Nullable Checkpoint checkpoint;
+  /** Where the newest whole checkpoint starts. It may be of an earlier generation. */
+  long checkpointPosition = NO_POSITION;
 
-  /** The index at which that checkpoint's snapshot starts. */
-  long snapshotIndex;
+  /** Where that checkpoint's CHECKPOINT record ends. */
+  long checkpointEndPosition;
 
-  long snapshotLength;
+  /** The total length of that checkpoint's chunks. */
+  long checkpointLength;
 
-  /** Whether its file is known to be on the disk, so that another checkpoint may name it. */
-  boolean isSnapshotSynced;
-
-  /** Checkpoints before this position are obsolete. */
-  long basePosition;
-
-  @Nullable OpenSnapshot openSnapshot;
+  /** The checkpoint that is being written. */
+  @Nullable OpenCheckpoint openCheckpoint;
 
   boolean needsDiscardRecord;
 
-  PartitionLog(int partitionId, long basePosition) {
+  PartitionLog(int partitionId) {
     this.partitionId = partitionId;
-    this.basePosition = basePosition;
   }
 
   /** Breaks the run of entries, so that nothing more is saved until the next checkpoint. */
@@ -53,47 +48,31 @@ final class PartitionLog {
     recoveredIndex = -1;
     hasCheckpoint = false;
     hasSavedCheckpoint = false;
-    cancelSnapshot();
-  }
-
-  void cancelSnapshot() {
-    if (openSnapshot != null) {
-      openSnapshot.isCancelled = true;
-      openSnapshot = null;
-    }
-  }
-
-  void setCheckpoint(Checkpoint newCheckpoint) {
-    checkpoint = newCheckpoint;
-    hasCheckpoint = true;
-    basePosition = newCheckpoint.position();
-    openSnapshot = null;
+    openCheckpoint = null;
   }
 
   /** Returns whether recovery could use entries that are appended now. */
   boolean needsEntries() {
-    return hasCheckpoint || openSnapshot != null;
-  }
-
-  /** Returns whether the open snapshot is encoded whole, and waits for the disk. */
-  boolean isAwaitingSnapshotFile() {
-    return openSnapshot != null && openSnapshot.encoder.isDone();
+    return hasCheckpoint || openCheckpoint != null;
   }
 
   /** Returns the first log position that this partition needs. */
   long getRetainedPosition() {
-    if (checkpoint != null) {
-      return checkpoint.position();
-    }
-    return openSnapshot == null ? NO_POSITION : openSnapshot.position;
+    return openCheckpoint == null
+        ? checkpointPosition
+        : Math.min(checkpointPosition, openCheckpoint.position);
   }
 
-  /** Returns the approximate length of the next snapshot, or 0 without a replica. */
-  long getLiveLength() {
-    return replica == null
-        ? 0
-        : Math.max(replica.getByteCount(), snapshotLength)
-            + LogRecord.HEADER_LENGTH
-            + Checkpoint.MAX_PAYLOAD_LENGTH;
+  /** A checkpoint whose CHECKPOINT record is not yet written. */
+  static final class OpenCheckpoint {
+    final SnapshotCursor cursor;
+    final long position;
+    long length;
+    int chunkCount;
+
+    OpenCheckpoint(SnapshotCursor cursor, long position) {
+      this.cursor = cursor;
+      this.position = position;
+    }
   }
 }

@@ -1,7 +1,5 @@
 package io.stategrid.internal.storage;
 
-import io.stategrid.internal.platform.Disk;
-import io.stategrid.internal.platform.StagingMemory;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 record RecoveredRing(
     StagingMemory memory, @Nullable StagingRing ring, boolean isOwned, boolean isObsolete) {
   /** Returns null if the memory is missing or another member uses it. Changes nothing. */
-  static @Nullable RecoveredRing find(Disk disk, Manifest manifest, LogFormat format)
+  static @Nullable RecoveredRing find(Disk disk, Manifest manifest, int capacity)
       throws IOException {
     StagingMemory memory = disk.findStagingMemory(manifest.stagingId());
     if (memory == null) {
@@ -27,15 +25,15 @@ record RecoveredRing(
     return new RecoveredRing(
         memory,
         isCurrent
-            ? StagingRing.recover(memory.getBuffer(), format, manifest.syncedPosition())
+            ? StagingRing.recover(memory.getBuffer(), capacity, manifest.syncedPosition())
             : null,
         !StagingRing.isOfOtherDirectory(memory.getBuffer(), disk.getDirectoryId()),
         !isCurrent);
   }
 
   /** Returns whether the log goes on in this ring. Otherwise it must be released. */
-  boolean isReusable(int capacity) {
-    return ring != null && isOwned && ring.getCapacity() == capacity;
+  boolean isReusable() {
+    return ring != null && isOwned;
   }
 
   void release() throws IOException {

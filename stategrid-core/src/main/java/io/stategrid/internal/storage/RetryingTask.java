@@ -1,7 +1,6 @@
 package io.stategrid.internal.storage;
 
 import io.stategrid.internal.logging.MemberLogger;
-import io.stategrid.internal.platform.DiskTask;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Repeats a step that failed with an I/O error, and logs each run of failures once. Anything else
  * that a step throws ends the member.
  */
-public abstract class RetryingTask implements DiskTask {
+abstract class RetryingTask implements DiskTask {
   private static final System.Logger LOGGER = MemberLogger.of(RetryingTask.class);
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -21,12 +20,12 @@ public abstract class RetryingTask implements DiskTask {
   private volatile @Nullable IOException failure;
   private long retryTimeNs;
 
-  public RetryingTask(String description) {
+  RetryingTask(String description) {
     this.description = description;
   }
 
   /** Like {@link #runStep}; must be safe to repeat after a failure at any point. */
-  protected abstract long tryStep(long nowNs) throws IOException;
+  abstract long tryStep(long nowNs) throws IOException;
 
   final String getDescription() {
     return description;

@@ -1,7 +1,5 @@
 package io.stategrid.internal.storage;
 
-import io.stategrid.internal.platform.Disk;
-import io.stategrid.internal.platform.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the staging ring to the segments. In FSYNC mode it also syncs each batch, so one sync
- * covers everything that arrived during the previous one, and then wakes the agent. A batch costs
- * one write, one sync and one lookup of the path.
+ * covers everything that arrived during the previous one.
  *
  * <p>A batch leaves the ring only when it has succeeded as a whole. After a failed sync the kernel
  * may have dropped the pages, so the batch is written again. A write to a file that was deleted
@@ -22,17 +19,9 @@ final class SegmentWriter extends RetryingTask implements Closeable {
   private final Segments segments;
   private final LogSettings settings;
   private final Supplier<@Nullable StagingRing> ringSupplier;
-  private final SegmentAllocator allocator;
   private final long intactPosition;
-  private final Runnable allocatorWaker;
-  private final Runnable agentWaker;
   private @Nullable DiskFile segment;
   private long segmentStart;
-
-  /** The segment's file has had this length, so it is truncated if it is shorter. */
-  private long minFileLength;
-
-  private boolean needsDirectorySync;
 
   /** The log may have gaps before {@code intactPosition}, and so its segments may be short. */
   SegmentWriter(
@@ -40,54 +29,49 @@ final class SegmentWriter extends RetryingTask implements Closeable {
       Segments segments,
       LogSettings settings,
       Supplier<@Nullable StagingRing> ringSupplier,
-      SegmentAllocator allocator,
-      long intactPosition,
-      Runnable allocatorWaker,
-      Runnable agentWaker) {
+      long intactPosition) {
     super("writing the log");
     this.disk = disk;
     this.segments = segments;
     this.settings = settings;
     this.ringSupplier = ringSupplier;
-    this.allocator = allocator;
     this.intactPosition = intactPosition;
-    this.allocatorWaker = allocatorWaker;
-    this.agentWaker = agentWaker;
   }
 
   @Override
-  protected long tryStep(long nowNs) throws IOException {
+  long tryStep(long nowNs) throws IOException {
     StagingRing ring = ringSupplier.get();
     if (ring == null) {
       return UNTIL_WOKEN;
     }
-    long startPosition = ring.getWrittenPosition();
     writeBatch(ring);
-    boolean savesInRing = settings.savesInRing(ring);
-    if (!savesInRing && ring.getWrittenPosition() > startPosition) {
-      agentWaker.run();
-    }
-    if (ring.getWrittenPosition() >= segments.getSegmentEnd(startPosition)) {
-      allocatorWaker.run();
-    }
-    return savesInRing ? settings.writeIntervalNs() : UNTIL_WOKEN;
+    return settings.savesInRing(ring) ? settings.writeIntervalNs() : UNTIL_WOKEN;
   }
 
   void writeBatch(StagingRing ring) throws IOException {
+    ring.setWrittenPosition(copyRecords(ring));
+  }
+
+  /** Writes what the segments lack without changing the ring, and returns the end position. */
+  long copyRecords(StagingRing ring) throws IOException {
     long position = ring.getWrittenPosition();
     long tailPosition = ring.getTailPosition();
     while (position < tailPosition) {
-      DiskFile file = selectSegment(position);
       long limit = Math.min(tailPosition, segments.getSegmentEnd(position));
-      while (position < limit) {
-        position += writeBytes(file, position, ring.getBytes(position, limit - position));
+      ByteBuffer bytes = ring.getBytes(position, limit - position);
+      int length = bytes.remaining();
+      DiskFile file = selectSegment(position);
+      if (position > Math.max(intactPosition, segmentStart)) {
+        segments.verifyLength(position - 1, file.getLength());
       }
+      file.write(segments.getOffset(position), bytes);
       if (settings.syncsBeforeSaving()) {
         file.sync();
       }
-      verifySegment(file);
+      file.verifyPath();
+      position += length;
     }
-    ring.setWrittenPosition(tailPosition);
+    return tailPosition;
   }
 
   @Override
@@ -99,45 +83,18 @@ final class SegmentWriter extends RetryingTask implements Closeable {
     }
   }
 
-  private int writeBytes(DiskFile file, long position, ByteBuffer bytes) throws IOException {
-    int offset = segments.getOffset(position);
-    int length = bytes.remaining();
-    if (offset + length < minFileLength) {
-      file.write(offset, bytes);
-    } else {
-      synchronized (allocator) {
-        verifySegment(file); // This write would restore the length of a truncated file.
-        file.write(offset, bytes);
-      }
-    }
-    return length;
-  }
-
-  private void verifySegment(DiskFile file) throws IOException {
-    long fileLength = file.getVerifiedLength();
-    if (fileLength < minFileLength) {
-      throw Segments.createTruncationError(segments.getName(segmentStart));
-    }
-    minFileLength = fileLength;
-  }
-
   private DiskFile selectSegment(long position) throws IOException {
-    DiskFile file = segment;
-    if (file == null || segmentStart != segments.getSegmentStart(position)) {
-      close();
-      synchronized (allocator) {
-        needsDirectorySync |=
-            !allocator.isPrepared(position) || segments.getFileLength(position) < 0;
-        file = segments.openSegment(position);
-      }
-      segment = file;
-      segmentStart = segments.getSegmentStart(position);
-      minFileLength = position > intactPosition ? segments.getOffset(position) : 0;
+    if (segment != null && segmentStart == segments.getSegmentStart(position)) {
+      return segment;
     }
-    if (needsDirectorySync && settings.syncsBeforeSaving()) {
+    close();
+    DiskFile file = segments.openSegment(position);
+    segment = file;
+    segmentStart = -1;
+    if (settings.syncsBeforeSaving()) {
       disk.syncDirectory();
     }
-    needsDirectorySync = false;
+    segmentStart = segments.getSegmentStart(position);
     return file;
   }
 }

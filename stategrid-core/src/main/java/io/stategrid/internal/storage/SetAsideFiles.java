@@ -1,8 +1,6 @@
 package io.stategrid.internal.storage;
 
 import io.stategrid.internal.logging.MemberLogger;
-import io.stategrid.internal.platform.Disk;
-import io.stategrid.internal.platform.DiskFile;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
@@ -40,7 +38,7 @@ final class SetAsideFiles {
     disk.renameFile(name, name + suffix);
   }
 
-  /** Sets aside a file whose records stay, until it is deleted. It takes no space. */
+  /** Sets aside a file that will only be appended to or deleted. It takes no space. */
   void linkFile(String name) throws IOException {
     disk.linkFile(name, name + suffix);
   }

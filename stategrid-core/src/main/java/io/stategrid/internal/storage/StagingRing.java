@@ -2,7 +2,6 @@ package io.stategrid.internal.storage;
 
 import io.stategrid.GridException;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,42 +13,33 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * offset   0  format version i64
  *          8  the id of the data directory i64, or 0 if it is unknown
- *         16  checksum i32: CRC-32C of the bytes before it, XOR a hash of the node id
- *        128  tail position: the end of the last whole record
- *        256  written position: a record boundary up to which the segments hold the log
+ *        128  tail position i64: the end of the last whole record
+ *        256  written position i64: a record boundary up to which the segments hold the log
  *        384  capacity bytes: log position p is at p modulo capacity
  *             overflow area
  * </pre>
  *
- * A position must change in one store together with its checksum, so its i64 holds the low 40 bits
- * and a 24-bit hash of all 64. Version 1 has plain positions and no checksum.
- *
- * <p>A record that wraps around is built contiguously, ending in the overflow area. That part is
- * then copied to the start.
+ * A record that wraps around is built contiguously, ending in the overflow area. That part is then
+ * copied to the start.
  */
 final class StagingRing {
+  private static final long FORMAT_VERSION = 1;
   private static final int DIRECTORY_OFFSET = 8;
-  private static final int CHECKSUM_OFFSET = 16;
   private static final int TAIL_OFFSET = 128;
   private static final int WRITTEN_OFFSET = 256;
   private static final int DATA_OFFSET = 384;
-  private static final long POSITION_MASK = (1L << 40) - 1;
-  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final UnsafeBuffer buffer;
   private final ByteBuffer consumerView;
-  private final LogFormat format;
   private final LogRecord producerRecord;
   private final int capacity;
-  private volatile long writtenPosition;
   private volatile boolean survivesKill;
 
-  private StagingRing(ByteBuffer memory, LogFormat format, boolean survivesKill) {
+  private StagingRing(ByteBuffer memory, int capacity, boolean survivesKill) {
     this.buffer = new UnsafeBuffer(memory);
     this.consumerView = memory.duplicate();
-    this.format = format;
-    this.producerRecord = new LogRecord(memory, format);
-    this.capacity = memory.capacity() - getMemoryLength(0);
+    this.producerRecord = new LogRecord(memory);
+    this.capacity = capacity;
     this.survivesKill = survivesKill;
   }
 
@@ -58,13 +48,10 @@ final class StagingRing {
   }
 
   /** Creates an empty ring whose next record is at {@code position}. */
-  static StagingRing create(
-      ByteBuffer memory, LogFormat format, long directoryId, boolean survivesKill, long position) {
-    StagingRing ring = new StagingRing(memory, format, survivesKill);
-    ring.buffer.putLong(0, format.version());
-    ring.buffer.putLong(DIRECTORY_OFFSET, directoryId);
-    ring.buffer.putInt(CHECKSUM_OFFSET, ring.computeHeaderChecksum());
-    ring.buffer.putLong(TAIL_OFFSET, ring.encodePosition(position));
+  static StagingRing create(ByteBuffer memory, int capacity, boolean survivesKill, long position) {
+    StagingRing ring = new StagingRing(memory, capacity, survivesKill);
+    ring.buffer.putLong(0, FORMAT_VERSION);
+    ring.buffer.putLong(TAIL_OFFSET, position);
     ring.setWrittenPosition(position);
     return ring;
   }
@@ -76,35 +63,27 @@ final class StagingRing {
   }
 
   /**
-   * Returns the ring that a killed process left in {@code memory}, or null if it is invalid or its
-   * written position is below {@code minPosition}.
+   * Returns the ring that a killed process left in {@code memory}, or null if it is invalid.
    *
    * @throws GridException if it has an unknown format version
    */
-  static @Nullable StagingRing recover(ByteBuffer memory, LogFormat format, long minPosition) {
-    int capacity = memory.capacity() - getMemoryLength(0);
+  static @Nullable StagingRing recover(ByteBuffer memory, int capacity, long minPosition) {
     long version = readHeaderField(memory, 0);
-    if (version > LogFormat.CURRENT_VERSION && version <= Byte.MAX_VALUE) {
+    if (version > FORMAT_VERSION && version <= Byte.MAX_VALUE) {
       throw new GridException(
-          "its staging ring has formatVersion=%d, but this release reads only versions up to %d"
-              .formatted(version, LogFormat.CURRENT_VERSION));
+          "its staging ring has formatVersion=%d, but this release reads only formatVersion=%d"
+              .formatted(version, FORMAT_VERSION));
     }
-    if (version != format.version() || capacity <= 0 || Integer.bitCount(capacity) != 1) {
+    if (memory.capacity() != getMemoryLength(capacity)) {
       return null;
     }
-    StagingRing ring = new StagingRing(memory, format, true);
-    ring.writtenPosition = ring.readPosition(WRITTEN_OFFSET, minPosition);
-    long tailPosition = ring.getTailPosition();
+    StagingRing ring = new StagingRing(memory, capacity, true);
     boolean isValid =
-        (format.isLegacy() || ring.buffer.getInt(CHECKSUM_OFFSET) == ring.computeHeaderChecksum())
-            && ring.buffer.getLong(WRITTEN_OFFSET) == ring.encodePosition(ring.writtenPosition)
-            && ring.buffer.getLong(TAIL_OFFSET) == ring.encodePosition(tailPosition)
-            && tailPosition - ring.writtenPosition <= capacity;
+        version == FORMAT_VERSION
+            && ring.getWrittenPosition() >= minPosition
+            && ring.getTailPosition() >= ring.getWrittenPosition()
+            && ring.getTailPosition() - ring.getWrittenPosition() <= capacity;
     return isValid ? ring : null;
-  }
-
-  int getCapacity() {
-    return capacity;
   }
 
   boolean survivesKill() {
@@ -116,18 +95,21 @@ final class StagingRing {
     survivesKill = false;
   }
 
+  void setDirectoryId(long directoryId) {
+    buffer.putLong(DIRECTORY_OFFSET, directoryId);
+  }
+
   long getTailPosition() {
-    return readPosition(TAIL_OFFSET, writtenPosition);
+    return buffer.getLongVolatile(TAIL_OFFSET);
   }
 
   long getWrittenPosition() {
-    return writtenPosition;
+    return buffer.getLongVolatile(WRITTEN_OFFSET);
   }
 
   /** Consumer: lets the producer overwrite everything below {@code position}. */
   void setWrittenPosition(long position) {
-    buffer.putLongRelease(WRITTEN_OFFSET, encodePosition(position));
-    writtenPosition = position;
+    buffer.putLongRelease(WRITTEN_OFFSET, position);
   }
 
   /** Producer: returns a flyweight that is valid until the producer's next call. */
@@ -142,7 +124,7 @@ final class StagingRing {
       buffer.putBytes(DATA_OFFSET, buffer, DATA_OFFSET + capacity, overflowLength);
     }
     // The release store orders the record before the tail, for the consumer and for a successor.
-    buffer.putLongRelease(TAIL_OFFSET, encodePosition(position + length));
+    buffer.putLongRelease(TAIL_OFFSET, position + length);
   }
 
   /** Consumer: returns the bytes from {@code position}, up to the ring's end at most. */
@@ -154,22 +136,6 @@ final class StagingRing {
 
   private static long readHeaderField(ByteBuffer memory, int offset) {
     return memory.capacity() < DATA_OFFSET ? 0 : new UnsafeBuffer(memory).getLong(offset);
-  }
-
-  private long encodePosition(long position) {
-    long hash = (position ^ format.nodeId()) * HASH_MULTIPLIER;
-    return format.isLegacy() ? position : (hash & ~POSITION_MASK) | (position & POSITION_MASK);
-  }
-
-  /** Returns the first position from {@code minPosition} on that has the field's low bits. */
-  private long readPosition(int offset, long minPosition) {
-    return minPosition + ((buffer.getLongVolatile(offset) - minPosition) & POSITION_MASK);
-  }
-
-  private int computeHeaderChecksum() {
-    CRC32C checksum = new CRC32C();
-    checksum.update(consumerView.clear().limit(CHECKSUM_OFFSET));
-    return (int) checksum.getValue() ^ Long.hashCode(format.nodeId());
   }
 
   private int getOffset(long position) {

@@ -4,7 +4,6 @@ import io.stategrid.GridConfig;
 import io.stategrid.MemberProblem;
 import io.stategrid.MemberProblem.Kind;
 import io.stategrid.MemberProblem.Severity;
-import io.stategrid.internal.platform.FileLostException;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.List;

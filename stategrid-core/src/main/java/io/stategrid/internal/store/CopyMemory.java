@@ -1,177 +1,23 @@
 package io.stategrid.internal.store;
 
-import io.stategrid.internal.platform.Capacities;
-import io.stategrid.internal.platform.HostMappings;
-import io.stategrid.internal.platform.Mapping;
-import io.stategrid.internal.platform.Platform;
-import io.stategrid.internal.platform.SharedMemoryException;
-import java.util.ArrayDeque;
-import java.util.Objects;
-import org.agrona.BitUtil;
-import org.agrona.UnsafeApi;
-import org.agrona.collections.LongArrayList;
-
-/**
- * The write side of a mapping that holds the {@link CopyRows} of all partitions. One thread writes
- * it for its whole life, and any thread of the host may read it through a {@link CopyReader}.
- *
- * <p>A write of a shared mapping throws {@link SharedMemoryException} if the mapping cannot grow.
- * After any exception from a write, the mapping is like one whose writer has died: it stays
- * readable, and later writes throw.
- */
-public final class CopyMemory implements AutoCloseable {
+/** What the copies of one member share: the pool, and the ring of their rows' older versions. */
+public final class CopyMemory {
   private final MemoryPool pool;
-  private final CopyHeader header;
   private final UndoRing undoRing;
-  private final CopyReader reader;
-  private final LongArrayList freeRootOffsets = new LongArrayList();
-  private final RoutingIndex.Workspace indexWorkspace;
-  private final ArrayDeque<RowTable> unindexedTables = new ArrayDeque<>();
-  private boolean hasUndoRecords;
-  private long rootGeneration;
-  private long publishedRowBytes;
 
-  private CopyMemory(MemoryPool pool, long hostInstanceId, int controlLength) {
+  /** Allocates the undo ring from {@code pool}, which holds it until it is closed. */
+  public CopyMemory(MemoryPool pool) {
     this.pool = pool;
-    Capacities.Memory capacities = pool.getCapacities();
-    long offset = allocateAligned(CopyHeader.computeLength(controlLength));
-    header = new CopyHeader(pool.getAddress(offset), capacities, controlLength);
-    pool.setUsedLengthListener(header::setUsedLength);
-    undoRing = header.wrapUndoRing(pool);
-    undoRing.format();
-    prepareGrowth();
-    header.format(hostInstanceId, pool.getHashSeed());
-    indexWorkspace = new RoutingIndex.Workspace(pool);
-    reader = new CopyReader(pool.getMapping(), pool, header, Long.MAX_VALUE, pool::isWritable);
-  }
-
-  /**
-   * Creates a mapping that the host's processes can open, with a control area of zeros.
-   *
-   * @throws SharedMemoryException if the host's shared memory is too small or cannot be used
-   */
-  public static CopyMemory createShared(Platform platform, long mappingId, int controlLength) {
-    Mapping mapping = platform.mappings().createMapping(mappingId, platform.capacities().memory());
-    return formatMapping(platform, mapping, controlLength);
-  }
-
-  /** Creates the same layout in memory that only this process maps. */
-  public static CopyMemory createPrivate(Platform platform, int controlLength) {
-    Mapping mapping = platform.mappings().createPrivateMapping(platform.capacities().memory());
-    return formatMapping(platform, mapping, controlLength);
-  }
-
-  /** Creates a private copy that belongs to no host. */
-  public static CopyMemory createPrivate(Capacities capacities, int controlLength) {
-    return new CopyMemory(new MemoryPool(capacities, 0), 0, controlLength);
-  }
-
-  private static CopyMemory formatMapping(Platform platform, Mapping mapping, int controlLength) {
-    return formatMapping(
-        platform.mappings(),
-        mapping,
-        platform.capacities().memory(),
-        platform.rings().getHostInstanceId(),
-        controlLength);
-  }
-
-  /**
-   * Takes over an empty {@code mapping}. The hash seed is {@code hostInstanceId}, because a {@link
-   * RowImport} requires equal seeds.
-   */
-  public static CopyMemory formatMapping(
-      HostMappings mappings,
-      Mapping mapping,
-      Capacities.Memory capacities,
-      long hostInstanceId,
-      int controlLength) {
-    MemoryPool pool =
-        new MemoryPool(
-            capacities,
-            hostInstanceId,
-            mapping,
-            mappings.getPreemptionPoint(),
-            mappings.getThreadFactory());
-    try {
-      return new CopyMemory(pool, hostInstanceId, controlLength);
-    } catch (RuntimeException | Error failure) {
-      pool.close();
-      throw failure;
-    }
-  }
-
-  /** Returns the reader for this process, which is closed with this memory. */
-  public CopyReader getReader() {
-    return reader;
+    undoRing = new UndoRing(pool, pool.getCapacities().undoRingLength());
   }
 
   public WriteBatch getWriteBatch() {
     return pool.getWriteBatch();
   }
 
-  /** Stores a word of the control area with release ordering. Has no effect after the close. */
-  public void setControlWord(int offset, long value) {
-    pool.allowPreemption();
-    if (!pool.isClosed()) {
-      UnsafeApi.putLongRelease(null, header.getControlWordAddress(offset), value);
-    }
-  }
-
-  /** Lets a background thread prepare the pages for a mapping of {@code byteCount} bytes. */
-  public void reserve(long byteCount) {
-    pool.populateAhead(byteCount);
-  }
-
-  /**
-   * Publishes the size of the rows, and continues to build the routing key indexes of imported
-   * tables, which are scanned whole until then. Returns the amount of work done.
-   */
-  public int doWork() {
-    if (!pool.isWritable()) {
-      return 0;
-    }
-    if (publishedRowBytes != pool.getRowBytes()) {
-      publishedRowBytes = pool.getRowBytes();
-      header.setRowBytes(publishedRowBytes);
-    }
-    RowTable table = unindexedTables.peekFirst();
-    if (table == null && hasUndoRecords) {
-      return 0;
-    }
-    try {
-      if (prepareGrowth()
-          && table != null
-          && !Objects.requireNonNull(table.getIndex()).addNextSegment(table)) {
-        unindexedTables.removeFirst();
-      }
-    } catch (SharedMemoryException _) {
-      // The rows are intact, and the next write reports the failure.
-    } catch (RuntimeException | Error failure) {
-      pool.markFailed(failure);
-      throw failure;
-    }
-    return table == null ? 0 : 1;
-  }
-
-  /** Returns the sum of the {@link RowCharge}s of all rows. */
-  public long getRowBytes() {
-    return pool.getRowBytes();
-  }
-
-  /** Returns the number of bytes that the rows, the older versions and the header hold now. */
-  public long getAllocatedByteCount() {
-    return pool.getAllocatedByteCount() - indexWorkspace.getUnusedByteCount();
-  }
-
-  /** Returns the allocated bytes plus the free gaps between them. */
-  public long getFootprintByteCount() {
-    return pool.getFootprintByteCount();
-  }
-
-  /** Removes the mapping from the host's list. Processes that have opened it can still read it. */
-  @Override
-  public void close() {
-    pool.close();
+  /** Returns an object that keeps the memory mapped for as long as it is reachable. */
+  public Object getMapping() {
+    return pool.getMapping();
   }
 
   MemoryPool getPool() {
@@ -180,59 +26,5 @@ public final class CopyMemory implements AutoCloseable {
 
   UndoRing getUndoRing() {
     return undoRing;
-  }
-
-  /**
-   * Returns whether the pages for the next rows are ready, so that work that can wait does not wait
-   * for the kernel. It allocates the undo ring's records as soon as their pages are.
-   */
-  boolean prepareGrowth() {
-    if (!hasUndoRecords && pool.preparePages(undoRing.getRecordsLength())) {
-      allocateUndoRecords();
-    }
-    return hasUndoRecords && pool.preparePages(0);
-  }
-
-  /** Must precede an append to the undo ring. */
-  void allocateUndoRecords() {
-    if (!hasUndoRecords) {
-      undoRing.setRecordsOffset(pool.allocate(undoRing.getRecordsLength()));
-      hasUndoRecords = true;
-    }
-  }
-
-  RoutingIndex createIndex() {
-    return new RoutingIndex(pool, indexWorkspace);
-  }
-
-  /** Lets {@link #doWork} add the deferred entries to the index of {@code table}. */
-  void buildIndexLater(RowTable table) {
-    unindexedTables.addLast(table);
-  }
-
-  /** Returns the handle of a new {@link PartitionRoot} without tables. */
-  long openRoot() {
-    pool.requireOpen();
-    long offset =
-        freeRootOffsets.isEmpty()
-            ? allocateAligned(PartitionRoot.LENGTH)
-            : freeRootOffsets.removeAt(freeRootOffsets.size() - 1);
-    long root = ++rootGeneration << PoolMemory.OFFSET_BITS | offset;
-    PartitionRoot.openRoot(pool.getAddress(root), root);
-    return root;
-  }
-
-  /** Ends all reads through {@code root}. */
-  void closeRoot(long root) {
-    if (!pool.isClosed() && PartitionRoot.isOpen(pool.getAddress(root), root)) {
-      PartitionRoot.closeRoot(pool.getAddress(root));
-      freeRootOffsets.addLong(root & ((1L << PoolMemory.OFFSET_BITS) - 1));
-    }
-  }
-
-  /** Returns the offset of memory that is never freed. */
-  private long allocateAligned(int length) {
-    long offset = pool.allocate(length + CopyHeader.ALIGNMENT);
-    return BitUtil.align(offset, (long) CopyHeader.ALIGNMENT);
   }
 }

@@ -2,12 +2,9 @@ package io.stategrid.internal.store;
 
 /**
  * The 64-bit hash of a routing key and a row key. Bits 40 to 63 select the segment, bits 8 to 39
- * the home slot, and bits 0 to 7 are the tag. It is a function of a shorter <em>fingerprint</em>,
- * from which a {@link RoutingIndex} can therefore find a row.
+ * the home slot, and bits 0 to 7 are the tag.
  */
 final class KeyHash {
-  static final int FINGERPRINT_BITS = 40;
-
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
   private static final long MULTIPLIER = 0xD6E8FEB86659FD93L;
 
@@ -31,20 +28,8 @@ final class KeyHash {
   }
 
   static long getHash(long routingKey, long keyWord, long seed) {
-    return expandFingerprint(getFingerprint(routingKey, keyWord, seed));
-  }
-
-  static long hashRoutingKey(long routingKey, long seed) {
-    return mixBits(routingKey ^ seed, GOLDEN_RATIO);
-  }
-
-  static long getFingerprint(long routingKey, long keyWord, long seed) {
-    long state = hashRoutingKey(routingKey, seed) + keyWord;
-    return mixBits(state, MULTIPLIER) >>> (Long.SIZE - FINGERPRINT_BITS);
-  }
-
-  static long expandFingerprint(long fingerprint) {
-    return mixBits(fingerprint, GOLDEN_RATIO);
+    long state = mixBits(routingKey ^ seed, GOLDEN_RATIO) + keyWord;
+    return mixBits(mixBits(state, MULTIPLIER), GOLDEN_RATIO);
   }
 
   /** Folds the 128-bit product, so that every input bit affects every output bit. */

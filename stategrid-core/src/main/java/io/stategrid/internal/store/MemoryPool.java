@@ -1,79 +1,54 @@
 package io.stategrid.internal.store;
 
-import io.stategrid.internal.platform.Capacities;
-import io.stategrid.internal.platform.HostMappings;
-import io.stategrid.internal.platform.Mapping;
-import io.stategrid.internal.platform.PreemptionPoint;
-import io.stategrid.internal.platform.SharedMemoryException;
-import io.stategrid.internal.platform.linux.AnonymousMapping;
+import io.stategrid.internal.config.Capacities;
 import java.lang.invoke.VarHandle;
+import java.lang.ref.Reference;
 import java.util.Objects;
-import java.util.concurrent.ThreadFactory;
-import java.util.function.LongConsumer;
-import org.agrona.BitUtil;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The write side of off-heap memory: that of a member's replicas, or of a {@link CopyMemory}. One
- * thread writes all stores of a pool, and closes it. Memory that a store frees is reused by the
- * others, and returns to the operating system on {@link #close}.
+ * The off-heap memory of one member. One thread writes all stores of a pool, and closes it. Memory
+ * that a store frees is reused by the others, and returns to the operating system on {@link
+ * #close}.
  */
-public final class MemoryPool extends PoolMemory implements AutoCloseable {
-  private static final long SMALL_PAGE_LENGTH = 4096;
+public final class MemoryPool implements AutoCloseable {
+  /** The width of an offset into the pool. */
+  static final int OFFSET_BITS = 36;
+
+  /** Covers the furthest load relative to a masked offset: the last entry of a directory. */
+  private static final long GUARD_LENGTH = (long) Long.BYTES << RowTable.MAX_DEPTH;
 
   private final Capacities.Memory capacities;
-  private @Nullable Mapping mapping;
+  private @Nullable AnonymousMapping mapping;
+  private final long baseAddress;
+  private final long offsetMask;
+  private final long hashSeed;
   private final BlockAllocator allocator;
   private @Nullable PagePopulator populator;
-  private final TableRegistry tableRegistry = new TableRegistry();
   private final RowWriter writer;
   private final WriteBatch writeBatch;
-  private @Nullable PackedRowCodec packedRowCodec;
   private @Nullable ExpandableArrayBuffer spareKeyBuffer;
   private long rowBytes;
-
-  /** The allocator's greatest used length so far, rounded up to {@link #growthStep}. */
-  private long usedLength;
-
-  private final long growthStep;
-  private LongConsumer usedLengthListener = _ -> {};
-  private boolean isWritable = true;
-  private @Nullable Throwable failure;
+  private volatile boolean closed;
 
   /**
-   * Reserves private address space.
+   * Reserves address space.
    *
    * @param hashSeed should be random, so that no set of keys collides in every process
    */
   public MemoryPool(Capacities capacities, long hashSeed) {
-    this(capacities, hashSeed, HostMappings.DAEMON_THREADS);
-  }
-
-  /** Creates a private pool whose pages a thread from {@code threadFactory} prepares. */
-  public MemoryPool(Capacities capacities, long hashSeed, ThreadFactory threadFactory) {
-    this(
-        capacities.memory(),
-        hashSeed,
-        new AnonymousMapping(capacities.memory()),
-        PreemptionPoint.NONE,
-        threadFactory);
-  }
-
-  MemoryPool(
-      Capacities.Memory capacities,
-      long hashSeed,
-      Mapping mapping,
-      PreemptionPoint preemptionPoint,
-      ThreadFactory threadFactory) {
-    super(mapping, capacities.poolLength(), hashSeed, preemptionPoint);
-    this.capacities = capacities;
-    this.mapping = mapping;
-    growthStep = capacities.usesHugePages() ? Mapping.HUGE_PAGE_LENGTH : SMALL_PAGE_LENGTH;
-    allocator = new BlockAllocator(getAddress(0), capacities.poolLength(), this::growTo);
-    populator = capacities.usesHugePages() ? new PagePopulator(mapping, threadFactory) : null;
-    writer = new RowWriter(this, capacities.segmentSplitLength());
+    this.capacities = capacities.memory();
+    this.hashSeed = hashSeed;
+    long capacity = this.capacities.poolLength();
+    boolean usesHugePages = this.capacities.usesHugePages();
+    mapping = new AnonymousMapping(capacity + GUARD_LENGTH, usesHugePages);
+    baseAddress = mapping.getAddress();
+    offsetMask = capacity - Long.BYTES;
+    allocator = new BlockAllocator(baseAddress, capacity);
+    populator = usesHugePages ? new PagePopulator(mapping) : null;
+    writer = new RowWriter(this, this.capacities.segmentSplitLength());
     writeBatch = new WriteBatch(this, writer);
   }
 
@@ -110,66 +85,50 @@ public final class MemoryPool extends PoolMemory implements AutoCloseable {
   /** Releases the memory of all stores. Concurrent and later reads of a copy have no answer. */
   @Override
   public void close() {
-    if (isClosed()) {
+    if (closed) {
       return;
     }
-    markClosed();
-    isWritable = false;
+    closed = true;
     if (populator != null) {
       populator.stop();
     }
-    getMapping().close();
+    getMapping().releasePages();
   }
 
-  /** Lets the collector unmap a closed pool while it is reachable. No store may be used again. */
+  /**
+   * Lets the collector unmap a closed pool, even while it is reachable. From then on, only a thread
+   * that holds the result of {@link CopyMemory#getMapping} may call one of its stores.
+   */
   public void releaseAddressSpace() {
     mapping = null;
     populator = null;
   }
 
-  Mapping getMapping() {
+  AnonymousMapping getMapping() {
     return Objects.requireNonNull(mapping);
   }
 
-  /** Reports the used length now, and whenever it rises, before the new range is allocated. */
-  void setUsedLengthListener(LongConsumer listener) {
-    usedLengthListener = listener;
-    listener.accept(usedLength);
-  }
-
-  /** Lets the background thread take the page faults of the first {@code length} bytes. */
-  void populateAhead(long length) {
-    if (populator != null) {
-      populator.onUsedLength(Math.min(length, capacities.poolLength()));
+  /** Called last by a reader: it also keeps the mapping reachable until the read has ended. */
+  boolean isClosed() {
+    try {
+      return closed;
+    } finally {
+      Reference.reachabilityFence(this);
     }
-  }
-
-  /** Requests the pages for {@code length} more bytes, and returns whether they are ready. */
-  boolean preparePages(long length) {
-    populateAhead(usedLength + length);
-    return populator == null || !populator.isBehind(usedLength + length);
-  }
-
-  /** Refuses all later writes, because {@code cause} may have interrupted one. */
-  void markFailed(Throwable cause) {
-    if (isWritable) {
-      isWritable = false;
-      failure = cause;
-    }
-  }
-
-  boolean isWritable() {
-    return isWritable;
   }
 
   void requireOpen() {
-    if (!isWritable) {
-      throw createWriteError();
+    if (closed) {
+      throw new IllegalStateException("the memory pool is closed");
     }
   }
 
   public Capacities.Memory getCapacities() {
     return capacities;
+  }
+
+  long getHashSeed() {
+    return hashSeed;
   }
 
   /** Returns a scratch buffer for a scan, which need not be returned. Writer thread only. */
@@ -184,59 +143,28 @@ public final class MemoryPool extends PoolMemory implements AutoCloseable {
     spareKeyBuffer = buffer;
   }
 
-  TableRegistry getTableRegistry() {
-    return tableRegistry;
-  }
-
-  PackedRowCodec getPackedRowCodec() {
-    if (packedRowCodec == null) {
-      // A block fits the gap that a rebuilt segment leaves.
-      packedRowCodec =
-          new PackedRowCodec(
-              Math.min(PackedRows.MAX_BLOCK_LENGTH, capacities.segmentSplitLength() / 4));
-    }
-    return packedRowCodec;
-  }
-
   RowWriter getWriter() {
     return writer;
+  }
+
+  /** Returns a readable, aligned address for any bits in {@code offset}. */
+  long getAddress(long offset) {
+    return baseAddress + (offset & offsetMask);
   }
 
   /** Returns the offset of {@code length} bytes with unspecified content. */
   long allocate(long length) {
     requireOpen();
-    return allocator.allocate(length) - getAddress(0);
+    long address = allocator.allocate(length);
+    if (populator != null) {
+      populator.onUsedLength(allocator.getUsedLength());
+    }
+    return address - baseAddress;
   }
 
   /** Frees a block. The caller has already invalidated every read that can still reach it. */
   void free(long offset) {
     VarHandle.storeStoreFence();
     allocator.free(getAddress(offset));
-  }
-
-  private void growTo(long length) {
-    if (length <= usedLength) {
-      return;
-    }
-    long newLength = BitUtil.align(length, growthStep);
-    try {
-      getMapping().extendTo(newLength);
-    } catch (SharedMemoryException cause) {
-      markFailed(cause);
-      throw cause;
-    }
-    usedLength = newLength;
-    usedLengthListener.accept(newLength);
-    populateAhead(length);
-  }
-
-  private RuntimeException createWriteError() {
-    if (failure == null || isClosed()) {
-      return new IllegalStateException("the memory pool is closed");
-    }
-    String message = "an earlier write has failed: " + failure;
-    return failure instanceof SharedMemoryException
-        ? new SharedMemoryException(message, failure)
-        : new IllegalStateException(message, failure);
   }
 }

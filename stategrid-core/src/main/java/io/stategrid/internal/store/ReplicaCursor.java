@@ -6,11 +6,7 @@ import java.util.function.IntPredicate;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 
-/**
- * Scans {@link ReplicaRows} by listing keys, and reading each row when it is written out. The
- * system table comes first and the {@link PackedRows} next, so that a replica that loads the items
- * packs those rows again, in the order in which they expire.
- */
+/** Scans {@link ReplicaRows} by listing keys, and reading each row when it is written out. */
 final class ReplicaCursor implements RowCursor {
   /** Bounds the work of one call when most segments are empty. */
   private static final int MAX_SEGMENTS_PER_CALL = 64;
@@ -18,33 +14,26 @@ final class ReplicaCursor implements RowCursor {
   private final ReplicaRows rows;
   private final MemoryPool pool;
   private final ExpandableArrayBuffer keys;
+  private final TableSet tables;
   private final ArrayDeque<KeyScanner> scanners = new ArrayDeque<>();
-  private final ArrayDeque<RowCursor> packedCursors = new ArrayDeque<>();
   private final RowData row = new RowData();
-  private boolean isInSystemTable;
 
-  ReplicaCursor(ReplicaRows rows, MemoryPool pool, IntPredicate tableFilter) {
-    rows.requireOpen();
+  ReplicaCursor(ReplicaRows rows, MemoryPool pool, TableSet tables, IntPredicate tableFilter) {
+    tables.requireOpen();
     this.rows = rows;
     this.pool = pool;
     keys = pool.takeKeyBuffer();
-    for (RowTable table : rows.getTables()) {
+    this.tables = tables;
+    for (RowTable table : tables.getTables()) {
       if (tableFilter.test(table.getTableId())) {
-        addTable(table);
+        scanners.add(new KeyScanner(pool, table, OptionalLong.empty(), keys));
       }
     }
   }
 
-  /** Writes one item, and returns its end offset. */
-  static int writeItem(long routingKey, RowData row, MutableDirectBuffer buffer, int offset) {
-    buffer.putLong(offset, routingKey);
-    buffer.putLong(offset + Long.BYTES, row.getVersion());
-    return RowRecord.encode(row, buffer, offset + ITEM_HEADER_LENGTH);
-  }
-
   @Override
   public int writeRows(MutableDirectBuffer buffer, int offset, int limit) {
-    rows.requireOpen();
+    tables.requireOpen();
     if (limit - offset < MIN_CAPACITY) {
       throw new IllegalArgumentException(
           "limit=" + limit + " must be at least " + MIN_CAPACITY + " above offset=" + offset);
@@ -52,24 +41,14 @@ final class ReplicaCursor implements RowCursor {
     int end = offset;
     int segmentCount = 0;
     while (!isDone() && segmentCount < MAX_SEGMENTS_PER_CALL) {
-      if (!isInSystemTable && !packedCursors.isEmpty()) {
-        end = packedCursors.getFirst().writeRows(buffer, end, limit);
-        if (!packedCursors.getFirst().isDone()) {
-          break;
-        }
-        packedCursors.removeFirst();
-        continue;
-      }
       KeyScanner scanner = scanners.getFirst();
       if (scanner.isDone()) {
         scanners.removeFirst();
-        isInSystemTable = false;
         if (scanners.isEmpty()) {
           pool.returnKeyBuffer(keys);
         }
       } else if (!scanner.hasKey()) {
-        scanner.copyKeys(); // Nothing interferes on the writer thread.
-        scanner.acceptKeys();
+        scanner.tryLoadSegment();
         segmentCount++;
       } else {
         long routingKey = scanner.getKey(row);
@@ -77,7 +56,9 @@ final class ReplicaCursor implements RowCursor {
           if (ITEM_HEADER_LENGTH + RowRecord.getEncodedLength(row) > limit - end) {
             break;
           }
-          end = writeItem(routingKey, row, buffer, end);
+          buffer.putLong(end, routingKey);
+          buffer.putLong(end + Long.BYTES, row.getVersion());
+          end = RowRecord.encode(row, buffer, end + ITEM_HEADER_LENGTH);
         }
         scanner.skipKey();
       }
@@ -88,21 +69,5 @@ final class ReplicaCursor implements RowCursor {
   @Override
   public boolean isDone() {
     return scanners.isEmpty();
-  }
-
-  private void addTable(RowTable table) {
-    KeyScanner scanner =
-        new SegmentScanner(
-            pool, table.getRootAddress(), table.getTableId(), OptionalLong.empty(), keys);
-    if (table.getTableId() == ReplicaRows.SYSTEM_TABLE_ID) {
-      scanners.addFirst(scanner);
-      isInSystemTable = true;
-    } else {
-      scanners.addLast(scanner);
-    }
-    PackedRows packedRows = table.getPackedRows();
-    if (packedRows != null) {
-      packedCursors.add(packedRows.openCursor());
-    }
   }
 }

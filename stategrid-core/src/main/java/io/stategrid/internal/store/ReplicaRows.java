@@ -3,7 +3,6 @@ package io.stategrid.internal.store;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.IntHashSet;
 
 /**
  * The newest rows of all tables of one partition's replica. A table is created by its first write.
@@ -11,13 +10,6 @@ import org.agrona.collections.IntHashSet;
  * certain to see the deferred writes.
  */
 public final class ReplicaRows extends PartitionRows {
-  /**
-   * The table of the grid's own rows. One whose key is the id of a replicas-only table holds that
-   * table's expiry state, so its later rows are {@link PackedRows}.
-   */
-  public static final int SYSTEM_TABLE_ID = 1;
-
-  private final IntHashSet expiringTableIds = new IntHashSet();
   private long rowCount;
   private long byteCount;
 
@@ -43,9 +35,9 @@ public final class ReplicaRows extends PartitionRows {
    * of {@code row}, and returns whether it is present.
    */
   public boolean read(long routingKey, RowData row) {
-    requireOpen();
+    tables.requireOpen();
     flushWrites();
-    RowTable table = findTable(row.getTableId());
+    RowTable table = tables.findTable(row.getTableId());
     if (table != null) {
       long keyWord = KeyHash.getKeyWord(row, pool.getHashSeed());
       long hash = KeyHash.getHash(routingKey, keyWord, pool.getHashSeed());
@@ -59,10 +51,6 @@ public final class ReplicaRows extends PartitionRows {
         row.setVersion(Slot.getVersion(slot));
         return true;
       }
-      PackedRows packedRows = table.getPackedRows();
-      if (packedRows != null && packedRows.read(hash, routingKey, row)) {
-        return true;
-      }
     }
     row.setAbsent();
     row.setVersion(Slot.NO_VERSION);
@@ -71,9 +59,9 @@ public final class ReplicaRows extends PartitionRows {
 
   /** Lets the current {@link WriteBatch} load the row of {@code key} into the cache. */
   public void prefetch(long routingKey, RowData key) {
-    int tableNumber = findTableNumber(key.getTableId());
-    if (tableNumber != TableRegistry.NO_NUMBER) {
-      pool.getWriteBatch().addPrefetch(tableNumber, routingKey, key);
+    RowTable table = tables.findTable(key.getTableId());
+    if (table != null) {
+      pool.getWriteBatch().addPrefetch(table, routingKey, key);
     }
   }
 
@@ -84,31 +72,29 @@ public final class ReplicaRows extends PartitionRows {
 
   /** Starts a fuzzy scan of the tables whose id satisfies {@code tableFilter}. */
   public RowCursor openCursor(IntPredicate tableFilter) {
-    return new ReplicaCursor(this, pool, tableFilter);
+    return new ReplicaCursor(this, pool, tables, tableFilter);
   }
 
   /**
    * Continues a cyclic sweep that deletes the rows of a table with a version of at most {@code
    * maxVersion}, and returns how many it deleted. It returns at once if no row is that old. The
-   * order of the sweep differs between processes. A packed row stays until its whole block, and
-   * every earlier one, is that old.
+   * order of the sweep differs between processes.
    *
    * @param slotBudget about how many slots to visit; it is rounded up to a segment
    */
   public int removeExpired(int tableId, long maxVersion, int slotBudget) {
-    RowTable table = findTable(tableId);
-    if (table == null) {
-      return 0;
-    }
-    PackedRows packedRows = table.getPackedRows();
-    return writer.getSweeper().sweepTable(table, maxVersion, slotBudget, expiryPolicy)
-        + (packedRows == null ? 0 : packedRows.removeExpired(maxVersion, slotBudget));
+    RowTable table = tables.findTable(tableId);
+    return table == null
+        ? 0
+        : writer.getSweeper().sweepTable(table, maxVersion, slotBudget, expiryPolicy);
   }
 
   /** Returns the ids of the tables that have rows. */
   public IntStream findTableIds() {
     flushWrites();
-    return getTables().stream().filter(table -> !table.isEmpty()).mapToInt(RowTable::getTableId);
+    return tables.getTables().stream()
+        .filter(table -> !table.isEmpty())
+        .mapToInt(RowTable::getTableId);
   }
 
   public long getRowCount() {
@@ -132,8 +118,6 @@ public final class ReplicaRows extends PartitionRows {
   void performWrite(RowWrite write) {
     if (write.slot != Segment.NO_SLOT) {
       uncountRow(write.slot);
-    } else if (tryWritePacked(write)) {
-      return;
     }
     if (write.isDelete()) {
       writer.removeSlot(write);
@@ -149,27 +133,6 @@ public final class ReplicaRows extends PartitionRows {
     rowCount++;
     byteCount += getItemLength(write.keyLength, write.valueLength);
     writer.writeSlot(write, 0);
-  }
-
-  void countRows(int addedRowCount, int addedByteCount) {
-    rowCount += addedRowCount;
-    byteCount += addedByteCount;
-  }
-
-  /** Returns whether {@code write}, whose key has no slot, needs none. */
-  private boolean tryWritePacked(RowWrite write) {
-    RowTable table = write.getTable();
-    if (table.getTableId() == SYSTEM_TABLE_ID
-        && write.keyWord != SYSTEM_TABLE_ID
-        && write.keyWord % 2 == 1) {
-      expiringTableIds.add((int) write.keyWord);
-    }
-    PackedRows packedRows = table.getPackedRows();
-    if (packedRows == null && expiringTableIds.contains(table.getTableId())) {
-      packedRows = new PackedRows(pool, this, table.getTableId());
-      table.setPackedRows(packedRows);
-    }
-    return packedRows != null && packedRows.tryWrite(write);
   }
 
   private void uncountRow(long slot) {

@@ -6,7 +6,6 @@ import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reusable holder of one row: its table, key, value and version. It allocates only when a key or a
@@ -19,15 +18,12 @@ public final class RowData {
   /** The longest value that a {@link RowRecord} may hold. */
   public static final int MAX_VALUE_LENGTH = Limits.MAX_VALUE_LENGTH;
 
-  private static final byte[] NO_KEY_BYTES = {};
   private static final int INITIAL_VALUE_CAPACITY = 64;
 
   // Both capacities are multiples of 8, so that the store can copy and compare whole words.
-  private byte[] keyBytes = NO_KEY_BYTES;
+  private byte[] keyBytes = new byte[0];
   private byte[] valueBytes = new byte[INITIAL_VALUE_CAPACITY];
-
-  /** Created on demand, because {@code Grid.get} allocates a row and never needs it. */
-  private @Nullable UnsafeBuffer value;
+  private final UnsafeBuffer value = new UnsafeBuffer(valueBytes);
 
   private int tableId;
   private int keyLength;
@@ -108,9 +104,6 @@ public final class RowData {
    * capacity is at least {@link #getValueLength}.
    */
   public MutableDirectBuffer getValue() {
-    if (value == null) {
-      value = new UnsafeBuffer(valueBytes);
-    }
     return value;
   }
 
@@ -216,8 +209,6 @@ public final class RowData {
     }
     int capacity = Math.max(BitUtil.align(length, Long.BYTES), 2 * valueBytes.length);
     valueBytes = Arrays.copyOf(valueBytes, capacity);
-    if (value != null) {
-      value.wrap(valueBytes);
-    }
+    value.wrap(valueBytes);
   }
 }

@@ -19,10 +19,8 @@ public final class RowRecord {
   /** The result of {@link #getValueLength} for a delete, or for a key without a value. */
   public static final int ABSENT = 0xFFFF;
 
-  public static final int KEY_OFFSET = 5;
-
   private static final int KEY_LENGTH_OFFSET = 4;
-
+  private static final int KEY_OFFSET = 5;
   private static final int FIXED_LENGTH = KEY_OFFSET + Short.BYTES;
 
   /** The length of the shortest valid record. */
@@ -187,12 +185,12 @@ public final class RowRecord {
     return offset + getPrefixLength(getKeyLength(buffer, offset));
   }
 
-  public static int getKeyLength(DirectBuffer buffer, int offset) {
+  private static int getKeyLength(DirectBuffer buffer, int offset) {
     return Byte.toUnsignedInt(buffer.getByte(offset + KEY_LENGTH_OFFSET));
   }
 
   /** Returns the length of the fields before the value. */
-  public static int getPrefixLength(int keyLength) {
+  static int getPrefixLength(int keyLength) {
     return FIXED_LENGTH + (keyLength == 0 ? Long.BYTES : keyLength);
   }
 }

@@ -75,10 +75,6 @@ final class RowSweeper {
     long header = Slot.getHeader(slot);
     table.chargeRow(Slot.getKeyLength(header), Slot.getValueLength(header), Slot.ABSENT);
     Segment.unpublishSlot(pool.getAddress(segment), segment, slot);
-    RoutingIndex routingIndex = table.getIndex();
-    if (routingIndex != null) {
-      routingIndex.removeSlot(slot);
-    }
     if (Slot.hasBlocks(slot, Segment.getStride(segment))) {
       table.invalidateReads();
       Slot.freeAllBlocks(pool, slot, Segment.getStride(segment));

@@ -1,14 +1,12 @@
 package io.stategrid.internal.store;
 
-import static io.stategrid.internal.store.TableRoot.getDepth;
-
+import java.lang.invoke.VarHandle;
 import org.agrona.UnsafeApi;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The write side of one table of one partition, an extendible hash table: a directory maps the top
- * bits of a hash to a {@link Segment}. The table grows by replacing one segment at a time with a
- * copy, so no step takes time proportional to the number of rows.
+ * One table of one partition, as an extendible hash table: a directory maps the top bits of a hash
+ * to a {@link Segment}. The table grows by replacing one segment at a time with a copy, so no step
+ * takes time proportional to the number of rows.
  *
  * <p>A <em>position</em> is the top {@link #MAX_DEPTH} bits of a hash. Each segment covers a range
  * of positions. Ranges are split but never merged, so a scan can resume at the end of a range.
@@ -17,25 +15,17 @@ final class RowTable {
   static final int MAX_DEPTH = 24;
   static final int END_POSITION = 1 << MAX_DEPTH;
 
-  private final PartitionRows owner;
   private final MemoryPool pool;
   private final int tableId;
   private final SweepState sweepState = new SweepState();
 
-  /** The address of the {@link TableRoot}, which has copies of the next two fields for readers. */
-  private final long rootAddress;
+  /** The directory's offset, plus its depth above {@link MemoryPool#OFFSET_BITS}. */
+  private volatile long directory;
 
-  private long directory;
-  private long structureVersion;
-
-  /** The offset of the root if it is a block of its own, or else 0. */
-  private long rootOffset;
-
-  private @Nullable RoutingIndex index;
-  private @Nullable PackedRows packedRows;
+  private volatile long structureVersion;
   private long rowBytes;
 
-  /** The progress of a table's incremental sweep; see {@link RowSweeper}. */
+  /** The progress of a table's incremental sweep; see {@link RowSweeper}. Writer thread only. */
   static final class SweepState {
     int position;
 
@@ -46,23 +36,13 @@ final class RowTable {
     long passMinVersion = Long.MAX_VALUE;
   }
 
-  /** Creates an empty table whose root is a block of its own. */
-  RowTable(PartitionRows owner, int tableId) {
-    this(owner, tableId, allocateRoot(owner.pool));
-    rootOffset = rootAddress - pool.getAddress(0);
-  }
-
-  /** Creates an empty table in the zero-filled root at {@code rootAddress}. */
-  RowTable(PartitionRows owner, int tableId, long rootAddress) {
-    this.owner = owner;
-    pool = owner.pool;
+  RowTable(MemoryPool pool, int tableId) {
+    this.pool = pool;
     this.tableId = tableId;
-    this.rootAddress = rootAddress;
     long offset = pool.allocate(Long.BYTES);
     // A segment without slots is full, so the first row selects the stride.
     UnsafeApi.putLong(pool.getAddress(offset), Segment.allocate(pool, 0, Slot.getMinStride(0), 0));
-    setDirectory(offset);
-    TableRoot.publishTableId(rootAddress, tableId);
+    directory = offset;
   }
 
   static int getPosition(long hash) {
@@ -74,10 +54,6 @@ final class RowTable {
     return (position | ((END_POSITION - 1) >>> Segment.getDepth(segment))) + 1;
   }
 
-  PartitionRows getOwner() {
-    return owner;
-  }
-
   int getTableId() {
     return tableId;
   }
@@ -86,69 +62,32 @@ final class RowTable {
     return sweepState;
   }
 
-  long getRootAddress() {
-    return rootAddress;
-  }
-
-  /** Gives an empty table an index. */
-  void setIndex(RoutingIndex index) {
-    this.index = index;
-    TableRoot.setIndexOffset(rootAddress, index.getHeaderOffset());
-  }
-
-  @Nullable RoutingIndex getIndex() {
-    return index;
-  }
-
-  /** Gives a replica's table a second store, for keys that have no slot here. */
-  void setPackedRows(PackedRows packedRows) {
-    this.packedRows = packedRows;
-  }
-
-  @Nullable PackedRows getPackedRows() {
-    return packedRows;
-  }
-
-  /** Adds this table, whose root is a block of its own, to the chain of {@code previousTable}. */
-  void insertAfter(long previousTable) {
-    TableRoot.setNextOffset(rootAddress, TableRoot.getNextOffset(previousTable));
-    TableRoot.setNextOffset(previousTable, rootOffset);
-  }
-
   /** Returns the descriptor of the segment that covers {@code position}. */
   long getSegment(int position) {
-    return UnsafeApi.getLong(getEntryAddress(position));
+    return UnsafeApi.getLongAcquire(null, getEntryAddress(directory, position));
   }
 
-  /** Returns the address that {@link #getSegment} loads. */
+  /** Returns the address that {@link #getSegment} loads. Writer thread only. */
   long getEntryAddress(int position) {
-    return TableRoot.getEntryAddress(pool, directory, position);
+    return getEntryAddress(directory, position);
   }
 
+  /** Starts a read by another thread than the writer's. */
   long getStructureVersion() {
     return structureVersion;
   }
 
-  /** Must precede the reuse of any memory that a reader may have reached through this table. */
-  void invalidateReads() {
-    pool.allowPreemption();
-    TableRoot.setStructureVersion(rootAddress, ++structureVersion);
+  /** Returns whether all loads since {@link #getStructureVersion} were from this table's rows. */
+  boolean hasStructureVersion(long expected) {
+    VarHandle.acquireFence();
+    return structureVersion == expected;
   }
 
-  /**
-   * Adds a filled segment to a table that has no rows from {@code position} on. The table is valid
-   * again once the appended segments cover all positions.
-   */
-  void appendSegment(long segment, int position, long segmentRowBytes) {
-    long emptySegment = getSegment(position);
-    publishSegment(segment, position);
-    if (getRangeEnd(segment, position) == END_POSITION) {
-      invalidateReads();
-      pool.free(emptySegment);
-    }
-    long minVersion = Segment.getMinRemovableVersion(pool.getAddress(segment));
-    sweepState.minVersion = Math.min(sweepState.minVersion, minVersion);
-    addRowBytes(segmentRowBytes);
+  /** Must precede the reuse of any memory that a reader may have reached through this table. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
+  void invalidateReads() {
+    structureVersion++;
+    VarHandle.storeStoreFence();
   }
 
   /**
@@ -156,19 +95,18 @@ final class RowTable {
    * invalidates reads before it changes a row or frees the replaced segment.
    */
   void publishSegment(long segment, int position) {
-    while (Segment.getDepth(segment) > getDepth(directory)) {
+    if (Segment.getDepth(segment) > getDepth(directory)) {
       doubleDirectory();
     }
     int end = getRangeEnd(segment, position);
-    long first = getEntryAddress(end - (END_POSITION >>> Segment.getDepth(segment)));
-    long last = getEntryAddress(end - 1);
+    long first = getEntryAddress(directory, end - (END_POSITION >>> Segment.getDepth(segment)));
+    long last = getEntryAddress(directory, end - 1);
     for (long entry = first; entry <= last; entry += Long.BYTES) {
       UnsafeApi.putLongRelease(null, entry, segment);
-      pool.allowPreemption();
     }
   }
 
-  /** Returns whether the table has no row. */
+  /** Returns whether the table has no row. Writer thread only. */
   boolean isEmpty() {
     for (int position = 0; position < END_POSITION; ) {
       long segment = getSegment(position);
@@ -177,14 +115,16 @@ final class RowTable {
       }
       position = getRangeEnd(segment, position);
     }
-    return packedRows == null || packedRows.isEmpty();
+    return true;
   }
 
   /** Accounts for a row whose value length changes. Either length may be {@link Slot#ABSENT}. */
   void chargeRow(int keyLength, int previousLength, int valueLength) {
-    addRowBytes(
+    int byteCount =
         RowCharge.computeBytes(keyLength, valueLength)
-            - RowCharge.computeBytes(keyLength, previousLength));
+            - RowCharge.computeBytes(keyLength, previousLength);
+    rowBytes += byteCount;
+    pool.addRowBytes(byteCount);
   }
 
   /** Frees all memory. The caller has made the table unreachable for new reads. */
@@ -197,16 +137,7 @@ final class RowTable {
       position = getRangeEnd(segment, position);
     }
     pool.free(directory);
-    if (index != null) {
-      index.free();
-    }
-    if (packedRows != null) {
-      packedRows.free();
-    }
-    if (rootOffset != 0) {
-      pool.free(rootOffset);
-    }
-    addRowBytes(-rowBytes);
+    pool.addRowBytes(-rowBytes);
   }
 
   /** Frees {@code segment}, and the blocks that a copy with {@code newStride} does not need. */
@@ -232,24 +163,17 @@ final class RowTable {
       UnsafeApi.putLong(target + 2 * entry, segment);
       UnsafeApi.putLong(target + 2 * entry + Long.BYTES, segment);
     }
-    setDirectory(offset | (long) (getDepth(previous) + 1) << PoolMemory.OFFSET_BITS);
+    directory = offset | (long) (getDepth(previous) + 1) << MemoryPool.OFFSET_BITS;
     invalidateReads();
     pool.free(previous);
   }
 
-  private void setDirectory(long newDirectory) {
-    directory = newDirectory;
-    TableRoot.setDirectory(rootAddress, newDirectory);
+  private long getEntryAddress(long currentDirectory, int position) {
+    long index = (long) position >>> (MAX_DEPTH - getDepth(currentDirectory));
+    return pool.getAddress(currentDirectory) + index * Long.BYTES;
   }
 
-  private void addRowBytes(long byteCount) {
-    rowBytes += byteCount;
-    pool.addRowBytes(byteCount);
-  }
-
-  private static long allocateRoot(MemoryPool pool) {
-    long address = pool.getAddress(pool.allocate(TableRoot.LENGTH));
-    UnsafeApi.setMemory(address, TableRoot.LENGTH, (byte) 0);
-    return address;
+  private static int getDepth(long currentDirectory) {
+    return (int) (currentDirectory >>> MemoryPool.OFFSET_BITS);
   }
 }

@@ -8,9 +8,8 @@ final class RowWrite {
   /** The key length of an element that only loads its row. */
   static final int PREFETCH_ONLY = -1;
 
-  private final TableRegistry registry;
-
-  int tableNumber;
+  PartitionRows rows;
+  RowTable table;
   DirectBuffer buffer;
   long routingKey;
   long keyWord;
@@ -33,14 +32,6 @@ final class RowWrite {
    * Until {@link RowWriter#seekRow}, a slot with a matching tag. Can be {@link Segment#NO_SLOT}.
    */
   long slot;
-
-  RowWrite(TableRegistry registry) {
-    this.registry = registry;
-  }
-
-  RowTable getTable() {
-    return registry.getTable(tableNumber);
-  }
 
   boolean isDelete() {
     return valueLength == Slot.ABSENT;

@@ -34,16 +34,13 @@ public final class WriteBatch {
   /** By hash bits, the index of the last write that had them. It may be from an earlier batch. */
   private final byte[] lastIndexes = new byte[4 * CAPACITY];
 
-  /** By hash bits, a row that was prefetched recently. It is probably still in the cache. */
-  private final int[] prefetchedRows = new int[4 * CAPACITY];
-
   private int writeCount;
   private int depth;
 
   WriteBatch(MemoryPool pool, RowWriter writer) {
     this.pool = pool;
     this.writer = writer;
-    Arrays.setAll(writes, _ -> new RowWrite(pool.getTableRegistry()));
+    Arrays.setAll(writes, _ -> new RowWrite());
   }
 
   /** Starts to defer writes. Calls may be nested. */
@@ -59,7 +56,6 @@ public final class WriteBatch {
   }
 
   /** Adds the write of the record at {@code recordOffset}, and returns the record's end offset. */
-  @SuppressWarnings("ReferenceEquality")
   int addWrite(
       PartitionRows rows,
       long routingKey,
@@ -76,14 +72,10 @@ public final class WriteBatch {
       throw new IllegalArgumentException(
           "the record at recordOffset=" + recordOffset + " has invalid valueLength=" + valueLength);
     }
-    int tableNumber = rows.findTableNumber(key.getTableId());
-    if (tableNumber == TableRegistry.NO_NUMBER) {
-      tableNumber = rows.addTable(key.getTableId());
-    }
-    RowWrite write = selectWrite(tableNumber, routingKey, releaseTimeNs);
-    if (write.buffer != buffer) { // Saves the collector's barrier.
-      write.buffer = buffer;
-    }
+    RowWrite write =
+        selectWrite(
+            rows, rows.tables.getOrCreateTable(key.getTableId()), routingKey, releaseTimeNs);
+    write.buffer = buffer;
     write.valueOffset = valueOffset;
     write.valueLength = valueLength;
     write.version = version;
@@ -98,18 +90,11 @@ public final class WriteBatch {
   }
 
   /** Loads a row's cache lines together with those of the deferred writes. */
-  void addPrefetch(int tableNumber, long routingKey, RowData row) {
-    long hash = KeyHash.getHash(routingKey, row, pool.getHashSeed());
-    RowWrite write = writes[writeCount];
-    write.tableNumber = tableNumber;
-    write.hash = hash;
+  void addPrefetch(RowTable table, long routingKey, RowData row) {
+    RowWrite write = writes[writeCount++];
+    write.table = table;
+    write.hash = KeyHash.getHash(routingKey, row, pool.getHashSeed());
     write.keyLength = RowWrite.PREFETCH_ONLY;
-    int fingerprint = (int) hash + tableNumber;
-    int bucket = fingerprint & (prefetchedRows.length - 1);
-    // Branch-free, because with skewed keys about every second row is skipped.
-    int difference = prefetchedRows[bucket] ^ fingerprint;
-    writeCount += (difference | -difference) >>> (Integer.SIZE - 1);
-    prefetchedRows[bucket] = fingerprint;
     if (depth == 0 || writeCount == CAPACITY) {
       flush();
     }
@@ -134,7 +119,8 @@ public final class WriteBatch {
   }
 
   /** Returns the deferred write that a write of {@link #key} supersedes, or adds a new one. */
-  private RowWrite selectWrite(int tableNumber, long routingKey, long releaseTimeNs) {
+  private RowWrite selectWrite(
+      PartitionRows rows, RowTable table, long routingKey, long releaseTimeNs) {
     long keyWord = KeyHash.getKeyWord(key, pool.getHashSeed());
     long hash = KeyHash.getHash(routingKey, keyWord, pool.getHashSeed());
     int bucket = (int) hash & (lastIndexes.length - 1);
@@ -142,7 +128,7 @@ public final class WriteBatch {
     boolean isSuperseded =
         write.hash == hash
             && lastIndexes[bucket] < writeCount
-            && write.tableNumber == tableNumber
+            && write.table == table
             && write.routingKey == routingKey
             && write.keyWord == keyWord
             && write.keyLength == 0
@@ -151,7 +137,8 @@ public final class WriteBatch {
     if (!isSuperseded) {
       lastIndexes[bucket] = (byte) writeCount;
       write = writes[writeCount++];
-      write.tableNumber = tableNumber;
+      write.rows = rows;
+      write.table = table;
       write.routingKey = routingKey;
       write.keyWord = keyWord;
       write.hash = hash;
@@ -164,9 +151,8 @@ public final class WriteBatch {
   private int listDirectoryLines(int count) {
     for (int index = 0; index < count; index++) {
       RowWrite write = writes[index];
-      RowTable table = write.getTable();
-      write.structureVersion = table.getStructureVersion();
-      addresses[index] = table.getEntryAddress(write.getPosition());
+      write.structureVersion = write.table.getStructureVersion();
+      addresses[index] = write.table.getEntryAddress(write.getPosition());
     }
     return count;
   }
@@ -193,15 +179,8 @@ public final class WriteBatch {
       long secondAddress = slot + Math.min(lastOffset, CACHE_LINE_LENGTH);
       if (slot == Segment.NO_SLOT) {
         // An insert needs the segment's counters and a free slot.
-        PackedRows packedRows = write.getTable().getPackedRows();
-        if (packedRows == null) {
-          secondAddress = base;
-          slot = Segment.predictFreeSlot(base, segment, write.hash);
-        } else {
-          secondAddress = packedRows.getIndex().getSegmentAddress(write.hash);
-          slot = packedRows.getIndex().getHomeSlot(write.hash);
-          lastOffset = CACHE_LINE_LENGTH;
-        }
+        secondAddress = base;
+        slot = Segment.predictFreeSlot(base, segment, write.hash);
       }
       addresses[lineCount++] = slot;
       addresses[lineCount++] = secondAddress;
@@ -220,6 +199,6 @@ public final class WriteBatch {
 
   private void performWrite(RowWrite write) {
     writer.seekRow(write);
-    write.getTable().getOwner().performWrite(write);
+    write.rows.performWrite(write);
   }
 }

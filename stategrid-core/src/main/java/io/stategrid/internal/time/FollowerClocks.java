@@ -2,7 +2,7 @@ package io.stategrid.internal.time;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.stategrid.internal.wire.MessageReader;
+import io.stategrid.internal.protocol.MessageReader;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,9 +2,9 @@ package io.stategrid.internal.time;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.stategrid.internal.timing.Clock;
-import io.stategrid.internal.timing.WallClock;
-import io.stategrid.internal.wire.MessageWriter;
+import io.stategrid.internal.clock.Clock;
+import io.stategrid.internal.clock.WallClock;
+import io.stategrid.internal.protocol.MessageWriter;
 
 /**
  * The monotonic clock and the wall clock of this member's host, and the steps of the wall clock.

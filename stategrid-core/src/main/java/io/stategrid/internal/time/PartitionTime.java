@@ -3,9 +3,9 @@ package io.stategrid.internal.time;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.internal.store.RowData;
-import io.stategrid.internal.wire.MessageReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -12,7 +12,7 @@ public final class SystemRows {
 
   static final long LOWER_CLOCK_KEY = 1;
 
-  private static final int TABLE_ID = ReplicaRows.SYSTEM_TABLE_ID;
+  private static final int TABLE_ID = 1;
 
   private SystemRows() {}
 

@@ -1,6 +1,6 @@
 package io.stategrid.internal.transfer;
 
-import io.stategrid.internal.wire.MessageReader;
+import io.stategrid.internal.protocol.MessageReader;
 import java.util.HashMap;
 import java.util.Map;
 import org.agrona.DirectBuffer;

@@ -6,12 +6,12 @@ import io.stategrid.internal.log.LogTail;
 import io.stategrid.internal.log.SnapshotChunk;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.storage.SnapshotCursor;
 import io.stategrid.internal.transport.Transport;
-import io.stategrid.internal.wire.MessageReader;
-import io.stategrid.internal.wire.MessageType;
-import io.stategrid.internal.wire.MessageWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -156,13 +156,9 @@ public final class FetchServer {
     while (chunkCount > 0 && !(copyRequests.isEmpty() && replicaRequests.isEmpty())) {
       boolean isReplicaTurn =
           copyRequests.isEmpty() || (servedChunkCount++ % 2 == 0 && !replicaRequests.isEmpty());
-      LinkedHashMap<TransferKey, Request> requests = isReplicaTurn ? replicaRequests : copyRequests;
-      Request request = requests.pollFirstEntry().getValue();
-      if (context.getTransport().isCongested(request.key().memberId())) {
-        requests.putLast(request.key(), request);
-        chunkCount--;
-      } else if (!isServedBySharedTransfer(
-          request, sources.apply(request.key().partitionId()).getLog())) {
+      Request request =
+          (isReplicaTurn ? replicaRequests : copyRequests).pollFirstEntry().getValue();
+      if (!isServedBySharedTransfer(request, sources.apply(request.key().partitionId()).getLog())) {
         continueSnapshot(request);
         context.getTransport().flush();
         chunkCount--;
@@ -177,9 +173,6 @@ public final class FetchServer {
 
   private void answerFromLog(Request request, LogTail log, long limit) {
     TransferKey key = request.key();
-    if (context.getTransport().isCongested(key.memberId())) {
-      return; // The entries may be in the backlog. Otherwise the follower asks again.
-    }
     if (!key.isForCopy() || limit != request.untilIndex()) {
       sendEntries(request, log, limit, true);
     } else if (gapHandler.repairGap(

@@ -3,11 +3,11 @@ package io.stategrid.internal.transfer;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.SnapshotChunk;
 import io.stategrid.internal.protocol.Counter;
+import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
-import io.stategrid.internal.wire.MalformedMessageException;
-import io.stategrid.internal.wire.MessageReader;
-import io.stategrid.internal.wire.MessageType;
-import io.stategrid.internal.wire.MessageWriter;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.MessageWriter;
 import org.agrona.DirectBuffer;
 
 /**
@@ -57,7 +57,6 @@ public final class LogFollower {
   private int epoch;
   private long sourceMemberId;
   private long requestId = 1;
-  private boolean isSuspended;
   private boolean isFetching;
   private int attemptCount;
   private long deadlineNs;
@@ -84,7 +83,7 @@ public final class LogFollower {
   }
 
   /** Abandons any fetch, and takes entries from {@code sourceMemberId} from now on. */
-  public void setSource(int epoch, long sourceMemberId) {
+  public void follow(int epoch, long sourceMemberId) {
     this.epoch = epoch;
     this.sourceMemberId = sourceMemberId;
     finishRequest();
@@ -92,17 +91,6 @@ public final class LogFollower {
     bufferedRanges.clear();
 
     gapEndIndex = 0;
-  }
-
-  /** Only buffers pushed sections from now on, while the sink is filled by other means. */
-  public void suspend() {
-    isSuspended = true;
-  }
-
-  /** Applies the buffered sections that continue the sink's log. The next one shows any gap. */
-  public void resume() {
-    isSuspended = false;
-    applyBufferedRanges();
   }
 
   /** Returns a number that rises with each response. */
@@ -118,15 +106,11 @@ public final class LogFollower {
    * Takes a pushed section, which may be empty, and consumes {@code range}. Returns whether the
    * sink is now known to hold the source's log at least up to the end of that section.
    */
-  public boolean offerRange(LogRange range) {
-    if (isSuspended) {
-      gapEndIndex = Math.max(gapEndIndex, bufferedRanges.add(range));
-      return false;
-    }
+  public boolean offer(LogRange range) {
     if (transferId != 0) {
       if (isPassive && hasTimedOut()) {
         finishRequest();
-        requestEntries();
+        fetch();
       }
       return false;
     }
@@ -145,12 +129,20 @@ public final class LogFollower {
     if (range.getPreviousIndex() > sink.getLastIndex()) {
       gapEndIndex = Math.max(gapEndIndex, bufferedRanges.add(range));
     }
-    requestEntries();
+    fetch();
     return false;
   }
 
+  /** Fetches the entries of a pushed section that the sink cannot use, as if it had been lost. */
+  public void refetch(LogRange range) {
+    if (transferId == 0 && range.getLastIndex() > sink.getLastIndex()) {
+      gapEndIndex = Math.max(gapEndIndex, range.getLastIndex());
+      fetch();
+    }
+  }
+
   /** Asks the source for whatever follows the sink's position, unless that is under way. */
-  public void requestEntries() {
+  public void fetch() {
     if (!isFetching) {
       isFetching = true;
       scheduler.enqueue(this);
@@ -184,7 +176,7 @@ public final class LogFollower {
       completeRepair();
       applyBufferedRanges();
       if (sink.getLastIndex() < Math.max(sourceIndex, gapEndIndex) || !bufferedRanges.isEmpty()) {
-        requestEntries();
+        fetch();
       }
     }
   }
@@ -311,7 +303,7 @@ public final class LogFollower {
       awaitSharedChunk();
     } else if (endsResponse || transferId == 0) {
       finishRequest();
-      requestEntries();
+      fetch();
     }
   }
 
@@ -325,8 +317,8 @@ public final class LogFollower {
   }
 
   private void restartTransfer() {
-    setSource(epoch, sourceMemberId);
-    requestEntries();
+    follow(epoch, sourceMemberId);
+    fetch();
   }
 
   /** Applies the new part of {@code range}. Returns false if there is a gap or a divergence. */

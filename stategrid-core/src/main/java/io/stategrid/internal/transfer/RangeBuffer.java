@@ -7,7 +7,7 @@ import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Pushed entries that arrived after a gap, until the gap is repaired. */
-public final class RangeBuffer {
+final class RangeBuffer {
   private static final int MAX_BYTE_COUNT = 2 << 20;
 
   /** By previous index. */
@@ -27,7 +27,7 @@ public final class RangeBuffer {
    * Keeps a copy of {@code range} if it fits. Returns the last index that it shows as missing, or
    * 0.
    */
-  public long add(LogRange range) {
+  long add(LogRange range) {
     if (byteCount >= MAX_BYTE_COUNT) {
       return range.getLastIndex();
     }
@@ -47,7 +47,7 @@ public final class RangeBuffer {
    * Removes the first range if no gap separates it from {@code lastIndex}. It is valid until the
    * next {@link #add}.
    */
-  public @Nullable LogRange pollAfter(long lastIndex) {
+  @Nullable LogRange pollAfter(long lastIndex) {
     if (ranges.isEmpty()) {
       byteCount = 0;
       return null;
@@ -55,7 +55,7 @@ public final class RangeBuffer {
     return ranges.firstKey() <= lastIndex ? ranges.pollFirstEntry().getValue() : null;
   }
 
-  public void clear() {
+  void clear() {
     ranges.clear();
     byteCount = 0;
     endIndex = 0;

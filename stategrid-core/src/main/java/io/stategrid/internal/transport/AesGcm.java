@@ -1,10 +1,8 @@
 package io.stategrid.internal.transport;
 
 import java.security.GeneralSecurityException;
-import org.agrona.DirectBuffer;
-import org.agrona.MutableDirectBuffer;
 
-/** AES-256-GCM with one key. The associated data begins with the nonce. */
+/** AES-256-GCM with one key, in place. The associated data begins with the nonce. */
 interface AesGcm {
   int NONCE_LENGTH = 12;
   int ASSOCIATED_DATA_LENGTH = NONCE_LENGTH + Long.BYTES + Integer.BYTES + Byte.BYTES;
@@ -21,16 +19,12 @@ interface AesGcm {
     return Libcrypto.isAvailable() ? LibcryptoAesGcm.createFactory() : JdkAesGcm::new;
   }
 
-  /** Encrypts {@code [offset, limit)} in place and appends the tag. */
+  /** Encrypts {@code [offset, limit)} and appends the tag. */
   void encrypt(byte[] associatedData, byte[] bytes, int offset, int limit)
       throws GeneralSecurityException;
 
-  /**
-   * Decrypts {@code [offset, limit)}, which ends in the tag, to the same offset of {@code target},
-   * which is outside the heap. Returns false if the tag is wrong.
-   */
-  boolean decrypt(
-      byte[] associatedData, DirectBuffer source, int offset, int limit, MutableDirectBuffer target)
+  /** Decrypts {@code [offset, limit)}, which ends in the tag. Returns false if the tag is wrong. */
+  boolean decrypt(byte[] associatedData, byte[] bytes, int offset, int limit)
       throws GeneralSecurityException;
 
   /** Frees native memory now, instead of after a garbage collection. No call may follow. */

@@ -29,11 +29,6 @@ final class ChecksumGuard implements SectionGuard {
   }
 
   @Override
-  public char getKeyId() {
-    return 0;
-  }
-
-  @Override
   public void seal(Section section, long sequence, byte[] bytes, int offset, int limit) {
     sealed.wrap(bytes);
     sealed.putInt(limit, computeTag(section, localMemberId, sequence, sealed, offset, limit));
@@ -41,16 +36,10 @@ final class ChecksumGuard implements SectionGuard {
 
   @Override
   public @Nullable DirectBuffer open(
-      Section section,
-      long source,
-      char keyId,
-      long sequence,
-      DirectBuffer packet,
-      int offset,
-      int limit) {
+      Section section, long source, long sequence, DirectBuffer packet, int offset, int limit) {
     int tagOffset = limit - Integer.BYTES;
     int expectedTag = computeTag(section, source, sequence, packet, offset, tagOffset);
-    return keyId == 0 && packet.getInt(tagOffset) == expectedTag ? packet : null;
+    return packet.getInt(tagOffset) == expectedTag ? packet : null;
   }
 
   @Override
@@ -70,8 +59,7 @@ final class ChecksumGuard implements SectionGuard {
       checksum.update(bytes, offset, limit - offset);
     } else {
       ByteBuffer byteBuffer = buffer.byteBuffer();
-      int start = buffer.wrapAdjustment() + offset;
-      checksum.update(byteBuffer.limit(start + limit - offset).position(start));
+      checksum.update(byteBuffer.limit(limit).position(offset));
       byteBuffer.clear();
     }
     return (int) checksum.getValue();

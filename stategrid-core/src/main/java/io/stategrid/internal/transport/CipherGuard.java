@@ -1,12 +1,9 @@
 package io.stategrid.internal.transport;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.stategrid.internal.platform.DatagramEndpoint;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.Comparator;
-import java.util.List;
 import javax.crypto.KDF;
 import javax.crypto.spec.HKDFParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -21,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * state before it has been authenticated.
  *
  * <pre>
- * keyId       the first 2 bytes of HKDF-Expand(master key, "key id")
  * key         HKDF-Expand(master key, sourceMemberId i64 | sequence / SECTIONS_PER_KEY i64)
  * nonce       sequence i64 | section i32
  * associated  nonce | sourceMemberId i64 | length i32 | protocol version u8
@@ -29,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A member id is new at every start. A body is shared by many heads, each of which names its
  * sequence number, so no other body is valid after that head.
- *
- * <p>A process seals with one secret for its whole life, and opens with any that it accepts.
  */
 final class CipherGuard implements SectionGuard {
   /** Beyond this, only the highest sequence of the source that has been silent longest is kept. */
@@ -39,9 +33,7 @@ final class CipherGuard implements SectionGuard {
   /** Of at most 64 KiB each: within the 2^38.5 bytes that RFC 8446, section 5.5, allows a key. */
   static final long SECTIONS_PER_KEY = 1L << 22;
 
-  private record MasterKey(SecretKeySpec key, char id) {}
-
-  private final List<MasterKey> acceptedKeys;
+  private final SecretKeySpec masterKey;
   private final AesGcm.Factory cipherFactory;
   private final Source localSource;
   private final Long2ObjectHashMap<Source> sources = new Long2ObjectHashMap<>();
@@ -52,16 +44,15 @@ final class CipherGuard implements SectionGuard {
   private final Long2LongHashMap evictedSequences = new Long2LongHashMap(0);
 
   private final ByteBuffer associatedData = ByteBuffer.allocate(AesGcm.ASSOCIATED_DATA_LENGTH);
-  private final UnsafeBuffer openedPacket =
-      new UnsafeBuffer(ByteBuffer.allocateDirect(DatagramEndpoint.MAX_DATAGRAM_LENGTH));
+  private final byte[] openedBytes = new byte[DatagramEndpoint.MAX_DATAGRAM_LENGTH];
+  private final UnsafeBuffer openedPacket = new UnsafeBuffer(openedBytes);
   private long acceptedCount;
 
-  /** Creates a guard that seals with the first of {@code secrets}, and opens with all. */
   CipherGuard(
-      List<String> secrets, String clusterName, long localMemberId, AesGcm.Factory cipherFactory) {
-    acceptedKeys = secrets.stream().map(secret -> deriveMasterKey(secret, clusterName)).toList();
+      String clusterSecret, String clusterName, long localMemberId, AesGcm.Factory cipherFactory) {
+    masterKey = new SecretKeySpec(MasterKeys.getKey(clusterSecret, clusterName), "HKDF-PRK");
     this.cipherFactory = cipherFactory;
-    localSource = new Source(localMemberId, acceptedKeys.getFirst(), 0);
+    localSource = new Source(localMemberId, 0);
   }
 
   @Override
@@ -75,18 +66,13 @@ final class CipherGuard implements SectionGuard {
   }
 
   @Override
-  public char getKeyId() {
-    return localSource.masterKey.id;
-  }
-
-  @Override
   public void seal(Section section, long sequence, byte[] bytes, int offset, int limit) {
     long source = localSource.memberId;
     long generation = sequence / SECTIONS_PER_KEY;
     try {
       AesGcm cipher = localSource.findCipher(generation);
       boolean isNew = cipher == null;
-      cipher = cipher == null ? createCipher(localSource.masterKey, source, generation) : cipher;
+      cipher = cipher == null ? createCipher(source, generation) : cipher;
       cipher.encrypt(
           encodeContext(section, source, sequence, limit - offset), bytes, offset, limit);
       if (isNew) {
@@ -99,38 +85,23 @@ final class CipherGuard implements SectionGuard {
 
   @Override
   public @Nullable DirectBuffer open(
-      Section section,
-      long source,
-      char keyId,
-      long sequence,
-      DirectBuffer packet,
-      int offset,
-      int limit) {
+      Section section, long source, long sequence, DirectBuffer packet, int offset, int limit) {
+    packet.getBytes(offset, openedBytes, offset, limit - offset);
     byte[] context = encodeContext(section, source, sequence, limit - offset - MAX_TAG_LENGTH);
     long generation = sequence / SECTIONS_PER_KEY;
     Source sender = sources.get(source);
-    if (sender != null && sender.masterKey.id != keyId) {
-      return null;
-    }
     AesGcm cachedCipher = sender == null ? null : sender.findCipher(generation);
     try {
       if (cachedCipher != null) {
-        return cachedCipher.decrypt(context, packet, offset, limit, openedPacket)
-            ? openedPacket
-            : null;
+        return cachedCipher.decrypt(context, openedBytes, offset, limit) ? openedPacket : null;
       }
-      // Two secrets can have the same id.
-      for (MasterKey masterKey : sender == null ? acceptedKeys : List.of(sender.masterKey)) {
-        if (masterKey.id == keyId) {
-          AesGcm cipher = createCipher(masterKey, source, generation);
-          if (cipher.decrypt(context, packet, offset, limit, openedPacket)) {
-            (sender != null ? sender : addSource(source, masterKey)).addCipher(generation, cipher);
-            return openedPacket;
-          }
-          cipher.close();
-        }
+      AesGcm cipher = createCipher(source, generation);
+      if (!cipher.decrypt(context, openedBytes, offset, limit)) {
+        cipher.close();
+        return null;
       }
-      return null;
+      (sender != null ? sender : addSource(source)).addCipher(generation, cipher);
+      return openedPacket;
     } catch (GeneralSecurityException cause) {
       throw new IllegalStateException("cannot decrypt sequence=" + sequence, cause);
     }
@@ -151,13 +122,13 @@ final class CipherGuard implements SectionGuard {
     return associatedData.putLong(source).putInt(length).put(PacketFormat.VERSION).array();
   }
 
-  private Source addSource(long memberId, MasterKey masterKey) {
+  private Source addSource(long memberId) {
     if (sources.size() >= MAX_SOURCE_COUNT) {
       sources.values().stream()
           .min(Comparator.comparingLong(candidate -> candidate.lastAcceptedCount))
           .ifPresent(this::evictSource);
     }
-    Source source = new Source(memberId, masterKey, evictedSequences.remove(memberId));
+    Source source = new Source(memberId, evictedSequences.remove(memberId));
     sources.put(memberId, source);
     return source;
   }
@@ -169,42 +140,22 @@ final class CipherGuard implements SectionGuard {
     }
   }
 
-  private AesGcm createCipher(MasterKey masterKey, long memberId, long generation)
-      throws GeneralSecurityException {
+  private AesGcm createCipher(long memberId, long generation) throws GeneralSecurityException {
     byte[] info = ByteBuffer.allocate(2 * Long.BYTES).putLong(memberId).putLong(generation).array();
-    return cipherFactory.createCipher(expandKey(masterKey.key, info));
-  }
-
-  private static MasterKey deriveMasterKey(String secret, String clusterName) {
-    SecretKeySpec key = loadMasterKey(secret, clusterName);
-    try {
-      return new MasterKey(
-          key, ByteBuffer.wrap(expandKey(key, "key id".getBytes(US_ASCII))).getChar());
-    } catch (GeneralSecurityException cause) {
-      throw new IllegalStateException("cannot derive a key id from cluster_secret", cause);
-    }
-  }
-
-  static SecretKeySpec loadMasterKey(String secret, String clusterName) {
-    return new SecretKeySpec(MasterKeys.getKey(secret, clusterName), "HKDF-PRK");
-  }
-
-  static byte[] expandKey(SecretKeySpec key, byte[] info) throws GeneralSecurityException {
-    return KDF.getInstance("HKDF-SHA256")
-        .deriveData(HKDFParameterSpec.expandOnly(key, info, MasterKeys.KEY_LENGTH));
+    return cipherFactory.createCipher(
+        KDF.getInstance("HKDF-SHA256")
+            .deriveData(HKDFParameterSpec.expandOnly(masterKey, info, MasterKeys.KEY_LENGTH)));
   }
 
   /** Keeps the ciphers of its two newest keys, since packets around a key change can use both. */
   private static final class Source {
     final long memberId;
-    final MasterKey masterKey;
     final ReplayWindow window;
     long lastAcceptedCount;
     private final @Nullable AesGcm[] ciphers = new AesGcm[2];
     private final long[] generations = {Long.MIN_VALUE, Long.MIN_VALUE};
 
-    Source(long memberId, MasterKey masterKey, long expiredSequence) {
-      this.masterKey = masterKey;
+    Source(long memberId, long expiredSequence) {
       this.memberId = memberId;
       window = new ReplayWindow(expiredSequence);
     }

@@ -3,7 +3,6 @@ package io.stategrid.internal.transport;
 import io.stategrid.internal.platform.RingReader;
 import io.stategrid.internal.transport.TransportCounters.Counter;
 import java.net.InetSocketAddress;
-import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,7 @@ final class Dispatcher implements RingReader.RecordHandler {
   private final FrameBuffer.FrameHandler headFrameHandler = this::onHeadFrame;
   private final FrameBuffer.FrameHandler bodyFrameHandler = this::onBodyFrame;
   private MessageHandler handler = (_, _, _, _) -> {};
-  private IntPredicate frameFilter = _ -> false;
+  private BroadcastExpander expander = (_, _, _) -> null;
   private @Nullable InetSocketAddress packetAddress;
   private boolean isDirectMessage;
   private boolean isBodyForwarded;
@@ -41,13 +40,8 @@ final class Dispatcher implements RingReader.RecordHandler {
     this.hostStates = hostStates;
   }
 
-  void setFrameFilter(IntPredicate frameFilter) {
-    this.frameFilter = frameFilter;
-  }
-
-  /** Returns whether the broadcast at {@code offset} is for the frame subscribers only. */
-  boolean isFrame(DirectBuffer buffer, int offset) {
-    return frameFilter.test(buffer.getByte(offset));
+  void setExpander(BroadcastExpander expander) {
+    this.expander = expander;
   }
 
   void setHandler(MessageHandler handler) {
@@ -74,9 +68,7 @@ final class Dispatcher implements RingReader.RecordHandler {
   public boolean acceptsRecord(int type, long target) {
     return switch (type) {
       case SiblingRings.LOCAL_MESSAGE -> target == context.memberId();
-      case SiblingRings.OUTBOUND_MESSAGE, SiblingRings.DEFERRED_MESSAGE -> election.isRelay();
-      case SiblingRings.LOCAL_FRAME -> rings.isFrameSubscriber();
-      case SiblingRings.OUTBOUND_FRAME -> rings.isFrameSubscriber() || election.isRelay();
+      case SiblingRings.OUTBOUND_MESSAGE -> election.isRelay();
       default -> true;
     };
   }
@@ -84,31 +76,26 @@ final class Dispatcher implements RingReader.RecordHandler {
   @Override
   public void onRecord(int type, long source, long target, DirectBuffer buffer, int length) {
     switch (type) {
-      case SiblingRings.LOCAL_MESSAGE, SiblingRings.LOCAL_BROADCAST, SiblingRings.LOCAL_FRAME ->
+      case SiblingRings.LOCAL_MESSAGE, SiblingRings.LOCAL_BROADCAST ->
           handler.onMessage(source, buffer, 0, length);
-      case SiblingRings.OUTBOUND_MESSAGE ->
-          routeMessage(FrameBuffer.ROUTED, source, target, buffer, length);
-      case SiblingRings.DEFERRED_MESSAGE ->
-          routeMessage(FrameBuffer.ROUTED | FrameBuffer.DEFERRED, source, target, buffer, length);
-      case SiblingRings.OUTBOUND_BROADCAST, SiblingRings.OUTBOUND_FRAME -> {
+      case SiblingRings.OUTBOUND_MESSAGE -> routeMessage(source, target, buffer, length);
+      case SiblingRings.OUTBOUND_BROADCAST -> {
         if (election.isRelay()) {
           outbox.addBroadcast(source, buffer, 0, length);
         }
-        if (type == SiblingRings.OUTBOUND_BROADCAST || rings.isFrameSubscriber()) {
-          handler.onMessage(source, buffer, 0, length);
-        }
+        handler.onMessage(source, buffer, 0, length);
       }
       case SiblingRings.HOST_STATE -> hostStates.applyRecord(buffer, length);
       default -> countDrop();
     }
   }
 
-  private void routeMessage(int kind, long source, long target, DirectBuffer buffer, int length) {
+  private void routeMessage(long source, long target, DirectBuffer buffer, int length) {
     Link link = peers.findLink(target);
     if (link == null || link.host == null) {
       countDrop();
     } else {
-      outbox.routeFrame(link.host, kind, source, target, buffer, 0, length);
+      outbox.routeFrame(link.host, FrameBuffer.ROUTED, source, target, buffer, 0, length);
     }
   }
 
@@ -123,7 +110,7 @@ final class Dispatcher implements RingReader.RecordHandler {
 
   private void onHeadFrame(
       int kind, long source, long target, DirectBuffer buffer, int offset, int length) {
-    int baseKind = kind & ~(FrameBuffer.FORWARDED | FrameBuffer.DEFERRED);
+    int baseKind = kind & ~FrameBuffer.FORWARDED;
     if (baseKind == FrameBuffer.DIRECT && (target == context.memberId() || target == 0)) {
       isDirectMessage = true;
       handler.onMessage(source, buffer, offset, length);
@@ -147,17 +134,17 @@ final class Dispatcher implements RingReader.RecordHandler {
   }
 
   private void deliverBroadcast(long source, DirectBuffer buffer, int offset, int length) {
-    boolean isFrame = isFrame(buffer, offset);
-    rings.write(
-        isFrame ? SiblingRings.LOCAL_FRAME : SiblingRings.LOCAL_BROADCAST,
-        source,
-        0,
-        buffer,
-        offset,
-        length);
-    if (!isFrame || rings.isFrameSubscriber()) {
-      handler.onMessage(source, buffer, offset, length);
+    DirectBuffer expanded = expander.expandMessage(buffer, offset, length);
+    if (expanded == null) {
+      deliverToHost(source, buffer, offset, length);
+    } else {
+      deliverToHost(source, expanded, 0, expanded.capacity());
     }
+  }
+
+  private void deliverToHost(long source, DirectBuffer buffer, int offset, int length) {
+    rings.write(SiblingRings.LOCAL_BROADCAST, source, 0, buffer, offset, length);
+    handler.onMessage(source, buffer, offset, length);
   }
 
   private void forwardFrame(

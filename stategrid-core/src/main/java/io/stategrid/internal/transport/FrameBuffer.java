@@ -26,16 +26,12 @@ final class FrameBuffer {
   /** Added to the kind by an intermediate host, so that no frame takes more than two hops. */
   static final int FORWARDED = 4;
 
-  /** Added to the kind of a frame that can wait for the next poll at each hop. */
-  static final int DEFERRED = 8;
-
   static final int HEADER_LENGTH = 20;
 
   private final int capacity;
   private final UnsafeBuffer buffer;
   private byte[] bytes = new byte[0];
   private int length;
-  private boolean needsWakeUp;
 
   FrameBuffer(int capacity) {
     this.capacity = capacity;
@@ -86,8 +82,8 @@ final class FrameBuffer {
   void add(
       int kind, long source, long target, DirectBuffer payload, int offset, int payloadLength) {
     int end = length + HEADER_LENGTH + payloadLength;
-    if (end > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.min(2 * end, capacity));
+    if (end + SectionGuard.MAX_TAG_LENGTH > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.min(2 * end, capacity) + SectionGuard.MAX_TAG_LENGTH);
       buffer.wrap(bytes);
     }
     buffer.putChar(length, (char) payloadLength);
@@ -96,13 +92,13 @@ final class FrameBuffer {
     buffer.putLong(length + 12, target);
     buffer.putBytes(length + HEADER_LENGTH, payload, offset, payloadLength);
     length = end;
-    needsWakeUp |= (kind & DEFERRED) == 0;
   }
 
   DirectBuffer getBuffer() {
     return buffer;
   }
 
+  /** Returns the backing array, which has room for a tag after the last frame. */
   byte[] getBytes() {
     return bytes;
   }
@@ -115,13 +111,7 @@ final class FrameBuffer {
     return length == 0;
   }
 
-  /** Returns whether any frame is not deferred. */
-  boolean needsWakeUp() {
-    return needsWakeUp;
-  }
-
   void clear() {
     length = 0;
-    needsWakeUp = false;
   }
 }

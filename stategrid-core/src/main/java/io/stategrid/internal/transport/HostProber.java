@@ -28,7 +28,7 @@ final class HostProber {
     for (int index = 0; index < router.neighbours.size(); index++) {
       RemoteHost host = router.neighbours.get(index);
       if (nowNs - host.lastSendNs >= LinkHealth.HEARTBEAT_INTERVAL_NS) {
-        writer.sendPacket(host.getRelay(), PacketFormat.DEFERRED);
+        writer.sendPacket(host.getRelay(), 0);
       }
     }
   }
@@ -46,7 +46,7 @@ final class HostProber {
       if (pollTimeNs < host.nextProbeNs) {
         continue;
       }
-      if (!host.health.isInboundUp() || !host.clockBounds.isKnown()) {
+      if (!host.health.isHeard() || !host.clockBounds.isKnown()) {
         requestReply(host, pollTimeNs);
         continue;
       }

@@ -1,6 +1,6 @@
 package io.stategrid.internal.transport;
 
-import io.stategrid.internal.timing.ClockBounds;
+import io.stategrid.internal.clock.ClockBounds;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -11,14 +11,14 @@ import org.agrona.concurrent.UnsafeBuffer;
  *
  * <pre>
  * 0 hostInstanceId, 8 relayMemberId, 16 relayClaimNs, 24 lowSampleRemoteNs, 32 lowSampleLocalNs
- * 40 highSampleLocalNs, 48 highSampleRemoteNs, 56 isReachable
+ * 40 highSampleLocalNs, 48 highSampleRemoteNs
  * </pre>
  */
 final class HostStateExchange {
   /** A sample of this age has widened the bounds by 2 us. */
   private static final long PUBLISH_INTERVAL_NS = 10_000_000;
 
-  private static final int ENTRY_LENGTH = 64;
+  private static final int ENTRY_LENGTH = 56;
 
   private final UnsafeBuffer entries = new UnsafeBuffer(new byte[64 * ENTRY_LENGTH]);
   private final PeerTable peers;
@@ -52,7 +52,6 @@ final class HostStateExchange {
       entries.putLong(offset + 32, bounds.getLowSampleLocalNs());
       entries.putLong(offset + 40, bounds.getHighSampleLocalNs());
       entries.putLong(offset + 48, bounds.getHighSampleRemoteNs());
-      entries.putLong(offset + 56, host.health.isReachable() ? 1 : 0);
       offset += ENTRY_LENGTH;
       if (offset == entries.capacity() || index == hosts.size() - 1) {
         rings.write(SiblingRings.HOST_STATE, 0, 0, entries, 0, offset);
@@ -69,7 +68,6 @@ final class HostStateExchange {
         host.clockBounds.observeRemoteTime(
             record.getLong(offset + 24), record.getLong(offset + 32));
         host.clockBounds.observeEcho(record.getLong(offset + 40), record.getLong(offset + 48));
-        host.isReachableForRelay = record.getLong(offset + 56) != 0;
       }
     }
   }

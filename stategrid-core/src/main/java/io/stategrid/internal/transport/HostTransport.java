@@ -1,17 +1,15 @@
 package io.stategrid.internal.transport;
 
 import io.stategrid.GridConfig;
+import io.stategrid.internal.clock.Clock;
+import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.platform.DatagramEndpoint;
 import io.stategrid.internal.platform.HostRings;
 import io.stategrid.internal.platform.Platform;
-import io.stategrid.internal.timing.Clock;
-import io.stategrid.internal.timing.ClockBounds;
 import io.stategrid.internal.transport.TransportCounters.Counter;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -43,14 +41,11 @@ public final class HostTransport implements Transport {
   private final SiblingRings rings;
   private final RelayElection election;
   private final HostStateExchange hostStates;
-  private final FlowTable flows;
-  private final PacketWriter writer;
   private final Outbox outbox;
   private final HostProber prober;
   private final AddressSender addressSender;
   private final Dispatcher dispatcher;
   private final PacketReceiver receiver;
-  private final LongConsumer siblingWaker = this::wakeSibling;
   private FrameBuffer loopback = new FrameBuffer(LOOPBACK_CAPACITY);
   private FrameBuffer spareLoopback = new FrameBuffer(LOOPBACK_CAPACITY);
   private long[] roundTripsNs = new long[0];
@@ -75,106 +70,41 @@ public final class HostTransport implements Transport {
     if (memberId == 0) {
       throw new IllegalArgumentException("memberId=0 is reserved");
     }
+    String secret = config.getClusterSecret();
     String clusterName = config.getClusterName();
-    SectionGuard guard = SectionGuard.create(config, memberId);
+    SectionGuard guard =
+        secret == null
+            ? new ChecksumGuard(memberId)
+            : new CipherGuard(secret, clusterName, memberId, AesGcm.createFactory());
     long hostId = hostRings.getHostInstanceId();
     TransportCounters counters = new TransportCounters(clock);
     this.memberId = memberId;
     this.hostRings = hostRings;
     localAddress = config.getAdvertisedAddress();
     pollTimeNs = clock.getTimeNs();
-    context =
-        new TransportContext(
-            clusterName, memberId, hostId, config.getMtu(), clock, endpoint, guard, counters);
+    context = new TransportContext(clusterName, memberId, hostId, clock, endpoint, guard, counters);
     peers = new PeerTable(memberId, hostId);
     router = new Router(peers, hostId, config.getFanOut(), counters);
     rings = new SiblingRings(context, hostRings);
     election = new RelayElection(memberId, rings, pollTimeNs);
     hostStates = new HostStateExchange(peers, rings);
-    flows = new FlowTable(context);
-    writer = new PacketWriter(context, flows, election, router);
+    PacketWriter writer = new PacketWriter(context, election, router);
     outbox = new Outbox(context, router, writer);
     prober = new HostProber(peers, router, writer, counters);
     addressSender = new AddressSender(context, writer);
     dispatcher = new Dispatcher(context, peers, rings, election, outbox, hostStates);
     receiver =
         new PacketReceiver(
-            context, peers, flows, router, election, hostStates, writer, addressSender, dispatcher);
+            context, peers, router, election, hostStates, writer, addressSender, dispatcher);
   }
 
-  /** Tells the frames of the change streams from other broadcasts, by their first byte. */
-  public void setFrameFilter(IntPredicate frameFilter) {
-    dispatcher.setFrameFilter(frameFilter);
-  }
-
-  @Override
-  public void setFrameSubscriber(boolean isSubscriber) {
-    rings.setFrameSubscriber(isSubscriber);
-  }
-
-  /** Lets a subscriber's frames wait in the rings until its next duty cycle, without waking it. */
-  public void setBatchingFrames(boolean isBatching) {
-    rings.setBatchingFrames(isBatching);
-  }
-
-  /**
-   * Lengthens the timeouts of relays and links. On saturated cores every process is late, and each
-   * change of a route only reorders frames.
-   */
-  public void setTimeoutMarginNs(long marginNs) {
-    election.setTimeoutMarginNs(marginNs);
-    router.setTimeoutMarginNs(marginNs);
-  }
-
-  /** Returns whether this process relays or receives frames, and so must run at every tick. */
-  public boolean hasRole() {
-    return election.isRelay() || rings.isWokenByFrames();
-  }
-
-  /** Returns the local time of the next poll and flush that is needed, or Long.MAX_VALUE. */
-  public long getNextDeadlineNs() {
-    return Math.min(flows.getDeadlineNs(), context.endpoint().getNextFlushTimeNs());
-  }
-
-  /** Returns how many of the packets sent so far were not deferred. */
-  public long getWakingPacketCount() {
-    return context.counters().getCount(Counter.WAKING_PACKETS_SENT);
-  }
-
-  /**
-   * Makes the siblings wake this process with a datagram when they have a record for it, until the
-   * next poll. Returns false if a message is already waiting.
-   */
-  public boolean tryBeginSleep() {
-    return !isClosed && loopback.isEmpty() && rings.tryBeginSleep();
-  }
-
-  /** Lets the messages that {@code filter} selects overtake those that wait for the network. */
-  public void setUrgencyFilter(UrgencyFilter filter) {
-    writer.setUrgencyFilter(filter);
-    receiver.setUrgencyFilter(filter);
-  }
-
-  @Override
-  public boolean isCongested(long targetId) {
-    Link link = flows.activeFlows.isEmpty() ? null : peers.findLink(targetId);
-    return link != null
-        && (flows.hasBacklog(link)
-            || (link.host != null && flows.hasBacklog(link.host.nextHop.getRelay())));
+  /** Applies {@code expander} to the broadcasts that arrive through the socket. */
+  public void setBroadcastExpander(BroadcastExpander expander) {
+    dispatcher.setExpander(expander);
   }
 
   @Override
   public void send(long targetId, DirectBuffer buffer, int offset, int length) {
-    route(false, targetId, buffer, offset, length);
-  }
-
-  @Override
-  public void sendDeferred(long targetId, DirectBuffer buffer, int offset, int length) {
-    route(true, targetId, buffer, offset, length);
-  }
-
-  private void route(
-      boolean isDeferred, long targetId, DirectBuffer buffer, int offset, int length) {
     Link link = resolveTarget(FrameBuffer.ROUTED, targetId, buffer, offset, length);
     if (link == null) {
       return;
@@ -182,28 +112,17 @@ public final class HostTransport implements Transport {
     if (link.host == null) {
       rings.write(SiblingRings.LOCAL_MESSAGE, memberId, targetId, buffer, offset, length);
     } else if (election.isRelay()) {
-      int kind = FrameBuffer.ROUTED | (isDeferred ? FrameBuffer.DEFERRED : 0);
-      outbox.routeFrame(link.host, kind, memberId, targetId, buffer, offset, length);
+      outbox.routeFrame(link.host, FrameBuffer.ROUTED, memberId, targetId, buffer, offset, length);
     } else {
-      int type = isDeferred ? SiblingRings.DEFERRED_MESSAGE : SiblingRings.OUTBOUND_MESSAGE;
-      rings.write(type, memberId, targetId, buffer, offset, length);
+      rings.write(SiblingRings.OUTBOUND_MESSAGE, memberId, targetId, buffer, offset, length);
     }
   }
 
   @Override
   public void sendDirect(long targetId, DirectBuffer buffer, int offset, int length) {
-    sendToSocket(FrameBuffer.DIRECT, targetId, buffer, offset, length);
-  }
-
-  @Override
-  public void sendDirectDeferred(long targetId, DirectBuffer buffer, int offset, int length) {
-    sendToSocket(FrameBuffer.DIRECT | FrameBuffer.DEFERRED, targetId, buffer, offset, length);
-  }
-
-  private void sendToSocket(int kind, long targetId, DirectBuffer buffer, int offset, int length) {
     Link link = resolveTarget(FrameBuffer.DIRECT, targetId, buffer, offset, length);
     if (link != null) {
-      outbox.addFrame(link, kind, memberId, targetId, buffer, offset, length);
+      outbox.addFrame(link, FrameBuffer.DIRECT, memberId, targetId, buffer, offset, length);
     }
   }
 
@@ -214,34 +133,6 @@ public final class HostTransport implements Transport {
     outbox.sendPackets();
     context.endpoint().flush();
     election.setBlocked(false);
-  }
-
-  @Override
-  public void sendThroughRemoteRelay(long targetId, DirectBuffer buffer, int offset, int length) {
-    RemoteHost host = findRemoteHost(targetId, length);
-    if (host == null) {
-      send(targetId, buffer, offset, length);
-    } else {
-      outbox.addFrame(
-          host.getRelay(), FrameBuffer.ROUTED, memberId, targetId, buffer, offset, length);
-    }
-  }
-
-  @Override
-  public void sendFrameToRelay(long targetId, DirectBuffer buffer, int offset, int length) {
-    RemoteHost host = findRemoteHost(targetId, length);
-    if (host != null) {
-      outbox.addFrame(
-          host.getRelay(),
-          FrameBuffer.BROADCAST,
-          memberId,
-          host.hostInstanceId,
-          buffer,
-          offset,
-          length);
-    } else if (!isClosed && hasDirectLink(targetId)) {
-      deliverLocally(SiblingRings.LOCAL_FRAME, buffer, offset, length);
-    }
   }
 
   @Override
@@ -259,20 +150,12 @@ public final class HostTransport implements Transport {
     if (isClosed) {
       return;
     }
-    boolean isFrame = dispatcher.isFrame(buffer, offset);
+    addToLoopback(FrameBuffer.ROUTED, buffer, offset, length);
     if (election.isRelay()) {
-      deliverLocally(
-          isFrame ? SiblingRings.LOCAL_FRAME : SiblingRings.LOCAL_BROADCAST,
-          buffer,
-          offset,
-          length);
+      rings.write(SiblingRings.LOCAL_BROADCAST, memberId, 0, buffer, offset, length);
       outbox.addBroadcast(memberId, buffer, offset, length);
     } else {
-      deliverLocally(
-          isFrame ? SiblingRings.OUTBOUND_FRAME : SiblingRings.OUTBOUND_BROADCAST,
-          buffer,
-          offset,
-          length);
+      rings.write(SiblingRings.OUTBOUND_BROADCAST, memberId, 0, buffer, offset, length);
     }
   }
 
@@ -292,24 +175,19 @@ public final class HostTransport implements Transport {
 
   @Override
   public int poll(MessageHandler handler) {
-    return poll(handler, 0);
-  }
-
-  /** Polls after a sleep that was meant to exceed a tick by {@code idleNs}. */
-  public int poll(MessageHandler handler, long idleNs) {
     if (isClosed) {
       return 0;
     }
     pollTimeNs = context.clock().getTimeNs();
     rings.repairRings(pollTimeNs);
-    if (election.electRelay(pollTimeNs, idleNs)) {
+    if (election.electRelay(pollTimeNs)) {
       takeOverRelay();
     }
     dispatcher.setHandler(handler);
     isPolling = true;
     try {
       // The socket comes first: after a pause it holds older packets than the substitute's ring.
-      int messageCount = receiver.poll(pollTimeNs) + rings.poll(dispatcher) + pollLoopback();
+      int messageCount = receiver.poll() + rings.poll(dispatcher) + pollLoopback();
       if (rings.hadBacklog()) {
         election.markBacklog(pollTimeNs);
       }
@@ -332,8 +210,6 @@ public final class HostTransport implements Transport {
     }
     election.checkConnection(pollTimeNs);
     outbox.sendPackets();
-    rings.wakeReaders(siblingWaker);
-    writer.serveFlows(pollTimeNs);
     if (election.isRelay()) {
       router.updateRoutes(pollTimeNs);
       prober.sendHeartbeats(pollTimeNs);
@@ -364,19 +240,13 @@ public final class HostTransport implements Transport {
   }
 
   @Override
-  public void setRelayPriorityLow(boolean isLow) {
-    election.setPriorityLow(isLow);
+  public void setRelayAvoided(boolean isAvoided) {
+    election.setAvoided(isAvoided);
   }
 
   @Override
   public boolean isHostSlow() {
     return election.isRelay() && router.needsHandoff();
-  }
-
-  @Override
-  public boolean hasDirectLink(long targetId) {
-    Link link = peers.findLink(targetId);
-    return link == null || link.host == null || isReachable(link.host);
   }
 
   @Override
@@ -462,34 +332,6 @@ public final class HostTransport implements Transport {
       context.counters().increment(Counter.MESSAGES_DROPPED);
     }
     return link;
-  }
-
-  /** Returns the host of another member, unless it is the local one or its link is down. */
-  private @Nullable RemoteHost findRemoteHost(long targetId, int length) {
-    checkMessage(length);
-    Link link = isClosed ? null : peers.findLink(targetId);
-    return link == null || link.host == null || !isReachable(link.host) ? null : link.host;
-  }
-
-  private boolean isReachable(RemoteHost host) {
-    return election.isRelay() ? host.health.isReachable() : host.isReachableForRelay;
-  }
-
-  /** Passes a broadcast to this process and its siblings. */
-  private void deliverLocally(int recordType, DirectBuffer buffer, int offset, int length) {
-    if (rings.isFrameSubscriber() || !dispatcher.isFrame(buffer, offset)) {
-      addToLoopback(FrameBuffer.ROUTED, buffer, offset, length);
-    }
-    rings.write(recordType, memberId, 0, buffer, offset, length);
-  }
-
-  /** An empty packet ends a sleep in the same system call as any other packet does. */
-  private void wakeSibling(long siblingId) {
-    Link link = peers.findLink(siblingId);
-    if (link != null) {
-      context.counters().increment(Counter.SIBLING_WAKE_UPS);
-      writer.sendPacket(link, 0);
-    }
   }
 
   private static void checkMessage(int length) {

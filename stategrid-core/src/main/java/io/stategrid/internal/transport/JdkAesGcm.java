@@ -6,14 +6,11 @@ import javax.crypto.Cipher;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
-import org.agrona.DirectBuffer;
-import org.agrona.MutableDirectBuffer;
 
 /** The JDK's implementation. It allocates about 3 KB for each packet. */
 final class JdkAesGcm implements AesGcm {
   private final SecretKey key;
   private final Cipher cipher;
-  private byte[] stagedBytes = new byte[0];
 
   JdkAesGcm(byte[] key) throws GeneralSecurityException {
     this.key = new SecretKeySpec(key, "AES");
@@ -27,17 +24,10 @@ final class JdkAesGcm implements AesGcm {
   }
 
   @Override
-  public boolean decrypt(
-      byte[] associatedData, DirectBuffer source, int offset, int limit, MutableDirectBuffer target)
+  public boolean decrypt(byte[] associatedData, byte[] bytes, int offset, int limit)
       throws GeneralSecurityException {
-    int length = limit - offset;
-    if (stagedBytes.length < length) {
-      stagedBytes = new byte[2 * length];
-    }
-    source.getBytes(offset, stagedBytes, 0, length);
     try {
-      applyCipher(Cipher.DECRYPT_MODE, associatedData, stagedBytes, 0, length);
-      target.putBytes(offset, stagedBytes, 0, length - TAG_LENGTH);
+      applyCipher(Cipher.DECRYPT_MODE, associatedData, bytes, offset, limit);
       return true;
     } catch (AEADBadTagException _) {
       return false;

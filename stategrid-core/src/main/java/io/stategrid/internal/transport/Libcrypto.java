@@ -5,7 +5,6 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.SymbolLookup;
-import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.security.GeneralSecurityException;
 import java.util.Objects;
@@ -25,28 +24,12 @@ final class Libcrypto {
   /** Returns a function of the library, which must be available; {@code result} null means void. */
   static MethodHandle linkFunction(
       String name, @Nullable MemoryLayout result, MemoryLayout... parameters) {
-    return link(
-        name,
-        result == null
-            ? FunctionDescriptor.ofVoid(parameters)
-            : FunctionDescriptor.of(result, parameters));
-  }
-
-  /**
-   * Returns a function that returns an {@code int} within microseconds, so that it may be called
-   * without a thread transition.
-   */
-  static MethodHandle linkShortFunction(String name, MemoryLayout... parameters) {
-    return link(
-        name,
-        FunctionDescriptor.of(ValueLayout.JAVA_INT, parameters),
-        Linker.Option.critical(false));
-  }
-
-  private static MethodHandle link(
-      String name, FunctionDescriptor descriptor, Linker.Option... options) {
     return Linker.nativeLinker()
-        .downcallHandle(Objects.requireNonNull(LIBRARY).findOrThrow(name), descriptor, options);
+        .downcallHandle(
+            Objects.requireNonNull(LIBRARY).findOrThrow(name),
+            result == null
+                ? FunctionDescriptor.ofVoid(parameters)
+                : FunctionDescriptor.of(result, parameters));
   }
 
   static void requireSuccess(String functionName, int result) throws GeneralSecurityException {

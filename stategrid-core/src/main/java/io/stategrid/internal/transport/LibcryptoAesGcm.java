@@ -1,7 +1,6 @@
 package io.stategrid.internal.transport;
 
 import static io.stategrid.internal.transport.Libcrypto.linkFunction;
-import static io.stategrid.internal.transport.Libcrypto.linkShortFunction;
 import static io.stategrid.internal.transport.Libcrypto.requireSuccess;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -12,9 +11,6 @@ import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
-import java.util.Objects;
-import org.agrona.DirectBuffer;
-import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -26,7 +22,7 @@ final class LibcryptoAesGcm implements AesGcm {
   private static final int CONTROL_GET_TAG = 0x10;
   private static final int CONTROL_SET_TAG = 0x11;
 
-  // The layout of the arguments. The data area holds a key or a text from the heap.
+  // The layout of the arguments. The key is in the data area while it is set.
   private static final int NONCE_OFFSET = 0;
   private static final int OUTPUT_LENGTH_OFFSET = 32;
   private static final int DATA_OFFSET = 64;
@@ -36,7 +32,7 @@ final class LibcryptoAesGcm implements AesGcm {
     static final MethodHandle GET_CIPHER = linkFunction("EVP_aes_256_gcm", JAVA_LONG);
     static final MethodHandle NEW_CONTEXT = linkFunction("EVP_CIPHER_CTX_new", JAVA_LONG);
     static final MethodHandle FREE_CONTEXT = linkFunction("EVP_CIPHER_CTX_free", null, JAVA_LONG);
-    static final MethodHandle SET_KEY =
+    static final MethodHandle INIT =
         linkFunction(
             "EVP_CipherInit_ex",
             JAVA_INT,
@@ -46,15 +42,13 @@ final class LibcryptoAesGcm implements AesGcm {
             JAVA_LONG,
             JAVA_LONG,
             JAVA_INT);
-    static final MethodHandle SET_NONCE =
-        linkShortFunction(
-            "EVP_CipherInit_ex", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT);
     static final MethodHandle UPDATE =
-        linkShortFunction("EVP_CipherUpdate", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT);
+        linkFunction(
+            "EVP_CipherUpdate", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT);
     static final MethodHandle FINAL =
-        linkShortFunction("EVP_CipherFinal_ex", JAVA_LONG, JAVA_LONG, JAVA_LONG);
+        linkFunction("EVP_CipherFinal_ex", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG);
     static final MethodHandle CONTROL =
-        linkShortFunction("EVP_CIPHER_CTX_ctrl", JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_LONG);
+        linkFunction("EVP_CIPHER_CTX_ctrl", JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_LONG);
   }
 
   private final UnsafeBuffer arguments;
@@ -73,7 +67,7 @@ final class LibcryptoAesGcm implements AesGcm {
       long keyAddress = arguments.addressOffset() + DATA_OFFSET;
       requireSuccess(
           "EVP_CipherInit_ex",
-          (int) Functions.SET_KEY.invokeExact(context, cipher, 0L, keyAddress, 0L, 1));
+          (int) Functions.INIT.invokeExact(context, cipher, 0L, keyAddress, 0L, 1));
     } catch (Throwable cause) {
       throw new GeneralSecurityException("libcrypto has no AES-256-GCM", cause);
     }
@@ -93,35 +87,20 @@ final class LibcryptoAesGcm implements AesGcm {
     int length = limit - offset;
     arguments.checkLimit(DATA_OFFSET + length + TAG_LENGTH);
     arguments.putBytes(DATA_OFFSET, bytes, offset, length);
-    long data = arguments.addressOffset() + DATA_OFFSET;
-    requireSuccess("EVP_CipherFinal_ex", applyCipher(true, associatedData, data, data, length));
+    requireSuccess("EVP_CipherFinal_ex", applyCipher(true, associatedData, length));
     arguments.getBytes(DATA_OFFSET, bytes, offset, length + TAG_LENGTH);
   }
 
   @Override
-  public boolean decrypt(
-      byte[] associatedData, DirectBuffer source, int offset, int limit, MutableDirectBuffer target)
+  public boolean decrypt(byte[] associatedData, byte[] bytes, int offset, int limit)
       throws GeneralSecurityException {
     int length = limit - offset - TAG_LENGTH;
-    if (length < 0) {
+    arguments.putBytes(DATA_OFFSET, bytes, offset, limit - offset);
+    if (length < 0 || applyCipher(false, associatedData, length) != 1) {
       return false;
     }
-    Objects.checkFromToIndex(offset, limit, Math.min(source.capacity(), target.capacity()));
-    if (target.byteArray() != null) {
-      throw new IllegalArgumentException("target must be outside the heap");
-    }
-    long input = source.addressOffset() + offset;
-    long output = target.addressOffset() + offset;
-    if (source.byteArray() != null) {
-      target.putBytes(offset, source, offset, limit - offset);
-      input = output;
-    }
-    try {
-      return applyCipher(false, associatedData, input, output, length) == 1;
-    } finally {
-      Reference.reachabilityFence(source);
-      Reference.reachabilityFence(target);
-    }
+    arguments.getBytes(DATA_OFFSET, bytes, offset, length);
+    return true;
   }
 
   @Override
@@ -129,19 +108,19 @@ final class LibcryptoAesGcm implements AesGcm {
     cleanable.clean();
   }
 
-  /** Processes the text at {@code input}, which the tag follows. Returns 1 for success. */
-  private int applyCipher(
-      boolean isEncryption, byte[] associatedData, long input, long output, int length)
+  /** Processes the data area, where the tag follows the text. Returns 1 for success. */
+  private int applyCipher(boolean isEncryption, byte[] associatedData, int length)
       throws GeneralSecurityException {
     arguments.putBytes(NONCE_OFFSET, associatedData);
     long nonce = arguments.addressOffset() + NONCE_OFFSET;
     long outputLength = arguments.addressOffset() + OUTPUT_LENGTH_OFFSET;
-    long tag = input + length;
+    long data = arguments.addressOffset() + DATA_OFFSET;
+    long tag = data + length;
     int direction = isEncryption ? 1 : 0;
     try {
       requireSuccess(
           "EVP_CipherInit_ex",
-          (int) Functions.SET_NONCE.invokeExact(context, 0L, 0L, 0L, nonce, direction));
+          (int) Functions.INIT.invokeExact(context, 0L, 0L, 0L, nonce, direction));
       requireSuccess(
           "EVP_CipherUpdate",
           (int)
@@ -149,7 +128,7 @@ final class LibcryptoAesGcm implements AesGcm {
                   context, 0L, outputLength, nonce, ASSOCIATED_DATA_LENGTH));
       requireSuccess(
           "EVP_CipherUpdate",
-          (int) Functions.UPDATE.invokeExact(context, output, outputLength, input, length));
+          (int) Functions.UPDATE.invokeExact(context, data, outputLength, data, length));
       if (!isEncryption) {
         transferTag(CONTROL_SET_TAG, tag);
       }

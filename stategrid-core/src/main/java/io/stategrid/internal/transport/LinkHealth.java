@@ -1,6 +1,6 @@
 package io.stategrid.internal.transport;
 
-import io.stategrid.internal.timing.ClockBounds;
+import io.stategrid.internal.clock.ClockBounds;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 
@@ -32,16 +32,16 @@ final class LinkHealth {
   private long probeIntervalNs = PROBE_INTERVAL_NS;
   private long slowUntilNs = Long.MIN_VALUE;
   private boolean isSlow;
-  private boolean isInboundUp = true;
-  private boolean isOutboundUp = true;
+  private boolean isHeard = true;
+  private boolean hearsLocalHost = true;
 
   /** Returns whether the other host's heartbeats arrive. */
-  boolean isInboundUp() {
-    return isInboundUp;
+  boolean isHeard() {
+    return isHeard;
   }
 
   boolean isReachable() {
-    return isInboundUp && isOutboundUp;
+    return isHeard && hearsLocalHost;
   }
 
   /** Returns whether the other host has lately declared itself slow. */
@@ -84,9 +84,9 @@ final class LinkHealth {
     }
     lastHeardNs = nowNs;
     boolean wasReachable = isReachable();
-    isInboundUp = true;
+    isHeard = true;
     int flags = packet.getChar(PacketFormat.FLAGS_OFFSET);
-    isOutboundUp = (flags & PacketFormat.HEARS_TARGET) != 0;
+    hearsLocalHost = (flags & PacketFormat.HEARS_TARGET) != 0;
     if ((flags & PacketFormat.SLOW_HOST) != 0) {
       slowUntilNs = nowNs + SLOW_HOST_MEMORY_NS;
     }
@@ -110,10 +110,10 @@ final class LinkHealth {
   /** Returns true once when the heartbeats have stopped for longer than the timeout. */
   boolean checkTimeout(long nowNs, boolean isNeighbour) {
     long timeoutNs = isNeighbour ? neighbourTimeout.getTimeoutNs() : probeIntervalNs * 7 / 2;
-    if (!isInboundUp || nowNs - lastHeardNs <= timeoutNs) {
+    if (!isHeard || nowNs - lastHeardNs <= timeoutNs) {
       return false;
     }
-    isInboundUp = false;
+    isHeard = false;
     return true;
   }
 }

@@ -103,9 +103,13 @@ final class Outbox {
     if (body.isEmpty()) {
       return;
     }
+    writer.sealBody(body);
     // The first packet of a batch has the most accurate timestamp, so each target is first in turn.
     rotation = (rotation + 1) % 65_521;
-    writer.sendBody(body, targets, rotation / 2, flags);
+    for (int step = 0; step < targets.size(); step++) {
+      int index = (rotation / 2 + step) % targets.size();
+      writer.sendPacket(targets.get(index).getRelay(), flags, body);
+    }
     body.clear();
   }
 }

@@ -1,18 +1,16 @@
 package io.stategrid.internal.transport;
 
+import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.platform.DatagramEndpoint;
-import io.stategrid.internal.timing.ClockBounds;
 import io.stategrid.internal.transport.TransportCounters.Counter;
 import java.net.InetSocketAddress;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the socket, learns clocks, relays and link states from each head, and dispatches the frames
- * of the packets that each flow completes.
+ * Reads the socket, learns clocks, relays and link states from each head, and dispatches frames.
  */
-final class PacketReceiver
-    implements DatagramEndpoint.DatagramHandler, ReceiveWindow.PacketHandler {
+final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
   private static final int BATCH_SIZE = 16;
   private static final int POLL_PACKET_LIMIT = 512;
   private static final int POLL_BYTE_LIMIT = 2 << 20;
@@ -26,15 +24,11 @@ final class PacketReceiver
   private final PacketWriter writer;
   private final AddressSender addressSender;
   private final Dispatcher dispatcher;
-  private final FlowTable flows;
-  private UrgencyFilter urgencyFilter = (_, _, _) -> false;
-  private InetSocketAddress sourceAddress;
   private int polledByteCount;
 
   PacketReceiver(
       TransportContext context,
       PeerTable peers,
-      FlowTable flows,
       Router router,
       RelayElection election,
       HostStateExchange hostStates,
@@ -44,8 +38,6 @@ final class PacketReceiver
     this.context = context;
     this.validator = new PacketValidator(context);
     this.peers = peers;
-    this.flows = flows;
-    this.sourceAddress = context.endpoint().getLocalAddress();
     this.router = router;
     this.election = election;
     this.hostStates = hostStates;
@@ -54,33 +46,23 @@ final class PacketReceiver
     this.dispatcher = dispatcher;
   }
 
-  void setUrgencyFilter(UrgencyFilter filter) {
-    urgencyFilter = filter;
-  }
-
   @Nullable String getLastRefusal() {
     return validator.getLastRefusal();
   }
 
   /** Handles a bounded number of waiting packets, and returns their count. */
-  int poll(long pollTimeNs) {
+  int poll() {
     polledByteCount = 0;
     int packetCount = 0;
     int batchCount;
     do {
       batchCount = context.endpoint().receive(this, BATCH_SIZE);
       packetCount += batchCount;
-    } while ((batchCount >= BATCH_SIZE || (batchCount > 0 && isNakDue(pollTimeNs)))
+    } while (batchCount == BATCH_SIZE
         && packetCount < POLL_PACKET_LIMIT
         && polledByteCount < POLL_BYTE_LIMIT);
     context.counters().add(Counter.PACKETS_RECEIVED, packetCount);
     context.counters().add(Counter.BYTES_RECEIVED, polledByteCount);
-    for (int index = 0; index < flows.activeFlows.size(); index++) {
-      Flow flow = flows.activeFlows.get(index);
-      sourceAddress = flow.sourceAddress == null ? flow.address : flow.sourceAddress;
-      flow.receiveWindow.skipExpiredGaps(this, pollTimeNs);
-    }
-    flows.removeIdleFlows(pollTimeNs);
     return packetCount;
   }
 
@@ -89,108 +71,42 @@ final class PacketReceiver
     // Read after the packet has arrived: an earlier reading would make the clock sample false.
     long nowNs = context.clock().getTimeNs();
     polledByteCount += length;
-    PacketContent content = validator.openPacket(address, datagram, length);
-    if (content == null) {
+    DirectBuffer packet = validator.openPacket(address, datagram, length);
+    if (packet == null) {
       return;
     }
-    DirectBuffer head = content.buffer;
     long source = datagram.getLong(PacketFormat.SOURCE_OFFSET);
-    if (!addressSender.isLocalTarget(head.getLong(PacketFormat.TARGET_OFFSET))) {
+    int flags = packet.getChar(PacketFormat.FLAGS_OFFSET);
+    boolean isByAddress = (flags & PacketFormat.BY_ADDRESS) != 0;
+    if (!addressSender.isLocalTarget(packet.getLong(PacketFormat.TARGET_OFFSET))) {
       context.counters().increment(Counter.MISADDRESSED_PACKETS);
-      if (content.hasFlag(PacketFormat.BY_ADDRESS)) {
-        writer.sendIdentity(address, head.getLong(PacketFormat.ADDRESS_ID_OFFSET), source);
+      if (isByAddress) {
+        writer.sendIdentity(address, packet.getLong(PacketFormat.ADDRESS_ID_OFFSET), source);
       }
       return;
     }
-    long sequence = datagram.getLong(PacketFormat.SEQUENCE_OFFSET);
-    if (!context.guard().acceptSequence(source, sequence)) {
+    if (!context.guard().acceptSequence(source, datagram.getLong(PacketFormat.SEQUENCE_OFFSET))) {
       context.counters().increment(Counter.REPLAYED_PACKETS);
       return;
     }
+    addressSender.recordMemberId(address, source);
+    if ((flags & PacketFormat.IDENTITY) != 0) {
+      addressSender.recordIdentity(packet.getLong(PacketFormat.ADDRESS_ID_OFFSET), source);
+    }
     Link link = peers.findLink(source);
-    Flow flow = link == null ? flows.getFlow(source, address, nowNs) : flows.getFlow(link, nowNs);
-    if (content.hasFlag(PacketFormat.BY_ADDRESS) || !address.equals(flow.sourceAddress)) {
-      flow.sourceAddress = address;
-      addressSender.recordMemberId(address, source);
-    }
-    if (content.hasFlag(PacketFormat.IDENTITY)) {
-      addressSender.recordIdentity(head.getLong(PacketFormat.ADDRESS_ID_OFFSET), source);
-    }
     RemoteHost host = link == null ? null : link.host;
-    if (host != null
-        && content.hasFlag(PacketFormat.HAS_HOST_PART)
-        && host.hostInstanceId == head.getLong(PacketFormat.SOURCE_HOST_OFFSET)) {
-      observeHead(host, head, content.flags, nowNs);
+    if (host != null && host.hostInstanceId == packet.getLong(PacketFormat.SOURCE_HOST_OFFSET)) {
+      observeHead(host, packet, flags, nowNs);
     }
-    if (content.hasFlag(PacketFormat.REPLY_REQUESTED)) {
-      writer.sendReply(address, flow, head, nowNs);
+    if ((flags & PacketFormat.REPLY_REQUESTED) != 0) {
+      writer.sendReply(address, source, host, packet, nowNs);
     }
-    sourceAddress = address;
-    updateFlow(flow, sequence, content, nowNs);
-  }
-
-  /** The body comes first: a result in the head may refer to a frame of the change stream in it. */
-  @Override
-  public void onPacket(PacketContent packet, boolean wasHeld) {
+    int headEnd = datagram.getInt(PacketFormat.HEAD_END_OFFSET);
+    int tagLength = context.guard().getTagLength();
+    int framesOffset = PacketValidator.getFramesOffset(packet);
+    dispatcher.dispatchFrames(address, packet, framesOffset, headEnd - tagLength);
     dispatcher.dispatchBody(
-        packet.buffer,
-        packet.bodyOffset,
-        packet.bodyOffset + packet.bodyLength,
-        packet.hasFlag(PacketFormat.FORWARD_BODY));
-    if (wasHeld) {
-      dispatchByUrgency(packet, false);
-    } else {
-      dispatcher.dispatchFrames(
-          sourceAddress, packet.buffer, packet.headOffset, packet.headOffset + packet.headLength);
-    }
-  }
-
-  @Override
-  public void onEarlyPacket(PacketContent packet) {
-    dispatchByUrgency(packet, true);
-  }
-
-  /** The missing datagram may have reached the other of the endpoint's two queues meanwhile. */
-  private boolean isNakDue(long pollTimeNs) {
-    for (int index = 0; index < flows.activeFlows.size(); index++) {
-      if (flows.activeFlows.get(index).receiveWindow.isNakDue(pollTimeNs)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void dispatchByUrgency(PacketContent packet, boolean isUrgent) {
-    int limit = packet.headOffset + packet.headLength;
-    for (int offset = packet.headOffset; offset < limit; ) {
-      int payloadOffset = offset + FrameBuffer.HEADER_LENGTH;
-      int payloadLength = packet.buffer.getChar(offset);
-      if (urgencyFilter.isUrgent(packet.buffer, payloadOffset, payloadLength) == isUrgent) {
-        dispatcher.dispatchFrames(
-            sourceAddress, packet.buffer, offset, payloadOffset + payloadLength);
-      }
-      offset = payloadOffset + payloadLength;
-    }
-  }
-
-  private void updateFlow(Flow flow, long sequence, PacketContent content, long nowNs) {
-    DirectBuffer head = content.buffer;
-    long ack = head.getLong(PacketFormat.ACK_OFFSET);
-    long ackNumber = PacketFormat.decodeAckNumber(ack);
-    flow.sendQueue.onAcknowledgement(ackNumber, PacketFormat.decodeAckDelayNs(ack), nowNs);
-    if (content.hasFlag(PacketFormat.NAK)) {
-      flow.sendQueue.onNak(
-          ackNumber, head, content.headOffset, content.headOffset + content.headLength, nowNs);
-      content.headLength = 0;
-      if (ackNumber < flow.sendQueue.getOldestNumber()) {
-        // Any datagram tells the source that it waits for an expired segment.
-        flow.receiveWindow.requestAcknowledgement();
-      }
-    }
-    long number = head.getLong(PacketFormat.NUMBER_OFFSET);
-    long oldestNumber = number - head.getChar(PacketFormat.OLDEST_DISTANCE_OFFSET);
-    flow.receiveWindow.onDatagram(sequence, number, oldestNumber, content, this, nowNs);
-    flows.updateActivity(flow);
+        packet, headEnd, length - tagLength, (flags & PacketFormat.FORWARD_BODY) != 0);
   }
 
   private void observeHead(RemoteHost host, DirectBuffer packet, int flags, long nowNs) {

@@ -10,18 +10,10 @@ import org.jspecify.annotations.Nullable;
 final class PacketValidator {
   private static final long REFUSAL_INTERVAL_NS = 5_000_000;
 
-  /** The flags that refer to fields of the host part. */
-  private static final int HOST_PART_FLAGS =
-      PacketFormat.FROM_RELAY
-          | PacketFormat.REPLY_REQUESTED
-          | PacketFormat.BY_ADDRESS
-          | PacketFormat.IDENTITY;
-
   private final TransportContext context;
   private final SectionGuard guard;
   private final int clusterNameHash;
   private final byte[] refusalBytes = new byte[PacketFormat.REFUSAL_LENGTH];
-  private final PacketContent content = new PacketContent();
   private long nextRefusalNs;
   private volatile @Nullable String lastRefusal;
 
@@ -35,11 +27,8 @@ final class PacketValidator {
     return lastRefusal;
   }
 
-  /**
-   * Returns the verified content, whose buffer holds the head at its offsets until the next call,
-   * or null if the datagram is dropped.
-   */
-  @Nullable PacketContent openPacket(InetSocketAddress source, DirectBuffer packet, int length) {
+  /** Returns the buffer that holds the verified head and body, or null if the packet is dropped. */
+  @Nullable DirectBuffer openPacket(InetSocketAddress source, DirectBuffer packet, int length) {
     if (length < PacketFormat.REFUSAL_LENGTH || length > DatagramEndpoint.MAX_DATAGRAM_LENGTH) {
       return dropMalformed(source, "length", length);
     }
@@ -65,28 +54,31 @@ final class PacketValidator {
     return openSections(source, packet, length);
   }
 
-  private @Nullable PacketContent openSections(
+  private @Nullable DirectBuffer openSections(
       InetSocketAddress source, DirectBuffer packet, int length) {
     int tagLength = guard.getTagLength();
-    int minLength = PacketFormat.HOST_PART_OFFSET + tagLength;
-    if (length < minLength) {
+    if (length < PacketFormat.UNREACHABLE_OFFSET + tagLength) {
       return dropMalformed(source, "length", length);
     }
-    int headEnd = packet.getChar(PacketFormat.HEAD_END_OFFSET);
-    if (headEnd < minLength || headEnd > length) {
+    int headEnd = packet.getInt(PacketFormat.HEAD_END_OFFSET);
+    if (headEnd < PacketFormat.UNREACHABLE_OFFSET + tagLength || headEnd > length) {
       return dropMalformed(source, "headEnd", headEnd);
     }
+    long memberId = packet.getLong(PacketFormat.SOURCE_OFFSET);
+    long sequence = packet.getLong(PacketFormat.SEQUENCE_OFFSET);
     DirectBuffer opened =
-        openSection(
-            Section.HEAD,
-            packet.getLong(PacketFormat.SEQUENCE_OFFSET),
-            packet,
-            PacketFormat.HEAD_OFFSET,
-            headEnd);
+        guard.open(Section.HEAD, memberId, sequence, packet, PacketFormat.HEAD_OFFSET, headEnd);
     if (opened == null) {
       return guard.getPacketKind() == PacketFormat.KIND_ENCRYPTED
           ? refusePacket(source, packet, Refusal.SECRET_WRONG)
           : dropMalformed(source, "head checksum", packet.getInt(headEnd - tagLength));
+    }
+    int unreachableCount = opened.getChar(PacketFormat.UNREACHABLE_COUNT_OFFSET);
+    if (unreachableCount > PacketFormat.MAX_UNREACHABLE_COUNT) {
+      return dropMalformed(source, "unreachableCount", unreachableCount);
+    }
+    if (!FrameBuffer.isValid(opened, getFramesOffset(opened), headEnd - tagLength)) {
+      return dropMalformed(source, "frames in a head of length", headEnd);
     }
     long bodySequence = opened.getLong(PacketFormat.BODY_SEQUENCE_OFFSET);
     int bodyLength = length - headEnd;
@@ -94,69 +86,25 @@ final class PacketValidator {
         bodySequence == 0
             ? bodyLength == 0
             : bodyLength > tagLength
-                && openSection(Section.BODY, bodySequence, packet, headEnd, length) != null;
-    if (!isBodyValid) {
-      return dropMalformed(source, "body of length", bodyLength);
-    }
-    content.buffer = opened;
-    content.flags = opened.getChar(PacketFormat.FLAGS_OFFSET);
-    content.bodyOffset = headEnd;
-    content.bodyLength = Math.max(0, bodyLength - tagLength);
-    return checkHead(source, opened, headEnd - tagLength);
+                && guard.open(Section.BODY, memberId, bodySequence, packet, headEnd, length) != null
+                && FrameBuffer.isValid(opened, headEnd, length - tagLength);
+    return isBodyValid ? opened : dropMalformed(source, "body of length", bodyLength);
   }
 
-  private @Nullable DirectBuffer openSection(
-      Section section, long sequence, DirectBuffer packet, int offset, int limit) {
-    long memberId = packet.getLong(PacketFormat.SOURCE_OFFSET);
-    char keyId = packet.getChar(PacketFormat.KEY_ID_OFFSET);
-    return guard.open(section, memberId, keyId, sequence, packet, offset, limit);
+  /** Returns the offset of the first frame in an opened head. */
+  static int getFramesOffset(DirectBuffer opened) {
+    return PacketFormat.UNREACHABLE_OFFSET
+        + opened.getChar(PacketFormat.UNREACHABLE_COUNT_OFFSET) * Long.BYTES;
   }
 
-  /** Locates the frames of an opened head that ends at {@code limit}. */
-  private @Nullable PacketContent checkHead(
-      InetSocketAddress source, DirectBuffer head, int limit) {
-    long number = head.getLong(PacketFormat.NUMBER_OFFSET);
-    if (number < 0 || number > PacketFormat.MAX_NUMBER) {
-      return dropMalformed(source, "number", number);
-    }
-    int offset = PacketFormat.HOST_PART_OFFSET;
-    if (content.hasFlag(PacketFormat.HAS_HOST_PART)) {
-      if (limit < PacketFormat.HOST_PART_END) {
-        return dropMalformed(source, "host part in a head of length", limit);
-      }
-      int unreachableCount = head.getChar(PacketFormat.UNREACHABLE_COUNT_OFFSET);
-      offset = PacketFormat.UNREACHABLE_OFFSET + unreachableCount * Long.BYTES;
-      if (unreachableCount > PacketFormat.MAX_UNREACHABLE_COUNT || offset > limit) {
-        return dropMalformed(source, "unreachableCount", unreachableCount);
-      }
-    } else if (!content.hasFlag(PacketFormat.NUMBERED) || content.hasFlag(HOST_PART_FLAGS)) {
-      return dropMalformed(source, "flags", content.flags);
-    }
-    content.headOffset = offset;
-    content.headLength = limit - offset;
-    boolean isValid;
-    if (content.hasFlag(PacketFormat.NAK)) {
-      isValid =
-          !content.hasFlag(PacketFormat.NUMBERED)
-              && content.bodyLength == 0
-              && content.headLength >= Long.BYTES;
-    } else if (content.isWhole()) {
-      isValid = content.hasValidFrames();
-    } else {
-      isValid = content.hasFlag(PacketFormat.NUMBERED);
-    }
-    return isValid ? content : dropMalformed(source, "content for flags", content.flags);
-  }
-
-  private @Nullable PacketContent dropMalformed(
-      InetSocketAddress source, String field, long value) {
+  private @Nullable DirectBuffer dropMalformed(InetSocketAddress source, String field, long value) {
     context
         .counters()
         .reportPacket(Counter.MALFORMED_PACKETS, source, "dropped: invalid " + field + "=" + value);
     return null;
   }
 
-  private @Nullable PacketContent refusePacket(
+  private @Nullable DirectBuffer refusePacket(
       InetSocketAddress source, DirectBuffer packet, Refusal refusal) {
     context
         .counters()
@@ -173,7 +121,7 @@ final class PacketValidator {
   }
 
   /** A refusal is not authenticated, so it only supplies the text of an error. */
-  private @Nullable PacketContent acceptRefusal(InetSocketAddress source, DirectBuffer packet) {
+  private @Nullable DirectBuffer acceptRefusal(InetSocketAddress source, DirectBuffer packet) {
     byte kind = packet.getByte(PacketFormat.KIND_OFFSET);
     Refusal refusal = Refusal.findByPacketKind(kind);
     if (refusal == null || packet.getLong(PacketFormat.SOURCE_OFFSET) != context.memberId()) {

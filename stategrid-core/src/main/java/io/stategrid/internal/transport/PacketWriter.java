@@ -1,261 +1,155 @@
 package io.stategrid.internal.transport;
 
+import io.stategrid.internal.clock.Clock;
+import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.platform.DatagramEndpoint;
-import io.stategrid.internal.timing.Clock;
 import io.stategrid.internal.transport.TransportCounters.Counter;
 import java.net.InetSocketAddress;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** Cuts packets into the segments of a {@link Flow}, and sends what its window and timers allow. */
+/** Encodes packets in the {@link PacketFormat} and passes them to the endpoint. */
 final class PacketWriter {
-  /** No process has this id, so a packet for it is answered with the id of its receiver. */
-  private static final long UNKNOWN_MEMBER_ID = -1;
-
+  private final byte[] headBytes = new byte[DatagramEndpoint.MAX_DATAGRAM_LENGTH];
+  private final UnsafeBuffer head = new UnsafeBuffer(headBytes);
   private final FrameBuffer noFrames = new FrameBuffer(0);
-  private final FrameBuffer urgentFrames = new FrameBuffer(PacketFormat.MAX_FRAMES_LENGTH);
-  private final FrameBuffer orderedFrames = new FrameBuffer(PacketFormat.MAX_FRAMES_LENGTH);
-  private final byte[] nakBytes = new byte[PacketFormat.MAX_NAK_LENGTH];
-  private final UnsafeBuffer nak = new UnsafeBuffer(nakBytes);
-  private final FrameBuffer.FrameHandler frameSorter = this::sortFrame;
-  private final TransportContext context;
+  private final long hostInstanceId;
   private final Clock clock;
-  private final FlowTable flows;
-  private final DatagramWriter datagrams;
-  private final SealedBody body;
-  private final SealedBody noBody;
-  private UrgencyFilter urgencyFilter = (_, _, _) -> false;
-  private int urgentCapacity;
+  private final DatagramEndpoint endpoint;
+  private final SectionGuard guard;
+  private final RelayElection election;
+  private final Router router;
+  private final TransportCounters counters;
+  private long lastSequence;
+  private long bodySequence;
 
-  PacketWriter(TransportContext context, FlowTable flows, RelayElection election, Router router) {
-    this.context = context;
+  PacketWriter(TransportContext context, RelayElection election, Router router) {
+    this.hostInstanceId = context.hostInstanceId();
     this.clock = context.clock();
-    this.flows = flows;
-    datagrams = new DatagramWriter(context, election, router);
-    body = new SealedBody(flows.sendPool, datagrams, context.guard().getTagLength());
-    noBody = new SealedBody(flows.sendPool, datagrams, 0);
+    this.endpoint = context.endpoint();
+    this.guard = context.guard();
+    this.counters = context.counters();
+    this.election = election;
+    this.router = router;
+    head.putShort(0, PacketFormat.MAGIC);
+    head.putByte(PacketFormat.VERSION_OFFSET, PacketFormat.VERSION);
+    head.putByte(PacketFormat.KIND_OFFSET, guard.getPacketKind());
+    head.putInt(PacketFormat.CLUSTER_OFFSET, PacketFormat.hashClusterName(context.clusterName()));
+    head.putLong(PacketFormat.SOURCE_OFFSET, context.memberId());
   }
 
-  void setUrgencyFilter(UrgencyFilter filter) {
-    urgencyFilter = filter;
+  /** Seals a body in place. It must be sent to all its targets before the next one is sealed. */
+  void sealBody(FrameBuffer body) {
+    bodySequence = ++lastSequence;
+    guard.seal(Section.BODY, bodySequence, body.getBytes(), 0, body.getLength());
   }
 
-  /**
-   * Seals {@code frames} once, and sends them as the body of a packet to the relay of each target,
-   * from {@code firstIndex} on. Those frames of each link that fit go with it.
-   */
-  void sendBody(FrameBuffer frames, List<RemoteHost> targets, int firstIndex, int flags) {
-    long nowNs = clock.getTimeNs();
-    int maxLength = DatagramEndpoint.MAX_DATAGRAM_LENGTH;
-    for (int index = 0; index < targets.size(); index++) {
-      Flow flow = flows.getFlow(targets.get(index).getRelay(), nowNs);
-      maxLength = Math.min(maxLength, flow.getMaxDatagramLength(nowNs));
+  /** Sends a sealed or empty body, and those frames of the link that fit beside it. */
+  void sendPacket(Link link, int flags, FrameBuffer body) {
+    boolean hasRoom = link.frames.getLength() + body.getLength() <= PacketFormat.MAX_FRAMES_LENGTH;
+    FrameBuffer frames = hasRoom ? link.frames : noFrames;
+    writeEcho(link.host);
+    long sendTimeNs =
+        transmit(link.peer.address(), link.peer.memberId(), flags, link.host, frames, body);
+    if (link.host != null && link.host.getRelay().peer.memberId() == link.peer.memberId()) {
+      link.host.lastSendNs = sendTimeNs;
     }
-    body.seal(frames, maxLength);
-    for (int step = 0; step < targets.size(); step++) {
-      Link link = targets.get((firstIndex + step) % targets.size()).getRelay();
-      boolean hasRoom =
-          link.frames.getLength() + body.getLength() <= PacketFormat.MAX_FRAMES_LENGTH;
-      nowNs = clock.getTimeNs();
-      sendSegments(
-          flows.getFlow(link, nowNs), flags, body, hasRoom ? link.frames : noFrames, nowNs);
-    }
-    body.clear();
   }
 
-  /** Sends the frames of a link, and an empty packet if there are none or {@code flags} is set. */
+  /** Sends the frames of a link, even if there are none. */
   void sendPacket(Link link, int flags) {
-    long nowNs = clock.getTimeNs();
-    Flow flow = flows.getFlow(link, nowNs);
-    boolean hasFrames = !link.frames.isEmpty();
-    if (hasFrames) {
-      sendSegments(flow, 0, noBody, link.frames, nowNs);
-    }
-    if (!hasFrames || flags != 0) {
-      datagrams.sendEmpty(flow, flags, nowNs);
-    }
+    sendPacket(link, flags, noFrames);
   }
 
-  /**
-   * Sends frames to a process that need not be a peer, and clears them. Frames that need a flow are
-   * lost until the process is known.
-   *
-   * @param memberId the process last known at {@code address}, or 0
-   * @param isTargetIdRequired false if any process at {@code address} may accept a single datagram
-   */
-  void sendToAddress(
-      InetSocketAddress address,
-      long addressId,
-      long memberId,
-      boolean isTargetIdRequired,
-      FrameBuffer frames) {
-    long nowNs = clock.getTimeNs();
-    Flow flow = memberId == 0 ? null : flows.getFlow(memberId, address, nowNs);
-    int maxLength = PathMtu.MIN_LENGTH;
-    if (frames.getLength() > datagrams.getUnnumberedCapacity(maxLength)) {
-      maxLength =
-          flow == null
-              ? PathMtu.queryRouteLength(context, address)
-              : Math.min(PathMtu.SAFE_LENGTH, flow.pathMtu.getMaxLength(address, nowNs));
-    }
-    int flags = PacketFormat.BY_ADDRESS;
-    if (frames.getLength() <= datagrams.getUnnumberedCapacity(maxLength)) {
-      long targetId = isTargetIdRequired ? memberId : 0;
-      datagrams.sendByAddress(address, addressId, targetId, null, flags, frames, nowNs);
-    } else {
-      if (flow != null) {
-        flow.address = address;
-        sendSegments(flow, 0, noBody, frames, nowNs);
-      }
-      long targetId = flow == null ? UNKNOWN_MEMBER_ID : memberId;
-      datagrams.sendByAddress(address, addressId, targetId, flow, flags, noFrames, nowNs);
-    }
-    frames.clear();
+  /** Sends frames to a process that need not be a peer; {@code memberId} is 0 if it is unknown. */
+  void sendToAddress(InetSocketAddress address, long addressId, long memberId, FrameBuffer frames) {
+    writeAddressId(addressId);
+    transmit(address, memberId, PacketFormat.BY_ADDRESS, null, frames, noFrames);
   }
 
   /**
    * Tells {@code memberId} the local member id, for the address that it calls {@code addressId}.
    */
   void sendIdentity(InetSocketAddress address, long addressId, long memberId) {
-    datagrams.sendByAddress(
-        address, addressId, memberId, null, PacketFormat.IDENTITY, noFrames, clock.getTimeNs());
+    writeAddressId(addressId);
+    transmit(address, memberId, PacketFormat.IDENTITY, null, noFrames, noFrames);
   }
 
   /** Answers {@code request} with an empty packet that echoes it, whether or not from a peer. */
-  void sendReply(InetSocketAddress address, Flow flow, DirectBuffer request, long receiveTimeNs) {
-    datagrams.sendEcho(
-        address,
-        flow,
+  void sendReply(
+      InetSocketAddress address,
+      long memberId,
+      @Nullable RemoteHost host,
+      DirectBuffer request,
+      long receiveTimeNs) {
+    writeEcho(
         request.getLong(PacketFormat.SOURCE_HOST_OFFSET),
         request.getLong(PacketFormat.SEND_TIME_OFFSET),
-        receiveTimeNs,
-        clock.getTimeNs());
+        receiveTimeNs);
+    transmit(address, memberId, 0, host, noFrames, noFrames);
   }
 
-  /**
-   * Sends the repairs, backlogs, probes and answers that are due. Every datagram that arrived
-   * before {@code pollTimeNs} has been read, so no timer expires because this process was paused.
-   */
-  void serveFlows(long pollTimeNs) {
-    for (int index = 0; index < flows.activeFlows.size(); index++) {
-      serveFlow(flows.activeFlows.get(index), pollTimeNs, clock.getTimeNs());
-    }
+  private void writeAddressId(long addressId) {
+    writeEcho(null);
+    head.putLong(PacketFormat.ADDRESS_ID_OFFSET, addressId);
   }
 
-  private void serveFlow(Flow flow, long pollTimeNs, long nowNs) {
-    SendQueue queue = flow.sendQueue;
-    queue.expireSegments(pollTimeNs);
-    int maxLostLength = queue.detectLosses(pollTimeNs);
-    if (maxLostLength > 0) {
-      flow.pathMtu.recordLossRound(flow.address, maxLostLength, nowNs);
-    }
-    sendBacklog(flow, nowNs);
-    if (queue.isProbeDue(pollTimeNs)) {
-      Segment segment = queue.startProbe(nowNs);
-      if (segment == null) {
-        datagrams.sendEmpty(flow, PacketFormat.ACK_REQUESTED, nowNs);
-      } else {
-        sendSegment(flow, segment, nowNs);
-      }
-    }
-    if (flow.receiveWindow.isNakDue(pollTimeNs)) {
-      context.counters().increment(Counter.NAKS_SENT);
-      int length = flow.receiveWindow.writeNak(nak, nowNs);
-      datagrams.sendUnnumbered(flow, PacketFormat.NAK, nakBytes, length, nowNs);
-    } else if (flow.receiveWindow.isAcknowledgementDue()) {
-      context.counters().increment(Counter.ACKNOWLEDGEMENTS_SENT);
-      datagrams.sendEmpty(flow, 0, nowNs);
-    }
-  }
-
-  /** Queues a packet behind the flow's backlog, sends what the window admits, and clears frames. */
-  private void sendSegments(
-      Flow flow, int flags, SealedBody packetBody, FrameBuffer frames, long nowNs) {
-    SendQueue queue = flow.sendQueue;
-    queue.expireSegments(nowNs);
-    sendBacklog(flow, nowNs);
-    FrameBuffer queuedFrames = frames;
-    if (queue.hasBacklog() || !queue.hasRoom(packetBody.getLength() + frames.getLength(), nowNs)) {
-      sendUrgentFrames(flow, frames, nowNs);
-      queuedFrames = orderedFrames;
-    }
-    int length = packetBody.getLength() + queuedFrames.getLength();
-    if (length > 0 && queue.hasRoom(length, nowNs)) {
-      int deferral = queuedFrames.needsWakeUp() ? 0 : PacketFormat.DEFERRED;
-      queueSegments(flow, flags | deferral, packetBody, queuedFrames, nowNs);
-      sendBacklog(flow, nowNs);
-    } else if (length > 0) {
-      context.counters().increment(Counter.PACKETS_DISCARDED);
-    }
-    frames.clear();
-    orderedFrames.clear();
-    flows.updateActivity(flow);
-  }
-
-  /** The body comes first, and the frames begin in the room that its last slice leaves. */
-  private void queueSegments(
-      Flow flow, int flags, SealedBody packetBody, FrameBuffer frames, long nowNs) {
-    int capacity = datagrams.getSegmentCapacity(flow.getMaxDatagramLength(nowNs));
-    int sliceCount = packetBody.getSliceCount();
-    int offset = 0;
-    boolean hasSuccessor = true;
-    for (int index = 0; hasSuccessor; index++) {
-      Segment segment = flow.sendQueue.claimSegment();
-      if (index < sliceCount) {
-        packetBody.attachSlice(index, segment);
-      }
-      int length = Math.min(capacity - segment.bodyLength, frames.getLength() - offset);
-      if (index >= sliceCount - 1 && length > 0) {
-        segment.setHead(flows.sendPool, frames.getBytes(), offset, length);
-        offset += length;
-      }
-      hasSuccessor = index < sliceCount - 1 || offset < frames.getLength();
-      flow.sendQueue.commitSegment(
-          flags
-              | PacketFormat.NUMBERED
-              | (index > 0 ? PacketFormat.HAS_PREDECESSOR : 0)
-              | (hasSuccessor ? PacketFormat.HAS_SUCCESSOR : 0),
-          nowNs);
-    }
-  }
-
-  private void sendBacklog(Flow flow, long nowNs) {
-    for (Segment segment = flow.sendQueue.findSendable();
-        segment != null;
-        segment = flow.sendQueue.findSendable()) {
-      sendSegment(flow, segment, nowNs);
-    }
-  }
-
-  private void sendSegment(Flow flow, Segment segment, long nowNs) {
-    int maxLength = flow.getMaxDatagramLength(nowNs);
-    if (segment.headLength + segment.bodyLength <= datagrams.getSegmentCapacity(maxLength)) {
-      datagrams.sendSegment(flow, segment, maxLength, nowNs);
+  private void writeEcho(@Nullable RemoteHost host) {
+    if (host == null) {
+      writeEcho(0, 0, 0);
     } else {
-      // The MTU has fallen, and a sealed slice cannot be cut. The protocols above repair the loss.
-      flow.sendQueue.clear();
+      ClockBounds bounds = host.clockBounds;
+      writeEcho(host.hostInstanceId, bounds.getLowSampleRemoteNs(), bounds.getLowSampleLocalNs());
     }
   }
 
-  /** Sends the urgent frames at once, and leaves the others in {@link #orderedFrames}. */
-  private void sendUrgentFrames(Flow flow, FrameBuffer frames, long nowNs) {
-    urgentCapacity =
-        datagrams.getUnnumberedCapacity(
-            Math.min(PathMtu.SAFE_LENGTH, flow.getMaxDatagramLength(nowNs)));
-    FrameBuffer.readFrames(frames.getBuffer(), 0, frames.getLength(), frameSorter);
-    if (!urgentFrames.isEmpty()) {
-      datagrams.sendUnnumbered(flow, 0, urgentFrames.getBytes(), urgentFrames.getLength(), nowNs);
-      urgentFrames.clear();
-    }
+  private void writeEcho(long echoHostId, long sendTimeNs, long receiveTimeNs) {
+    head.putLong(PacketFormat.ECHO_HOST_OFFSET, echoHostId);
+    head.putLong(PacketFormat.ECHO_SEND_TIME_OFFSET, sendTimeNs);
+    head.putLong(PacketFormat.ECHO_RECEIVE_TIME_OFFSET, receiveTimeNs);
   }
 
-  /** One datagram for each packet bypasses the window, so urgent messages cannot flood a path. */
-  private void sortFrame(
-      int kind, long source, long target, DirectBuffer buffer, int offset, int length) {
-    boolean isUrgent =
-        urgentFrames.getLength() + FrameBuffer.HEADER_LENGTH + length <= urgentCapacity
-            && urgencyFilter.isUrgent(buffer, offset, length);
-    (isUrgent ? urgentFrames : orderedFrames).add(kind, source, target, buffer, offset, length);
+  /** Completes the head, sends the packet, clears {@code frames} and returns the send time. */
+  private long transmit(
+      InetSocketAddress address,
+      long targetMemberId,
+      int flags,
+      @Nullable RemoteHost host,
+      FrameBuffer frames,
+      FrameBuffer body) {
+    List<RemoteHost> unreachableNeighbours = router.unreachableNeighbours;
+    int allFlags = flags;
+    int unreachableCount = 0;
+    if (host != null && election.isRelay() && election.isConnected()) {
+      allFlags |= PacketFormat.FROM_RELAY | (host.health.isHeard() ? PacketFormat.HEARS_TARGET : 0);
+      allFlags |= router.needsDetour() ? PacketFormat.SLOW_HOST : 0;
+      unreachableCount = Math.min(unreachableNeighbours.size(), PacketFormat.MAX_UNREACHABLE_COUNT);
+    }
+    int offset = PacketFormat.UNREACHABLE_OFFSET;
+    for (int index = 0; index < unreachableCount; index++, offset += Long.BYTES) {
+      head.putLong(offset, unreachableNeighbours.get(index).hostInstanceId);
+    }
+    System.arraycopy(frames.getBytes(), 0, headBytes, offset, frames.getLength());
+    int tagOffset = offset + frames.getLength();
+    frames.clear();
+    int headEnd = tagOffset + guard.getTagLength();
+    int bodyLength = body.isEmpty() ? 0 : body.getLength() + guard.getTagLength();
+    long sendTimeNs = clock.getTimeNs();
+    head.putLong(PacketFormat.SEQUENCE_OFFSET, ++lastSequence);
+    head.putInt(PacketFormat.HEAD_END_OFFSET, headEnd);
+    head.putChar(PacketFormat.FLAGS_OFFSET, (char) allFlags);
+    head.putChar(PacketFormat.UNREACHABLE_COUNT_OFFSET, (char) unreachableCount);
+    head.putLong(PacketFormat.TARGET_OFFSET, targetMemberId);
+    head.putLong(PacketFormat.SOURCE_HOST_OFFSET, hostInstanceId);
+    head.putLong(PacketFormat.RELAY_OFFSET, election.getAnnouncedRelayId());
+    head.putLong(PacketFormat.SEND_TIME_OFFSET, sendTimeNs);
+    head.putLong(PacketFormat.BODY_SEQUENCE_OFFSET, body.isEmpty() ? 0 : bodySequence);
+    guard.seal(Section.HEAD, lastSequence, headBytes, PacketFormat.HEAD_OFFSET, tagOffset);
+    endpoint.send(address, headBytes, headEnd, body.getBytes(), bodyLength);
+    counters.increment(Counter.PACKETS_SENT);
+    counters.add(Counter.BYTES_SENT, headEnd + bodyLength);
+    return sendTimeNs;
   }
 }

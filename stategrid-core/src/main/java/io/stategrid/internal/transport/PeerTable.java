@@ -1,6 +1,6 @@
 package io.stategrid.internal.transport;
 
-import io.stategrid.internal.timing.ClockBounds;
+import io.stategrid.internal.clock.ClockBounds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -34,7 +34,6 @@ final class RelayElection {
   private long relayMemberId;
   private long lastHeartbeatNs;
   private long lastConnectedNs;
-  private long timeoutMarginNs;
   private boolean isBlocked;
 
   RelayElection(long memberId, SiblingRings rings, long nowNs) {
@@ -59,16 +58,12 @@ final class RelayElection {
     return isConnected() && (status & HAS_PEERS) != 0 ? relayMemberId : 0;
   }
 
-  void setTimeoutMarginNs(long marginNs) {
-    timeoutMarginNs = marginNs;
-  }
-
   void setPreferred(boolean isPreferred) {
     setStatus(PREFERRED, isPreferred);
   }
 
-  void setPriorityLow(boolean isLow) {
-    setStatus(UNSATURATED, !isLow);
+  void setAvoided(boolean isAvoided) {
+    setStatus(UNSATURATED, !isAvoided);
   }
 
   /** A blocked process hears nobody, and cannot tell whether a sibling has taken over. */
@@ -102,36 +97,30 @@ final class RelayElection {
     }
   }
 
-  /**
-   * Publishes a heartbeat and selects the relay. Returns whether this process has become it. The
-   * heartbeat of a process that sleeps for longer than a tick, by {@code idleNs}, expires
-   * meanwhile.
-   */
-  boolean electRelay(long nowNs, long idleNs) {
-    long gapNs = Math.max(0, nowNs - lastHeartbeatNs - idleNs);
-    if (gapNs > MIN_PAUSE_NS && (status & HAS_PEERS) != 0) {
+  /** Publishes a heartbeat and selects the relay. Returns whether this process has become it. */
+  boolean electRelay(long nowNs) {
+    if (nowNs - lastHeartbeatNs > MIN_PAUSE_NS && (status & HAS_PEERS) != 0) {
       recoveryEndNs = Math.max(recoveryEndNs, nowNs);
     }
     setStatus(UNPAUSED, nowNs > recoveryEndNs);
-    timeout.observeGap(gapNs);
+    timeout.observeGap(nowNs - lastHeartbeatNs);
     lastHeartbeatNs = nowNs;
-    rings.writeHeartbeat(nowNs + timeout.getTimeoutNs() + timeoutMarginNs, status);
+    rings.writeHeartbeat(nowNs + timeout.getTimeoutNs(), status);
     boolean wasRelay = isRelay();
     int bestStatus = status;
     relayMemberId = memberId;
     List<Sibling> siblings = rings.getSiblings();
     for (int index = 0; index < siblings.size(); index++) {
       Sibling sibling = siblings.get(index);
-      int siblingStatus = sibling.reader.getStatus() & SiblingRings.RELAY_STATUS_MASK;
+      int siblingStatus = sibling.reader().getStatus();
       boolean isBetter =
           siblingStatus > bestStatus
-              || (siblingStatus == bestStatus && sibling.memberId < relayMemberId);
-      if (isBetter && sibling.reader.getHeartbeatDeadlineNs() > nowNs) {
+              || (siblingStatus == bestStatus && sibling.memberId() < relayMemberId);
+      if (isBetter && sibling.reader().getHeartbeatDeadlineNs() > nowNs) {
         bestStatus = siblingStatus;
-        relayMemberId = sibling.memberId;
+        relayMemberId = sibling.memberId();
       }
     }
-    rings.setRelayMemberId(relayMemberId);
     return isRelay() && !wasRelay;
   }
 

@@ -1,6 +1,6 @@
 package io.stategrid.internal.transport;
 
-import io.stategrid.internal.timing.ClockBounds;
+import io.stategrid.internal.clock.ClockBounds;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,10 +21,6 @@ final class RemoteHost {
 
   int layoutIndex;
   boolean isNeighbour;
-
-  /** What the local relay has last published of {@link LinkHealth#isReachable}. */
-  boolean isReachableForRelay = true;
-
   long lastSendNs;
   long nextProbeNs;
   int unansweredProbeCount;

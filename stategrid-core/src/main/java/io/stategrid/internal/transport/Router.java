@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Router {
   /** The overdue share from which a detour around this host pays; see {@link StallMeter}. */
-  private static final double FORWARDING_EXCLUSION_SHARE = 0.025;
+  private static final double DETOUR_SHARE = 0.025;
 
   /** The same for moving its primaries, which interrupts their partitions. */
   private static final double HANDOFF_SHARE = 0.06;
@@ -37,9 +37,8 @@ final class Router {
   private final TransportCounters counters;
   private HostLayout layout;
   private int localIndex;
-  private long timeoutMarginNs;
   private boolean isOutdated;
-  private boolean isExcludedFromForwarding;
+  private boolean needsDetour;
 
   Router(PeerTable peers, long localHostId, FanOut fanOut, TransportCounters counters) {
     this.peers = peers;
@@ -78,10 +77,6 @@ final class Router {
     computeRoutes();
   }
 
-  void setTimeoutMarginNs(long marginNs) {
-    timeoutMarginNs = marginNs;
-  }
-
   /** Makes the next {@link #updateRoutes} compute the routes again. */
   void invalidateRoutes() {
     isOutdated = true;
@@ -93,20 +88,20 @@ final class Router {
     for (int index = 0; index < neighbours.size(); index++) {
       checkTimeout(neighbours.get(index), pollTimeNs);
     }
-    isExcludedFromForwarding = isLocalHostStalling(FORWARDING_EXCLUSION_SHARE);
+    needsDetour = isLocalHostStalling(DETOUR_SHARE);
     if (isOutdated) {
       computeRoutes();
     }
   }
 
   /** Returns whether other hosts should not send through this one. */
-  boolean isExcludedFromForwarding() {
-    return isExcludedFromForwarding;
+  boolean needsDetour() {
+    return needsDetour;
   }
 
   /** Returns whether this host should have no primaries. */
   boolean needsHandoff() {
-    return isExcludedFromForwarding && isLocalHostStalling(HANDOFF_SHARE);
+    return needsDetour && isLocalHostStalling(HANDOFF_SHARE);
   }
 
   /** If most links of a two-hop layout stall, the cause is on this host. */
@@ -119,7 +114,7 @@ final class Router {
   }
 
   void checkTimeout(RemoteHost host, long pollTimeNs) {
-    if (host.health.checkTimeout(pollTimeNs - timeoutMarginNs, host.isNeighbour)) {
+    if (host.health.checkTimeout(pollTimeNs, host.isNeighbour)) {
       counters.increment(Counter.LINK_TIMEOUTS);
       isOutdated = true;
     }

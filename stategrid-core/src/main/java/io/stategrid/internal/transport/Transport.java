@@ -1,6 +1,6 @@
 package io.stategrid.internal.transport;
 
-import io.stategrid.internal.timing.ClockBounds;
+import io.stategrid.internal.clock.ClockBounds;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
@@ -21,12 +21,6 @@ public interface Transport extends AutoCloseable {
   /** Sends through the relays. A message to the local member is delivered by a later poll. */
   void send(long memberId, DirectBuffer buffer, int offset, int length);
 
-  /** Like {@link #send}, but wakes no relay: the message waits for their next duty cycles. */
-  void sendDeferred(long memberId, DirectBuffer buffer, int offset, int length);
-
-  /** Like {@link #sendDirect}, but waits for the next duty cycle of a member that has ticks. */
-  void sendDirectDeferred(long memberId, DirectBuffer buffer, int offset, int length);
-
   /** Sends from the local socket to the member's socket, independently of rings and relays. */
   void sendDirect(long memberId, DirectBuffer buffer, int offset, int length);
 
@@ -39,19 +33,10 @@ public interface Transport extends AutoCloseable {
     flush();
   }
 
-  /**
-   * Sends straight to the relay of a member's host, which passes the message on. It arrives after
-   * an earlier {@link #sendFrameToRelay}, unless the network reorders them.
-   */
-  void sendThroughRemoteRelay(long memberId, DirectBuffer buffer, int offset, int length);
-
-  /** Sends straight to the relay of a member's host, for the frame subscribers of that host. */
-  void sendFrameToRelay(long memberId, DirectBuffer buffer, int offset, int length);
-
-  /** Sends to a member's socket, and from there to the frame subscribers of its host. */
+  /** Sends to a member's socket, and from there to the other members of its host. */
   void sendToHost(long memberId, DirectBuffer buffer, int offset, int length);
 
-  /** Sends to every member, including the local one. A frame reaches only the subscribers. */
+  /** Sends to every member, including the local one. */
   void broadcast(DirectBuffer buffer, int offset, int length);
 
   /** Sends to whichever member is bound to {@code address}, for discovery and operator commands. */
@@ -63,28 +48,17 @@ public interface Transport extends AutoCloseable {
   /** Delivers a bounded number of waiting messages, and returns 0 if there was no work. */
   int poll(MessageHandler handler);
 
-  /** Transmits everything that was sent or is to be forwarded, in one packet per next hop. */
+  /** Transmits everything that was sent or is to be forwarded, in one datagram per next hop. */
   void flush();
-
-  /** Returns whether data from this socket toward the member waits for a congested path. */
-  default boolean isCongested(long memberId) {
-    return false;
-  }
 
   /** Replaces the membership. {@code peers} includes the local member once it is admitted. */
   void setPeers(List<Peer> peers);
-
-  /** Sets whether this process receives the frames of the change streams. */
-  void setFrameSubscriber(boolean isSubscriber);
 
   /** Makes this process the first choice as its host's relay; true where replicas are held. */
   void setRelayPreferred(boolean isPreferred);
 
   /** Makes this process the last choice as its host's relay; true while it is saturated. */
-  void setRelayPriorityLow(boolean isLow);
-
-  /** Returns false if the relays have found the link to a member's host broken. */
-  boolean hasDirectLink(long memberId);
+  void setRelayAvoided(boolean isAvoided);
 
   /** Returns whether this process currently forwards its host's traffic. */
   boolean isRelay();

@@ -1,7 +1,7 @@
 package io.stategrid.internal.transport;
 
+import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.logging.MemberLogger;
-import io.stategrid.internal.timing.Clock;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.util.Locale;
@@ -11,21 +11,10 @@ import java.util.function.ObjLongConsumer;
 final class TransportCounters {
   enum Counter {
     PACKETS_SENT,
-
     BYTES_SENT,
     PACKETS_RECEIVED,
     BYTES_RECEIVED,
     PROBES_SENT,
-    ACKNOWLEDGEMENTS_SENT,
-    NAKS_SENT,
-    TAIL_PROBES,
-    DATAGRAMS_LOST,
-    DATAGRAMS_RETRANSMITTED,
-    DATAGRAMS_DISCARDED,
-    PACKETS_DISCARDED,
-    INCOMPLETE_PACKETS,
-    WINDOW_REDUCTIONS,
-    MTU_REDUCTIONS,
     MESSAGES_FORWARDED,
     MESSAGES_REROUTED,
     MESSAGES_DROPPED,
@@ -36,8 +25,6 @@ final class TransportCounters {
     REFUSALS_RECEIVED,
     LINK_TIMEOUTS,
     RELAY_TAKEOVERS,
-    SIBLING_WAKE_UPS,
-    WAKING_PACKETS_SENT,
     RING_LAPS;
 
     private final String metricName = "transport_" + name().toLowerCase(Locale.ROOT);
@@ -65,25 +52,17 @@ final class TransportCounters {
   }
 
   /** Counts a dropped packet, and logs it unless one of its kind was logged recently. */
-  void reportPacket(Counter counter, InetSocketAddress source, String reason) {
-    reportEvent(counter, "packet from " + source + ": " + reason);
-  }
-
-  /** Counts an event, and logs it unless one of its kind was logged recently. */
   @SuppressWarnings("EnumOrdinal")
-  void reportEvent(Counter counter, String text) {
+  void reportPacket(Counter counter, InetSocketAddress source, String reason) {
     increment(counter);
     long nowNs = clock.getTimeNs();
     if (nowNs >= nextLogTimesNs[counter.ordinal()]) {
       nextLogTimesNs[counter.ordinal()] = nowNs + LOG_INTERVAL_NS;
       LOGGER.log(
           Level.WARNING,
-          "%s (%s=%d)".formatted(text, counter.metricName, values[counter.ordinal()]));
+          "packet from %s: %s (%s=%d)"
+              .formatted(source, reason, counter.metricName, values[counter.ordinal()]));
     }
-  }
-
-  long getCount(Counter counter) {
-    return values[counter.ordinal()];
   }
 
   void collect(ObjLongConsumer<String> consumer) {

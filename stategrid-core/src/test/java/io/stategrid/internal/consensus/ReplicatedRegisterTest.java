@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.internal.consensus.ConsensusMessage.MessageKind;
 import io.stategrid.internal.consensus.FakeGroup.Node;
-import io.stategrid.internal.wire.WireFormatException;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;

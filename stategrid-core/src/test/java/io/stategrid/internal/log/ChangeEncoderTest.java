@@ -1,15 +1,14 @@
 package io.stategrid.internal.log;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.stategrid.internal.platform.Capacities;
+import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
-import io.stategrid.internal.wire.MessageReader;
-import io.stategrid.internal.wire.MessageWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,7 +20,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class ChangeEncoderTest {
-  private static final int SUBSCRIBED_TABLE_ID = 1000;
   private static final int COPIED_TABLE_ID = 16;
   private static final int REPLICAS_ONLY_TABLE_ID = 17;
 
@@ -30,8 +28,7 @@ class ChangeEncoderTest {
 
   private final Random random = new Random(1);
   private final LogTail log = new LogMemory(new MemoryPool(Capacities.SMALL, 0)).createLog(0, 0);
-  private final ChangeEncoder encoder =
-      new ChangeEncoder(tableId -> tableId == SUBSCRIBED_TABLE_ID);
+  private final ChangeEncoder encoder = new ChangeEncoder();
   private final MessageWriter writer = new MessageWriter(null);
   private final UnsafeBuffer entry = new UnsafeBuffer(new byte[LogEntry.MAX_LENGTH]);
   private final RowData row = new RowData();
@@ -50,18 +47,6 @@ class ChangeEncoderTest {
     assertTrue(writes.size() < copiedWrites.size() * 9 / 10, "writeCount=" + writes.size());
     assertTrue(copiedWrites.containsAll(writes));
     assertEquals(getLastWrites(copiedWrites), getLastWrites(writes));
-  }
-
-  @Test
-  void conflatesOnlyTheTablesThatDoNotNeedEveryChange() {
-    for (int count = 0; count < 3; count++) {
-      int length = addWrite(LogEntry.HEADER_LENGTH, 1, SUBSCRIBED_TABLE_ID, "a", "v", 5);
-      appendEntry(1, addWrite(length, 1, COPIED_TABLE_ID, "a", "v", 5), 5);
-    }
-    LogRange changes = encodeSection(0, true);
-    assertEquals(2, encoder.getConflatedCount());
-    assertTrue(changes.isConflated(tableId -> tableId == COPIED_TABLE_ID));
-    assertFalse(changes.isConflated(tableId -> tableId == SUBSCRIBED_TABLE_ID));
   }
 
   @Test
@@ -142,8 +127,8 @@ class ChangeEncoderTest {
   private void appendEntry(long routingKey, int length, long releaseTimeNs) {
     LogEntry.begin(entry, 1, 1, 1, 0, routingKey);
     LogEntry.finish(entry, EntryKind.APPLIED, 0, length);
+    LogEntry.setReleaseTimeNs(entry, 0, releaseTimeNs);
     log.append(entry, 0, length);
-    log.setReleaseTimeNs(log.getLastIndex() - 1, log.getLastIndex(), releaseTimeNs);
   }
 
   private LogRange encodeSection(long previousIndex, boolean mayConflate) {
@@ -153,7 +138,7 @@ class ChangeEncoderTest {
         new LogRange(true)
             .readFrom(new MessageReader(1).wrap(writer.getBuffer(), 1, writer.getPosition() - 1));
     assertEquals(lastIndex, changes.getLastIndex());
-    assertTrue(lastIndex > previousIndex && (mayConflate || !changes.isConflated(_ -> true)));
+    assertTrue(lastIndex > previousIndex && (mayConflate || !changes.isConflated()));
     return changes;
   }
 

@@ -2,15 +2,12 @@ package io.stategrid.internal.log;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.stategrid.internal.platform.Capacities;
+import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.protocol.MalformedMessageException;
+import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.store.MemoryPool;
-import io.stategrid.internal.store.RowData;
-import io.stategrid.internal.store.RowRecord;
-import io.stategrid.internal.wire.MalformedMessageException;
-import io.stategrid.internal.wire.MessageReader;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -60,26 +57,6 @@ class LogTailTest {
     assertFalse(memory.isExhausted());
     appendEntries(pinned, 1, 101, 10_000);
     assertTrue(memory.isExhausted());
-  }
-
-  @Test
-  void entryWithOptionalSectionsKeepsItsKindResultAndWrites() {
-    UnsafeBuffer entry = new UnsafeBuffer(new byte[200]);
-    int sectionsOffset = LogEntry.HEADER_LENGTH + 3;
-    int writesOffset = sectionsOffset + Character.BYTES + 9;
-    RowData row = new RowData();
-    row.setKey(7);
-    row.setAbsent();
-    int length = RowRecord.encode(row, entry, writesOffset);
-    entry.putChar(sectionsOffset, (char) 9);
-    LogEntry.finish(entry, (byte) (EntryKind.MAINTENANCE | 0x80), 3, length);
-
-    assertEquals(1, LogEntry.countValidEntries(entry, 0, length));
-    assertEquals(EntryKind.MAINTENANCE, LogEntry.getKind(entry, 0));
-    assertEquals(writesOffset, LogEntry.getWritesOffset(entry, 0));
-    entry.putChar(sectionsOffset, (char) 60_000);
-    assertThrows(
-        MalformedMessageException.class, () -> LogEntry.countValidEntries(entry, 0, length));
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.stategrid.internal.partition;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.internal.cluster.Assignment;
-import io.stategrid.internal.cluster.EpochReason;
 import io.stategrid.internal.cluster.ReplicaId;
 import io.stategrid.internal.cluster.ReplicaSet;
 import java.util.ArrayList;
@@ -108,8 +107,7 @@ class FenceTallyTest {
 
   @Test
   void copyOfPrimaryWithoutRequiredBackupDoesNotFence() {
-    ReplicaSet unreplicated =
-        new ReplicaSet(1, new ReplicaId(1, 1), List.of(), 0, EpochReason.FIRST_EPOCH);
+    ReplicaSet unreplicated = new ReplicaSet(1, new ReplicaId(1, 1), List.of(), 0, false);
 
     assertEquals(RESTARTED_NS, getOpenTimeNs(List.of(unreplicated), createRestartedReply(1)));
     assertEquals(FenceTally.NEVER, getOpenTimeNs(List.of(unreplicated), createMovedReply(11, 1)));
@@ -175,8 +173,7 @@ class FenceTallyTest {
   private static ReplicaSet createSet(int epoch, long primary, long... backups) {
     List<ReplicaId> backupIds =
         Arrays.stream(backups).mapToObj(id -> new ReplicaId(id, id)).toList();
-    return new ReplicaSet(
-        epoch, new ReplicaId(primary, primary), backupIds, 1, EpochReason.FIRST_EPOCH);
+    return new ReplicaSet(epoch, new ReplicaId(primary, primary), backupIds, 1, false);
   }
 
   private static FenceReply createLiveReply(long id) {

@@ -80,7 +80,7 @@ class BroadcastRingTest implements RingReader.RecordHandler {
     ring.putInt(0, 9);
     Exception error =
         assertThrows(IllegalArgumentException.class, () -> BroadcastRing.createReader(ring));
-    assertEquals("ring version=9 must be 4", error.getMessage());
+    assertEquals("ring version=9 must be 3", error.getMessage());
   }
 
   @Override

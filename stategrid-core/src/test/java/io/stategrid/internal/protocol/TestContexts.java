@@ -1,8 +1,7 @@
 package io.stategrid.internal.protocol;
 
 import io.stategrid.GridConfig;
-import io.stategrid.internal.platform.Waker;
-import io.stategrid.internal.timing.Clock;
+import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.transport.Transport;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -24,13 +23,6 @@ public final class TestContexts {
               throw new UnsupportedOperationException(method.getName());
             });
     GridConfig config = builder.setDataDirectory(Path.of("unused")).build();
-    return new MemberContext(1, config, clock, createWaker(), (Transport) transport);
-  }
-
-  /** Returns a waker that does nothing, for a test that runs the duty cycles itself. */
-  public static Waker createWaker() {
-    return (Waker)
-        Proxy.newProxyInstance(
-            Waker.class.getClassLoader(), new Class<?>[] {Waker.class}, (_, _, _) -> null);
+    return new MemberContext(1, config, clock, (Transport) transport);
   }
 }

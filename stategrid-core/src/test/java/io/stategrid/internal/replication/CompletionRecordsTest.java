@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.stategrid.Limits;
 import io.stategrid.internal.log.EntryKind;
 import io.stategrid.internal.log.LogEntry;
-import io.stategrid.internal.wire.MessageReader;
+import io.stategrid.internal.protocol.MessageReader;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.agrona.ExpandableArrayBuffer;

@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.log.EntryKind;
 import io.stategrid.internal.log.LogEntry;
-import io.stategrid.internal.platform.Capacities;
 import io.stategrid.internal.storage.SnapshotCursor;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.RowData;
@@ -76,10 +76,11 @@ class ReplicaStateTest {
   }
 
   @Test
-  void deferredWritesMatchImmediateOnesAcrossCallerExpiry() {
+  void deferredWritesAndResultsMatchImmediateOnesAcrossCallerExpiry() {
     SplittableRandom random = new SplittableRandom(1);
     ReplicaState expected = new ReplicaState(0, memory);
     ReplicaState actual = new ReplicaState(0, memory);
+    BackupApplier applier = new BackupApplier(memory);
     UnsafeBuffer expiry = new UnsafeBuffer(new byte[LogEntry.HEADER_LENGTH]);
     LogEntry.begin(expiry, 1, 1, 7, 0, 0);
     LogEntry.finish(expiry, EntryKind.CALLER_EXPIRY, 0, LogEntry.HEADER_LENGTH);
@@ -88,7 +89,8 @@ class ReplicaStateTest {
     entries.add(expiry);
 
     memory.getWriteBatch().begin();
-    entries.forEach(entry -> actual.addEntries(entry, 0, LogEntry.getLength(entry, 0)));
+    entries.forEach(entry -> actual.addEntries(entry, 0, LogEntry.getLength(entry, 0), applier));
+    applier.flushResults();
     memory.getWriteBatch().end();
 
     assertNull(actual.getCallers().findRecords(1));

@@ -5,7 +5,7 @@ import static io.stategrid.internal.store.TestRows.encodeRecord;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.stategrid.internal.platform.Capacities;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.store.TestRows.RowKey;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.AutoClose;
@@ -14,26 +14,25 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CopyMemoryTest {
-  @AutoClose private final CopyMemory memory = CopyMemory.createPrivate(Capacities.STANDARD, 0);
-  private final CopyRows rows = new CopyRows(memory);
+  @AutoClose private final MemoryPool pool = new MemoryPool(Capacities.STANDARD, 1);
+  private final CopyRows rows = new CopyRows(new CopyMemory(pool));
 
   @ParameterizedTest
   @CsvSource({"0,8,200000", "0,48,200000", "12,48,100000", "0,200,50000", "20,1025,20000"})
   void takesAtMostTwiceKeysAndValuesPlus32BytesPerKey(
       int keyLength, int valueLength, int rowCount) {
-    memory.allocateUndoRecords();
-    long emptyByteCount = memory.getFootprintByteCount();
+    long emptyByteCount = pool.getFootprintByteCount();
     long limitPerKey =
         2L * (Long.BYTES + (keyLength == 0 ? Long.BYTES : keyLength) + valueLength) + 32;
     for (int number = 1; number <= rowCount; number++) {
       RowKey key = new RowKey(TestRows.TABLE_ID, number / 100, number, keyLength);
       rows.load(key.routingKey(), encodeRecord(key, 1, valueLength), 0, 1);
       if (number > rowCount / 2) {
-        long bytesPerKey = (memory.getAllocatedByteCount() - emptyByteCount) / number;
+        long bytesPerKey = (pool.getAllocatedByteCount() - emptyByteCount) / number;
         assertTrue(bytesPerKey <= limitPerKey, () -> "bytesPerKey=" + bytesPerKey);
       }
     }
-    long footprintPerKey = (memory.getFootprintByteCount() - emptyByteCount) / rowCount;
+    long footprintPerKey = (pool.getFootprintByteCount() - emptyByteCount) / rowCount;
     assertTrue(footprintPerKey <= 1.25 * limitPerKey, "footprintPerKey=" + footprintPerKey);
   }
 
@@ -46,7 +45,7 @@ class CopyMemoryTest {
       rows.apply(key.routingKey(), record, 0, version, 20 + version / 1000);
     }
     RowData row = key.selectIn(new RowData());
-    assertTrue(memory.getReader().read(rows.getRoot(), key.routingKey(), row, 10, 0));
+    assertTrue(rows.read(key.routingKey(), row, 10, 0));
     assertEquals(1, row.getVersion());
     assertEquals(48, checkValue(key, row));
   }

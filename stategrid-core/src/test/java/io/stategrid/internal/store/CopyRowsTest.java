@@ -10,13 +10,14 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.stategrid.internal.platform.Capacities;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.store.TestRows.RowKey;
 import io.stategrid.internal.store.TestRows.ValueShape;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
@@ -30,8 +31,8 @@ class CopyRowsTest {
   private static final Version NEVER_WRITTEN = new Version(0, Long.MIN_VALUE, DELETE);
   private static final RowKey KEY = RowKey.ofLong(1);
 
-  private final CopyMemory memory = CopyMemory.createPrivate(Capacities.SMALL, 0);
-  private final CopyRows rows = new CopyRows(memory);
+  private final MemoryPool pool = new MemoryPool(Capacities.SMALL, 0);
+  private final CopyRows rows = new CopyRows(new CopyMemory(pool));
   private final Map<RowKey, List<Version>> histories = new HashMap<>();
   private final RowData row = new RowData();
   private long lastVersion;
@@ -39,14 +40,14 @@ class CopyRowsTest {
   private long maxPurgedVersion;
 
   @AfterEach
-  void closeMemory() {
-    memory.close();
+  void closePool() {
+    pool.close();
   }
 
   @ParameterizedTest
   @MethodSource("io.stategrid.internal.store.ReplicaRowsTest#getSeeds")
   void matchesModelAtRecentReadTimesAcrossClockChanges(int seed) {
-    long emptyByteCount = memory.getAllocatedByteCount();
+    long emptyByteCount = pool.getAllocatedByteCount();
     SplittableRandom random = new SplittableRandom(seed);
     int keyCount = 4 << random.nextInt(11);
     int readCount = 0;
@@ -55,7 +56,6 @@ class CopyRowsTest {
       ValueShape shape = ValueShape.values()[random.nextInt(ValueShape.values().length)];
       int deletePercent = random.nextBoolean() ? 5 : 70;
       baseVersion = lastVersion;
-      rows.setReadDelayNs(epoch == 0 ? 0 : 4L << random.nextInt(10));
       long nowNs = 1_000_000L * (epoch % 2 == 0 ? 10 - epoch : 20 + epoch);
       for (int step = 0; step < 5000; step++) {
         nowNs += random.nextInt(8) == 0 ? 1 : 0;
@@ -76,7 +76,7 @@ class CopyRowsTest {
     }
     assertTrue(answerCount > 0.99 * readCount, "answerCount=" + answerCount);
     rows.close();
-    assertEquals(emptyByteCount, memory.getAllocatedByteCount());
+    assertEquals(emptyByteCount, pool.getAllocatedByteCount());
   }
 
   @ParameterizedTest
@@ -88,14 +88,14 @@ class CopyRowsTest {
       ValueShape shape = ValueShape.values()[random.nextInt(ValueShape.values().length)];
       int deletePercent = random.nextBoolean() ? 5 : 70;
       purgeTombstones(lastVersion);
-      memory.getWriteBatch().begin();
+      pool.getWriteBatch().begin();
       for (int count = random.nextInt(200); count > 0; count--) {
         RowKey key = RowKey.ofAnyKind(random.nextInt(keyCount));
         nowNs += random.nextInt(50) == 0 ? 1 : 0;
         writeRow(
             key, nowNs, random.nextInt(100) < deletePercent ? DELETE : shape.getLength(random));
       }
-      memory.getWriteBatch().end();
+      pool.getWriteBatch().end();
       for (int number = 0; number < keyCount; number++) {
         assertTrue(checkRead(RowKey.ofAnyKind(number), nowNs));
         checkRead(RowKey.ofAnyKind(number), nowNs - 1);
@@ -103,54 +103,14 @@ class CopyRowsTest {
     }
   }
 
-  @ParameterizedTest
-  @MethodSource("io.stategrid.internal.store.ReplicaRowsTest#getSeeds")
-  void matchesModelOfLongChainsAcrossBaseVersionsAndLaps(int seed) {
-    SplittableRandom random = new SplittableRandom(seed);
-    long nowNs = 1_000_000;
-    for (int step = 0; step < 20_000; step++) {
-      if (step % 50 == 0) {
-        rows.setReadDelayNs(random.nextBoolean() ? Long.MAX_VALUE : random.nextInt(100));
-      }
-      if (step % 70 == 0) {
-        baseVersion = lastVersion;
-        nowNs += random.nextBoolean() ? 1 : -1000;
-      }
-      // Some intervals do not fit a skip entry, alone or as a sum.
-      nowNs += random.nextInt(40) == 0 ? random.nextLong(3L << 30) : random.nextInt(4);
-      writeRow(KEY, nowNs, random.nextInt(-1, 24));
-      List<Version> history = histories.get(KEY);
-      Version target = history.get(Math.max(0, history.size() - 1 - random.nextInt(40)));
-      assertTrue(checkRead(KEY, Math.max(0, target.releaseTimeNs()) - random.nextInt(2)));
-    }
-  }
-
-  @Test
-  void readsOldVersionInFewSteps() {
-    rows.setReadDelayNs(1000);
-    for (int timeNs = 1; timeNs <= 60; timeNs++) {
-      writeRow(KEY, timeNs, 8);
-    }
-    UndoRing ring = memory.getUndoRing();
-    long link = ring.getOverwrittenLink() + 2L * Capacities.SMALL.memory().undoRingLength() / 8 - 4;
-    List<Long> visitedTimesNs = new ArrayList<>();
-    for (long timeNs = Long.MAX_VALUE; timeNs > 5; ) {
-      long record = ring.getRecord(link);
-      timeNs = Slot.getReleaseTimeNs(record);
-      visitedTimesNs.add(timeNs);
-      link = UndoRing.findNextLink(record, Slot.getHeader(record), link, 5);
-    }
-    assertEquals(List.of(59L, 44L, 29L, 14L, 5L), visitedTimesNs);
-  }
-
   @Test
   void closeWithinBatchLeavesNoDeferredWrite() {
-    long emptyByteCount = memory.getAllocatedByteCount();
-    memory.getWriteBatch().begin();
+    long emptyByteCount = pool.getAllocatedByteCount();
+    pool.getWriteBatch().begin();
     writeRow(KEY, 10, 48);
     rows.close();
-    memory.getWriteBatch().end();
-    assertEquals(emptyByteCount, memory.getAllocatedByteCount());
+    pool.getWriteBatch().end();
+    assertEquals(emptyByteCount, pool.getAllocatedByteCount());
   }
 
   @Test
@@ -172,11 +132,7 @@ class CopyRowsTest {
     assertTrue(checkRead(KEY, 15));
     purgeTombstones(lastVersion);
     assertFalse(checkRead(KEY, 15));
-    assertEquals(
-        CopyReader.INCOMPLETE,
-        memory
-            .getReader()
-            .scan(rows.getRoot(), TABLE_ID, OptionalLong.empty(), 15, 0, (_, _) -> {}));
+    assertFalse(rows.scan(TABLE_ID, OptionalLong.empty(), 15, 0, (_, _) -> {}));
     writeRow(KEY, 30, 48);
     assertFalse(checkRead(KEY, 15));
     assertTrue(checkRead(KEY, 25));
@@ -184,8 +140,22 @@ class CopyRowsTest {
   }
 
   @Test
+  void readsPreviousVersionWhileWriterIsPausedInWrite() {
+    writeRow(KEY, 10, 48);
+    writeRow(KEY, 20, 48);
+    long segment = Objects.requireNonNull(rows.getTables().findTable(TABLE_ID)).getSegment(0);
+    long base = pool.getAddress(segment);
+    long slot = Segment.getSlot(base, segment, Segment.findRowIndex(base, segment, 0));
+    Slot.setHeaderRelease(slot, Slot.getHeader(slot) | Slot.WRITING);
+
+    assertTrue(rows.read(KEY.routingKey(), KEY.selectIn(row), 30, 0));
+    assertEquals(1, row.getVersion());
+    assertEquals(48, checkValue(KEY, row));
+  }
+
+  @Test
   void boundsTombstonesWhenPurgeCallsAreRare() {
-    long emptyByteCount = memory.getAllocatedByteCount();
+    long emptyByteCount = pool.getAllocatedByteCount();
     for (int number = 0; number < 100_000; number++) {
       writeRow(RowKey.ofLong(number), number, 8);
       writeRow(RowKey.ofLong(number), number, DELETE);
@@ -193,25 +163,25 @@ class CopyRowsTest {
         purgeTombstones(lastVersion);
       }
     }
-    long byteCount = memory.getAllocatedByteCount() - emptyByteCount;
+    long byteCount = pool.getAllocatedByteCount() - emptyByteCount;
     assertTrue(byteCount < 5000 * 64, "byteCount=" + byteCount);
   }
 
   @Test
   void loadedRowIsVisibleAtEveryReadTime() {
     rows.load(KEY.routingKey(), encodeRecord(KEY, 7, 48), 0, 7);
-    assertTrue(memory.getReader().read(rows.getRoot(), KEY.routingKey(), KEY.selectIn(row), -1, 0));
+    assertTrue(rows.read(KEY.routingKey(), KEY.selectIn(row), -1, 0));
     assertEquals(new Version(7, Long.MIN_VALUE, 48), getVersion(KEY, row));
 
     rows.load(KEY.routingKey(), encodeRecord(KEY, 8, DELETE), 0, 8);
-    assertTrue(memory.getReader().read(rows.getRoot(), KEY.routingKey(), row, -1, 0));
+    assertTrue(rows.read(KEY.routingKey(), row, -1, 0));
     assertEquals(NEVER_WRITTEN, getVersion(KEY, row));
   }
 
   @Test
   void hasNoAnswerAndRejectsWritesAfterPoolIsClosed() {
     writeRow(KEY, 10, 48);
-    memory.close();
+    pool.close();
     assertFalse(checkRead(KEY, 10));
     assertThrows(IllegalStateException.class, () -> writeRow(KEY, 20, 48));
     rows.close();
@@ -238,9 +208,7 @@ class CopyRowsTest {
 
   /** Returns whether the read has an answer, and checks that answer against the model. */
   private boolean checkRead(RowKey key, long readTimeNs) {
-    if (!memory
-        .getReader()
-        .read(rows.getRoot(), key.routingKey(), key.selectIn(row), readTimeNs, baseVersion)) {
+    if (!rows.read(key.routingKey(), key.selectIn(row), readTimeNs, baseVersion)) {
       return false;
     }
     Version expected = getExpectedVersion(key, readTimeNs);
@@ -262,17 +230,12 @@ class CopyRowsTest {
       }
     }
     Map<RowKey, Version> scanned = new HashMap<>();
-    RowVisitor visitor =
+    CopyRows.RowVisitor visitor =
         (rowRoutingKey, scannedRow) -> {
           RowKey key = RowKey.readFrom(rowRoutingKey, scannedRow);
           assertNull(scanned.put(key, getVersion(key, scannedRow)));
         };
-    long maxVersion =
-        memory
-            .getReader()
-            .scan(rows.getRoot(), tableId, routingKey, readTimeNs, baseVersion, visitor);
-    assertTrue(maxVersion >= baseVersion, "maxVersion=" + maxVersion);
-    assertTrue(expected.values().stream().allMatch(each -> each.version() <= maxVersion));
+    assertTrue(rows.scan(tableId, routingKey, readTimeNs, baseVersion, visitor));
     assertEquals(expected, scanned);
   }
 

@@ -3,12 +3,12 @@ package io.stategrid.internal.time;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.Table;
-import io.stategrid.internal.platform.Capacities;
+import io.stategrid.internal.clock.WallClock;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
-import io.stategrid.internal.timing.WallClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

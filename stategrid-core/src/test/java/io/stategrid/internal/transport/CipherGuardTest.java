@@ -31,10 +31,9 @@ class CipherGuardTest {
   private static final String SECRET = "a secret for this test";
   private static final byte[] TEXT = "section".getBytes(UTF_8);
 
-  private final CipherGuard sender =
-      new CipherGuard(List.of(SECRET), "test", 7, AesGcm.createFactory());
+  private final CipherGuard sender = new CipherGuard(SECRET, "test", 7, AesGcm.createFactory());
   private final CipherGuard receiver =
-      new CipherGuard(List.of(SECRET), "test", 8, this::createCountedCipher);
+      new CipherGuard(SECRET, "test", 8, this::createCountedCipher);
   private int createdCipherCount;
 
   @Test
@@ -82,7 +81,7 @@ class CipherGuardTest {
     assertTrue(acceptHead(7, 5, command));
     AesGcm.Factory factory = AesGcm.createFactory();
     for (long source = 100; source < 100 + CipherGuard.MAX_SOURCE_COUNT; source++) {
-      CipherGuard client = new CipherGuard(List.of(SECRET), "test", source, factory);
+      CipherGuard client = new CipherGuard(SECRET, "test", source, factory);
       assertTrue(acceptHead(source, 1, sealText(client, Section.HEAD, 1)));
     }
     assertFalse(acceptHead(7, 5, command));
@@ -111,7 +110,6 @@ class CipherGuardTest {
     byte[] context = new byte[AesGcm.ASSOCIATED_DATA_LENGTH];
     random.nextBytes(context);
     byte[] expected = text.clone();
-    UnsafeBuffer opened = new UnsafeBuffer(ByteBuffer.allocateDirect(text.length));
     new JdkAesGcm(key).encrypt(context, expected, 3, 3 + length);
 
     for (AesGcm cipher : List.of(new JdkAesGcm(key), AesGcm.createFactory().createCipher(key))) {
@@ -122,19 +120,15 @@ class CipherGuardTest {
       for (int index : new int[] {0, context.length - 1}) {
         byte[] changed = context.clone();
         changed[index] ^= 1;
-        assertFalse(cipher.decrypt(changed, new UnsafeBuffer(expected), 3, bytes.length, opened));
+        assertFalse(cipher.decrypt(changed, expected.clone(), 3, bytes.length));
       }
       for (int index : new int[] {3, bytes.length - 1}) {
         byte[] changed = expected.clone();
         changed[index] ^= 1;
-        assertFalse(cipher.decrypt(context, new UnsafeBuffer(changed), 3, bytes.length, opened));
+        assertFalse(cipher.decrypt(context, changed, 3, bytes.length));
       }
-      ByteBuffer nativeBytes = ByteBuffer.allocateDirect(bytes.length).put(bytes);
-      for (DirectBuffer source : List.of(new UnsafeBuffer(bytes), new UnsafeBuffer(nativeBytes))) {
-        opened.setMemory(0, bytes.length, (byte) 0);
-        assertTrue(cipher.decrypt(context, source, 3, bytes.length, opened));
-        assertEquals(new UnsafeBuffer(text, 3, length), new UnsafeBuffer(opened, 3, length));
-      }
+      assertTrue(cipher.decrypt(context, bytes, 3, bytes.length));
+      assertArrayEquals(Arrays.copyOf(text, 3 + length), Arrays.copyOf(bytes, 3 + length));
     }
   }
 
@@ -150,8 +144,7 @@ class CipherGuardTest {
 
   private @Nullable DirectBuffer openSection(
       Section section, long source, long sequence, byte[] bytes) {
-    return receiver.open(
-        section, source, sender.getKeyId(), sequence, new UnsafeBuffer(bytes), 0, bytes.length);
+    return receiver.open(section, source, sequence, new UnsafeBuffer(bytes), 0, bytes.length);
   }
 
   private static byte[] sealText(CipherGuard guard, Section section, long sequence) {

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.FanOut;
-import io.stategrid.internal.timing.ClockBounds;
+import io.stategrid.internal.clock.ClockBounds;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;

@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridConfig;
-import io.stategrid.internal.platform.linux.FileHostRings;
-import io.stategrid.internal.platform.linux.RawMonotonicClock;
-import io.stategrid.internal.platform.linux.UdpEndpoint;
+import io.stategrid.internal.platform.FileHostRings;
+import io.stategrid.internal.platform.RawMonotonicClock;
+import io.stategrid.internal.platform.UdpEndpoint;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -66,35 +66,6 @@ class PacketValidationTest {
     assertEquals(2, target.messages.size());
   }
 
-  /** Each restart leaves the process able to exchange messages with both others. */
-  @Test
-  void replacesTheSecretByRollingRestarts() {
-    String newSecret = "the-second-cluster-secret";
-    TestNetwork network = new TestNetwork(useSecret(SECRET)).startHosts(3, 1);
-    List<UnaryOperator<GridConfig.Builder>> steps =
-        List.of(
-            builder -> builder.setClusterSecret(SECRET).setAcceptedClusterSecret(newSecret),
-            builder -> builder.setClusterSecret(newSecret).setAcceptedClusterSecret(SECRET),
-            useSecret(newSecret));
-    for (int restart = 0; restart < 9; restart++) {
-      TestProcess stopped = network.processes.removeFirst();
-      network.addProcess(stopped.host, stopped.peer.address().getPort(), steps.get(restart / 3));
-      network.publishPeers();
-      long value = restart;
-      network.processes.forEach(process -> process.broadcastValue(value));
-      network.runTicks(20);
-      for (TestProcess target : network.processes) {
-        network.processes.forEach(source -> assertEquals(1, target.countMessages(source, value)));
-        assertEquals(0, target.getCounter("foreign_packets"));
-      }
-    }
-
-    TestProcess outdated = network.addProcess(network.createHost(9), 20_000, steps.getFirst());
-    sendWithRetry(network, outdated, network.processes.getFirst());
-    assertEquals(0, network.processes.getFirst().countMessages(outdated, 1));
-    assertTrue(String.valueOf(outdated.transport.getLastRefusal()).contains("clusterSecret"));
-  }
-
   @Test
   void survivesRandomContentWithValidChecksums() {
     TestNetwork network = new TestNetwork(builder -> builder).startHosts(3, 2);
@@ -102,19 +73,13 @@ class PacketValidationTest {
     TestProcess target = original.target();
     ChecksumGuard guard = new ChecksumGuard(original.source().getMemberId());
     UnsafeBuffer valid = new UnsafeBuffer(original.bytes());
-    int headEnd = valid.getChar(PacketFormat.HEAD_END_OFFSET);
+    int headEnd = valid.getInt(PacketFormat.HEAD_END_OFFSET);
     int length = valid.capacity();
     for (int round = 0; round < 50_000; round++) {
       byte[] bytes = original.bytes().clone();
-      new UnsafeBuffer(bytes).putLong(PacketFormat.NUMBER_OFFSET, round + 1);
       for (int change = 0; change <= round % 4; change++) {
-        int offset = network.random.nextInt(PacketFormat.HEAD_OFFSET, length);
-        // A flow believes a jump of its number, after which it would dispatch no more rounds.
-        if (round > 49_000
-            || offset <= PacketFormat.NUMBER_OFFSET
-            || offset >= PacketFormat.ACK_OFFSET) {
-          bytes[offset] = (byte) network.random.nextInt(round % 2 == 0 ? 8 : 256);
-        }
+        bytes[network.random.nextInt(PacketFormat.HEAD_OFFSET, length)] =
+            (byte) network.random.nextInt(round % 2 == 0 ? 8 : 256);
       }
       guard.seal(
           Section.BODY,
@@ -135,11 +100,8 @@ class PacketValidationTest {
       network.processes.forEach(process -> process.socketQueue.clear());
     }
     assertTrue(target.getCounter("malformed_packets") > 0);
-    // The random numbers were those of one source. Every other flow still works.
-    TestProcess otherSource = network.processes.get(2);
-    otherSource.transport.sendDirect(target.getMemberId(), TestProcess.createMessage(3, 8), 0, 8);
-    network.runTicks(2);
-    assertEquals(1, target.countMessages(otherSource, 3));
+    injectPacket(original, original.bytes());
+    assertEquals(2, target.messages.size());
   }
 
   @Test
@@ -164,13 +126,13 @@ class PacketValidationTest {
     source.transport.flush();
     Datagram original = target.socketQueue.removeFirst();
     UnsafeBuffer valid = new UnsafeBuffer(original.bytes());
-    int headEnd = valid.getChar(PacketFormat.HEAD_END_OFFSET);
+    int headEnd = valid.getInt(PacketFormat.HEAD_END_OFFSET);
     int bodyLength = valid.capacity() - headEnd;
     byte[] bytes = Arrays.copyOf(original.bytes(), PacketFormat.HEAD_OFFSET + bodyLength);
     UnsafeBuffer changed = new UnsafeBuffer(bytes);
     changed.putBytes(PacketFormat.HEAD_OFFSET, valid, headEnd, bodyLength);
     changed.putLong(PacketFormat.SEQUENCE_OFFSET, valid.getLong(PacketFormat.SEQUENCE_OFFSET) - 1);
-    changed.putChar(PacketFormat.HEAD_END_OFFSET, (char) bytes.length);
+    changed.putInt(PacketFormat.HEAD_END_OFFSET, bytes.length);
 
     injectPacket(original, bytes);
 
@@ -184,7 +146,7 @@ class PacketValidationTest {
     TestNetwork network = new TestNetwork(useSecret(SECRET)).startHosts(2, 1);
     Datagram first = capturePacket(network);
     byte[] bytes = capturePacket(network).bytes();
-    int headEnd = new UnsafeBuffer(bytes).getChar(PacketFormat.HEAD_END_OFFSET);
+    int headEnd = new UnsafeBuffer(bytes).getInt(PacketFormat.HEAD_END_OFFSET);
     System.arraycopy(first.bytes(), headEnd, bytes, headEnd, bytes.length - headEnd);
 
     injectPacket(first, bytes);
@@ -199,8 +161,10 @@ class PacketValidationTest {
     List<TestProcess> members = List.copyOf(network.processes);
     members.forEach(PacketValidationTest::changeSourceAddress);
     TestProcess client = network.addProcess(network.createHost(4));
-    members.forEach(member -> client.sendValueToAddress(member, 1));
-    network.runTicks(6);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      members.forEach(member -> client.sendValueToAddress(member, 1));
+      network.runTicks(3);
+    }
     members.forEach(member -> assertEquals(1, member.countMessages(client, 1)));
   }
 
@@ -214,8 +178,7 @@ class PacketValidationTest {
       changeSourceAddress(member);
     }
     network.isRecording = true;
-    client.sendValueToAddress(member, 1);
-    network.runTicks(6);
+    sendWithRetry(network, client, member);
     assertEquals(1, member.countMessages(client, 1));
 
     network.processes.remove(member);

@@ -34,13 +34,13 @@ class ReroutingTest {
   void saturatedRelayYieldsUnlessItsSiblingsAreSaturatedToo() {
     TestNetwork network = TestNetwork.createCluster(3, 3, FanOut.DIRECT);
     TestProcess relay = network.processes.getFirst();
-    relay.transport.setRelayPriorityLow(true);
+    relay.transport.setRelayAvoided(true);
     network.runTicks(4);
     assertFalse(relay.transport.isRelay());
     assertEquals(3, countRelays(network));
     assertAllConnected(network, network.processes);
 
-    network.processes.forEach(process -> process.transport.setRelayPriorityLow(true));
+    network.processes.forEach(process -> process.transport.setRelayAvoided(true));
     network.runTicks(4);
     assertTrue(relay.transport.isRelay());
     assertEquals(3, countRelays(network));

@@ -1,10 +1,10 @@
 package io.stategrid.internal.transport;
 
+import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.platform.BroadcastRing;
 import io.stategrid.internal.platform.HostRings;
 import io.stategrid.internal.platform.RingReader;
 import io.stategrid.internal.platform.RingWriter;
-import io.stategrid.internal.timing.Clock;
 import java.util.HashMap;
 import java.util.Map;
 import org.agrona.concurrent.UnsafeBuffer;

@@ -2,7 +2,6 @@ package io.stategrid.internal.transport;
 
 import io.stategrid.FanOut;
 import io.stategrid.GridConfig;
-import io.stategrid.internal.platform.DatagramEndpoint;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -11,7 +10,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Transports on virtual time, which advances in ticks in which each process polls and flushes. */
@@ -22,15 +20,12 @@ final class TestNetwork {
   final SplittableRandom random = new SplittableRandom(1);
   final List<Datagram> sentDatagrams = new ArrayList<>();
   BiPredicate<TestProcess, TestProcess> isCut = (_, _) -> false;
-  Predicate<Datagram> isDropped = _ -> false;
-  int mtu = DatagramEndpoint.MAX_MTU;
   boolean isRecording;
   long maxExtraDelayNs;
   double lossRate;
   double duplicationRate;
   long timeNs;
   long packetCount;
-  long oversizedCount;
 
   private final UnaryOperator<GridConfig.Builder> settings;
 
@@ -113,19 +108,13 @@ final class TestNetwork {
 
   void transmit(TestProcess source, InetSocketAddress address, byte[] bytes) {
     packetCount++;
-    if (bytes.length + DatagramEndpoint.IPV4_HEADER_LENGTH > mtu) {
-      oversizedCount++;
-      return;
-    }
     for (TestProcess target : processes) {
       if (target.peer.address().equals(address) && !isCut.test(source, target)) {
         int copyCount = random.nextDouble() < duplicationRate ? 2 : 1;
         for (int copy = 0; copy < copyCount && random.nextDouble() >= lossRate; copy++) {
           long arrivalNs = timeNs + random.nextLong(maxExtraDelayNs + 1);
           Datagram datagram = new Datagram(source, target, bytes, arrivalNs);
-          if (!isDropped.test(datagram)) {
-            target.socketQueue.add(datagram);
-          }
+          target.socketQueue.add(datagram);
           if (isRecording) {
             sentDatagrams.add(datagram);
           }

@@ -90,11 +90,6 @@ final class TestProcess implements DatagramEndpoint, MessageHandler {
   }
 
   @Override
-  public int getMtu(InetSocketAddress target) {
-    return network.mtu;
-  }
-
-  @Override
   public void send(
       InetSocketAddress target, byte[] head, int headLength, byte[] body, int bodyLength) {
     byte[] bytes = Arrays.copyOf(head, headLength + bodyLength);

@@ -2,11 +2,9 @@ package io.stategrid.testkit.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,15 +40,12 @@ public final class TestProcesses {
         .redirectError(ProcessBuilder.Redirect.INHERIT);
   }
 
-  /** Returns {@code count} distinct loopback addresses that are unbound at this moment. */
+  /** Returns {@code count} distinct loopback UDP addresses that are unbound at this moment. */
   public static List<InetSocketAddress> findFreeAddresses(int count) {
     Set<InetSocketAddress> addresses = new LinkedHashSet<>();
     while (addresses.size() < count) {
-      try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-          DatagramSocket socket = new DatagramSocket(listener.getLocalSocketAddress())) {
+      try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
         addresses.add((InetSocketAddress) socket.getLocalSocketAddress());
-      } catch (BindException _) {
-        // The port is free for TCP only.
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);
       }

@@ -1,20 +1,18 @@
 package io.stategrid.testkit.simulation;
 
 import io.stategrid.GridConfig;
+import io.stategrid.internal.clock.Clock;
+import io.stategrid.internal.cluster.ClusterAgent;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.failure.FailureLatch;
-import io.stategrid.internal.membership.ClusterAgent;
 import io.stategrid.internal.node.Node;
-import io.stategrid.internal.platform.Capacities;
 import io.stategrid.internal.platform.Platform;
-import io.stategrid.internal.timing.Clock;
+import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.transport.MessageHandler;
-import io.stategrid.internal.wire.MessageType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,16 +24,11 @@ final class Incarnation {
   private final SimulatedProcess process;
   private final RandomGenerator random;
   private final List<SimulatedThread> threads = new ArrayList<>();
-  private final SimulatedMappings mappings;
-  private final SimulatedWaker waker;
-  private final SimulatedStreams streams;
   private final Node node;
   private final SimulatedClient client;
-  private final MessageDisorder disorder;
 
   private @Nullable SimulatedThread currentThread;
   private MessageHandler messageHandler;
-  private Consumer<Runnable> cycleWrapper = Runnable::run;
   private boolean isAlive = true;
   private boolean isClosed;
 
@@ -45,9 +38,6 @@ final class Incarnation {
     this.process = process;
     this.random = cluster.splitRandom();
     SimulatedHost host = process.getHost();
-    this.mappings = host.openMappings(this);
-    this.waker = new SimulatedWaker(scheduler, process.getReceiveQueue(), this::wakeAgentAfter);
-    this.streams = new SimulatedStreams(cluster, process, this);
     this.node =
         new Node(
             config,
@@ -56,37 +46,19 @@ final class Incarnation {
                 host.openWallClock(),
                 cluster.splitRandom(),
                 new SimulatedEndpoint(cluster, process, this::beginPlatformCall, this::isAlive),
-                streams,
-                waker,
                 cluster.getNameServer().openResolver(),
                 host.openRings(this),
-                mappings,
                 process.getDisk().open(),
                 process.getMemory(),
                 new FailureLatch(),
                 Capacities.SMALL));
     this.client = new SimulatedClient(cluster, node);
     this.messageHandler = node;
-    node.interceptMessages(this::deliverMessage);
-    this.disorder = new MessageDisorder(cluster.getScheduler());
     startThread(this::runDutyCycle);
   }
 
   Node getNode() {
     return node;
-  }
-
-  SimulatedWaker getWaker() {
-    return waker;
-  }
-
-  SimulatedStreams getStreams() {
-    return streams;
-  }
-
-  /** Returns the agent, the application threads and the transfer threads. */
-  Stream<SimulatedThread> listAllThreads() {
-    return Stream.concat(threads.stream(), streams.getThreads().stream());
   }
 
   SimulatedClient getClient() {
@@ -99,10 +71,6 @@ final class Incarnation {
 
   void setMessageHandler(MessageHandler messageHandler) {
     this.messageHandler = messageHandler;
-  }
-
-  void setCycleWrapper(Consumer<Runnable> cycleWrapper) {
-    this.cycleWrapper = cycleWrapper;
   }
 
   boolean isAlive() {
@@ -144,15 +112,13 @@ final class Incarnation {
       closeNode();
     }
     isAlive = false;
-    streams.resetConnections();
-    mappings.killWriters();
     process.getDisk().killProcess();
     releaseMemoryIfIdle();
   }
 
   /** Frees the native memory of a dead process, once no paused thread has it on its stack. */
   void releaseMemoryIfIdle() {
-    if (listAllThreads().noneMatch(SimulatedThread::isInStep)) {
+    if (threads.stream().noneMatch(SimulatedThread::isInStep)) {
       closeNode();
     }
   }
@@ -182,7 +148,7 @@ final class Incarnation {
       process.kill();
       return 0;
     }
-    cycleWrapper.accept(node::doWork);
+    node.doWork(this::deliverMessage);
     ClusterAgent clusterAgent = node.getClusterAgent();
     process.observeStatus(clusterAgent.getStatus());
     if (isAlive && (clusterAgent.hasLeft() || clusterAgent.hasStopped())) {
@@ -197,33 +163,9 @@ final class Incarnation {
     if (isAlive && clusterAgent.getJoinError() != null) {
       throw scheduler.recordFailure(this + " cannot join: " + clusterAgent.getJoinError(), null);
     }
-    return beginSleep() + drawWakeUpDelayNs();
-  }
-
-  /** Returns the time until the next duty cycle. A saturated agent is never woken earlier. */
-  private long beginSleep() {
-    long localTimeNs = process.getHost().getClock().toLocalTimeNs(scheduler.getNowNs());
-    long timeoutNs = Math.max(0, node.getDueTimeNs() - localTimeNs);
-    if (process.getCycleDelayNs() > 0) {
-      return node.getContext().getTickIntervalNs() + process.getCycleDelayNs();
-    }
-    timeoutNs = Math.min(timeoutNs, process.getDisk().getNextStepDelayNs());
-    if (node.isBatching()) {
-      return timeoutNs;
-    }
-    if (!isAlive || !node.tryBeginSleep()) {
-      return 0;
-    }
-    waker.awaitEvent(timeoutNs);
-    return waker.limitDelayNs(timeoutNs);
-  }
-
-  private void wakeAgentAfter(long delayNs) {
-    threads.getFirst().wakeAfter(delayNs + drawWakeUpDelayNs());
-  }
-
-  private long drawWakeUpDelayNs() {
-    return random.nextLong(cluster.getMaxWakeUpDelayNs() + 1);
+    return node.getPollIntervalNs()
+        + process.getCycleDelayNs()
+        + random.nextLong(cluster.getMaxWakeUpDelayNs() + 1);
   }
 
   private void deliverMessage(long sourceId, DirectBuffer buffer, int offset, int length) {
@@ -232,17 +174,10 @@ final class Incarnation {
       process.addTraffic(TrafficMetric.CONTROL_MESSAGES, 1);
       process.addTraffic(TrafficMetric.CONTROL_BYTES, length);
     } else {
-      boolean isFrame = type == MessageType.FRAME;
+      boolean isFrame = type == MessageType.FRAME || type == MessageType.PACKED_FRAME;
       process.addTraffic(isFrame ? TrafficMetric.FRAMES : TrafficMetric.DATA_MESSAGES, 1);
     }
-    disorder.deliverDueMessages(messageHandler);
-    SimulatedProcess source = cluster.findProcess(sourceId);
-    if (type < MessageType.FIRST_DATA_PLANE_TYPE
-        || source == null
-        || source.getHost().equals(process.getHost())
-        || cluster.getNetwork().passMessage(disorder, sourceId, buffer, offset, length)) {
-      messageHandler.onMessage(sourceId, buffer, offset, length);
-    }
+    messageHandler.onMessage(sourceId, buffer, offset, length);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.stategrid.testkit.simulation;
 
-import io.stategrid.internal.platform.DatagramEndpoint;
 import java.net.InetSocketAddress;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -31,17 +30,6 @@ final class ReceiveQueue {
     if (datagrams.size() < MAX_DATAGRAM_COUNT) {
       datagrams.add(new Datagram(arrivalTimeNs, nextSequenceNumber++, source, payload));
     }
-  }
-
-  /** Returns the arrival time of the first datagram that is not deferred, or Long.MAX_VALUE. */
-  long findNextWakeUpTimeNs() {
-    long timeNs = Long.MAX_VALUE;
-    for (Datagram datagram : datagrams) {
-      if (!DatagramEndpoint.isDeferred(datagram.payload(), datagram.payload().length)) {
-        timeNs = Math.min(timeNs, datagram.arrivalTimeNs());
-      }
-    }
-    return timeNs;
   }
 
   /** Returns the arrival time of the first datagram, or {@link Long#MAX_VALUE} if there is none. */

@@ -3,13 +3,11 @@ package io.stategrid.testkit.simulation;
 import io.stategrid.Processor;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
-import io.stategrid.Schema;
 import io.stategrid.UpdateResult;
+import io.stategrid.internal.node.FutureUpdates;
 import io.stategrid.internal.node.Node;
-import io.stategrid.internal.runtime.RecordUpdate;
 import java.util.concurrent.CompletableFuture;
-import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * The application of one start of a simulated process. Its methods behave like those of {@link
@@ -20,27 +18,15 @@ public final class SimulatedClient {
   /** The capacity of a simulated node's submission queue, beyond which a submission would block. */
   public static final int MAX_IN_FLIGHT = 256;
 
-  private final class Update<R> extends RecordUpdate<R> {
-    final CompletableFuture<UpdateResult<R>> future = new CompletableFuture<>();
-
-    Update(@Nullable Schema<R> resultSchema) {
-      super(resultSchema);
-    }
-
-    @Override
-    protected void onDelivery() {
-      inFlightCount--;
-      future.complete(createResult());
-    }
-  }
-
   private final SimulatedCluster cluster;
   private final Node node;
+  private final FutureUpdates updates;
   private int inFlightCount;
 
   SimulatedClient(SimulatedCluster cluster, Node node) {
     this.cluster = cluster;
     this.node = node;
+    this.updates = new FutureUpdates(node.getUpdateAgent());
   }
 
   public <A, R> UpdateResult<R> update(Processor<A, R> processor, long routingKey, A arguments) {
@@ -49,17 +35,12 @@ public final class SimulatedClient {
 
   public <A, R> CompletableFuture<UpdateResult<R>> updateAsync(
       Processor<A, R> processor, long routingKey, A arguments) {
-    Update<R> update = new Update<>(processor.getResultSchema());
-    update.setCall(processor, routingKey, arguments);
-    return submitCall(update);
+    return submitCall(updates.createCall(processor, routingKey, arguments));
   }
 
   /** Writes {@code row}, or deletes it if it does not exist. */
   public UpdateResult<Void> write(long routingKey, Row<?> row) {
-    node.getUpdateAgent().requireDeclared(row);
-    Update<Void> update = new Update<>(null);
-    update.setWrite(routingKey, row, 0, new UnsafeBuffer());
-    return cluster.awaitResult(submitCall(update));
+    return cluster.awaitResult(submitCall(updates.createWrite(routingKey, row)));
   }
 
   /** Reads the local copy, and returns STALE if it cannot prove its freshness. */
@@ -82,13 +63,12 @@ public final class SimulatedClient {
     return node.getPartitionId(routingKey);
   }
 
-  private <R> CompletableFuture<UpdateResult<R>> submitCall(Update<R> update) {
-    if (inFlightCount == MAX_IN_FLIGHT
-        || !node.getUpdateAgent().getSubmissionQueue().offer(update)) {
+  private <R> CompletableFuture<UpdateResult<R>> submitCall(FutureUpdates.Update<R> update) {
+    if (inFlightCount == MAX_IN_FLIGHT || !update.trySubmit(() -> inFlightCount--)) {
       throw new IllegalStateException(
           "MAX_IN_FLIGHT=" + MAX_IN_FLIGHT + " updates are in flight; run the cluster first");
     }
     inFlightCount++;
-    return update.future;
+    return update.getAnswer().thenApply(Supplier::get);
   }
 }

@@ -1,7 +1,7 @@
 package io.stategrid.testkit.simulation;
 
-import io.stategrid.internal.platform.Disk;
-import io.stategrid.internal.timing.Clock;
+import io.stategrid.internal.clock.Clock;
+import io.stategrid.internal.storage.Disk;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -58,11 +58,6 @@ public final class SimulatedDisk {
     if (session != null) {
       session.runDueSteps();
     }
-  }
-
-  /** Returns the time until a background step is due, or Long.MAX_VALUE if none is scheduled. */
-  long getNextStepDelayNs() {
-    return session == null ? Long.MAX_VALUE : session.getNextStepDelayNs();
   }
 
   /** Ends the process. Its writes and staging memory survive; its later calls change nothing. */

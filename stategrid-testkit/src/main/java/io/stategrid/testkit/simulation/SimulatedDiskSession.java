@@ -1,16 +1,15 @@
 package io.stategrid.testkit.simulation;
 
-import io.stategrid.internal.platform.Disk;
-import io.stategrid.internal.platform.DiskFile;
-import io.stategrid.internal.platform.DiskTask;
-import io.stategrid.internal.platform.DiskWorker;
-import io.stategrid.internal.platform.FileLostException;
-import io.stategrid.internal.platform.StagingMemory;
+import io.stategrid.internal.storage.Disk;
+import io.stategrid.internal.storage.DiskFile;
+import io.stategrid.internal.storage.DiskTask;
+import io.stategrid.internal.storage.DiskWorker;
+import io.stategrid.internal.storage.FileLostException;
+import io.stategrid.internal.storage.StagingMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,14 +40,6 @@ final class SimulatedDiskSession implements Disk {
     for (int i = 0; i < workers.size() && isOpen; i++) {
       workers.get(i).runStepIfDue(nowNs);
     }
-  }
-
-  long getNextStepDelayNs() {
-    long endTimeNs = NEVER;
-    for (Worker worker : workers) {
-      endTimeNs = Math.min(endTimeNs, worker.getEndTimeNs());
-    }
-    return endTimeNs == NEVER ? NEVER : Math.max(0, endTimeNs - disk.clock.getTimeNs());
   }
 
   @Override
@@ -84,12 +75,6 @@ final class SimulatedDiskSession implements Disk {
     beginDirectoryOperation();
     SimulatedFile file = disk.files.get(name);
     return file == null ? -1 : file.getLength();
-  }
-
-  @Override
-  public int getLinkCount(String name) throws IOException {
-    beginDirectoryOperation();
-    return Collections.frequency(disk.files.values(), disk.files.get(name));
   }
 
   @Override
@@ -186,11 +171,6 @@ final class SimulatedDiskSession implements Disk {
       this.task = task;
     }
 
-    /** Returns when the running step ends, or else when the next one starts. */
-    long getEndTimeNs() {
-      return isStopped ? NEVER : startTimeNs + latencyNs;
-    }
-
     /** A step takes effect all at once, when its latency has passed. */
     void runStepIfDue(long nowNs) {
       if (isStopped || nowNs < startTimeNs) {
@@ -271,12 +251,6 @@ final class SimulatedDiskSession implements Disk {
       if (!file.equals(disk.files.get(name))) {
         throw new FileLostException("file " + name + " was deleted");
       }
-    }
-
-    @Override
-    public long getVerifiedLength() throws IOException {
-      verifyPath();
-      return file.getLength();
     }
 
     @Override

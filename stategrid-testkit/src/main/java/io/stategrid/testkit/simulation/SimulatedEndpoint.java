@@ -34,11 +34,6 @@ final class SimulatedEndpoint implements DatagramEndpoint {
   }
 
   @Override
-  public int getMtu(InetSocketAddress target) {
-    return cluster.getNetwork().getRouteMtu(process, target);
-  }
-
-  @Override
   public void send(
       InetSocketAddress target, byte[] head, int headLength, byte[] body, int bodyLength) {
     int length = headLength + bodyLength;

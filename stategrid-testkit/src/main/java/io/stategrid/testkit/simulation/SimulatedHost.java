@@ -1,6 +1,6 @@
 package io.stategrid.testkit.simulation;
 
-import io.stategrid.internal.timing.WallClock;
+import io.stategrid.internal.clock.WallClock;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -25,7 +25,6 @@ public final class SimulatedHost {
   private long instanceId;
   private long wallClockErrorMs;
   private Map<Long, AtomicBuffer> ringsByMemberId;
-  private final SimulatedSharedMemory sharedMemory = new SimulatedSharedMemory();
 
   SimulatedHost(SimulatedCluster cluster, int index) {
     this.cluster = cluster;
@@ -68,16 +67,6 @@ public final class SimulatedHost {
     wallClockErrorMs += stepMs;
   }
 
-  /** Returns the number of shared mappings that hold memory, whether or not they are listed. */
-  public int getMappingCount() {
-    return sharedMemory.getFileCount();
-  }
-
-  /** Limits the total length of the host's shared mappings. The limit survives a reboot. */
-  public void setSharedMemoryCapacity(long byteCount) {
-    sharedMemory.setCapacity(byteCount);
-  }
-
   /** Kills every process, drops unsynced writes and shared memory, and boots with a new clock. */
   public void losePower() {
     for (SimulatedProcess process : processes) {
@@ -94,15 +83,6 @@ public final class SimulatedHost {
 
   SimulatedRings openRings(Incarnation incarnation) {
     return new SimulatedRings(instanceId, ringsByMemberId, cluster.getRingCapacity(), incarnation);
-  }
-
-  SimulatedMappings openMappings(Incarnation incarnation) {
-    return new SimulatedMappings(sharedMemory, incarnation);
-  }
-
-  /** Removes the mappings that dead processes have left. */
-  void clearSharedMemory() {
-    sharedMemory.removeAbandonedFiles();
   }
 
   WallClock openWallClock() {
@@ -128,7 +108,6 @@ public final class SimulatedHost {
     clock = new HostClock(cluster.getScheduler().getNowNs(), uptimeNs);
     instanceId = random.nextLong() | 1;
     ringsByMemberId = new HashMap<>();
-    clearSharedMemory();
     setClockDriftPpm(random.nextInt(-1, 2) * HostClock.MAX_DRIFT_PPM);
   }
 }

@@ -1,9 +1,9 @@
 package io.stategrid.testkit.simulation;
 
 import io.stategrid.GridConfig;
-import io.stategrid.internal.membership.CreationClient;
-import io.stategrid.internal.membership.CreationStatus;
-import io.stategrid.internal.membership.SeedList;
+import io.stategrid.internal.cluster.CreationClient;
+import io.stategrid.internal.cluster.CreationStatus;
+import io.stategrid.internal.cluster.SeedList;
 import io.stategrid.internal.operator.PrivateRings;
 import io.stategrid.internal.transport.HostTransport;
 import java.util.random.RandomGenerator;

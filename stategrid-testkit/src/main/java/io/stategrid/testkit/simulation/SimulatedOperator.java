@@ -1,12 +1,12 @@
 package io.stategrid.testkit.simulation;
 
 import io.stategrid.MemberInfo;
+import io.stategrid.internal.cluster.ClusterAgent;
+import io.stategrid.internal.cluster.RecoveryOrder;
+import io.stategrid.internal.cluster.RecoveryReport;
+import io.stategrid.internal.cluster.VoterRecovery;
 import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.Voter;
-import io.stategrid.internal.membership.ClusterAgent;
-import io.stategrid.internal.membership.RecoveryOrder;
-import io.stategrid.internal.membership.RecoveryReport;
-import io.stategrid.internal.membership.VoterRecovery;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

@@ -3,13 +3,10 @@ package io.stategrid.testkit.simulation;
 import io.stategrid.ClusterStatus;
 import io.stategrid.GridConfig;
 import io.stategrid.internal.node.Node;
-import io.stategrid.internal.platform.DatagramEndpoint;
 import io.stategrid.internal.transport.MessageHandler;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An address and a data directory on a simulated host, and the process that may run on them. */
@@ -138,7 +135,7 @@ public final class SimulatedProcess {
 
   /** Stops all threads for {@code durationNs}, like SIGSTOP. No effect on a stopped process. */
   public void pause(long durationNs) {
-    listAllThreads().forEach(thread -> thread.pause(durationNs));
+    getThreads().forEach(thread -> thread.pause(durationNs));
   }
 
   /**
@@ -166,7 +163,7 @@ public final class SimulatedProcess {
 
   /** Ends the pauses of all threads. */
   public void resume() {
-    listAllThreads().forEach(SimulatedThread::resume);
+    getThreads().forEach(SimulatedThread::resume);
   }
 
   /**
@@ -178,24 +175,9 @@ public final class SimulatedProcess {
     return getIncarnation().startThread(step);
   }
 
-  /** Passes each duty cycle of the running process to {@code wrapper}, which must run it once. */
-  public void wrapDutyCycles(Consumer<Runnable> wrapper) {
-    getIncarnation().setCycleWrapper(wrapper);
-  }
-
   /** Returns the agent thread followed by the application threads; empty if stopped. */
   public List<SimulatedThread> getThreads() {
     return incarnation == null ? List.of() : List.copyOf(incarnation.getThreads());
-  }
-
-  /** Returns the listener of the bulk channel and then each transfer's thread; empty if stopped. */
-  public List<SimulatedThread> getTransferThreads() {
-    return incarnation == null ? List.of() : incarnation.getStreams().getThreads();
-  }
-
-  /** Resets the TCP connections of the running process. */
-  public void resetConnections() {
-    getIncarnation().getStreams().resetConnections();
   }
 
   /** Returns the total of {@code metric} over all starts of this process. */
@@ -209,16 +191,12 @@ public final class SimulatedProcess {
   }
 
   /** Gives the running process's messages to {@code handler}, which may pass them to its node. */
-  public void interceptMessages(MessageHandler handler) {
+  void interceptMessages(MessageHandler handler) {
     getIncarnation().setMessageHandler(handler);
   }
 
   void addTraffic(TrafficMetric metric, long count) {
     trafficCounts[metric.ordinal()] += count;
-  }
-
-  boolean offerConnection(SimulatedSocket socket) {
-    return incarnation != null && incarnation.getStreams().offerConnection(socket);
   }
 
   boolean isRefusalExpected() {
@@ -243,9 +221,6 @@ public final class SimulatedProcess {
       receiveQueue.discardArrivedDatagrams(scheduler.getNowNs());
     }
     receiveQueue.addDatagram(source, payload, scheduler.getNowNs() + delayNs);
-    if (incarnation != null && !DatagramEndpoint.isDeferred(payload, payload.length)) {
-      incarnation.getWaker().onDatagram(delayNs);
-    }
   }
 
   @SuppressWarnings("ReferenceEquality") // A node publishes a new object for each change.
@@ -268,10 +243,6 @@ public final class SimulatedProcess {
       terminated.terminate(isGraceful);
       cluster.getListeners().forEach(listener -> listener.onStop(this, isGraceful));
     }
-  }
-
-  private Stream<SimulatedThread> listAllThreads() {
-    return incarnation == null ? Stream.empty() : incarnation.listAllThreads();
   }
 
   private Incarnation getIncarnation() {

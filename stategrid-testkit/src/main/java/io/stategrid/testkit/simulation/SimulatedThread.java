@@ -6,10 +6,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One thread of a simulated process: a step function that the scheduler calls repeatedly.
  *
- * <p>A step can be interrupted whenever it reads the clock, sends a datagram, writes to a ring, or
- * reaches a preemption point of a copy. If the interruption pauses the thread, the rest of the
- * cluster, including the other threads of the process, runs on top of its stack until the pause
- * ends. Pauses therefore nest: an outer pause lasts at least until the inner ones have ended.
+ * <p>A step can be interrupted whenever it reads the clock, sends a datagram or writes to a ring.
+ * If the interruption pauses the thread, the rest of the cluster, including the other threads of
+ * the process, runs on top of its stack until the pause ends. Pauses therefore nest: an outer pause
+ * lasts at least until the inner ones have ended.
  */
 public final class SimulatedThread {
   /** Unwinds the stack of a thread whose process was killed in the middle of a step. */
@@ -27,7 +27,6 @@ public final class SimulatedThread {
   private final Runnable stepRunner = this::runStep;
   private Scheduler.@Nullable Event nextStep;
   private boolean isInStep;
-  private boolean isStopped;
   private long pauseEndNs;
   private int callsUntilInterruption;
   private @Nullable Runnable interruption;
@@ -56,11 +55,6 @@ public final class SimulatedThread {
     return isInStep;
   }
 
-  /** Ends this thread after its current step. */
-  void stop() {
-    isStopped = true;
-  }
-
   void resume() {
     pauseEndNs = 0;
     wakeAfter(0);
@@ -70,7 +64,6 @@ public final class SimulatedThread {
   void wakeAfter(long delayNs) {
     long effectiveDelayNs = Math.max(delayNs, pauseEndNs - scheduler.getNowNs());
     if (isInStep
-        || isStopped
         || (nextStep != null && nextStep.getTimeNs() <= scheduler.getNowNs() + effectiveDelayNs)) {
       return;
     }
@@ -104,7 +97,7 @@ public final class SimulatedThread {
 
   private void runStep() {
     nextStep = null;
-    if (isStopped || !incarnation.isAlive()) {
+    if (!incarnation.isAlive()) {
       return;
     }
     long delayNs = isPaused() ? 0 : callStep();

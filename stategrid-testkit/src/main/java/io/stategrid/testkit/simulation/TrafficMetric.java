@@ -4,8 +4,6 @@ package io.stategrid.testkit.simulation;
 public enum TrafficMetric {
   SENT_PACKETS,
   SENT_BYTES,
-  /** The bytes written to TCP connections, which no other metric includes. */
-  SENT_STREAM_BYTES,
   RECEIVED_PACKETS,
   RECEIVED_BYTES,
   /** Control plane messages that the node handles, from the network or from a ring. */

@@ -3,7 +3,7 @@ package io.stategrid.benchmarks.peers.adapter;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The compared products. Each peer has the tuning that gave it the highest update rate. */
+/** The compared products, each with the tuning that gave it the highest update rate. */
 public enum Product {
   STATEGRID("StateGrid"),
   HAZELCAST(
@@ -46,19 +46,19 @@ public enum Product {
    */
   public List<String> getJvmOptions() {
     List<String> options = new ArrayList<>(tuningOptions);
-    options.add("--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED");
-    options.add("--enable-native-access=ALL-UNNAMED");
+    options.addAll(
+        List.of(
+            "-XX:+AlwaysPreTouch",
+            "-XX:+UseTransparentHugePages",
+            "-XX:+UseParallelGC",
+            "-XX:MaxTenuringThreshold=1",
+            "-XX:ActiveProcessorCount=4",
+            "-Djava.net.preferIPv4Stack=true",
+            "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+            "--enable-native-access=ALL-UNNAMED"));
     if (this == STATEGRID) {
-      options.addAll(List.of("-Xms768m", "-Xmx768m"));
+      options.addAll(List.of("-Xms768m", "-Xmx768m", "-Xmn256m"));
     } else {
-      options.addAll(
-          List.of(
-              "-XX:+AlwaysPreTouch",
-              "-XX:+UseTransparentHugePages",
-              "-XX:+UseParallelGC",
-              "-XX:MaxTenuringThreshold=1",
-              "-XX:ActiveProcessorCount=4",
-              "-Djava.net.preferIPv4Stack=true"));
       options.addAll(List.of("-Xms4g", "-Xmx4g", "-Xmn1g", "--add-modules=java.se"));
       options.add("--add-exports=java.base/jdk.internal.ref=ALL-UNNAMED");
       for (String name : PEER_OPENED_PACKAGES.split("\\s+", -1)) {

@@ -3,6 +3,7 @@ package io.stategrid.benchmarks.peers.adapter;
 import io.stategrid.ClusterStatus;
 import io.stategrid.Completion;
 import io.stategrid.CompletionHandler;
+import io.stategrid.Durability;
 import io.stategrid.Grid;
 import io.stategrid.GridAdmin;
 import io.stategrid.GridConfig;
@@ -20,13 +21,16 @@ import io.stategrid.Schema;
 import io.stategrid.Table;
 import io.stategrid.UpdateSession;
 import io.stategrid.Value;
+import io.stategrid.internal.platform.ThreadPinner;
+import io.stategrid.internal.platform.ThreadScheduling;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -41,7 +45,7 @@ public final class StateGridAdapter implements GridAdapter {
 
   private static final int BASE_PORT = 7400;
   private static final int INSERT_WINDOW = 16384;
-  private static final long POLL_TIMEOUT_NS = 1_000_000;
+  private static final long POLL_INTERVAL_NS = 100_000;
   private static final Table<Position> POSITIONS = Table.of("positions", Position.class);
   private static final LongField<Position> COUNTER = getField("counter");
   private static final LongField<Position> QUANTITY = getField("quantity");
@@ -55,6 +59,7 @@ public final class StateGridAdapter implements GridAdapter {
 
   private final MemberSpec spec;
   private final Grid grid;
+  private final List<Integer> cores = ThreadScheduling.getAllowedCores();
 
   StateGridAdapter(MemberSpec spec) {
     this.spec = spec;
@@ -67,7 +72,8 @@ public final class StateGridAdapter implements GridAdapter {
             .setDataDirectory(Path.of(spec.dataDirectory(), "member-" + index))
             .setSharedMemoryDirectory(Path.of(spec.sharedMemoryDirectory()))
             .setInitialHostCount(Math.ceilDiv(spec.memberCount(), spec.membersPerHost()))
-            .setClusterSecret("the secret of benchmarks on loopback")
+            .setDurability(Durability.PROCESS_CRASH) // All members share one disk.
+            .setPollWhenPinned(cores.size() >= 2 * spec.memberCount())
             .addTable(POSITIONS)
             .addProcessor(INCREMENT);
     for (int seedIndex = 0; seedIndex < spec.memberCount(); seedIndex++) {
@@ -81,9 +87,19 @@ public final class StateGridAdapter implements GridAdapter {
     grid = Grid.join(config);
   }
 
+  /** Gives the agent a core of its own, as a deployment would, if every member can have two. */
+  private void placeThreads() {
+    if (cores.size() < 2 * spec.memberCount()) {
+      return;
+    }
+    ThreadPinner pinner = new ThreadPinner(cores.subList(spec.memberCount(), cores.size()));
+    pinner.pinNewThreads((_, _) -> {});
+    pinner.pinAgent(List.of(cores.get(spec.memberIndex())));
+  }
+
   @Override
   public boolean isStable() {
-
+    placeThreads();
     ClusterStatus status = grid.getClusterStatus();
     Map<Long, Long> primaryCounts =
         status.partitions().stream()
@@ -119,11 +135,11 @@ public final class StateGridAdapter implements GridAdapter {
           .forEach(key -> {
             writeFields(row.setKey(key), 0);
             while (!session.tryPut(key, row, key)) {
-              awaitCompletions(session, handler);
+              pollOrSleep(session, handler);
             }
           });
       while (session.getInFlightCount() > 0) {
-        awaitCompletions(session, handler);
+        pollOrSleep(session, handler);
       }
     }
   }
@@ -216,11 +232,13 @@ public final class StateGridAdapter implements GridAdapter {
     return counter;
   }
 
-  private static void awaitCompletions(UpdateSession session, CompletionHandler handler) {
-    session.poll(handler, POLL_TIMEOUT_NS, TimeUnit.NANOSECONDS);
+  private static void pollOrSleep(UpdateSession session, CompletionHandler handler) {
+    if (session.poll(handler) == 0) {
+      LockSupport.parkNanos(POLL_INTERVAL_NS);
+    }
   }
 
-  /** Submits and polls on the caller's thread, which blocks until a completion arrives. */
+  /** Submits and polls on the caller's thread, which sleeps between polls instead of spinning. */
   private static final class SessionUpdater implements Updater, CompletionHandler {
     private final UpdateSession session;
     private final Listener listener;
@@ -259,12 +277,12 @@ public final class StateGridAdapter implements GridAdapter {
 
     @Override
     public void idleUntil(long deadlineNs) {
-      session.poll(this, deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+      LockSupport.parkNanos(Math.min(POLL_INTERVAL_NS, deadlineNs - System.nanoTime()));
     }
 
     @Override
     public void awaitCapacity() {
-      awaitCompletions(session, this);
+      LockSupport.parkNanos(POLL_INTERVAL_NS);
     }
 
     @Override

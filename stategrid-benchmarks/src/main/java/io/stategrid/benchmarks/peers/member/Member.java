@@ -2,7 +2,7 @@ package io.stategrid.benchmarks.peers.member;
 
 import io.stategrid.benchmarks.peers.adapter.GridAdapter;
 import io.stategrid.benchmarks.peers.adapter.MemberSpec;
-import io.stategrid.scenario.workload.ZipfSampler;
+import io.stategrid.cli.workload.ZipfSampler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -33,7 +33,6 @@ public final class Member {
   private final ExecutorService readThreads = createThreads("load-reads", ReadLoad.THREAD_COUNT);
   private @Nullable Connection connection;
   private @Nullable Checks checks;
-  private @Nullable SingleCallerLoad singleCaller;
 
   private record Connection(MemberSpec spec, GridAdapter grid) {}
 
@@ -93,14 +92,6 @@ public final class Member {
     parts.forEach(part -> result.addResult(part.join()));
     audit.publishCounts();
     return result;
-  }
-
-  /** Runs a phase of this member's {@link SingleCallerLoad}. */
-  public LoadResult runSingleCaller(int updateRate, long durationNs) {
-    if (singleCaller == null) {
-      singleCaller = new SingleCallerLoad(getGrid(), getConnection().spec().keyCount());
-    }
-    return singleCaller.runPhase(updateRate, durationNs);
   }
 
   /** Audits this member's share of the keys. No member may be running a load. */

@@ -1,0 +1,525 @@
+package io.stategrid.internal.cluster;
+
+import io.stategrid.ClusterStatus;
+import io.stategrid.GridConfig;
+import io.stategrid.GridException;
+import io.stategrid.MemberProblem;
+import io.stategrid.internal.clock.Clock;
+import io.stategrid.internal.cluster.ControlChannel.Message;
+import io.stategrid.internal.cluster.ControlChannel.MessageType;
+import io.stategrid.internal.cluster.StateDisseminator.Delegation;
+import io.stategrid.internal.cluster.StateDisseminator.Delta;
+import io.stategrid.internal.config.TimingLimits;
+import io.stategrid.internal.consensus.ConsensusMessage;
+import io.stategrid.internal.consensus.Proposal;
+import io.stategrid.internal.consensus.ReplicatedRegister;
+import io.stategrid.internal.consensus.Voter;
+import io.stategrid.internal.consensus.WireFormatException;
+import io.stategrid.internal.consensus.WireReader;
+import io.stategrid.internal.platform.AddressResolver;
+import io.stategrid.internal.transport.Transport;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member's control plane: it joins the cluster, votes, coordinates while it leads, and delivers
+ * committed states to the {@link DataPlane}.
+ *
+ * <p>{@link #onMessage}, {@link #doWork} and {@link #collectCounters} belong to the agent thread.
+ * Any thread may call the other methods. All timeouts run on <em>active time</em>, which stands
+ * still while this process is not scheduled, so a member that was paused suspects nobody.
+ */
+public final class ClusterAgent {
+  private static final long FINAL_SAVE_TIMEOUT_NS = 1_000_000_000;
+  private static final long WAIT_DESCRIPTION_INTERVAL_NS = 100_000_000;
+
+  private final GridConfig config;
+  private final long maxActiveStepNs;
+  private final NodeIdentity identity;
+  private final Member self;
+  private final Transport transport;
+  private final ControlChannel channel;
+  private final ReplicatedRegister register;
+  private final StateDisseminator disseminator;
+  private final HeartbeatSender heartbeats;
+  private final SeedList seeds;
+  private final Bootstrap bootstrap;
+  private final Discovery discovery;
+  private final RecoveryAgent recovery;
+  private final OperatorServer operatorServer;
+  private final Departure departure;
+  private final LocalView view;
+  private final Admission admission;
+  private final ReportCache reportCache;
+  private final PauseMeter pauseMeter = new PauseMeter();
+  private final OperatorRequests operatorRequests = new OperatorRequests();
+  private volatile boolean isLeaveRequested;
+  private volatile boolean hasLeft;
+  private volatile boolean hasStopped;
+  private @Nullable Coordinator coordinator;
+
+  /** A moved directory keeps its saved state to itself, so that a copy never finds the original. */
+  private boolean isIsolated;
+
+  private long nextWaitDescriptionNs;
+  private long lastClockNs;
+
+  private long activeNs;
+  private long stateChangeNs;
+  private long exitDeadlineNs = Long.MAX_VALUE;
+  private long malformedMessageCount;
+  private long failoverCount;
+
+  /** Recovers the saved state. Throws {@link GridException} if it cannot be read. */
+  public ClusterAgent(
+      GridConfig config,
+      long memberId,
+      NodeIdentity identity,
+      Clock clock,
+      RandomGenerator random,
+      Transport transport,
+      AddressResolver resolver,
+      DataPlane dataPlane) {
+    this.config = config;
+    PlannerWarmUp.ensureComplete();
+    this.transport = transport;
+    this.identity = identity;
+    self =
+        Member.createLocal(config, memberId, identity.getNodeId(), transport.getHostInstanceId())
+            .withFormerNodeId(identity.getFormerNodeId());
+    lastClockNs = clock.getTimeNs();
+    maxActiveStepNs = TimingLimits.getMaxControlStepNs(config);
+    channel = new ControlChannel(transport);
+    seeds = new SeedList(config, resolver);
+    reportCache = new ReportCache(config.getPartitionCount());
+    view = new LocalView(config, self, transport, dataPlane);
+    admission = new Admission(config, memberId, dataPlane.findStoredTableIds());
+    departure = new Departure(self, config.getLeaveTimeout().toNanos());
+    disseminator = new StateDisseminator(channel, self.toVoter());
+    heartbeats =
+        new HeartbeatSender(
+            config,
+            self,
+            random,
+            seeds,
+            channel,
+            new ReportCollector(dataPlane, reportCache),
+            pauseMeter,
+            admission,
+            this::coordinateHeartbeat);
+    try {
+      register =
+          new ReplicatedRegister(
+              self.toVoter(),
+              config.getRequiredBackups() == 0,
+              random,
+              identity,
+              new RegisterListener());
+      register.setFormerNodeId(self.formerNodeId());
+      isIsolated = self.formerNodeId() != 0;
+      recoverSavedState();
+    } catch (WireFormatException e) {
+      throw NodeIdentity.createReadFailure(config, e);
+    }
+    operatorServer =
+        new OperatorServer(
+            channel, register, view, heartbeats, operatorRequests, this::getCoordinator);
+    Sightings sightings = new Sightings();
+    recovery = new RecoveryAgent(channel, register, heartbeats, sightings);
+    bootstrap =
+        new Bootstrap(
+            config, self, random, seeds, channel, register, view, this::recoverSavedState);
+    discovery =
+        new Discovery(
+            config,
+            self,
+            bootstrap,
+            channel,
+            register,
+            view,
+            heartbeats,
+            disseminator,
+            this::coordinateHeartbeat,
+            sightings,
+            this::endIsolation);
+  }
+
+  /** Handles a message whose first byte is below {@code MessageType.FIRST_DATA_PLANE_TYPE}. */
+  public void onMessage(long source, DirectBuffer buffer, int offset, int length) {
+    try {
+      Message message = channel.decode(source, buffer, offset, length);
+      if (message != null && !view.isRefused() && identity.pollSave()) {
+        dispatchMessage(message);
+      }
+    } catch (WireFormatException e) {
+      malformedMessageCount++;
+    }
+  }
+
+  /** Runs one duty cycle. Call it at least once per tick. */
+  public void doWork(long nowNs) {
+    long gapNs = Math.max(0, nowNs - lastClockNs);
+    if (activeNs > 0) {
+      pauseMeter.recordGap(gapNs); // The first gap is the start of the process.
+    }
+    activeNs += Math.min(gapNs, maxActiveStepNs);
+    lastClockNs = nowNs;
+    if (exitDeadlineNs != Long.MAX_VALUE) {
+      register.doWork(activeNs);
+      if (register.hasStopped() || activeNs >= exitDeadlineNs) {
+        hasStopped = departure.isClusterStopping();
+        hasLeft = true;
+      }
+      return;
+    }
+    pollRequests();
+    pollRefusal();
+    if (view.isRefused() || !identity.pollSave()) {
+      return;
+    }
+    register.doWork(activeNs);
+    bootstrap.doWork(activeNs);
+    if (!view.wasAdmitted() && activeNs >= nextWaitDescriptionNs) {
+      nextWaitDescriptionNs = activeNs + WAIT_DESCRIPTION_INTERVAL_NS;
+      view.setQuorumProgress(recovery.describeWait(identity, activeNs));
+    }
+    view.logWait(activeNs);
+    updateCoordinator();
+    disseminator.doWork(activeNs);
+    Voter leader = heartbeats.getCoordinator(activeNs);
+    view.setCoordinatorMemberId(leader == null ? 0 : leader.memberId());
+    if (!view.isReplaced()) {
+      heartbeats.doWork(activeNs);
+    }
+  }
+
+  /**
+   * Does what {@code stategrid init} asks of this seed, for a harness that runs it in-process. It
+   * has an effect only on the member with the lowest seed address. It does not wait for the seeds
+   * to listen for an existing cluster, so the caller must have started all members itself.
+   */
+  public void requestCreation() {
+    bootstrap.requestCreation();
+  }
+
+  /** Returns the id of this member's cluster, or 0. Agent thread only. */
+  public long getClusterId() {
+    return channel.getClusterId();
+  }
+
+  /** Starts to hand over this member's replicas and voter role. */
+  public void requestLeave() {
+    isLeaveRequested = true;
+  }
+
+  /** Returns whether the handover is complete or impossible, or the cluster has stopped. */
+  public boolean hasLeft() {
+    return hasLeft;
+  }
+
+  /** Asks the coordinator to stop every member cleanly. The request expires after 5 s. */
+  public void requestClusterStop() {
+    operatorRequests.addCommand(OperatorCommand.STOP_CLUSTER);
+  }
+
+  /** Returns whether the cluster has stopped, on any member's request. The process may exit. */
+  public boolean hasStopped() {
+    return hasStopped;
+  }
+
+  /** For the next 5 s, lets the coordinator open the partitions that cannot be proven complete. */
+  public void requestAcceptLoss() {
+    operatorRequests.addCommand(OperatorCommand.ACCEPT_LOSS);
+  }
+
+  /** Returns this member's input to a {@link VoterRecovery}. Agent thread only. */
+  public RecoveryReport createRecoveryReport() {
+    return recovery.createReport(activeNs);
+  }
+
+  /** Carries out this member's part of a {@link VoterRecovery}. Agent thread only. */
+  public void applyRecoveryOrder(RecoveryOrder order) {
+    if (isValid(order.proposal())) {
+      recovery.applyOrder(order, activeNs);
+    }
+  }
+
+  /** Returns why this member can never join, or null. */
+  public @Nullable String getJoinError() {
+    // Once this member has left, a late heartbeat of its predecessor can take its node id.
+    return isLeaveRequested && view.isReplaced() ? null : view.getJoinError();
+  }
+
+  /** Returns what this member's join is waiting for. */
+  public String describeJoinProgress() {
+    String obstacle = admission.describeObstacle();
+    return view.describeJoinProgress() + (obstacle == null ? "" : "; " + obstacle);
+  }
+
+  /** Passes this member's current problems to {@code consumer}. */
+  public void collectProblems(Consumer<MemberProblem> consumer) {
+    admission.collectProblems(consumer);
+  }
+
+  /** Returns this member's view of the cluster. */
+  public ClusterStatus getStatus() {
+    return view.getStatus();
+  }
+
+  /** Returns the version of the newest committed state that is known. Agent thread only. */
+  public long getCommittedVersion() {
+    return register.getCommittedVersion();
+  }
+
+  /** Passes each counter's name and value to {@code consumer}. */
+  public void collectCounters(ObjLongConsumer<String> consumer) {
+    consumer.accept("cluster_elections", register.getElectionCount());
+    consumer.accept("cluster_failovers", failoverCount);
+    consumer.accept("cluster_state_repairs", disseminator.getRepairCount());
+    consumer.accept("cluster_malformed_messages", malformedMessageCount);
+    view.collectCounters(consumer);
+  }
+
+  private void recoverSavedState() {
+    Proposal accepted = register.getAccepted();
+    if (accepted == null) {
+      return;
+    }
+    ClusterRecord record = ClusterRecord.decode(accepted);
+    ClusterState state = record.state();
+    channel.setClusterId(record.clusterId());
+    view.checkSettings(state.assignments().size(), state.requiredBackups(), "the data directory");
+    admission.onState(state, activeNs);
+    isIsolated &=
+        state.findMemberByNodeId(self.nodeId()) == null && !accepted.hasNode(self.nodeId());
+    if (isIsolated) {
+      return;
+    }
+    heartbeats.setState(state, accepted.getAllVoters(), register.getCommittedVersion());
+    if (register.getCommitted() != null) {
+      disseminator.setLatest(accepted);
+    }
+  }
+
+  private void endIsolation() {
+    if (isIsolated) {
+      isIsolated = false;
+      // After a recovery, the saved state may be a copy's, whose addresses are the original's.
+      Proposal accepted = register.getAccepted();
+      if (accepted != null && view.decodeRecord(accepted).clusterId() == channel.getClusterId()) {
+        recoverSavedState();
+      }
+    }
+  }
+
+  private void forgetFormerNodeIdIfCleared(ClusterState state) {
+    Member admitted = state.findMember(self.memberId());
+    if (admitted != null && admitted.formerNodeId() == 0 && identity.getFormerNodeId() != 0) {
+      identity.forgetFormerNodeId();
+      register.setFormerNodeId(0);
+      heartbeats.clearFormerNodeId();
+    }
+  }
+
+  private void pollRequests() {
+    if (isLeaveRequested) {
+      departure.startLeave(activeNs);
+    }
+    heartbeats.setFlags(
+        (departure.isDeparting() ? Heartbeat.LEAVING : 0)
+            | operatorRequests.pollFlags(activeNs)
+            | (transport.isHostSlow() ? Heartbeat.SLOW_HOST : 0));
+    if (departure.isComplete(heartbeats.isCoordinatorSilent(activeNs), activeNs)) {
+      register.stop();
+      coordinator = null;
+      exitDeadlineNs = activeNs + FINAL_SAVE_TIMEOUT_NS;
+    }
+  }
+
+  private void pollRefusal() {
+    Proposal accepted = register.getAccepted();
+    String refusal =
+        admission.pollRefusal(accepted != null && accepted.hasNode(self.nodeId()), activeNs);
+    if (refusal != null) {
+      view.refuseJoin(refusal);
+    }
+  }
+
+  private void updateCoordinator() {
+    Voter leader = register.getLeader();
+    if (leader != null) {
+      heartbeats.observeCoordinator(leader, register.getTerm(), activeNs);
+    }
+    if (!register.isLeader()) {
+      heartbeats.onResignation();
+      coordinator = null;
+      return;
+    }
+    ClusterRecord record = view.getRecord();
+    if (record == null || !register.canPropose()) {
+      return;
+    }
+    disseminator.notifyAbsentMembers(record.state(), seeds, activeNs);
+    failoverCount += getCoordinator().doWork(record, activeNs);
+  }
+
+  /** Returns the coordinator of the term that this member leads. */
+  private Coordinator getCoordinator() {
+    if (coordinator == null || coordinator.getTerm() != register.getTerm()) {
+      ClusterRecord record = view.getRecord();
+      FailureDetector detector =
+          new FailureDetector(record == null ? 0 : record.falseSuspicionScore(), stateChangeNs);
+      coordinator =
+          new Coordinator(
+              config,
+              self.memberId(),
+              register,
+              channel,
+              detector,
+              new CatalogPlanner(self.memberId(), this::sendAdmissionNotice),
+              record == null ? List.of() : record.partitionWeights());
+    }
+    return coordinator;
+  }
+
+  private void dispatchMessage(Message message) {
+    WireReader body = message.body();
+    InetSocketAddress source = transport.getSourceAddress();
+    bootstrap.observeMessage(message, source);
+    boolean isOwnCluster =
+        !isIsolated && message.clusterId() != 0 && message.clusterId() == channel.getClusterId();
+    switch (message.type()) {
+      case CONSENSUS -> {
+        if (isOwnCluster) {
+          onConsensusMessage(ConsensusMessage.read(body));
+        }
+      }
+      case HEARTBEAT, FORWARDED_HEARTBEAT ->
+          discovery.onHeartbeat(
+              message,
+              Heartbeat.read(body, reportCache, admission.getRequest().declarations()),
+              activeNs);
+      case HEARTBEAT_REPLY ->
+          discovery.onHeartbeatReply(message.clusterId(), HeartbeatReply.read(body), activeNs);
+      case PROBE -> heartbeats.sendUrgently();
+      case STATE -> {
+        if (isOwnCluster) {
+          onDelta(Delta.read(body));
+        }
+      }
+      case STATE_DELEGATION -> {
+        if (isOwnCluster) {
+          disseminator.addDelegation(Delegation.read(body));
+        }
+      }
+      case ADMISSION_NOTICE -> admission.onNotice(AdmissionNotice.read(body), activeNs);
+      default -> {
+        if (source != null) {
+          dispatchAddressedMessage(message, source);
+        }
+      }
+    }
+  }
+
+  /**
+   * Handles a message that may come from outside the cluster, and is answered at {@code source}.
+   */
+  private void dispatchAddressedMessage(Message message, InetSocketAddress source) {
+    WireReader body = message.body();
+    switch (message.type()) {
+      case OPERATOR_REQUEST ->
+          operatorServer.onOperatorRequest(OperatorMessages.Request.read(body), source);
+      case CATALOG_REQUEST ->
+          operatorServer.onCatalogRequest(CatalogRequest.read(body), source, activeNs);
+      case CLUSTER_QUERY, CLUSTER_ANSWER, CREATION_REQUEST, CREATION_QUERY, SEED_REPORT ->
+          bootstrap.onMessage(message, source, activeNs);
+      case RECOVERY_QUERY, RECOVERY_ORDER -> {
+        if (message.type() == MessageType.RECOVERY_ORDER) {
+          applyRecoveryOrder(RecoveryOrder.read(body));
+        }
+        channel.send(source, MessageType.RECOVERY_REPORT, createRecoveryReport()::write);
+      }
+      default -> malformedMessageCount++; // A reply to a command, or a nested fragment.
+    }
+  }
+
+  private void onConsensusMessage(ConsensusMessage message) {
+    Proposal proposal = message.proposal();
+    if (proposal != null && !isValid(proposal)) {
+      return;
+    }
+    register.observeNode(message.getSenderLocation());
+    register.onMessage(message);
+  }
+
+  private void onDelta(Delta delta) {
+    long version = delta.suffix().ballot().version();
+    Proposal proposal =
+        version > register.getCommittedVersion() ? delta.applyTo(register.getCommitted()) : null;
+    if (proposal != null && isValid(proposal)) {
+      register.learn(proposal);
+    }
+    heartbeats.observeVersion(version);
+    Voter sender = delta.coordinator();
+    if (sender != null && sender.memberId() != self.memberId()) {
+      heartbeats.observeCoordinator(sender, delta.suffix().ballot().term(), activeNs);
+    }
+  }
+
+  /** Keeps a value that this member could not use out of its register. */
+  private boolean isValid(Proposal proposal) {
+    ClusterState state = view.decodeRecord(proposal).state();
+    return !proposal.voters().isEmpty()
+        && view.checkSettings(state.assignments().size(), state.requiredBackups(), "the cluster");
+  }
+
+  private void coordinateHeartbeat(Heartbeat heartbeat) {
+    if (register.isLeader()) {
+      getCoordinator().onHeartbeat(heartbeat, activeNs);
+    }
+  }
+
+  private void sendAdmissionNotice(Member receiver, AdmissionNotice notice) {
+    if (receiver.memberId() == self.memberId()) {
+      admission.onNotice(notice, activeNs);
+    } else {
+      channel.send(receiver.address(), MessageType.ADMISSION_NOTICE, notice::write);
+    }
+  }
+
+  private final class RegisterListener implements ReplicatedRegister.Listener {
+    @Override
+    public void send(InetSocketAddress address, ConsensusMessage message) {
+      if (!isIsolated) {
+        channel.send(address, MessageType.CONSENSUS, message::write);
+      }
+    }
+
+    @Override
+    public void onCommitted(Proposal proposal) {
+      ClusterRecord previous = view.getRecord();
+      ClusterRecord record = view.decodeRecord(proposal);
+      channel.setClusterId(record.clusterId());
+      isIsolated = false;
+      forgetFormerNodeIdIfCleared(record.state());
+      view.updateRecord(record, proposal);
+      if (register.isLeader()) {
+        disseminator.publish(
+            proposal, previous == null ? null : previous.state(), record.state(), activeNs);
+      } else {
+        disseminator.setLatest(proposal);
+      }
+      heartbeats.setState(record.state(), proposal.getAllVoters(), proposal.ballot().version());
+      admission.onState(record.state(), activeNs);
+      departure.onCommitted(record, proposal, activeNs);
+      if (view.deliverState()) {
+        stateChangeNs = activeNs;
+      }
+    }
+  }
+}

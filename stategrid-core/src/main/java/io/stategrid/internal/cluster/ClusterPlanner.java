@@ -1,0 +1,259 @@
+package io.stategrid.internal.cluster;
+
+import io.stategrid.internal.consensus.Voter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Computes the next cluster record and voters from the committed ones and the failure detector. It
+ * sends nothing and reads no clock. A mistake here costs time, never an update: the replicas fence
+ * and prove every epoch themselves.
+ */
+final class ClusterPlanner {
+  /**
+   * The result of planning.
+   *
+   * @param isUrgent the record replaces a failed replica
+   * @param failoverCount how many of those replicas are primaries
+   * @param isAwaitingTimeout an accusation is pending, so the next plan should follow soon
+   * @param membersToProbe members whose immediate heartbeat would help the next plan
+   */
+  record Plan(
+      ClusterRecord record,
+      List<Voter> voters,
+      boolean isUrgent,
+      int failoverCount,
+      boolean isAwaitingTimeout,
+      List<Member> membersToProbe) {}
+
+  /** After a cold start, absent replicas are awaited until no member has joined for this long. */
+  private static final long RESTART_QUIET_PERIOD_NS = 3_000_000_000L;
+
+  private static final long SEAL_TIMEOUT_NS = 2_000_000_000;
+
+  private final long localMemberId;
+  private final int initialHostCount;
+  private final FailureDetector detector;
+  private final CatalogPlanner catalogPlanner;
+  private final PlacementTracker placement;
+  private final LossAcceptance lossAcceptance = new LossAcceptance();
+  private final Map<Long, Long> handoffEndTimesNs = new HashMap<>();
+  private final int[] newestEpochs;
+  private final long[] newestEpochTimesNs;
+  private boolean isAwaitingRestarts;
+  private int lastNextCallerId;
+  private long lastAdmissionNs;
+  private long stopStartNs = -1;
+
+  ClusterPlanner(
+      long localMemberId,
+      int partitionCount,
+      int initialHostCount,
+      int ownersPerHost,
+      FailureDetector detector,
+      CatalogPlanner catalogPlanner,
+      List<Integer> partitionWeights) {
+    this.localMemberId = localMemberId;
+    this.detector = detector;
+    this.catalogPlanner = catalogPlanner;
+    this.initialHostCount = initialHostCount;
+    placement =
+        new PlacementTracker(
+            ownersPerHost, new LoadMonitor(partitionWeights, detector.getTimeNs()));
+    newestEpochs = new int[partitionCount];
+    newestEpochTimesNs = new long[partitionCount];
+  }
+
+  Plan createPlan(ClusterRecord record, List<Voter> voters, long nowNs) {
+    ClusterState committed = record.state();
+    detector.advanceTime(committed, nowNs);
+    boolean isRestarted = committed.findMember(localMemberId) == null;
+    if (committed.isStopping() && !isRestarted) {
+      return new Plan(planStop(record, nowNs), voters, true, 0, false, List.of());
+    }
+    ClusterState state =
+        OwnerEligibility.planOwnership(
+            committed, MembershipPlanner.planMembers(committed, voters, detector, catalogPlanner));
+    updateRestartWait(state, isRestarted, nowNs);
+    ReportIndex reports = new ReportIndex(state, detector);
+    placement.updateTargets(state, voters, detector, reports);
+    FailoverPlanner failover =
+        new FailoverPlanner(state, detector, reports, placement.getTargets());
+    List<Assignment> assignments = new ArrayList<>(state.assignments());
+    boolean isLossAccepted =
+        lossAcceptance.pollAcceptance(state, detector, isRequested(Heartbeat.ACCEPT_LOSS))
+            && !isAwaitingRestarts;
+    boolean isUrgent = repairPartitions(assignments, failover, isLossAccepted, nowNs);
+    failover.getSuspectedMemberIds().forEach(detector::addSuspicion);
+    if (!isUrgent && !isAwaitingRestarts && !placement.getTargets().isEmpty()) {
+      migratePartitions(state, assignments, reports, voters, nowNs);
+    }
+    boolean isStopping = !isRestarted && isStopRequested(state);
+    // A change of voters takes two commits, and may move the leadership: failover goes first.
+    List<Voter> nextVoters = isUrgent || isStopping ? voters : planVoters(state, voters, nowNs);
+    return new Plan(
+        new ClusterRecord(
+            record.clusterId(),
+            record.formerClusters(),
+            state.withTable(assignments, isStopping),
+            false,
+            detector.getFalseSuspicionScore(),
+            placement.getPartitionWeights()),
+        nextVoters,
+        isUrgent,
+        failover.getFailoverCount(),
+        failover.hasPendingAccusation(),
+        failover.getAccusedMemberIds().stream()
+            .map(state::findMember)
+            .filter(Objects::nonNull)
+            .toList());
+  }
+
+  private boolean repairPartitions(
+      List<Assignment> assignments, FailoverPlanner failover, boolean isLossAccepted, long nowNs) {
+    boolean hasRepaired = false;
+    for (int partitionId = 0; partitionId < assignments.size(); partitionId++) {
+      Assignment assignment = failover.applyProgress(partitionId, assignments.get(partitionId));
+      ReplicaSet newest = assignment.getNewest();
+      if (newest == null) {
+        continue;
+      }
+      if (newestEpochs[partitionId] != newest.epoch()) {
+        newestEpochs[partitionId] = newest.epoch();
+        newestEpochTimesNs[partitionId] = nowNs;
+      }
+      Assignment repaired =
+          isLossAccepted ? failover.planLossAcceptance(partitionId, assignment, newest) : null;
+      if (repaired == null) {
+        long ageNs = nowNs - newestEpochTimesNs[partitionId];
+        repaired = failover.planRepair(partitionId, assignment, newest, ageNs, isAwaitingRestarts);
+      }
+      hasRepaired |= repaired != null;
+      assignments.set(partitionId, repaired == null ? assignment : repaired);
+    }
+    return hasRepaired;
+  }
+
+  private void migratePartitions(
+      ClusterState state,
+      List<Assignment> assignments,
+      ReportIndex reports,
+      List<Voter> voters,
+      long nowNs) {
+    MigrationPlanner migration =
+        new MigrationPlanner(
+            state,
+            assignments,
+            detector,
+            reports,
+            handoffEndTimesNs,
+            member -> placement.isAvoided(member, nowNs));
+    for (int partitionId = 0; partitionId < assignments.size(); partitionId++) {
+      Assignment assignment = assignments.get(partitionId);
+      List<Long> target = placement.getTargets().get(partitionId);
+      ReplicaSet active = assignment.active();
+      if (!assignment.proposed().isEmpty()) {
+        continue;
+      }
+      if (active != null) {
+        assignments.set(
+            partitionId,
+            migration.planStep(
+                partitionId, assignment, active, target, placement.isSettled(nowNs)));
+      } else if (canOpenFirstEpoch(voters)) {
+        assignments.set(partitionId, migration.planFirstEpoch(target));
+      }
+    }
+  }
+
+  /** The first update must survive a crash of the coordinator, so the voters come first. */
+  private boolean canOpenFirstEpoch(List<Voter> voters) {
+    int hostCount = placement.getHostCount();
+    return hostCount >= initialHostCount
+        && voters.size() >= Math.min(VoterPlanner.SMALL_GROUP_SIZE, hostCount);
+  }
+
+  private List<Voter> planVoters(ClusterState state, List<Voter> voters, long nowNs) {
+    Set<Long> ownerNodeIds = new HashSet<>();
+    if (!isAwaitingRestarts && placement.isSettled(nowNs)) {
+      placement.getTargets().forEach(ownerNodeIds::addAll);
+    }
+    return VoterPlanner.planVoters(
+        state,
+        voters,
+        detector,
+        isAwaitingRestarts,
+        member -> ownerNodeIds.contains(member.nodeId()));
+  }
+
+  private void updateRestartWait(ClusterState state, boolean isRestarted, long nowNs) {
+    if (state.nextCallerId() != lastNextCallerId) {
+      lastNextCallerId = state.nextCallerId();
+      lastAdmissionNs = nowNs;
+    }
+    if (isAwaitingRestarts || isRestarted) {
+      isAwaitingRestarts =
+          nowNs - lastAdmissionNs < RESTART_QUIET_PERIOD_NS && hasAbsentReplica(state);
+      if (!isAwaitingRestarts) {
+        placement.discardTargets();
+      }
+    }
+  }
+
+  private boolean hasAbsentReplica(ClusterState state) {
+    for (Assignment assignment : state.assignments()) {
+      for (ReplicaId replica : assignment.getAllReplicas()) {
+        Member member = state.findHolder(replica.nodeId());
+        if (member == null || !detector.isResponsive(member.memberId())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** When the last running members leave, they stop the cluster, so that their logs are sealed. */
+  private boolean isStopRequested(ClusterState state) {
+    return isRequested(Heartbeat.STOP_CLUSTER)
+        || (state.members().stream().noneMatch(member -> member.state() == MemberState.UP)
+            && detector.getLeaveDurationNs(localMemberId) >= 0);
+  }
+
+  private boolean isRequested(int flag) {
+    return detector.getFreshHeartbeats().stream().anyMatch(heartbeat -> heartbeat.hasFlag(flag));
+  }
+
+  /** Only activates epochs, and completes the stop when every primary that can seal has sealed. */
+  private ClusterRecord planStop(ClusterRecord record, long nowNs) {
+    ClusterState state = record.state();
+    stopStartNs = stopStartNs < 0 ? nowNs : stopStartNs;
+    ReportIndex reports = new ReportIndex(state, detector);
+    FailoverPlanner failover = new FailoverPlanner(state, detector, reports, List.of());
+    List<Assignment> assignments = new ArrayList<>();
+    boolean isSealed = true;
+    for (Assignment committed : state.assignments()) {
+      int partitionId = assignments.size();
+      Assignment assignment = failover.applyProgress(partitionId, committed);
+      ReplicaSet newest = assignment.getNewest();
+      assignments.add(assignment);
+      isSealed &=
+          newest == null
+              || assignment.unprovenLog() != null
+              || detector.isDown(newest.primary().memberId())
+              || reports.findByPrimary(partitionId, newest, ReportKind.SEALED) != null;
+    }
+    boolean isStopped = record.isStopped() || isSealed || nowNs - stopStartNs >= SEAL_TIMEOUT_NS;
+    return new ClusterRecord(
+        record.clusterId(),
+        record.formerClusters(),
+        state.withTable(assignments, true),
+        isStopped,
+        0,
+        List.of());
+  }
+}

@@ -1,0 +1,155 @@
+package io.stategrid.internal.cluster;
+
+import io.stategrid.GridConfig;
+import io.stategrid.internal.cluster.ControlChannel.MessageType;
+import io.stategrid.internal.consensus.Proposal;
+import io.stategrid.internal.consensus.ReplicatedRegister;
+import io.stategrid.internal.consensus.Voter;
+import java.util.List;
+import java.util.Objects;
+
+/** Runs the planner for one term of leadership, and proposes what it changes. */
+final class Coordinator {
+  private static final long IDLE_PLAN_INTERVAL_NS = 50_000_000;
+  private static final long BUSY_PLAN_INTERVAL_NS = 5_000_000;
+
+  /** A cluster without news for this long has no short timer running, and is planned rarely. */
+  private static final long QUIET_THRESHOLD_NS = 2_500_000_000L;
+
+  private static final long QUIET_PLAN_INTERVAL_NS = 500_000_000;
+
+  /**
+   * After this long with only routine heartbeats, the only timers left are the expiries of cut
+   * links and weights. A plan allocates about 2 KB per partition.
+   */
+  private static final long DORMANT_THRESHOLD_NS = 15_000_000_000L;
+
+  private static final long DORMANT_PLAN_INTERVAL_NS = 5_000_000_000L;
+
+  /** Batches the reports of one failure, and bounds the share of time spent on planning. */
+  private static final long MIN_PLAN_GAP_NS = 1_000_000;
+
+  /** Every member decodes each state, so changes that can wait are batched by cluster size. */
+  private static final long BATCH_INTERVAL_PER_MEMBER_NS = 200_000;
+
+  private final ReplicatedRegister register;
+  private final ControlChannel channel;
+  private final long term;
+  private final FailureDetector detector;
+  private final CatalogPlanner catalogPlanner;
+  private final ClusterPlanner planner;
+  private long plannedVersion;
+  private long lastPlanNs = -MIN_PLAN_GAP_NS;
+  private long nextPlanNs;
+  private long nextBatchNs;
+  private long lastNewsNs;
+  private long lastNonRoutineNs;
+
+  Coordinator(
+      GridConfig config,
+      long memberId,
+      ReplicatedRegister register,
+      ControlChannel channel,
+      FailureDetector detector,
+      CatalogPlanner catalogPlanner,
+      List<Integer> partitionWeights) {
+    this.detector = detector;
+    this.catalogPlanner = catalogPlanner;
+    this.register = register;
+    this.channel = channel;
+    term = register.getTerm();
+    planner =
+        new ClusterPlanner(
+            memberId,
+            config.getPartitionCount(),
+            config.getInitialHostCount(),
+            config.getOwnersPerHost(),
+            detector,
+            catalogPlanner,
+            partitionWeights);
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  void onHeartbeat(Heartbeat heartbeat, long nowNs) {
+    if (!isRoutine(heartbeat)) {
+      lastNonRoutineNs = nowNs;
+    }
+    if (detector.addHeartbeat(heartbeat, nowNs)) {
+      schedulePlan(nowNs);
+    }
+  }
+
+  void onCatalogRequest(CatalogRequest request, long nowNs) {
+    catalogPlanner.setOperatorRequest(request);
+    schedulePlan(nowNs);
+  }
+
+  /**
+   * Plans from the committed {@code record} if due, and returns the number of proposed failovers.
+   */
+  int doWork(ClusterRecord record, long nowNs) {
+    ClusterState state = record.state();
+    if (nowNs < nextPlanNs && state.version() == plannedVersion) {
+      return 0;
+    }
+    if (state.version() != plannedVersion || detector.hasSilentMember(state, nowNs)) {
+      lastNewsNs = nowNs;
+    } else if (nowNs - lastNewsNs > QUIET_THRESHOLD_NS
+        && nowNs - lastPlanNs < getQuietIntervalNs(nowNs)) {
+      nextPlanNs = nowNs + IDLE_PLAN_INTERVAL_NS;
+      return 0;
+    }
+    Proposal committed = Objects.requireNonNull(register.getCommitted());
+    ClusterPlanner.Plan plan = planner.createPlan(record, committed.voters(), nowNs);
+    plannedVersion = state.version();
+    lastPlanNs = nowNs;
+    nextPlanNs = nowNs + (plan.isAwaitingTimeout() ? BUSY_PLAN_INTERVAL_NS : IDLE_PLAN_INTERVAL_NS);
+    for (Member member : plan.membersToProbe()) {
+      channel.send(member.address(), MessageType.PROBE, _ -> {});
+    }
+    ClusterRecord next = plan.record();
+    List<Voter> voters = plan.voters();
+    if (next.state().hasSameContent(state)
+        && next.isStopped() == record.isStopped()
+        && next.partitionWeights().equals(record.partitionWeights())
+        && voters.equals(committed.voters())) {
+      return 0;
+    }
+    if (!plan.isUrgent() && nowNs < nextBatchNs) {
+      nextPlanNs = Math.min(nextPlanNs, nextBatchNs);
+      return 0;
+    }
+    nextBatchNs = nowNs + state.members().size() * BATCH_INTERVAL_PER_MEMBER_NS;
+    register.propose(next.encode(), voters);
+    return plan.failoverCount();
+  }
+
+  private void schedulePlan(long nowNs) {
+    lastNewsNs = nowNs;
+    nextPlanNs = Math.min(nextPlanNs, lastPlanNs + MIN_PLAN_GAP_NS);
+  }
+
+  private long getQuietIntervalNs(long nowNs) {
+    return nowNs - Math.max(lastNewsNs, lastNonRoutineNs) > DORMANT_THRESHOLD_NS
+        ? DORMANT_PLAN_INTERVAL_NS
+        : QUIET_PLAN_INTERVAL_NS;
+  }
+
+  /** Returns whether the sender has no request, no fault to report and no high load. */
+  private static boolean isRoutine(Heartbeat heartbeat) {
+    long updatesPerSecond = 0;
+    for (Report report : heartbeat.reports()) {
+      if (report.kind() == ReportKind.LOAD) {
+        updatesPerSecond += report.value();
+      } else if (report.kind() != ReportKind.LEARNER_READY) {
+        return false;
+      }
+    }
+    return heartbeat.flags() == 0
+        && heartbeat.joinRequest() == null
+        && updatesPerSecond < LoadMonitor.HIGH_UPDATES_PER_SECOND;
+  }
+}

@@ -1,0 +1,69 @@
+package io.stategrid.internal.cluster;
+
+import io.stategrid.internal.consensus.Proposal;
+
+/** Decides when a member that leaves, or whose cluster stops, has nothing left to wait for. */
+final class Departure {
+  /** Lets the coordinator move the voter role, and lets members that leave together be noticed. */
+  private static final long MIN_LEAVE_WITHOUT_HANDOVER_NS = 400_000_000;
+
+  /** After a cluster stop, a member still serves the final state to others for this long. */
+  private static final long STOP_LINGER_NS = 50_000_000;
+
+  private final Member self;
+  private final long leaveTimeoutNs;
+  private long leaveStartNs = -1;
+  private long stopEndNs = Long.MAX_VALUE;
+  private boolean isClusterStopping;
+  private boolean isAdmitted;
+  private boolean isHandoverImpossible;
+
+  Departure(Member self, long leaveTimeoutNs) {
+    this.self = self;
+    this.leaveTimeoutNs = leaveTimeoutNs;
+  }
+
+  /** Returns whether this member has been in a stopping state, which is irreversible. */
+  boolean isClusterStopping() {
+    return isClusterStopping;
+  }
+
+  boolean isDeparting() {
+    return leaveStartNs >= 0 || isClusterStopping;
+  }
+
+  void startLeave(long nowNs) {
+    if (leaveStartNs < 0) {
+      leaveStartNs = nowNs;
+    }
+  }
+
+  void onCommitted(ClusterRecord record, Proposal proposal, long nowNs) {
+    ClusterState state = record.state();
+    Member member = state.findMember(self.memberId());
+    isAdmitted = member != null && member.hasCallerId();
+    isClusterStopping |= member != null && state.isStopping();
+    if (isClusterStopping && (record.isStopped() || !state.isStopping())) {
+      stopEndNs = Math.min(stopEndNs, nowNs + STOP_LINGER_NS);
+    }
+    if (member != null && member.state() == MemberState.LEAVING) {
+      int hostCount = Availability.countOwnerHosts(state);
+      isHandoverImpossible =
+          hostCount == 0
+              || (hostCount <= state.requiredBackups()
+                  && !VoterPlanner.hasTransferableVote(state, proposal.voters(), member));
+    }
+  }
+
+  boolean isComplete(boolean isCoordinatorSilent, long nowNs) {
+    if (isClusterStopping) {
+      return nowNs >= stopEndNs || isCoordinatorSilent;
+    }
+    long elapsedNs = nowNs - leaveStartNs;
+    return leaveStartNs >= 0
+        && (!isAdmitted
+            || isCoordinatorSilent
+            || elapsedNs >= leaveTimeoutNs
+            || (isHandoverImpossible && elapsedNs >= MIN_LEAVE_WITHOUT_HANDOVER_NS));
+  }
+}

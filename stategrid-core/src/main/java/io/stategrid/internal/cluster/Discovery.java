@@ -1,0 +1,170 @@
+package io.stategrid.internal.cluster;
+
+import io.stategrid.GridConfig;
+import io.stategrid.internal.cluster.ControlChannel.Message;
+import io.stategrid.internal.cluster.ControlChannel.MessageType;
+import io.stategrid.internal.consensus.NodeLocation;
+import io.stategrid.internal.consensus.Proposal;
+import io.stategrid.internal.consensus.ReplicatedRegister;
+import io.stategrid.internal.consensus.Voter;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+
+/**
+ * The exchange of heartbeats and replies between any two processes. Through it they find the
+ * coordinator and newer states, and detect a foreign cluster.
+ */
+final class Discovery {
+  private final GridConfig config;
+  private final Member self;
+  private final Bootstrap bootstrap;
+  private final ControlChannel channel;
+  private final ReplicatedRegister register;
+  private final LocalView view;
+  private final HeartbeatSender heartbeats;
+  private final StateDisseminator disseminator;
+  private final Consumer<Heartbeat> localCoordinator;
+  private final Sightings sightings;
+  private final Runnable contactListener;
+
+  /** {@code contactListener} runs when a member that has a state of this cluster answers. */
+  Discovery(
+      GridConfig config,
+      Member self,
+      Bootstrap bootstrap,
+      ControlChannel channel,
+      ReplicatedRegister register,
+      LocalView view,
+      HeartbeatSender heartbeats,
+      StateDisseminator disseminator,
+      Consumer<Heartbeat> localCoordinator,
+      Sightings sightings,
+      Runnable contactListener) {
+    this.config = config;
+    this.self = self;
+    this.bootstrap = bootstrap;
+    this.channel = channel;
+    this.register = register;
+    this.view = view;
+    this.heartbeats = heartbeats;
+    this.disseminator = disseminator;
+    this.localCoordinator = localCoordinator;
+    this.sightings = sightings;
+    this.contactListener = contactListener;
+  }
+
+  /** Answers any process, and passes a compatible one's heartbeat on to the coordinator. */
+  void onHeartbeat(Message message, Heartbeat heartbeat, long nowNs) {
+    Member sender = heartbeat.sender();
+    long clusterId = channel.getClusterId();
+    Voter leader = register.getLeader();
+    boolean isOwnCluster = clusterId != 0 && message.clusterId() == clusterId;
+    String refusal = isOwnCluster ? findRefusal(sender) : "";
+    boolean isCompatible =
+        isOwnCluster
+            && refusal.isEmpty()
+            && heartbeat.partitionCount() == config.getPartitionCount()
+            && heartbeat.requiredBackups() == config.getRequiredBackups();
+    if (message.clusterId() == 0) {
+      bootstrap.observeWaitingMember(sender);
+    }
+    if (isCompatible || message.clusterId() == 0) {
+      observeNode(sender.toLocation(), nowNs);
+    }
+    if (isCompatible) {
+      if (heartbeat.hasFlag(Heartbeat.NEEDS_STATE)
+          && heartbeat.version() < register.getCommittedVersion()) {
+        disseminator.sendLatest(sender.address(), nowNs);
+      }
+      if (register.isLeader()) {
+        localCoordinator.accept(heartbeat);
+      } else if (leader != null && message.type() == MessageType.HEARTBEAT) {
+        channel.send(leader.address(), MessageType.FORWARDED_HEARTBEAT, heartbeat::write);
+      }
+      heartbeats.observeVersion(heartbeat.version());
+      // A moved directory follows no process that it has not been led to by its seeds.
+      boolean isWithheld = register.getAccepted() != null && !heartbeats.hasState();
+      if (!isWithheld && heartbeat.version() > register.getCommittedVersion()) {
+        heartbeats.setHint(sender.address());
+      }
+    }
+    HeartbeatReply reply =
+        new HeartbeatReply(
+            self.toVoter(),
+            heartbeats.getSender().formerNodeId(),
+            sender.memberId(),
+            heartbeat.sequence(),
+            config.getPartitionCount(),
+            config.getRequiredBackups(),
+            register.getCommittedVersion(),
+            heartbeats.hasState(),
+            !isOwnCluster && isFormerCluster(message.clusterId(), sender) ? message.clusterId() : 0,
+            leader != null ? register.getTerm() : heartbeats.getCoordinatorTerm(),
+            refusal,
+            leader != null ? leader : heartbeats.getConfirmedCoordinator(nowNs),
+            sightings.listVoters(register.getAccepted(), nowNs));
+    channel.send(sender.address(), MessageType.HEARTBEAT_REPLY, reply::write);
+  }
+
+  void onHeartbeatReply(long clusterId, HeartbeatReply reply, long nowNs) {
+    if (reply.receiverMemberId() != self.memberId()) {
+      return;
+    }
+    InetSocketAddress address = reply.sender().address();
+    view.onAnswer();
+    if (reply.formerClusterId() != 0 && reply.formerClusterId() == channel.getClusterId()) {
+      channel.setClusterId(clusterId);
+    }
+    if (clusterId != 0
+        && (!view.checkClusterId(channel.getClusterId(), clusterId, address)
+            || !view.checkSettings(
+                reply.partitionCount(), reply.requiredBackups(), "the cluster"))) {
+      return;
+    }
+    if (!reply.refusal().isEmpty()) {
+      view.refuseJoin(reply.refusal());
+      return;
+    }
+    if (clusterId != 0 && reply.hasState()) {
+      contactListener.run();
+    }
+    reply.voterLocations().forEach(register::observeNode);
+    observeNode(new NodeLocation(reply.sender().nodeId(), reply.formerNodeId(), address), nowNs);
+    heartbeats.onReply(reply, nowNs);
+  }
+
+  private boolean isFormerCluster(long clusterId, Member sender) {
+    Proposal accepted = register.getAccepted();
+    return accepted != null
+        && heartbeats.hasState()
+        && view.decodeRecord(accepted).formerClusters().stream()
+            .anyMatch(former -> former.includes(clusterId, sender.nodeId()));
+  }
+
+  private void observeNode(NodeLocation location, long nowNs) {
+    register.observeNode(location);
+    if (heartbeats.getCoordinator(nowNs) == null) {
+      sightings.addSighting(location, nowNs);
+    }
+  }
+
+  /**
+   * The single voter of a development cluster restarts by itself, even from an old copy of its
+   * directory. A member on another host could outlive that, and hold a second history.
+   */
+  private String findRefusal(Member sender) {
+    Proposal accepted = register.getAccepted();
+    if (config.getRequiredBackups() > 0
+        || config.getSeeds().size() > 1
+        || accepted == null
+        || !accepted.hasSoleVoter()
+        || sender.isOnHostOf(self)
+        || view.decodeRecord(accepted).state().members().stream().anyMatch(sender::isOnHostOf)) {
+      return "";
+    }
+    return ("it is a development cluster (one seed, required_backups=0) on host_name=%s, and admits"
+            + " no member with host_name=%s. Several hosts need a cluster that is created with two"
+            + " or more seeds, or with required_backups=1")
+        .formatted(self.hostName(), sender.hostName());
+  }
+}

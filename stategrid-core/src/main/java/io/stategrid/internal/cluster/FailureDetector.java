@@ -1,0 +1,348 @@
+package io.stategrid.internal.cluster;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one coordinator has observed of each member: heartbeats, reports and past suspicions.
+ *
+ * <p>Two mechanisms damp false suspicion. A suspected member is quarantined, for twice as long each
+ * time. And in an overloaded cluster, every timeout grows by the {@link AccusationDelay}.
+ */
+final class FailureDetector {
+  /** A report, its sender, and since when it has been repeated and has had its value. */
+  record TimedReport(long reporterId, Report report, long firstSeenNs, long valueChangedNs) {}
+
+  private record ReportKey(ReportKind kind, int partitionId, int epoch, long subject) {
+    ReportKey(Report report) {
+      this(report.kind(), report.partitionId(), report.epoch(), report.subject());
+    }
+  }
+
+  /** The observations of one member. */
+  private static final class History {
+    @Nullable Heartbeat heartbeat;
+    final List<TimedReport> reports = new ArrayList<>();
+    long receiveNs;
+    long contactNs;
+    long contactStartNs;
+    long leaveStartNs = -1;
+    long stallStartNs = -1;
+    long stalledUntilNs;
+    long suspectedNs;
+    long quarantineNs;
+    boolean isSuspicionOpen;
+  }
+
+  /** A member that is silent for less than this keeps its share of the partitions and its vote. */
+  private static final long REPLACEMENT_DELAY_NS = 600_000_000;
+
+  private static final long MIN_DOWN_TIMEOUT_NS = 250_000_000;
+  private static final long MIN_EXPIRY_TIMEOUT_NS = 5_000_000_000L;
+  private static final long RESPONSE_SLACK_NS = 20_000_000;
+  private static final long MIN_QUARANTINE_NS = 500_000_000;
+  private static final long MAX_QUARANTINE_NS = 8_000_000_000L;
+  private static final long QUARANTINE_MEMORY_NS = 5_000_000_000L;
+
+  private static final long MIN_STALL_DURATION_NS = 300_000_000;
+
+  /** Disks that stall together probably share the cause, which a move would not avoid. */
+  private static final long MIN_SHARED_STALL_DURATION_NS = 5_000_000_000L;
+
+  private static final long STALL_MEMORY_NS = 5_000_000_000L;
+  private static final long FALSE_SUSPICION_WINDOW_NS = 1_000_000_000;
+
+  private final Map<Long, History> histories = new LinkedHashMap<>();
+  private final AccusationDelay accusationDelay;
+  private long nowNs;
+  private long intervalNs = Heartbeat.getIntervalNs(0);
+
+  /** Continues from the previous coordinator's score, which was committed at {@code timeNs}. */
+  FailureDetector(int falseSuspicionScore, long timeNs) {
+    accusationDelay = new AccusationDelay(falseSuspicionScore);
+    nowNs = timeNs;
+  }
+
+  int getFalseSuspicionScore() {
+    return accusationDelay.getFalseSuspicionScore();
+  }
+
+  long getTimeNs() {
+    return nowNs;
+  }
+
+  /** Records {@code heartbeat}, and returns whether it could change a plan. */
+  boolean addHeartbeat(Heartbeat heartbeat, long receiveNs) {
+    long memberId = heartbeat.sender().memberId();
+    History history = histories.computeIfAbsent(memberId, _ -> new History());
+    Heartbeat previous = history.heartbeat;
+    if (previous != null && heartbeat.sequence() <= previous.sequence()) {
+      return false;
+    }
+    boolean wasSilent = receiveNs - history.contactNs > getResponseTimeoutNs();
+    if (wasSilent || previous == null) {
+      history.contactStartNs = receiveNs;
+    }
+    history.heartbeat = heartbeat;
+    history.receiveNs = receiveNs;
+    history.contactNs =
+        Math.max(history.contactNs, receiveNs - Math.max(0, heartbeat.unansweredNs()));
+    if (heartbeat.hasFlag(Heartbeat.LEAVING) && history.leaveStartNs < 0) {
+      history.leaveStartNs = receiveNs;
+    }
+    if (history.isSuspicionOpen && history.contactNs > history.suspectedNs) {
+      history.isSuspicionOpen = false;
+      if (receiveNs - history.suspectedNs < FALSE_SUSPICION_WINDOW_NS) {
+        accusationDelay.recordFalseSuspicion();
+      }
+    }
+    boolean hasNewReport = replaceReports(history, heartbeat, receiveNs);
+    return hasNewReport
+        || wasSilent
+        || previous == null
+        || previous.flags() != heartbeat.flags()
+        || (previous.joinRequest() == null && heartbeat.joinRequest() != null)
+        || previous.nextCallerId() != heartbeat.nextCallerId();
+  }
+
+  /** Sets the time of all queries, and starts the timeouts of members that were never heard. */
+  void advanceTime(ClusterState state, long newNowNs) {
+    long elapsedNs = newNowNs - nowNs;
+    nowNs = newNowNs;
+    accusationDelay.update(elapsedNs, getFreshHeartbeats());
+    detectStalledStorage();
+    intervalNs = Heartbeat.getIntervalNs(state.members().size());
+    for (Member member : state.members()) {
+      if (!histories.containsKey(member.memberId())) {
+        History history = new History();
+        history.contactNs = member.isRunning() ? nowNs : nowNs - getReplacementTimeoutNs() - 1;
+        histories.put(member.memberId(), history);
+      }
+    }
+    histories
+        .entrySet()
+        .removeIf(entry -> state.findMember(entry.getKey()) == null && !isFresh(entry.getValue()));
+  }
+
+  /** Returns whether a running member is overdue at {@code timeNs}. */
+  boolean hasSilentMember(ClusterState state, long timeNs) {
+    for (Member member : state.members()) {
+      if (member.isRunning()
+          && timeNs - getHistory(member.memberId()).contactNs > getResponseTimeoutNs()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the recent heartbeats, of members and of processes that ask for admission. */
+  List<Heartbeat> getFreshHeartbeats() {
+    List<Heartbeat> heartbeats = new ArrayList<>();
+    for (History history : histories.values()) {
+      if (history.heartbeat != null && isFresh(history)) {
+        heartbeats.add(history.heartbeat);
+      }
+    }
+    return heartbeats;
+  }
+
+  /** Returns the last reports of {@code memberId}, however old. */
+  Collection<TimedReport> getReports(long memberId) {
+    return getHistory(memberId).reports;
+  }
+
+  /** Returns whether the member's last heartbeat is recent, even if it receives no answers. */
+  boolean hasFreshReports(long memberId) {
+    return isFresh(getHistory(memberId));
+  }
+
+  /** Returns whether this coordinator has recent evidence that the member sends and receives. */
+  boolean isResponsive(long memberId) {
+    History history = getHistory(memberId);
+    return history.heartbeat != null
+        && !history.isSuspicionOpen
+        && nowNs - history.contactNs <= getResponseTimeoutNs();
+  }
+
+  /** Returns whether {@code member} may be given a role now. */
+  boolean isUsable(Member member) {
+    return member.isRunning()
+        && isResponsive(member.memberId())
+        && !isStorageStalled(member.memberId());
+  }
+
+  /** Returns for how long the member has been responsive without interruption. */
+  long getContactDurationNs(long memberId) {
+    return isResponsive(memberId) ? nowNs - getHistory(memberId).contactStartNs : 0;
+  }
+
+  boolean hasAnsweredSince(long memberId, long timeNs) {
+    History history = getHistory(memberId);
+    return history.heartbeat != null && history.contactNs > timeNs;
+  }
+
+  /**
+   * Returns whether the member has sent a heartbeat since it learned of its admission. Otherwise
+   * that may rest on a delayed heartbeat of a process that has exited.
+   */
+  boolean hasConfirmedAdmission(Member member) {
+    Heartbeat heartbeat = getHistory(member.memberId()).heartbeat;
+    return heartbeat != null && heartbeat.nextCallerId() > member.callerId();
+  }
+
+  boolean wasHeard(long memberId) {
+    return getHistory(memberId).heartbeat != null;
+  }
+
+  boolean isDown(long memberId) {
+    return nowNs - getHistory(memberId).contactNs > getDownTimeoutNs();
+  }
+
+  /** Returns whether the member has been silent for so long that its roles move for good. */
+  boolean isReplaceable(long memberId) {
+    return nowNs - getHistory(memberId).contactNs > getReplacementTimeoutNs();
+  }
+
+  boolean isExpired(long memberId) {
+    return nowNs - getHistory(memberId).contactNs
+        > Math.max(MIN_EXPIRY_TIMEOUT_NS, 3 * getDownTimeoutNs());
+  }
+
+  /** Returns for how long the member has been leaving, or -1 if it has not asked to. */
+  long getLeaveDurationNs(long memberId) {
+    long leaveStartNs = getHistory(memberId).leaveStartNs;
+    return leaveStartNs < 0 ? -1 : nowNs - leaveStartNs;
+  }
+
+  boolean isStorageStalled(long memberId) {
+    return nowNs < getHistory(memberId).stalledUntilNs;
+  }
+
+  /** Returns whether the member was suspected too recently to be chosen as a primary. */
+  boolean isQuarantined(long memberId) {
+    History history = getHistory(memberId);
+    return nowNs < history.suspectedNs + history.quarantineNs;
+  }
+
+  /** Returns whether the member was suspected too recently to be promoted to a backup. */
+  boolean isQuarantinedAsBackup(long memberId) {
+    History history = getHistory(memberId);
+    return nowNs < history.suspectedNs + history.quarantineNs / 8;
+  }
+
+  /** Returns how long an accusation must persist; 0 unless the cluster is overloaded. */
+  long getAccusationDelayNs() {
+    return accusationDelay.getDelayNs();
+  }
+
+  /** Records that the member loses a role because of an accusation. */
+  void addSuspicion(long memberId) {
+    History history = getHistory(memberId);
+    long sinceLastNs = nowNs - history.suspectedNs;
+    if (history.isSuspicionOpen
+        || (history.quarantineNs > 0 && sinceLastNs < MIN_QUARANTINE_NS / 2)) {
+      return; // The same incident, reported for another partition.
+    }
+    boolean isRepeated = sinceLastNs < history.quarantineNs + QUARANTINE_MEMORY_NS;
+    history.quarantineNs =
+        Math.clamp(isRepeated ? 2 * history.quarantineNs : 0, MIN_QUARANTINE_NS, MAX_QUARANTINE_NS);
+    history.suspectedNs = nowNs;
+    history.isSuspicionOpen = true;
+  }
+
+  /** Updates the list in place, and needs a map only if the sequence of conditions has changed. */
+  private static boolean replaceReports(History history, Heartbeat heartbeat, long receiveNs) {
+    List<Report> reports = heartbeat.reports();
+    boolean hasNewReport =
+        !hasSameKeys(history.reports, reports) && realignReports(history, heartbeat, receiveNs);
+    boolean hasStall = false;
+    for (int i = 0; i < reports.size(); i++) {
+      Report report = reports.get(i);
+      TimedReport timed = history.reports.get(i);
+      if (timed.report().value() != report.value()) {
+        history.reports.set(
+            i, new TimedReport(timed.reporterId(), report, timed.firstSeenNs(), receiveNs));
+      }
+      hasStall |= report.kind() == ReportKind.STORAGE_STALLED;
+    }
+    if (!hasStall) {
+      history.stallStartNs = -1;
+    } else if (history.stallStartNs < 0) {
+      history.stallStartNs = receiveNs;
+    }
+    return hasNewReport || hasStall;
+  }
+
+  private void detectStalledStorage() {
+    long stalledCount =
+        histories.values().stream()
+            .filter(history -> hasStallReport(history) || nowNs < history.stalledUntilNs)
+            .count();
+    long minDurationNs = stalledCount > 1 ? MIN_SHARED_STALL_DURATION_NS : MIN_STALL_DURATION_NS;
+    for (History history : histories.values()) {
+      if (hasStallReport(history) && history.receiveNs - history.stallStartNs >= minDurationNs) {
+        history.stalledUntilNs = nowNs + STALL_MEMORY_NS;
+      }
+    }
+  }
+
+  private boolean hasStallReport(History history) {
+    return history.stallStartNs >= 0 && isFresh(history);
+  }
+
+  private static boolean hasSameKeys(List<TimedReport> known, List<Report> reports) {
+    boolean isSame = known.size() == reports.size();
+    for (int i = 0; isSame && i < reports.size(); i++) {
+      Report report = reports.get(i);
+      isSame =
+          known
+              .get(i)
+              .report()
+              .hasKey(report.kind(), report.partitionId(), report.epoch(), report.subject());
+    }
+    return isSame;
+  }
+
+  /** Gives the history one entry for each report, and returns whether a condition is new. */
+  private static boolean realignReports(History history, Heartbeat heartbeat, long receiveNs) {
+    Map<ReportKey, TimedReport> known = HashMap.newHashMap(history.reports.size());
+    history.reports.forEach(timed -> known.put(new ReportKey(timed.report()), timed));
+    history.reports.clear();
+    boolean hasNewReport = false;
+    for (Report report : heartbeat.reports()) {
+      TimedReport timed = known.get(new ReportKey(report));
+      if (timed == null) {
+        hasNewReport |= report.kind() != ReportKind.LOAD;
+        timed = new TimedReport(heartbeat.sender().memberId(), report, receiveNs, receiveNs);
+      }
+      history.reports.add(timed);
+    }
+    return hasNewReport;
+  }
+
+  private History getHistory(long memberId) {
+    History history = histories.get(memberId);
+    return history == null ? new History() : history;
+  }
+
+  private boolean isFresh(History history) {
+    return history.heartbeat != null && nowNs - history.receiveNs <= getResponseTimeoutNs();
+  }
+
+  private long getResponseTimeoutNs() {
+    return 2 * intervalNs + RESPONSE_SLACK_NS + getAccusationDelayNs();
+  }
+
+  private long getDownTimeoutNs() {
+    return Math.max(MIN_DOWN_TIMEOUT_NS, 7 * intervalNs / 2) + getAccusationDelayNs();
+  }
+
+  private long getReplacementTimeoutNs() {
+    return Math.max(REPLACEMENT_DELAY_NS + getAccusationDelayNs(), getDownTimeoutNs());
+  }
+}

@@ -1,0 +1,330 @@
+package io.stategrid.internal.cluster;
+
+import io.stategrid.GridConfig;
+import io.stategrid.internal.cluster.ControlChannel.MessageType;
+import io.stategrid.internal.consensus.Voter;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the coordinator and sends it this member's heartbeats.
+ *
+ * <p>A heartbeat with new content is sent at once and repeated until the coordinator answers. While
+ * it does not, each heartbeat also goes to the next voter and to the next seed or member. They
+ * forward it and name the coordinator, which covers discovery, a new coordinator and a cut link.
+ */
+final class HeartbeatSender {
+  private static final long REPORT_POLL_INTERVAL_NS = 2_000_000;
+  private static final long MIN_GAP_NS = 2_000_000;
+  private static final long RETRY_INTERVAL_NS = 10_000_000;
+  private static final long MAX_JOIN_INTERVAL_NS = 50_000_000;
+  private static final long COORDINATOR_TIMEOUT_NS = 1_000_000_000;
+
+  private final SeedList seeds;
+  private final int partitionCount;
+  private final int requiredBackups;
+  private final ControlChannel channel;
+  private final ReportCollector collector;
+  private final PauseMeter pauseMeter;
+  private final Admission admission;
+  private final Consumer<Heartbeat> localCoordinator;
+  private Member self;
+  private List<Voter> voters = List.of();
+  private @Nullable ClusterState state;
+  private @Nullable List<InetSocketAddress> contacts;
+  private @Nullable Voter coordinator;
+  private @Nullable InetSocketAddress hint;
+  private long coordinatorTerm;
+  private long committedVersion;
+  private long highestSeenVersion;
+  private boolean isConfirmed;
+  private boolean wasAnswered;
+  private int flags;
+  private long sequence;
+  private long answeredSequence;
+  private long urgentSequence;
+  private long contactIndex;
+  private long lastSendNs = -MIN_GAP_NS;
+  private long nextSendNs;
+  private long nextReportPollNs;
+  private long coordinatorContactNs;
+  private long indirectContactNs;
+  private long firstUnansweredNs = -1;
+
+  HeartbeatSender(
+      GridConfig config,
+      Member self,
+      RandomGenerator random,
+      SeedList seeds,
+      ControlChannel channel,
+      ReportCollector collector,
+      PauseMeter pauseMeter,
+      Admission admission,
+      Consumer<Heartbeat> localCoordinator) {
+    this.self = self;
+    this.channel = channel;
+    this.localCoordinator = localCoordinator;
+    this.seeds = seeds;
+    partitionCount = config.getPartitionCount();
+    requiredBackups = config.getRequiredBackups();
+    this.collector = collector;
+    this.pauseMeter = pauseMeter;
+    this.admission = admission;
+    contactIndex = random.nextInt(Integer.MAX_VALUE);
+  }
+
+  /** Returns the last known coordinator, unless it has been silent for long. */
+  @Nullable Voter getCoordinator(long nowNs) {
+    return isCoordinatorSilent(nowNs) ? null : coordinator;
+  }
+
+  /** Returns the coordinator if this member has recent direct evidence of it. */
+  @Nullable Voter getConfirmedCoordinator(long nowNs) {
+    return nowNs - coordinatorContactNs > 2 * getIntervalNs() || !isConfirmed ? null : coordinator;
+  }
+
+  /** Returns this member as its heartbeats describe it. */
+  Member getSender() {
+    return self;
+  }
+
+  void clearFormerNodeId() {
+    self = self.withFormerNodeId(0);
+  }
+
+  boolean hasState() {
+    return state != null;
+  }
+
+  long getCoordinatorTerm() {
+    return coordinatorTerm;
+  }
+
+  /** Returns whether a whole timeout has passed without news from or about a coordinator. */
+  boolean isCoordinatorSilent(long nowNs) {
+    return nowNs - Math.max(coordinatorContactNs, indirectContactNs)
+        > COORDINATOR_TIMEOUT_NS + getIntervalNs();
+  }
+
+  /** Sets whom to contact. {@code newCommittedVersion} is 0 if the state is not committed. */
+  void setState(ClusterState newState, List<Voter> newVoters, long newCommittedVersion) {
+    state = newState;
+    voters = newVoters;
+    committedVersion = newCommittedVersion;
+    contacts = null;
+    if (!isAdmitted()) {
+      nextSendNs = Math.min(nextSendNs, lastSendNs + RETRY_INTERVAL_NS);
+    }
+  }
+
+  /** Names a process that knows more than this member. */
+  void setHint(InetSocketAddress address) {
+    hint = address;
+  }
+
+  void setFlags(int newFlags) {
+    if (flags != newFlags) {
+      flags = newFlags;
+      sendUrgently();
+    }
+  }
+
+  /** Sends a heartbeat now, and repeats it until the coordinator answers. */
+  void sendUrgently() {
+    urgentSequence = sequence + 1;
+    nextSendNs = Math.min(nextSendNs, lastSendNs + MIN_GAP_NS);
+  }
+
+  /** Records that {@code version} is committed, and asks for it if this member lacks it. */
+  void observeVersion(long version) {
+    highestSeenVersion = Math.max(highestSeenVersion, version);
+    if (version > committedVersion) {
+      nextSendNs = Math.min(nextSendNs, lastSendNs + MIN_GAP_NS);
+    }
+  }
+
+  /** Records direct evidence that {@code leader} is the coordinator of {@code term}. */
+  void observeCoordinator(Voter leader, long term, long nowNs) {
+    wasAnswered |= leader.memberId() == self.memberId();
+    if (adoptCoordinator(leader, term, nowNs)) {
+      coordinatorContactNs = nowNs;
+      isConfirmed = true;
+    }
+  }
+
+  void onReply(HeartbeatReply reply, long nowNs) {
+    wasAnswered = true;
+    firstUnansweredNs = -1;
+    observeVersion(reply.version());
+    Voter leader = reply.coordinator();
+    if (leader == null
+        || leader.nodeId() == self.nodeId()
+        || !adoptCoordinator(leader, reply.term(), nowNs)) {
+      return;
+    }
+    if (leader.memberId() == reply.sender().memberId()) {
+      onCoordinatorAnswer(reply.sequence(), nowNs);
+    } else {
+      indirectContactNs = nowNs;
+    }
+  }
+
+  /** Sends a heartbeat if one is due. */
+  void doWork(long nowNs) {
+    if (nowNs >= nextReportPollNs) {
+      nextReportPollNs = nowNs + REPORT_POLL_INTERVAL_NS;
+      if (collector.pollChange()) {
+        sendUrgently();
+      }
+    }
+    if (nowNs < nextSendNs) {
+      return;
+    }
+    boolean wasLastAnswered = answeredSequence == sequence;
+    Heartbeat heartbeat = createHeartbeat(nowNs);
+    scheduleNextSend(nowNs);
+    Voter leader = getCoordinator(nowNs);
+    if (leader != null && leader.memberId() == self.memberId()) {
+      onCoordinatorAnswer(sequence, nowNs);
+      localCoordinator.accept(heartbeat);
+      return;
+    }
+    if (leader != null && wasLastAnswered && !leader.address().equals(self.address())) {
+      channel.send(leader.address(), MessageType.HEARTBEAT, heartbeat::write);
+      return;
+    }
+    List<DirectBuffer> frames = channel.encode(MessageType.HEARTBEAT, heartbeat::write);
+    Set<InetSocketAddress> addresses = new LinkedHashSet<>();
+    if (leader != null) {
+      addresses.add(leader.address());
+    }
+    if (leader == null || !wasLastAnswered) {
+      addAlternativeAddresses(addresses, nowNs);
+    }
+    addresses.remove(self.address());
+    addresses.forEach(address -> channel.send(address, frames));
+  }
+
+  /** Forgets this member as the coordinator. */
+  void onResignation() {
+    if (coordinator != null && coordinator.memberId() == self.memberId()) {
+      coordinator = null;
+    }
+  }
+
+  private boolean adoptCoordinator(Voter leader, long term, long nowNs) {
+    if (term < coordinatorTerm && !isCoordinatorSilent(nowNs)) {
+      return false;
+    }
+    if (term != coordinatorTerm || !leader.equals(coordinator)) {
+      sendUrgently();
+      isConfirmed = false;
+    }
+    coordinator = leader;
+    coordinatorTerm = term;
+    return true;
+  }
+
+  private void onCoordinatorAnswer(long repliedSequence, long nowNs) {
+    firstUnansweredNs = -1;
+    coordinatorContactNs = nowNs;
+    isConfirmed = true;
+    answeredSequence = Math.max(answeredSequence, Math.min(repliedSequence, sequence));
+    if (answeredSequence >= urgentSequence
+        && isAdmitted()
+        && highestSeenVersion <= committedVersion) {
+      nextSendNs = lastSendNs + getIntervalNs();
+    }
+  }
+
+  private Heartbeat createHeartbeat(long nowNs) {
+    if (firstUnansweredNs < 0) {
+      firstUnansweredNs = nowNs;
+    }
+    boolean needsState = committedVersion == 0 || highestSeenVersion > committedVersion;
+    return new Heartbeat(
+        self,
+        partitionCount,
+        requiredBackups,
+        ++sequence,
+        committedVersion,
+        state == null || committedVersion == 0 ? 0 : state.nextCallerId(),
+        nowNs - firstUnansweredNs,
+        pauseMeter.getLongestPauseNs(),
+        flags
+            | (needsState ? Heartbeat.NEEDS_STATE : 0)
+            | (wasAnswered ? 0 : Heartbeat.NEVER_ANSWERED),
+        collector.collectReports(),
+        isAdmitted() || getCoordinator(nowNs) == null ? null : admission.getRequest());
+  }
+
+  /** Retries back off with the coordinator's silence, so that a long outage causes no storm. */
+  private void scheduleNextSend(long nowNs) {
+    long intervalNs = getIntervalNs();
+    long delayNs = intervalNs;
+    if (!isAdmitted()) {
+      delayNs = Math.min(intervalNs, MAX_JOIN_INTERVAL_NS);
+    } else if (answeredSequence < urgentSequence || highestSeenVersion > committedVersion) {
+      long excessSilenceNs = nowNs - coordinatorContactNs - intervalNs;
+      delayNs = Math.clamp(excessSilenceNs / 8, RETRY_INTERVAL_NS, intervalNs);
+    }
+    lastSendNs = nowNs;
+    nextSendNs = nowNs + delayNs;
+  }
+
+  private void addAlternativeAddresses(Set<InetSocketAddress> addresses, long nowNs) {
+    contactIndex++;
+    List<InetSocketAddress> voterAddresses = new ArrayList<>();
+    for (Voter voter : voters) {
+      if (voter.nodeId() != self.nodeId() && !addresses.contains(voter.address())) {
+        voterAddresses.add(voter.address());
+      }
+    }
+    addNextAddress(addresses, voterAddresses);
+    if (!isAdmitted()) {
+      addNextAddress(addresses, seeds.getAddresses());
+    }
+    if (nowNs - Math.max(coordinatorContactNs, indirectContactNs) > 2 * getIntervalNs()
+        || !isAdmitted()) {
+      addNextAddress(addresses, getContacts());
+      if (hint != null) {
+        addresses.add(hint);
+      }
+    }
+  }
+
+  private void addNextAddress(Set<InetSocketAddress> addresses, List<InetSocketAddress> choices) {
+    if (!choices.isEmpty()) {
+      addresses.add(choices.get(Math.floorMod(contactIndex, choices.size())));
+    }
+  }
+
+  /** Returns the addresses of the seeds and of the members in the state. */
+  List<InetSocketAddress> getContacts() {
+    if (contacts == null || seeds.hasNames()) {
+      Set<InetSocketAddress> addresses = new LinkedHashSet<>(seeds.getAddresses());
+      if (state != null) {
+        state.members().forEach(member -> addresses.add(member.address()));
+      }
+      addresses.remove(self.address());
+      contacts = List.copyOf(addresses);
+    }
+    return contacts;
+  }
+
+  private boolean isAdmitted() {
+    Member member = state == null ? null : state.findMember(self.memberId());
+    return member != null && member.hasCallerId();
+  }
+
+  private long getIntervalNs() {
+    return Heartbeat.getIntervalNs(state == null ? 0 : state.members().size());
+  }
+}

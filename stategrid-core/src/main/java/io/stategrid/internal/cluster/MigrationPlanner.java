@@ -1,0 +1,243 @@
+package io.stategrid.internal.cluster;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes healthy partitions one step towards their targets. One instance serves one plan.
+ *
+ * <p>A missing replica first becomes a learner. When every target replica has caught up, one epoch
+ * installs them all. Each member takes part in only a few copies and handoffs at a time.
+ */
+final class MigrationPlanner {
+  private static final int MAX_OPTIONAL_COPY_COUNT = 2;
+  private static final int MAX_URGENT_COPY_COUNT = 4;
+  private static final int MAX_HANDOFF_COUNT = 8;
+  private static final long HANDOFF_INTERVAL_NS = 200_000_000;
+
+  private final ClusterState state;
+  private final FailureDetector detector;
+  private final ReportIndex reports;
+  private final Map<Long, Long> handoffEndTimesNs;
+  private final Predicate<Member> isAvoided;
+  private final PrimaryCounts primaryCounts;
+  private final Long2LongHashMap outgoingCopyCounts = new Long2LongHashMap(0);
+  private final Long2LongHashMap incomingCopyCounts = new Long2LongHashMap(0);
+  private final Long2LongHashMap proposalCounts = new Long2LongHashMap(0);
+
+  MigrationPlanner(
+      ClusterState state,
+      List<Assignment> assignments,
+      FailureDetector detector,
+      ReportIndex reports,
+      Map<Long, Long> handoffEndTimesNs,
+      Predicate<Member> isAvoided) {
+    this.isAvoided = isAvoided;
+    this.handoffEndTimesNs = handoffEndTimesNs;
+    this.state = state;
+    this.detector = detector;
+    this.reports = reports;
+    primaryCounts = new PrimaryCounts(assignments);
+    for (int partitionId = 0; partitionId < assignments.size(); partitionId++) {
+      Assignment assignment = assignments.get(partitionId);
+      ReplicaSet newest = assignment.getNewest();
+      if (newest == null
+          || assignment.unprovenLog() != null
+          || !detector.isResponsive(newest.primary().memberId())) {
+        continue;
+      }
+      if (!assignment.proposed().isEmpty()) {
+        incrementCount(proposalCounts, newest.primary());
+        continue;
+      }
+      for (ReplicaId learner : assignment.learners()) {
+        if (detector.isResponsive(learner.memberId())
+            && !reports.isCaughtUp(partitionId, newest, learner)
+            && reports.findUnreachable(partitionId, newest, learner) == null) {
+          incrementCount(outgoingCopyCounts, newest.primary());
+          incrementCount(incomingCopyCounts, learner);
+        }
+      }
+    }
+  }
+
+  /** Returns the first epoch of a partition, once every member of its target is usable. */
+  Assignment planFirstEpoch(List<Long> targetNodeIds) {
+    List<Member> target = getMembers(targetNodeIds);
+    return target.stream().allMatch(detector::isUsable)
+        ? Assignment.UNASSIGNED.withProposal(
+            ReplicaSet.create(1, target, state.requiredBackups(), false), List.of())
+        : Assignment.UNASSIGNED;
+  }
+
+  /**
+   * Returns the next step of a partition that has no pending proposal.
+   *
+   * @param isSettled whether the targets have been stable for long enough to start optional moves
+   */
+  Assignment planStep(
+      int partitionId,
+      Assignment assignment,
+      ReplicaSet active,
+      List<Long> targetNodeIds,
+      boolean isSettled) {
+    Member primary = state.findMember(active.primary().memberId());
+    boolean lacksBackups = active.backups().size() + 1 < targetNodeIds.size();
+    if (primary == null || !detector.isUsable(primary) || !(isSettled || lacksBackups)) {
+      return assignment;
+    }
+    List<Member> target = getMembers(targetNodeIds);
+    List<ReplicaId> learners = new ArrayList<>();
+    List<Member> readyLearners = new ArrayList<>();
+    boolean isTargetReady = true;
+    for (Member member : target) {
+      if (active.hasMember(member.memberId())) {
+        isTargetReady &= isReachable(partitionId, active, member);
+        continue;
+      }
+      boolean isLearner =
+          assignment.learners().stream().anyMatch(learner -> learner.nodeId() == member.nodeId());
+      if (isLearner || startCopy(active, member, lacksBackups || hasLeavingReplica(active))) {
+        learners.add(member.toReplicaId());
+      }
+      if (isLearner
+          && isReady(partitionId, active, member)
+          && !detector.isQuarantinedAsBackup(member.memberId())) {
+        readyLearners.add(member);
+      } else {
+        isTargetReady = false;
+      }
+    }
+    List<Member> next = isTargetReady ? orderTarget(partitionId, active, primary, target) : null;
+    if (next != null && !startHandoff(partitionId, active, next.getFirst())) {
+      next = keepPrimary(primary, next);
+    }
+    if (next == null && lacksBackups) {
+      next = addBackups(active, readyLearners, target.size());
+    }
+    if (next == null
+        || isSameSet(active, next)
+        || proposalCounts.get(next.getFirst().memberId()) >= MAX_HANDOFF_COUNT) {
+      return new Assignment(active, List.of(), learners);
+    }
+    incrementCount(proposalCounts, next.getFirst().toReplicaId());
+    if (!next.getFirst().equals(primary)) {
+      primaryCounts.addRole(next.getFirst().nodeId());
+    }
+    ReplicaSet set =
+        ReplicaSet.create(
+            state.skipLostIds(active.epoch() + 1), next, state.requiredBackups(), false);
+    return assignment.withProposal(set, learners);
+  }
+
+  /**
+   * Returns {@code target} with the primary that it may have now first, or null if there is none.
+   */
+  private @Nullable List<Member> orderTarget(
+      int partitionId, ReplicaSet active, Member primary, List<Member> target) {
+    if (detector.getLeaveDurationNs(primary.memberId()) >= 0) {
+      // A leave moves all partitions at once, which a member whose code is cold cannot take.
+      Member backup =
+          target.stream()
+              .filter(member -> active.hasBackup(member.memberId()))
+              .filter(member -> isReady(partitionId, active, member))
+              .min(
+                  Comparator.comparing(isAvoided::test)
+                      .thenComparingLong(member -> primaryCounts.getCount(member.nodeId())))
+              .orElse(null);
+      if (backup != null) {
+        return keepPrimary(backup, target);
+      }
+    }
+    Member successor = target.getFirst();
+    boolean canKeepPrimary = target.contains(primary);
+    if (successor.equals(primary)
+        || (isReady(partitionId, active, successor)
+            && !(canKeepPrimary && detector.isQuarantined(successor.memberId())))) {
+      return target;
+    }
+    return keepPrimary(primary, target);
+  }
+
+  /** Returns {@code target} with {@code primary} first, or null if it does not contain it. */
+  private static @Nullable List<Member> keepPrimary(Member primary, List<Member> target) {
+    if (!target.contains(primary)) {
+      return null;
+    }
+    List<Member> reordered = new ArrayList<>(target);
+    reordered.remove(primary);
+    reordered.addFirst(primary);
+    return reordered;
+  }
+
+  private @Nullable List<Member> addBackups(
+      ReplicaSet active, List<Member> readyLearners, int maxReplicaCount) {
+    List<Member> replicas = new ArrayList<>();
+    for (ReplicaId replica : active.getReplicas()) {
+      Member member = state.findMember(replica.memberId());
+      if (member == null) {
+        return null;
+      }
+      replicas.add(member);
+    }
+    readyLearners.forEach(learner -> ReplicaSet.addOnNewHost(replicas, learner, maxReplicaCount));
+    return replicas;
+  }
+
+  /** Spaces the handoffs that only balance the load, since the successor's code may be cold. */
+  private boolean startHandoff(int partitionId, ReplicaSet active, Member successor) {
+    if (successor.memberId() == active.primary().memberId() || hasLeavingReplica(active)) {
+      return true;
+    }
+    long nowNs = detector.getTimeNs();
+    handoffEndTimesNs.values().removeIf(endNs -> endNs <= nowNs);
+    return !reports.isCongested(partitionId, active, successor.toReplicaId())
+        && handoffEndTimesNs.putIfAbsent(successor.memberId(), nowNs + HANDOFF_INTERVAL_NS) == null;
+  }
+
+  private boolean startCopy(ReplicaSet active, Member destination, boolean isUrgent) {
+    int maxCopyCount = isUrgent ? MAX_URGENT_COPY_COUNT : MAX_OPTIONAL_COPY_COUNT;
+    if (!detector.isUsable(destination)
+        || outgoingCopyCounts.get(active.primary().memberId()) >= maxCopyCount
+        || incomingCopyCounts.get(destination.memberId()) >= maxCopyCount) {
+      return false;
+    }
+    incrementCount(outgoingCopyCounts, active.primary());
+    incrementCount(incomingCopyCounts, destination.toReplicaId());
+    return true;
+  }
+
+  private boolean hasLeavingReplica(ReplicaSet set) {
+    return set.getReplicas().stream()
+        .anyMatch(replica -> detector.getLeaveDurationNs(replica.memberId()) >= 0);
+  }
+
+  private boolean isReady(int partitionId, ReplicaSet active, Member member) {
+    return isReachable(partitionId, active, member)
+        && reports.isCaughtUp(partitionId, active, member.toReplicaId());
+  }
+
+  private boolean isReachable(int partitionId, ReplicaSet active, Member member) {
+    return detector.isUsable(member)
+        && reports.findUnreachable(partitionId, active, member.toReplicaId()) == null;
+  }
+
+  private static boolean isSameSet(ReplicaSet set, List<Member> replicas) {
+    return set.primary().memberId() == replicas.getFirst().memberId()
+        && set.backups().size() + 1 == replicas.size()
+        && replicas.stream().allMatch(member -> set.hasMember(member.memberId()));
+  }
+
+  private List<Member> getMembers(List<Long> nodeIds) {
+    return nodeIds.stream().map(state::getMemberByNodeId).toList();
+  }
+
+  private static void incrementCount(Long2LongHashMap counts, ReplicaId replica) {
+    counts.put(replica.memberId(), counts.get(replica.memberId()) + 1);
+  }
+}

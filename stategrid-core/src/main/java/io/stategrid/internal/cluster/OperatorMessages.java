@@ -1,0 +1,45 @@
+package io.stategrid.internal.cluster;
+
+import io.stategrid.internal.consensus.Proposal;
+import io.stategrid.internal.consensus.WireReader;
+import io.stategrid.internal.consensus.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between an {@link OperatorClient} and a member, encoded in component order. */
+final class OperatorMessages {
+  private static final List<OperatorCommand> COMMANDS = List.of(OperatorCommand.values());
+
+  private OperatorMessages() {}
+
+  /** A command; repeating it is harmless. */
+  record Request(long requestId, OperatorCommand command) {
+    void write(WireWriter writer) {
+      writer.writeLong(requestId).writeVarint(COMMANDS.indexOf(command));
+    }
+
+    static Request read(WireReader reader) {
+      return new Request(reader.readLong(), reader.readChoice(COMMANDS));
+    }
+  }
+
+  /** The answering member's view from before the command took effect. */
+  record Reply(
+      long requestId, long memberId, long coordinatorMemberId, @Nullable Proposal committed) {
+    void write(WireWriter writer) {
+      writer.writeLong(requestId).writeLong(memberId).writeLong(coordinatorMemberId);
+      writer.writeBoolean(committed != null);
+      if (committed != null) {
+        committed.write(writer);
+      }
+    }
+
+    static Reply read(WireReader reader) {
+      return new Reply(
+          reader.readLong(),
+          reader.readLong(),
+          reader.readLong(),
+          reader.readBoolean() ? Proposal.read(reader) : null);
+    }
+  }
+}

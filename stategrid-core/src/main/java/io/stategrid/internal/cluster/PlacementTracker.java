@@ -1,0 +1,128 @@
+package io.stategrid.internal.cluster;
+
+import io.stategrid.internal.cluster.FailureDetector.TimedReport;
+import io.stategrid.internal.cluster.OwnerLayout.Link;
+import io.stategrid.internal.consensus.Voter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+
+/**
+ * Keeps the target placement, and recomputes it only when its {@link OwnerLayout} changes. Targets
+ * thus outlast a failover: an owner that was only paused gets its own partitions back.
+ */
+final class PlacementTracker {
+  private static final long MIN_CUT_DURATION_NS = 1_000_000_000;
+  private static final long CUT_LINK_MEMORY_NS = 60_000_000_000L;
+
+  private final int ownersPerHost;
+  private final SlowHosts slowHosts = new SlowHosts();
+  private final PrimaryShifter shifter = new PrimaryShifter();
+  private final Map<Link, Long> cutLinkExpiriesNs = new HashMap<>();
+  private final LoadMonitor loadMonitor;
+  private OwnerLayout layout = new OwnerLayout(List.of(), Set.of(), List.of());
+  private List<List<Long>> targets = List.of();
+  private List<List<Long>> balancedTargets = List.of();
+  private long layoutChangeNs;
+
+  PlacementTracker(int ownersPerHost, LoadMonitor loadMonitor) {
+    this.loadMonitor = loadMonitor;
+    this.ownersPerHost = ownersPerHost;
+  }
+
+  /**
+   * Returns the result of {@link TargetPlanner#planTargets}, with the primaries moved off saturated
+   * owners and slow hosts.
+   */
+  List<List<Long>> getTargets() {
+    return targets;
+  }
+
+  List<Integer> getPartitionWeights() {
+    return layout.partitionWeights();
+  }
+
+  /** Returns whether {@code member} is on a slow host, or was recently saturated. */
+  boolean isAvoided(Member member, long nowNs) {
+    return slowHosts.isAvoided(member.hostName()) || shifter.hasBackoff(member.nodeId(), nowNs);
+  }
+
+  int getHostCount() {
+    return layout.ownersByHost().size();
+  }
+
+  /**
+   * Returns whether the layout is old enough that members starting or leaving together are in it.
+   */
+  boolean isSettled(long nowNs) {
+    return nowNs - layoutChangeNs >= VoterPlanner.LEAVE_GRACE_NS;
+  }
+
+  /** Forces the next update to compute the targets from where the replicas are then. */
+  void discardTargets() {
+    layout = new OwnerLayout(List.of(), Set.of(), List.of());
+    balancedTargets = List.of();
+    targets = List.of();
+  }
+
+  void updateTargets(
+      ClusterState state, List<Voter> voters, FailureDetector detector, ReportIndex reports) {
+    long nowNs = detector.getTimeNs();
+    List<List<Long>> owners = OwnerLayout.chooseOwners(state, voters, detector, ownersPerHost);
+    detectCutLinks(state, detector, reports);
+    loadMonitor.updateWeights(
+        state,
+        reports,
+        layout.ownersByHost().equals(owners) ? balancedTargets : List.of(),
+        targets,
+        weights -> TargetPlanner.planTargets(state, layout.withWeights(weights)),
+        nowNs);
+    cutLinkExpiriesNs.values().removeIf(expiryNs -> expiryNs < nowNs);
+    OwnerLayout newLayout =
+        new OwnerLayout(owners, Set.copyOf(cutLinkExpiriesNs.keySet()), loadMonitor.getWeights());
+    if (!newLayout.equals(layout)) {
+      layout = newLayout;
+      layoutChangeNs = nowNs;
+      balancedTargets = TargetPlanner.planTargets(state, layout);
+    }
+    slowHosts.update(state, detector.getFreshHeartbeats(), getHostCount(), nowNs);
+    LongPredicate isHealthy =
+        nodeId ->
+            slowHosts.isEmpty() || !slowHosts.isAvoided(state.getMemberByNodeId(nodeId).hostName());
+    targets =
+        shifter.shiftPrimaries(
+            state,
+            reports,
+            balancedTargets.stream().map(target -> avoidSlowPrimary(target, isHealthy)).toList(),
+            isHealthy,
+            nowNs);
+  }
+
+  /** Puts the first replica on a healthy host in front. No data moves for that. */
+  private static List<Long> avoidSlowPrimary(List<Long> target, LongPredicate isHealthy) {
+    return PrimaryShifter.withPrimary(
+        target, target.stream().filter(isHealthy::test).findFirst().orElse(target.getFirst()));
+  }
+
+  private void detectCutLinks(ClusterState state, FailureDetector detector, ReportIndex reports) {
+    long nowNs = detector.getTimeNs();
+    for (int partitionId = 0; partitionId < state.assignments().size(); partitionId++) {
+      Assignment assignment = state.assignments().get(partitionId);
+      ReplicaSet active = assignment.active();
+      for (ReplicaId learner : assignment.learners()) {
+        TimedReport report =
+            active == null ? null : reports.findUnreachable(partitionId, active, learner);
+        if (active != null
+            && report != null
+            && nowNs - report.firstSeenNs() >= MIN_CUT_DURATION_NS
+            && detector.getContactDurationNs(learner.memberId()) >= MIN_CUT_DURATION_NS) {
+          cutLinkExpiriesNs.put(
+              Link.between(active.primary().nodeId(), learner.nodeId()),
+              nowNs + CUT_LINK_MEMORY_NS);
+        }
+      }
+    }
+  }
+}

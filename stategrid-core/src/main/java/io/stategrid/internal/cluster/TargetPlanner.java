@@ -1,0 +1,152 @@
+package io.stategrid.internal.cluster;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Computes where each partition's replicas should be.
+ *
+ * <p>Every owner is the primary of the same number of partitions, give or take one, unless the
+ * layout has weights for {@link LoadBalancer}. All of an owner's partitions have the same backups:
+ * the owners of the next hosts in the ring. A partition changes its primary only for balance, and
+ * those whose existing replicas stay in use move first.
+ */
+final class TargetPlanner {
+  static final int NO_GROUP = -1;
+
+  private final List<List<Long>> groups;
+  private final List<List<Long>> currentSets = new ArrayList<>();
+  private final List<List<Long>> holders = new ArrayList<>();
+  private final Map<Long, Integer> groupIndexByOwner = new HashMap<>();
+  private final int[] groupIndexByPartition;
+  private final int[] partitionCounts;
+  private boolean hasMoved;
+
+  private TargetPlanner(ClusterState state, List<List<Long>> groups) {
+    this.groups = groups;
+    for (List<Long> group : groups) {
+      groupIndexByOwner.put(group.getFirst(), groupIndexByOwner.size());
+    }
+    groupIndexByPartition = new int[state.assignments().size()];
+    partitionCounts = new int[groups.size()];
+    for (Assignment assignment : state.assignments()) {
+      ReplicaSet newest = assignment.getNewest();
+      List<ReplicaId> replicas = newest == null ? new ArrayList<>() : newest.getReplicas();
+      groupIndexByPartition[holders.size()] =
+          newest == null
+              ? NO_GROUP
+              : groupIndexByOwner.getOrDefault(newest.primary().nodeId(), NO_GROUP);
+      currentSets.add(replicas.stream().map(ReplicaId::nodeId).toList());
+      replicas.addAll(assignment.learners());
+      holders.add(
+          replicas.stream().map(ReplicaId::nodeId).filter(groupIndexByOwner::containsKey).toList());
+    }
+  }
+
+  /**
+   * Returns each partition's node ids, the primary first; or an empty list if {@code layout} has
+   * too few hosts for the required backups.
+   */
+  static List<List<Long>> planTargets(ClusterState state, OwnerLayout layout) {
+    int backupCount =
+        Availability.getTargetBackupCount(state.requiredBackups(), layout.ownersByHost().size());
+    if (backupCount < state.requiredBackups()) {
+      return List.of();
+    }
+    TargetPlanner planner = new TargetPlanner(state, layout.createReplicaGroups(backupCount));
+    if (layout.partitionWeights().isEmpty()) {
+      planner.balanceCounts(backupCount);
+    } else {
+      planner.balanceWeights(layout.partitionWeights());
+    }
+    if (!planner.hasMoved
+        && layout.cutLinks().isEmpty()
+        && planner.isCurrentBalanced(backupCount)) {
+      return planner.currentSets;
+    }
+    List<List<Long>> targets = new ArrayList<>();
+    for (int groupIndex : planner.groupIndexByPartition) {
+      targets.add(planner.groups.get(groupIndex));
+    }
+    return targets;
+  }
+
+  private void balanceWeights(List<Integer> weights) {
+    hasMoved =
+        new LoadBalancer(
+                groups,
+                groupIndexByOwner,
+                weights,
+                groupIndexByPartition,
+                (partitionId, groupIndex) -> countLostReplicas(partitionId, groups.get(groupIndex)))
+            .balanceLoad();
+  }
+
+  private void balanceCounts(int backupCount) {
+    for (int groupIndex : groupIndexByPartition) {
+      if (groupIndex != NO_GROUP) {
+        partitionCounts[groupIndex]++;
+      }
+    }
+    int partitionCount = groupIndexByPartition.length;
+    for (int quota = partitionCount / groups.size();
+        quota <= Math.ceilDiv(partitionCount, groups.size());
+        quota++) {
+      for (int maxLostCount = 0; maxLostCount <= backupCount + 1; maxLostCount++) {
+        for (int partitionId = 0; partitionId < partitionCount; partitionId++) {
+          movePartition(
+              partitionId, quota, maxLostCount > backupCount ? Integer.MAX_VALUE : maxLostCount);
+        }
+      }
+    }
+  }
+
+  /** Moves a partition from an owner above {@code quota} to the least loaded one below it. */
+  private void movePartition(int partitionId, int quota, int maxLostCount) {
+    int source = groupIndexByPartition[partitionId];
+    if (source != NO_GROUP && partitionCounts[source] <= quota) {
+      return;
+    }
+    int best = NO_GROUP;
+    for (int index = 0; index < groups.size(); index++) {
+      if (partitionCounts[index] < (best == NO_GROUP ? quota : partitionCounts[best])
+          && countLostReplicas(partitionId, groups.get(index)) <= maxLostCount) {
+        best = index;
+      }
+    }
+    if (best != NO_GROUP) {
+      if (source != NO_GROUP) {
+        partitionCounts[source]--;
+      }
+      partitionCounts[best]++;
+      groupIndexByPartition[partitionId] = best;
+      hasMoved = true;
+    }
+  }
+
+  private int countLostReplicas(int partitionId, List<Long> group) {
+    int lostCount = 0;
+    for (Long nodeId : holders.get(partitionId)) {
+      lostCount += group.contains(nodeId) ? 0 : 1;
+    }
+    return lostCount;
+  }
+
+  /** A reboot reorders the ring, which is no reason to move a complete and even placement. */
+  private boolean isCurrentBalanced(int backupCount) {
+    Map<Long, Integer> replicaCounts = new HashMap<>();
+    groupIndexByOwner.keySet().forEach(nodeId -> replicaCounts.put(nodeId, 0));
+    for (int partitionId = 0; partitionId < currentSets.size(); partitionId++) {
+      List<Long> nodeIds = currentSets.get(partitionId);
+      if (nodeIds.size() != backupCount + 1 || !nodeIds.equals(holders.get(partitionId))) {
+        return false;
+      }
+      nodeIds.forEach(nodeId -> replicaCounts.merge(nodeId, 1, Integer::sum));
+    }
+    return Collections.max(replicaCounts.values()) - Collections.min(replicaCounts.values())
+        <= backupCount + 1;
+  }
+}

@@ -1,0 +1,149 @@
+package io.stategrid.internal.cluster;
+
+import io.stategrid.internal.consensus.Proposal;
+import io.stategrid.internal.consensus.Voter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Chooses the voters: 3 on different hosts, or 5 from 5 hosts on.
+ *
+ * <p>A voter that no host can replace is dropped, because a restart of another voter would
+ * otherwise wait for it: 3 become 2, and 5 become 4 while the second absent voter is still a
+ * member. No group falls below 2, so that one lost disk never takes the whole state. Voters share a
+ * host only as the cluster was created, because a restored host must count as one old disk.
+ *
+ * <p>A process that holds no replicas is preferred to one on the same host that does: it is less
+ * busy, and an owner's crash then needs no election. Members that own no partitions may be
+ * short-lived clients. They vote only as seeds of a new cluster, until others can.
+ */
+final class VoterPlanner {
+  /** Members that leave within this time of each other keep their roles for the next start. */
+  static final long LEAVE_GRACE_NS = 200_000_000;
+
+  static final int MIN_GROUP_SIZE = 2;
+  static final int SMALL_GROUP_SIZE = 3;
+  private static final int REDUCED_LARGE_GROUP_SIZE = 4;
+  private static final int LARGE_GROUP_SIZE = 5;
+
+  private VoterPlanner() {}
+
+  /**
+   * Returns the next configuration, which is {@code voters} itself if nothing changes.
+   *
+   * @param isAwaitingRestarts whether absent voters are expected to start shortly
+   * @param isBusy true for a voter that should give its role to an idle process on its host
+   */
+  static List<Voter> planVoters(
+      ClusterState state,
+      List<Voter> voters,
+      FailureDetector detector,
+      boolean isAwaitingRestarts,
+      Predicate<Member> isBusy) {
+    List<Member> candidates = new ArrayList<>();
+    List<Member> impairedVoters = new ArrayList<>();
+    List<Member> healthyVoters = new ArrayList<>();
+    for (Voter voter : voters) {
+      Member member = state.findMemberByNodeId(voter.nodeId());
+      if (member == null
+          || !member.hasCallerId()
+          || detector.getLeaveDurationNs(member.memberId()) >= LEAVE_GRACE_NS) {
+        continue;
+      }
+      if (detector.isReplaceable(member.memberId())
+          || detector.isStorageStalled(member.memberId())) {
+        impairedVoters.add(member);
+      } else {
+        healthyVoters.add(member);
+        if (member.ownPartitions()) {
+          candidates.add(member);
+        }
+      }
+    }
+    List<Member> nonVoters = new ArrayList<>();
+    for (Member member : state.members()) {
+      if (member.state() == MemberState.UP
+          && isSuitable(member, detector)
+          && detector.isResponsive(member.memberId())
+          && detector.hasConfirmedAdmission(member)
+          && !candidates.contains(member)) {
+        nonVoters.add(member);
+      }
+    }
+    candidates.addAll(nonVoters);
+
+    List<Member> chosen = chooseMembers(candidates, impairedVoters, voters.size());
+    for (Member nonVoter : nonVoters) {
+      if (voters.size() > 1
+          && !isBusy.test(nonVoter)
+          && !chosen.contains(nonVoter)
+          && !detector.isQuarantined(nonVoter.memberId())) {
+        replaceBusySibling(chosen, nonVoter, isBusy);
+      }
+    }
+    for (Member voter : healthyVoters) {
+      if (chosen.size() < Math.min(voters.size(), MIN_GROUP_SIZE) && !chosen.contains(voter)) {
+        chosen.add(voter);
+      }
+    }
+    List<Voter> planned = chosen.stream().map(Member::toVoter).toList();
+    long responsiveCount =
+        chosen.stream()
+            .filter(member ->
+                detector.isResponsive(member.memberId()) && !impairedVoters.contains(member))
+            .count();
+    boolean isUnchanged = planned.size() == voters.size() && planned.containsAll(voters);
+    int minSize = Math.min(voters.size(), isAwaitingRestarts ? SMALL_GROUP_SIZE : MIN_GROUP_SIZE);
+    return isUnchanged || planned.size() < minSize || responsiveCount <= planned.size() / 2
+        ? voters
+        : planned;
+  }
+
+  /** Returns whether {@code member} is a voter that the group can do without, or can replace. */
+  static boolean hasTransferableVote(ClusterState state, List<Voter> voters, Member member) {
+    if (!voters.contains(member.toVoter())) {
+      return false;
+    }
+    Set<String> otherVoterHosts = new HashSet<>();
+    for (Member other : state.members()) {
+      if (other.nodeId() != member.nodeId() && Proposal.findIndex(voters, other.nodeId()) >= 0) {
+        otherVoterHosts.add(other.hostName());
+      }
+    }
+    return voters.size() > MIN_GROUP_SIZE
+        || state.members().stream()
+            .filter(other -> other.state() == MemberState.UP && other.ownPartitions())
+            .anyMatch(other -> !otherVoterHosts.contains(other.hostName()));
+  }
+
+  private static boolean isSuitable(Member member, FailureDetector detector) {
+    return member.ownPartitions() && !detector.isStorageStalled(member.memberId());
+  }
+
+  /** Takes the earliest {@code candidates} on distinct hosts. */
+  private static List<Member> chooseMembers(
+      List<Member> candidates, List<Member> impairedVoters, int currentSize) {
+    List<Member> chosen = new ArrayList<>();
+    candidates.forEach(member -> ReplicaSet.addOnNewHost(chosen, member, LARGE_GROUP_SIZE));
+    if (currentSize >= REDUCED_LARGE_GROUP_SIZE) {
+      impairedVoters.forEach(
+          member -> ReplicaSet.addOnNewHost(chosen, member, REDUCED_LARGE_GROUP_SIZE));
+    } else if (chosen.size() == REDUCED_LARGE_GROUP_SIZE) {
+      chosen.removeLast(); // A small group grows only when there are hosts for a large one.
+    }
+    return chosen;
+  }
+
+  private static void replaceBusySibling(
+      List<Member> chosen, Member idle, Predicate<Member> isBusy) {
+    for (int i = 0; i < chosen.size(); i++) {
+      if (chosen.get(i).hostName().equals(idle.hostName()) && isBusy.test(chosen.get(i))) {
+        chosen.set(i, idle);
+        return;
+      }
+    }
+  }
+}

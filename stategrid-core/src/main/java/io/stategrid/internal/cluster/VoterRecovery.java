@@ -1,0 +1,222 @@
+package io.stategrid.internal.cluster;
+
+import io.stategrid.GridException;
+import io.stategrid.internal.config.SettingParser;
+import io.stategrid.internal.consensus.Ballot;
+import io.stategrid.internal.consensus.Proposal;
+import io.stategrid.internal.consensus.ReplicatedRegister;
+import io.stategrid.internal.consensus.Voter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans how a cluster without a quorum of its voters continues, from the reports of the processes
+ * that run (I16). The newest state among them goes on, with new voters.
+ *
+ * <p>The cluster gets a new id, so that two recoveries from one state never mix their histories.
+ * Absent directories may take that id only if a majority of the voters runs at its recorded
+ * addresses, since they can then form no quorum unless one of those is an old copy. Equal reports
+ * give equal orders, so two operators do not create two clusters.
+ */
+public final class VoterRecovery {
+  private final List<RecoveryReport> reports;
+  private final Proposal base;
+  private final ClusterRecord record;
+  private final List<Member> members;
+  private final List<Member> newVoters = new ArrayList<>();
+  private final boolean hasVoterMajority;
+
+  /**
+   * Plans a recovery.
+   *
+   * @throws GridException if {@code allReports} allow none; the message says why
+   */
+  public VoterRecovery(Collection<RecoveryReport> allReports) {
+    reports =
+        allReports.stream()
+            .sorted(Comparator.comparing(report -> describeMember(report.sender())))
+            .toList();
+    checkReports();
+    base = Objects.requireNonNull(findNewestState(reports));
+    record = ClusterRecord.decode(base);
+    members = reports.stream().map(RecoveryReport::sender).toList();
+    hasVoterMajority =
+        hasMajority(base.voters()) && (!base.isJoint() || hasMajority(base.previousVoters()));
+    chooseVoters();
+  }
+
+  /** Returns the state with the newest ballot in {@code reports}, or null if none has a state. */
+  public static @Nullable Proposal findNewestState(List<RecoveryReport> reports) {
+    Proposal newest = null;
+    for (RecoveryReport report : reports) {
+      if (newest == null || report.getBallot().isAfter(newest.ballot())) {
+        newest = report.accepted();
+      }
+    }
+    return newest;
+  }
+
+  /** Returns the order that carries out this recovery. */
+  public RecoveryOrder createOrder() {
+    List<Long> memberIds = members.stream().map(Member::memberId).toList();
+    long term = reports.stream().mapToLong(RecoveryReport::term).max().orElseThrow();
+    Ballot ballot = ReplicatedRegister.createBallotAfterLoss(base.ballot(), term);
+    List<FormerCluster> formerClusters = new ArrayList<>();
+    ClusterState state = record.state();
+    if (hasVoterMajority) {
+      formerClusters.addAll(record.formerClusters());
+      formerClusters.add(new FormerCluster(record.clusterId(), List.of()));
+    } else {
+      // A listed member that misses the order must still be able to follow.
+      formerClusters.add(
+          new FormerCluster(record.clusterId(), members.stream().map(Member::nodeId).toList()));
+      // If this is a copy, the recorded addresses belong to the original and must get no packet.
+      state =
+          state.withMembers(
+              state.members().stream()
+                  .filter(member -> memberIds.contains(member.memberId()))
+                  .toList());
+    }
+    long seed = memberIds.stream().reduce(record.clusterId(), Long::sum);
+    ClusterRecord next =
+        new ClusterRecord(
+            new SplittableRandom(seed).nextLong() | 1,
+            formerClusters,
+            state,
+            record.isStopped(),
+            0,
+            record.partitionWeights());
+    List<Voter> voters = newVoters.stream().map(Member::toVoter).toList();
+    return new RecoveryOrder(
+        memberIds, base.ballot(), new Proposal(ballot, voters, List.of(), next.encode()));
+  }
+
+  /**
+   * Returns what the recovery gives up, in lines. It changes only with the directories that run.
+   */
+  public List<String> describeLoss() {
+    List<String> lines = new ArrayList<>();
+    lines.add("The cluster has no coordinator. These members run, and would continue:");
+    members.forEach(member -> lines.add("  " + describeDirectory(member)));
+    List<String> absentVoters =
+        base.getAllVoters().stream()
+            .filter(voter -> !isDirectoryRunning(voter.nodeId()))
+            .map(voter -> SettingParser.formatAddress(voter.address()))
+            .toList();
+    if (!absentVoters.isEmpty()) {
+      lines.add(
+          "The voters' directories at %s are absent. They may hold later ownership changes, and so later updates."
+              .formatted(absentVoters));
+    }
+    Map<String, List<Integer>> partitionIdsByLoss = new TreeMap<>();
+    List<Assignment> assignments = record.state().assignments();
+    for (int partitionId = 0; partitionId < assignments.size(); partitionId++) {
+      Assignment assignment = assignments.get(partitionId);
+      if (!assignment.getSetReplicas().stream().allMatch(id -> isDirectoryRunning(id.nodeId()))) {
+        boolean hasReplica =
+            assignment.getAllReplicas().stream().anyMatch(id -> isDirectoryRunning(id.nodeId()));
+        partitionIdsByLoss
+            .computeIfAbsent(
+                hasReplica ? "The latest acknowledged updates" : "All rows", _ -> new ArrayList<>())
+            .add(partitionId);
+      }
+    }
+    partitionIdsByLoss.forEach(
+        (loss, ids) -> lines.add("%s may be missing in partitionIds=%s.".formatted(loss, ids)));
+    if (absentVoters.isEmpty() && partitionIdsByLoss.isEmpty()) {
+      lines.add("Every voter's and replica's directory runs, so nothing in them is lost.");
+    }
+    lines.add(
+        hasVoterMajority
+            ? "A majority of the voters runs, so absent members can join later. Start them one at a"
+                + " time, each after the last has joined."
+            : "No majority of the voters runs at its recorded addresses, so this becomes a separate"
+                + " cluster with a new id. No directory that is not listed can join it. Erase"
+                + " those, unless they are the originals of these copies: the old cluster can"
+                + " resume from them.");
+    return lines;
+  }
+
+  private void checkReports() {
+    for (RecoveryReport report : reports) {
+      if (report.hasCoordinator()) {
+        throw new GridException(
+            "the member %s has a coordinator, so the voters need no recovery"
+                .formatted(describeMember(report.sender())));
+      }
+    }
+    Map<String, List<String>> membersByClusterId =
+        reports.stream()
+            .filter(report -> report.accepted() != null)
+            .collect(
+                Collectors.groupingBy(
+                    report -> Long.toHexString(report.clusterId()),
+                    TreeMap::new,
+                    Collectors.mapping(
+                        report -> describeMember(report.sender()), Collectors.toList())));
+    if (membersByClusterId.isEmpty()) {
+      throw new GridException(
+          "no running member has a data directory of a cluster; start the members whose directories"
+              + " survive");
+    }
+    if (membersByClusterId.size() > 1) {
+      throw new GridException(
+          "the members belong to different clusters, by clusterId: %s. Stop those that do not belong here"
+              .formatted(membersByClusterId));
+    }
+  }
+
+  private boolean hasMajority(List<Voter> voters) {
+    long runningCount =
+        voters.stream()
+            .filter(voter -> members.stream().anyMatch(each -> each.nodeId() == voter.nodeId()))
+            .count();
+    return runningCount > voters.size() / 2;
+  }
+
+  /** The old voters that run all stay, so that no commit precedes their knowledge of the order. */
+  private void chooseVoters() {
+    members.stream().filter(member -> base.hasNode(member.nodeId())).forEach(newVoters::add);
+    int minSize = base.hasSoleVoter() ? 1 : VoterPlanner.MIN_GROUP_SIZE;
+    List<Member> candidates = members.stream().filter(Member::ownPartitions).toList();
+    candidates.forEach(
+        member -> ReplicaSet.addOnNewHost(newVoters, member, VoterPlanner.MIN_GROUP_SIZE));
+    for (Member candidate : candidates) {
+      if (newVoters.size() < minSize && !newVoters.contains(candidate)) {
+        newVoters.add(candidate);
+      }
+    }
+    if (newVoters.size() < minSize) {
+      throw new GridException(
+          ("a recovery needs memberCount=%d with own_partitions=true, but %d run. Start another on"
+                  + " a second host; its data directory may be empty")
+              .formatted(minSize, newVoters.size()));
+    }
+  }
+
+  private boolean isDirectoryRunning(long nodeId) {
+    return members.stream().anyMatch(member -> member.answersFor(nodeId));
+  }
+
+  private String describeDirectory(Member member) {
+    String description = describeMember(member);
+    if (member.formerNodeId() != 0) {
+      return description + " (moved or copied directory)";
+    }
+    boolean isRecorded =
+        base.hasNode(member.nodeId()) || record.state().findMemberByNodeId(member.nodeId()) != null;
+    return isRecorded ? description : description + " (new directory)";
+  }
+
+  private static String describeMember(Member member) {
+    return member.hostName() + " at " + SettingParser.formatAddress(member.address());
+  }
+}

@@ -1,0 +1,224 @@
+package io.stategrid.internal.node;
+
+import io.stategrid.GridException;
+import io.stategrid.internal.caller.GuardedThread;
+import io.stategrid.internal.execution.CallWatchdog;
+import io.stategrid.internal.failure.FailureLatch;
+import io.stategrid.internal.logging.LogQueue;
+import io.stategrid.internal.node.CallTracker.Call;
+import io.stategrid.internal.platform.ThreadScheduling;
+import java.lang.ref.Reference;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link Node} on its own thread, and lets other threads run tasks on it. */
+final class AgentThread implements CallWatchdog.AgentControl {
+  /** More than closing a node allocates. */
+  private static final int CLOSE_HEAP_LENGTH = 2 << 20;
+
+  /** Threads that call in a loop would otherwise keep the next duty cycle from starting. */
+  private static final int MAX_TASKS_PER_CYCLE = 256;
+
+  private static final long POLL_INTERVAL_NS = 2_000_000;
+  private static final long HEAP_RETRY_INTERVAL_NS = 100_000_000;
+
+  private final Node node;
+  private final CallbackExecutor callbacks;
+  private final CallTracker calls;
+  private final FailureLatch failureLatch;
+  private final IdlePolicy idlePolicy;
+  private final ConcurrentLinkedQueue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicLong cycleCount = new AtomicLong();
+  private final AtomicBoolean hasCloseStarted = new AtomicBoolean();
+  private volatile @Nullable Thread thread;
+  private volatile boolean isStopRequested;
+  private volatile boolean isClosing;
+  private volatile boolean hasEnded;
+
+  AgentThread(Node node, CallbackExecutor callbacks, CallTracker calls, FailureLatch failureLatch) {
+    this.node = node;
+    this.callbacks = callbacks;
+    this.calls = calls;
+    this.failureLatch = failureLatch;
+    idlePolicy = new IdlePolicy(node.getContext());
+  }
+
+  /** Starts the thread, which unparks {@code watchdog} when it has ended. */
+  void start(Thread watchdog, LogQueue logQueue) {
+    Thread agent =
+        new GuardedThread(ThreadScheduling.AGENT_THREAD_NAME, () -> run(watchdog, logQueue));
+    agent.setUncaughtExceptionHandler(failureLatch);
+    thread = agent;
+    agent.start();
+  }
+
+  @Override
+  public StackTraceElement[] getStackTrace() {
+    return Objects.requireNonNull(thread).getStackTrace();
+  }
+
+  @Override
+  public void interruptThread() {
+    Objects.requireNonNull(thread).interrupt();
+  }
+
+  @Override
+  public void failMember(GridException cause) {
+    failureLatch.report(cause);
+  }
+
+  /** Frees the port and the directory of a failed member whose agent is stuck in a processor. */
+  void closeNodeIfInProcessor() {
+    if (node.getCallWatchdog().tryAbandonCall()) {
+      closeNode();
+    }
+  }
+
+  /**
+   * Runs {@code task} between two duty cycles and returns its result.
+   *
+   * @param deadlineNs on the clock of {@link System#nanoTime}
+   * @throws GridException if the deadline passes, the thread is interrupted or the member stops.
+   *     The task may still run if it had been started.
+   */
+  <T extends @Nullable Object> T call(Supplier<T> task, long deadlineNs) {
+    GuardedThread.checkCallingThread();
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Runnable runner =
+        () -> {
+          try {
+            result.complete(task.get());
+          } catch (OutOfMemoryError error) { // A query is no reason to stop the member.
+            result.completeExceptionally(error);
+          }
+        };
+    tasks.add(runner);
+    return calls.await(
+        new Call<>(
+            result,
+            deadlineNs,
+            "the member's agent thread is blocked",
+            error -> {
+              tasks.remove(runner);
+              result.completeExceptionally(new GridException(error, failureLatch.getFailure()));
+            }));
+  }
+
+  /** Runs {@code task}, and throws as {@link #waitUntil} does. */
+  void execute(Runnable task, long deadlineNs) {
+    waitUntil(
+        () -> {
+          task.run();
+          return true;
+        },
+        deadlineNs);
+  }
+
+  /**
+   * Evaluates {@code condition} on the agent thread until it holds, or returns false at the
+   * deadline. It throws as {@link #call} does, but not for an agent that is only a little late.
+   */
+  boolean waitUntil(Supplier<Boolean> condition, long deadlineNs) {
+    while (!call(condition, deadlineNs + Watchdog.BLOCKED_THRESHOLD_NS)) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new GridException(CallTracker.INTERRUPT_ERROR);
+      }
+      if (System.nanoTime() - deadlineNs > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL_NS);
+    }
+    return true;
+  }
+
+  /** Makes the thread close the node after its current duty cycle. */
+  void requestStop() {
+    isStopRequested = true;
+  }
+
+  boolean isStopRequested() {
+    return isStopRequested;
+  }
+
+  long getCycleCount() {
+    return cycleCount.getOpaque();
+  }
+
+  /** Returns whether the last duty cycle has ended. */
+  boolean isClosing() {
+    return isClosing;
+  }
+
+  /** Returns whether the node is closed, as far as that was possible. */
+  boolean hasEnded() {
+    return hasEnded;
+  }
+
+  private void run(Thread watchdog, LogQueue logQueue) {
+    try {
+      logQueue.bindCurrentThread();
+      ThreadScheduling.requestShortTimeSlice();
+      while (!isStopRequested
+          && failureLatch.getFailure() == null
+          && !node.getClusterAgent().hasStopped()) {
+        runDutyCycle();
+      }
+    } catch (Throwable failure) {
+      // The application shares this process and keeps running. To the cluster, this is a crash.
+      failureLatch.report(failure);
+    }
+    isClosing = true;
+    try {
+      closeNode();
+    } catch (Throwable failure) {
+      failureLatch.report(failure);
+    }
+    hasEnded = true;
+    LockSupport.unpark(watchdog);
+  }
+
+  private void runDutyCycle() {
+    long startNs = node.getContext().readClockNs();
+    node.doWork();
+    callbacks.flush();
+    Runnable task;
+    for (int count = 0; count < MAX_TASKS_PER_CYCLE && (task = tasks.poll()) != null; count++) {
+      task.run();
+    }
+    cycleCount.setOpaque(cycleCount.getPlain() + 1);
+    idlePolicy.awaitNextCycle(startNs, node.getPollIntervalNs());
+  }
+
+  private void closeNode() {
+    if (hasCloseStarted.getAndSet(true)) {
+      return;
+    }
+    var _ = Thread.interrupted();
+    if (failureLatch.getFailure() != null) {
+      node.abandonCalls();
+      awaitFreeHeap();
+    }
+    node.close();
+    node.releaseAddressSpace();
+    callbacks.flush();
+  }
+
+  /** A close that failed halfway would keep the port and the data directory from a new member. */
+  @SuppressWarnings("ReachabilityFenceUsage") // The fence only keeps the allocation.
+  private static void awaitFreeHeap() {
+    while (true) {
+      try {
+        Reference.reachabilityFence(new byte[CLOSE_HEAP_LENGTH]);
+        return;
+      } catch (OutOfMemoryError _) {
+        LockSupport.parkNanos(HEAP_RETRY_INTERVAL_NS);
+      }
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package io.stategrid.internal.node;
+
+import io.stategrid.ReadStatus;
+import io.stategrid.Row;
+import io.stategrid.internal.caller.ReadForwarder;
+import io.stategrid.internal.node.CallTracker.Call;
+import io.stategrid.internal.schema.DetachedRows;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+
+/** Completes the application's reads that the local copy has refused. Thread-safe. */
+final class ForwardedReads {
+  private final ReadForwarder forwarder;
+  private final CallTracker calls;
+  private final long timeoutNs;
+
+  ForwardedReads(ReadForwarder forwarder, CallTracker calls, Duration timeout) {
+    this.forwarder = forwarder;
+    this.calls = calls;
+    timeoutNs = timeout.toNanos();
+  }
+
+  /** Waits for the answer, and copies it to {@code rows} on this thread. */
+  ReadStatus read(long routingKey, Row<?>[] rows) {
+    DetachedRows detached = new DetachedRows(rows, false);
+    ReadStatus status = calls.await(submit(routingKey, detached));
+    detached.copyBack(status);
+    return status;
+  }
+
+  /** Starts a read without ever waiting. A callback thread copies its answer to {@code rows}. */
+  CompletableFuture<ReadStatus> readAsync(long routingKey, Row<?>[] rows) {
+    DetachedRows detached = new DetachedRows(rows, true);
+    ReadFuture future = new ReadFuture(detached);
+    Call<ReadStatus> call = submit(routingKey, detached);
+    Semaphore permits = calls.getFuturePermits();
+    if (call.answer().isDone() || !permits.tryAcquire()) {
+      forwarder.refuseRead(call.answer());
+      return call.answer().thenApply(future::deliverRows);
+    }
+    calls.track(call, permits, future, future::deliverRows);
+    return future;
+  }
+
+  private Call<ReadStatus> submit(long routingKey, DetachedRows rows) {
+    long deadlineNs = System.nanoTime() + timeoutNs;
+    CompletableFuture<ReadStatus> answer = forwarder.submit(routingKey, rows.getCopies());
+    return new Call<>(
+        answer, deadlineNs, "read_timeout has passed", _ -> forwarder.refuseRead(answer));
+  }
+}

@@ -1,0 +1,82 @@
+package io.stategrid.internal.node;
+
+import io.stategrid.ReadStatus;
+import io.stategrid.internal.schema.DetachedRows;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The future of a forwarded read. Every way to complete it first returns the rows to the
+ * application; {@code orTimeout} and {@code completeOnTimeout} use the methods below too.
+ */
+final class ReadFuture extends CompletableFuture<ReadStatus> {
+  private final Object lock = new Object();
+  private @Nullable DetachedRows rows;
+
+  ReadFuture(DetachedRows rows) {
+    this.rows = rows;
+  }
+
+  /** Writes the application's rows, if the grid still may. Returns the status that they have. */
+  ReadStatus deliverRows(ReadStatus status) {
+    synchronized (lock) {
+      if (rows == null) {
+        return ReadStatus.UNAVAILABLE;
+      }
+      rows.copyBack(status);
+      return status;
+    }
+  }
+
+  @Override
+  public boolean complete(ReadStatus value) {
+    releaseRows();
+    return super.complete(value);
+  }
+
+  @Override
+  public boolean completeExceptionally(Throwable failure) {
+    releaseRows();
+    return super.completeExceptionally(failure);
+  }
+
+  @Override
+  public boolean cancel(boolean mayInterruptIfRunning) {
+    releaseRows();
+    return super.cancel(mayInterruptIfRunning);
+  }
+
+  @Override
+  public void obtrudeValue(ReadStatus value) {
+    releaseRows();
+    super.obtrudeValue(value);
+  }
+
+  @Override
+  public void obtrudeException(Throwable failure) {
+    releaseRows();
+    super.obtrudeException(failure);
+  }
+
+  @Override
+  public CompletableFuture<ReadStatus> completeAsync(
+      Supplier<? extends ReadStatus> supplier, Executor executor) {
+    return super.completeAsync(
+        () -> {
+          try {
+            return supplier.get();
+          } finally {
+            releaseRows();
+          }
+        },
+        executor);
+  }
+
+  private void releaseRows() {
+    synchronized (lock) {
+      rows = null;
+    }
+  }
+}

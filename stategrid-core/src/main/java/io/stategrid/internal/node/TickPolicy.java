@@ -1,0 +1,91 @@
+package io.stategrid.internal.node;
+
+import io.stategrid.GridConfig;
+import io.stategrid.internal.cluster.Member;
+import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.config.TimingLimits;
+import io.stategrid.internal.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Chooses the interval between duty cycles. Every cycle costs a wake-up and a packet to each
+ * neighbour, so the interval grows when the network is slow, the cluster large or the cores few.
+ */
+final class TickPolicy {
+  private static final long SPINNING_INTERVAL_NS = 100_000;
+  private static final long MAX_ROUND_TRIP_INTERVAL_NS = 2_000_000;
+  private static final long MAX_INTERVAL_NS = TimingLimits.MAX_AUTOMATIC_TICK.toNanos();
+  private static final long INTERVAL_PER_MEMBER_NS = 20_000;
+  private static final long INTERVAL_PER_NEIGHBOUR_NS = 45_000;
+  private static final int MAX_NEIGHBOUR_COUNT = 16;
+
+  /** How often the relay and the other members receive, if that is more often than they tick. */
+  private static final long RELAY_POLL_INTERVAL_NS = 1_000_000;
+
+  private static final long SIBLING_POLL_INTERVAL_NS = 2_000_000;
+
+  private final Transport transport;
+  private final long fixedIntervalNs;
+  private final long minimumIntervalNs;
+  private long sizeIntervalNs;
+  private long nextTickNs = Long.MIN_VALUE;
+  private long pollIntervalNs;
+
+  TickPolicy(GridConfig config, Transport transport, Capacities capacities) {
+    this.transport = transport;
+    Duration fixed = config.getTickInterval();
+    fixedIntervalNs = fixed == null ? 0 : fixed.toNanos();
+    minimumIntervalNs = config.isBusySpin() ? SPINNING_INTERVAL_NS : capacities.minTickIntervalNs();
+  }
+
+  void setMembers(List<Member> members) {
+    long hostCount = members.stream().mapToLong(Member::hostInstanceId).distinct().count();
+    sizeIntervalNs =
+        Math.max(
+            members.size() * INTERVAL_PER_MEMBER_NS,
+            Math.min(hostCount, MAX_NEIGHBOUR_COUNT) * INTERVAL_PER_NEIGHBOUR_NS);
+  }
+
+  /**
+   * Starts a duty cycle, and returns whether it is a tick. The cycles between two ticks only
+   * receive and deliver, which shortens the waits inside a host without any more packets.
+   */
+  boolean beginCycle(long nowNs, long tickIntervalNs) {
+
+    long cycleCount =
+        Math.max(1, tickIntervalNs / Math.max(getTargetPollIntervalNs(), minimumIntervalNs));
+    pollIntervalNs = tickIntervalNs / cycleCount;
+    boolean isTick = cycleCount == 1 || nowNs + pollIntervalNs / 2 >= nextTickNs;
+    if (isTick) {
+      nextTickNs = nowNs + tickIntervalNs;
+    }
+    pollIntervalNs = Math.min(pollIntervalNs, nextTickNs - nowNs);
+    return isTick;
+  }
+
+  /**
+   * A configured tick may be meant to save wake-ups, so only the relay receives in between. It
+   * must, because the time that a packet waits in the socket widens the clock bounds.
+   */
+  private long getTargetPollIntervalNs() {
+    if (fixedIntervalNs == 0) {
+      return transport.isRelay() ? RELAY_POLL_INTERVAL_NS : SIBLING_POLL_INTERVAL_NS;
+    }
+    return transport.isRelay() ? 2 * RELAY_POLL_INTERVAL_NS : fixedIntervalNs;
+  }
+
+  /** Returns the time from the start of the last duty cycle to that of the next one. */
+  long getPollIntervalNs() {
+    return pollIntervalNs;
+  }
+
+  long getIntervalNs() {
+    if (fixedIntervalNs != 0) {
+      return fixedIntervalNs;
+    }
+    long intervalNs =
+        Math.max(Math.min(transport.getRoundTripNs(), MAX_ROUND_TRIP_INTERVAL_NS), sizeIntervalNs);
+    return Math.clamp(intervalNs, minimumIntervalNs, MAX_INTERVAL_NS);
+  }
+}

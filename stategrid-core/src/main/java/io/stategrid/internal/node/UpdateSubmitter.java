@@ -1,0 +1,116 @@
+package io.stategrid.internal.node;
+
+import io.stategrid.UpdateResult;
+import io.stategrid.internal.caller.GuardedThread;
+import io.stategrid.internal.node.CallTracker.Call;
+import io.stategrid.internal.node.FutureUpdates.Update;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+
+/** Submits the updates of the convenient API, with back pressure. Thread-safe. */
+final class UpdateSubmitter {
+  /** Above this, a submission waits. It leaves room in the agent's queue for sessions. */
+  private static final int MAX_IN_FLIGHT = 16_384;
+
+  private static final long QUEUE_RETRY_NS = 100_000;
+  private static final long PERMIT_RETRY_MS = 20;
+
+  private static final String TIMEOUT_ERROR = "no result arrived within update_timeout";
+  private static final String IN_FLIGHT_ERROR =
+      MAX_IN_FLIGHT + " updates stayed in flight until update_timeout";
+  private static final String CALLBACK_ERROR =
+      "too many futures or their callbacks stayed unfinished until update_timeout";
+
+  private final CallTracker calls;
+  private final long timeoutNs;
+  private final Semaphore inFlightPermits = new Semaphore(MAX_IN_FLIGHT);
+  private final Runnable permitReleaser = inFlightPermits::release;
+
+  UpdateSubmitter(CallTracker calls, Duration timeout) {
+    this.calls = calls;
+    timeoutNs = timeout.toNanos();
+  }
+
+  /** Submits the update and waits. The agent wakes this thread directly. */
+  <R> UpdateResult<R> run(Update<R> update) {
+    Call<Supplier<UpdateResult<R>>> call = createCall(update);
+    if (Thread.currentThread().isInterrupted()) {
+      update.abort(CallTracker.INTERRUPT_ERROR);
+    } else {
+      submit(update, call);
+    }
+    return calls.await(call).get();
+  }
+
+  /** Submits the update. It waits only for back pressure. */
+  <R> CompletableFuture<UpdateResult<R>> start(Update<R> update) {
+    Call<Supplier<UpdateResult<R>>> call = createCall(update);
+    Semaphore futurePermits = calls.getFuturePermits();
+    if (!acquirePermit(futurePermits, call, CALLBACK_ERROR)) {
+      return CompletableFuture.completedFuture(call.answer().join().get());
+    }
+    CompletableFuture<UpdateResult<R>> future = new CompletableFuture<>();
+    calls.track(call, futurePermits, future, Supplier::get);
+    submit(update, call);
+    return future;
+  }
+
+  private <R> Call<Supplier<UpdateResult<R>>> createCall(Update<R> update) {
+    GuardedThread.checkCallingThread();
+    return new Call<>(
+        update.getAnswer(), System.nanoTime() + timeoutNs, TIMEOUT_ERROR, update::abort);
+  }
+
+  /** Queues the update, or else aborts its call. */
+  private void submit(Update<?> update, Call<?> call) {
+    if (abortIfStopped(call) || !acquirePermit(inFlightPermits, call, IN_FLIGHT_ERROR)) {
+      return;
+    }
+    while (!update.trySubmit(permitReleaser)) {
+      if (abortIfDue(call, TIMEOUT_ERROR)) {
+        inFlightPermits.release();
+        return;
+      }
+      LockSupport.parkNanos(QUEUE_RETRY_NS); // The agent empties its queue in each duty cycle.
+    }
+  }
+
+  /** Returns false after it has aborted the call. */
+  private boolean acquirePermit(Semaphore permits, Call<?> call, String timeoutError) {
+    if (permits.tryAcquire()) {
+      return true;
+    }
+    while (!abortIfDue(call, timeoutError)) {
+      try {
+        if (permits.tryAcquire(PERMIT_RETRY_MS, TimeUnit.MILLISECONDS)) {
+          return true;
+        }
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    }
+    return false;
+  }
+
+  private boolean abortIfDue(Call<?> call, String timeoutError) {
+    if (Thread.currentThread().isInterrupted()) {
+      call.abort().accept(CallTracker.INTERRUPT_ERROR);
+    } else if (System.nanoTime() - call.deadlineNs() > 0) {
+      call.abort().accept(timeoutError);
+    }
+    return abortIfStopped(call);
+  }
+
+  /** Returns whether the call has ended, now or earlier. */
+  private boolean abortIfStopped(Call<?> call) {
+    String error = calls.getStopError();
+    if (error != null) {
+      call.abort().accept(error);
+    }
+    return call.answer().isDone();
+  }
+}

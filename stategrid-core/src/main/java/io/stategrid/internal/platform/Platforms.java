@@ -1,0 +1,82 @@
+package io.stategrid.internal.platform;
+
+import io.stategrid.GridConfig;
+import io.stategrid.GridException;
+import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.config.JvmOptions;
+import io.stategrid.internal.failure.FailureLatch;
+import io.stategrid.internal.storage.Disk;
+import io.stategrid.internal.storage.NativeDisk;
+import java.security.SecureRandom;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/** Opens the {@link Platform} of a real process. */
+public final class Platforms {
+
+  private Platforms() {}
+
+  /**
+   * Binds the socket and opens the ring and data directories. Closing the transport and the disk
+   * releases them.
+   *
+   * @throws GridException if the system is unsupported, or an address or directory cannot be used
+   */
+  public static Platform openNative(GridConfig config) {
+    requireSupportedRuntime();
+    UdpEndpoint endpoint = new UdpEndpoint(config.getBindAddress());
+    HostRings rings = null;
+    try {
+      rings =
+          new FileHostRings(
+              config.getSharedMemoryDirectory(), config.getClusterName(), config.getHostName());
+      FailureLatch failureLatch = new FailureLatch();
+      Disk disk =
+          NativeDisk.open(
+              config.getDataDirectory(), config.getSharedMemoryDirectory(), failureLatch);
+      SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+      return new Platform(
+          RawMonotonicClock.INSTANCE,
+          new SystemWallClock(),
+          random,
+          endpoint,
+          new SystemResolver(),
+          rings,
+          disk,
+          new SystemMemory(),
+          failureLatch,
+          Capacities.selectForCoreCount(StartupThread.countProcessCores()));
+    } catch (RuntimeException failure) {
+      endpoint.close();
+      if (rings != null) {
+        rings.close();
+      }
+      throw failure;
+    }
+  }
+
+  /**
+   * Sleeps with a timer slack of 1 us instead of the default 50 us, which stays set for the thread.
+   * A signal can end the sleep early; an interrupt does not.
+   */
+  public static void sleepNs(long durationNs) {
+    Sleeper.forCurrentThread().sleepNs(durationNs);
+  }
+
+  /**
+   * Checks the operating system and the JVM flags.
+   *
+   * @throws GridException if the grid cannot run on this system
+   * @throws IllegalStateException if a JVM option is missing
+   */
+  public static void requireSupportedRuntime() {
+    String system = System.getProperty("os.name", "");
+    String architecture = System.getProperty("os.arch", "");
+    if (!system.equals("Linux") || !Set.of("amd64", "aarch64").contains(architecture)) {
+      throw new GridException(
+          "os.name=%s with os.arch=%s is not supported; StateGrid needs Linux on amd64 or aarch64"
+              .formatted(system, architecture));
+    }
+    JvmOptions.checkExports();
+  }
+}

@@ -1,0 +1,230 @@
+package io.stategrid.internal.storage;
+
+import io.stategrid.GridException;
+import io.stategrid.internal.failure.FailureLatch;
+import io.stategrid.internal.logging.MemberLogger;
+import java.io.Closeable;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A locked directory on Linux, with staging memory in a memory-backed file system. */
+public final class NativeDisk implements Disk {
+  private static final System.Logger LOGGER = MemberLogger.of(NativeDisk.class);
+  private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
+
+  private final Path directory;
+  private final Path sharedMemoryDirectory;
+  private final long bootId;
+  private final FailureLatch failureLatch;
+  private final FileIdentity identity;
+  private final List<DiskWorker> workers = new ArrayList<>();
+
+  /** The locks and the staging memory, in the order in which they are released. */
+  private final Deque<Closeable> resources = new ArrayDeque<>();
+
+  private NativeDisk(
+      Path directory, Path sharedMemoryDirectory, long bootId, FailureLatch failureLatch)
+      throws IOException {
+    this.directory = directory;
+    this.sharedMemoryDirectory = sharedMemoryDirectory;
+    this.bootId = bootId;
+    this.failureLatch = failureLatch;
+    try {
+      // The directory's lock outlasts the deletion of any file. The file's lock also excludes an
+      // older release, and a member on another machine if the file system is remote.
+      resources.push(requireLock(PathLock.tryLockDirectory(directory)));
+      resources.push(requireLock(PathLock.tryLockFile(directory.resolve("lock"))));
+      identity = new FileIdentity(directory);
+    } catch (IOException | GridException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /**
+   * Creates {@code dataDirectory} if it is missing, and locks it.
+   *
+   * @throws GridException if it is inaccessible or another member uses it
+   */
+  public static NativeDisk open(
+      Path dataDirectory, Path sharedMemoryDirectory, FailureLatch failureLatch) {
+    return open(dataDirectory, sharedMemoryDirectory, failureLatch, BOOT_ID_PATH);
+  }
+
+  /** Opens the directory with the boot id that is in the file {@code bootIdPath}. */
+  public static NativeDisk open(
+      Path dataDirectory, Path sharedMemoryDirectory, FailureLatch failureLatch, Path bootIdPath) {
+    try {
+      UUID bootId = UUID.fromString(Files.readString(bootIdPath).strip());
+      createDirectory(dataDirectory.toAbsolutePath());
+      return new NativeDisk(
+          dataDirectory,
+          sharedMemoryDirectory,
+          bootId.getMostSignificantBits() ^ bootId.getLeastSignificantBits(),
+          failureLatch);
+    } catch (IOException e) {
+      throw new GridException("cannot open dataDirectory=%s: %s".formatted(dataDirectory, e), e);
+    }
+  }
+
+  @Override
+  public long getBootId() {
+    return bootId;
+  }
+
+  @Override
+  public long getDirectoryId() {
+    return identity.getId();
+  }
+
+  @Override
+  public long getUsableLength() {
+    // Unlike a FileStore, this needs no entry in the mount table, which a chroot may lack.
+    File file = directory.toFile();
+    return file.getTotalSpace() == 0 ? Long.MAX_VALUE : file.getUsableSpace();
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    try (Stream<Path> paths = Files.list(getVerifiedDirectory())) {
+      return paths.map(path -> path.getFileName().toString()).sorted().toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  @Override
+  public DiskFile openFile(String name) throws IOException {
+    return new NativeFile(getVerifiedDirectory().resolve(name));
+  }
+
+  @Override
+  public long getFileLength(String name) throws IOException {
+    try {
+      return Files.size(getVerifiedDirectory().resolve(name));
+    } catch (NoSuchFileException e) {
+      return -1;
+    }
+  }
+
+  @Override
+  public void linkFile(String name, String linkName) throws IOException {
+    Files.createLink(getVerifiedDirectory().resolve(linkName), directory.resolve(name));
+  }
+
+  @Override
+  public void renameFile(String name, String newName) throws IOException {
+    Files.move(getVerifiedDirectory().resolve(name), directory.resolve(newName));
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    Files.deleteIfExists(getVerifiedDirectory().resolve(name));
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    syncEntries(getVerifiedDirectory());
+  }
+
+  @Override
+  public StagingMemory createStagingMemory(long stagingId, int length) throws IOException {
+    createDirectory(sharedMemoryDirectory.toAbsolutePath());
+    StagingMemory memory = openStagingMemory(stagingId, length);
+    if (memory == null) {
+      throw new IOException(getStagingPath(stagingId) + " is locked by another member");
+    }
+    return memory;
+  }
+
+  @Override
+  public @Nullable StagingMemory findStagingMemory(long stagingId) throws IOException {
+    try {
+      return Files.exists(getStagingPath(stagingId)) ? openStagingMemory(stagingId, 0) : null;
+    } catch (AccessDeniedException e) {
+      LOGGER.log(Level.WARNING, "the staging ring {0} belongs to another user", e.getFile());
+      return null;
+    }
+  }
+
+  @Override
+  public DiskWorker startWorker(String name, DiskTask task) {
+    ThreadWorker worker = new ThreadWorker("stategrid-" + name, task, failureLatch);
+    workers.add(worker);
+    worker.start();
+    return worker;
+  }
+
+  @Override
+  public void close() {
+    workers.forEach(DiskWorker::stop);
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (IOException e) {
+        LOGGER.log(Level.WARNING, "cannot release dataDirectory=" + directory, e);
+      }
+    }
+  }
+
+  private PathLock requireLock(@Nullable PathLock lock) {
+    if (lock == null) {
+      throw new GridException(
+          "dataDirectory=%s is locked by another member; each member needs its own directory"
+              .formatted(directory));
+    }
+    return lock;
+  }
+
+  /** Whatever has taken the directory's path may belong to another member. */
+  private Path getVerifiedDirectory() throws IOException {
+    identity.verifyPath();
+    return directory;
+  }
+
+  private @Nullable StagingMemory openStagingMemory(long stagingId, int zeroedLength)
+      throws IOException {
+    StagingMemory memory = NativeStagingMemory.tryOpen(getStagingPath(stagingId), zeroedLength);
+    if (memory != null) {
+      resources.push(memory);
+    }
+    return memory;
+  }
+
+  private Path getStagingPath(long stagingId) {
+    return sharedMemoryDirectory.resolve("stategrid-log-%016x".formatted(stagingId));
+  }
+
+  /** Creates a directory and its ancestors, private to the user and safe from a power loss. */
+  private static void createDirectory(Path absolutePath) throws IOException {
+    Path parent = absolutePath.getParent();
+    if (parent != null && !Files.isDirectory(absolutePath)) {
+      createDirectory(parent);
+      Files.createDirectories(
+          absolutePath,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      syncEntries(parent);
+    }
+  }
+
+  private static void syncEntries(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.stategrid.internal.store;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.lang.ref.Reference;
+import org.agrona.BitUtil;
+
+/**
+ * A range of zero-filled virtual memory whose pages become resident on first use. It is unmapped
+ * only when this object is unreachable, so a thread that holds it can never fault.
+ */
+final class AnonymousMapping {
+  static final long HUGE_PAGE_LENGTH = 2L << 20;
+
+  // Linux values, equal on x86-64 and AArch64.
+  private static final int PROT_READ_WRITE = 0x3;
+  private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x4022;
+  private static final long MAP_FAILED = -1;
+  private static final int MADV_DONTNEED = 4;
+  private static final int MADV_HUGEPAGE = 14;
+  private static final int MADV_NOHUGEPAGE = 15;
+  private static final int MADV_POPULATE_WRITE = 23;
+
+  private static final MethodHandle MMAP =
+      linkFunction(
+          "mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
+  private static final MethodHandle MUNMAP = linkFunction("munmap", JAVA_INT, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle MADVISE =
+      linkFunction("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+
+  /** An automatic arena uses the cleaner of the JDK; another would start a thread. */
+  private final MemorySegment segment;
+
+  private final long address;
+  private final long length;
+
+  AnonymousMapping(long length, boolean useHugePages) {
+    long mappedLength = length + HUGE_PAGE_LENGTH;
+    long start =
+        (long)
+            invokeFunction(
+                MMAP, 0L, mappedLength, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0L);
+    if (start == MAP_FAILED) {
+      throw new IllegalStateException(
+          "mmap could not reserve length="
+              + mappedLength
+              + " bytes of address space; check ulimit -v, and that vm.overcommit_memory is not 2");
+    }
+    segment =
+        MemorySegment.ofAddress(start)
+            .reinterpret(
+                mappedLength, Arena.ofAuto(), _ -> invokeFunction(MUNMAP, start, mappedLength));
+    this.address = BitUtil.align(start, HUGE_PAGE_LENGTH);
+    this.length = length;
+    adviseRange(start, mappedLength, useHugePages ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+  }
+
+  /** Returns the first address, which is aligned to a huge page. */
+  long getAddress() {
+    return address;
+  }
+
+  /** Makes the huge page at {@code offset} resident and keeps its content (Linux 5.14 or later). */
+  void populateHugePage(long offset) {
+    adviseRange(address + offset, HUGE_PAGE_LENGTH, MADV_POPULATE_WRITE);
+  }
+
+  /** Returns all pages to the operating system. Later loads return zeros. */
+  void releasePages() {
+    adviseRange(address, length, MADV_DONTNEED);
+  }
+
+  /**
+   * A kernel that rejects the advice costs time or memory only, so the result is ignored. It
+   * allocates nothing, so a full heap cannot end the thread that calls it.
+   */
+  private void adviseRange(long start, long byteCount, int advice) {
+    try {
+      var _ = (int) MADVISE.invokeExact(start, byteCount, advice);
+    } catch (Throwable e) {
+      throw new IllegalStateException("libc call madvise failed", e);
+    } finally {
+      Reference.reachabilityFence(segment);
+    }
+  }
+
+  private static MethodHandle linkFunction(
+      String name, MemoryLayout result, MemoryLayout... parameters) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, parameters));
+  }
+
+  private static Object invokeFunction(MethodHandle function, Object... arguments) {
+    try {
+      return function.invokeWithArguments(arguments);
+    } catch (Throwable e) {
+      throw new IllegalStateException("libc call " + function + " failed", e);
+    }
+  }
+}

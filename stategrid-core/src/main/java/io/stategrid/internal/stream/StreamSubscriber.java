@@ -1,0 +1,138 @@
+package io.stategrid.internal.stream;
+
+import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.cluster.ClusterState;
+import io.stategrid.internal.log.LogRange;
+import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.store.CopyMemory;
+import io.stategrid.internal.store.WriteBatch;
+import io.stategrid.internal.transfer.FetchScheduler;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** Receives the frames of all primaries, and keeps this process's copies. */
+public final class StreamSubscriber {
+  /** A reusable decoded section of a frame. */
+  private static final class Section {
+    final LogRange range = new LogRange(true);
+    int partitionId;
+    int epoch;
+    long closedNs;
+    boolean isApplied;
+  }
+
+  private final MemberContext context;
+  private final LocalReader reader;
+  private final WriteBatch writeBatch;
+  private final PartitionCopy[] copies;
+  private final ReadLeadMonitor readLeadMonitor;
+  private final FetchScheduler fetchScheduler = new FetchScheduler();
+  private final Long2ObjectHashMap<FrameAgeMonitor> monitors = new Long2ObjectHashMap<>();
+  private final List<Section> sections = new ArrayList<>();
+
+  public StreamSubscriber(MemberContext context, CopyMemory memory, LocalReader reader) {
+    this.context = context;
+    this.reader = reader;
+    writeBatch = memory.getWriteBatch();
+    copies = new PartitionCopy[context.getConfig().getPartitionCount()];
+    Arrays.setAll(copies, id -> new PartitionCopy(context, id, memory, reader, fetchScheduler));
+    readLeadMonitor = new ReadLeadMonitor(context, reader, copies);
+    context.addProblemSource(readLeadMonitor);
+  }
+
+  public PartitionCopy getCopy(int partitionId) {
+    return copies[partitionId];
+  }
+
+  public void onClusterState(ClusterState state) {
+    monitors.keySet().removeIf(memberId -> state.findMember(memberId) == null);
+  }
+
+  /** Handles FRAME, and passes each partition whose epoch is new to {@code primaryListener}. */
+  public void onFrame(long memberId, MessageReader message, IntConsumer primaryListener) {
+    long sendTimeNs = message.getLong();
+    boolean isHeartbeat = message.getBoolean();
+    int sectionCount = decodeSections(message, sendTimeNs);
+    ClockBounds bounds = context.observeClock(memberId, sendTimeNs);
+    if (bounds == null) {
+      return;
+    }
+
+    writeBatch.begin();
+    try {
+      for (int i = 0; i < sectionCount; i++) {
+        Section section = sections.get(i);
+        if (copies[section.partitionId].isNewPrimary(section.epoch)) {
+          primaryListener.accept(section.partitionId);
+        }
+        section.isApplied =
+            copies[section.partitionId].applySection(memberId, section.epoch, section.range);
+      }
+    } finally {
+      writeBatch.end();
+    }
+    for (int i = 0; i < sectionCount; i++) {
+      Section section = sections.get(i);
+      if (section.isApplied) {
+        copies[section.partitionId].closeSection(
+            section.epoch, bounds, section.range, section.closedNs);
+      }
+    }
+    if (isHeartbeat) {
+      getMonitor(memberId).onHeartbeat(sendTimeNs, bounds);
+    }
+  }
+
+  public void doWork() {
+    fetchScheduler.doWork();
+    readLeadMonitor.doWork();
+  }
+
+  public int getReadableCount() {
+    int count = 0;
+    for (PartitionCopy copy : copies) {
+      count += copy.isReadable() ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Makes every read stale, before the copies' memory is released. */
+  public void close() {
+    for (PartitionCopy copy : copies) {
+      copy.withdrawView();
+    }
+  }
+
+  /** Decodes and validates a whole frame into {@link #sections}, and returns their number. */
+  private int decodeSections(MessageReader message, long sendTimeNs) {
+    int count = 0;
+    for (; message.getRemainingLength() > 0; count++) {
+      if (count == sections.size()) {
+        sections.add(new Section());
+      }
+      Section section = sections.get(count);
+      section.partitionId = message.getPartitionId();
+      section.epoch = message.getInt();
+      int closedOffsetNs = message.getInt();
+      section.closedNs =
+          closedOffsetNs == FramePublisher.NOT_CLOSED
+              ? Long.MIN_VALUE
+              : sendTimeNs + closedOffsetNs;
+      section.range.readFrom(message);
+    }
+    return count;
+  }
+
+  private FrameAgeMonitor getMonitor(long memberId) {
+    FrameAgeMonitor monitor = monitors.get(memberId);
+    if (monitor == null) {
+      monitor = new FrameAgeMonitor(context, memberId, reader.getStalenessNs());
+      monitors.put(memberId, monitor);
+    }
+    return monitor;
+  }
+}

@@ -1,0 +1,131 @@
+package io.stategrid.internal.cluster;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.internal.catalog.Catalog;
+import io.stategrid.internal.cluster.Assignment.LogPosition;
+import io.stategrid.internal.cluster.ControlChannel.Message;
+import io.stategrid.internal.cluster.ControlChannel.MessageType;
+import io.stategrid.internal.cluster.FakeCluster.Node;
+import io.stategrid.internal.cluster.FakeTransport.Datagram;
+import io.stategrid.internal.consensus.Ballot;
+import io.stategrid.internal.consensus.Proposal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+final class ControlFormatTest {
+  @Test
+  void largeRecordSurvivesFragmentationInReverseOrder() {
+    ClusterRecord record = createRecord(3_000);
+    Proposal proposal =
+        new Proposal(
+            new Ballot(2, record.state().version()), List.of(), List.of(), record.encode());
+    ControlChannel channel = new ControlChannel(null);
+    List<DirectBuffer> frames = channel.encode(MessageType.STATE, proposal::write);
+    assertTrue(frames.size() > 1);
+
+    Message message = null;
+    for (DirectBuffer frame : frames.reversed()) {
+      assertNull(message);
+      message = channel.decode(1, frame, 0, frame.capacity());
+    }
+    assertEquals(record, ClusterRecord.decode(Proposal.read(message.body())));
+  }
+
+  @Test
+  void recordOfThousandMembersFitsOneMessage() {
+    int length = createRecord(1_000).encode().length;
+    assertTrue(length < 55_000, "length=" + length);
+  }
+
+  @Test
+  void truncatedMessagesChangeNothing() {
+    FakeCluster cluster = new FakeCluster(1, 3, 1);
+    List<Datagram> datagrams = recordTraffic(cluster);
+    ClusterState state = cluster.getState();
+    for (Datagram datagram : datagrams) {
+      int length = cluster.random.nextInt(datagram.bytes().capacity());
+      cluster.processes.forEach(process -> process.agent.onMessage(1, datagram.bytes(), 0, length));
+    }
+    cluster.waitUntilStable();
+
+    assertEquals(state, cluster.getState());
+    Map<String, Long> counters = new HashMap<>();
+    cluster.getCoordinator().agent.collectCounters(counters::put);
+    assertTrue(counters.get("cluster_malformed_messages") > datagrams.size() / 2);
+  }
+
+  /** A well-formed forgery can change the state: authentication is the transport's job. */
+  @Test
+  void mutatedMessagesNeverThrow() {
+    for (int seed = 0; seed < Integer.getInteger("cluster.seeds", 10); seed++) {
+      FakeCluster cluster = new FakeCluster(seed, 3, 1);
+      List<Datagram> datagrams = recordTraffic(cluster);
+      Node receiver = cluster.processes.get(seed % 3);
+      cluster.hasForgedStates = true;
+      for (int i = 0; i < 5_000; i++) {
+        DirectBuffer original = datagrams.get(cluster.random.nextInt(datagrams.size())).bytes();
+        byte[] bytes = Arrays.copyOf(original.byteArray(), original.capacity());
+        bytes[cluster.random.nextInt(bytes.length)] = (byte) cluster.random.nextInt();
+        receiver.agent.onMessage(1, new UnsafeBuffer(bytes), 0, bytes.length);
+        receiver.agent.doWork(cluster.getTimeNs() + i * 100_000L);
+      }
+      assertEquals(receiver.memberId, receiver.agent.getStatus().localMemberId());
+    }
+  }
+
+  private static List<Datagram> recordTraffic(FakeCluster cluster) {
+    List<Datagram> datagrams = new ArrayList<>();
+    cluster.datagramListener = datagrams::add;
+    cluster.startAll();
+    cluster.datagramListener = _ -> {};
+    return datagrams;
+  }
+
+  private static ClusterRecord createRecord(int memberCount) {
+    SplittableRandom random = new SplittableRandom(memberCount);
+    List<Member> members = new ArrayList<>();
+    for (int i = 0; i < memberCount; i++) {
+      MemberState state = MemberState.values()[i % 3];
+      members.add(
+          new Member(
+              random.nextLong(),
+              random.nextLong(),
+              "host-" + i / 4,
+              Long.MIN_VALUE + i / 4,
+              random.nextLong(),
+              FakeCluster.createAddress(i),
+              i,
+              Ownership.values()[i % 3],
+              IntStream.range(-5, 45 + i % 2).map(id -> id << 24).boxed().toList(),
+              state,
+              i % 5 == 0 ? -i : 0));
+    }
+    List<Assignment> assignments = new ArrayList<>(List.of(Assignment.UNASSIGNED));
+    for (int i = 1; i < 128; i++) {
+      ReplicaSet active = ReplicaSet.create(i, members.subList(i, i + 3), 1, false);
+      ReplicaSet proposed = new ReplicaSet(i + 1, new ReplicaId(-i, i), active.backups(), 1, true);
+      assignments.add(
+          new Assignment(
+              active, List.of(proposed), List.of(active.primary()), new LogPosition(i, 1L << 40)));
+    }
+    return new ClusterRecord(
+        -5,
+        List.of(new FormerCluster(-7, List.of(8L))),
+        new ClusterState(77, 1, true, memberCount, members, assignments, Catalog.EMPTY),
+        true,
+        3,
+        Collections.nCopies(assignments.size(), 40_000));
+  }
+}

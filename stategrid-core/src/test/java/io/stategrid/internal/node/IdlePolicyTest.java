@@ -1,0 +1,41 @@
+package io.stategrid.internal.node;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.stategrid.GridConfig;
+import io.stategrid.internal.platform.ThreadScheduling;
+import io.stategrid.internal.protocol.Counter;
+import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.TestContexts;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD) // The thread stays pinned.
+class IdlePolicyTest {
+  private static final long TICK_NS = 250_000;
+  private static final long CLOCK_READ_NS = 1000;
+
+  private long nowNs = 1_000_000_000;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void busyAgentOnOneCoreSpinsOnlyWithTheSetting(boolean pollWhenPinned) {
+    ThreadScheduling.setAllowedCores(0, ThreadScheduling.getAllowedCores().subList(0, 1));
+    MemberContext context =
+        TestContexts.createContext(
+            GridConfig.builder().setPollWhenPinned(pollWhenPinned), this::advanceClock);
+    long startNs = context.advanceTime(TICK_NS);
+    context.add(Counter.UPDATES_EXECUTED, 10_000);
+
+    new IdlePolicy(context).awaitNextCycle(startNs, TICK_NS);
+
+    boolean hasSpun = nowNs - startNs > CLOCK_READ_NS;
+    assertEquals(pollWhenPinned, hasSpun);
+  }
+
+  private long advanceClock() {
+    nowNs += CLOCK_READ_NS;
+    return nowNs;
+  }
+}

@@ -1,0 +1,87 @@
+package io.stategrid.internal.platform;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.GridException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class UdpEndpointTest {
+  @AutoClose private final UdpEndpoint sender = openEndpoint(0);
+  @AutoClose private final UdpEndpoint receiver = openEndpoint(0);
+
+  @Test
+  void sendsHeadsWithSharedBodyBeyondOneBatch() {
+    byte[] body = "-body".getBytes(US_ASCII);
+    List<String> expected = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      byte[] head = ("head" + index).getBytes(US_ASCII);
+      int bodyLength = index % 3 == 0 ? 0 : body.length;
+      sender.send(receiver.getLocalAddress(), head, head.length, body, bodyLength);
+      expected.add("head" + index + (bodyLength == 0 ? "" : "-body"));
+    }
+    sender.flush();
+    assertEquals(
+        expected.stream().sorted().toList(),
+        receiveTexts(expected.size()).stream().sorted().toList());
+  }
+
+  @Test
+  void sendsLargestDatagramAfterOneThatIsTooLong() {
+    String expected = "x".repeat(DatagramEndpoint.MAX_DATAGRAM_LENGTH);
+    byte[] bytes = expected.getBytes(US_ASCII);
+    sender.send(receiver.getLocalAddress(), bytes, bytes.length, bytes, 1);
+    sender.send(receiver.getLocalAddress(), bytes, 100, bytes, bytes.length - 100);
+    sender.flush();
+    assertEquals(List.of(expected), receiveTexts(1));
+  }
+
+  @Test
+  void portInUseIsNamedInErrorUntilItIsReleased() {
+    int port = receiver.getLocalAddress().getPort();
+    String message = assertThrows(GridException.class, () -> openEndpoint(port)).getMessage();
+    assertTrue(message.contains("bindAddress=127.0.0.1:" + port), message);
+    assertTrue(message.contains("errno=98"), message);
+    receiver.close();
+    openEndpoint(port).close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"127.1.2.3", "::1"})
+  void addressSurvivesEncoding(String literal) {
+    InetSocketAddress expected = new InetSocketAddress(literal, 65_000);
+    UnsafeBuffer buffer = new UnsafeBuffer(new byte[64]);
+    new SocketAddressCodec().encode(expected, buffer, 8);
+    assertEquals(expected, new SocketAddressCodec().decode(buffer, 8));
+  }
+
+  private List<String> receiveTexts(int count) {
+    List<String> texts = new ArrayList<>();
+    while (texts.size() < count) {
+      Platforms.sleepNs(100_000);
+      receiver.receive(
+          (source, buffer, length) -> {
+            assertEquals(sender.getLocalAddress(), source);
+            texts.add(buffer.getStringWithoutLengthAscii(0, length));
+          },
+          40);
+    }
+    return texts;
+  }
+
+  private static UdpEndpoint openEndpoint(int port) {
+    return new UdpEndpoint(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port));
+  }
+}

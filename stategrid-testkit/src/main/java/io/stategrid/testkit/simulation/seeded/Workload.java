@@ -1,0 +1,111 @@
+package io.stategrid.testkit.simulation.seeded;
+
+import io.stategrid.testkit.simulation.ProcessListener;
+import io.stategrid.testkit.simulation.Scheduler;
+import io.stategrid.testkit.simulation.SimulatedCluster;
+import io.stategrid.testkit.simulation.SimulatedProcess;
+import io.stategrid.testkit.simulation.oracle.Oracle;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an {@link Application} in every process that starts, and moves them through the phases. */
+final class Workload implements ProcessListener {
+  enum Phase {
+    /** Random updates and reads. */
+    LOAD,
+    /** Nothing new starts. */
+    DRAIN,
+    /** Every process updates every routing key. */
+    FINAL_WRITES,
+    /** Every process reads all copied rows until it sees the last update. */
+    FINAL_READS
+  }
+
+  private final SimulatedCluster cluster;
+  private final Oracle oracle;
+  private final Parameters parameters;
+  private final List<Long> routingKeys = new ArrayList<>();
+  private final Map<SimulatedProcess, Application> applications = new LinkedHashMap<>();
+  private Phase phase = Phase.LOAD;
+  private IntConsumer acknowledgementListener = _ -> {};
+
+  Workload(SimulatedCluster cluster, Oracle oracle, Parameters parameters) {
+    this.cluster = cluster;
+    this.oracle = oracle;
+    this.parameters = parameters;
+  }
+
+  @Override
+  public void onStart(SimulatedProcess process) {
+    RandomSource random = new RandomSource(cluster.splitRandom());
+    while (routingKeys.size() < parameters.routingKeyCount()) {
+      long routingKey = random.drawInt(-100, 100);
+      if (!routingKeys.contains(routingKey)) {
+        routingKeys.add(routingKey);
+        oracle.addRoutingKey(routingKey, process.getNode().getPartitionId(routingKey));
+      }
+    }
+    applications.put(process, new Application(this, process, random));
+  }
+
+  @Override
+  public void onStop(SimulatedProcess process, boolean isGraceful) {
+    applications.remove(process);
+  }
+
+  /** Returns what some process has yet to do in the current phase, or null. */
+  @Nullable String findUnfinishedWork() {
+    for (Application application : applications.values()) {
+      String work = application.findUnfinishedWork();
+      if (work != null) {
+        return work;
+      }
+    }
+    return null;
+  }
+
+  /** Returns true if the release delay lets every copy prove its freshness on a fast network. */
+  boolean isLocalReadExpected() {
+    Duration releaseDelay = parameters.releaseDelay();
+    return releaseDelay == null
+        || releaseDelay.compareTo(parameters.tickInterval().multipliedBy(4)) > 0;
+  }
+
+  /** Sets the receiver of the partition id of each applied update, at its acknowledgement. */
+  void setAcknowledgementListener(IntConsumer listener) {
+    acknowledgementListener = listener;
+  }
+
+  void onAcknowledgement(int partitionId) {
+    acknowledgementListener.accept(partitionId);
+  }
+
+  Phase getPhase() {
+    return phase;
+  }
+
+  void setPhase(Phase phase) {
+    this.phase = phase;
+  }
+
+  List<Long> getRoutingKeys() {
+    return routingKeys;
+  }
+
+  Scheduler getScheduler() {
+    return cluster.getScheduler();
+  }
+
+  Oracle getOracle() {
+    return oracle;
+  }
+
+  Parameters getParameters() {
+    return parameters;
+  }
+}

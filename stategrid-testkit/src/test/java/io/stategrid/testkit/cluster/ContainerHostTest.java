@@ -1,0 +1,115 @@
+package io.stategrid.testkit.cluster;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.stategrid.ClusterStatus;
+import io.stategrid.Grid;
+import io.stategrid.GridAdmin;
+import io.stategrid.GridConfig;
+import io.stategrid.MemberInfo;
+import io.stategrid.PartitionInfo;
+import io.stategrid.internal.config.SettingParser;
+import io.stategrid.internal.node.EmbeddedGrid;
+import io.stategrid.internal.platform.Platforms;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Members with the default host name, one of which has a UTS namespace of its own. */
+class ContainerHostTest {
+  private static final List<String> CONTAINER_PREFIX =
+      List.of(
+          "unshare",
+          "--map-root-user",
+          "--uts",
+          "sh",
+          "-c",
+          "hostname container && exec \"$@\"",
+          "sh");
+
+  /** Takes the directory, its address and the seeds. */
+  static final class ContainerMember {
+    private ContainerMember() {}
+
+    static void main(String[] args) {
+      GridConfig config = createBuilder(Path.of(args[0]), args[1], args[2]).build();
+      try (var _ = Grid.join(config)) {
+        IO.readln(config.getHostName() + "\n");
+      }
+    }
+  }
+
+  @Test
+  @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void containersOfOneMachineAreOneHost(@TempDir Path directory) throws Exception {
+    assumeTrue(canStartContainer(), "unprivileged user namespaces are unavailable");
+    List<String> addresses =
+        TestProcesses.findFreeAddresses(3).stream().map(SettingParser::formatAddress).toList();
+    String seeds = String.join(",", addresses);
+    GridConfig defaultConfig = createBuilder(directory, addresses.get(0), seeds).build();
+    GridConfig namedConfig =
+        createBuilder(directory, addresses.get(1), seeds).setHostName("named").build();
+    ProcessBuilder builder =
+        TestProcesses.createJvm(ContainerMember.class, directory, addresses.get(2), seeds);
+    builder.command().addAll(0, CONTAINER_PREFIX);
+    Process container = builder.start();
+    List<EmbeddedGrid> members = new ArrayList<>();
+    try {
+      for (GridConfig config : List.of(defaultConfig, namedConfig)) {
+        members.add(EmbeddedGrid.start(config, Platforms.openNative(config)));
+      }
+      GridAdmin.createCluster(defaultConfig);
+      assertEquals("container", container.inputReader().readLine());
+      members.forEach(EmbeddedGrid::awaitReady);
+      while (members.getFirst().getClusterStatus().members().size() < 3) {
+        Thread.sleep(10);
+      }
+
+      ClusterStatus status = members.getFirst().getClusterStatus();
+      assertEquals(2, status.members().stream().map(MemberInfo::hostName).distinct().count());
+      for (PartitionInfo partition : status.partitions()) {
+        assertEquals(1, partition.backupMemberIds().size());
+        assertTrue(getHostNames(status, partition).contains("named"), partition::toString);
+      }
+    } finally {
+      container.destroyForcibly().waitFor();
+      members.forEach(EmbeddedGrid::halt);
+    }
+  }
+
+  private static Set<String> getHostNames(ClusterStatus status, PartitionInfo partition) {
+    return status.members().stream()
+        .filter(member ->
+            member.memberId() == partition.primaryMemberId()
+                || partition.backupMemberIds().contains(member.memberId()))
+        .map(MemberInfo::hostName)
+        .collect(Collectors.toSet());
+  }
+
+  private static GridConfig.Builder createBuilder(Path directory, String address, String seeds) {
+    return GridConfig.builder()
+        .setBindAddress(address)
+        .set("seeds", seeds)
+        .setPartitionCount(6)
+        .setDataDirectory(directory.resolve(address))
+        .setSharedMemoryDirectory(directory);
+  }
+
+  private static boolean canStartContainer() throws InterruptedException {
+    try {
+      List<String> command = Stream.concat(CONTAINER_PREFIX.stream(), Stream.of("true")).toList();
+      return new ProcessBuilder(command).start().waitFor() == 0;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

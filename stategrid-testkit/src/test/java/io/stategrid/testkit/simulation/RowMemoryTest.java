@@ -1,0 +1,283 @@
+package io.stategrid.testkit.simulation;
+
+import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
+import static io.stategrid.testkit.simulation.CounterCluster.getStatistic;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.MemberProblem;
+import io.stategrid.MemberProblem.Severity;
+import io.stategrid.Outcome;
+import io.stategrid.Processor;
+import io.stategrid.ProcessorContext;
+import io.stategrid.ReadStatus;
+import io.stategrid.Row;
+import io.stategrid.Table;
+import io.stategrid.UpdateResult;
+import io.stategrid.Value;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The limit of the row memory, and memory that follows the live rows and results. */
+@SuppressWarnings("LongDoubleConversion") // The values compared with a delta are below 2^53.
+class RowMemoryTest {
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Blob(byte[] content) {}
+
+  /** Writes {@code rowCount} expiring rows, and returns a result of {@code resultLength}. */
+  public record Batch(long firstKey, int rowCount, int resultLength) {}
+
+  private static final long MIB = 1 << 20;
+  private static final int ROW_LENGTH = 8000;
+  private static final Table<Blob> COPIED = Table.of("copied", Blob.class);
+  private static final Table<Blob> UNCOPIED = Table.ofReplicasOnly("uncopied", Blob.class);
+  private static final Table<Blob> EXPIRING =
+      Table.ofReplicasOnly("expiring", Blob.class, Duration.ofMillis(200));
+  private static final Processor<Batch, Blob> RUN_BATCH =
+      Processor.of("run_batch", 1, Batch.class, Blob.class, RowMemoryTest::runBatch);
+
+  private final Map<SimulatedProcess, Long> limitsByProcess = new HashMap<>();
+  private final Map<SimulatedProcess, Boolean> ownershipByProcess = new HashMap<>();
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          1,
+          (process, builder) ->
+              builder
+                  .addTable(COPIED)
+                  .addTable(UNCOPIED)
+                  .addTable(EXPIRING)
+                  .addProcessor(RUN_BATCH)
+                  .setOwnPartitions(ownershipByProcess.getOrDefault(process, true))
+                  .setMaxRowMemory(limitsByProcess.getOrDefault(process, 100 * MIB)));
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void rejectsGrowthAtLimitOfSmallestOwnerAndAcceptsEverythingElse() {
+    SimulatedProcess smallest = startHosts(3, MIB);
+    int rowCount = 0;
+    while (getStatistic(smallest, "row_memory_bytes") < 0.9 * MIB) {
+      assertEquals(Outcome.APPLIED, put(COPIED, rowCount++, ROW_LENGTH).outcome());
+    }
+    assertEquals(List.of(Severity.WARNING), getSeverities(smallest));
+    rowCount = fillTable(COPIED, rowCount);
+
+    assertEquals(MIB, getStatistic(smallest, "row_memory_bytes"), 5.0 * ROW_LENGTH);
+    assertEquals(List.of(Severity.UPDATES_FAIL), getSeverities(smallest));
+    assertEquals(List.of(), getSeverities(cluster.getProcesses().getFirst()));
+    assertEquals(ReadStatus.ABSENT, read(COPIED, rowCount));
+    assertRejected(put(UNCOPIED, 0, 1));
+    assertRejected(put(COPIED, 0, ROW_LENGTH + 8));
+    assertRejected(getClient().update(RUN_BATCH, 0, new Batch(0, 1, 0)));
+    assertEquals(Outcome.APPLIED, getClient().update(RUN_BATCH, 0, new Batch(0, 0, 0)).outcome());
+    assertEquals(Outcome.APPLIED, put(COPIED, 0, ROW_LENGTH).outcome());
+    assertEquals(Outcome.APPLIED, put(COPIED, 0, ROW_LENGTH - 8).outcome());
+
+    deleteRows(COPIED, 20);
+    assertEquals(List.of(), getSeverities(smallest));
+    assertEquals(Outcome.APPLIED, put(COPIED, rowCount, ROW_LENGTH).outcome());
+  }
+
+  @Test
+  void fullOwnerDoesNotStopReplicasOnlyRowsOfOtherPartitions() {
+    SimulatedProcess smallest = startHosts(6, MIB);
+    fillTable(COPIED, 0);
+    Map<Boolean, Outcome> outcomesByHasReplica = new HashMap<>();
+    for (long key = 0; key < 40; key++) {
+      var partition = cluster.findPartition(getClient().getPartitionId(key));
+      long memberId = smallest.getNode().getMemberId();
+      boolean hasReplica =
+          partition.primaryMemberId() == memberId || partition.backupMemberIds().contains(memberId);
+      Outcome outcome = put(UNCOPIED, key, 1).outcome();
+      assertEquals(outcomesByHasReplica.computeIfAbsent(hasReplica, _ -> outcome), outcome);
+    }
+    assertEquals(Map.of(true, Outcome.REJECTED, false, Outcome.APPLIED), outcomesByHasReplica);
+  }
+
+  @Test
+  void defaultLimitIsHalfOfMembersShareOfHost() {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      SimulatedProcess process = grid.getPrimary();
+      process.getMemory().setHostBytes(120 * MIB);
+      assertEquals(60 * MIB, getStatistic(process, "row_memory_limit_bytes"));
+      grid.addVoterProcesses();
+      assertEquals(30 * MIB, getStatistic(process, "row_memory_limit_bytes"));
+    }
+  }
+
+  @Test
+  void restartsWithEveryRowUnderLowerLimit() {
+    startHosts(3, 4 * MIB);
+    int rowCount = fillTable(COPIED, 0);
+    cluster.getProcesses().forEach(SimulatedProcess::kill);
+    cluster.getProcesses().forEach(process -> limitsByProcess.put(process, MIB));
+    cluster.startAll();
+    cluster.runFor(Duration.ofMillis(200));
+
+    IntStream.range(0, rowCount)
+        .forEach(key -> assertEquals(ReadStatus.PRESENT, read(COPIED, key)));
+    assertRejected(put(COPIED, rowCount, 1));
+    deleteRows(COPIED, rowCount);
+    cluster
+        .getProcesses()
+        .forEach(process -> assertTrue(getStatistic(process, "row_memory_bytes") < 20_000));
+    assertEquals(Outcome.APPLIED, put(COPIED, rowCount, 1).outcome());
+  }
+
+  @Test
+  void memberWithoutReplicasWarnsAndThenFailsInsteadOfStoppingInserts() {
+    startHosts(3, 100 * MIB);
+    SimulatedProcess reader = cluster.getHosts().getFirst().addProcess();
+    limitsByProcess.put(reader, MIB);
+    ownershipByProcess.put(reader, false);
+    cluster.startAll();
+    IntStream.range(0, 170)
+        .forEach(key -> assertEquals(Outcome.APPLIED, put(COPIED, key, ROW_LENGTH).outcome()));
+    assertEquals(List.of(Severity.WARNING), getSeverities(reader));
+
+    AssertionError failure = assertThrows(AssertionError.class, () -> fillTable(COPIED, 170));
+    assertTrue(
+        failure
+            .getMessage()
+            .contains(
+                reader
+                    + " threw io.stategrid.GridException: rows take 1.5MiB of max_row_memory=1MiB,"
+                    + " so this member stops"),
+        failure.getMessage());
+  }
+
+  @Test
+  void removesExpiredRowsAsFastAsBatchesWriteThemAndWhenIdle() {
+    startHosts(3, 100 * MIB);
+    long idleBytes = getMaxStatistic("row_memory_bytes");
+    long startNs = cluster.getScheduler().getNowNs();
+    long peakBytes = 0;
+    int batchCount = 200;
+    for (int batch = 0; batch < batchCount; batch++) {
+      assertEquals(
+          Outcome.APPLIED,
+          getClient().update(RUN_BATCH, 1, new Batch(batch * 1000L, 1000, 0)).outcome());
+      cluster.runFor(Duration.ofMillis(10));
+      peakBytes = Math.max(peakBytes, getMaxStatistic("row_memory_bytes"));
+    }
+    double liveRowCount = batchCount * 1000 * 200e6 / (cluster.getScheduler().getNowNs() - startNs);
+    assertTrue(
+        peakBytes < 1.6 * liveRowCount * 70,
+        "peakBytes=" + peakBytes + " liveRowCount=" + liveRowCount);
+
+    cluster.runFor(Duration.ofSeconds(1));
+    assertEquals(idleBytes, getMaxStatistic("row_memory_bytes"), 10_000.0);
+  }
+
+  @Test
+  void freesResultsOfBurstThatNoRequestFollows() {
+    startHosts(3, 100 * MIB);
+    submitBurst(4000);
+    cluster.runFor(Duration.ofMillis(100));
+    assertTrue(
+        getMaxStatistic("result_memory_bytes") < 20_000,
+        "result_memory_bytes=" + getMaxStatistic("result_memory_bytes"));
+  }
+
+  @Test
+  void shrinksRecordsAfterBurstThatShortCallsFollow() {
+    startHosts(4, 100 * MIB);
+    for (int resultLength : new int[] {4000, 100}) {
+      submitBurst(resultLength);
+      assertEquals(Outcome.APPLIED, getClient().update(RUN_BATCH, 1, new Batch(0, 0, 1)).outcome());
+    }
+    assertTrue(getMaxStatistic("result_memory_bytes") > 20_000);
+    cluster.runFor(Duration.ofSeconds(5));
+    assertTrue(
+        getMaxStatistic("result_memory_bytes") < 20_000,
+        "result_memory_bytes=" + getMaxStatistic("result_memory_bytes"));
+  }
+
+  private static void runBatch(
+      ProcessorContext context, Value<Batch> arguments, Value<Blob> result) {
+    Batch batch = arguments.get();
+    for (int i = 0; i < batch.rowCount(); i++) {
+      context.getRow(EXPIRING, batch.firstKey() + i).set(new Blob(new byte[1]));
+    }
+    result.set(new Blob(new byte[batch.resultLength()]));
+  }
+
+  private static List<Severity> getSeverities(SimulatedProcess process) {
+    return process.getNode().getStatistics().problems().stream()
+        .filter(problem -> problem.kind() == MemberProblem.Kind.ROW_MEMORY_FULL)
+        .map(MemberProblem::severity)
+        .toList();
+  }
+
+  private static void assertRejected(UpdateResult<?> result) {
+    assertEquals(Outcome.REJECTED, result.outcome());
+    assertTrue(result.error().contains("has reached its max_row_memory"), result.error());
+  }
+
+  /** Returns the last process, which has the limit {@code lastLimitBytes}. */
+  private SimulatedProcess startHosts(int hostCount, long lastLimitBytes) {
+    IntStream.range(0, hostCount).forEach(_ -> cluster.addHost(1));
+    SimulatedProcess last = cluster.getProcesses().getLast();
+    limitsByProcess.put(last, lastLimitBytes);
+    cluster.startAll();
+    return last;
+  }
+
+  /** Inserts from {@code firstKey} on, and returns the first key that is rejected. */
+  private int fillTable(Table<Blob> table, int firstKey) {
+    for (int key = firstKey; key < 1000; key++) {
+      UpdateResult<Void> result = put(table, key, ROW_LENGTH);
+      if (result.outcome() != Outcome.APPLIED) {
+        assertRejected(result);
+        return key;
+      }
+    }
+    throw new IllegalStateException("no insert was rejected");
+  }
+
+  private void deleteRows(Table<Blob> table, int rowCount) {
+    for (long key = 0; key < rowCount; key++) {
+      assertEquals(Outcome.APPLIED, getClient().write(key, table.newRow().setKey(key)).outcome());
+    }
+    cluster.runFor(Duration.ofMillis(20));
+  }
+
+  private void submitBurst(int resultLength) {
+    var calls =
+        IntStream.range(0, 250)
+            .mapToObj(_ -> getClient().updateAsync(RUN_BATCH, 1, new Batch(0, 0, resultLength)))
+            .toList();
+    cluster.runUntil(() -> calls.getLast().isDone(), TIMEOUT);
+    calls.forEach(call -> assertEquals(resultLength, call.join().value().content().length));
+  }
+
+  private UpdateResult<Void> put(Table<Blob> table, long key, int length) {
+    Row<Blob> row = table.newRow().setKey(key);
+    row.set(new Blob(new byte[length]));
+    return getClient().write(key, row);
+  }
+
+  private ReadStatus read(Table<Blob> table, long key) {
+    return getClient().read(key, table.newRow().setKey(key));
+  }
+
+  private long getMaxStatistic(String name) {
+    return cluster.getRunningProcesses().stream()
+        .mapToLong(process -> getStatistic(process, name))
+        .max()
+        .orElseThrow();
+  }
+
+  private SimulatedClient getClient() {
+    return cluster.getProcesses().getFirst().getClient();
+  }
+}

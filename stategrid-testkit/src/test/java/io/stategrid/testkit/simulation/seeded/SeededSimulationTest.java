@@ -1,0 +1,90 @@
+package io.stategrid.testkit.simulation.seeded;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.testkit.simulation.seeded.SimulationOptions.FaultProfile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import org.junit.jupiter.api.Test;
+
+class SeededSimulationTest {
+  private static final int SEED_COUNT = 200;
+
+  private static final List<String> RARE_PATH_COUNTERS =
+      List.of(
+          "node.callers_expired",
+          "node.cancelled_processor_calls",
+          "node.cold_starts",
+          "node.copy_repairs",
+          "node.copy_snapshots",
+          "node.shared_snapshots",
+          "node.writes_conflated",
+          "node.duplicate_requests",
+          "node.leases_expired",
+          "node.logs_adopted",
+          "node.recoveries_superseded",
+          "node.replica_snapshots",
+          "node.request_gaps",
+          "node.row_memory_rejections",
+          "node.saturated_windows",
+          "node.sealed_starts",
+          "node.stale_epoch_appends",
+          "node.tails_truncated",
+          "node.transport_relay_takeovers",
+          "oracle.discarded_executions",
+          "oracle.forwarded_reads",
+          "oracle.local_reads",
+          "oracle.outcome_not_applied",
+          "oracle.outcome_unknown",
+          "run.unavailable_beyond_fault_model");
+
+  @Test
+  void keepsEveryPromiseAndReachesRarePathsInFixedSeeds() {
+    SeedRangeRunner.Summary summary =
+        SeedRangeRunner.runSeeds(1, SEED_COUNT, 2, SimulationOptions.DEFAULT, _ -> {});
+
+    assertEquals(
+        List.of(),
+        summary.failures().stream().map(run -> run.seed() + ": " + run.failure()).toList(),
+        "replay with ./stategrid simulate --trace --seed SEED");
+    assertEquals(
+        List.of(),
+        RARE_PATH_COUNTERS.stream()
+            .filter(name -> summary.counterTotals().getOrDefault(name, 0L) == 0)
+            .toList(),
+        "counters that stayed at zero");
+  }
+
+  @Test
+  void keepsEveryPromiseAndCountsTrafficAtFixedSize() {
+    SeedResult result =
+        SeededSimulation.runSeed(1, new SimulationOptions(9, 2, FaultProfile.RESTARTS));
+
+    assertNull(result.failure());
+    SortedMap<String, Long> counters = result.counters();
+    assertTrue(
+        counters.get("traffic.steady.control_messages.coordinator")
+            > counters.get("traffic.steady.control_messages.mean"));
+    // Each of the 9 owners publishes one frame per tick of a little over 4 ms.
+    assertEquals(9 * 244, counters.get("traffic.steady.frames.mean"), 200);
+  }
+
+  @Test
+  void replaysSeedExactlyWithAndWithoutTrace() {
+    List<SeedResult> results = new ArrayList<>();
+    SeedRangeRunner.runSeeds(1_000, 8, 2, SimulationOptions.DEFAULT, results::add);
+
+    for (SeedResult expected : results) {
+      List<String> trace = new ArrayList<>();
+      assertEquals(
+          expected,
+          SeededSimulation.traceSeed(expected.seed(), SimulationOptions.DEFAULT, trace::add));
+      assertTrue(trace.stream().anyMatch(line -> line.contains("all faults end")));
+    }
+    assertNotEquals(results.getFirst().trafficHash(), results.getLast().trafficHash());
+  }
+}

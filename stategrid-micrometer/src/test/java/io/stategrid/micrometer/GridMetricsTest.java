@@ -19,11 +19,13 @@ import io.stategrid.testkit.cluster.TestCluster;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +39,9 @@ class GridMetricsTest {
       Processor.of(
           "sleep", 1, Count.class, Count.class, (_, _, _) -> Platforms.sleepNs(15_000_000));
 
+  /** Keeps the primary that a test has looked up through the pauses of a busy machine. */
+  private static final Duration LEASE_DURATION = Duration.ofSeconds(1);
+
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
 
@@ -44,14 +49,20 @@ class GridMetricsTest {
   void publishesFiguresOfLoadedMemberUntilItStops(@TempDir Path directory)
       throws InterruptedException {
     try (TestCluster cluster =
-        TestCluster.start(directory, 3, builder -> builder.addTable(COUNTS).addProcessor(SLEEP))) {
+        TestCluster.start(
+            directory,
+            3,
+            builder ->
+                builder.addTable(COUNTS).addProcessor(SLEEP).setLeaseDuration(LEASE_DURATION))) {
       int index = cluster.findPrimaryIndex(42);
       Grid grid = cluster.getMember(index);
       try (GridMetrics _ = GridMetrics.register(grid, registry)) {
         grid.update(SLEEP, 42, new Count(0));
-        while (!registry
-            .scrape()
-            .contains("stategrid_hot_key_updates_per_second{routing_key=\"42\"}")) {
+        // One refresh adds these two meters one after the other.
+        while (!Stream.of(
+                "stategrid_hot_key_updates_per_second{routing_key=\"42\"}",
+                "stategrid_processor_slow_calls_total")
+            .allMatch(registry.scrape()::contains)) {
           IntStream.range(0, 200)
               .mapToObj(i -> grid.putAsync(COUNTS, 42, 1, new Count(i)))
               .toList()

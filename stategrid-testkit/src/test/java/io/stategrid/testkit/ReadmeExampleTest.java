@@ -24,16 +24,24 @@ class ReadmeExampleTest {
     Matcher example =
         DocumentationExamplesTest.JAVA_BLOCK.matcher(Files.readString(Path.of("..", "README.md")));
     assertTrue(example.find());
-    Files.writeString(directory.resolve("Example.java"), example.group(1));
+    List<String> seeds =
+        TestProcesses.findFreeAddresses(2).stream()
+            .map(address -> "127.0.0.1:" + address.getPort())
+            .toList();
+    Files.writeString(
+        directory.resolve("Example.java"),
+        example
+            .group(1)
+            .replace("127.0.0.1:7401", seeds.get(0))
+            .replace("127.0.0.1:7402", seeds.get(1)));
     List<Process> processes =
         List.of(
-            startExample(directory, "a", "127.0.0.1:7401"),
-            startExample(directory, "b", "127.0.0.1:7402"));
+            startExample(directory, "a", seeds.get(0)), startExample(directory, "b", seeds.get(1)));
     try {
       GridAdmin.createCluster(
           GridConfig.builder()
               .setDataDirectory(directory)
-              .set("seeds", "127.0.0.1:7401,127.0.0.1:7402")
+              .set("seeds", String.join(",", seeds))
               .build());
       List<String> lines = new ArrayList<>();
       for (Process process : processes) {

@@ -31,7 +31,10 @@ public interface Row<T> extends Value<T> {
 
   boolean exists();
 
-  /** Returns the version of the row's last write. Versions of one partition only increase. */
+  /**
+   * Returns the version of the row's last write, or 0 for a row that was read as absent. Versions
+   * of one partition only increase.
+   */
   long getVersion();
 
   /** Makes the row absent. */

@@ -11,7 +11,8 @@ package io.stategrid;
  *
  * <p>Only {@link #get}, {@link #getString} and {@link #getBytes} allocate, apart from the growth of
  * the buffer to the longest value that it has held. A setter throws {@link
- * IllegalArgumentException} if the value would exceed {@link Limits#MAX_VALUE_LENGTH}.
+ * IllegalArgumentException} if the value would exceed {@link Limits#MAX_VALUE_LENGTH}. A setter
+ * that throws changes nothing.
  */
 public interface Value<T> {
   long getLong(LongField<T> field);
@@ -59,7 +60,7 @@ public interface Value<T> {
   /** Decodes the value into a new record. */
   T get();
 
-  /** Sets every component. If it throws, the components are unspecified. */
+  /** Sets every component. */
   void set(T record);
 
   /** Sets every component to zero or empty, and drops unknown trailing bytes. */

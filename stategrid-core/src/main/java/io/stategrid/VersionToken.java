@@ -6,7 +6,8 @@ import java.io.Serializable;
  * A version that another process of the same cluster can {@linkplain Grid#awaitVersion wait for}.
  *
  * @param routingKey selects the partition
- * @param version that of an update's result or of a row under {@code routingKey}
+ * @param version that of an update's result or of a row under {@code routingKey}; 0, as for an
+ *     absent row, stands for all that any process has read before the wait
  */
 public record VersionToken(long routingKey, long version) implements Serializable {
   private static final String FORMAT_VERSION = "v1";

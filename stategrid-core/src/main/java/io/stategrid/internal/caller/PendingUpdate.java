@@ -77,11 +77,11 @@ public abstract class PendingUpdate implements Completion {
     long stamp = source.beginCopy();
     // This throws for the row of a refused read, which would otherwise become a delete.
     int valueLength = source.getEncodedLength();
-    // The primary keeps the components that a put lacks, so this one sets all that it knows.
+    // The primary keeps the components that a put lacks, so this one sets exactly those it knows.
     int missingLength = source.findMissingLength();
     setPayloadLength(RowRecord.getEncodedKeyLength(data) + valueLength + missingLength);
     encoder.wrap(payload);
-    RowRecord.encode(data, encoder, 0);
+    RowRecord.encodePrefix(data, valueLength, encoder, 0);
     if (missingLength > 0) {
       RowRecord.padValue(encoder, 0, missingLength);
     }

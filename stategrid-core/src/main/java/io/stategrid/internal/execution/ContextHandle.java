@@ -9,9 +9,13 @@ import io.stategrid.internal.schema.AccessGuard;
 final class ContextHandle extends AccessGuard implements ProcessorContext {
   private final Invocation invocation;
 
-  ContextHandle(Invocation invocation) {
+  private ContextHandle(Invocation invocation) {
     super(true);
     this.invocation = invocation;
+  }
+
+  static ContextHandle lendOnce(Invocation invocation) {
+    return lend(new ContextHandle(invocation));
   }
 
   @Override

@@ -7,7 +7,6 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.internal.catalog.DeclarationGate;
 import io.stategrid.internal.log.LogEntry;
-import io.stategrid.internal.schema.HandleRing;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
@@ -31,15 +30,18 @@ final class Invocation implements ProcessorContext {
   /** A pooled row and its link in the hash chain of the rows that this call has accessed. */
   private static final class Slot {
     final RowBuffer<?> row;
-    final HandleRing<? extends RowBuffer<?>> handles;
     final RowPool pool;
+
+    /** What the current call has received for the row, if it has accessed this slot. */
+    RowBuffer<?> handle;
+
     int bucket;
     @Nullable Slot next;
 
     Slot(RowPool pool) {
       this.pool = pool;
       this.row = new RowBuffer<>(pool.table);
-      handles = row.createRowHandles(HandleRing.DEFAULT_CAPACITY, true);
+      handle = row;
     }
   }
 
@@ -81,7 +83,7 @@ final class Invocation implements ProcessorContext {
   void end() {
     for (int i = 0; i < accessed.size(); i++) {
       Slot slot = accessed.get(i);
-      slot.handles.getLastLent().revoke();
+      slot.handle.revoke();
       buckets[slot.bucket] = null;
       slot.pool.usedCount = 0;
     }
@@ -227,7 +229,7 @@ final class Invocation implements ProcessorContext {
     int bucket = Hashing.hash(keyHash + table.getId(), BUCKET_COUNT - 1);
     for (Slot other = buckets[bucket]; other != null; other = other.next) {
       if (other.row.getData().hasSameKey(data)) {
-        return (Row<T>) other.handles.getLastLent();
+        return (Row<T>) other.handle;
       }
     }
     if (accessed.size() == MAX_ROW_COUNT) {
@@ -235,13 +237,13 @@ final class Invocation implements ProcessorContext {
     }
     rows.readRow(routingKey, data);
     slot.row.resetModified();
-    Row<T> handle = (Row<T>) slot.handles.lend();
+    slot.handle = slot.row.lendWithFixedKey();
     // No method is called after this one, so a StackOverflowError cannot leave half a link.
     accessed.add(slot);
     slot.bucket = bucket;
     slot.next = buckets[bucket];
     buckets[bucket] = slot;
     slot.pool.usedCount++;
-    return handle;
+    return (Row<T>) slot.handle;
   }
 }

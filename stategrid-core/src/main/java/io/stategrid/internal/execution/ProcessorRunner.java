@@ -11,7 +11,6 @@ import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
-import io.stategrid.internal.schema.HandleRing;
 import io.stategrid.internal.schema.ValueBuffer;
 import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.internal.store.RowData;
@@ -54,9 +53,7 @@ public final class ProcessorRunner {
     final Processor<A, R> processor;
     final ValueBuffer<A> arguments;
     final ValueBuffer<R> result;
-    final HandleRing<ValueBuffer<A>> argumentHandles;
-    final HandleRing<ValueBuffer<R>> resultHandles;
-    final HandleRing<ContextHandle> contextHandles;
+    final Invocation invocation;
     final String name;
     final List<KeyPredictor> predictors = new ArrayList<>();
     int callsUntilSample;
@@ -67,9 +64,7 @@ public final class ProcessorRunner {
       this.processor = processor;
       arguments = new ValueBuffer<>(processor.getArgumentSchema());
       result = new ValueBuffer<>(processor.getResultSchema());
-      argumentHandles = arguments.createValueHandles();
-      resultHandles = result.createValueHandles();
-      contextHandles = new HandleRing<>(() -> new ContextHandle(invocation));
+      this.invocation = invocation;
       name = processor.getName() + " version " + processor.getVersion();
     }
 
@@ -79,9 +74,9 @@ public final class ProcessorRunner {
         declarations.requireAllArguments(processor);
       }
       result.getData().setValueLength(0);
-      ContextHandle contextHandle = contextHandles.lend();
-      ValueBuffer<A> argumentHandle = argumentHandles.lend();
-      ValueBuffer<R> resultHandle = resultHandles.lend();
+      ContextHandle contextHandle = ContextHandle.lendOnce(invocation);
+      ValueBuffer<A> argumentHandle = arguments.lendOnce();
+      ValueBuffer<R> resultHandle = result.lendOnce();
       try {
         processor.getFunction().process(contextHandle, argumentHandle, resultHandle);
       } finally {

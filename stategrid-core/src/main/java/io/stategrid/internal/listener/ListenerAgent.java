@@ -88,10 +88,9 @@ public final class ListenerAgent {
   public CompletableFuture<Boolean> awaitVersion(VersionToken token) {
     CompletableFuture<Boolean> future = new CompletableFuture<>();
     int partitionId = Partitioner.getPartitionId(token.routingKey(), feeds.length);
-    long deadlineNs = context.readClockNs() + context.getConfig().getReadTimeout().toNanos();
     addClient(
         newWaits,
-        new VersionWait(subscriber.getCopy(partitionId), token.version(), deadlineNs, future));
+        new VersionWait(context, subscriber.getCopy(partitionId), token.version(), future));
     return future;
   }
 

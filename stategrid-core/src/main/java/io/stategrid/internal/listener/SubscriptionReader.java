@@ -5,7 +5,6 @@ import io.stategrid.GridException;
 import io.stategrid.Subscription;
 import io.stategrid.Table;
 import io.stategrid.internal.listener.SubscriptionChannel.ScanStatus;
-import io.stategrid.internal.schema.HandleRing;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowRecord;
 import io.stategrid.internal.stream.CopyScan;
@@ -30,15 +29,11 @@ final class SubscriptionReader<T> implements Subscription<T> {
   private static final int MAX_MESSAGES_PER_POLL = 256;
   private static final int NO_PARTITION = -1;
 
-  /** A listener that stores its rows uses them again after any number of calls. */
-  private static final int ROW_HANDLE_COUNT = 1021;
-
   private final SubscriptionChannel channel;
   private final LocalReader localReader;
   private final Table<T> table;
   private final BooleanSupplier isMemberClosed;
   private final RowBuffer<T> row;
-  private final HandleRing<RowBuffer<T>> rowHandles;
   private final MessageQueue messages;
   private final ControlledMessageHandler messageHandler = this::onMessage;
 
@@ -68,7 +63,6 @@ final class SubscriptionReader<T> implements Subscription<T> {
     this.table = table;
     messages = new MessageQueue(channel.ring);
     row = new RowBuffer<>(table);
-    rowHandles = row.createRowHandles(ROW_HANDLE_COUNT, false);
   }
 
   @Override
@@ -176,7 +170,7 @@ final class SubscriptionReader<T> implements Subscription<T> {
     for (int record = offset + ChangeRecord.HEADER_LENGTH; record < offset + length; ) {
       record = RowRecord.decode(buffer, record, row.getData());
       row.getData().setVersion(version);
-      RowBuffer<T> handle = rowHandles.lend();
+      RowBuffer<T> handle = row.lendOnce();
       try {
         listener.onChange(routingKey, handle);
       } finally {

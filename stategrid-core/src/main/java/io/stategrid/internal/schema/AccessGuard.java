@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
  * Detects the misuse of a reusable object that the application holds, before a call returns a wrong
  * result. See journal/shared-objects.md.
  *
- * <p>A <em>borrowed</em> object is valid on one thread while a {@link HandleRing} has lent it. Any
- * other object may pass between threads, and many may read it at once. Each call on it is atomic:
- * if a write overlaps another call, the object is <em>broken</em>, and throws from then on.
+ * <p>A <em>borrowed</em> object is valid on one thread while it is lent. Any other object may pass
+ * between threads, and many may read it at once. Each call on it is atomic: if a write overlaps
+ * another call, the object is <em>broken</em>, and throws from then on.
  *
  * <p>The first thread that writes is the owner. It marks its writes in {@link #ownerSequence} with
  * plain stores, and checks after each call that it still is the owner. The first write of another
@@ -34,6 +34,7 @@ public abstract class AccessGuard {
 
   private static final VarHandle OWNER_ID = findField("ownerId", long.class);
   private static final VarHandle OWNER_SEQUENCE = findField("ownerSequence", int.class);
+  private static final VarHandle PENDING_PARTS = findField("pendingParts", int.class);
   private static final VarHandle HANDOVER = findField("handover", Handover.class);
 
   private final boolean isBorrowed;
@@ -165,6 +166,12 @@ public abstract class AccessGuard {
     return true;
   }
 
+  /** Lends a new borrowed object to the current thread, and returns it. */
+  protected static <H extends AccessGuard> H lend(H handle) {
+    OWNER_ID.set(handle, getThreadId());
+    return handle;
+  }
+
   /** Throws unless this borrowed object is lent to the current thread. */
   protected final void requireLent() {
     // A plain load suffices: only this thread stores its own id, and only it revokes that.
@@ -183,7 +190,7 @@ public abstract class AccessGuard {
   private long beginUse(int usedParts, int stillPendingParts) {
     long threadId = getThreadId();
     if (ownerId == threadId) {
-      pendingParts &= stillPendingParts;
+      clearPendingParts(stillPendingParts);
       return OWNER_STAMP;
     }
     return beginSharedUse(threadId, usedParts, stillPendingParts);
@@ -198,10 +205,18 @@ public abstract class AccessGuard {
     if (current != null && current.hasLost(threadId, usedParts)) {
       throw markBroken();
     }
-    if ((pendingParts & ~stillPendingParts) != 0) { // Concurrent readers share the cache line.
-      pendingParts &= stillPendingParts;
-    }
+    clearPendingParts(stillPendingParts);
     return stamp;
+  }
+
+  /**
+   * A plain store could follow the check of {@link #endRead}, and clear the parts that another
+   * thread has written since.
+   */
+  private void clearPendingParts(int stillPendingParts) {
+    if ((pendingParts & ~stillPendingParts) != 0) { // Concurrent readers share the cache line.
+      int _ = (int) PENDING_PARTS.getAndBitwiseAnd(this, stillPendingParts);
+    }
   }
 
   private void beginGuardedWrite(int usedParts, int parts) {

@@ -1,6 +1,6 @@
 package io.stategrid.internal.schema;
 
-/** A row that a {@link HandleRing} lends, with the checks of a {@link BorrowedValue}. */
+/** A row that is lent for one call, with the checks of a {@link BorrowedValue}. */
 final class BorrowedRow<T> extends RowBuffer<T> {
   private final boolean isKeyFixed;
 

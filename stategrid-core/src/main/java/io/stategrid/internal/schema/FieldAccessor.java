@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +36,16 @@ final class FieldAccessor<T> {
   private static final VarHandle SHORTS =
       MethodHandles.byteArrayViewVarHandle(short[].class, LITTLE_ENDIAN);
   private static final int PREFIX_LENGTH = Short.BYTES;
+  private static final byte[] NO_BYTES = {};
 
   private final RowData data = new RowData();
   private final RecordSchema<T> schema;
+  private final AtomicReference<@Nullable Utf8Codec> idleDecoder = new AtomicReference<>();
   private @Nullable Utf8Codec utf8Codec;
+
+  /** The value before the last {@link #set}, which restores it if a component is refused. */
+  private byte[] previousBytes = NO_BYTES;
+
   private boolean modified;
 
   /** Creates a present value whose components are all zero or empty. */
@@ -157,10 +164,12 @@ final class FieldAccessor<T> {
         data.getValueBytes(), findContentOffset(field), getLength(field), StandardCharsets.UTF_8);
   }
 
-  StringBuilder copyString(BytesField<T> field, StringBuilder target) {
+  /** Several threads may call this at once; each takes the idle decoder or creates another. */
+  void copyString(BytesField<T> field, StringBuilder target) {
     target.setLength(0);
-    getUtf8Codec().decode(data.getValueBytes(), findContentOffset(field), getLength(field), target);
-    return target;
+    Utf8Codec decoder = Objects.requireNonNullElseGet(idleDecoder.getAndSet(null), Utf8Codec::new);
+    decoder.decode(data.getValueBytes(), findContentOffset(field), getLength(field), target);
+    idleDecoder.setRelease(decoder);
   }
 
   void setString(BytesField<T> field, CharSequence value) {
@@ -175,6 +184,28 @@ final class FieldAccessor<T> {
 
   void set(T record) {
     Objects.requireNonNull(record, "record must not be null");
+    int previousLength = getValueLength();
+    boolean wasPresent = data.isPresent();
+    boolean wasInvalid = data.isInvalid();
+    boolean wasModified = modified;
+    if (previousBytes.length < previousLength) {
+      previousBytes = new byte[data.getValueBytes().length];
+    }
+    System.arraycopy(data.getValueBytes(), 0, previousBytes, 0, previousLength);
+    try {
+      replaceComponents(record);
+    } catch (RuntimeException exception) {
+      data.setValue(previousBytes, previousLength);
+      data.setPresent(wasPresent);
+      modified = wasModified;
+      if (wasInvalid) {
+        data.invalidate();
+      }
+      throw exception;
+    }
+  }
+
+  private void replaceComponents(T record) {
     if (getValueLength() > schema.getEmptyLength()) {
       // Old content must not count towards the length limit while components are replaced.
       List<FieldLayout<T, ?>> fields = schema.getFields();
@@ -341,29 +372,32 @@ final class FieldAccessor<T> {
         validLength = end;
       }
     }
-    setCheckedLength(end);
+    data.setValueLength(checkLength(end));
     Arrays.fill(data.getValueBytes(), validLength, end, (byte) 0);
   }
 
   /** Moves the bytes after {@code field} to fit {@code length}; returns the content's offset. */
   private int resizeContent(Field<?> field, int length) {
-    int offset = prepareWrite(field, PREFIX_LENGTH);
+    int offset = findOffset(field);
     int contentOffset = offset + PREFIX_LENGTH;
     int oldEnd = contentOffset + readContentLength(offset);
-    int tailLength = data.getValueLength() - oldEnd;
-    setCheckedLength((long) contentOffset + length + tailLength);
+    int oldLength = hasBytes(offset, PREFIX_LENGTH) ? data.getValueLength() : findKnownLength();
+    int tailLength = oldLength - oldEnd;
+    int newLength = checkLength((long) contentOffset + length + tailLength);
+    prepareWrite(field, PREFIX_LENGTH);
+    data.setValueLength(newLength);
     byte[] bytes = data.getValueBytes();
     System.arraycopy(bytes, oldEnd, bytes, contentOffset + length, tailLength);
     SHORTS.set(bytes, offset, (short) length);
     return contentOffset;
   }
 
-  private void setCheckedLength(long length) {
+  private int checkLength(long length) {
     if (length > Limits.MAX_VALUE_LENGTH) {
       throw new IllegalArgumentException(
           "value length=%d of %s exceeds the limit of %d bytes"
               .formatted(length, schema.getRecordType().getSimpleName(), Limits.MAX_VALUE_LENGTH));
     }
-    data.setValueLength((int) length);
+    return (int) length;
   }
 }

@@ -8,22 +8,20 @@ import org.jspecify.annotations.Nullable;
  * the object itself were lent, a reference that was kept from one call would be valid in the next,
  * with other content. A handle that is used outside its call is never lent again. For one thread at
  * a time.
+ *
+ * <p>A kept handle that is first used on its next turn passes the check. So only a path that must
+ * not allocate uses a ring; the others lend a new handle for each call.
  */
 public final class HandleRing<H extends AccessGuard> {
   /** Small enough to stay in the cache. A prime is unlikely to be the period of a workload. */
-  public static final int DEFAULT_CAPACITY = 31;
+  public static final int CAPACITY = 31;
 
   private final Supplier<H> factory;
-  private final @Nullable AccessGuard[] handles;
+  private final @Nullable AccessGuard[] handles = new AccessGuard[CAPACITY];
   private int index;
 
   public HandleRing(Supplier<H> factory) {
-    this(DEFAULT_CAPACITY, factory);
-  }
-
-  HandleRing(int capacity, Supplier<H> factory) {
     this.factory = factory;
-    handles = new AccessGuard[capacity];
   }
 
   /** Returns a handle that is valid on this thread until its {@link AccessGuard#revoke}. */
@@ -35,11 +33,5 @@ public final class HandleRing<H extends AccessGuard> {
       handle = handles[index] = factory.get();
     }
     return (H) handle;
-  }
-
-  /** Returns the result of the last {@link #lend}. */
-  @SuppressWarnings({"unchecked", "NullAway"}) // That call has stored a handle from the factory.
-  public H getLastLent() {
-    return (H) handles[index];
   }
 }

@@ -28,16 +28,15 @@ public sealed class RowBuffer<T> extends ValueBuffer<T> implements Row<T> permit
     checkedCatalog = source.checkedCatalog;
   }
 
-  /** Returns borrowed rows that share the key and the content of this one. */
-  public HandleRing<RowBuffer<T>> createRowHandles(int capacity, boolean isKeyFixed) {
-    return new HandleRing<>(capacity, () -> new BorrowedRow<>(this, isKeyFixed));
+  /** Lends a row that shares this one's key and content, and that is never lent again. */
+  @Override
+  public RowBuffer<T> lendOnce() {
+    return lend(new BorrowedRow<>(this, false));
   }
 
-  /** Lends a row that shares this one's key and content, and that is never lent again. */
-  public RowBuffer<T> lendOnce() {
-    RowBuffer<T> handle = new BorrowedRow<>(this, false);
-    handle.tryLend();
-    return handle;
+  /** Lends such a row to a processor, which must not change its key. */
+  public RowBuffer<T> lendWithFixedKey() {
+    return lend(new BorrowedRow<>(this, true));
   }
 
   /** Starts a read of the grid into this row. {@link #endReadInto(ReadStatus)} must follow. */
@@ -164,6 +163,7 @@ public sealed class RowBuffer<T> extends ValueBuffer<T> implements Row<T> permit
   @Override
   public long getVersion() {
     long stamp = beginRead();
+    accessor.requireValid();
     long version = getData().getVersion();
     endRead(stamp);
     return version;

@@ -26,9 +26,9 @@ public sealed class ValueBuffer<T> extends AccessGuard implements Value<T>
     this.accessor = accessor;
   }
 
-  /** Returns borrowed values that share the content of this one. */
-  public final HandleRing<ValueBuffer<T>> createValueHandles() {
-    return new HandleRing<>(() -> new BorrowedValue<>(this));
+  /** Lends a value that shares this one's content, and that is never lent again. */
+  public ValueBuffer<T> lendOnce() {
+    return lend(new BorrowedValue<>(this));
   }
 
   /** Returns the content, without any guard. */
@@ -49,10 +49,15 @@ public sealed class ValueBuffer<T> extends AccessGuard implements Value<T>
     accessor.resetModified();
   }
 
-  /** Returns the length of the encoded value. Throws for the row of a refused read. */
+  /**
+   * Returns the length of the encoded components that the schema knows. Any further ones remain
+   * from an earlier read or result, and must not be sent. Throws for the row of a refused read.
+   */
   public final int getEncodedLength() {
     accessor.requireValid();
-    return getData().isPresent() ? getData().getValueLength() : 0;
+    return getData().isPresent()
+        ? Math.min(getData().getValueLength(), accessor.findKnownLength())
+        : 0;
   }
 
   /** Returns the length of the components that a value from an older schema lacks. */
@@ -217,13 +222,10 @@ public sealed class ValueBuffer<T> extends AccessGuard implements Value<T>
 
   @Override
   public final StringBuilder copyString(BytesField<T> field, StringBuilder target) {
-    beginRead();
-    beginWrite(0); // The decoder's buffers change.
-    try {
-      return accessor.copyString(field, target);
-    } finally {
-      endWrite();
-    }
+    long stamp = beginRead();
+    accessor.copyString(field, target);
+    endRead(stamp);
+    return target;
   }
 
   @Override

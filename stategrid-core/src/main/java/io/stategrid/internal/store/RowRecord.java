@@ -44,11 +44,16 @@ public final class RowRecord {
 
   /** Writes {@code row}, as a delete if it is absent, and returns the end offset. */
   public static int encode(RowData row, MutableDirectBuffer buffer, int offset) {
+    return encodePrefix(row, row.getValueLength(), buffer, offset);
+  }
+
+  /** Writes {@code row} as {@link #encode} does, with the first {@code valueLength} value bytes. */
+  public static int encodePrefix(
+      RowData row, int valueLength, MutableDirectBuffer buffer, int offset) {
     int valueOffset = encodeKey(row, buffer, offset);
     if (!row.isPresent()) {
       return valueOffset;
     }
-    int valueLength = row.getValueLength();
     if (valueLength > RowData.MAX_VALUE_LENGTH) {
       throw new IllegalArgumentException(
           "value length=" + valueLength + " exceeds " + RowData.MAX_VALUE_LENGTH + " bytes");

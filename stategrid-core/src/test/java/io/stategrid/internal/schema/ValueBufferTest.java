@@ -18,6 +18,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.stream.IntStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
@@ -239,5 +240,45 @@ class ValueBufferTest {
     Arrays.fill(value.getData().getValueBytes(), (byte) -1);
     value.getData().setValue(new UnsafeBuffer(bytes), 0, bytes.length);
     return value;
+  }
+
+  @Test
+  void setterThatThrowsChangesNothing() {
+    RowBuffer<Order> row = new RowBuffer<>(ORDERS);
+    byte[] oversized = new byte[Limits.MAX_VALUE_LENGTH];
+    Order refused = new Order(2, "b", 2, "x".repeat(Limits.MAX_VALUE_LENGTH));
+    assertInvalidArgument("limit", () -> row.setBytes(VENUE, oversized, 0, oversized.length));
+    assertInvalidArgument("limit", () -> row.set(refused));
+    assertFalse(row.exists());
+    assertFalse(row.isModified());
+
+    Order stored = new Order(1, "a", 1, "XNAS");
+    row.set(stored);
+    row.resetModified();
+    assertInvalidArgument("limit", () -> row.setString(VENUE, refused.venue()));
+    assertInvalidArgument("limit", () -> row.set(refused));
+    assertEquals(stored, row.get());
+    assertFalse(row.isModified());
+  }
+
+  @Test
+  void refusedReadHasNoVersion() {
+    RowBuffer<Order> row = new RowBuffer<>(ORDERS);
+    row.getData().invalidate();
+    assertThrows(IllegalStateException.class, row::getVersion);
+  }
+
+  @Test
+  void copyStringIsReadThatOtherThreadsMayOverlap() {
+    RowBuffer<Order> row = new RowBuffer<>(ORDERS);
+    row.set(new Order(1, "account-é", 1, "XNAS"));
+    long stamp = row.getStamp();
+    IntStream.range(0, 100_000)
+        .parallel()
+        .forEach(index ->
+            assertEquals(
+                index % 2 == 0 ? "account-é" : "XNAS",
+                row.copyString(index % 2 == 0 ? ACCOUNT : VENUE, new StringBuilder()).toString()));
+    assertEquals(stamp, row.getStamp());
   }
 }

@@ -28,6 +28,7 @@ import io.stategrid.UpdateResult;
 import io.stategrid.UpdateSession;
 import io.stategrid.Value;
 import io.stategrid.internal.node.EmbeddedGrid;
+import io.stategrid.internal.schema.HandleRing;
 import io.stategrid.testkit.application.Counters.Count;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -53,6 +54,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reusable object that is shared between threads, or kept after its call, works or throws. */
 @Timeout(120)
@@ -387,6 +389,42 @@ final class SharedObjectTest {
       assertThrows(IllegalStateException.class, () -> action.accept(kept.get()));
     }
     assertEquals(ReadStatus.ABSENT, grid.get(COUNTS, routingKey, 2).status());
+  }
+
+  @Test
+  void rowThatProcessorHasKeptThrowsAfterAnyNumberOfCalls() {
+    long routingKey = lastRoutingKey.incrementAndGet();
+    for (int distance = 1; distance <= 2 * HandleRing.CAPACITY; distance++) {
+      misuse.set(_ -> {});
+      grid.update(keep, routingKey, new Count(1));
+      Kept first = kept.get();
+      for (int count = 1; count < distance; count++) {
+        grid.update(keep, routingKey, new Count(1));
+      }
+      misuse.set(_ -> first.row().setLong(VALUE, 7));
+      assertEquals(
+          Outcome.REJECTED,
+          grid.update(keep, routingKey, new Count(2)).outcome(),
+          "distance=" + distance);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 15: a session must not allocate, so it lends each Completion again")
+  void keptCompletionThrowsAfterAnyNumberOfHandlerCalls() {
+    UpdateSession session = grid.openSession(1);
+    List<Completion> completions = new ArrayList<>();
+    for (long id = 0; id <= HandleRing.CAPACITY; id++) {
+      assertTrue(session.tryPut(0, COUNTS.newRow(), id));
+      pollAll(
+          session,
+          completion -> {
+            if (completions.size() == HandleRing.CAPACITY) {
+              assertThrows(IllegalStateException.class, completions.getFirst()::getCorrelationId);
+            }
+            completions.add(completion);
+          });
+    }
   }
 
   @Test

@@ -215,6 +215,21 @@ final class SimulatedListenerTest {
   }
 
   @Test
+  void tokenOfAbsentRowWaitsUntilCopyWithoutTheDeleteIsStale() {
+    startCluster(1, Durability.FSYNC, Duration.ofMillis(50));
+    cluster.awaitResult(submitUpdate(0, 0));
+    cluster.runFor(Duration.ofMillis(100));
+    isolateReader();
+    Row<Entry> row = Ledger.ENTRIES.newRow().setKey(Ledger.COUNT_KEY);
+    writer.getClient().write(0, row);
+    assertEquals(ReadStatus.ABSENT, writer.getClient().read(0, row));
+    VersionToken token = new VersionToken(0, row.getVersion());
+
+    assertTrue(cluster.awaitResult(reader.getNode().getListenerAgent().awaitVersion(token)));
+    assertEquals(ReadStatus.STALE, reader.getClient().tryRead(0, row));
+  }
+
+  @Test
   void refusesWaitsBeyondTheLimitUntilOthersHaveEnded() {
     startCluster(1);
     ListenerAgent agent = reader.getNode().getListenerAgent();
@@ -235,6 +250,10 @@ final class SimulatedListenerTest {
   }
 
   private void startCluster(long seed, Durability durability) {
+    startCluster(seed, durability, Duration.ofMillis(1));
+  }
+
+  private void startCluster(long seed, Durability durability, Duration maxStaleness) {
     cluster =
         new SimulatedCluster(
             seed,
@@ -245,6 +264,7 @@ final class SimulatedListenerTest {
                     .addProcessor(Ledger.APPEND)
                     .setReleaseDelay(RELEASE_DELAY)
                     .setDurability(durability)
+                    .setMaxStaleness(maxStaleness)
                     .setPartitionCount(PARTITION_COUNT)
                     .setInitialHostCount(OWNER_COUNT)
                     .setOwnPartitions(!process.equals(writer) && !process.equals(reader)));

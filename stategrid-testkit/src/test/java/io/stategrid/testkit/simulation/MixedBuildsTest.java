@@ -97,6 +97,22 @@ final class MixedBuildsTest {
   }
 
   @Test
+  void oldPutOfReusedRowKeepsAppendedComponentsOfItsTarget() {
+    Row<OldOrder> reused = readRow(oldBuild, OLD_ORDERS);
+    putRow(newBuild, NEW_ORDERS, new NewOrder("XNAS", 10, NewSide.SELL, "desk-b", false));
+
+    reused.set(new OldOrder("XLON", 7, OldSide.BUY));
+    oldBuild.write(KEY, reused);
+    assertEquals(
+        new NewOrder("XLON", 7, NewSide.BUY, "desk-b", false), readRow(newBuild, NEW_ORDERS).get());
+
+    oldBuild.write(KEY, OLD_ORDERS.newRow().setKey(KEY));
+    oldBuild.write(KEY, reused);
+    assertEquals(
+        new NewOrder("XLON", 7, NewSide.BUY, "", false), readRow(newBuild, NEW_ORDERS).get());
+  }
+
+  @Test
   void newPutOfARowThatAnOldBuildWroteReplacesEveryComponent() {
     Row<OldOrder> oldRow = OLD_ORDERS.newRow().setKey(2);
     oldRow.set(new OldOrder("XLON", 3, OldSide.BUY));

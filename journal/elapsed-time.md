@@ -1,5 +1,7 @@
 # Elapsed time: retention and the processors' clock
 
+The rules for a reboot of every host were replaced: see [bug 82](bug-082-clocks-ahead.md) and [bug 83](bug-083-clocks-behind.md).
+
 ## Problem
 
 Retention counted the uptime of one primary, in sixteen marks. With 6.5 hours of trading a day, 24 hours was five trading

@@ -17,12 +17,21 @@ public interface ProcessorContext {
    * Returns the time on this partition's clock, for measuring ages: store it in a row, and subtract
    * it from a later reading under the same routing key. The difference includes failovers and the
    * time for which the cluster was stopped. A step of a wall clock can lengthen it, but not shorten
-   * it, unless every replica's host has rebooted and stepped back.
+   * it, unless the stored time precedes {@link #getLastRebootTimeMs}.
    *
    * <p>The clock starts at the Unix time, but can get ahead of it, so it is not a date and has no
    * meaning in another cluster. It is constant during a call.
    */
   long getPartitionTimeMs();
+
+  /**
+   * Returns the partition time at the last start before which every replica's host had rebooted, or
+   * {@link Long#MIN_VALUE}. Only wall clocks have measured that downtime, and all of them can be
+   * behind. So data that must never look too young counts as expired if it has an earlier time.
+   */
+  default long getLastRebootTimeMs() {
+    return Long.MIN_VALUE;
+  }
 
   /**
    * Returns the wall clock of the primary's host, in milliseconds since the Unix epoch. It is for

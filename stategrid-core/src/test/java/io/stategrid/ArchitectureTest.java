@@ -110,7 +110,8 @@ class ArchitectureTest {
             .map(method -> method.getName())
             .sorted()
             .toList();
-    assertEquals(List.of("readPartitionTimeMs", "readWallTimeMs"), otherReadings);
+    assertEquals(
+        List.of("getLastRebootTimeMs", "readPartitionTimeMs", "readWallTimeMs"), otherReadings);
   }
 
   @Test

@@ -29,6 +29,11 @@ final class ContextHandle extends AccessGuard implements ProcessorContext {
   }
 
   @Override
+  public long getLastRebootTimeMs() {
+    return getInvocation().getLastRebootTimeMs();
+  }
+
+  @Override
   public long getWallTimeMs() {
     return getInvocation().getWallTimeMs();
   }

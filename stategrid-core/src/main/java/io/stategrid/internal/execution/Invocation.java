@@ -182,6 +182,11 @@ final class Invocation implements ProcessorContext {
   }
 
   @Override
+  public long getLastRebootTimeMs() {
+    return getSource().getTime().getLastRebootTimeMs();
+  }
+
+  @Override
   public long getWallTimeMs() {
     PartitionTime time = getSource().getTime();
     if (wallTimeMs == NOT_READ) {

@@ -109,7 +109,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       runner = new ProcessorRunner(context);
       conflation = new ConflationPolicy(context);
       HostClocks hostClocks =
-          new HostClocks(directory.getNodeId(), platform.clock(), platform.wallClock());
+          new HostClocks(identity.getNodeId(), platform.clock(), platform.wallClock());
       partitions =
           new PartitionAgent(
               context,

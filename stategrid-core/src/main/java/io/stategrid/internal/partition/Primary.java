@@ -53,10 +53,7 @@ final class Primary implements RowSource {
     this.set = set;
     time =
         new PartitionTime(
-            services.hostClocks(),
-            services.retentions(),
-            replica.getState().getRows(),
-            1 + set.backups().size());
+            services.hostClocks(), services.retentions(), replica.getState().getRows());
     followers = new Followers(context, services.leasePolicy(), replica, set, time);
     long lastIndex = replica.getState().getLastIndex();
     long oldestIndex =

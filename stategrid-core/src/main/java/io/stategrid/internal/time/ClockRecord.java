@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A reading of one of a partition's clocks, with what its replicas' hosts showed at that instant.
@@ -54,25 +53,21 @@ record ClockRecord(long timeMs, List<ClockSample> samples) {
 
   /** Returns whether a host of {@code current} has kept its monotonic clock since this record. */
   boolean hasSameBoot(List<ClockSample> current) {
-    return current.stream().anyMatch(this::isSameBoot);
+    return current.stream().anyMatch(sample -> samples.stream().anyMatch(sample::hasSameBoot));
   }
 
   /**
-   * Returns a lower bound of the time from this record to {@code current}. Wall clocks count only
-   * if every host has rebooted, and then the least of at least {@code minWallClockCount} of them.
+   * Returns a lower bound of the time from this record to {@code current}: 0 if every host has
+   * rebooted. Wall clocks prove nothing, because all of them can be ahead.
    */
-  long getMinElapsedMs(List<ClockSample> current, int minWallClockCount) {
-    boolean hasSameBoot = hasSameBoot(current);
-    long elapsedMs = Long.MAX_VALUE;
-    int clockCount = 0;
-    for (ClockSample sample : current) {
-      ClockSample earlier = findSample(sample.nodeId());
-      if (earlier != null && (!hasSameBoot || isSameBoot(sample))) {
-        elapsedMs = Math.min(elapsedMs, sample.getMinElapsedMs(earlier));
-        clockCount++;
-      }
-    }
-    return hasSameBoot || clockCount >= minWallClockCount ? Math.max(0, elapsedMs) : 0;
+  long getMinElapsedMs(List<ClockSample> current) {
+    return Math.max(
+        0,
+        current.stream()
+            .flatMapToLong(sample ->
+                samples.stream().filter(sample::hasSameBoot).mapToLong(sample::getMinElapsedMs))
+            .min()
+            .orElse(0));
   }
 
   /**
@@ -80,7 +75,10 @@ record ClockRecord(long timeMs, List<ClockSample> samples) {
    * hosts are compared only if none is in both.
    */
   long getMaxElapsedMs(List<ClockSample> current) {
-    boolean hasSameNode = current.stream().anyMatch(sample -> findSample(sample.nodeId()) != null);
+    boolean hasSameNode =
+        current.stream()
+            .anyMatch(sample ->
+                samples.stream().anyMatch(earlier -> earlier.nodeId() == sample.nodeId()));
     long elapsedMs = 0;
     for (ClockSample sample : current) {
       for (ClockSample earlier : samples) {
@@ -90,27 +88,5 @@ record ClockRecord(long timeMs, List<ClockSample> samples) {
       }
     }
     return elapsedMs;
-  }
-
-  /**
-   * Returns {@code current} with each host's backward steps since this record undone. A reboot may
-   * correct such a step, and the correction would count as downtime.
-   */
-  List<ClockSample> undoBackwardSteps(List<ClockSample> current) {
-    return current.stream()
-        .map(sample -> {
-          ClockSample earlier = findSample(sample.nodeId());
-          return earlier == null ? sample : sample.undoBackwardSteps(earlier);
-        })
-        .toList();
-  }
-
-  private boolean isSameBoot(ClockSample sample) {
-    ClockSample earlier = findSample(sample.nodeId());
-    return earlier != null && earlier.bootId() == sample.bootId();
-  }
-
-  private @Nullable ClockSample findSample(long nodeId) {
-    return samples.stream().filter(sample -> sample.nodeId() == nodeId).findFirst().orElse(null);
   }
 }

@@ -8,19 +8,14 @@ package io.stategrid.internal.time;
  */
 record ClockSample(long nodeId, long bootId, long monotonicMs, long wallMs, long uncertaintyMs) {
 
-  /** Returns this sample with the backward steps of its wall clock since {@code earlier} undone. */
-  ClockSample undoBackwardSteps(ClockSample earlier) {
-    long maxWallMs = Math.max(wallMs, earlier.wallMs + monotonicMs - earlier.monotonicMs);
-    return bootId == earlier.bootId
-        ? new ClockSample(nodeId, bootId, monotonicMs, maxWallMs, uncertaintyMs)
-        : this;
+  /** Returns whether the monotonic times of the two samples are comparable. */
+  boolean hasSameBoot(ClockSample other) {
+    return nodeId == other.nodeId && bootId == other.bootId;
   }
 
-  /** Returns the least time since {@code earlier}: monotonic, unless the host has rebooted. */
+  /** Returns the least time since {@code earlier}, which has the same boot. */
   long getMinElapsedMs(ClockSample earlier) {
-    long elapsedMs =
-        bootId == earlier.bootId ? monotonicMs - earlier.monotonicMs : wallMs - earlier.wallMs;
-    return elapsedMs - earlier.uncertaintyMs;
+    return monotonicMs - earlier.monotonicMs - earlier.uncertaintyMs;
   }
 
   /**

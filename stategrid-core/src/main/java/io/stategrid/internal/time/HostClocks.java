@@ -23,7 +23,6 @@ public final class HostClocks {
   private final long nodeId;
   private final Clock clock;
   private final WallClock wallClock;
-  private final long startTimeNs;
   private long wallOffsetMs;
   private long forwardStepsMs;
   private int stepCount;
@@ -32,7 +31,7 @@ public final class HostClocks {
     this.nodeId = nodeId;
     this.clock = clock;
     this.wallClock = wallClock;
-    startTimeNs = clock.getTimeNs();
+    long startTimeNs = clock.getTimeNs();
     wallOffsetMs = wallClock.getTimeMs() - NANOSECONDS.toMillis(startTimeNs);
   }
 
@@ -74,10 +73,6 @@ public final class HostClocks {
 
   long readWallMs() {
     return wallClock.getTimeMs();
-  }
-
-  long getStartTimeNs() {
-    return startTimeNs;
   }
 
   /**

@@ -23,8 +23,11 @@ public final class PartitionTime {
   /** While processors read the upper clock, no reading is further than this beyond its record. */
   private static final long RECORD_INTERVAL_MS = 1000;
 
-  /** How long after a start the wall clocks get to be corrected before rows expire by them. */
-  private static final long MAX_CORRECTION_DELAY_MS = 600_000;
+  /**
+   * The most time that the lower clock spends without a record, which a reboot of every host then
+   * loses, or waiting for the sample of a host that has not rebooted.
+   */
+  private static final long MAX_LOWER_CLOCK_DELAY_MS = 600_000;
 
   /** The rates of two hosts' monotonic clocks differ by at most 200 ppm. */
   private static final int DRIFT_DIVISOR = 5000;
@@ -32,7 +35,6 @@ public final class PartitionTime {
   private final HostClocks host;
   private final Retentions retentions;
   private final ReplicaRows rows;
-  private final int replicaCount;
   private final FollowerClocks followers = new FollowerClocks();
   private final List<ExpiryMarks> marks = new ArrayList<>();
   private final RowData row = new RowData();
@@ -43,6 +45,11 @@ public final class PartitionTime {
   /** From an earlier epoch, until the lower clock has been continued from it. */
   private @Nullable ClockRecord lowerRecord;
 
+  /** What {@link #getLastRebootTimeMs} was in the earlier epochs. */
+  private final long earlierRebootTimeMs;
+
+  private long lastRebootTimeMs;
+  private long startMs;
   private boolean hasStarted;
   private long upperOffsetMs;
   private long lowerOffsetMs;
@@ -50,16 +57,16 @@ public final class PartitionTime {
   private long dueTimeNs;
   private int knownChangeCount;
 
-  /**
-   * Continues from the system rows in {@code rows}, of a set with {@code replicaCount} replicas.
-   */
-  public PartitionTime(HostClocks host, Retentions retentions, ReplicaRows rows, int replicaCount) {
+  /** Continues from the system rows in {@code rows}. */
+  public PartitionTime(HostClocks host, Retentions retentions, ReplicaRows rows) {
     this.host = host;
     this.retentions = retentions;
     this.rows = rows;
-    this.replicaCount = replicaCount;
     upperRecord = readRecord(SystemRows.UPPER_CLOCK_KEY);
     lowerRecord = readRecord(SystemRows.LOWER_CLOCK_KEY);
+    ClockRecord reboot = readRecord(SystemRows.LAST_REBOOT_KEY);
+    earlierRebootTimeMs = reboot == null ? Long.MIN_VALUE : reboot.timeMs();
+    lastRebootTimeMs = earlierRebootTimeMs;
   }
 
   /** Takes a follower's sample, which it took after the local time {@code requestNs}. */
@@ -85,16 +92,18 @@ public final class PartitionTime {
     recordTimeNs = nowNs;
     dueTimeNs = Long.MAX_VALUE;
     if (!hasStarted) {
-      startClocks(nowMs, samples);
+      startClocks(nowMs, samples, writer);
     } else if (upperRecord != null) {
       upperOffsetMs += Math.max(0, computeUpperMs(upperRecord, samples) - getUpperTimeMs(nowNs));
     }
     writeRecord(SystemRows.UPPER_CLOCK_KEY, getUpperTimeMs(nowNs), samples, writer);
+    if (upperRecord != null && upperRecord.hasSameBoot(samples)) {
+      upperRecord = null;
+      writeLastRebootTime(earlierRebootTimeMs, writer);
+    }
     if (tryContinueLowerClock(nowMs, samples)) {
-      ClockRecord previous = readRecord(SystemRows.LOWER_CLOCK_KEY);
-      List<ClockSample> lowerSamples =
-          previous == null ? samples : previous.undoBackwardSteps(samples);
-      writeRecord(SystemRows.LOWER_CLOCK_KEY, nowMs + lowerOffsetMs, lowerSamples, writer);
+      writeRecord(SystemRows.LOWER_CLOCK_KEY, nowMs + lowerOffsetMs, samples, writer);
+      scheduleWrite(nowMs + MAX_LOWER_CLOCK_DELAY_MS);
     }
     for (int tableIndex = 0; tableIndex < retentions.getTableCount(); tableIndex++) {
       writeMarks(tableIndex, lastIndex, nowMs, writer);
@@ -113,26 +122,40 @@ public final class PartitionTime {
     return getUpperTimeMs(host.readMonotonicNs());
   }
 
+  /** Returns the upper clock at the last start for which no host had kept its monotonic clock. */
+  public long getLastRebootTimeMs() {
+    return lastRebootTimeMs;
+  }
+
   /** Returns the primary's wall clock, for a processor. */
   public long readWallTimeMs() {
     return host.readWallMs();
   }
 
-  private void startClocks(long nowMs, List<ClockSample> samples) {
+  private void startClocks(long nowMs, List<ClockSample> samples, Consumer<RowData> writer) {
     long upperMs =
         upperRecord == null ? samples.getFirst().wallMs() : computeUpperMs(upperRecord, samples);
     upperOffsetMs = upperMs - nowMs - host.getForwardStepsMs();
     lowerOffsetMs = -nowMs;
-    if (upperRecord != null && upperRecord.hasSameBoot(samples)) {
-      upperRecord = null;
+    if (upperRecord != null && !upperRecord.hasSameBoot(samples)) {
+      writeLastRebootTime(upperMs, writer);
     }
+    startMs = nowMs;
     hasStarted = true;
+  }
+
+  private void writeLastRebootTime(long timeMs, Consumer<RowData> writer) {
+    if (timeMs != lastRebootTimeMs) {
+      lastRebootTimeMs = timeMs;
+      writeRecord(SystemRows.LAST_REBOOT_KEY, timeMs, List.of(), writer);
+    }
   }
 
   /** Returns the upper clock at the instant of {@code samples}, continued from {@code record}. */
   private static long computeUpperMs(ClockRecord record, List<ClockSample> samples) {
     long elapsedMs = record.getMaxElapsedMs(samples);
-    long minElapsedMs = record.hasSameBoot(samples) ? 0 : RECORD_INTERVAL_MS;
+    // After a reboot, the clock resumes a whole second beyond every earlier reading.
+    long minElapsedMs = record.hasSameBoot(samples) ? 0 : RECORD_INTERVAL_MS + 1000;
     return record.timeMs() + Math.max(minElapsedMs, elapsedMs + elapsedMs / DRIFT_DIVISOR + 1);
   }
 
@@ -141,21 +164,20 @@ public final class PartitionTime {
     if (lowerRecord == null) {
       return true;
     }
-    long correctedMs = NANOSECONDS.toMillis(host.getStartTimeNs()) + getCorrectionDelayMs();
-    if (nowMs < correctedMs && !lowerRecord.hasSameBoot(samples)) {
-      scheduleWrite(correctedMs);
+    long waitEndMs = startMs + getSampleTimeoutMs();
+    if (nowMs < waitEndMs && !lowerRecord.hasSameBoot(samples)) {
+      scheduleWrite(waitEndMs);
       return false;
     }
-    int minWallClockCount = replicaCount == 1 && lowerRecord.samples().size() == 1 ? 1 : 2;
-    long elapsedMs = lowerRecord.getMinElapsedMs(samples, minWallClockCount);
+    long elapsedMs = Math.max(nowMs - startMs, lowerRecord.getMinElapsedMs(samples));
     lowerOffsetMs = lowerRecord.timeMs() + elapsedMs - nowMs;
     lowerRecord = null;
     return true;
   }
 
   /** Delays no table's expiry by more than one of its intervals. */
-  private long getCorrectionDelayMs() {
-    long delayMs = MAX_CORRECTION_DELAY_MS;
+  private long getSampleTimeoutMs() {
+    long delayMs = MAX_LOWER_CLOCK_DELAY_MS;
     for (int tableIndex = 0; tableIndex < retentions.getTableCount(); tableIndex++) {
       long retentionMs = retentions.getRetentionMs(tableIndex);
       if (retentionMs != Retentions.NONE) {

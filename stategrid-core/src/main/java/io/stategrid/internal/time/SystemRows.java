@@ -7,10 +7,15 @@ import io.stategrid.internal.store.RowData;
 public final class SystemRows {
   public static final long ROUTING_KEY = 0;
 
-  /** The keys of the two {@link ClockRecord}s. {@link ExpiryMarks} have their table's id as key. */
+  /**
+   * The keys of the clocks' {@link ClockRecord}s. {@link ExpiryMarks} have their table's id as key.
+   */
   static final long UPPER_CLOCK_KEY = 0;
 
   static final long LOWER_CLOCK_KEY = 1;
+
+  /** The key of a record without samples: the upper clock after the last reboot of every host. */
+  static final long LAST_REBOOT_KEY = 2;
 
   private static final int TABLE_ID = 1;
 

@@ -5,15 +5,19 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.stategrid.Table;
 import io.stategrid.internal.clock.WallClock;
 import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,7 +50,7 @@ class PartitionTimeTest {
     }
     writeRow(marks);
     setRetention(RETENTION);
-    PartitionTime time = openEpoch(1);
+    PartitionTime time = openEpoch();
 
     runFor(time, RETENTION);
     assertEquals(100, countExpiredVersions(time));
@@ -56,7 +60,7 @@ class PartitionTimeTest {
 
   @Test
   void expiresNoRowWithoutRetentionInForce() {
-    PartitionTime time = openEpoch(1);
+    PartitionTime time = openEpoch();
     runFor(time, RETENTION.multipliedBy(3));
     assertEquals(0, countExpiredVersions(time));
 
@@ -68,7 +72,7 @@ class PartitionTimeTest {
   @Test
   void appliesChangedRetentionToExistingRows() {
     setRetention(RETENTION);
-    PartitionTime time = openEpoch(1);
+    PartitionTime time = openEpoch();
     runFor(time, Duration.ofHours(23));
     setRetention(Duration.ofDays(4));
     runFor(time, Duration.ofDays(3));
@@ -80,39 +84,83 @@ class PartitionTimeTest {
   }
 
   @Test
-  void trustsSingleWallClockAfterRebootOnlyWithSingleReplica() {
-    setRetention(RETENTION);
-    runFor(openEpoch(1), Duration.ofMinutes(1));
-    rebootAfter(Duration.ofDays(2));
-    PartitionTime replicated = openEpoch(3);
-    runFor(replicated, Duration.ofHours(1));
-    assertEquals(0, countExpiredVersions(replicated));
+  void countsUptimeButNoDowntimeAcrossReboots() {
+    setRetention(Duration.ofDays(7));
+    for (int day = 0; day < 20; day++) {
+      PartitionTime time = openEpoch();
+      runFor(time, Duration.ofHours(8));
+      assertEquals(0, countExpiredVersions(time), "day=" + day);
+      rebootAfter(Duration.ofHours(16));
+    }
+    PartitionTime time = openEpoch();
+    runFor(time, Duration.ofHours(29));
+    assertEquals(LAST_INDEX, countExpiredVersions(time));
+  }
 
-    rebootAfter(Duration.ofDays(2));
-    PartitionTime single = openEpoch(1);
-    runFor(single, Duration.ofMinutes(9));
-    assertEquals(0, countExpiredVersions(single));
-    runFor(single, Duration.ofMinutes(2));
-    assertEquals(LAST_INDEX, countExpiredVersions(single));
+  @Test
+  void ignoresWallClocksWhileHostWithoutRebootIsAbsent() {
+    setRetention(RETENTION);
+    runFor(openEpoch(), Duration.ofSeconds(1));
+    writeLowerRecord(createSample(1), createSample(2), createSample(3));
+
+    rebootAfter(Duration.ofDays(30));
+    assertEquals(0, countExpiredVersionsWithFollower(2));
+  }
+
+  @Test
+  void comparesHostWithItselfWhenCopiedDirectoriesShareNodeId() {
+    setRetention(RETENTION);
+    runFor(openEpoch(), Duration.ofSeconds(1));
+    ClockSample ownSample = createSample(1);
+    ClockSample sampleBehind =
+        new ClockSample(1, 77, 1000, wallMs - Duration.ofDays(30).toMillis(), 0);
+    writeLowerRecord(sampleBehind, ownSample);
+
+    assertEquals(0, countExpiredVersionsWithFollower(1));
   }
 
   @Test
   void ignoresWallClockOfOnlyRemainingReplica() {
     setRetention(RETENTION);
-    runFor(openEpoch(3), Duration.ofSeconds(1));
-    List<ClockSample> samples =
-        LongStream.rangeClosed(1, 3)
-            .mapToObj(nodeId -> new ClockSample(nodeId, bootId, 1000, wallMs, 0))
-            .toList();
-    RowData record = SystemRows.selectRow(SystemRows.LOWER_CLOCK_KEY, new RowData());
-    new ClockRecord(1000, samples).encode(record);
-    writeRow(record);
+    runFor(openEpoch(), Duration.ofSeconds(1));
+    writeLowerRecord(createSample(1), createSample(2), createSample(3));
 
     rebootAfter(Duration.ZERO);
     wallMs += Duration.ofDays(30).toMillis();
-    PartitionTime time = openEpoch(1);
+    PartitionTime time = openEpoch();
     runFor(time, Duration.ofHours(1));
     assertEquals(0, countExpiredVersions(time));
+  }
+
+  private ClockSample createSample(long nodeId) {
+    return new ClockSample(nodeId, bootId, 1000, wallMs, 0);
+  }
+
+  private void writeLowerRecord(ClockSample... samples) {
+    RowData record = SystemRows.selectRow(SystemRows.LOWER_CLOCK_KEY, new RowData());
+    new ClockRecord(1000, List.of(samples)).encode(record);
+    writeRow(record);
+  }
+
+  /** Runs an epoch for 11 minutes with one follower, whose boot is in no record. */
+  private long countExpiredVersionsWithFollower(long nodeId) {
+    PartitionTime time = openEpoch();
+    for (int second = 0; second < 660; second++) {
+      UnsafeBuffer sample =
+          new UnsafeBuffer(
+              ByteBuffer.allocate(32)
+                  .order(ByteOrder.nativeOrder())
+                  .putLong(nodeId)
+                  .putLong(99)
+                  .putLong(monotonicNs / 1_000_000)
+                  .putLong(wallMs)
+                  .array());
+      MessageReader reader = new MessageReader(1);
+      reader.wrap(sample, 0, sample.capacity());
+      time.onSample(reader, monotonicNs);
+      runFor(time, Duration.ofSeconds(1));
+    }
+    return countExpiredVersions(time);
   }
 
   private void setRetention(Duration retention) {
@@ -125,7 +173,7 @@ class PartitionTimeTest {
     wallMs += downtime.toMillis();
   }
 
-  private PartitionTime openEpoch(int replicaCount) {
+  private PartitionTime openEpoch() {
     WallClock wallClock =
         new WallClock() {
           @Override
@@ -139,7 +187,7 @@ class PartitionTimeTest {
           }
         };
     HostClocks host = new HostClocks(1, () -> monotonicNs, wallClock);
-    return new PartitionTime(host, retentions, rows, replicaCount);
+    return new PartitionTime(host, retentions, rows);
   }
 
   private void runFor(PartitionTime time, Duration duration) {

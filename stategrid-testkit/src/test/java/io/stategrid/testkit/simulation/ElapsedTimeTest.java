@@ -20,11 +20,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retention and the processors' clock across stops, reboots and steps of the wall clocks. */
 @SuppressWarnings("LongDoubleConversion") // The values compared with a delta are below 2^53.
 class ElapsedTimeTest {
-  public record Stamp(long partitionTimeMs, long wallTimeMs) {}
+  public record Stamp(long partitionTimeMs, long wallTimeMs, long lastRebootTimeMs) {
+    Stamp(long partitionTimeMs, long wallTimeMs) {
+      this(partitionTimeMs, wallTimeMs, 0);
+    }
+  }
 
   enum Outage {
     STOP,
@@ -36,7 +41,7 @@ class ElapsedTimeTest {
   private static final long MONTH_MS = Duration.ofDays(30).toMillis();
   private static final Table<Stamp> IDS = Table.ofReplicasOnly("ids", Stamp.class, RETENTION);
 
-  /** Its interval between two marks shortens the wait for corrected wall clocks to 0.5 s. */
+  /** Its interval between two marks shortens the wait for a host that has not rebooted to 0.5 s. */
   private static final Table<Stamp> BRIEF_IDS =
       Table.ofReplicasOnly("brief_ids", Stamp.class, Duration.ofSeconds(8));
 
@@ -47,7 +52,11 @@ class ElapsedTimeTest {
           Stamp.class,
           Stamp.class,
           (context, _, result) ->
-              result.set(new Stamp(context.getPartitionTimeMs(), context.getWallTimeMs())));
+              result.set(
+                  new Stamp(
+                      context.getPartitionTimeMs(),
+                      context.getWallTimeMs(),
+                      context.getLastRebootTimeMs())));
 
   private Table<Stamp> declaredIds = IDS;
   private final CounterCluster counters =
@@ -68,7 +77,7 @@ class ElapsedTimeTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"STOP", "KILL"})
   void countsNightsTowardsRetention(Outage outage) {
     writeRow(IDS);
     stopCluster(outage);
@@ -100,16 +109,7 @@ class ElapsedTimeTest {
     restartAfter(Duration.ofDays(3));
     writeRow(declaredIds);
 
-    try (SimulatedInit operator = new SimulatedInit(cluster)) {
-      CatalogClient client =
-          new CatalogClient(
-              operator.getTransport(),
-              cluster.getProcesses().stream().map(SimulatedProcess::getAddress).toList(),
-              CatalogChange.setRetention("ids", RETENTION),
-              1);
-      cluster.runUntil(
-          () -> client.pollCatalog(cluster.getScheduler().getNowNs()) != null, TIMEOUT);
-    }
+    setRetention(RETENTION);
     cluster.runFor(Duration.ofSeconds(1));
     assertEquals(ReadStatus.PRESENT, readRow(declaredIds));
 
@@ -142,8 +142,49 @@ class ElapsedTimeTest {
     restartAfter(Duration.ofHours(17));
     assertEquals(ReadStatus.PRESENT, readRow(IDS));
 
-    stopCluster(outage);
-    restartAfter(Duration.ofHours(10));
+    stopCluster(Outage.STOP);
+    restartAfter(Duration.ofHours(outage == Outage.POWER_LOSS ? 27 : 10));
+    assertEquals(ReadStatus.ABSENT, readRow(IDS));
+  }
+
+  @Test
+  void countsOnlyUptimeWhenEveryHostBootsWithItsClockAhead() {
+    writeRow(BRIEF_IDS);
+    stopCluster(Outage.POWER_LOSS);
+    stepWallClocks(cluster.getProcesses(), MONTH_MS);
+    restartAfter(Duration.ZERO);
+    assertEquals(ReadStatus.PRESENT, readRow(BRIEF_IDS));
+
+    cluster.runFor(Duration.ofSeconds(8));
+    assertEquals(ReadStatus.ABSENT, readRow(BRIEF_IDS));
+  }
+
+  @Test
+  void datesRebootOfEveryHostAfterAllEarlierTimes() {
+    Stamp before = readTime();
+    stopCluster(Outage.POWER_LOSS);
+    stepWallClocks(cluster.getProcesses(), -MONTH_MS);
+    restartAfter(Duration.ofHours(13));
+    Stamp after = readTime();
+    assertEquals(Long.MIN_VALUE, before.lastRebootTimeMs());
+    assertTrue(before.partitionTimeMs() + 1000 <= after.lastRebootTimeMs(), after::toString);
+    assertTrue(after.lastRebootTimeMs() <= after.partitionTimeMs(), after::toString);
+
+    SimulatedHost rebootedHost = counters.getPrimary().getHost();
+    stopCluster(Outage.STOP);
+    rebootedHost.losePower();
+    restartAfter(Duration.ofHours(1));
+    assertEquals(after.lastRebootTimeMs(), readTime().lastRebootTimeMs());
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Bug 139: the write times of stored rows are only as exact as the old retention needed")
+  void shortenedRetentionAppliesToStoredRowsAtOnce() {
+    writeRow(IDS);
+    cluster.runFor(Duration.ofSeconds(3));
+    setRetention(Duration.ofSeconds(2));
+    cluster.runFor(Duration.ofMillis(500));
     assertEquals(ReadStatus.ABSENT, readRow(IDS));
   }
 
@@ -174,8 +215,8 @@ class ElapsedTimeTest {
     restartAfter(Duration.ofHours(23));
     assertEquals(ReadStatus.PRESENT, readRow(IDS));
 
-    stopCluster(Outage.POWER_LOSS);
-    restartAfter(Duration.ofHours(4));
+    stopCluster(Outage.STOP);
+    restartAfter(Duration.ofHours(27));
     assertEquals(ReadStatus.ABSENT, readRow(IDS));
   }
 
@@ -246,6 +287,19 @@ class ElapsedTimeTest {
     cluster.runFor(Duration.ofSeconds(1));
     long ageMs = readTime().partitionTimeMs() - afterForwardStepMs;
     assertTrue(ageMs >= 1000 && ageMs < 1100, "ageMs=" + ageMs);
+  }
+
+  private void setRetention(Duration retention) {
+    try (SimulatedInit operator = new SimulatedInit(cluster)) {
+      CatalogClient client =
+          new CatalogClient(
+              operator.getTransport(),
+              cluster.getProcesses().stream().map(SimulatedProcess::getAddress).toList(),
+              CatalogChange.setRetention("ids", retention),
+              1);
+      cluster.runUntil(
+          () -> client.pollCatalog(cluster.getScheduler().getNowNs()) != null, TIMEOUT);
+    }
   }
 
   private static void stepWallClocks(List<SimulatedProcess> processes, long stepMs) {

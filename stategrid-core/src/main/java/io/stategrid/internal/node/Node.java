@@ -19,6 +19,7 @@ import io.stategrid.internal.cluster.NodeIdentity;
 import io.stategrid.internal.cluster.ReportSink;
 import io.stategrid.internal.execution.CallWatchdog;
 import io.stategrid.internal.execution.ProcessorRunner;
+import io.stategrid.internal.execution.RowSource;
 import io.stategrid.internal.listener.ListenerAgent;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.memory.RowMemoryMonitor;
@@ -52,6 +53,7 @@ import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member, without any thread: whoever calls {@link #doWork} is its agent. Production and the
@@ -245,6 +247,11 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   /** Returns the local copy of a partition. Agent thread only. */
   public PartitionCopy getCopy(int partitionId) {
     return subscriber.getCopy(partitionId);
+  }
+
+  /** Returns the rows of a partition if this member is its open primary in {@code epoch}. */
+  public @Nullable RowSource findPrimaryRows(int partitionId, int epoch) {
+    return partitions.findPrimaryRows(partitionId, epoch);
   }
 
   // Any thread may call the methods from here to getPartitionId.

@@ -6,6 +6,7 @@ import io.stategrid.internal.cluster.ReportKind;
 import io.stategrid.internal.cluster.ReportSink;
 import io.stategrid.internal.cluster.SaturationBackoff;
 import io.stategrid.internal.execution.ProcessorRunner;
+import io.stategrid.internal.execution.RowSource;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.memory.GrowthGate;
@@ -166,6 +167,12 @@ public final class PartitionAgent {
 
   public LogFollower getFollower(int partitionId) {
     return partitions[partitionId].getFollower();
+  }
+
+  /** Returns the rows of a partition if this member is its open primary in {@code epoch}. */
+  public @Nullable RowSource findPrimaryRows(int partitionId, int epoch) {
+    Primary primary = partitions[partitionId].getOpenPrimary();
+    return primary != null && primary.getEpoch() == epoch ? primary : null;
   }
 
   public ReleaseDelayPolicy getReleaseDelayPolicy() {

@@ -100,8 +100,8 @@ public final class WriteBatch {
     }
   }
 
-  /** Performs the deferred writes now. */
-  void flush() {
+  /** Performs the deferred writes now, so that their buffers may change. */
+  public void flush() {
     int count = writeCount;
     if (count == 0) {
       return;

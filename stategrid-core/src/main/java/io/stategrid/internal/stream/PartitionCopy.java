@@ -8,6 +8,7 @@ import io.stategrid.internal.log.SnapshotChunk;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.CopyRows;
+import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
 import io.stategrid.internal.transfer.FetchScheduler;
 import io.stategrid.internal.transfer.LogFollower;
@@ -121,6 +122,11 @@ public final class PartitionCopy implements LogSink {
     return view == null ? null : new CopyPosition(lastIndex, lastReleaseTimeNs);
   }
 
+  /** Reads a row as of the last applied entry, released or not. Returns false without a view. */
+  public boolean readNewestRow(long routingKey, RowData row) {
+    return view != null && rows.read(routingKey, row, Long.MAX_VALUE, view.baseVersion);
+  }
+
   /** Pins the last applied entry for a scan, or returns null while readers have no view. */
   public @Nullable PinnedVersion pinVersion(OptionalLong routingKey, List<Table<?>> tables) {
     CopyPosition position = getPosition();
@@ -221,6 +227,11 @@ public final class PartitionCopy implements LogSink {
     if (observer != null) {
       observer.onWritesEnd();
     }
+  }
+
+  @Override
+  public void flushWrites() {
+    memory.getWriteBatch().flush();
   }
 
   /** Applies the rows of a batch that are newer than this copy. */

@@ -345,6 +345,7 @@ public final class LogFollower {
   private void applyBufferedRanges() {
     for (LogRange range; (range = bufferedRanges.pollAfter(sink.getLastIndex())) != null; ) {
       applyRange(range);
+      sink.flushWrites(); // A later section of the same frame may be buffered over these bytes.
     }
   }
 

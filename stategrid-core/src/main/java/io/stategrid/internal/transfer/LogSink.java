@@ -16,6 +16,9 @@ public interface LogSink {
   /** Applies the entries that follow {@link #getLastIndex}. The range is not empty. */
   void applyEntries(LogRange entries);
 
+  /** Ends every use of the bytes that {@link #applyEntries} has received, which will be reused. */
+  default void flushWrites() {}
+
   /** Starts to load new content. Chunks follow, interleaved with entries. */
   void beginSnapshot(int startEpoch, long startIndex);
 

@@ -40,7 +40,11 @@ public final class SimulatedClient {
 
   /** Writes {@code row}, or deletes it if it does not exist. */
   public UpdateResult<Void> write(long routingKey, Row<?> row) {
-    return cluster.awaitResult(submitCall(updates.createWrite(routingKey, row)));
+    return cluster.awaitResult(writeAsync(routingKey, row));
+  }
+
+  public CompletableFuture<UpdateResult<Void>> writeAsync(long routingKey, Row<?> row) {
+    return submitCall(updates.createWrite(routingKey, row));
   }
 
   /** Reads the local copy, and returns STALE if it cannot prove its freshness. */

@@ -151,6 +151,11 @@ public final class SimulatedProcess {
     return incarnation != null && incarnation.isAgentRunning();
   }
 
+  /** Returns whether the agent is inside its duty cycle, even if it is paused there. */
+  public boolean isAgentInStep() {
+    return incarnation != null && incarnation.getThreads().getFirst().isInStep();
+  }
+
   /** Adds {@code delayNs} to each duty cycle, like a saturated agent, until it is set to 0. */
   public void setCycleDelayNs(long delayNs) {
     cycleDelayNs = delayNs;
@@ -191,7 +196,7 @@ public final class SimulatedProcess {
   }
 
   /** Gives the running process's messages to {@code handler}, which may pass them to its node. */
-  void interceptMessages(MessageHandler handler) {
+  public void interceptMessages(MessageHandler handler) {
     getIncarnation().setMessageHandler(handler);
   }
 

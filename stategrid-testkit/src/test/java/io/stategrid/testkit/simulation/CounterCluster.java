@@ -99,6 +99,13 @@ final class CounterCluster implements AutoCloseable {
     return caller.getClient().updateAsync(increment, KEY, new Counter(1, ending.name()));
   }
 
+  /** Starts a put of another row of the counter's routing key. */
+  void submitWrite(SimulatedProcess caller, long rowKey, Counter value) {
+    Row<Counter> row = COUNTERS.newRow().setKey(rowKey);
+    row.set(value);
+    var _ = caller.getClient().writeAsync(KEY, row);
+  }
+
   List<CompletableFuture<UpdateResult<Counter>>> submitIncrements(
       SimulatedProcess caller, int count) {
     return IntStream.range(0, count).mapToObj(_ -> submit(caller, Ending.RETURN)).toList();

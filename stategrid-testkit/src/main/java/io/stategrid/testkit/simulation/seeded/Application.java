@@ -55,6 +55,7 @@ final class Application {
   private long nextSubmitTimeNs;
   private int forwardedReadCount;
   private boolean hasJoined;
+  private boolean isBurstRequested;
 
   Application(Workload workload, SimulatedProcess process, RandomSource random) {
     this.workload = workload;
@@ -88,6 +89,10 @@ final class Application {
     };
   }
 
+  void requestBurst() {
+    isBurstRequested = true;
+  }
+
   /** An application gets its grid only after the join has completed. */
   private boolean hasJoined() {
     hasJoined = hasJoined || node.isReady();
@@ -105,6 +110,10 @@ final class Application {
     if (workload.getPhase() != Workload.Phase.LOAD) {
       return MILLISECOND_NS;
     }
+    if (isBurstRequested) {
+      isBurstRequested = false;
+      submitBurst();
+    }
     if (scheduler.getNowNs() >= nextSubmitTimeNs) {
       int burstLength = random.drawBoolean(0.8) ? 1 : random.drawInt(2, 12);
       for (int i = 0; i < burstLength; i++) {
@@ -116,6 +125,16 @@ final class Application {
     return session.getInFlightCount() > 0
         ? random.drawDelayNs(POLL_INTERVAL_NS)
         : Math.min(nextSubmitTimeNs - scheduler.getNowNs(), MAX_SLEEP_NS);
+  }
+
+  /** The rows have a length at which some sections of the frame are conflated, and some are not. */
+  private void submitBurst() {
+    long routingKey = drawRoutingKey();
+    for (int i = random.drawInt(8, 14); i > 0; i--) {
+      int writeMask = 1 << random.drawElement(Slot.ALL).index();
+      int paddingLength = random.drawBoolean(0.6) ? 700 : 0;
+      submitUpdate(routingKey, new Behavior(Kind.WRITE, writeMask, 0, paddingLength));
+    }
   }
 
   private void submitUpdate(long routingKey, Behavior behavior) {

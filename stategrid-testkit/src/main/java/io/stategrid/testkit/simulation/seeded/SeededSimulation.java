@@ -38,6 +38,8 @@ public final class SeededSimulation {
   private final Workload workload;
   private final SingleClusterCheck singleClusterCheck;
   private final FaultGenerator faults;
+  private final CopyCheck copyCheck;
+  private final LateFrameFaults lateFrames;
   private final TrafficMeter trafficMeter;
   private final UnprovableLogCheck unprovableLogCheck;
   private final NavigableMap<String, Long> counters = new TreeMap<>();
@@ -59,6 +61,9 @@ public final class SeededSimulation {
     cluster.addListener(singleClusterCheck);
     faults =
         new FaultGenerator(cluster, parameters, options.faultProfile(), oracle, singleClusterCheck);
+    copyCheck = new CopyCheck(cluster, workload);
+    lateFrames =
+        new LateFrameFaults(cluster, workload, copyCheck, new RandomSource(random.split()));
     trafficMeter = new TrafficMeter(cluster);
     unprovableLogCheck = new UnprovableLogCheck(cluster);
     cluster.addListener(unprovableLogCheck);
@@ -120,6 +125,8 @@ public final class SeededSimulation {
       measureSteadyState();
     }
     faults.startFaults();
+    lateFrames.startFaults(parameters.faultPhaseNs());
+    copyCheck.startChecks();
     // An event, because a pause within a step keeps the run method from returning.
     scheduler.schedule(parameters.faultPhaseNs(), this::stopFaults);
     scheduler.runFor(parameters.faultPhaseNs());
@@ -194,6 +201,7 @@ public final class SeededSimulation {
     scheduler.trace("the operator accepts the loss");
     counters.put("run.loss_accepted", 1L);
     cluster.removeListener(workload);
+    copyCheck.stopChecks();
     faults.restartForLossAcceptance();
     scheduler.runFor(OPERATOR_DELAY_NS);
     acceptLossUntilHealthy();
@@ -253,6 +261,8 @@ public final class SeededSimulation {
     cluster.getCounters().forEach((name, value) -> counters.put("node." + name, value));
     counters.putAll(faults.getCounters());
     counters.putAll(trafficMeter.getCounters());
+    counters.put("fault.late_frame", lateFrames.getLateFrameCount());
+    counters.put("oracle.compared_copy_rows", copyCheck.getComparedRowCount());
     oracle.collectCounters(counters::put);
     counters.put("run.simulated_ms", scheduler.getNowNs() / MILLISECOND_NS);
     counters.put("run.events", scheduler.getScheduledEventCount());

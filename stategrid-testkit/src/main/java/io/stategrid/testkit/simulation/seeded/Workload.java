@@ -81,6 +81,14 @@ final class Workload implements ProcessListener {
     acknowledgementListener = listener;
   }
 
+  /** Makes {@code process}, if it runs, submit a burst of updates of one partition. */
+  void requestBurst(SimulatedProcess process) {
+    Application application = applications.get(process);
+    if (application != null) {
+      application.requestBurst();
+    }
+  }
+
   void onAcknowledgement(int partitionId) {
     acknowledgementListener.accept(partitionId);
   }

@@ -16,6 +16,7 @@ class SeededSimulationTest {
 
   private static final List<String> RARE_PATH_COUNTERS =
       List.of(
+          "fault.late_frame",
           "node.callers_expired",
           "node.cancelled_processor_calls",
           "node.cold_starts",
@@ -35,6 +36,7 @@ class SeededSimulationTest {
           "node.stale_epoch_appends",
           "node.tails_truncated",
           "node.transport_relay_takeovers",
+          "oracle.compared_copy_rows",
           "oracle.discarded_executions",
           "oracle.forwarded_reads",
           "oracle.local_reads",

@@ -1,0 +1,65 @@
+package io.stategrid.testkit.simulation;
+
+import io.stategrid.internal.node.Node;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.transport.MessageHandler;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one frame reach a process after its own retransmission. It holds back the first long frame,
+ * and drops all but one of the later frames of that primary that have entries.
+ */
+public final class FrameDelayer implements MessageHandler {
+  /** Exceeds a heartbeat of four partitions. */
+  private static final int MIN_ENTRIES_FRAME_LENGTH = 110;
+
+  /** A frame of this length has several sections. */
+  private static final int MIN_HELD_FRAME_LENGTH = 3_000;
+
+  private final Node node;
+  private final int deliveredFrameIndex;
+  private byte @Nullable [] heldFrame;
+  private long sourceId;
+  private int laterFrameCount;
+
+  /**
+   * Creates a handler for {@link SimulatedProcess#interceptMessages}.
+   *
+   * @param deliveredFrameIndex selects the later frame that is delivered, counted from 0
+   */
+  public FrameDelayer(Node node, int deliveredFrameIndex) {
+    this.node = node;
+    this.deliveredFrameIndex = deliveredFrameIndex;
+  }
+
+  public boolean isHoldingFrame() {
+    return heldFrame != null;
+  }
+
+  /** Returns whether the selected frame has overtaken the held one. */
+  public boolean hasDeliveredLaterFrame() {
+    return laterFrameCount > deliveredFrameIndex;
+  }
+
+  /** Passes the held frame to the node, whose agent must be between two duty cycles. */
+  public void deliverHeldFrame() {
+    byte[] frame = Objects.requireNonNull(heldFrame);
+    node.onMessage(sourceId, new UnsafeBuffer(frame), 0, frame.length);
+  }
+
+  @Override
+  public void onMessage(long memberId, DirectBuffer buffer, int offset, int length) {
+    boolean hasEntries =
+        length >= MIN_ENTRIES_FRAME_LENGTH && buffer.getByte(offset) == MessageType.FRAME;
+    if (hasEntries && heldFrame == null && length >= MIN_HELD_FRAME_LENGTH) {
+      heldFrame = new byte[length];
+      buffer.getBytes(offset, heldFrame);
+      sourceId = memberId;
+    } else if (!hasEntries || memberId != sourceId || laterFrameCount++ == deliveredFrameIndex) {
+      node.onMessage(memberId, buffer, offset, length);
+    }
+  }
+}

@@ -61,7 +61,8 @@ final class Availability {
               member.hostName(),
               member.address(),
               member.isRunning(),
-              proposal.voters().contains(member.toVoter()),
+              proposal.voters().contains(member.toVoter())
+                  || proposal.previousVoters().contains(member.toVoter()),
               member.state() == MemberState.LEAVING));
     }
     int hostCount = countOwnerHosts(state);

@@ -35,7 +35,7 @@ final class CatalogOpening {
   private static final long QUIET_PERIOD_NS = 3_000_000_000L;
 
   private final long localMemberId;
-  private final Set<Long> seenMemberIds = new HashSet<>();
+  private final Set<Long> seenNodeIds = new HashSet<>();
   private long lastArrivalNs;
 
   CatalogOpening(long localMemberId) {
@@ -61,7 +61,7 @@ final class CatalogOpening {
     List<Applicant> deciders = findDeciders(absentNodeIds, detector);
     for (Applicant decider : deciders) {
       absentNodeIds.removeIf(decider.member()::answersFor);
-      if (seenMemberIds.add(decider.member().memberId())) {
+      if (seenNodeIds.add(decider.member().nodeId())) {
         lastArrivalNs = detector.getTimeNs();
       }
     }

@@ -43,6 +43,7 @@ public final class ClusterAgent {
   private final NodeIdentity identity;
   private final Member self;
   private final Transport transport;
+  private final DataPlane dataPlane;
   private final ControlChannel channel;
   private final ReplicatedRegister register;
   private final StateDisseminator disseminator;
@@ -66,6 +67,7 @@ public final class ClusterAgent {
   /** A moved directory keeps its saved state to itself, so that a copy never finds the original. */
   private boolean isIsolated;
 
+  private boolean hasJoined;
   private long nextWaitDescriptionNs;
   private long lastClockNs;
 
@@ -88,6 +90,7 @@ public final class ClusterAgent {
     this.config = config;
     PlannerWarmUp.ensureComplete();
     this.transport = transport;
+    this.dataPlane = dataPlane;
     this.identity = identity;
     self =
         Member.createLocal(config, memberId, identity.getNodeId(), transport.getHostInstanceId())
@@ -330,8 +333,10 @@ public final class ClusterAgent {
     if (isLeaveRequested) {
       departure.startLeave(activeNs);
     }
+    hasJoined = hasJoined || dataPlane.isReady();
     heartbeats.setFlags(
-        (departure.isDeparting() ? Heartbeat.LEAVING : 0)
+        (hasJoined ? 0 : Heartbeat.JOINING)
+            | (departure.isDeparting() ? Heartbeat.LEAVING : 0)
             | operatorRequests.pollFlags(activeNs)
             | (transport.isHostSlow() ? Heartbeat.SLOW_HOST : 0));
     if (departure.isComplete(heartbeats.isCoordinatorSilent(activeNs), activeNs)) {

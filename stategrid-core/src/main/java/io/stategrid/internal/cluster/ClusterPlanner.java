@@ -31,7 +31,9 @@ final class ClusterPlanner {
       boolean isAwaitingTimeout,
       List<Member> membersToProbe) {}
 
-  /** After a cold start, absent replicas are awaited until no member has joined for this long. */
+  /**
+   * After a cold start, absent replicas are awaited until no further one has joined for this long.
+   */
   private static final long RESTART_QUIET_PERIOD_NS = 3_000_000_000L;
 
   private static final long SEAL_TIMEOUT_NS = 2_000_000_000;
@@ -43,10 +45,10 @@ final class ClusterPlanner {
   private final PlacementTracker placement;
   private final LossAcceptance lossAcceptance = new LossAcceptance();
   private final Map<Long, Long> handoffEndTimesNs = new HashMap<>();
+  private final Set<Long> restartedNodeIds = new HashSet<>();
   private final int[] newestEpochs;
   private final long[] newestEpochTimesNs;
   private boolean isAwaitingRestarts;
-  private int lastNextCallerId;
   private long lastAdmissionNs;
   private long stopStartNs = -1;
 
@@ -72,7 +74,11 @@ final class ClusterPlanner {
   Plan createPlan(ClusterRecord record, List<Voter> voters, long nowNs) {
     ClusterState committed = record.state();
     detector.advanceTime(committed, nowNs);
-    boolean isRestarted = committed.findMember(localMemberId) == null;
+    Member self = committed.findMember(localMemberId);
+    // A member that has outlived the stop of all others continues as if it had restarted.
+    boolean isRestarted =
+        self == null
+            || (committed.isStopping() && !self.hasCallerId() && committed.areAllMembersLeaving());
     if (committed.isStopping() && !isRestarted) {
       return new Plan(planStop(record, nowNs), voters, true, 0, false, List.of());
     }
@@ -192,36 +198,33 @@ final class ClusterPlanner {
   }
 
   private void updateRestartWait(ClusterState state, boolean isRestarted, long nowNs) {
-    if (state.nextCallerId() != lastNextCallerId) {
-      lastNextCallerId = state.nextCallerId();
-      lastAdmissionNs = nowNs;
+    if (!isAwaitingRestarts && !isRestarted) {
+      return;
     }
-    if (isAwaitingRestarts || isRestarted) {
-      isAwaitingRestarts =
-          nowNs - lastAdmissionNs < RESTART_QUIET_PERIOD_NS && hasAbsentReplica(state);
-      if (!isAwaitingRestarts) {
-        placement.discardTargets();
+    Set<Long> nodeIds = new HashSet<>();
+    state
+        .assignments()
+        .forEach(row -> row.getAllReplicas().forEach(id -> nodeIds.add(id.nodeId())));
+    boolean hasAbsentReplica = false;
+    for (long nodeId : nodeIds) {
+      Member member = state.findHolder(nodeId);
+      if (member == null || !detector.isResponsive(member.memberId())) {
+        hasAbsentReplica = true;
+      } else if (restartedNodeIds.add(nodeId)) {
+        lastAdmissionNs = nowNs;
       }
+    }
+    lastAdmissionNs = isRestarted ? nowNs : lastAdmissionNs;
+    isAwaitingRestarts = hasAbsentReplica && nowNs - lastAdmissionNs < RESTART_QUIET_PERIOD_NS;
+    if (!isAwaitingRestarts) {
+      placement.discardTargets();
     }
   }
 
-  private boolean hasAbsentReplica(ClusterState state) {
-    for (Assignment assignment : state.assignments()) {
-      for (ReplicaId replica : assignment.getAllReplicas()) {
-        Member member = state.findHolder(replica.nodeId());
-        if (member == null || !detector.isResponsive(member.memberId())) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  /** When the last running members leave, they stop the cluster, so that their logs are sealed. */
+  /** When all members leave, they stop the cluster, so that their logs are sealed. */
   private boolean isStopRequested(ClusterState state) {
     return isRequested(Heartbeat.STOP_CLUSTER)
-        || (state.members().stream().noneMatch(member -> member.state() == MemberState.UP)
-            && detector.getLeaveDurationNs(localMemberId) >= 0);
+        || (state.areAllMembersLeaving() && detector.getLeaveDurationNs(localMemberId) >= 0);
   }
 
   private boolean isRequested(int flag) {

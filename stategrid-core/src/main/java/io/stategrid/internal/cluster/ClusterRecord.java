@@ -11,7 +11,6 @@ import io.stategrid.internal.consensus.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The value of the replicated register.
@@ -47,7 +46,7 @@ record ClusterRecord(
     boolean isStopped,
     int falseSuspicionScore,
     List<Integer> partitionWeights) {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final int OLDEST_FORMAT_VERSION = 2;
   private static final List<Ownership> OWNERSHIPS = List.of(Ownership.values());
   private static final List<MemberState> MEMBER_STATES = List.of(MemberState.values());
@@ -101,7 +100,7 @@ record ClusterRecord(
     HostCodec hosts = new HostCodec();
     ProcessorSetCodec processorSets = new ProcessorSetCodec();
     while (reader.readBoolean()) {
-      members.add(readIdentity(reader, isOldestFormat ? null : hosts, processorSets));
+      members.add(readIdentity(reader, formatVersion, hosts, processorSets));
     }
     members.replaceAll(member ->
         member
@@ -140,31 +139,31 @@ record ClusterRecord(
 
   /** Reads what {@link #writeSender} wrote, as a member that is up and has no caller id. */
   static Member readSender(WireReader reader) {
-    return readIdentity(reader, new HostCodec(), new ProcessorSetCodec())
+    return readIdentity(reader, FORMAT_VERSION, new HostCodec(), new ProcessorSetCodec())
         .withFormerNodeId(reader.readVarint());
   }
 
-  /** Writes the components of {@code member} that never change. */
+  /** Writes the components of {@code member} that rarely change. */
   private static void writeIdentity(
       WireWriter writer, Member member, HostCodec hosts, ProcessorSetCodec processorSets) {
     writer.writeLong(member.memberId()).writeLong(member.nodeId());
-    hosts.write(writer, new Host(member.hostName(), member.machineId()));
+    hosts.write(writer, new Host(member.hostName(), member.machineId(), member.isHostNameSet()));
     writer.writeLong(member.hostInstanceId()).writeAddress(member.address());
     processorSets.write(
         writer.writeVarint(OWNERSHIPS.indexOf(member.ownership())), member.processorIds());
   }
 
-  /** {@code hosts} is null for format version 2, which has a plain host name. */
   private static Member readIdentity(
-      WireReader reader, @Nullable HostCodec hosts, ProcessorSetCodec processorSets) {
+      WireReader reader, int formatVersion, HostCodec hosts, ProcessorSetCodec processorSets) {
     long memberId = reader.readLong();
     long nodeId = reader.readLong();
-    Host host = hosts == null ? new Host(reader.readString(), 0) : hosts.read(reader);
+    Host host = hosts.read(reader, formatVersion);
     return new Member(
         memberId,
         nodeId,
         host.name(),
         host.machineId(),
+        host.isNameSet(),
         reader.readLong(),
         reader.readAddress(),
         0,

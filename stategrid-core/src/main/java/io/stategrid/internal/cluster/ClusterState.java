@@ -129,6 +129,12 @@ public final class ClusterState {
         next, Math.toIntExact(version - version % ReplicatedRegister.MAX_LOST_VERSION_COUNT));
   }
 
+  /** Returns false if a member that has not expired is up, or is down and may be only paused. */
+  boolean areAllMembersLeaving() {
+    return members.stream()
+        .allMatch(member -> !member.hasCallerId() || member.state() == MemberState.LEAVING);
+  }
+
   Member getMemberByNodeId(long nodeId) {
     return Objects.requireNonNull(membersByNodeId.get(nodeId));
   }

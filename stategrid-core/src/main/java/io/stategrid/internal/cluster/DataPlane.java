@@ -10,6 +10,9 @@ public interface DataPlane {
   /** Returns the ids of the application's tables of which the recovered replicas hold rows. */
   List<Integer> findStoredTableIds();
 
+  /** Returns whether this member is admitted and can read every partition. */
+  boolean isReady();
+
   /** Adds every condition that holds now. Reports are level-triggered: repeat them on each call. */
   void collectReports(ReportSink sink);
 }

@@ -42,16 +42,22 @@ final class Departure {
     ClusterState state = record.state();
     Member member = state.findMember(self.memberId());
     isAdmitted = member != null && member.hasCallerId();
-    isClusterStopping |= member != null && state.isStopping();
+    // The stop of members that leave together does not end one that they had expired.
+    isClusterStopping |=
+        member != null && state.isStopping() && (isDeparting() || !state.areAllMembersLeaving());
     if (isClusterStopping && (record.isStopped() || !state.isStopping())) {
       stopEndNs = Math.min(stopEndNs, nowNs + STOP_LINGER_NS);
     }
     if (member != null && member.state() == MemberState.LEAVING) {
       int hostCount = Availability.countOwnerHosts(state);
+      // Once the silent members expire, the others stop the cluster and seal their logs.
+      boolean isStopPossible =
+          state.members().stream().noneMatch(other -> other.state() == MemberState.UP);
       isHandoverImpossible =
-          hostCount == 0
-              || (hostCount <= state.requiredBackups()
-                  && !VoterPlanner.hasTransferableVote(state, proposal.voters(), member));
+          !isStopPossible
+              && (hostCount == 0
+                  || (hostCount <= state.requiredBackups()
+                      && !VoterPlanner.hasTransferableVote(state, proposal.voters(), member)));
     }
   }
 

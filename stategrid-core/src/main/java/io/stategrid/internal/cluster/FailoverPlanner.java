@@ -256,22 +256,26 @@ final class FailoverPlanner {
     List<ReplicaId> failed = new ArrayList<>();
     List<Long> accusedIds = new ArrayList<>();
     replicas.add(state.getMemberByNodeId(newest.primary().nodeId()));
-    int unchangedCount = 0;
+    List<Member> restarted = new ArrayList<>();
     for (ReplicaId backup : newest.backups()) {
       Member member = state.findMemberByNodeId(backup.nodeId());
       if (member == null || !member.isRunning() || detector.isStorageStalled(member.memberId())) {
         failed.add(backup);
       } else if (member.memberId() != backup.memberId()) {
-        ReplicaSet.addOnNewHost(replicas, member, Integer.MAX_VALUE);
+        restarted.add(member);
       } else if (hasPersisted(
           reports.findUnreachable(partitionId, newest, backup), delayNs + PROBE_TIMEOUT_NS)) {
         failed.add(backup);
         accusedIds.add(backup.memberId());
       } else {
-        replicas.add(member);
-        unchangedCount++;
+        ReplicaSet.addOnNewHost(replicas, member, Integer.MAX_VALUE);
       }
     }
+    int unchangedCount = replicas.size() - 1;
+    restarted.stream()
+        .filter(Member::ownPartitions)
+        .forEach(member -> ReplicaSet.addOnNewHost(replicas, member, Integer.MAX_VALUE));
+
     // A pending set that can still commit is left to complete, which keeps the list short.
     boolean canWait = !assignment.proposed().isEmpty() && unchangedCount >= newest.requiredAcks();
     if (unchangedCount == newest.backups().size() || canWait || !canFence(assignment)) {

@@ -195,6 +195,11 @@ final class FailureDetector {
     return heartbeat != null && heartbeat.nextCallerId() > member.callerId();
   }
 
+  /** Returns the member's last heartbeat, however old. */
+  @Nullable Heartbeat findHeartbeat(long memberId) {
+    return getHistory(memberId).heartbeat;
+  }
+
   boolean wasHeard(long memberId) {
     return getHistory(memberId).heartbeat != null;
   }
@@ -221,6 +226,17 @@ final class FailureDetector {
 
   boolean isStorageStalled(long memberId) {
     return nowNs < getHistory(memberId).stalledUntilNs;
+  }
+
+  /** Returns whether the member's last heartbeat reports a stalled disk, for however long. */
+  boolean hasStallReport(long memberId) {
+    return hasStallReport(getHistory(memberId));
+  }
+
+  /** Returns whether the member has been able to read every partition. */
+  boolean hasJoined(long memberId) {
+    Heartbeat heartbeat = getHistory(memberId).heartbeat;
+    return heartbeat != null && !heartbeat.hasFlag(Heartbeat.JOINING);
   }
 
   /** Returns whether the member was suspected too recently to be chosen as a primary. */

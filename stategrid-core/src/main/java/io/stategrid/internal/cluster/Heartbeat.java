@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param sequence rises with each heartbeat
  * @param version the sender's committed version, or 0
  * @param nextCallerId from the sender's committed state: it has seen every earlier admission
- * @param unansweredNs for how long nobody has answered the sender, which reveals one-way isolation
+ * @param unansweredNs for how long no other host has answered the sender, which reveals one-way
+ *     isolation
  * @param longestPauseNs from the sender's {@link PauseMeter}
  * @param flags a combination of this class's constants
  * @param reports the conditions of the sender's replicas
@@ -44,6 +45,9 @@ record Heartbeat(
 
   /** Nothing has reached the sender at its advertised address yet, so that may be another's. */
   static final int NEVER_ANSWERED = 16;
+
+  /** The sender has never been able to read every partition, so its join may still fail. */
+  static final int JOINING = 64;
 
   private static final long MIN_INTERVAL_NS = 40_000_000;
 

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A heartbeat with new content is sent at once and repeated until the coordinator answers. While
  * it does not, each heartbeat also goes to the next voter and to the next seed or member. They
  * forward it and name the coordinator, which covers discovery, a new coordinator and a cut link.
+ *
+ * <p>Only an answer from another host shows that this member can be reached. On the coordinator's
+ * host, each heartbeat therefore also goes to a voter elsewhere.
  */
 final class HeartbeatSender {
   private static final long REPORT_POLL_INTERVAL_NS = 2_000_000;
@@ -37,6 +40,10 @@ final class HeartbeatSender {
   private final Consumer<Heartbeat> localCoordinator;
   private Member self;
   private List<Voter> voters = List.of();
+
+  /** The voters on other hosts; empty if those on this host are a majority. */
+  private List<Voter> remoteVoters = List.of();
+
   private @Nullable ClusterState state;
   private @Nullable List<InetSocketAddress> contacts;
   private @Nullable Voter coordinator;
@@ -51,6 +58,7 @@ final class HeartbeatSender {
   private long answeredSequence;
   private long urgentSequence;
   private long contactIndex;
+  private long remoteVoterIndex;
   private long lastSendNs = -MIN_GAP_NS;
   private long nextSendNs;
   private long nextReportPollNs;
@@ -78,6 +86,7 @@ final class HeartbeatSender {
     this.pauseMeter = pauseMeter;
     this.admission = admission;
     contactIndex = random.nextInt(Integer.MAX_VALUE);
+    remoteVoterIndex = contactIndex;
   }
 
   /** Returns the last known coordinator, unless it has been silent for long. */
@@ -117,6 +126,8 @@ final class HeartbeatSender {
   void setState(ClusterState newState, List<Voter> newVoters, long newCommittedVersion) {
     state = newState;
     voters = newVoters;
+    List<Voter> remote = voters.stream().filter(voter -> !isOnOwnHost(voter)).toList();
+    remoteVoters = 2 * remote.size() < voters.size() ? List.of() : remote;
     committedVersion = newCommittedVersion;
     contacts = null;
     if (!isAdmitted()) {
@@ -160,8 +171,13 @@ final class HeartbeatSender {
   }
 
   void onReply(HeartbeatReply reply, long nowNs) {
-    wasAnswered = true;
-    firstUnansweredNs = -1;
+    if (isProofOfReachability(reply.sender())) {
+      firstUnansweredNs = -1;
+      if (!wasAnswered && state != null) {
+        wasAnswered = true;
+        sendUrgently();
+      }
+    }
     observeVersion(reply.version());
     Voter leader = reply.coordinator();
     if (leader == null
@@ -188,16 +204,21 @@ final class HeartbeatSender {
       return;
     }
     boolean wasLastAnswered = answeredSequence == sequence;
+    remoteVoterIndex += firstUnansweredNs < 0 ? 0 : 1;
     Heartbeat heartbeat = createHeartbeat(nowNs);
     scheduleNextSend(nowNs);
     Voter leader = getCoordinator(nowNs);
     if (leader != null && leader.memberId() == self.memberId()) {
+      firstUnansweredNs = -1;
       onCoordinatorAnswer(sequence, nowNs);
       localCoordinator.accept(heartbeat);
       return;
     }
     if (leader != null && wasLastAnswered && !leader.address().equals(self.address())) {
       channel.send(leader.address(), MessageType.HEARTBEAT, heartbeat::write);
+      if (!isProofOfReachability(leader)) {
+        channel.send(getRemoteVoterAddress(), MessageType.HEARTBEAT, heartbeat::write);
+      }
       return;
     }
     List<DirectBuffer> frames = channel.encode(MessageType.HEARTBEAT, heartbeat::write);
@@ -233,7 +254,6 @@ final class HeartbeatSender {
   }
 
   private void onCoordinatorAnswer(long repliedSequence, long nowNs) {
-    firstUnansweredNs = -1;
     coordinatorContactNs = nowNs;
     isConfirmed = true;
     answeredSequence = Math.max(answeredSequence, Math.min(repliedSequence, sequence));
@@ -288,6 +308,9 @@ final class HeartbeatSender {
       }
     }
     addNextAddress(addresses, voterAddresses);
+    if (!remoteVoters.isEmpty()) {
+      addresses.add(getRemoteVoterAddress());
+    }
     if (!isAdmitted()) {
       addNextAddress(addresses, seeds.getAddresses());
     }
@@ -317,6 +340,19 @@ final class HeartbeatSender {
       contacts = List.copyOf(addresses);
     }
     return contacts;
+  }
+
+  private InetSocketAddress getRemoteVoterAddress() {
+    return remoteVoters.get(Math.floorMod(remoteVoterIndex, remoteVoters.size())).address();
+  }
+
+  private boolean isProofOfReachability(Voter responder) {
+    return remoteVoters.isEmpty() || !isOnOwnHost(responder);
+  }
+
+  private boolean isOnOwnHost(Voter process) {
+    Member member = state == null ? null : state.findMemberByNodeId(process.nodeId());
+    return process.nodeId() == self.nodeId() || (member != null && member.isOnHostOf(self));
   }
 
   private boolean isAdmitted() {

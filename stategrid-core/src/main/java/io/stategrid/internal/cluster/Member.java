@@ -6,7 +6,6 @@ import io.stategrid.internal.config.Machine;
 import io.stategrid.internal.consensus.NodeLocation;
 import io.stategrid.internal.consensus.Voter;
 import java.net.InetSocketAddress;
-import java.util.Collection;
 import java.util.List;
 
 /**
@@ -15,8 +14,8 @@ import java.util.List;
  * @param memberId random for each start; never 0
  * @param nodeId identifies the data directory, and survives restarts
  * @param hostName the failure domain
- * @param machineId equal for the members of one machine whose host name is the default; 0 if it was
- *     set
+ * @param machineId equal for the members of one machine, until it reboots; 0 if it is unknown
+ * @param isHostNameSet false if {@link HostNames} chooses the host name
  * @param hostInstanceId equal for processes that share rings and a clock
  * @param address where the member receives datagrams
  * @param callerId assigned at admission and never reused; 0 once the member has expired
@@ -31,6 +30,7 @@ public record Member(
     long nodeId,
     String hostName,
     long machineId,
+    boolean isHostNameSet,
     long hostInstanceId,
     InetSocketAddress address,
     int callerId,
@@ -45,7 +45,8 @@ public record Member(
         memberId,
         nodeId,
         config.getHostName(),
-        config.isHostNameSet() ? 0 : Machine.readId(),
+        Machine.readId(),
+        config.isHostNameSet(),
         hostInstanceId,
         config.getAdvertisedAddress(),
         0,
@@ -86,10 +87,11 @@ public record Member(
 
   /** Returns whether both members fail together, although their own host names may differ. */
   boolean isOnHostOf(Member other) {
-    return hostName.equals(other.hostName) || isOnMachineOf(other);
+    return hostName.equals(other.hostName)
+        || (isOnMachineOf(other) && !(isHostNameSet && other.isHostNameSet));
   }
 
-  private boolean isOnMachineOf(Member other) {
+  boolean isOnMachineOf(Member other) {
     return machineId != 0 && machineId == other.machineId;
   }
 
@@ -101,22 +103,13 @@ public record Member(
     return new Voter(nodeId, memberId, address);
   }
 
-  /**
-   * Takes the host name under which {@code members} know this machine, if they do. The default name
-   * in a container is the container's, and would make each one a failure domain.
-   */
-  Member withHostNameOfMachine(Collection<Member> members) {
-    String name =
-        members.stream()
-            .filter(this::isOnMachineOf)
-            .map(Member::hostName)
-            .findFirst()
-            .orElse(hostName);
+  Member withHostName(String name) {
     return new Member(
         memberId,
         nodeId,
         name,
         machineId,
+        isHostNameSet,
         hostInstanceId,
         address,
         callerId,
@@ -132,6 +125,7 @@ public record Member(
         nodeId,
         hostName,
         machineId,
+        isHostNameSet,
         hostInstanceId,
         address,
         callerId,
@@ -147,6 +141,7 @@ public record Member(
         nodeId,
         hostName,
         machineId,
+        isHostNameSet,
         hostInstanceId,
         address,
         newCallerId,
@@ -164,6 +159,7 @@ public record Member(
             nodeId,
             hostName,
             machineId,
+            isHostNameSet,
             hostInstanceId,
             address,
             callerId,

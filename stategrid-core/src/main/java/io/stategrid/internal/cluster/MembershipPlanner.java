@@ -44,7 +44,9 @@ final class MembershipPlanner {
     detector.getFreshHeartbeats().forEach(planner::admitSender);
     planner.clearFormerNodeIds(voters);
     planner.removeUnusedMembers(voters);
-    List<Member> members = List.copyOf(planner.membersByNodeId.values());
+    List<Member> admitted = List.copyOf(planner.membersByNodeId.values());
+    List<Member> members =
+        admitted.stream().map(member -> HostNames.correctName(member, admitted, detector)).toList();
     if (!state.isStopping()
         && members.equals(state.members())
         && catalogPlanner.getCatalog().equals(state.catalog())) {
@@ -104,7 +106,7 @@ final class MembershipPlanner {
     if (atAddress != null) {
       putMember(atAddress.withState(MemberState.DOWN, 0));
     }
-    Member admitted = sender.withHostNameOfMachine(membersByNodeId.values());
+    Member admitted = HostNames.inheritName(sender, membersByNodeId.values());
     membersByNodeId.remove(sender.nodeId());
     membersByNodeId.remove(known == null ? sender.nodeId() : known.nodeId());
     nextCallerId = state.skipLostIds(nextCallerId);
@@ -163,17 +165,30 @@ final class MembershipPlanner {
 
   private void removeUnusedMembers(List<Voter> voters) {
     Collection<Member> members = membersByNodeId.values();
-    if (members.stream().noneMatch(MembershipPlanner::isRemovable)) {
+    if (members.stream().noneMatch(this::isRemovable)) {
       return;
     }
     LongHashSet usedNodeIds = getReplicaNodeIds();
     members.removeIf(member ->
         isRemovable(member)
             && !usedNodeIds.contains(member.nodeId())
-            && !(member.isRunning() && VoterPlanner.hasTransferableVote(state, voters, member)));
+            && !isNeededAsVoter(member, voters));
   }
 
-  private static boolean isRemovable(Member member) {
-    return !member.hasCallerId() || member.state() == MemberState.LEAVING;
+  /** A vote that cannot move is still needed for the stop, if all members turn out to leave. */
+  private boolean isNeededAsVoter(Member member, List<Voter> voters) {
+    return member.isRunning()
+        && voters.contains(member.toVoter())
+        && (detector.getLeaveDurationNs(member.memberId()) < VoterPlanner.LEAVE_GRACE_NS
+            || VoterPlanner.hasTransferableVote(state, voters, member));
+  }
+
+  /** A state shows a member as leaving before its removal, so that it does not count as failed. */
+  private boolean isRemovable(Member member) {
+    Member committed = state.findMember(member.memberId());
+    return !member.hasCallerId()
+        || (member.state() == MemberState.LEAVING
+            && committed != null
+            && committed.state() == MemberState.LEAVING);
   }
 }

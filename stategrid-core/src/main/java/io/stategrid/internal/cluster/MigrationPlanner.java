@@ -122,6 +122,7 @@ final class MigrationPlanner {
     }
     if (next == null
         || isSameSet(active, next)
+        || !ReplicaSet.hasDistinctHosts(next)
         || proposalCounts.get(next.getFirst().memberId()) >= MAX_HANDOFF_COUNT) {
       return new Assignment(active, List.of(), learners);
     }

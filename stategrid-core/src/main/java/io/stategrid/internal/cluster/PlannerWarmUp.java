@@ -39,6 +39,7 @@ final class PlannerWarmUp {
               id,
               "host" + id,
               0,
+              true,
               id,
               address,
               id,

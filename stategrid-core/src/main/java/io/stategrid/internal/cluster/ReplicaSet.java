@@ -35,6 +35,10 @@ public record ReplicaSet(
     }
   }
 
+  static boolean hasDistinctHosts(List<Member> replicas) {
+    return replicas.stream().map(Member::hostName).distinct().count() == replicas.size();
+  }
+
   /** Returns the primary followed by the backups, in a new list. */
   public List<ReplicaId> getReplicas() {
     List<ReplicaId> replicas = new ArrayList<>(backups.size() + 1);

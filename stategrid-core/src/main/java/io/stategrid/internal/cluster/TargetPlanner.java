@@ -64,7 +64,7 @@ final class TargetPlanner {
     }
     if (!planner.hasMoved
         && layout.cutLinks().isEmpty()
-        && planner.isCurrentBalanced(backupCount)) {
+        && planner.isCurrentBalanced(state, backupCount)) {
       return planner.currentSets;
     }
     List<List<Long>> targets = new ArrayList<>();
@@ -136,12 +136,15 @@ final class TargetPlanner {
   }
 
   /** A reboot reorders the ring, which is no reason to move a complete and even placement. */
-  private boolean isCurrentBalanced(int backupCount) {
+  private boolean isCurrentBalanced(ClusterState state, int backupCount) {
     Map<Long, Integer> replicaCounts = new HashMap<>();
     groupIndexByOwner.keySet().forEach(nodeId -> replicaCounts.put(nodeId, 0));
     for (int partitionId = 0; partitionId < currentSets.size(); partitionId++) {
       List<Long> nodeIds = currentSets.get(partitionId);
-      if (nodeIds.size() != backupCount + 1 || !nodeIds.equals(holders.get(partitionId))) {
+      if (nodeIds.size() != backupCount + 1
+          || !nodeIds.equals(holders.get(partitionId))
+          || !ReplicaSet.hasDistinctHosts(
+              nodeIds.stream().map(state::getMemberByNodeId).toList())) {
         return false;
       }
       nodeIds.forEach(nodeId -> replicaCounts.merge(nodeId, 1, Integer::sum));

@@ -65,25 +65,18 @@ final class VoterPlanner {
     }
     List<Member> nonVoters = new ArrayList<>();
     for (Member member : state.members()) {
-      if (member.state() == MemberState.UP
-          && isSuitable(member, detector)
-          && detector.isResponsive(member.memberId())
-          && detector.hasConfirmedAdmission(member)
-          && !candidates.contains(member)) {
+      if (!candidates.contains(member) && isSuitable(state, member, detector)) {
         nonVoters.add(member);
       }
     }
     candidates.addAll(nonVoters);
 
     List<Member> chosen = chooseMembers(candidates, impairedVoters, voters.size());
-    for (Member nonVoter : nonVoters) {
-      if (voters.size() > 1
-          && !isBusy.test(nonVoter)
-          && !chosen.contains(nonVoter)
-          && !detector.isQuarantined(nonVoter.memberId())) {
-        replaceBusySibling(chosen, nonVoter, isBusy);
-      }
+    // A working vote moves only in a change of its own, which a failure of its receiver survives.
+    if (voters.size() > 1 && isSameGroup(chosen, voters)) {
+      replaceBusyVoter(chosen, nonVoters, detector, isBusy);
     }
+
     for (Member voter : healthyVoters) {
       if (chosen.size() < Math.min(voters.size(), MIN_GROUP_SIZE) && !chosen.contains(voter)) {
         chosen.add(voter);
@@ -95,9 +88,11 @@ final class VoterPlanner {
             .filter(member ->
                 detector.isResponsive(member.memberId()) && !impairedVoters.contains(member))
             .count();
-    boolean isUnchanged = planned.size() == voters.size() && planned.containsAll(voters);
+
     int minSize = Math.min(voters.size(), isAwaitingRestarts ? SMALL_GROUP_SIZE : MIN_GROUP_SIZE);
-    return isUnchanged || planned.size() < minSize || responsiveCount <= planned.size() / 2
+    return isSameGroup(chosen, voters)
+            || planned.size() < minSize
+            || responsiveCount <= planned.size() / 2
         ? voters
         : planned;
   }
@@ -107,20 +102,42 @@ final class VoterPlanner {
     if (!voters.contains(member.toVoter())) {
       return false;
     }
-    Set<String> otherVoterHosts = new HashSet<>();
+    int stayingVoterCount = 0;
+    Set<String> hostNames = new HashSet<>();
     for (Member other : state.members()) {
-      if (other.nodeId() != member.nodeId() && Proposal.findIndex(voters, other.nodeId()) >= 0) {
-        otherVoterHosts.add(other.hostName());
+      if (other.nodeId() != member.nodeId()
+          && other.hasCallerId()
+          && other.state() != MemberState.LEAVING) {
+        boolean isVoter = Proposal.findIndex(voters, other.nodeId()) >= 0;
+        stayingVoterCount += isVoter ? 1 : 0;
+        if (isVoter || (other.state() == MemberState.UP && other.ownPartitions())) {
+          hostNames.add(other.hostName());
+        }
       }
     }
-    return voters.size() > MIN_GROUP_SIZE
-        || state.members().stream()
-            .filter(other -> other.state() == MemberState.UP && other.ownPartitions())
-            .anyMatch(other -> !otherVoterHosts.contains(other.hostName()));
+    return Math.max(stayingVoterCount, hostNames.size()) >= Math.min(voters.size(), MIN_GROUP_SIZE);
   }
 
-  private static boolean isSuitable(Member member, FailureDetector detector) {
-    return member.ownPartitions() && !detector.isStorageStalled(member.memberId());
+  /**
+   * Returns whether {@code member} may be given a vote. A process whose join fails exits, so one
+   * that has not joined qualifies only if the partitions wait for it anyway.
+   */
+  private static boolean isSuitable(ClusterState state, Member member, FailureDetector detector) {
+    long memberId = member.memberId();
+    return member.state() == MemberState.UP
+        && member.ownPartitions()
+        && !detector.isStorageStalled(memberId)
+        && !detector.hasStallReport(memberId)
+        && detector.isResponsive(memberId)
+        && detector.hasConfirmedAdmission(member)
+        && (detector.hasJoined(memberId)
+            || state.assignments().stream().anyMatch(row -> isAwaitedBy(row, member)));
+  }
+
+  private static boolean isAwaitedBy(Assignment assignment, Member member) {
+    ReplicaSet active = assignment.active();
+    return active == null
+        || active.getReplicas().stream().anyMatch(replica -> member.answersFor(replica.nodeId()));
   }
 
   /** Takes the earliest {@code candidates} on distinct hosts. */
@@ -137,12 +154,27 @@ final class VoterPlanner {
     return chosen;
   }
 
-  private static void replaceBusySibling(
-      List<Member> chosen, Member idle, Predicate<Member> isBusy) {
-    for (int i = 0; i < chosen.size(); i++) {
-      if (chosen.get(i).hostName().equals(idle.hostName()) && isBusy.test(chosen.get(i))) {
-        chosen.set(i, idle);
-        return;
+  private static boolean isSameGroup(List<Member> members, List<Voter> voters) {
+    return members.size() == voters.size()
+        && members.stream().map(Member::toVoter).allMatch(voters::contains);
+  }
+
+  private static void replaceBusyVoter(
+      List<Member> chosen,
+      List<Member> nonVoters,
+      FailureDetector detector,
+      Predicate<Member> isBusy) {
+    for (Member idle : nonVoters) {
+      if (isBusy.test(idle)
+          || !detector.hasJoined(idle.memberId())
+          || detector.isQuarantined(idle.memberId())) {
+        continue;
+      }
+      for (int i = 0; i < chosen.size(); i++) {
+        if (chosen.get(i).hostName().equals(idle.hostName()) && isBusy.test(chosen.get(i))) {
+          chosen.set(i, idle);
+          return;
+        }
       }
     }
   }

@@ -192,6 +192,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   }
 
   /** Returns whether the member is admitted and has a copy of every partition. */
+  @Override
   public boolean isReady() {
     return isAdmitted && subscriber.getReadableCount() == partitionCount;
   }
@@ -233,7 +234,8 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
         context.collectProblems());
   }
 
-  private MemberReply createReply(long requestId) {
+  /** Returns the answer to a survey of an operator command. Agent thread only. */
+  public MemberReply createReply(long requestId) {
     return new MemberReply(
         requestId,
         cluster.getClusterId(),

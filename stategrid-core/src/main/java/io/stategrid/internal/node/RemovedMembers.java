@@ -25,7 +25,8 @@ final class RemovedMembers {
   void onClusterState(ClusterState state, long nowNs) {
     for (Member member : members) {
       if (state.findMember(member.memberId()) == null) {
-        boolean hasLeft = leavingMemberIds.remove(member.memberId());
+        // A failed member is down for seconds first, whereas a leaving state can be skipped.
+        boolean hasLeft = leavingMemberIds.remove(member.memberId()) || member.isRunning();
         if (!hasLeft && member.ownPartitions()) {
           removals.addLast(new Removal(member, nowNs));
         }

@@ -104,6 +104,7 @@ final class ControlFormatTest {
               random.nextLong(),
               "host-" + i / 4,
               Long.MIN_VALUE + i / 4,
+              i % 8 < 4,
               random.nextLong(),
               FakeCluster.createAddress(i),
               i,

@@ -38,6 +38,7 @@ final class FakeDataPlane implements DataPlane {
   private final FakeCluster cluster;
   private final Node process;
   private Map<Integer, Role> roles = Map.of();
+  private int admissionMs;
   ClusterState state;
 
   FakeDataPlane(FakeCluster cluster, Node process) {
@@ -54,6 +55,7 @@ final class FakeDataPlane implements DataPlane {
   public void onClusterState(ClusterState newState) {
     assertTrue(state == null || newState.version() > state.version(), "versions must rise");
     cluster.checkState(newState);
+    admissionMs = state == null ? process.activeMs : admissionMs;
     state = newState;
     Map<Integer, Role> newRoles = new HashMap<>();
     for (int partitionId = 0; partitionId < state.assignments().size(); partitionId++) {
@@ -68,6 +70,15 @@ final class FakeDataPlane implements DataPlane {
       }
     }
     roles = newRoles;
+  }
+
+  @Override
+  public boolean isReady() {
+    return state != null
+        && process.activeMs >= admissionMs + COPY_MS
+        && state.assignments().stream()
+            .allMatch(
+                row -> row.active() != null && isReachable(row.active().primary().memberId()));
   }
 
   @Override

@@ -314,7 +314,7 @@ public final class SimulatedCluster implements AutoCloseable {
     GridConfig.Builder builder =
         GridConfig.builder()
             .setClusterName("simulation")
-            .setHostName(process.getHost().toString())
+            .setHostName(process.getHostName())
             .setBindAddress(process.getAddress())
             .setDataDirectory(Path.of(process.toString()))
             .setPartitionCount(4)

@@ -23,6 +23,7 @@ public final class SimulatedProcess {
   private final long[] trafficCounts = new long[TrafficMetric.values().length];
   private final SimulatedMemory memory = new SimulatedMemory(this);
   private InetSocketAddress address;
+  private String hostName;
   private SimulatedDisk disk;
   private long cycleDelayNs;
   private boolean isRefusalExpected;
@@ -37,6 +38,7 @@ public final class SimulatedProcess {
     this.host = host;
     this.name = name;
     this.address = address;
+    this.hostName = host.toString();
     this.disk = cluster.createDisk();
   }
 
@@ -46,6 +48,15 @@ public final class SimulatedProcess {
 
   public InetSocketAddress getAddress() {
     return address;
+  }
+
+  public String getHostName() {
+    return hostName;
+  }
+
+  /** Sets {@code host_name} for the next start. The process stays on its simulated host. */
+  public void setHostName(String hostName) {
+    this.hostName = hostName;
   }
 
   public SimulatedMemory getMemory() {

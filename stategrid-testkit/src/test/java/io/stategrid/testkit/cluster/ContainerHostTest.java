@@ -1,7 +1,6 @@
 package io.stategrid.testkit.cluster;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.stategrid.ClusterStatus;
@@ -24,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Members with the default host name, one of which has a UTS namespace of its own. */
+/** Two named members and two without a name, one of which has a UTS namespace of its own. */
 class ContainerHostTest {
   private static final List<String> CONTAINER_PREFIX =
       List.of(
@@ -53,32 +52,36 @@ class ContainerHostTest {
   void containersOfOneMachineAreOneHost(@TempDir Path directory) throws Exception {
     assumeTrue(canStartContainer(), "unprivileged user namespaces are unavailable");
     List<String> addresses =
-        TestProcesses.findFreeAddresses(3).stream().map(SettingParser::formatAddress).toList();
+        TestProcesses.findFreeAddresses(4).stream().map(SettingParser::formatAddress).toList();
     String seeds = String.join(",", addresses);
     GridConfig defaultConfig = createBuilder(directory, addresses.get(0), seeds).build();
     GridConfig namedConfig =
         createBuilder(directory, addresses.get(1), seeds).setHostName("named").build();
+    GridConfig otherConfig =
+        createBuilder(directory, addresses.get(3), seeds).setHostName("other").build();
     ProcessBuilder builder =
         TestProcesses.createJvm(ContainerMember.class, directory, addresses.get(2), seeds);
     builder.command().addAll(0, CONTAINER_PREFIX);
     Process container = builder.start();
     List<EmbeddedGrid> members = new ArrayList<>();
     try {
-      for (GridConfig config : List.of(defaultConfig, namedConfig)) {
+      for (GridConfig config : List.of(defaultConfig, namedConfig, otherConfig)) {
         members.add(EmbeddedGrid.start(config, Platforms.openNative(config)));
       }
       GridAdmin.createCluster(defaultConfig);
       assertEquals("container", container.inputReader().readLine());
       members.forEach(EmbeddedGrid::awaitReady);
-      while (members.getFirst().getClusterStatus().members().size() < 3) {
+      while (members.getFirst().getClusterStatus().members().size() < 4) {
         Thread.sleep(10);
       }
 
       ClusterStatus status = members.getFirst().getClusterStatus();
-      assertEquals(2, status.members().stream().map(MemberInfo::hostName).distinct().count());
+      assertEquals(
+          Set.of("named", "other"),
+          status.members().stream().map(MemberInfo::hostName).collect(Collectors.toSet()));
       for (PartitionInfo partition : status.partitions()) {
         assertEquals(1, partition.backupMemberIds().size());
-        assertTrue(getHostNames(status, partition).contains("named"), partition::toString);
+        assertEquals(Set.of("named", "other"), getHostNames(status, partition));
       }
     } finally {
       container.destroyForcibly().waitFor();

@@ -58,8 +58,6 @@ class StorageFaultCasesTest {
           .forEach(SimulatedProcess::start);
       grid.cluster.runUntil(
           () -> originals.stream().noneMatch(StorageFaultCasesTest::hasRole), TIMEOUT);
-      grid.cluster.runFor(
-          Duration.ofSeconds(1)); // The status shows new voters before the joint change ends.
       grid.cluster.getProcesses().forEach(SimulatedProcess::kill);
       grid.cluster.startAll();
       grid.assertEveryCopyHolds(1);

@@ -1,5 +1,7 @@
 package io.stategrid;
 
+import java.util.function.Consumer;
+
 /** An {@link EntryProcessor}'s access to the rows under its routing key. */
 public interface ProcessorContext {
   long getRoutingKey();
@@ -12,6 +14,15 @@ public interface ProcessorContext {
 
   /** Returns the row with a string key, as {@link #getRow(Table, long)} does. */
   <T> Row<T> getRow(Table<T> table, CharSequence key);
+
+  /**
+   * Passes a copy of each present row of {@code table} under the routing key to {@code action}, in
+   * no particular order and with this call's earlier writes. A change of a copy is no write. It
+   * visits the table's keys in the whole partition, so it is for rare work such as a migration.
+   */
+  default <T> void forEachRow(Table<T> table, Consumer<Row<T>> action) {
+    throw new UnsupportedOperationException(getClass().getName() + " does not list rows");
+  }
 
   /**
    * Returns the time on this partition's clock, for measuring ages: store it in a row, and subtract

@@ -15,18 +15,17 @@ import io.stategrid.Table;
  * @param sequence the book's update counter at this row's last write
  * @param checksum {@link RiskModel#computeChecksum} of {@code limit}, {@code used} and {@code
  *     sequence}
- * @param openBuyAmount the value of the open orders that increase the exposure: the buys, and the
+ * @param openBuyAmount how much the open orders can increase the exposure: mainly the buys, and the
  *     sells of instruments with a negative mark
- * @param openSellAmount the value of those that decrease it, as a positive amount
+ * @param openSellAmount how much they can decrease it, as a positive amount
  * @param halted whether new reservations are rejected
  * @param hasOrders whether the book has had an order, so that its limit covers its exposure
  * @param unreconciledOrderCount the number of orders whose booked quantity differs from their
  *     venue's; new reservations are rejected unless it is 0
  * @param maxMarkAgeSeconds the age at which a mark becomes invalid; 0 for {@link
  *     RiskModel#DEFAULT_MAX_MARK_AGE}
- * @param negativeMarkBuyAmount the open buys at negative marks, at their reserved prices. They also
- *     count as {@code openBuyAmount} once {@code negativeMarkSeconds} has expired.
- * @param negativeMarkSeconds no later than the {@link Position#markWriteSeconds} of those marks
+ * @param negativeMarkBuyAmount unused; a stored component cannot be removed
+ * @param negativeMarkSeconds unused
  */
 public record BookLimit(
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long limit,
@@ -54,10 +53,6 @@ public record BookLimit(
       SCHEMA.getIntField("unreconciledOrderCount");
   static final BooleanField<BookLimit> HAS_ORDERS = SCHEMA.getBooleanField("hasOrders");
   static final IntField<BookLimit> MAX_MARK_AGE_SECONDS = SCHEMA.getIntField("maxMarkAgeSeconds");
-  static final LongField<BookLimit> NEGATIVE_MARK_BUY_AMOUNT =
-      SCHEMA.getLongField("negativeMarkBuyAmount");
-  static final IntField<BookLimit> NEGATIVE_MARK_SECONDS =
-      SCHEMA.getIntField("negativeMarkSeconds");
 
   /** The row key. */
   public static final long KEY = 0;

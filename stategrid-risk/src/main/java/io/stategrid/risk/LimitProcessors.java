@@ -12,17 +12,21 @@ final class LimitProcessors {
       ProcessorContext context, Value<AmountArguments> arguments, Value<RiskResult> result) {
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     long amount = arguments.getLong(AmountArguments.AMOUNT);
+    long storedUsed = limit.getLong(BookLimit.USED);
     long used = Math.addExact(getUsedAmount(limit), amount);
-    RiskStatus status = amount > 0 ? checkBook(limit) : checkExistence(limit);
+    RiskStatus status = amount > 0 ? checkBook(context, limit) : checkExistence(limit);
     if (status == RiskStatus.APPLIED) {
+      OrderMigration.migrateOrderFlag(context, limit);
+      limit.setLong(BookLimit.USED, used);
       if (used < 0) {
         status = RiskStatus.EXCESS_RELEASE;
-      } else if (amount > 0
-          && computeTotal(context, limit, used) > limit.getLong(BookLimit.LIMIT)) {
+      } else if (amount > 0 && !isAmountWithinLimit(context, limit)) {
         status = RiskStatus.LIMIT_EXCEEDED;
-      } else {
-        limit.setLong(BookLimit.USED, used);
       }
+    }
+    if (status != RiskStatus.APPLIED) {
+      // The result of a rejection shows the unchanged counter.
+      limit.setLong(BookLimit.USED, storedUsed);
     }
     BookRows.finishLimitUpdate(context, status, limit, result);
   }
@@ -52,25 +56,31 @@ final class LimitProcessors {
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     RiskStatus status = checkExistence(limit);
     limit.setInt(BookLimit.MAX_MARK_AGE_SECONDS, maxAgeSeconds);
+    OpenAmounts.applyMaxMarkAge(context, limit);
     BookRows.finishLimitUpdate(context, status, limit, result);
   }
 
   /** Returns {@code APPLIED} if the book accepts reservations, and otherwise why it does not. */
-  static RiskStatus checkBook(Row<BookLimit> limit) {
+  static RiskStatus checkBook(ProcessorContext context, Row<BookLimit> limit) {
     if (limit.getBoolean(BookLimit.HALTED)) {
       return RiskStatus.HALTED;
     }
     return limit.getInt(BookLimit.UNRECONCILED_ORDER_COUNT) != 0
+            || !OrderMigration.migrateOrders(context, limit)
         ? RiskStatus.UNRECONCILED
         : checkExistence(limit);
   }
 
-  /** Returns whether the limit holds once every open order on one side has been filled. */
-  static boolean isWithinLimit(
-      ProcessorContext context, Row<BookLimit> limit, long exposure, boolean isIncrease) {
-    return Math.addExact(
-            getUsedAmount(limit), computeWorstExposure(context, limit, exposure, isIncrease))
-        <= limit.getLong(BookLimit.LIMIT);
+  /**
+   * Returns whether the limit holds after any fills of the open orders, above (1) or below (-1).
+   */
+  static boolean isWithinLimit(ProcessorContext context, Row<BookLimit> limit, int direction) {
+    long exposure = BookRows.getExposureRow(context).getLong(BookExposure.EXPOSURE);
+    long worstExposure =
+        Math.addExact(
+            Math.multiplyExact(exposure, direction),
+            OpenAmounts.computeOpenAmount(context, limit, direction));
+    return Math.addExact(getUsedAmount(limit), worstExposure) <= limit.getLong(BookLimit.LIMIT);
   }
 
   static long getLimitAmount(Value<AmountArguments> arguments) {
@@ -82,23 +92,10 @@ final class LimitProcessors {
   }
 
   /** An amount has no side, so in a book with orders it must fit on both. */
-  private static long computeTotal(ProcessorContext context, Row<BookLimit> limit, long used) {
-    if (!limit.getBoolean(BookLimit.HAS_ORDERS) && !OpenAmounts.hasOpenAmount(limit)) {
-      return used;
-    }
-    long exposure = BookRows.getExposureRow(context).getLong(BookExposure.EXPOSURE);
-    return Math.addExact(
-        used,
-        Math.max(
-            computeWorstExposure(context, limit, exposure, true),
-            computeWorstExposure(context, limit, exposure, false)));
-  }
-
-  private static long computeWorstExposure(
-      ProcessorContext context, Row<BookLimit> limit, long exposure, boolean isIncrease) {
-    return isIncrease
-        ? Math.addExact(OpenAmounts.computeIncreaseAmount(context, limit), exposure)
-        : Math.subtractExact(limit.getLong(BookLimit.OPEN_SELL_AMOUNT), exposure);
+  private static boolean isAmountWithinLimit(ProcessorContext context, Row<BookLimit> limit) {
+    return limit.getBoolean(BookLimit.HAS_ORDERS)
+        ? isWithinLimit(context, limit, 1) && isWithinLimit(context, limit, -1)
+        : getUsedAmount(limit) <= limit.getLong(BookLimit.LIMIT);
   }
 
   /** Stored data can have a negative counter, from a repeated release. It grants no headroom. */

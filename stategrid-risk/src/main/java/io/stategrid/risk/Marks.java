@@ -60,13 +60,19 @@ final class Marks {
     position.setBoolean(Position.TICKED, isTick);
   }
 
-  /** A row without a write time reads as 0, which is decades ago. */
-  private static boolean isYoungerThan(ProcessorContext context, int writeSeconds, int ageSeconds) {
-    int elapsedSeconds = getTimeSeconds(context) - writeSeconds;
-    return elapsedSeconds >= 0 && elapsedSeconds < ageSeconds;
+  /** Makes the mark price invalid until its next write. */
+  static void clearAge(Row<Position> position) {
+    position.setInt(Position.MARK_WRITE_SECONDS, 0);
+    position.setBoolean(Position.TICKED, false);
   }
 
-  private static int getTimeSeconds(ProcessorContext context) {
+  /** A row without a write time reads as 0. */
+  private static boolean isYoungerThan(ProcessorContext context, int writeSeconds, int ageSeconds) {
+    int elapsedSeconds = getTimeSeconds(context) - writeSeconds;
+    return writeSeconds != 0 && elapsedSeconds >= 0 && elapsedSeconds < ageSeconds;
+  }
+
+  static int getTimeSeconds(ProcessorContext context) {
     return (int) (context.getPartitionTimeMs() / 1000);
   }
 }

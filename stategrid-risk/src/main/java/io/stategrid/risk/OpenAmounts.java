@@ -1,80 +1,69 @@
 package io.stategrid.risk;
 
-import io.stategrid.DecimalPlaces;
+import static io.stategrid.risk.OrderTotals.DECREASE;
+import static io.stategrid.risk.OrderTotals.EXPIRED_DECREASE;
+import static io.stategrid.risk.OrderTotals.EXPIRED_INCREASE;
+import static io.stategrid.risk.OrderTotals.INCREASE;
+import static io.stategrid.risk.OrderTotals.LEVEL_COUNT;
+import static io.stategrid.risk.OrderTotals.MARK_PRICE;
+import static io.stategrid.risk.OrderTotals.MARK_WRITE_SECONDS;
+import static io.stategrid.risk.OrderTotals.VALID_DECREASE;
+import static io.stategrid.risk.OrderTotals.VALID_INCREASE;
+
 import io.stategrid.LongField;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
-import io.stategrid.Schema;
-import io.stategrid.Table;
 
 /**
  * Keeps {@link BookLimit#openBuyAmount} and {@link BookLimit#openSellAmount} at what the open
- * orders can add to the exposure at the current marks. Totals for each instrument let a tick
- * revalue any number of orders in constant time.
+ * orders can add to the exposure. {@code direction} is 1 for the first and -1 for the second.
  */
 final class OpenAmounts {
-  /**
-   * The open orders of one instrument, which is the row key.
-   *
-   * @param buyAmount the sum of quantity times {@link OpenOrder#price} over the buys
-   * @param increaseAmount this row's part of {@link BookLimit#openBuyAmount}
-   * @param decreaseAmount this row's part of {@link BookLimit#openSellAmount}
-   * @param negativeMarkBuyAmount this row's part of {@link BookLimit#negativeMarkBuyAmount}
-   * @param markPrice the last valid mark since the row was created, or 0
-   */
-  record OrderTotals(
-      long buyQuantity,
-      @DecimalPlaces(RiskModel.DECIMAL_PLACES) long buyAmount,
-      long sellQuantity,
-      @DecimalPlaces(RiskModel.DECIMAL_PLACES) long sellAmount,
-      @DecimalPlaces(RiskModel.DECIMAL_PLACES) long increaseAmount,
-      @DecimalPlaces(RiskModel.DECIMAL_PLACES) long decreaseAmount,
-      @DecimalPlaces(RiskModel.DECIMAL_PLACES) long negativeMarkBuyAmount,
-      @DecimalPlaces(RiskModel.DECIMAL_PLACES) long markPrice) {}
-
-  static final Table<OrderTotals> TABLE =
-      Table.ofReplicasOnly("risk.order_totals", OrderTotals.class);
-
-  private static final Schema<OrderTotals> SCHEMA = TABLE.getSchema();
-  private static final LongField<OrderTotals> BUY_QUANTITY = SCHEMA.getLongField("buyQuantity");
-  private static final LongField<OrderTotals> BUY_AMOUNT = SCHEMA.getLongField("buyAmount");
-  private static final LongField<OrderTotals> SELL_QUANTITY = SCHEMA.getLongField("sellQuantity");
-  private static final LongField<OrderTotals> SELL_AMOUNT = SCHEMA.getLongField("sellAmount");
-  private static final LongField<OrderTotals> INCREASE = SCHEMA.getLongField("increaseAmount");
-  private static final LongField<OrderTotals> DECREASE = SCHEMA.getLongField("decreaseAmount");
-  private static final LongField<OrderTotals> NEGATIVE_MARK_BUYS =
-      SCHEMA.getLongField("negativeMarkBuyAmount");
-  private static final LongField<OrderTotals> MARK_PRICE = SCHEMA.getLongField("markPrice");
+  /** Keeps the writes of {@link #revalueBook} well within those that one update may have. */
+  private static final int MAX_REVALUED_COUNT = 64;
 
   private OpenAmounts() {}
 
-  /** Adds {@code quantityChange}, which is negative for a release, to the order's reservation. */
-  static void changeReservation(
-      ProcessorContext context, Row<OrderState> order, Row<BookLimit> limit, long quantityChange) {
-    boolean isBuy = order.getInt(OrderState.SIDE) > 0;
-    long amountChange = Math.multiplyExact(quantityChange, order.getLong(OrderState.PRICE));
-    if (order.getBoolean(OrderState.FIXED_VALUE)) {
-      addValue(limit, isBuy ? BookLimit.OPEN_BUY_AMOUNT : BookLimit.OPEN_SELL_AMOUNT, amountChange);
-      return;
+  /** Adds an order's signed {@code quantity}. The order must not have a reservation. */
+  static void addReservation(
+      ProcessorContext context, long instrument, long quantity, long price, long limitPrice) {
+    if (quantity != 0) {
+      PriceLevels levels = loadLevels(context, instrument);
+      levels.addOrder(context, quantity, price, limitPrice);
+      storeTotals(context, instrument, levels);
     }
-    long instrument = order.getLong(OrderState.INSTRUMENT);
-    Row<OrderTotals> totals = context.getRow(TABLE, instrument);
-    addValue(totals, isBuy ? BUY_QUANTITY : SELL_QUANTITY, quantityChange);
-    addValue(totals, isBuy ? BUY_AMOUNT : SELL_AMOUNT, amountChange);
-    revalueTotals(context, totals, context.getRow(Position.TABLE, instrument), limit);
-    if (totals.getLong(BUY_QUANTITY) == 0 && totals.getLong(SELL_QUANTITY) == 0) {
+  }
+
+  /** Reverses {@link #addReservation}. */
+  static void removeReservation(
+      ProcessorContext context, long instrument, long quantity, long price, long limitPrice) {
+    if (quantity != 0) {
+      PriceLevels levels = loadLevels(context, instrument);
+      levels.removeOrder(context, quantity, price, limitPrice);
+      storeTotals(context, instrument, levels);
+    }
+  }
+
+  /** Deletes the totals of an instrument that has no open order left. */
+  static void deleteEmptyTotals(ProcessorContext context, long instrument) {
+    Row<OrderTotals> totals = context.getRow(OrderTotals.TABLE, instrument);
+    if (totals.exists() && totals.getInt(LEVEL_COUNT) == 0) {
       totals.delete();
     }
   }
 
-  /** Follows a change of the position's mark. A book without open orders costs no lookup. */
+  /**
+   * Follows a change of the position's quantity or mark. A book without open orders costs no
+   * lookup.
+   */
   static void revalueOrders(
       ProcessorContext context, Row<Position> position, Row<BookLimit> limit, long sequence) {
     if (!hasOpenAmount(limit)) {
       return;
     }
-    Row<OrderTotals> totals = context.getRow(TABLE, position.getLongKey());
-    if (totals.exists() && revalueTotals(context, totals, position, limit)) {
+    long instrument = position.getLongKey();
+    PriceLevels levels = loadLevels(context, instrument);
+    if (levels.getLevelCount() > 0 && storeTotals(context, instrument, levels)) {
       BookRows.writeLimitSequence(limit, sequence);
     }
   }
@@ -84,43 +73,73 @@ final class OpenAmounts {
         || limit.getLong(BookLimit.OPEN_SELL_AMOUNT) != 0;
   }
 
-  /**
-   * Returns the value of the open orders that increase the exposure. Without a valid mark, a buy
-   * does so by its price. No update happens when a mark expires, so that is decided here.
-   */
-  static long computeIncreaseAmount(ProcessorContext context, Row<BookLimit> limit) {
-    long amount = limit.getLong(BookLimit.OPEN_BUY_AMOUNT);
-    long negativeMarkAmount = limit.getLong(BookLimit.NEGATIVE_MARK_BUY_AMOUNT);
-    return negativeMarkAmount != 0
-            && Marks.isExpired(context, limit.getInt(BookLimit.NEGATIVE_MARK_SECONDS), limit)
-        ? Math.addExact(amount, negativeMarkAmount)
-        : amount;
+  /** Returns the open amount at the present validity of the marks. The limit row may change. */
+  static long computeOpenAmount(ProcessorContext context, Row<BookLimit> limit, int direction) {
+    long unstoredChange =
+        hasOpenAmount(limit) && BookValuation.isOutdated(context, limit)
+            ? revalueBook(context, limit, direction)
+            : 0;
+    return Math.addExact(limit.getLong(getOpenAmountField(direction)), unstoredChange);
   }
 
-  /**
-   * Returns whether the limit row changed. Orders that outlive their mark stay valued at it, except
-   * buys at a positive one, whose price bounds their fills.
-   */
-  private static boolean revalueTotals(
-      ProcessorContext context,
-      Row<OrderTotals> totals,
-      Row<Position> position,
-      Row<BookLimit> limit) {
-    long validPrice = Marks.getValidPrice(context, position, limit);
-    if (validPrice != 0 && validPrice != totals.getLong(MARK_PRICE)) {
-      totals.setLong(MARK_PRICE, validPrice);
+  /** Follows a change of the maximum age, which can make marks valid or invalid. */
+  static void applyMaxMarkAge(ProcessorContext context, Row<BookLimit> limit) {
+    if (hasOpenAmount(limit) && OrderMigration.migrateOrders(context, limit)) {
+      revalueBook(context, limit, 1);
     }
-    long markPrice = totals.getLong(MARK_PRICE);
-    boolean isChanged =
-        updateNegativeMarkBuys(
-            totals, limit, validPrice == 0 ? 0 : position.getInt(Position.MARK_WRITE_SECONDS));
-    long buyValue =
-        computeValue(totals, BUY_QUANTITY, BUY_AMOUNT, markPrice < 0 ? markPrice : validPrice);
-    long sellValue = computeValue(totals, SELL_QUANTITY, SELL_AMOUNT, markPrice);
-    long increaseChange = (markPrice < 0 ? sellValue : buyValue) - totals.getLong(INCREASE);
-    long decreaseChange = (markPrice < 0 ? buyValue : sellValue) - totals.getLong(DECREASE);
+  }
+
+  static LongField<BookLimit> getOpenAmountField(int direction) {
+    return direction > 0 ? BookLimit.OPEN_BUY_AMOUNT : BookLimit.OPEN_SELL_AMOUNT;
+  }
+
+  static PriceLevels loadLevels(ProcessorContext context, long instrument) {
+    return PriceLevels.loadLevels(
+        context, instrument, context.getRow(OrderTotals.TABLE, instrument).getInt(LEVEL_COUNT));
+  }
+
+  /** Values {@code levels} at their position's state. Returns whether the limit row changed. */
+  static boolean storeTotals(ProcessorContext context, long instrument, PriceLevels levels) {
+    Row<OrderTotals> totals = context.getRow(OrderTotals.TABLE, instrument);
+    Row<Position> position = context.getRow(Position.TABLE, instrument);
+    totals.setInt(LEVEL_COUNT, levels.getLevelCount());
+    totals.setInt(MARK_WRITE_SECONDS, position.getInt(Position.MARK_WRITE_SECONDS));
+    if (position.getLong(Position.MARK_PRICE) != 0) {
+      totals.setLong(MARK_PRICE, position.getLong(Position.MARK_PRICE));
+    }
+    storeAmounts(totals, position, levels, 1);
+    storeAmounts(totals, position, levels, -1);
+    return applyAmounts(context, totals, BookRows.getLimitRow(context));
+  }
+
+  private static void storeAmounts(
+      Row<OrderTotals> totals, Row<Position> position, PriceLevels levels, int direction) {
+    long markPrice = position.getLong(Position.MARK_PRICE);
+    long valueAtFillPrices =
+        OrderValuation.computeValueAtFillPrices(
+            levels, position.getLong(Position.QUANTITY), markPrice, direction);
+    long expiredAmount =
+        Math.max(
+            OrderValuation.computeValueWithoutMark(levels, totals.getLong(MARK_PRICE), direction),
+            valueAtFillPrices);
+    long validAmount =
+        markPrice == 0
+            ? expiredAmount
+            : Math.max(
+                OrderValuation.computeValueAtMark(levels, markPrice, direction),
+                position.getBoolean(Position.TICKED) ? 0 : valueAtFillPrices);
+    totals.setLong(direction > 0 ? VALID_INCREASE : VALID_DECREASE, validAmount);
+    totals.setLong(direction > 0 ? EXPIRED_INCREASE : EXPIRED_DECREASE, expiredAmount);
+  }
+
+  /** Counts the amounts for the mark's present age. Returns whether the limit row changed. */
+  private static boolean applyAmounts(
+      ProcessorContext context, Row<OrderTotals> totals, Row<BookLimit> limit) {
+    boolean isValid = trackValidity(context, totals, limit);
+    long increaseChange = computeChange(totals, isValid, 1);
+    long decreaseChange = computeChange(totals, isValid, -1);
     if (increaseChange == 0 && decreaseChange == 0) {
-      return isChanged;
+      return false;
     }
     addValue(totals, INCREASE, increaseChange);
     addValue(totals, DECREASE, decreaseChange);
@@ -129,35 +148,50 @@ final class OpenAmounts {
     return true;
   }
 
-  /** Returns whether the limit row changed. The time advances only for its sole instrument. */
-  private static boolean updateNegativeMarkBuys(
-      Row<OrderTotals> totals, Row<BookLimit> limit, int markWriteSeconds) {
-    long oldAmount = totals.getLong(NEGATIVE_MARK_BUYS);
-    long amount = totals.getLong(MARK_PRICE) < 0 ? totals.getLong(BUY_AMOUNT) : 0;
-    if (amount == 0 && oldAmount == 0) {
-      return false;
-    }
-    long otherAmount = limit.getLong(BookLimit.NEGATIVE_MARK_BUY_AMOUNT) - oldAmount;
-    if (otherAmount == 0
-        || (amount != 0 && markWriteSeconds - limit.getInt(BookLimit.NEGATIVE_MARK_SECONDS) < 0)) {
-      limit.setInt(BookLimit.NEGATIVE_MARK_SECONDS, markWriteSeconds);
-    }
-    totals.setLong(NEGATIVE_MARK_BUYS, amount);
-    limit.setLong(BookLimit.NEGATIVE_MARK_BUY_AMOUNT, Math.addExact(otherAmount, amount));
-    return true;
+  /** Returns the change in {@code direction} of the instruments that are left for a later call. */
+  private static long revalueBook(ProcessorContext context, Row<BookLimit> limit, int direction) {
+    BookValuation.resetRow(context, false);
+    var progress =
+        new Object() {
+          int revaluedCount;
+          long unstoredChange;
+        };
+    context.forEachRow(
+        OrderTotals.TABLE,
+        totals -> {
+          boolean isValid = trackValidity(context, totals, limit);
+          if (computeChange(totals, isValid, 1) == 0 && computeChange(totals, isValid, -1) == 0) {
+            return;
+          }
+          if (progress.revaluedCount++ < MAX_REVALUED_COUNT) {
+            applyAmounts(context, context.getRow(OrderTotals.TABLE, totals.getLongKey()), limit);
+          } else {
+            BookValuation.getRow(context).setBoolean(BookValuation.OUTDATED, true);
+            progress.unstoredChange =
+                Math.addExact(progress.unstoredChange, computeChange(totals, isValid, direction));
+          }
+        });
+    return progress.unstoredChange;
   }
 
-  private static long computeValue(
-      Row<OrderTotals> totals,
-      LongField<OrderTotals> quantityField,
-      LongField<OrderTotals> amountField,
-      long markPrice) {
-    return Math.max(
-        totals.getLong(amountField),
-        Math.multiplyExact(totals.getLong(quantityField), Math.absExact(markPrice)));
+  /** Returns whether the mark is within the maximum age, and if so, watches for its expiry. */
+  private static boolean trackValidity(
+      ProcessorContext context, Row<OrderTotals> totals, Row<BookLimit> limit) {
+    int markWriteSeconds = totals.getInt(MARK_WRITE_SECONDS);
+    boolean isValid = !Marks.isExpired(context, markWriteSeconds, limit);
+    if (isValid) {
+      BookValuation.addMark(context, markWriteSeconds);
+    }
+    return isValid;
   }
 
-  private static <T> void addValue(Row<T> row, LongField<T> field, long change) {
+  private static long computeChange(Row<OrderTotals> totals, boolean isValid, int direction) {
+    return direction > 0
+        ? totals.getLong(isValid ? VALID_INCREASE : EXPIRED_INCREASE) - totals.getLong(INCREASE)
+        : totals.getLong(isValid ? VALID_DECREASE : EXPIRED_DECREASE) - totals.getLong(DECREASE);
+  }
+
+  static <T> void addValue(Row<T> row, LongField<T> field, long change) {
     row.setLong(field, Math.addExact(row.getLong(field), change));
   }
 }

@@ -1,5 +1,6 @@
 package io.stategrid.risk;
 
+import io.stategrid.LongField;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Value;
@@ -20,7 +21,7 @@ final class OrderProcessors {
     if (order.exists()) {
       status = OrderRows.isOpen(order) ? RiskStatus.DUPLICATE : RiskStatus.ORDER_CLOSED;
     } else {
-      status = LimitProcessors.checkBook(limit);
+      status = LimitProcessors.checkBook(context, limit);
     }
     if (status == RiskStatus.APPLIED) {
       status = addOrder(context, arguments, orderId, order, limit);
@@ -83,41 +84,20 @@ final class OrderProcessors {
       // Only a buy's positive limit price bounds the value of its fills.
       return RiskStatus.NO_VALID_MARK;
     }
+    int direction = (quantity > 0) == (markPrice >= 0) ? 1 : -1;
+    OpenAmounts.revalueOrders(context, position, limit, limit.getLong(BookLimit.SEQUENCE));
+    LongField<BookLimit> oppositeField = OpenAmounts.getOpenAmountField(-direction);
+    long oppositeAmount = limit.getLong(oppositeField);
     OrderRows.initializeState(context, order, instrument, quantity > 0, price);
     order.setBoolean(OrderState.RESERVED, true);
     order.setLong(OrderState.LEAVES, Math.absExact(quantity));
     OrderRows.saveState(context, orderId, order);
 
-    long exposure = BookRows.getExposureRow(context).getLong(BookExposure.EXPOSURE);
-    boolean isIncrease = (quantity > 0) == (markPrice >= 0);
-    boolean isWithinLimit =
-        LimitProcessors.isWithinLimit(context, limit, exposure, isIncrease)
-            && (Marks.hasValidTick(context, position, limit)
-                || isWithinLimitAtPrice(
-                    context, limit, exposure, position, markPrice, quantity, price));
-    return isWithinLimit ? RiskStatus.APPLIED : RiskStatus.LIMIT_EXCEEDED;
-  }
-
-  /** Checks the exposure after a fill whose price becomes the mark of the whole position. */
-  private static boolean isWithinLimitAtPrice(
-      ProcessorContext context,
-      Row<BookLimit> limit,
-      long exposure,
-      Row<Position> position,
-      long markPrice,
-      long quantity,
-      long price) {
-    boolean isOppositeSign = (price < 0) != (markPrice < 0);
-    if (price == 0 || (!isOppositeSign && Math.abs(price) <= Math.abs(markPrice))) {
-      return true;
-    }
-    long priceChange = Math.subtractExact(price, position.getLong(Position.MARK_PRICE));
-    long exposureChange =
-        Math.addExact(
-            Math.multiplyExact(position.getLong(Position.QUANTITY), priceChange),
-            // The order itself is reserved on the side of the mark's sign.
-            isOppositeSign ? Math.multiplyExact(quantity, price) : 0);
-    return LimitProcessors.isWithinLimit(
-        context, limit, Math.addExact(exposure, exposureChange), (quantity > 0) == (price > 0));
+    // Through the mark that its fill sets, an order can also move the exposure the other way.
+    boolean isOnBothSides = limit.getLong(oppositeField) > oppositeAmount;
+    return LimitProcessors.isWithinLimit(context, limit, direction)
+            && (!isOnBothSides || LimitProcessors.isWithinLimit(context, limit, -direction))
+        ? RiskStatus.APPLIED
+        : RiskStatus.LIMIT_EXCEEDED;
   }
 }

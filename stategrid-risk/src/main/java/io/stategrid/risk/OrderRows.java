@@ -31,7 +31,7 @@ final class OrderRows {
     }
     Row<OrderState> order = context.getRow(OrderState.OPEN_TABLE, orderId);
     if (!order.exists()) {
-      // Data from before order states existed: the amount is in the limit row, not in the totals.
+      // Data from before order states existed.
       long quantity = reservation.getLong(OpenOrder.QUANTITY);
       order.setLong(INSTRUMENT, reservation.getLong(OpenOrder.INSTRUMENT));
       order.setInt(SIDE, Long.signum(quantity));
@@ -57,7 +57,14 @@ final class OrderRows {
     order.setInt(SIDE, isBuy ? 1 : -1);
     // A price of 0 would hide the order from OpenAmounts.hasOpenAmount.
     order.setLong(PRICE, Math.max(1, Math.max(Math.absExact(price), Math.absExact(markPrice))));
+    order.setLong(OrderState.LIMIT_PRICE, price);
     order.setBoolean(COUNTED, true);
+  }
+
+  /** Replaces the limit price of a known order. Its reserved price never falls. */
+  static void changePrice(Row<OrderState> order, long price) {
+    order.setLong(PRICE, Math.max(order.getLong(PRICE), Math.absExact(price)));
+    order.setLong(OrderState.LIMIT_PRICE, price);
   }
 
   /**
@@ -104,11 +111,7 @@ final class OrderRows {
     }
     limit.setBoolean(BookLimit.HAS_ORDERS, true);
     Row<OpenOrder> reservation = context.getRow(OpenOrder.TABLE, orderId);
-    OpenAmounts.changeReservation(
-        context,
-        order,
-        limit,
-        reservedQuantity - Math.abs(reservation.getLong(OpenOrder.QUANTITY)));
+    replaceReservation(context, order, reservation, reservedQuantity * order.getInt(SIDE));
     if (isOpen) {
       reservation.setLong(OpenOrder.INSTRUMENT, order.getLong(INSTRUMENT));
       reservation.setLong(OpenOrder.QUANTITY, reservedQuantity * order.getInt(SIDE));
@@ -121,6 +124,27 @@ final class OrderRows {
           order, context.getRow(isOpen ? OrderState.OPEN_TABLE : OrderState.CLOSED_TABLE, orderId));
     }
     return true;
+  }
+
+  /** Releases what {@code reservation} holds, and reserves the signed {@code quantity} instead. */
+  private static void replaceReservation(
+      ProcessorContext context, Row<OrderState> order, Row<OpenOrder> reservation, long quantity) {
+    Row<BookLimit> limit = BookRows.getLimitRow(context);
+    long instrument = order.getLong(INSTRUMENT);
+    long oldInstrument =
+        reservation.exists() ? reservation.getLong(OpenOrder.INSTRUMENT) : instrument;
+    OrderMigration.migrateInstrument(context, limit, oldInstrument);
+    OrderMigration.migrateInstrument(context, limit, instrument);
+    OpenAmounts.removeReservation(
+        context,
+        oldInstrument,
+        reservation.getLong(OpenOrder.QUANTITY),
+        reservation.getLong(OpenOrder.PRICE),
+        order.getLong(OrderState.RESERVED_LIMIT_PRICE));
+    long limitPrice = order.getLong(OrderState.LIMIT_PRICE);
+    order.setLong(OrderState.RESERVED_LIMIT_PRICE, limitPrice);
+    OpenAmounts.addReservation(context, instrument, quantity, order.getLong(PRICE), limitPrice);
+    OpenAmounts.deleteEmptyTotals(context, oldInstrument);
   }
 
   private static void moveState(Row<OrderState> source, Row<OrderState> target) {
@@ -138,6 +162,9 @@ final class OrderRows {
     target.setInt(TRADE_DAY, source.getInt(TRADE_DAY));
     target.setInt(OrderState.MISSING_LEG_COUNT, source.getInt(OrderState.MISSING_LEG_COUNT));
     target.setLong(OrderState.SUMMARY_QUANTITY, source.getLong(OrderState.SUMMARY_QUANTITY));
+    target.setLong(OrderState.LIMIT_PRICE, source.getLong(OrderState.LIMIT_PRICE));
+    target.setLong(
+        OrderState.RESERVED_LIMIT_PRICE, source.getLong(OrderState.RESERVED_LIMIT_PRICE));
     source.delete();
   }
 }

@@ -23,11 +23,13 @@ import java.time.Duration;
  * @param counted whether {@code bookedQuantity} covers the order's whole history
  * @param acknowledged whether the venue has reported the order as accepted
  * @param unreconciled whether the order counts in {@link BookLimit#unreconciledOrderCount}
- * @param fixedValue whether the reservation ignores marks, because it was stored without a state
+ * @param fixedValue whether the order was stored without a state, in format version 1
  * @param tradeDay the epoch day of the newest reported trade, or 0
  * @param missingLegCount the legs of a spread's summaries that are not booked; negative while legs
  *     are ahead of their summary
  * @param summaryQuantity the quantity of those summaries, which stays reserved
+ * @param limitPrice the signed fixed-point price at which a fill is expected; 0 if it is unknown
+ * @param reservedLimitPrice the {@code limitPrice} with which the order counts in the open amounts
  */
 public record OrderState(
     long instrument,
@@ -43,7 +45,9 @@ public record OrderState(
     boolean fixedValue,
     int tradeDay,
     int missingLegCount,
-    long summaryQuantity) {
+    long summaryQuantity,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long limitPrice,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long reservedLimitPrice) {
   /** The orders that have an {@link OpenOrder} row. */
   public static final Table<OrderState> OPEN_TABLE =
       Table.ofReplicasOnly("risk.order_states", OrderState.class);
@@ -67,4 +71,7 @@ public record OrderState(
   static final IntField<OrderState> TRADE_DAY = SCHEMA.getIntField("tradeDay");
   static final IntField<OrderState> MISSING_LEG_COUNT = SCHEMA.getIntField("missingLegCount");
   static final LongField<OrderState> SUMMARY_QUANTITY = SCHEMA.getLongField("summaryQuantity");
+  static final LongField<OrderState> LIMIT_PRICE = SCHEMA.getLongField("limitPrice");
+  static final LongField<OrderState> RESERVED_LIMIT_PRICE =
+      SCHEMA.getLongField("reservedLimitPrice");
 }

@@ -81,7 +81,7 @@ final class PositionProcessors {
       status = RiskStatus.UNKNOWN_POSITION;
     } else {
       PositionRows.addQuantity(
-          position, exposure, quantity, BookRows.getSequence(exposure, limit) + 1);
+          context, position, quantity, BookRows.getSequence(exposure, limit) + 1);
       execution.setLong(LEG, leg);
     }
     BookRows.reportPosition(position, result);

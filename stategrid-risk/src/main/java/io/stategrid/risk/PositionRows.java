@@ -23,35 +23,36 @@ final class PositionRows {
     writePosition(position, exposure, position.getLong(Position.QUANTITY), price, sequence);
     Marks.resetAge(context, position, true);
     OpenAmounts.revalueOrders(context, position, limit, sequence);
+    migrateOrders(context, limit, sequence);
   }
 
   /** Adds a traded {@code quantity} to a position at its mark price. */
   static void addQuantity(
-      Row<Position> position, Row<BookExposure> exposure, long quantity, long sequence) {
-    addQuantity(position, exposure, quantity, position.getLong(Position.MARK_PRICE), sequence);
+      ProcessorContext context, Row<Position> position, long quantity, long sequence) {
+    addQuantity(context, position, quantity, position.getLong(Position.MARK_PRICE), sequence);
   }
 
   /** Adds a trade, whose price becomes the mark unless it is 0 or the position has a valid tick. */
   static void addTrade(
       ProcessorContext context, Row<Position> position, long quantity, long price, long sequence) {
-    Row<BookExposure> exposure = BookRows.getExposureRow(context);
-    Row<BookLimit> limit = BookRows.getLimitRow(context);
-    if (price == 0 || Marks.hasValidTick(context, position, limit)) {
-      addQuantity(position, exposure, quantity, sequence);
+    if (price == 0 || Marks.hasValidTick(context, position, BookRows.getLimitRow(context))) {
+      addQuantity(context, position, quantity, sequence);
       return;
     }
-    addQuantity(position, exposure, quantity, price, sequence);
     Marks.resetAge(context, position, false);
-    OpenAmounts.revalueOrders(context, position, limit, sequence);
+    addQuantity(context, position, quantity, price, sequence);
   }
 
-  /** Subtracts a busted trade. Its price is used only for a position that has none. */
+  /** Subtracts a busted trade. Its price values a position that has none, but is no valid mark. */
   static void subtractTrade(
       ProcessorContext context, Row<Position> position, long quantity, long price, long sequence) {
     long markPrice = position.getLong(Position.MARK_PRICE);
+    if (markPrice == 0) {
+      Marks.clearAge(position);
+    }
     addQuantity(
+        context,
         position,
-        BookRows.getExposureRow(context),
         Math.negateExact(quantity),
         markPrice == 0 ? price : markPrice,
         sequence);
@@ -75,21 +76,32 @@ final class PositionRows {
   /** Sets a position to a file's quantity, at its mark price. */
   static void importQuantity(ProcessorContext context, Row<Position> position, long quantity) {
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
-    long sequence = BookRows.getSequence(exposure, BookRows.getLimitRow(context));
+    Row<BookLimit> limit = BookRows.getLimitRow(context);
+    long sequence = BookRows.getSequence(exposure, limit);
     writePosition(position, exposure, quantity, position.getLong(Position.MARK_PRICE), sequence);
     position.setBoolean(Position.MARK_ONLY, false);
+    OpenAmounts.revalueOrders(context, position, limit, sequence);
+  }
+
+  private static void migrateOrders(ProcessorContext context, Row<BookLimit> limit, long sequence) {
+    if (OrderMigration.isPending(context, limit)) {
+      OrderMigration.migrateOrders(context, limit);
+      BookRows.writeLimitSequence(limit, sequence);
+    }
   }
 
   private static void addQuantity(
+      ProcessorContext context,
       Row<Position> position,
-      Row<BookExposure> exposure,
       long quantity,
       long markPrice,
       long sequence) {
+    Row<BookExposure> exposure = BookRows.getExposureRow(context);
     long newQuantity = Math.addExact(position.getLong(Position.QUANTITY), quantity);
     writePosition(position, exposure, newQuantity, markPrice, sequence);
     position.setBoolean(Position.MARK_ONLY, false);
     exposure.setBoolean(BookExposure.UNTRADED, false);
+    OpenAmounts.revalueOrders(context, position, BookRows.getLimitRow(context), sequence);
   }
 
   private static void writePosition(

@@ -67,9 +67,9 @@ public final class RiskModel {
 
   /**
    * Reserves an order's value, at the greater magnitude of its price and the mark, on the side to
-   * which it moves the exposure. It is rejected if the book is halted or unreconciled, or if the
-   * limit counter plus the exposure after a fill of every open order on this side would exceed the
-   * limit. Open orders on the other side do not offset it.
+   * which it moves the exposure. Without a valid tick, it also reserves what its price as the mark
+   * would add on either side. It is rejected if the book is halted or unreconciled, or if the limit
+   * counter plus the exposure after fills of the open orders could exceed the limit on such a side.
    */
   public static final Processor<OrderArguments, RiskResult> RESERVE_ORDER =
       Processor.of(
@@ -180,7 +180,9 @@ public final class RiskModel {
             OpenOrder.TABLE,
             OrderState.OPEN_TABLE,
             OrderState.CLOSED_TABLE,
-            OpenAmounts.TABLE,
+            OrderTotals.TABLE,
+            PriceLevels.TABLE,
+            BookValuation.TABLE,
             VenueSession.TABLE,
             VenueSession.Book.TABLE,
             ImportState.TABLE,

@@ -16,7 +16,10 @@ public enum RiskStatus {
   UNKNOWN_POSITION,
   /** The order is completely filled or closed, or was never reserved. */
   UNKNOWN_ORDER,
-  /** A bust has no quantity, and its execution id was never booked or is past the retention. */
+  /**
+   * A bust has no quantity, and its execution id was never booked, is past the retention or names
+   * both sides of a cross.
+   */
   UNKNOWN_TRADE,
   /** The mark is missing, 0 or too old, and the order is not a buy at a positive price. */
   NO_VALID_MARK,

@@ -8,6 +8,7 @@ import io.stategrid.Schema;
 import io.stategrid.Table;
 import io.stategrid.Value;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Fills and busts that a venue reports. They have happened, so no limit or halt stops them. */
 final class TradeProcessors {
@@ -26,10 +27,17 @@ final class TradeProcessors {
   static final BooleanField<Trade> BUSTED = SCHEMA.getBooleanField("busted");
   private static final BooleanField<Trade> HAS_LEGS = SCHEMA.getBooleanField("hasLegs");
 
+  /** For a processor that does not know the retention: any declared one is at least this long. */
+  static final Table<Trade> READ_ONLY_TABLE = createTable(Duration.ofMillis(1));
+
   private final Table<Trade> tradeTable;
 
   TradeProcessors(Duration executionRetention) {
-    tradeTable = Table.ofReplicasOnly("risk.trades", Trade.class, executionRetention);
+    tradeTable = createTable(executionRetention);
+  }
+
+  private static Table<Trade> createTable(Duration retention) {
+    return Table.ofReplicasOnly("risk.trades", Trade.class, retention);
   }
 
   Table<Trade> getTradeTable() {
@@ -70,6 +78,11 @@ final class TradeProcessors {
   void applyBust(
       ProcessorContext context, Value<TradeArguments> arguments, Value<RiskResult> result) {
     Row<Trade> trade = getBustedLeg(context, arguments);
+    if (trade == null) {
+      BookRows.finishLimitUpdate(
+          context, RiskStatus.UNKNOWN_TRADE, BookRows.getLimitRow(context), result);
+      return;
+    }
     long instrument =
         trade.exists() ? trade.getLong(INSTRUMENT) : arguments.getLong(TradeArguments.INSTRUMENT);
     long quantity =
@@ -111,18 +124,28 @@ final class TradeProcessors {
     return context.getRow(tradeTable, StringKeys.appendLeg(key, instrument, quantity));
   }
 
-  /** The execution id alone names a trade with one leg. Otherwise the instrument must match. */
-  private Row<Trade> getBustedLeg(ProcessorContext context, Value<TradeArguments> arguments) {
+  /**
+   * Without a quantity, the execution id alone names a trade with one leg, and the instrument one
+   * of several legs. Returns null for the two sides of a cross, which only the quantity tells
+   * apart.
+   */
+  private @Nullable Row<Trade> getBustedLeg(
+      ProcessorContext context, Value<TradeArguments> arguments) {
     long quantity = arguments.getLong(TradeArguments.QUANTITY);
+    if (quantity != 0) {
+      return getLeg(context, arguments, quantity);
+    }
     Row<Trade> firstLeg =
         StringKeys.getRow(context, tradeTable, arguments, TradeArguments.EXECUTION_ID);
-    if (!firstLeg.getBoolean(HAS_LEGS)
-        && (quantity == 0
-            || firstLeg.getLong(INSTRUMENT) == arguments.getLong(TradeArguments.INSTRUMENT))) {
+    if (!firstLeg.getBoolean(HAS_LEGS)) {
       return firstLeg;
     }
-    Row<Trade> leg = getLeg(context, arguments, quantity);
-    return quantity != 0 || leg.exists() ? leg : getLeg(context, arguments, -1);
+    Row<Trade> buy = getLeg(context, arguments, 1);
+    Row<Trade> sell = getLeg(context, arguments, -1);
+    if (buy.getLong(QUANTITY) > 0 && sell.getLong(QUANTITY) < 0) {
+      return null;
+    }
+    return buy.exists() ? buy : sell;
   }
 
   private static void addToOrder(

@@ -40,6 +40,13 @@ abstract class BookFixture {
         RiskModel.RESERVE_ORDER, new OrderArguments(INSTRUMENT, quantity, price, orderId));
   }
 
+  /** Publishes a tick of 1, and reserves an order at that price. */
+  RiskStatus reserveAtTick(long instrument, String orderId, long quantity) {
+    updateBook(RiskModel.MARK, new MarkArguments(instrument, 1, 1));
+    return updateBook(
+        RiskModel.RESERVE_ORDER, new OrderArguments(instrument, quantity, 1, orderId));
+  }
+
   RiskStatus closeOrder(String orderId) {
     return updateBook(RiskModel.CLOSE_ORDER, new IdArguments(orderId));
   }
@@ -68,9 +75,10 @@ abstract class BookFixture {
     assertEquals(expectedSellAmount, getLimit().openSellAmount(), "openSellAmount");
   }
 
-  /** Stores an order as the previous release did: its row, and its amount in the limit row. */
+  /** Stores an order as format version 1 did: its row, and its amount in the limit row. */
   void storeOrderWithoutState(String orderId, long quantity, long price) {
     book.putRecord(OpenOrder.TABLE, orderId, new OpenOrder(INSTRUMENT, quantity, price));
+    book.putRecord(BookValuation.TABLE, 0L, null);
     long amount = quantity * price;
     book.putRecord(
         BookLimit.TABLE,

@@ -44,6 +44,22 @@ class ExecutionIdTest extends BookFixture {
   }
 
   @Test
+  void bustReversesOnlyItsOwnSideOfCross() {
+    applyLeg(INSTRUMENT, 100);
+    assertEquals(APPLIED, bustLeg(INSTRUMENT, -100));
+    assertEquals(APPLIED, applyLeg(INSTRUMENT, -100));
+    assertEquals(100, getQuantity(INSTRUMENT));
+    assertEquals(UNKNOWN_TRADE, bustLeg(INSTRUMENT, 0));
+  }
+
+  @Test
+  void bustsBothSidesOfUnknownCross() {
+    assertEquals(APPLIED, bustLeg(INSTRUMENT, 100));
+    assertEquals(APPLIED, bustLeg(INSTRUMENT, -100));
+    assertEquals(0, getQuantity(INSTRUMENT));
+  }
+
+  @Test
   void booksEachLegOfOneFillOnce() {
     applyMark(1, 1);
     updateBook(RiskModel.MARK, new MarkArguments(OTHER_INSTRUMENT, 1, 1));

@@ -9,7 +9,10 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /** Runs processors on the rows of one routing key, and keeps their writes unless they fail. */
 final class InMemoryBook implements ProcessorContext {
@@ -65,6 +68,22 @@ final class InMemoryBook implements ProcessorContext {
     return openRow(table, key.toString());
   }
 
+  @Override
+  public <T> void forEachRow(Table<T> table, Consumer<Row<T>> action) {
+    Set<RowKey> keys = new HashSet<>(records.keySet());
+    keys.addAll(openRows.keySet());
+    for (RowKey key : keys) {
+      if (key.table().getId() == table.getId()) {
+        Row<?> openRow = openRows.get(key);
+        Object record =
+            openRow == null ? records.get(key) : openRow.exists() ? openRow.get() : null;
+        if (record != null) {
+          action.accept(createRow(table, key.key(), record));
+        }
+      }
+    }
+  }
+
   /** Also removes the rows whose retention has ended. */
   void advanceTime(Duration duration) {
     timeMs += duration.toMillis();
@@ -101,17 +120,18 @@ final class InMemoryBook implements ProcessorContext {
     return (Row<T>)
         openRows.computeIfAbsent(
             new RowKey(table, key),
-            _ -> {
-              Row<T> row = table.newRow();
-              if (key instanceof Long number) {
-                row.setKey(number);
-              }
-              T record = getRecord(table, key);
-              if (record != null) {
-                row.set(record);
-              }
-              return trackWrites(new RowKey(table, key), row);
-            });
+            rowKey -> trackWrites(rowKey, createRow(table, key, records.get(rowKey))));
+  }
+
+  private static <T> Row<T> createRow(Table<T> table, Object key, Object record) {
+    Row<T> row = table.newRow();
+    if (key instanceof Long number) {
+      row.setKey(number);
+    }
+    if (record != null) {
+      row.set(table.getSchema().getRecordType().cast(record));
+    }
+    return row;
   }
 
   private Row<?> trackWrites(RowKey key, Row<?> row) {

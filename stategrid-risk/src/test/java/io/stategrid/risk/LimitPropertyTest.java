@@ -36,6 +36,18 @@ class LimitPropertyTest {
     venue.cancelAllOrders();
   }
 
+  @Property(tries = 200)
+  void exposureStaysWithinLimitWhileFillsSetMarks(@ForAll long seed) {
+    Venue venue = new Venue(seed, false);
+    // The ticks expire, so each fill's price becomes the mark.
+    venue.advanceTime(12);
+    for (int step = 0; step < STEP_COUNT; step++) {
+      venue.runStep();
+      assertTrue(Math.abs(venue.getExposure()) <= BookFixture.LIMIT);
+    }
+    venue.cancelAllOrders();
+  }
+
   private static final class Order {
     final String id;
     final int instrument;
@@ -89,11 +101,7 @@ class LimitPropertyTest {
         case 8 -> resendReport();
         case 9 -> publishTick(random.nextInt(marks.length), random.nextInt(-10, 30));
         case 10 -> bustFill();
-        default -> {
-          int hourCount = random.nextInt(4);
-          hour += hourCount;
-          book.advanceTime(Duration.ofHours(hourCount));
-        }
+        default -> advanceTime(random.nextInt(4));
       }
       long exposure = 0;
       for (int instrument = 0; instrument < marks.length; instrument++) {
@@ -102,6 +110,11 @@ class LimitPropertyTest {
       }
       assertEquals(exposure, getExposure());
       assertEquals(0, getLimit().unreconciledOrderCount());
+    }
+
+    void advanceTime(int hourCount) {
+      hour += hourCount;
+      book.advanceTime(Duration.ofHours(hourCount));
     }
 
     void cancelAllOrders() {
@@ -127,7 +140,7 @@ class LimitPropertyTest {
         assertTrue(computeWorstCase(direction, false) <= LIMIT);
         return;
       }
-      if (!hasMovingMarks) {
+      if (!hasMovingMarks && hour == 0) {
         assertTrue(computeWorstCase(direction, true) > LIMIT, "rejected an order that fits");
       }
       orders.removeLast();

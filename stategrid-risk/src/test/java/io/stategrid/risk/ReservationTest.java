@@ -83,10 +83,10 @@ class ReservationTest extends BookFixture {
     applyMark(5, 1);
     reserveOrder("new", -10, 1);
     assertEquals(DUPLICATE, reserveOrder("stored", -100, 2));
-    assertOpenAmounts(0, 250);
+    assertOpenAmounts(0, 550);
     applyTrade("x", "stored", -40, 5);
     assertEquals(new OpenOrder(INSTRUMENT, -60, 2), book.getRecord(OpenOrder.TABLE, "stored"));
-    assertOpenAmounts(0, 170);
+    assertOpenAmounts(0, 350);
     closeOrder("stored");
     assertOpenAmounts(0, 50);
   }

@@ -18,9 +18,12 @@ import io.stategrid.Limits;
 import io.stategrid.Processor;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -188,6 +191,7 @@ class RiskModelTest {
     book = createBook();
     Random random = new Random(seed);
     List<String> orderIds = IntStream.range(0, 23).mapToObj(index -> "order" + index).toList();
+    Map<String, Long> limitPrices = new HashMap<>();
     long appliedCount = 0;
     for (int step = 0; step < 200; step++) {
       String orderId = orderIds.get(step / 10 + random.nextInt(3));
@@ -198,7 +202,14 @@ class RiskModelTest {
             case 0 -> applyMark(random.nextInt(1, 40), random.nextInt(step + 1)).status();
             case 1 -> applyFill(quantity, executionId).status();
             case 2 -> reserveAmount(10 * quantity).status();
-            case 3 -> reserveOrder(orderId, quantity, random.nextInt(1, 40));
+            case 3 -> {
+              long price = random.nextInt(1, 40);
+              RiskStatus orderStatus = reserveOrder(orderId, quantity, price);
+              if (orderStatus == APPLIED) {
+                limitPrices.put(orderId, price);
+              }
+              yield orderStatus;
+            }
             case 4 -> closeOrder(orderId);
             case 5 -> applyTrade("e" + executionId, orderId, INSTRUMENT, quantity).status();
             default -> applyBust("e" + executionId, quantity).status();
@@ -210,8 +221,8 @@ class RiskModelTest {
       BookLimit limit = getLimit();
       assertEquals(appliedCount, Math.max(exposure.sequence(), limit.sequence()));
       assertEquals(position.quantity() * position.markPrice(), exposure.exposure());
-      assertEquals(sumOpenAmounts(orderIds, 1, position.markPrice()), limit.openBuyAmount());
-      assertEquals(sumOpenAmounts(orderIds, -1, position.markPrice()), limit.openSellAmount());
+      assertEquals(computeOpenAmount(limitPrices, 1, position), limit.openBuyAmount());
+      assertEquals(computeOpenAmount(limitPrices, -1, position), limit.openSellAmount());
       assertEquals(
           RiskModel.computeChecksum(position.quantity(), position.markPrice(), position.sequence()),
           position.checksum());
@@ -224,17 +235,26 @@ class RiskModelTest {
     }
   }
 
-  private long sumOpenAmounts(List<String> orderIds, int sign, long markPrice) {
-    long quantity = 0;
+  /** Without a tick, it also lets each order be filled last, after all others on one side. */
+  private long computeOpenAmount(Map<String, Long> limitPrices, int sign, Position position) {
+    Map<String, OpenOrder> orders = new HashMap<>();
+    limitPrices
+        .keySet()
+        .forEach(id -> orders.compute(id, (_, _) -> book.getRecord(OpenOrder.TABLE, id)));
+    long quantity = position.quantity();
     long amount = 0;
-    for (String orderId : orderIds) {
-      OpenOrder order = book.getRecord(OpenOrder.TABLE, orderId);
-      if (order != null && Long.signum(order.quantity()) == sign) {
-        quantity += Math.abs(order.quantity());
-        amount += Math.abs(order.quantity()) * order.price();
+    for (OpenOrder order : orders.values()) {
+      if (Long.signum(order.quantity()) == sign) {
+        quantity += order.quantity();
+        amount += Math.abs(order.quantity()) * Math.max(order.price(), position.markPrice());
       }
     }
-    return Math.max(amount, quantity * markPrice);
+    for (String orderId : position.ticked() ? Set.<String>of() : orders.keySet()) {
+      long lastFill = Long.signum(orders.get(orderId).quantity()) == sign ? 0 : -sign;
+      long value = (quantity + lastFill) * limitPrices.get(orderId);
+      amount = Math.max(amount, sign * (value - position.quantity() * position.markPrice()));
+    }
+    return amount;
   }
 
   private static InMemoryBook createBook() {

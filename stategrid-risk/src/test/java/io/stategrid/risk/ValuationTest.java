@@ -60,7 +60,7 @@ class ValuationTest extends BookFixture {
     assertOpenAmounts(1500, 0);
     closeOrder("a");
     assertOpenAmounts(0, 0);
-    assertNull(book.getRecord(OpenAmounts.TABLE, INSTRUMENT));
+    assertNull(book.getRecord(OrderTotals.TABLE, INSTRUMENT));
   }
 
   @Test
@@ -82,15 +82,15 @@ class ValuationTest extends BookFixture {
     book.advanceTime(Duration.ofHours(11));
     applyMark(-5, 2);
     book.advanceTime(Duration.ofHours(11));
-    assertEquals(APPLIED, reserveOtherInstrument("b", 1000));
+    assertEquals(APPLIED, reserveAtTick(OTHER_INSTRUMENT, "b", 1000));
     closeOrder("b");
     book.advanceTime(Duration.ofHours(1));
-    assertEquals(LIMIT_EXCEEDED, reserveOtherInstrument("c", 401));
+    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "c", 401));
     assertEquals(APPLIED, reserveOrder("d", 1, 5));
-    assertEquals(LIMIT_EXCEEDED, reserveOtherInstrument("e", -401));
+    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "e", -401));
     closeOrder("a");
     closeOrder("d");
-    assertEquals(APPLIED, reserveOtherInstrument("f", 1000));
+    assertEquals(APPLIED, reserveAtTick(OTHER_INSTRUMENT, "f", 1000));
   }
 
   @Test
@@ -104,12 +104,6 @@ class ValuationTest extends BookFixture {
     assertEquals(0, book.update(RiskModel.CORRECT_QUANTITY, current).differingCount());
     assertEquals(0, book.update(RiskModel.CORRECT_QUANTITY, current).differingCount());
     assertEquals(100, getExposure());
-  }
-
-  private RiskStatus reserveOtherInstrument(String orderId, long quantity) {
-    updateBook(RiskModel.MARK, new MarkArguments(OTHER_INSTRUMENT, 1, 1));
-    return updateBook(
-        RiskModel.RESERVE_ORDER, new OrderArguments(OTHER_INSTRUMENT, quantity, 1, orderId));
   }
 
   @Test

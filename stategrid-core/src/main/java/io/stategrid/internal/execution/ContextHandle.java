@@ -4,6 +4,7 @@ import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.internal.schema.AccessGuard;
+import java.util.function.Consumer;
 
 /** The reusable context, as one call of a processor sees it. */
 final class ContextHandle extends AccessGuard implements ProcessorContext {
@@ -46,6 +47,11 @@ final class ContextHandle extends AccessGuard implements ProcessorContext {
   @Override
   public <T> Row<T> getRow(Table<T> table, CharSequence key) {
     return getInvocation().getRow(table, key);
+  }
+
+  @Override
+  public <T> void forEachRow(Table<T> table, Consumer<Row<T>> action) {
+    getInvocation().forEachRow(table, action);
   }
 
   @Override

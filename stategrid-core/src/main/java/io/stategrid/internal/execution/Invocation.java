@@ -13,6 +13,7 @@ import io.stategrid.internal.store.RowRecord;
 import io.stategrid.internal.time.PartitionTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -170,6 +171,41 @@ final class Invocation implements ProcessorContext {
       hash = 31 * hash + key.charAt(i);
     }
     return accessRow(table, slot, hash);
+  }
+
+  @Override
+  public <T> void forEachRow(Table<T> table, Consumer<Row<T>> action) {
+    declarations.requireRetained(table);
+    List<RowData> accessedRows = new ArrayList<>();
+    for (Slot slot : accessed) {
+      if (slot.pool.table.getId() == table.getId()) {
+        RowData copy = new RowData();
+        copy.setTableId(table.getId());
+        copy.copyKey(slot.row.getData());
+        copy.copyContent(slot.row.getData());
+        accessedRows.add(copy);
+      }
+    }
+    Consumer<RowData> visitor =
+        data -> {
+          if (data.isPresent()) {
+            RowBuffer<T> copy = new RowBuffer<>(table);
+            copy.getData().copyKey(data);
+            copy.getData().copyContent(data);
+            action.accept(copy);
+          }
+        };
+    accessedRows.forEach(visitor);
+    getSource()
+        .forEachKey(
+            routingKey,
+            table.getId(),
+            data -> {
+              if (accessedRows.stream().noneMatch(data::hasSameKey)) {
+                getSource().readRow(routingKey, data);
+                visitor.accept(data);
+              }
+            });
   }
 
   @Override

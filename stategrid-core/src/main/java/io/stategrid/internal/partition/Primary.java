@@ -13,6 +13,7 @@ import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.time.PartitionTime;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -129,6 +130,11 @@ final class Primary implements RowSource {
       row.setAbsent();
       row.setVersion(0);
     }
+  }
+
+  @Override
+  public void forEachKey(long routingKey, int tableId, Consumer<RowData> action) {
+    replica.getState().getRows().forEachKey(routingKey, tableId, action);
   }
 
   @Override

@@ -1,8 +1,11 @@
 package io.stategrid.internal.store;
 
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 
 /**
  * The newest rows of all tables of one partition's replica. A table is created by its first write.
@@ -68,6 +71,30 @@ public final class ReplicaRows extends PartitionRows {
   /** Writes or deletes the row of a {@link RowRecord}, and returns the record's end offset. */
   public int apply(long routingKey, DirectBuffer buffer, int recordOffset, long version) {
     return addWrite(routingKey, buffer, recordOffset, version, Slot.ALWAYS_RELEASED);
+  }
+
+  /**
+   * Passes each key of a table under {@code routingKey} to {@code action}, in one reused object.
+   */
+  public void forEachKey(long routingKey, int tableId, Consumer<RowData> action) {
+    tables.requireOpen();
+    flushWrites();
+    RowTable table = tables.findTable(tableId);
+    if (table == null) {
+      return;
+    }
+    KeyScanner scanner =
+        new KeyScanner(pool, table, OptionalLong.of(routingKey), new ExpandableArrayBuffer());
+    RowData key = new RowData();
+    while (!scanner.isDone()) {
+      if (scanner.hasKey()) {
+        scanner.getKey(key);
+        scanner.skipKey();
+        action.accept(key);
+      } else {
+        scanner.tryLoadSegment();
+      }
+    }
   }
 
   /** Starts a fuzzy scan of the tables whose id satisfies {@code tableFilter}. */

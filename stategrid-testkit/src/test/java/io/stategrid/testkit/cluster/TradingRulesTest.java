@@ -11,6 +11,7 @@ import io.stategrid.Grid;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.risk.AmountArguments;
+import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.HaltArguments;
 import io.stategrid.risk.IdArguments;
 import io.stategrid.risk.MarkAgeArguments;
@@ -119,6 +120,29 @@ class TradingRulesTest {
       Thread.sleep(20);
     }
     assertEquals(RiskStatus.NO_VALID_MARK, reserveOrder("a", -1));
+  }
+
+  @Test
+  void changeOfMaxMarkAgeRevaluesOnlyOwnBook() throws InterruptedException {
+    startCluster(RiskModel.DEFAULT_EXECUTION_RETENTION);
+    for (long book = BOOK; book < BOOK + 300; book++) {
+      grid.update(RiskModel.CREATE_BOOK, book, new AmountArguments(1000));
+      grid.update(RiskModel.SET_MAX_MARK_AGE, book, new MarkAgeArguments(1));
+      grid.update(RiskModel.MARK, book, new MarkArguments(book, 20, 0));
+    }
+    Thread.sleep(Duration.ofSeconds(2));
+    for (long book = BOOK; book < BOOK + 300; book++) {
+      grid.update(RiskModel.RESERVE_ORDER, book, new OrderArguments(book, 10, 5, "a"));
+      assertEquals(50, getLimit(book).openBuyAmount());
+    }
+    for (long book = BOOK; book < BOOK + 300; book++) {
+      grid.update(RiskModel.SET_MAX_MARK_AGE, book, new MarkAgeArguments(3600));
+      assertEquals(200, getLimit(book).openBuyAmount());
+    }
+  }
+
+  private BookLimit getLimit(long book) {
+    return grid.get(BookLimit.TABLE, book, BookLimit.KEY).getValueOrThrow();
   }
 
   private void startCluster(Duration executionRetention) {

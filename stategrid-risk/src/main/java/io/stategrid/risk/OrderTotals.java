@@ -1,0 +1,59 @@
+package io.stategrid.risk;
+
+import io.stategrid.DecimalPlaces;
+import io.stategrid.IntField;
+import io.stategrid.LongField;
+import io.stategrid.Schema;
+import io.stategrid.Table;
+
+/**
+ * The value of the open orders of one instrument, which is the row key.
+ *
+ * @param buyQuantity unused; a stored component cannot be removed
+ * @param buyAmount until {@link OrderMigration} has run, the buys that this row covers
+ * @param sellQuantity unused
+ * @param sellAmount as {@code buyAmount}, for the sells
+ * @param increaseAmount this row's part of {@link BookLimit#openBuyAmount}
+ * @param decreaseAmount this row's part of {@link BookLimit#openSellAmount}
+ * @param negativeMarkBuyAmount unused
+ * @param markPrice the position's last mark other than 0 since the row was created, or 0
+ * @param levelCount the number of {@link PriceLevels}; 0 until {@link OrderMigration} has run
+ * @param markWriteSeconds the position's {@link Position#markWriteSeconds}
+ * @param validIncreaseAmount the {@code increaseAmount} while that time is within the maximum age
+ * @param validDecreaseAmount the {@code decreaseAmount} while it is
+ * @param expiredIncreaseAmount the {@code increaseAmount} afterwards
+ * @param expiredDecreaseAmount the {@code decreaseAmount} afterwards
+ */
+record OrderTotals(
+    long buyQuantity,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long buyAmount,
+    long sellQuantity,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long sellAmount,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long increaseAmount,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long decreaseAmount,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long negativeMarkBuyAmount,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long markPrice,
+    int levelCount,
+    int markWriteSeconds,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long validIncreaseAmount,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long validDecreaseAmount,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long expiredIncreaseAmount,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long expiredDecreaseAmount) {
+  static final Table<OrderTotals> TABLE =
+      Table.ofReplicasOnly("risk.order_totals", OrderTotals.class);
+
+  private static final Schema<OrderTotals> SCHEMA = TABLE.getSchema();
+  static final LongField<OrderTotals> BUY_AMOUNT = SCHEMA.getLongField("buyAmount");
+  static final LongField<OrderTotals> SELL_AMOUNT = SCHEMA.getLongField("sellAmount");
+  static final LongField<OrderTotals> INCREASE = SCHEMA.getLongField("increaseAmount");
+  static final LongField<OrderTotals> DECREASE = SCHEMA.getLongField("decreaseAmount");
+  static final LongField<OrderTotals> MARK_PRICE = SCHEMA.getLongField("markPrice");
+  static final IntField<OrderTotals> LEVEL_COUNT = SCHEMA.getIntField("levelCount");
+  static final IntField<OrderTotals> MARK_WRITE_SECONDS = SCHEMA.getIntField("markWriteSeconds");
+  static final LongField<OrderTotals> VALID_INCREASE = SCHEMA.getLongField("validIncreaseAmount");
+  static final LongField<OrderTotals> VALID_DECREASE = SCHEMA.getLongField("validDecreaseAmount");
+  static final LongField<OrderTotals> EXPIRED_INCREASE =
+      SCHEMA.getLongField("expiredIncreaseAmount");
+  static final LongField<OrderTotals> EXPIRED_DECREASE =
+      SCHEMA.getLongField("expiredDecreaseAmount");
+}

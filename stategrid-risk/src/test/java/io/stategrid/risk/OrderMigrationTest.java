@@ -1,0 +1,80 @@
+package io.stategrid.risk;
+
+import static io.stategrid.risk.RiskStatus.APPLIED;
+import static io.stategrid.risk.RiskStatus.LIMIT_EXCEEDED;
+import static io.stategrid.risk.RiskStatus.UNRECONCILED;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import org.junit.jupiter.api.Test;
+
+class OrderMigrationTest extends BookFixture {
+  @Test
+  void tickRevaluesOrderOfVersion1() {
+    storeOrderWithoutState("stored", -50, 10);
+    applyMark(20, 1);
+    assertOpenAmounts(0, 1000);
+    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "a", -1));
+    closeOrder("stored");
+    assertOpenAmounts(0, 0);
+    applyTrade("x", "", 45, 20);
+    assertEquals(LIMIT_EXCEEDED, reserveAmount(101));
+  }
+
+  @Test
+  void migratesOrdersOfBothVersionsInOneInstrument() {
+    applyMark(20, 1);
+    // Version 2 has reserved 10 at 10 and 10 at 30 as 400, beside the 5 at 4 of version 1.
+    storeOrderWithoutState("first", 5, 4);
+    book.putRecord(OpenOrder.TABLE, "low", new OpenOrder(INSTRUMENT, 10, 10));
+    book.putRecord(OpenOrder.TABLE, "high", new OpenOrder(INSTRUMENT, 10, 30));
+    book.putRecord(
+        OrderTotals.TABLE,
+        INSTRUMENT,
+        new OrderTotals(20, 400, 0, 0, 400, 0, 0, 20, 0, 0, 0, 0, 0, 0));
+    storeLimit(420, 1);
+    closeOrder("low");
+    assertOpenAmounts(5 * 20 + 10 * 30, 0);
+    assertEquals(LIMIT_EXCEEDED, reserveAmount(601));
+    assertEquals(APPLIED, reserveAmount(600));
+    closeOrder("first");
+    closeOrder("high");
+    assertOpenAmounts(0, 0);
+  }
+
+  @Test
+  void refusesReservationsUntilTicksHaveMigratedLargeBook() {
+    for (long instrument = 100; instrument < 300; instrument++) {
+      book.putRecord(OpenOrder.TABLE, "order" + instrument, new OpenOrder(instrument, 1, 2));
+    }
+    storeLimit(400, 1);
+    assertEquals(UNRECONCILED, reserveAmount(1));
+    applyMark(1, 1);
+    applyMark(1, 2);
+    assertEquals(APPLIED, reserveAmount(1));
+    updateBook(RiskModel.MARK, new MarkArguments(299, 5, 1));
+    assertOpenAmounts(403, 0);
+  }
+
+  @Test
+  void amountCountsExposureInStoredBookThatHasTraded() {
+    applyTrade("x", "", 90, 10);
+    storeLimit(0, 1);
+    assertEquals(LIMIT_EXCEEDED, reserveAmount(101));
+  }
+
+  @Test
+  void storedCounterBesideFillsIgnoresExposure() {
+    importPosition(90, 10);
+    updateBook(MODEL.getFillProcessor(), new FillArguments(INSTRUMENT, 1, 1));
+    storeLimit(0, 2);
+    assertEquals(APPLIED, reserveAmount(LIMIT));
+  }
+
+  private void storeLimit(long openBuyAmount, long sequence) {
+    book.putRecord(BookValuation.TABLE, 0L, null);
+    book.putRecord(
+        BookLimit.TABLE,
+        BookLimit.KEY,
+        new BookLimit(LIMIT, 0, sequence, 0, openBuyAmount, 0, false, false, 0, 0, 0, 0));
+  }
+}

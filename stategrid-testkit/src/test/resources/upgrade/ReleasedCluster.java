@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.agrona.IoUtil;
 
 /**
- * Runs three hosts of commit f4c13b4, writes what UpgradeTest expects, and ends them. It compiles
+ * Runs three hosts of commit 1d28820, writes what UpgradeTest expects, and ends them. It compiles
  * against that commit only. Arguments: DIRECTORY DURABILITY stop|close|kill.
  */
 public class ReleasedCluster {
@@ -35,11 +35,12 @@ public class ReleasedCluster {
             .toList();
     List<Grid> members = new ArrayList<>();
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      configs.stream()
-          .map(config -> config.toBuilder().setCreateCluster(true).build())
-          .map(config -> CompletableFuture.supplyAsync(() -> Grid.join(config), executor))
-          .toList()
-          .forEach(join -> members.add(join.join()));
+      List<CompletableFuture<Grid>> joins =
+          configs.stream()
+              .map(config -> CompletableFuture.supplyAsync(() -> Grid.join(config), executor))
+              .toList();
+      GridAdmin.createCluster(configs.getFirst());
+      joins.forEach(join -> members.add(join.join()));
     }
     createBooks(members.get(0));
     tradeInstrument(members.get(0), 1);
@@ -106,13 +107,14 @@ public class ReleasedCluster {
       }
       requireApplied(grid.update(RiskModel.LOAD_POSITIONS, book, batch.takeArguments()));
     }
-    requireApplied(grid.put(ImportState.TABLE, 0, "2027-01-08", new ImportState(true, 100)));
+    requireApplied(grid.put(ImportState.TABLE, 0, "2027-01-08", new ImportState(true, 100, 1)));
     requireApplied(grid.put(DESKS, 7, "desk-0", new Desk("Zürich", Region.EUROPE, 12, 0.25, true)));
   }
 
   static void tradeInstrument(Grid grid, long instrument) {
     long price = 10_0000 * instrument;
     String orderId = "order-" + instrument;
+    String closedId = "closed-" + instrument;
     long sign = instrument == 1 ? 1 : -1;
     TradeArguments trade =
         new TradeArguments(instrument, 40 * sign, price, "execution-" + instrument, orderId);
@@ -129,8 +131,8 @@ public class ReleasedCluster {
               grid.update(MODEL.getTradeProcessor(), book, bustedTrade),
               grid.update(MODEL.getBustProcessor(), book, bustedTrade),
               grid.update(MODEL.getFillProcessor(), book, new FillArguments(3, 7, instrument)),
-              grid.update(RiskModel.RESERVE_ORDER, book, new OrderArguments(5, 1, 50_0000, "c")),
-              grid.update(RiskModel.CLOSE_ORDER, book, new IdArguments("c")),
+              grid.update(RiskModel.RESERVE_ORDER, book, new OrderArguments(5, 1, 50_0000, closedId)),
+              grid.update(RiskModel.CLOSE_ORDER, book, new IdArguments(closedId)),
               grid.update(
                   RiskModel.MARK, book, new MarkArguments(4, 40_0000 + instrument, instrument)))
           .forEach(ReleasedCluster::requireApplied);

@@ -17,7 +17,6 @@ import io.stategrid.testkit.upgrade.UpgradeTest.Desk;
 import io.stategrid.testkit.upgrade.UpgradeTest.Region;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -66,12 +65,7 @@ class FirstCatalogTest {
   void storedTableNeedsADeclarationOrAnOperator() throws Exception {
     try (ReleasedDirectories cluster =
         new ReleasedDirectories("f4c13b4/fsync-stop.zip", directory)) {
-      List<GridConfig> configs = new ArrayList<>();
-      UnaryOperator<GridConfig.Builder> withoutDesks =
-          builder -> {
-            configs.add(builder.build());
-            return model.registerWith(builder);
-          };
+      UnaryOperator<GridConfig.Builder> withoutDesks = model::registerWith;
       List<EmbeddedGrid> members =
           cluster.startMembers(
               List.of(
@@ -85,9 +79,9 @@ class FirstCatalogTest {
         message = assertThrows(GridException.class, members.getLast()::awaitReady).getMessage();
       }
       assertTrue(message.contains(expected), message);
-      assertEquals(List.of(), GridAdmin.getCatalog(configs.getFirst()).tables());
+      assertEquals(List.of(), GridAdmin.getCatalog(cluster.createCommandConfig()).tables());
 
-      GridAdmin.ignoreTable(configs.getFirst(), DESKS.getId());
+      GridAdmin.ignoreTable(cluster.createCommandConfig(), DESKS.getId());
       members.getFirst().awaitReady();
 
       Grid grid =

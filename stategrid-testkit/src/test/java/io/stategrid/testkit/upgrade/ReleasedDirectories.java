@@ -2,48 +2,81 @@ package io.stategrid.testkit.upgrade;
 
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
+import io.stategrid.internal.clock.WallClock;
+import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.internal.platform.Platform;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.internal.storage.NativeDisk;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
 /**
- * The three hosts of an archive in {@code src/test/resources/upgrade}, run by this build at the
- * addresses and with the boot id that the archive records.
+ * The three hosts of an archive in {@code src/test/resources/upgrade}, run by this build. They see
+ * the addresses, the boot id and the date that the archive records, and bind only free ports.
  */
 final class ReleasedDirectories implements AutoCloseable {
-  private static final List<String> HOSTS = List.of("127.83.71.1", "127.83.71.2", "127.83.71.3");
-  private static final int PORT = 27400;
+  static final List<InetSocketAddress> RECORDED_ADDRESSES =
+      Stream.of("127.83.71.1", "127.83.71.2", "127.83.71.3")
+          .map(host -> new InetSocketAddress(host, 27400))
+          .toList();
+
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration ADDRESS_TIMEOUT = Duration.ofMinutes(10);
+
+  /** Starts shortly after the archive was stored. The monotonic clock is not the archive's. */
+  private record ArchiveClock(long offsetMs) implements WallClock {
+    @Override
+    public long getTimeMs() {
+      return System.currentTimeMillis() + offsetMs;
+    }
+
+    @Override
+    public long getBootId() {
+      return 1;
+    }
+  }
 
   private final Path directory;
-  private final ServerSocket addressLock;
+  private final WallClock wallClock;
+  private final Map<InetSocketAddress, InetSocketAddress> boundAddresses =
+      new ConcurrentHashMap<>();
   private final List<EmbeddedGrid> members = new ArrayList<>();
 
-  ReleasedDirectories(String archiveName, Path directory) throws IOException, InterruptedException {
+  ReleasedDirectories(String archiveName, Path directory) throws IOException {
     this.directory = directory;
-    extractArchive(archiveName, directory);
-    addressLock = lockAddresses();
+    Instant startTime = extractArchive(archiveName, directory).plusSeconds(10);
+    wallClock = new ArchiveClock(startTime.toEpochMilli() - System.currentTimeMillis());
+  }
+
+  /** Returns the settings with which a command reaches the running members. */
+  GridConfig createCommandConfig() {
+    GridConfig.Builder builder =
+        GridConfig.builder()
+            .setClusterName("upgrade")
+            .setDataDirectory(directory.resolve("unused"));
+    boundAddresses.values().forEach(seed -> builder.addSeed(SettingParser.formatAddress(seed)));
+    return builder.setJoinTimeout(TIMEOUT).build();
   }
 
   /** Kills the running members, starts all three, and returns them once they can read. */
   List<Grid> restartMembers(UnaryOperator<GridConfig.Builder> configurer) throws IOException {
-    startMembers(Collections.nCopies(HOSTS.size(), configurer)).forEach(EmbeddedGrid::awaitReady);
+    startMembers(Collections.nCopies(RECORDED_ADDRESSES.size(), configurer))
+        .forEach(EmbeddedGrid::awaitReady);
     return List.copyOf(members);
   }
 
@@ -51,18 +84,18 @@ final class ReleasedDirectories implements AutoCloseable {
   List<EmbeddedGrid> startMembers(List<UnaryOperator<GridConfig.Builder>> configurers)
       throws IOException {
     killMembers();
-    for (int index = 0; index < HOSTS.size(); index++) {
+    for (int index = 0; index < RECORDED_ADDRESSES.size(); index++) {
       GridConfig.Builder builder =
           GridConfig.builder()
               .setClusterName("upgrade")
               .setHostName("host-" + index)
-              .setBindAddress(HOSTS.get(index) + ":" + PORT)
+              .setBindAddress(RECORDED_ADDRESSES.get(index))
               .setDataDirectory(directory.resolve("data-" + index))
               .setSharedMemoryDirectory(directory)
               .setJoinTimeout(TIMEOUT)
               .setUpdateTimeout(TIMEOUT)
               .setReadTimeout(TIMEOUT);
-      HOSTS.forEach(host -> builder.addSeed(host + ":" + PORT));
+      RECORDED_ADDRESSES.forEach(seed -> builder.addSeed(SettingParser.formatAddress(seed)));
       GridConfig config = configurers.get(index).apply(builder).build();
       members.add(EmbeddedGrid.start(config, openPlatform(config)));
     }
@@ -70,9 +103,8 @@ final class ReleasedDirectories implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     killMembers();
-    addressLock.close();
   }
 
   private void killMembers() {
@@ -81,13 +113,15 @@ final class ReleasedDirectories implements AutoCloseable {
   }
 
   private Platform openPlatform(GridConfig config) throws IOException {
-    Platform platform = Platforms.openNative(config);
+    InetSocketAddress freeAddress = new InetSocketAddress(config.getBindAddress().getAddress(), 0);
+    Platform platform =
+        Platforms.openNative(config.toBuilder().setBindAddress(freeAddress).build());
     platform.disk().close();
     return new Platform(
         platform.clock(),
-        platform.wallClock(),
+        wallClock,
         platform.random(),
-        platform.endpoint(),
+        new MappedEndpoint(platform.endpoint(), config.getBindAddress(), boundAddresses),
         platform.resolver(),
         platform.rings(),
         NativeDisk.open(
@@ -100,12 +134,16 @@ final class ReleasedDirectories implements AutoCloseable {
         platform.capacities());
   }
 
-  private static void extractArchive(String archiveName, Path directory) throws IOException {
+  /** Returns the time of the newest entry. */
+  private static Instant extractArchive(String archiveName, Path directory) throws IOException {
+    Instant newestTime = Instant.EPOCH;
     try (ZipInputStream archive =
         new ZipInputStream(
             Objects.requireNonNull(
                 ReleasedDirectories.class.getResourceAsStream("/upgrade/" + archiveName)))) {
       for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
+        Instant time = entry.getTimeLocal().toInstant(ZoneOffset.UTC);
+        newestTime = time.isAfter(newestTime) ? time : newestTime;
         if (entry.isDirectory()) {
           Files.createDirectories(directory.resolve(entry.getName()));
         } else {
@@ -113,20 +151,6 @@ final class ReleasedDirectories implements AutoCloseable {
         }
       }
     }
-  }
-
-  /** The UDP addresses are fixed, so concurrent builds take turns by binding the same TCP port. */
-  private static ServerSocket lockAddresses() throws IOException, InterruptedException {
-    long startNs = System.nanoTime();
-    while (true) {
-      try {
-        return new ServerSocket(PORT, 1, InetAddress.ofLiteral(HOSTS.getFirst()));
-      } catch (BindException exception) {
-        if (System.nanoTime() - startNs > ADDRESS_TIMEOUT.toNanos()) {
-          throw exception;
-        }
-        Thread.sleep(100);
-      }
-    }
+    return newestTime;
   }
 }

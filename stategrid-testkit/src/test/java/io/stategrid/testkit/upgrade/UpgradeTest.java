@@ -37,8 +37,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Opens data directories that the released commit f4c13b4 stored. {@code ReleasedCluster.java} in
- * the test resources wrote their rows. Never regenerate the archives with a later commit.
+ * Opens data directories that the released commits f4c13b4 and 1d28820 stored. {@code
+ * ReleasedCluster.java} in the test resources wrote their rows. Never regenerate the archives with
+ * a later commit.
  */
 class UpgradeTest {
   public enum Region {
@@ -61,18 +62,22 @@ class UpgradeTest {
 
   @ParameterizedTest
   @CsvSource({
-    "process_crash-stop, fsync",
-    "process_crash-close, fsync",
-    "process_crash-kill, fsync",
-    "fsync-stop, fsync",
-    "fsync-kill, process_crash"
+    "f4c13b4/process_crash-stop, fsync",
+    "f4c13b4/process_crash-close, fsync",
+    "f4c13b4/process_crash-kill, fsync",
+    "f4c13b4/fsync-stop, fsync",
+    "f4c13b4/fsync-kill, process_crash",
+    "1d28820/process_crash-stop, fsync",
+    "1d28820/process_crash-close, fsync",
+    "1d28820/process_crash-kill, fsync",
+    "1d28820/fsync-stop, fsync",
+    "1d28820/fsync-kill, process_crash"
   })
   void findsEveryRowOrderAndExecutionIdAndContinuesToTrade(String archiveName, String durability)
       throws Exception {
     UnaryOperator<GridConfig.Builder> configurer =
         builder -> model.registerWith(builder).addTable(DESKS).set("durability", durability);
-    try (ReleasedDirectories cluster =
-        new ReleasedDirectories("f4c13b4/" + archiveName + ".zip", directory)) {
+    try (ReleasedDirectories cluster = new ReleasedDirectories(archiveName + ".zip", directory)) {
       List<Grid> members = cluster.restartMembers(configurer);
       members.forEach(UpgradeTest::assertReleasedRows);
       getBooks().parallel().forEach(book -> assertExecutionIdsAreKnown(members.get(1), book));

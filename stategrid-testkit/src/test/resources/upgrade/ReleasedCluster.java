@@ -131,7 +131,8 @@ public class ReleasedCluster {
               grid.update(MODEL.getTradeProcessor(), book, bustedTrade),
               grid.update(MODEL.getBustProcessor(), book, bustedTrade),
               grid.update(MODEL.getFillProcessor(), book, new FillArguments(3, 7, instrument)),
-              grid.update(RiskModel.RESERVE_ORDER, book, new OrderArguments(5, 1, 50_0000, closedId)),
+              grid.update(
+                  RiskModel.RESERVE_ORDER, book, new OrderArguments(5, 1, 50_0000, closedId)),
               grid.update(RiskModel.CLOSE_ORDER, book, new IdArguments(closedId)),
               grid.update(
                   RiskModel.MARK, book, new MarkArguments(4, 40_0000 + instrument, instrument)))

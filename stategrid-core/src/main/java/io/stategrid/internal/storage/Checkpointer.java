@@ -9,10 +9,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes checkpoints into the log in small, paced steps.
  *
- * <p>Replicas without a checkpoint come first, smallest first, because their acknowledgements wait.
- * Otherwise, while the log is longer than {@link #LOG_TO_LIVE_RATIO} times the replicas, the oldest
- * checkpoint is replaced, which makes the start of the log obsolete. A small disk lowers that
- * length, because a full one has no room for the checkpoints that would free it.
+ * <p>Replicas without a checkpoint come first, because their acknowledgements wait. Otherwise,
+ * while the log is longer than {@link #LOG_TO_LIVE_RATIO} times the replicas, the oldest checkpoint
+ * is replaced, which makes the start of the log obsolete. A small disk lowers that length, because
+ * a full one has no room for the checkpoints that would free it.
+ *
+ * <p>Once the log is overdue, the oldest checkpoint always comes first, and each byte of entries is
+ * matched by one of checkpoints. The space for one round of checkpoints is never given to entries.
  */
 final class Checkpointer {
   private static final int LOG_TO_LIVE_RATIO = 4;
@@ -23,6 +26,7 @@ final class Checkpointer {
 
   private static final int REQUIRED_CAPACITY_TO_LIVE_RATIO = 8;
   private static final int REQUIRED_SPARE_SEGMENT_COUNT = 16;
+  private static final int RESERVED_SEGMENT_COUNT = 2;
   private static final long URGENT_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(200);
   private static final long MAX_URGENT_STEP_NS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long COMPACTION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -43,7 +47,14 @@ final class Checkpointer {
   /** Whether the log is so long that checkpoints must be written as fast as entries. */
   private boolean isOverdue;
 
-  private long previousTailPosition;
+  /** Whether the free space is needed for the checkpoints that would shorten the log. */
+  private boolean isSpaceReserved;
+
+  /** The bytes of entries that checkpoints have not matched since the log became overdue. */
+  private long owedLength;
+
+  private long selectionCapacity;
+  private long previousTailPosition = PartitionLog.NO_POSITION;
   private long previousStepNs;
   private long previousCallNs;
   private long completedCount;
@@ -65,8 +76,19 @@ final class Checkpointer {
     nextSelectionPosition = 0;
   }
 
-  long getDamagedPosition() {
-    return damagedPosition;
+  boolean isSpaceReserved() {
+    return isSpaceReserved;
+  }
+
+  /** Returns whether updates must wait, so that the ring has room for overdue checkpoints. */
+  boolean isThrottling(LogAppender appender) {
+    return isOverdue && appender.getBacklogLength() > settings.ringCapacity() / 2;
+  }
+
+  /** Returns false if entries, which a backup cannot delay, must give way to checkpoints. */
+  boolean admitsEntries(PartitionLog partition) {
+    return partition.openCheckpoint != null
+        || !(isSpaceReserved || owedLength > settings.ringCapacity() / 2);
   }
 
   /** Has every checkpoint before {@code position} replaced, so that recovery starts after it. */
@@ -103,15 +125,18 @@ final class Checkpointer {
   }
 
   void doWork(LogAppender appender, long nowNs) {
-    long appendedLength = appender.getTailPosition() - previousTailPosition;
+    long appendedLength = Math.max(0, appender.getTailPosition() - previousTailPosition);
     PartitionLog partition = selectPartition(appender);
+    owedLength = isOverdue ? owedLength + appendedLength : 0;
     if (partition != null && (isOverdue || nowNs - previousStepNs >= getIntervalNs(partition))) {
-      long budget = isOverdue ? Math.clamp(appendedLength, STEP_LENGTH, 1 << 20) : STEP_LENGTH;
+      long budget = Math.clamp(owedLength, STEP_LENGTH, 1 << 20);
       if (!partition.hasCheckpoint) {
         budget = Math.max(budget, getUrgentBudget(nowNs));
       }
       while (partition != null && budget > 0 && canWrite(appender, partition)) {
-        budget -= Math.max(MIN_RECORD_COST, writeRecord(appender, partition));
+        int cost = Math.max(MIN_RECORD_COST, writeRecord(appender, partition));
+        budget -= cost;
+        owedLength = Math.max(0, owedLength - cost);
         previousStepNs = nowNs;
         partition = selectPartition(appender);
       }
@@ -132,7 +157,8 @@ final class Checkpointer {
 
   /** Leaves most of the ring to entries, unless that would let the log grow without bound. */
   private boolean canWrite(LogAppender appender, PartitionLog partition) {
-    return appender.getBacklogLength() < settings.ringCapacity() / (isOverdue ? 2 : 4)
+    int capacity = settings.ringCapacity();
+    return appender.getBacklogLength() < (owedLength > 0 ? capacity / 8 * 7 : capacity / 4)
         && appender.hasRoom(SnapshotCursor.MAX_CHUNK_LENGTH)
         && partition.replica != null
         && partition.replica.getLastIndex() == partition.appendedIndex;
@@ -175,33 +201,36 @@ final class Checkpointer {
   }
 
   /** Returns the log length at which compaction starts. */
-  private long getTargetLength() {
-    long liveLength = getLiveLength();
+  private long getTargetLength(long liveLength) {
     long preferredLength = Math.max(settings.minCompactionLength(), LOG_TO_LIVE_RATIO * liveLength);
     return Math.max(
         MIN_LOG_TO_LIVE_RATIO * liveLength,
-        Math.min(preferredLength, capacitySupplier.getAsLong() / CAPACITY_TO_LOG_RATIO));
+        Math.min(preferredLength, selectionCapacity / CAPACITY_TO_LOG_RATIO));
   }
 
   private @Nullable PartitionLog selectPartition(LogAppender appender) {
     long tailPosition = appender.getTailPosition();
-    if (tailPosition < nextSelectionPosition) {
+    long capacity = capacitySupplier.getAsLong();
+    if (tailPosition < nextSelectionPosition && capacity == selectionCapacity) {
       return selected;
     }
+    selectionCapacity = capacity;
     nextSelectionPosition = tailPosition + settings.segmentLength() / 8;
 
-    PartitionLog smallestUnsaved = null;
+    PartitionLog firstUnsaved = null;
     PartitionLog oldest = null;
-    long smallestLength = Long.MAX_VALUE;
+    long firstDuePosition = Long.MAX_VALUE;
     long startPosition = tailPosition;
     for (PartitionLog partition : partitions) {
       if (partition.replica == null) {
         continue;
       }
-      long length = getSnapshotLength(partition, partition.replica);
-      if (!partition.hasCheckpoint && length < smallestLength) {
-        smallestUnsaved = partition;
-        smallestLength = length;
+      // The smallest comes first, but a large one does not wait for those that arrive much later.
+      long duePosition =
+          partition.generationPosition + getSnapshotLength(partition, partition.replica);
+      if (!partition.hasCheckpoint && duePosition < firstDuePosition) {
+        firstUnsaved = partition;
+        firstDuePosition = duePosition;
       }
       if (partition.getRetainedPosition() < startPosition) {
         oldest = partition;
@@ -210,10 +239,13 @@ final class Checkpointer {
     }
 
     long logLength = tailPosition - startPosition;
-    long targetLength = getTargetLength();
-    isOverdue = logLength > targetLength + targetLength / 2;
-    if (smallestUnsaved != null) {
-      selected = smallestUnsaved;
+    long liveLength = getLiveLength();
+    long targetLength = getTargetLength(liveLength);
+    long reservedLength = liveLength + (long) RESERVED_SEGMENT_COUNT * settings.segmentLength();
+    isSpaceReserved = logLength > targetLength && capacity - logLength < reservedLength;
+    isOverdue = isSpaceReserved || logLength > targetLength + targetLength / 2;
+    if (firstUnsaved != null && !isOverdue) {
+      selected = firstUnsaved;
     } else {
       boolean isDue =
           oldest != null

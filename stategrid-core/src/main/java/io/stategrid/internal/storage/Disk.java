@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
  * One process's exclusive access to one data directory.
  *
  * <p>File operations block, so they are called only at start-up, at close and from a {@link
- * DiskTask}. The agent thread polls the results that the tasks publish. Once the directory's path
- * leads elsewhere, every operation that takes or returns a name throws a {@link FileLostException}.
+ * DiskTask}; see {@link #isLocal} for the exception. The agent thread polls the results that the
+ * tasks publish. Once the directory's path leads elsewhere, every operation that takes or returns a
+ * name throws a {@link FileLostException}.
  */
 public interface Disk extends AutoCloseable {
   /** Returns a value that changes whenever the machine loses its page cache, or more often. */
@@ -17,6 +18,9 @@ public interface Disk extends AutoCloseable {
 
   /** Returns a value that differs between this directory and a copy on the same machine. */
   long getDirectoryId();
+
+  /** Returns whether {@link DiskFile#verifyPath} returns without waiting for a device or server. */
+  boolean isLocal();
 
   /** Returns the number of bytes that can still be allocated; the maximum if that is unknown. */
   long getUsableLength() throws IOException;

@@ -6,9 +6,9 @@ import java.util.function.Consumer;
 /** The agent thread's side of the staging ring: writes records, and reports them once saved. */
 final class LogAppender {
   private final StagingRing ring;
+  private final LogRecord record;
   private final int capacity;
   private final AtomicLongArray appliedPositions;
-  private boolean savesInRing;
   private long tailPosition;
 
   /** The end of the records that were reported as saved. Later ones must stay in the ring. */
@@ -17,14 +17,18 @@ final class LogAppender {
   /** A cached bound below which the ring may be overwritten. */
   private long releasedPosition;
 
-  LogAppender(StagingRing ring, LogSettings settings, AtomicLongArray appliedPositions) {
+  LogAppender(StagingRing ring, long nodeId, AtomicLongArray appliedPositions) {
     this.ring = ring;
+    this.record = ring.createRecordView(nodeId);
     this.appliedPositions = appliedPositions;
-    this.capacity = settings.ringCapacity();
-    this.savesInRing = settings.savesInRing(ring);
+    this.capacity = ring.getCapacity();
     this.tailPosition = ring.getTailPosition();
     this.reportedPosition = tailPosition;
-    this.releasedPosition = ring.getWrittenPosition();
+    this.releasedPosition = ring.getSyncedPosition();
+  }
+
+  StagingRing getRing() {
+    return ring;
   }
 
   long getTailPosition() {
@@ -35,50 +39,50 @@ final class LogAppender {
     return ring.getWrittenPosition();
   }
 
-  /** Returns the end of the records that are as durable as the mode requires. */
-  long getSavedPosition() {
-    return savesInRing ? tailPosition : ring.getWrittenPosition();
-  }
-
-  /** Returns true once, when records stop being saved in the ring because its file is gone. */
-  boolean pollRingDeletion() {
-    boolean isDeleted = savesInRing && !ring.survivesKill();
-    savesInRing &= !isDeleted;
-    return isDeleted;
-  }
-
-  /** Returns the number of bytes in the ring that the segments do not hold yet. */
+  /** Returns the number of bytes that must stay in the ring, because they are not synced. */
   long getBacklogLength() {
-    return tailPosition - ring.getWrittenPosition();
+    return tailPosition - ring.getSyncedPosition();
   }
 
   boolean hasRoom(int payloadLength) {
     long endPosition = tailPosition + LogRecord.HEADER_LENGTH + payloadLength;
     if (endPosition - releasedPosition > capacity) {
-      releasedPosition = Math.min(reportedPosition, ring.getWrittenPosition());
+      releasedPosition = Math.min(reportedPosition, ring.getSyncedPosition());
     }
     return endPosition - releasedPosition <= capacity;
   }
 
   /** Returns the next record, for the caller to write its payload after {@link #hasRoom}. */
   LogRecord getNextRecord() {
-    return ring.getRecord(tailPosition);
+    return record.moveTo(ring.getOffset(tailPosition)).beginRecord();
   }
 
   void publishRecord(byte type, PartitionLog partition, int payloadLength) {
-    LogRecord record = getNextRecord();
-    record.writeHeader(
-        tailPosition,
-        type,
-        partition.partitionId,
-        partition.generation,
-        partition.appendedIndex,
-        payloadLength);
     if (type == LogRecord.ENTRIES
         ? partition.hasCheckpoint
         : type == LogRecord.CHECKPOINT || type == LogRecord.DISCARD) {
-      appliedPositions.setRelease(partition.partitionId, tailPosition + record.getLength());
+      appliedPositions.setRelease(
+          partition.partitionId, tailPosition + LogRecord.HEADER_LENGTH + payloadLength);
     }
+    publishRecord(
+        type, partition.partitionId, partition.generation, partition.appendedIndex, payloadLength);
+  }
+
+  void publishRingDeletion(long stagingId) {
+    publishRecord(LogRecord.RING_DELETED, 0, -1, stagingId, 0);
+  }
+
+  private void publishRecord(
+      byte type, int partitionId, int generation, long index, int payloadLength) {
+    getNextRecord()
+        .writeHeader(
+            tailPosition,
+            ring.getSyncedPosition(),
+            type,
+            partitionId,
+            generation,
+            index,
+            payloadLength);
     ring.publishRecord(tailPosition, record.getLength());
     tailPosition += record.getLength();
   }
@@ -86,7 +90,7 @@ final class LogAppender {
   /** Passes each record that ends at or before {@code savedPosition} to the handler, once. */
   void reportSavedRecords(long savedPosition, Consumer<LogRecord> handler) {
     while (reportedPosition < savedPosition) {
-      LogRecord record = ring.getRecord(reportedPosition);
+      record.moveTo(ring.getOffset(reportedPosition));
       reportedPosition += record.getLength();
       handler.accept(record);
     }

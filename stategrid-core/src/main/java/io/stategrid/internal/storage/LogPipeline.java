@@ -2,6 +2,8 @@ package io.stategrid.internal.storage;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +16,27 @@ final class LogPipeline {
   private final NodeRegister register;
   private final ProgressTimer writeTimer = new ProgressTimer();
   private final ProgressTimer registerTimer = new ProgressTimer();
+  private final ProgressTimer syncTimer = new ProgressTimer();
+  private final UnsyncedWindow unsyncedWindow = new UnsyncedWindow();
+  private final boolean isDiskLocal;
+
+  /** The requests whose records are not written yet, by ascending required position. */
+  private final Deque<Retention> pendingRetentions = new ArrayDeque<>();
+
   private final DiskWorker writerWorker;
   private final DiskWorker syncerWorker;
   private @Nullable LogAppender appender;
   private boolean isRingRequested;
   private long retainedPosition;
   private long submittedPosition;
+  private long syncRequestPosition;
+  private long savedPosition;
+  private long nowNs;
+
+  /** Whether the last attempt to report records as saved in the ring did not cover all of them. */
+  private boolean isAwaitingDisk;
+
+  private boolean isRingDeletionLogged;
   private boolean isClosed;
 
   LogPipeline(
@@ -32,6 +49,7 @@ final class LogPipeline {
     this.writer = writer;
     this.syncer = syncer;
     this.register = register;
+    this.isDiskLocal = disk.isLocal();
     this.writerWorker = disk.startWorker("log-writer", writer);
     this.syncerWorker = disk.startWorker("log-syncer", syncer);
   }
@@ -59,12 +77,23 @@ final class LogPipeline {
 
   /** Returns the position up to which the records of {@code records} may be reported as saved. */
   long getSavedPosition(LogAppender records) {
-    if (settings.syncsBeforeSaving()) {
-      return records.getSavedPosition();
+    StagingRing ring = records.getRing();
+    savedPosition = Math.max(savedPosition, ring.getSyncedPosition());
+    long position = Math.min(records.getTailPosition(), syncer.getManifest().unsyncedLimit());
+    if (position > savedPosition
+        && settings.savesInRing(ring)
+        && unsyncedWindow.isOpen(ring.getSyncedPosition(), nowNs)) {
+      // A local path is looked up in memory. The writer verifies any path after each write.
+      if (!isDiskLocal || !writer.isSegmentInPlace()) {
+        position = Math.min(position, ring.getWrittenPosition());
+      }
+      if (position > savedPosition) {
+        savedPosition = position;
+        unsyncedWindow.addReport(position, nowNs);
+      }
     }
-    Manifest manifest = syncer.getManifest();
-    return Math.min(
-        records.getSavedPosition(), Math.max(manifest.syncedPosition(), manifest.unsyncedLimit()));
+    isAwaitingDisk = savedPosition < records.getTailPosition();
+    return savedPosition;
   }
 
   /** Returns null until the ring exists, and once it is unmapped. */
@@ -72,39 +101,76 @@ final class LogPipeline {
     if (appender == null && !isClosed) {
       StagingRing ring = syncer.getRing();
       if (ring != null) {
-        appender = new LogAppender(ring, settings, syncer.getAppliedPositions());
+        appender = new LogAppender(ring, register.getNodeId(), syncer.getAppliedPositions());
         writerWorker.wake();
       }
     }
     return appender;
   }
 
-  /** Starts a write at once if records are not saved before it. */
+  /** Starts a write or a sync at once if records are not saved before it, or the ring fills. */
   void submitRecords(LogAppender records) {
+    StagingRing ring = records.getRing();
     long tailPosition = records.getTailPosition();
-    if (tailPosition != submittedPosition && tailPosition != records.getSavedPosition()) {
+    boolean isUrgent =
+        !settings.savesInRing(ring) || records.getBacklogLength() > ring.getCapacity() / 8;
+    if (tailPosition != submittedPosition && (isUrgent || isAwaitingDisk)) {
       submittedPosition = tailPosition;
       writerWorker.wake();
     }
+    long writtenPosition = ring.getWrittenPosition();
+    if (!settings.syncsBeforeSaving()
+        && writtenPosition != syncRequestPosition
+        && (isUrgent || !unsyncedWindow.isOpen(ring.getSyncedPosition(), nowNs))) {
+      syncRequestPosition = writtenPosition;
+      syncerWorker.wake();
+    }
   }
 
+  /** Keeps a request until its records are written, because under load the newest never are. */
   void requestRetention(Retention retention) {
-    retainedPosition = retention.startPosition();
-    syncer.requestRetention(retention);
+    while (!pendingRetentions.isEmpty()
+        && pendingRetentions.getLast().requiredPosition() >= retention.requiredPosition()) {
+      pendingRetentions.removeLast();
+    }
+    pendingRetentions.addLast(retention);
+    submitRetentions();
     if (appender == null) {
       syncerWorker.wake();
     }
   }
 
-  void observeProgress(long nowNs) {
+  private void submitRetentions() {
+    StagingRing ring = syncer.getRing();
+    long writtenPosition =
+        ring == null ? syncer.getManifest().syncedPosition() : ring.getWrittenPosition();
+    while (!pendingRetentions.isEmpty()
+        && pendingRetentions.getFirst().requiredPosition() <= writtenPosition) {
+      Retention retention = pendingRetentions.removeFirst();
+      retainedPosition = retention.startPosition();
+      syncer.requestRetention(retention);
+    }
+  }
+
+  void observeProgress(long timeNs) {
+    nowNs = timeNs;
     registerTimer.observeProgress(register.getStepCount(), true, nowNs);
+    syncTimer.observeProgress(syncer.getStepCount(), true, nowNs);
     if (appender == null) {
       writeTimer.observeProgress(-1, isRingRequested, nowNs);
       return;
     }
+    long writtenPosition = appender.getWrittenPosition();
     writeTimer.observeProgress(
-        appender.getWrittenPosition(), appender.getBacklogLength() > 0, nowNs);
-    if (appender.pollRingDeletion()) {
+        writtenPosition, writtenPosition < appender.getTailPosition(), nowNs);
+    submitRetentions();
+    Manifest manifest = syncer.getManifest();
+    if (!isRingDeletionLogged
+        && !appender.getRing().survivesKill()
+        && manifest.unsyncedLimit() > 0
+        && appender.hasRoom(0)) {
+      isRingDeletionLogged = true;
+      appender.publishRingDeletion(manifest.stagingId());
       syncer.setRingSavedPosition(appender.getTailPosition());
     }
   }
@@ -121,6 +187,7 @@ final class LogPipeline {
 
   boolean isStalled() {
     return writeTimer.isOverdue()
+        || syncTimer.isOverdue()
         || writer.getFailure() != null
         || syncer.getFailure() != null
         || hasLostFiles()
@@ -141,13 +208,15 @@ final class LogPipeline {
 
   /** Returns the length that the log could reach on its file system. */
   long getCapacity() {
-    Manifest manifest = syncer.getManifest();
-    return manifest.syncedPosition() - manifest.startPosition() + syncer.getUsableLength();
+    return syncer.getCapacity();
   }
 
   void collectProblems(StorageProblems problems) {
     problems.addFailures(List.of(writer, syncer, register));
-    if (writeTimer.isOverdue() || registerTimer.isOverdue() || isOverSpaceLimit()) {
+    if (writeTimer.isOverdue()
+        || syncTimer.isOverdue()
+        || registerTimer.isOverdue()
+        || isOverSpaceLimit()) {
       problems.addTimeout();
     }
     if (syncer.hasSetAsideFiles()) {
@@ -171,12 +240,13 @@ final class LogPipeline {
     syncerWorker.stop();
     isClosed = true;
     appender = null;
-    try (Closeable _ = syncer::deleteUnneededRing;
+    try (Closeable _ = () -> syncer.deleteUnneededRing(hasLostFiles());
         writer) {
       StagingRing ring = syncer.getRing();
       if (ring != null) {
         writer.writeBatch(ring);
       }
+      submitRetentions();
       syncer.closeLog();
     }
   }

@@ -16,12 +16,13 @@ final class LogReader {
   /** Holds the log from windowPosition on, up to the buffer's position. */
   private final ByteBuffer window = ByteBuffer.allocate(2 * LogRecord.MAX_LENGTH);
 
-  private final LogRecord record = new LogRecord(window);
+  private final LogRecord record;
   private long windowPosition;
   private long recordPosition;
   private long endPosition;
 
-  LogReader(Segments segments, @Nullable StagingRing ring) throws IOException {
+  LogReader(Segments segments, @Nullable StagingRing ring, long nodeId) throws IOException {
+    this.record = new LogRecord(window, nodeId);
     this.segments = segments;
     this.segmentStarts = new HashSet<>(segments.listSegments());
     this.ring = ring;
@@ -98,8 +99,8 @@ final class LogReader {
   /** Returns where the next segment or the ring's part of the log starts. */
   private long getNextSourcePosition(long position) {
     long segmentEnd = segments.getSegmentEnd(position);
-    return ring != null && position < ring.getWrittenPosition()
-        ? Math.min(segmentEnd, ring.getWrittenPosition())
+    return ring != null && position < ring.getSyncedPosition()
+        ? Math.min(segmentEnd, ring.getSyncedPosition())
         : segmentEnd;
   }
 
@@ -116,12 +117,14 @@ final class LogReader {
   private void readBytes(long position) throws IOException {
     long limit = segments.getSegmentEnd(position);
     if (ring != null) {
-      if (position >= ring.getWrittenPosition()) {
-        long length = Math.clamp(ring.getTailPosition() - position, 0, window.remaining());
+      if (position >= ring.getSyncedPosition()) {
+        // The tail position has no checksum, so valid records behind it count too.
+        long ringEnd = ring.getSyncedPosition() + ring.getCapacity();
+        long length = Math.clamp(ringEnd - position, 0, window.remaining());
         window.put(ring.getBytes(position, length));
         return;
       }
-      limit = Math.min(limit, ring.getWrittenPosition());
+      limit = Math.min(limit, ring.getSyncedPosition());
     }
     if (segmentStarts.contains(segments.getSegmentStart(position))) {
       window.limit(window.position() + (int) Math.min(window.remaining(), limit - position));

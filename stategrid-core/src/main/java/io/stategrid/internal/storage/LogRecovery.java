@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * they may refuse the directory, and {@link #openLog} repairs it.
  *
  * <p>A defect beyond everything that is known to have been written is a harmless torn end, unless
- * entries were reported as saved before they were synced, or valid records follow it although the
- * machine has not restarted. An earlier defect is a gap: reading goes on behind it, and the
- * manifest's applied positions tell which partitions have lost a record.
+ * entries were reported as saved before they were synced, or valid records follow it that show it
+ * was synced, or although the machine has not restarted. An earlier defect is a gap: reading goes
+ * on behind it, and the manifest's applied positions tell which partitions have lost a record.
  */
 final class LogRecovery<S extends StoredReplica> {
   private static final System.Logger LOGGER = MemberLogger.of(LogRecovery.class);
@@ -67,11 +67,14 @@ final class LogRecovery<S extends StoredReplica> {
         !register.hasRecoveredIdentity()
             || (stored != null && stored.nodeId() != 0 && stored.nodeId() != register.getNodeId());
     manifest = stored != null && !isForeignLog ? stored : createManifest();
-    recoveredRing = RecoveredRing.find(disk, manifest, settings.ringCapacity());
-    ring = recoveredRing == null ? null : recoveredRing.ring();
-    reader = new LogReader(segments, ring);
+    recoveredRing = RecoveredRing.find(disk, manifest);
+    StagingRing found = recoveredRing == null ? null : recoveredRing.ring();
+    // The segments never go beyond the ring, unless its header or content is damaged.
+    ring = found != null && segments.getEndPosition() <= findRingEnd(found) ? found : null;
+    reader = new LogReader(segments, ring, register.getNodeId());
     long writtenPosition = ring == null ? manifest.syncedPosition() : ring.getTailPosition();
-    scan = new LogScan(reader, manifest, writtenPosition, partitionCount);
+    long ringPosition = ring == null ? Long.MAX_VALUE : ring.getSyncedPosition();
+    scan = new LogScan(reader, manifest, writtenPosition, ringPosition, partitionCount);
     partitions = new PartitionLog[partitionCount];
     Arrays.setAll(partitions, PartitionLog::new);
     loader = new ReplicaLoader<>(reader, scan, partitions);
@@ -92,12 +95,18 @@ final class LogRecovery<S extends StoredReplica> {
     reader.seek(scan.getEndPosition());
     // A power loss may leave valid records behind a torn one, but so does damage to the log's end.
     boolean hasLaterRecords = ring == null && reader.skipDefect(segments.getEndPosition());
-    BitSet damagedPartitions = findDamagedPartitions(hasLaterRecords);
+    boolean isEndDamaged = hasLaterRecords && (isPowerLossExcluded() || wasDefectSynced());
+    BitSet damagedPartitions = findDamagedPartitions(isEndDamaged);
     boolean hasUnreadableRecords = scan.hasGaps() || !loader.getFailedPartitions().isEmpty();
     setAsideLog(hasUnreadableRecords, hasLaterRecords, damagedPartitions, setAside);
     long intactPosition = hasUnreadableRecords ? scan.getEndPosition() : manifest.startPosition();
     RecoveredRing reusedRing =
-        recoveredRing != null && recoveredRing.isReusable() ? recoveredRing : null;
+        recoveredRing != null
+                && ring != null
+                && recoveredRing.isReusable(settings.ringCapacity())
+                && !scan.hasRingDeletion()
+            ? recoveredRing
+            : null;
     Manifest repaired = repairLog(reusedRing != null, damagedPartitions, intactPosition);
     // The manifest is saved before a new identity, so an identity without a manifest is damage.
     register.start(disk);
@@ -115,6 +124,16 @@ final class LogRecovery<S extends StoredReplica> {
         partitions,
         damagedPartitions,
         scan);
+  }
+
+  /** Returns the ring's tail position, or the end of the valid records that pass it. */
+  private long findRingEnd(StagingRing found) throws IOException {
+    LogReader ringReader = new LogReader(segments, found, register.getNodeId());
+    ringReader.seek(found.getSyncedPosition());
+    while (ringReader.readRecord() != null) {
+      // Only the end position is needed.
+    }
+    return Math.max(found.getTailPosition(), ringReader.getEndPosition());
   }
 
   /** Describes whatever segments exist or, if they are foreign, an empty log behind them. */
@@ -145,12 +164,13 @@ final class LogRecovery<S extends StoredReplica> {
   }
 
   /** Returns the partitions that may lack a saved entry. */
-  private BitSet findDamagedPartitions(boolean hasLaterRecords) {
+  private BitSet findDamagedPartitions(boolean isEndDamaged) {
     BitSet damaged = (BitSet) loader.getFailedPartitions().clone();
     damaged.or(loader.getTruncatedPartitions());
     List<Long> expectedPositions = manifest.appliedPositions();
     if (isEndMissing()
-        || (hasLaterRecords && isPowerLossExcluded())
+        || isEndDamaged
+        || isLogReplaced()
         || scan.getLastGapEnd() > manifest.syncedPosition()
         || (scan.hasGaps() && expectedPositions.size() != partitions.length)) {
       damaged.set(0, Partitioner.MAX_PARTITION_COUNT);
@@ -166,6 +186,35 @@ final class LogRecovery<S extends StoredReplica> {
   }
 
   /**
+   * Reads the valid records behind the log's end, and returns whether one was added after its sync.
+   */
+  private boolean wasDefectSynced() throws IOException {
+    long limitPosition = segments.getEndPosition();
+    do {
+      for (LogRecord record = reader.readRecord(); record != null; record = reader.readRecord()) {
+        if (record.getSyncedPosition(reader.getRecordPosition()) > scan.getEndPosition()) {
+          return true;
+        }
+      }
+    } while (reader.skipDefect(limitPosition));
+    return false;
+  }
+
+  /**
+   * Returns whether the log is intact, but not the one that the manifest describes. The checksums
+   * do not tell it from that of a copy of this directory, or from one of record version 1.
+   */
+  private boolean isLogReplaced() {
+    List<Long> positions = manifest.appliedPositions();
+    return !scan.hasGaps()
+        && IntStream.range(0, positions.size())
+            .filter(id ->
+                positions.get(id) > manifest.startPosition()
+                    && positions.get(id) <= manifest.syncedPosition())
+            .anyMatch(id -> !scan.hasExpectedRecord(id));
+  }
+
+  /**
    * Returns whether the log was appended to in this boot. The boot id alone does not show that: a
    * start saves it before cutting off an end that was torn in an earlier boot.
    */
@@ -177,7 +226,10 @@ final class LogRecovery<S extends StoredReplica> {
   /** Returns whether entries beyond the log's end may have been reported as saved. */
   private boolean isEndMissing() {
     boolean isSameBoot = manifest.bootId() == disk.getBootId();
+    // Up to version 2, a member without a ring file reported records as saved once they were
+    // written.
     if (ring != null
+        || scan.hasRingDeletion()
         || (isSameBoot && !manifest.isStaged())
         || scan.getEndPosition() >= manifest.unsyncedLimit()) {
       return false;
@@ -233,16 +285,17 @@ final class LogRecovery<S extends StoredReplica> {
   private Manifest repairLog(boolean reusesRing, BitSet damagedPartitions, long intactPosition)
       throws IOException {
     long endPosition = scan.getEndPosition();
-    long writtenPosition = ring != null && reusesRing ? ring.getWrittenPosition() : endPosition;
+    long writtenPosition = ring != null && reusesRing ? ring.getSyncedPosition() : endPosition;
     if (ring != null && reusesRing) {
       ring.setDirectoryId(disk.getDirectoryId());
+      ring.setTailPosition(endPosition);
     } else if (ring != null) {
       try (SegmentWriter writer =
           new SegmentWriter(disk, segments, settings, () -> null, intactPosition)) {
-        writer.copyRecords(ring);
+        writer.copyRecords(ring, ring.getSyncedPosition(), endPosition);
       }
     }
-    segments.syncRange(manifest.syncedPosition(), writtenPosition);
+    segments.rewriteRange(manifest.syncedPosition(), writtenPosition);
     BitSet incompletePartitions = (BitSet) damagedPartitions.clone();
     incompletePartitions.or(manifest.incompletePartitions());
     Manifest repaired =
@@ -259,11 +312,11 @@ final class LogRecovery<S extends StoredReplica> {
             incompletePartitions,
             register.getNodeId(),
             loader.getAppliedPositions());
+    manifestFile.write(repaired.encode());
+    manifestFile.syncMirror();
     if (recoveredRing != null && !reusesRing) {
       recoveredRing.release();
     }
-    manifestFile.write(repaired.encode());
-    manifestFile.syncMirror();
     segments.truncate(writtenPosition);
     return repaired;
   }

@@ -4,6 +4,7 @@ import io.stategrid.GridException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -31,6 +32,14 @@ final class LogScan {
   private final NavigableMap<Long, Long> gapEndsByStart = new TreeMap<>();
   private final BitSet partitionsWithLostCheckpoint = new BitSet();
   private final BitSet incompletePartitions;
+  private final List<Long> expectedPositions;
+
+  /** The partitions that have a record which ends at the manifest's applied position. */
+  private final BitSet confirmedPartitions = new BitSet();
+
+  private final long stagingId;
+  private boolean hasRingDeletion;
+  private @Nullable Retention syncedRetention;
   private final long endPosition;
   private int maxGeneration;
 
@@ -38,9 +47,17 @@ final class LogScan {
    * Reads the log to its first defect at or after {@code writtenPosition}.
    *
    * @param writtenPosition a record boundary up to which the log is known to have been written
+   * @param ringPosition the position from which the log is only in the ring
    */
-  LogScan(LogReader reader, Manifest manifest, long writtenPosition, int partitionCount)
+  LogScan(
+      LogReader reader,
+      Manifest manifest,
+      long writtenPosition,
+      long ringPosition,
+      int partitionCount)
       throws IOException {
+    expectedPositions = manifest.appliedPositions();
+    stagingId = manifest.stagingId();
     startPosition = manifest.startPosition();
     checkpoints = new Checkpoint[partitionCount];
     basePositions = new long[partitionCount];
@@ -50,6 +67,9 @@ final class LogScan {
     reader.seek(startPosition);
     while (true) {
       long position = reader.getEndPosition();
+      if (syncedRetention == null && position >= ringPosition) {
+        syncedRetention = createRetention(position);
+      }
       LogRecord record = reader.readRecord();
       if (record != null) {
         addRecord(record, position, manifest.damagePosition());
@@ -82,6 +102,23 @@ final class LogScan {
     return incompletePartitions;
   }
 
+  /** Returns what the log needs if the ring's part is never written; null if it has no ring. */
+  @Nullable Retention getSyncedRetention() {
+    return syncedRetention;
+  }
+
+  /** Returns whether a record of the partition ends at the manifest's applied position. */
+  boolean hasExpectedRecord(int partitionId) {
+    return confirmedPartitions.get(partitionId);
+  }
+
+  /**
+   * Returns whether the log has a {@link LogRecord#RING_DELETED} record for the manifest's ring.
+   */
+  boolean hasRingDeletion() {
+    return hasRingDeletion;
+  }
+
   /** Returns the position at which the log continues. */
   long getEndPosition() {
     return endPosition;
@@ -111,6 +148,16 @@ final class LogScan {
     return gap == null ? position : Math.max(position, gap.getValue());
   }
 
+  private Retention createRetention(long position) {
+    long retainedPosition = position;
+    for (Checkpoint checkpoint : checkpoints) {
+      if (checkpoint != null) {
+        retainedPosition = Math.min(retainedPosition, checkpoint.position());
+      }
+    }
+    return new Retention(retainedPosition, 0, (BitSet) incompletePartitions.clone());
+  }
+
   private void addRecord(LogRecord record, long position, long damagePosition) {
     int partitionId = record.getPartitionId();
     if (partitionId >= checkpoints.length) {
@@ -120,7 +167,12 @@ final class LogScan {
     }
     maxGeneration = Math.max(maxGeneration, record.getGeneration());
     long recordEnd = position + record.getLength();
-    if (record.getType() == LogRecord.CHUNK) {
+    if (partitionId < expectedPositions.size() && expectedPositions.get(partitionId) == recordEnd) {
+      confirmedPartitions.set(partitionId);
+    }
+    if (record.getType() == LogRecord.RING_DELETED) {
+      hasRingDeletion |= record.getIndex() == stagingId;
+    } else if (record.getType() == LogRecord.CHUNK) {
       chunkPositions[partitionId].addLong(position);
     } else if (record.getType() == LogRecord.CHECKPOINT) {
       addCheckpoint(record, recordEnd);

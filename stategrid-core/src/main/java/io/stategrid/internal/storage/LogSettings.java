@@ -31,7 +31,14 @@ record LogSettings(
     return 5 * syncIntervalNs;
   }
 
-  /** Returns whether a record is saved as soon as it is in the ring, rather than when written. */
+  /** Returns the delay between two steps of the syncer, while no update waits for it. */
+  long getSyncDelayNs() {
+    return syncsBeforeSaving
+        ? syncIntervalNs
+        : Math.min(syncIntervalNs, UnsyncedWindow.MAX_DURATION_NS / 3);
+  }
+
+  /** Returns whether a record is saved as soon as it is in the ring, rather than when synced. */
   boolean savesInRing(StagingRing ring) {
     return !syncsBeforeSaving && ring.survivesKill();
   }

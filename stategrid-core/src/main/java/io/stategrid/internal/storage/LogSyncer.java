@@ -3,7 +3,6 @@ package io.stategrid.internal.storage;
 import io.stategrid.internal.logging.MemberLogger;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Owns the manifest: creates the staging ring on demand, syncs the segments, deletes obsolete ones,
  * and verifies that the others still exist. It is separate from the {@link SegmentWriter}, so a
- * slow sync does not fill the ring.
+ * slow sync does not delay the writes.
  */
 final class LogSyncer extends RetryingTask {
   private static final System.Logger LOGGER = MemberLogger.of(LogSyncer.class);
@@ -28,16 +27,20 @@ final class LogSyncer extends RetryingTask {
   private volatile @Nullable StagingRing ring;
   private volatile boolean isRingRequested;
   private volatile boolean isUnsyncedEndRequested;
-  private volatile @Nullable Retention newestRetention;
-  private volatile long damagedPosition;
+  private volatile @Nullable Retention retention;
   private volatile long ringSavedPosition = Long.MAX_VALUE;
-  private volatile long usableLength = UNKNOWN_USABLE_LENGTH;
+  private volatile long capacity = UNKNOWN_USABLE_LENGTH;
+  private volatile long stepCount;
   private volatile boolean hasSetAsideFiles;
-  private @Nullable Retention earlierRetention;
   private @Nullable StagingMemory memory;
   private @Nullable StagingRing preparedRing;
+
+  /** The segments may lack what was written before this position, if it is not synced yet. */
+  private long failedSyncPosition;
+
   private long deletedPosition;
   private long checkTimeNs;
+  private long manifestTimeNs;
   private boolean isClosed;
 
   /** The log may have unreadable records before {@code intactPosition}. */
@@ -56,7 +59,7 @@ final class LogSyncer extends RetryingTask {
     this.manifestFile = manifestFile;
     this.manifest = manifest;
     this.intactPosition = intactPosition;
-    this.damagedPosition = intactPosition;
+
     this.appliedPositions =
         new AtomicLongArray(
             manifest.appliedPositions().stream().mapToLong(Long::longValue).toArray());
@@ -76,14 +79,21 @@ final class LogSyncer extends RetryingTask {
     return manifest;
   }
 
-  /** Any thread: returns the position before which the log may have a gap, or 0. */
+  /** Any thread: returns the position before which the start found a gap, or the log's start. */
   long getDamagedPosition() {
-    return damagedPosition;
+    return intactPosition;
   }
 
-  /** Any thread: returns the free space of the file system. */
-  long getUsableLength() {
-    return usableLength;
+  /** Any thread: returns the length of the segments plus the free space of the file system. */
+  long getCapacity() {
+    return capacity;
+  }
+
+  /**
+   * Any thread: returns a value that rises at least once per check interval, unless a step hangs.
+   */
+  long getStepCount() {
+    return stepCount;
   }
 
   /** Any thread: returns whether the directory has {@link SetAsideFiles}. */
@@ -96,7 +106,7 @@ final class LogSyncer extends RetryingTask {
     return appliedPositions;
   }
 
-  /** Records that nothing beyond {@code position} is reported as saved before it is written. */
+  /** Records that nothing beyond {@code position} is reported as saved before it is synced. */
   void setRingSavedPosition(long position) {
     ringSavedPosition = position;
   }
@@ -114,12 +124,15 @@ final class LogSyncer extends RetryingTask {
     return isFirst;
   }
 
-  void requestRetention(Retention retention) {
-    newestRetention = retention;
+  /** The records that justify {@code newRetention} must have been written. */
+  void requestRetention(Retention newRetention) {
+    retention = newRetention;
   }
 
   @Override
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Single writer.
   long tryStep(long nowNs) throws IOException {
+    stepCount++;
     manifestFile.verifyPaths();
     manifestFile.verifyContent();
     if (nowNs - checkTimeNs >= settings.getCheckIntervalNs() || checkTimeNs == 0) {
@@ -127,16 +140,24 @@ final class LogSyncer extends RetryingTask {
       hasSetAsideFiles = SetAsideFiles.containsAny(disk.listFiles());
       checkTimeNs = nowNs;
     }
-    usableLength = Math.min(disk.getUsableLength(), UNKNOWN_USABLE_LENGTH);
     if (isRingRequested && ring == null) {
       openRing();
     }
-    if (isUnsyncedEndRequested && ring != null && manifest.unsyncedLimit() != Manifest.NO_LIMIT) {
+    if (isUnsyncedEndRequested
+        && ring != null
+        && ring.survivesKill()
+        && manifest.unsyncedLimit() != Manifest.NO_LIMIT) {
       recordUnsyncedEnd();
     }
-    verifyRing();
-    syncLog();
-    return ring == null ? settings.getCheckIntervalNs() : settings.syncIntervalNs();
+    boolean isManifestDue = ring == null || nowNs - manifestTimeNs >= settings.syncIntervalNs();
+    syncLog(isManifestDue);
+    manifestTimeNs = isManifestDue ? nowNs : manifestTimeNs;
+    if (!deleteObsoleteSegments()) {
+      return 0;
+    }
+    long usableLength = Math.min(disk.getUsableLength(), UNKNOWN_USABLE_LENGTH);
+    capacity = getWrittenPosition() - segments.getSegmentStart(deletedPosition) + usableLength;
+    return ring == null ? settings.getCheckIntervalNs() : settings.getSyncDelayNs();
   }
 
   /** Publishes the ring, after the manifest names it. */
@@ -144,8 +165,11 @@ final class LogSyncer extends RetryingTask {
     if (preparedRing == null) {
       preparedRing = createRing();
     }
-    long unsyncedLimit = isUnsyncedEndRequested ? Manifest.NO_LIMIT : manifest.unsyncedLimit();
-    writeManifest(manifest.withStaging(preparedRing.survivesKill(), unsyncedLimit));
+    long unsyncedLimit =
+        isUnsyncedEndRequested && preparedRing.survivesKill()
+            ? Manifest.NO_LIMIT
+            : manifest.unsyncedLimit();
+    writeManifest(manifest.withStaging(true, unsyncedLimit));
     manifestFile.syncMirror();
     ring = preparedRing;
   }
@@ -154,19 +178,22 @@ final class LogSyncer extends RetryingTask {
   void closeLog() throws IOException {
     manifestFile.verifyPaths();
     manifestFile.verifyContent();
-    syncLog();
+    syncLog(true);
     writeManifest(manifest.withStaging(false, 0));
     manifestFile.syncMirror();
     isClosed = true;
+    segments.deleteBefore(manifest.startPosition(), Long.MAX_VALUE);
   }
 
-  /** Deletes the staging memory, unless the log is not closed and it may hold saved records. */
-  void deleteUnneededRing() throws IOException {
+  /**
+   * Deletes the staging memory, unless the log is not closed and the next start can use it. If
+   * files are lost, it can use only the records that were reported as saved.
+   */
+  void deleteUnneededRing(boolean hasLostFiles) throws IOException {
     boolean isNeeded =
         !isClosed
             && ring != null
-            && (!settings.syncsBeforeSaving()
-                || ring.getWrittenPosition() < manifest.unsyncedLimit());
+            && (!hasLostFiles || ring.getSyncedPosition() < manifest.unsyncedLimit());
     if (memory != null && !isNeeded) {
       memory.delete();
     }
@@ -174,106 +201,93 @@ final class LogSyncer extends RetryingTask {
 
   /** Publishes the new limit only once both copies of the manifest have it. */
   private void recordUnsyncedEnd() throws IOException {
-    Manifest next = manifest.withStaging(manifest.isStaged(), Manifest.NO_LIMIT);
+    Manifest next = manifest.withStaging(true, Manifest.NO_LIMIT);
     manifestFile.write(next.encode());
     manifestFile.syncMirror();
     manifest = next;
   }
 
-  private void verifySegments() throws IOException {
-    long writtenPosition = ring == null ? manifest.syncedPosition() : ring.getWrittenPosition();
-    segments.verifyRange(Math.max(intactPosition, manifest.startPosition()), writtenPosition);
+  private long getWrittenPosition() {
+    return ring == null ? manifest.syncedPosition() : ring.getWrittenPosition();
   }
 
-  /**
-   * If the ring's file is deleted, records are saved only once they are written. When the earlier
-   * ones are written too, the manifest stops naming the ring, and a kill again loses nothing.
-   */
-  private void verifyRing() throws IOException {
-    StagingRing currentRing = ring;
-    if (currentRing == null || memory == null) {
-      return;
-    }
-    if (settings.savesInRing(currentRing)) {
-      try {
-        memory.verifyPath();
-      } catch (FileLostException e) {
-        LOGGER.log(Level.WARNING, "{0}, so updates wait for log writes", e.getMessage());
-        currentRing.markDeleted();
-      }
-    } else if (manifest.isStaged() && currentRing.getWrittenPosition() >= ringSavedPosition) {
-      writeManifest(manifest.withStaging(false, manifest.unsyncedLimit()));
-    }
+  private void verifySegments() throws IOException {
+    segments.verifyRange(Math.max(intactPosition, manifest.startPosition()), getWrittenPosition());
   }
 
   private StagingRing createRing() throws IOException {
-    int capacity = settings.ringCapacity();
-    int length = StagingRing.getMemoryLength(capacity);
+    int length = StagingRing.getMemoryLength(settings.ringCapacity());
     try {
       memory = disk.createStagingMemory(manifest.stagingId(), length);
-      StagingRing created =
-          StagingRing.create(memory.getBuffer(), capacity, true, manifest.syncedPosition());
+      StagingRing created = StagingRing.create(memory, manifest.syncedPosition());
       created.setDirectoryId(disk.getDirectoryId());
       return created;
     } catch (IOException e) {
       LOGGER.log(
           Level.WARNING,
-          "cannot allocate {0} bytes in sharedMemoryDirectory, so updates wait for log writes: {1}",
+          "cannot allocate {0} bytes in sharedMemoryDirectory, so updates wait for log syncs: {1}",
           length,
           e);
-      return StagingRing.create(
-          ByteBuffer.allocateDirect(length), capacity, false, manifest.syncedPosition());
+      return StagingRing.createPrivate(settings.ringCapacity(), manifest.syncedPosition());
     }
   }
 
-  private void syncLog() throws IOException {
-    Manifest previous = manifest;
-    long writtenPosition = ring == null ? previous.syncedPosition() : ring.getWrittenPosition();
-    Retention retention = selectRetention(writtenPosition);
-    long startPosition = Math.min(retention.startPosition(), writtenPosition);
+  private void syncLog(boolean isManifestDue) throws IOException {
+    Retention written = retention; // Read before the written position, which then covers it.
+    long writtenPosition = getWrittenPosition();
+    if (ring != null && !settings.syncsBeforeSaving()) {
+      syncSegments(ring, writtenPosition);
+    }
+    if (!isManifestDue && manifestFile.isContentKnown()) {
+      return;
+    }
     // Read after the written position, so that they cover every record before it.
     List<Long> positions =
         IntStream.range(0, appliedPositions.length()).mapToObj(appliedPositions::get).toList();
     Manifest next =
-        previous.withProgress(
-            startPosition, writtenPosition, retention.incompletePartitions(), positions);
-    if (!next.equals(previous) || !manifestFile.isContentKnown()) {
-      if (!settings.syncsBeforeSaving()) {
-        // Skipping what is already obsolete bounds the work when the disk is slower than the log.
-        syncSegments(Math.max(startPosition, previous.syncedPosition()), writtenPosition);
-      }
+        manifest.withProgress(
+            written == null
+                ? manifest.startPosition()
+                : Math.min(written.startPosition(), writtenPosition),
+            writtenPosition,
+            written == null ? manifest.incompletePartitions() : written.incompletePartitions(),
+            positions);
+    if (writtenPosition >= ringSavedPosition) {
+      next = next.withStaging(true, 0);
+    }
+    if (!next.equals(manifest) || !manifestFile.isContentKnown()) {
       writeManifest(next);
     }
-    if (deletedPosition < segments.getSegmentStart(startPosition)) {
-      segments.deleteBefore(startPosition);
-      deletedPosition = startPosition;
-    }
   }
 
-  /** After a failure the kernel drops the unsynced bytes, and the retry succeeds without them. */
-  private void syncSegments(long fromPosition, long toPosition) throws IOException {
+  /** After a failure the kernel may drop the unsynced bytes, so they are written again. */
+  private void syncSegments(StagingRing source, long writtenPosition) throws IOException {
+    long syncedPosition = source.getSyncedPosition();
     try {
-      segments.syncRange(fromPosition, toPosition);
+      if (syncedPosition < failedSyncPosition) {
+        try (SegmentWriter writer =
+            new SegmentWriter(disk, segments, settings, () -> null, intactPosition)) {
+          writer.copyRecords(source, syncedPosition, writtenPosition);
+        }
+      }
+      segments.syncRange(syncedPosition, writtenPosition);
     } catch (IOException e) {
-      damagedPosition = ring == null ? toPosition : ring.getTailPosition();
+      failedSyncPosition = source.getTailPosition();
       throw e;
     }
+    source.setSyncedPosition(writtenPosition);
   }
 
-  /** Keeps a request until it is written, because under load the newest one never is. */
-  private Retention selectRetention(long writtenPosition) {
-    Retention newest = newestRetention;
-    if (newest != null && newest.requiredPosition() <= writtenPosition) {
-      earlierRetention = null;
-      return newest;
+  /** Returns false if some remain. The next sync does not wait for many deletions. */
+  private boolean deleteObsoleteSegments() throws IOException {
+    long startPosition = manifest.startPosition();
+    if (deletedPosition < segments.getSegmentStart(startPosition)) {
+      if (!segments.deleteBefore(startPosition, settings.ringCapacity())) {
+        return false;
+      }
+      deletedPosition = startPosition;
     }
-    Retention earlier = earlierRetention;
-    if (earlier != null && earlier.requiredPosition() <= writtenPosition) {
-      earlierRetention = newest;
-      return earlier;
-    }
-    earlierRetention = earlier == null ? newest : earlier;
-    return new Retention(manifest.startPosition(), 0, manifest.incompletePartitions());
+    return true;
   }
 
   private void writeManifest(Manifest next) throws IOException {

@@ -13,11 +13,12 @@ import java.util.List;
  *
  * @param bootId the boot in which this was written
  * @param stagingId the name of this log's staging memory
- * @param isStaged whether that memory holds the end of the log
+ * @param isStaged whether the log was open for appends. If that memory exists, it holds the end.
  * @param startPosition the record boundary at which recovery starts
  * @param syncedPosition the record boundary up to which the log is synced
  * @param unsyncedLimit a bound on the positions that were reported as saved before they were
- *     synced: {@link #NO_LIMIT} once a member in PROCESS_CRASH mode serves replicas
+ *     synced: {@link #NO_LIMIT} while a member in PROCESS_CRASH mode serves replicas with a ring
+ *     file
  * @param damagePosition the log's end when damage was last found; earlier COMPLETE records are void
  * @param incompletePartitions the incomplete partitions, unless a COMPLETE record says otherwise
  * @param nodeId the identity under which the log was written, or 0 if that is unknown

@@ -49,8 +49,21 @@ final class MemberLog implements ReplicaStorage, Closeable {
         startGeneration(partition);
       }
     }
+    checkpointer.setDamagedPosition(pipeline.getDamagedPosition());
+    requestSyncedRetention(scan);
     publishRetention();
     reportSavedRecords();
+  }
+
+  /** Frees what is obsolete without the ring's records, which a full disk has no space for. */
+  private void requestSyncedRetention(LogScan scan) {
+    Retention synced = scan.getSyncedRetention();
+    if (synced != null) {
+      BitSet incomplete = (BitSet) incompletePartitions.clone();
+      incomplete.or(synced.incompletePartitions());
+      long startPosition = Math.min(synced.startPosition(), getRetainedPosition());
+      pipeline.requestRetention(new Retention(startPosition, 0, incomplete));
+    }
   }
 
   @Override
@@ -77,7 +90,9 @@ final class MemberLog implements ReplicaStorage, Closeable {
     if (appender == null || !partition.needsEntries()) {
       return;
     }
-    if (!appender.hasRoom(length) || pipeline.isOverSpaceLimit()) {
+    if (!appender.hasRoom(length)
+        || pipeline.isOverSpaceLimit()
+        || !checkpointer.admitsEntries(partition)) {
       droppedAppendCount++;
       startGeneration(partition);
       return;
@@ -147,12 +162,17 @@ final class MemberLog implements ReplicaStorage, Closeable {
 
   @Override
   public boolean isStalled() {
-    return pipeline.isStalled();
+    LogAppender appender = pipeline.getAppender();
+    return isLogImpaired() || (appender != null && checkpointer.isThrottling(appender));
   }
 
   @Override
   public boolean isImpaired() {
-    return isStalled() || pipeline.isRegisterStalled();
+    return isLogImpaired() || pipeline.isRegisterStalled();
+  }
+
+  private boolean isLogImpaired() {
+    return pipeline.isStalled() || checkpointer.isSpaceReserved();
   }
 
   void collectProblems(StorageProblems problems) {
@@ -169,11 +189,6 @@ final class MemberLog implements ReplicaStorage, Closeable {
     pipeline.observeProgress(nowNs);
     if (appender == null || pipeline.isOverSpaceLimit()) {
       return;
-    }
-    // Waiting for the disk to recover keeps each failed retry from starting another round.
-    if (pipeline.getDamagedPosition() > checkpointer.getDamagedPosition() && !isStalled()) {
-      checkpointer.setDamagedPosition(pipeline.getDamagedPosition());
-      publishRetention();
     }
     checkpointer.doWork(appender, nowNs);
     writeMarkers();
@@ -195,7 +210,9 @@ final class MemberLog implements ReplicaStorage, Closeable {
   }
 
   private void startGeneration(PartitionLog partition) {
-    partition.startGeneration(++lastGeneration);
+    LogAppender appender = pipeline.getAppender();
+    partition.startGeneration(
+        ++lastGeneration, appender == null ? recoveredPosition : appender.getTailPosition());
     checkpointer.resetSelection();
   }
 
@@ -253,12 +270,19 @@ final class MemberLog implements ReplicaStorage, Closeable {
     return true;
   }
 
-  private void publishRetention() {
+  private long getRetainedPosition() {
     LogAppender appender = pipeline.getAppender();
     long startPosition = appender == null ? recoveredPosition : appender.getTailPosition();
-    long requiredPosition = completenessPosition;
     for (PartitionLog partition : partitions) {
       startPosition = Math.min(startPosition, partition.getRetainedPosition());
+    }
+    return startPosition;
+  }
+
+  private void publishRetention() {
+    long startPosition = getRetainedPosition();
+    long requiredPosition = completenessPosition;
+    for (PartitionLog partition : partitions) {
       requiredPosition = Math.max(requiredPosition, partition.checkpointEndPosition);
     }
     pipeline.requestRetention(

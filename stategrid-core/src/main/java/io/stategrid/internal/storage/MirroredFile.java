@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MirroredFile implements Closeable {
   private static final System.Logger LOGGER = MemberLogger.of(MirroredFile.class);
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int MIN_FORMAT_VERSION = 1;
   private static final int VERSION_OFFSET = 4;
   private static final int SEQUENCE_OFFSET = 8;
@@ -58,6 +58,7 @@ final class MirroredFile implements Closeable {
   /** The files that are not empty and hold no valid value. */
   private final List<String> corruptNames = new ArrayList<>();
 
+  private @Nullable ByteBuffer recoveredContent;
   private @Nullable ByteBuffer recoveredValue;
   private long sequenceNumber;
   private int syncedCopyIndex;
@@ -114,6 +115,14 @@ final class MirroredFile implements Closeable {
     }
     for (int copyIndex = 0; copyIndex < COPY_COUNT; copyIndex++) {
       copies.add(disk.openFile(getCopyName(copyIndex)));
+    }
+    if (recoveredContent != null) {
+      // After a failed sync it may be only in the page cache, where no later sync writes it.
+      try {
+        copies.get(syncedCopyIndex).write(0, recoveredContent);
+      } catch (IOException _) {
+        // One unwritable copy prevents no start. The next write of the value reports it.
+      }
     }
     copies.get(syncedCopyIndex).sync();
     disk.syncDirectory();
@@ -228,6 +237,7 @@ final class MirroredFile implements Closeable {
     if (content.getLong(SEQUENCE_OFFSET) > sequenceNumber) {
       sequenceNumber = content.getLong(SEQUENCE_OFFSET);
       syncedCopyIndex = copyIndex;
+      recoveredContent = content.slice(0, HEADER_LENGTH + valueLength);
       recoveredValue = content.slice(HEADER_LENGTH, valueLength).order(ByteOrder.LITTLE_ENDIAN);
     }
   }

@@ -2,6 +2,7 @@ package io.stategrid.internal.storage;
 
 import io.stategrid.GridException;
 import io.stategrid.internal.failure.FailureLatch;
+import io.stategrid.internal.logging.LogQueue;
 import io.stategrid.internal.logging.MemberLogger;
 import java.io.Closeable;
 import java.io.File;
@@ -18,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +29,26 @@ public final class NativeDisk implements Disk {
   private static final System.Logger LOGGER = MemberLogger.of(NativeDisk.class);
   private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
 
+  private static final Set<String> LOCAL_FILE_SYSTEMS =
+      Set.of(
+          "bcachefs",
+          "btrfs",
+          "ext2",
+          "ext3",
+          "ext4",
+          "f2fs",
+          "overlay",
+          "ramfs",
+          "tmpfs",
+          "xfs",
+          "zfs");
+
   private final Path directory;
   private final Path sharedMemoryDirectory;
   private final long bootId;
   private final FailureLatch failureLatch;
   private final FileIdentity identity;
+  private final LogQueue logQueue = new LogQueue();
   private final List<DiskWorker> workers = new ArrayList<>();
 
   /** The locks and the staging memory, in the order in which they are released. */
@@ -90,6 +107,15 @@ public final class NativeDisk implements Disk {
   @Override
   public long getDirectoryId() {
     return identity.getId();
+  }
+
+  @Override
+  public boolean isLocal() {
+    try {
+      return LOCAL_FILE_SYSTEMS.contains(Files.getFileStore(directory).type());
+    } catch (IOException _) {
+      return false; // The mount table does not list it.
+    }
   }
 
   @Override
@@ -164,7 +190,8 @@ public final class NativeDisk implements Disk {
 
   @Override
   public DiskWorker startWorker(String name, DiskTask task) {
-    ThreadWorker worker = new ThreadWorker("stategrid-" + name, task, failureLatch);
+    logQueue.start();
+    ThreadWorker worker = new ThreadWorker("stategrid-" + name, task, failureLatch, logQueue);
     workers.add(worker);
     worker.start();
     return worker;
@@ -180,6 +207,7 @@ public final class NativeDisk implements Disk {
         LOGGER.log(Level.WARNING, "cannot release dataDirectory=" + directory, e);
       }
     }
+    logQueue.close();
   }
 
   private PathLock requireLock(@Nullable PathLock lock) {

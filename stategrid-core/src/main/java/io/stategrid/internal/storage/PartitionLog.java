@@ -10,6 +10,9 @@ final class PartitionLog {
   @Nullable StoredReplica replica;
   int generation;
 
+  /** The end of the log when that generation started. */
+  long generationPosition;
+
   /** The last index that was passed to append, whether or not it was written. */
   long appendedIndex;
 
@@ -43,7 +46,8 @@ final class PartitionLog {
   }
 
   /** Breaks the run of entries, so that nothing more is saved until the next checkpoint. */
-  void startGeneration(int newGeneration) {
+  void startGeneration(int newGeneration, long position) {
+    generationPosition = position;
     generation = newGeneration;
     recoveredIndex = -1;
     hasCheckpoint = false;

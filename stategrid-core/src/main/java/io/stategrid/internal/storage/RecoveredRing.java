@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
 record RecoveredRing(
     StagingMemory memory, @Nullable StagingRing ring, boolean isOwned, boolean isObsolete) {
   /** Returns null if the memory is missing or another member uses it. Changes nothing. */
-  static @Nullable RecoveredRing find(Disk disk, Manifest manifest, int capacity)
-      throws IOException {
+  static @Nullable RecoveredRing find(Disk disk, Manifest manifest) throws IOException {
     StagingMemory memory = disk.findStagingMemory(manifest.stagingId());
     if (memory == null) {
       return null;
@@ -24,20 +23,19 @@ record RecoveredRing(
         manifest.isStaged() && (manifest.bootId() == disk.getBootId() || memory.isVolatile());
     return new RecoveredRing(
         memory,
-        isCurrent
-            ? StagingRing.recover(memory.getBuffer(), capacity, manifest.syncedPosition())
-            : null,
+        isCurrent ? StagingRing.recover(memory, manifest.syncedPosition()) : null,
         !StagingRing.isOfOtherDirectory(memory.getBuffer(), disk.getDirectoryId()),
         !isCurrent);
   }
 
   /** Returns whether the log goes on in this ring. Otherwise it must be released. */
-  boolean isReusable() {
-    return ring != null && isOwned;
+  boolean isReusable(int capacity) {
+    return ring != null && isOwned && ring.getCapacity() == capacity;
   }
 
+  /** Call it once no manifest names the memory. It is kept if it could not be read. */
   void release() throws IOException {
-    if (isOwned && isObsolete) {
+    if (isOwned && (isObsolete || ring != null)) {
       memory.delete();
     } else {
       memory.close();

@@ -5,7 +5,8 @@ import org.agrona.DirectBuffer;
 
 /** Saves a member's replicas. Agent thread only; no call waits for the disk or fails with it. */
 public interface ReplicaStorage {
-  int MAX_APPEND_LENGTH = 60_000;
+  /** With its header, it has the length that the ring files of every release allow for. */
+  int MAX_APPEND_LENGTH = 59_996;
 
   /**
    * Makes {@code replica}, which must be consistent, the content of its partition, and checkpoints

@@ -20,7 +20,7 @@ final class SegmentWriter extends RetryingTask implements Closeable {
   private final LogSettings settings;
   private final Supplier<@Nullable StagingRing> ringSupplier;
   private final long intactPosition;
-  private @Nullable DiskFile segment;
+  private volatile @Nullable DiskFile segment;
   private long segmentStart;
 
   /** The log may have gaps before {@code intactPosition}, and so its segments may be short. */
@@ -44,18 +44,42 @@ final class SegmentWriter extends RetryingTask implements Closeable {
     if (ring == null) {
       return UNTIL_WOKEN;
     }
+    if (settings.savesInRing(ring)) {
+      ring.verifyPath();
+    }
     writeBatch(ring);
     return settings.savesInRing(ring) ? settings.writeIntervalNs() : UNTIL_WOKEN;
   }
 
-  void writeBatch(StagingRing ring) throws IOException {
-    ring.setWrittenPosition(copyRecords(ring));
+  /**
+   * Any thread: returns whether a restart would find the current segment. It may wait for a remote
+   * disk.
+   */
+  boolean isSegmentInPlace() {
+    DiskFile file = segment;
+    if (file == null) {
+      return false;
+    }
+    try {
+      file.verifyPath();
+      return true;
+    } catch (IOException _) {
+      return false; // The next write reports it.
+    }
   }
 
-  /** Writes what the segments lack without changing the ring, and returns the end position. */
-  long copyRecords(StagingRing ring) throws IOException {
-    long position = ring.getWrittenPosition();
+  void writeBatch(StagingRing ring) throws IOException {
     long tailPosition = ring.getTailPosition();
+    copyRecords(ring, ring.getWrittenPosition(), tailPosition);
+    ring.setWrittenPosition(tailPosition);
+    if (settings.syncsBeforeSaving()) {
+      ring.setSyncedPosition(tailPosition);
+    }
+  }
+
+  /** Writes a part of the ring to the segments without changing the ring. */
+  void copyRecords(StagingRing ring, long startPosition, long tailPosition) throws IOException {
+    long position = startPosition;
     while (position < tailPosition) {
       long limit = Math.min(tailPosition, segments.getSegmentEnd(position));
       ByteBuffer bytes = ring.getBytes(position, limit - position);
@@ -71,7 +95,6 @@ final class SegmentWriter extends RetryingTask implements Closeable {
       file.verifyPath();
       position += length;
     }
-    return tailPosition;
   }
 
   @Override
@@ -84,8 +107,9 @@ final class SegmentWriter extends RetryingTask implements Closeable {
   }
 
   private DiskFile selectSegment(long position) throws IOException {
-    if (segment != null && segmentStart == segments.getSegmentStart(position)) {
-      return segment;
+    DiskFile current = segment;
+    if (current != null && segmentStart == segments.getSegmentStart(position)) {
+      return current;
     }
     close();
     DiskFile file = segments.openSegment(position);

@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
  */
 final class Segments {
   private static final String PREFIX = "log-";
+  private static final int REWRITE_BUFFER_LENGTH = 256 << 10;
   private static final Pattern NAME_PATTERN = Pattern.compile(PREFIX + "[0-7][0-9a-f]{15}");
 
   private final Disk disk;
@@ -94,16 +95,50 @@ final class Segments {
         file.sync();
       }
     }
+    boolean hasNewSegment = getSegmentStart(endPosition - 1) >= startPosition;
+    if (startPosition < endPosition && hasNewSegment) {
+      disk.syncDirectory();
+    }
+  }
+
+  /**
+   * Writes the bytes of a range again, and syncs them. The pages of a failed sync stay readable,
+   * but no later sync writes them.
+   */
+  void rewriteRange(long startPosition, long endPosition) throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(Math.min(segmentLength, REWRITE_BUFFER_LENGTH));
+    for (long position = startPosition; position < endPosition; ) {
+      long limit = Math.min(endPosition, getSegmentEnd(position));
+      try (DiskFile file = openSegment(position)) {
+        while (position < limit) {
+          int length = (int) Math.min(buffer.capacity(), limit - position);
+          file.read(getOffset(position), buffer.clear().limit(length));
+          file.write(getOffset(position), buffer.flip());
+          position += length;
+        }
+        file.sync();
+      }
+    }
     disk.syncDirectory();
   }
 
-  /** Deletes the segments that end at or before {@code position}. */
-  void deleteBefore(long position) throws IOException {
+  /**
+   * Deletes the segments that end at or before {@code position}, oldest first.
+   *
+   * @return false if some remain, because {@code maxLength} bytes have been deleted
+   */
+  boolean deleteBefore(long position, long maxLength) throws IOException {
+    long deletedLength = 0;
     for (long segmentStart : listSegments()) {
       if (segmentStart < getSegmentStart(position)) {
+        if (deletedLength >= maxLength) {
+          return false;
+        }
         disk.deleteFile(getName(segmentStart));
+        deletedLength += segmentLength;
       }
     }
+    return true;
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.stategrid.internal.storage;
 
 import io.stategrid.internal.failure.FailureLatch;
+import io.stategrid.internal.logging.LogQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 
@@ -14,14 +15,14 @@ final class ThreadWorker implements DiskWorker {
 
   private volatile boolean isStopped;
 
-  ThreadWorker(String threadName, DiskTask task, FailureLatch failureLatch) {
+  ThreadWorker(String threadName, DiskTask task, FailureLatch failureLatch, LogQueue logQueue) {
     this.task = task;
     this.thread =
         Thread.ofPlatform()
             .name(threadName)
             .daemon()
             .uncaughtExceptionHandler(failureLatch)
-            .unstarted(this::runSteps);
+            .unstarted(() -> runSteps(logQueue));
   }
 
   void start() {
@@ -52,7 +53,8 @@ final class ThreadWorker implements DiskWorker {
     }
   }
 
-  private void runSteps() {
+  private void runSteps(LogQueue logQueue) {
+    logQueue.bindCurrentThread();
     while (!isStopped) {
       var _ = Thread.interrupted(); // The flag would close the next file channel that is used.
       long delayNs = task.runStep(System.nanoTime());

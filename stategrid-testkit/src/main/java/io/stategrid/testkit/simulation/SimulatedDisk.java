@@ -23,6 +23,8 @@ public final class SimulatedDisk {
   long bootId;
   boolean isStagingFull;
   boolean isSyncFailing;
+  boolean keepsFailedPagesReadable;
+  boolean isLocal = true;
 
   /** The directory entries as of the last directory sync. */
   private final TreeMap<String, SimulatedFile> syncedFiles = new TreeMap<>();
@@ -87,6 +89,12 @@ public final class SimulatedDisk {
     killProcess();
     bootId = random.nextLong();
     stagingMemories.clear();
+    losePageCache();
+  }
+
+  /** Kills the process, and drops or tears unsynced changes, as a forced unmount does. */
+  public void losePageCache() {
+    killProcess();
     files.keySet().removeIf(name -> !syncedFiles.containsKey(name) && random.nextBoolean());
     for (Map.Entry<String, SimulatedFile> entry : syncedFiles.entrySet()) {
       if (!entry.getValue().equals(files.get(entry.getKey())) && random.nextBoolean()) {
@@ -127,6 +135,11 @@ public final class SimulatedDisk {
     }
     minLatencyNs = minNs;
     maxLatencyNs = maxNs;
+  }
+
+  /** Keeps a worker of the running process from completing a step, as a call that hangs does. */
+  public void suspendWorker(String name, boolean isSuspended) {
+    Objects.requireNonNull(session).suspendWorker(name, isSuspended);
   }
 
   /** While full, a write that extends a file writes a random prefix and fails. */
@@ -194,6 +207,19 @@ public final class SimulatedDisk {
    */
   public void setSyncFailing(boolean isSyncFailing) {
     this.isSyncFailing = isSyncFailing;
+  }
+
+  /**
+   * If set, the bytes of a failed sync stay readable until the page cache is lost, but no later
+   * sync writes them. Linux does that until it evicts their pages.
+   */
+  public void setFailedPagesReadable(boolean isReadable) {
+    keepsFailedPagesReadable = isReadable;
+  }
+
+  /** Makes the disk one on another machine, for the processes that start later. */
+  public void setRemote() {
+    isLocal = false;
   }
 
   /** Shortens or deletes a random file. Returns false if all files are empty. */

@@ -35,6 +35,15 @@ final class SimulatedDiskSession implements Disk {
     isDirectoryDeleted = true;
   }
 
+  void suspendWorker(String name, boolean isSuspended) {
+    workers.stream()
+            .filter(worker -> worker.name.equals(name))
+            .findFirst()
+            .orElseThrow()
+            .isSuspended =
+        isSuspended;
+  }
+
   void runDueSteps() {
     long nowNs = disk.clock.getTimeNs();
     for (int i = 0; i < workers.size() && isOpen; i++) {
@@ -50,6 +59,11 @@ final class SimulatedDiskSession implements Disk {
   @Override
   public long getDirectoryId() {
     return 1; // No two directories share staging memory.
+  }
+
+  @Override
+  public boolean isLocal() {
+    return disk.isLocal;
   }
 
   @Override
@@ -121,7 +135,7 @@ final class SimulatedDiskSession implements Disk {
 
   @Override
   public DiskWorker startWorker(String name, DiskTask task) {
-    Worker worker = new Worker(task);
+    Worker worker = new Worker(name, task);
     workers.add(worker);
     worker.wake();
     return worker;
@@ -162,18 +176,21 @@ final class SimulatedDiskSession implements Disk {
   }
 
   private final class Worker implements DiskWorker {
+    private final String name;
     private final DiskTask task;
     private long startTimeNs = NEVER;
     private long latencyNs;
     private boolean isStopped;
+    private boolean isSuspended;
 
-    Worker(DiskTask task) {
+    Worker(String name, DiskTask task) {
+      this.name = name;
       this.task = task;
     }
 
     /** A step takes effect all at once, when its latency has passed. */
     void runStepIfDue(long nowNs) {
-      if (isStopped || nowNs < startTimeNs) {
+      if (isStopped || isSuspended || nowNs < startTimeNs) {
         return;
       }
       if (latencyNs == 0) {
@@ -294,7 +311,11 @@ final class SimulatedDiskSession implements Disk {
     public void sync() throws IOException {
       beginOperation();
       if (disk.isSyncFailing) {
-        file.dropUnsyncedBytes();
+        if (disk.keepsFailedPagesReadable) {
+          file.markClean();
+        } else {
+          file.dropUnsyncedBytes();
+        }
         throw createDeviceError();
       }
       file.sync();

@@ -16,7 +16,7 @@ final class SimulatedFile {
   private int cachedLength;
   private int syncedLength;
 
-  /** The cached bytes differ from the synced ones only in [dirtyStart, dirtyEnd). */
+  /** The next sync writes [dirtyStart, dirtyEnd). Other bytes differ only after a failed sync. */
   private int dirtyStart = Integer.MAX_VALUE;
 
   private int dirtyEnd;
@@ -61,6 +61,10 @@ final class SimulatedFile {
       System.arraycopy(cachedBytes, dirtyStart, syncedBytes, dirtyStart, dirtyEnd - dirtyStart);
     }
     syncedLength = cachedLength;
+    markClean();
+  }
+
+  void markClean() {
     dirtyStart = Integer.MAX_VALUE;
     dirtyEnd = 0;
   }
@@ -74,6 +78,8 @@ final class SimulatedFile {
 
   /** Keeps none, some or all of the unsynced sectors; one write may also be cut mid-sector. */
   void losePower(RandomGenerator random) {
+    System.arraycopy(syncedBytes, 0, cachedBytes, 0, Math.min(dirtyStart, cachedBytes.length));
+    System.arraycopy(syncedBytes, dirtyEnd, cachedBytes, dirtyEnd, cachedBytes.length - dirtyEnd);
     if (dirtyStart < dirtyEnd) {
       double lossProbability = random.nextInt(3) / 2.0;
       int offset = dirtyStart;

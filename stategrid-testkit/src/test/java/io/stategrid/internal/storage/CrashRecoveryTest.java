@@ -37,6 +37,15 @@ class CrashRecoveryTest {
   }
 
   @Test
+  void recoversEverySavedEntryAlthoughSyncsFail() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Run run = new Run(seed);
+      run.hasFailingSyncs = true;
+      run.runWithSeedInFailure(run::runRandomFaults);
+    }
+  }
+
+  @Test
   void recoversFromCrashAtEveryFileOperation() {
     for (int seed = 0; seed < 6; seed++) {
       boolean wasKilled = true;
@@ -71,6 +80,7 @@ class CrashRecoveryTest {
     private long nodeId;
     private long lastRegisterValue;
     private long savedRegisterValue;
+    private boolean hasFailingSyncs;
     private boolean wasKilled;
     private long checkpointCount;
     private long droppedAppendCount;
@@ -157,6 +167,7 @@ class CrashRecoveryTest {
       boolean isCleanClose = disk.isOpen() && !disk.isKillPending() && random.nextInt(3) == 0;
       if (isCleanClose) {
         disk.setFull(false);
+        disk.setSyncFailing(false);
         process.close();
         hasUnsyncedSaves = false;
       }
@@ -174,6 +185,7 @@ class CrashRecoveryTest {
     private void killProcess() {
       disk.killProcess();
       disk.killProcessAfter(-1);
+      disk.setSyncFailing(false);
     }
 
     private void losePower() {
@@ -272,6 +284,9 @@ class CrashRecoveryTest {
         disk.setFull(random.nextInt(4) == 0);
       } else if (action >= 185) {
         disk.setLatency(50_000, random.nextInt(4) == 0 ? 30_000_000 : 500_000);
+      } else if (action >= 183 && hasFailingSyncs) {
+        disk.setFailedPagesReadable(true);
+        disk.setSyncFailing(random.nextInt(3) == 0);
       }
     }
 

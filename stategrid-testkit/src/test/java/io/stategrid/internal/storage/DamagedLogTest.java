@@ -8,7 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.stategrid.Durability;
 import io.stategrid.GridException;
 import io.stategrid.MemberProblem;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +31,14 @@ class DamagedLogTest {
   private record StoredRecord(int position, int length, byte type, int partitionId, long index) {}
 
   private SimulatedMachine machine = new SimulatedMachine(1);
+  private long nodeId;
 
-  /** The offsets are in the checksum, version, partition id, length, index and payload. */
+  /**
+   * The offsets are in the checksum, version, partition id, length, index, unsynced length and
+   * payload.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {0, 4, 6, 8, 10, 20, 25})
+  @ValueSource(ints = {0, 4, 6, 8, 10, 20, 25, 29})
   void flippedBitInAnyRecordMakesOnlyItsPartitionIncomplete(int offset) {
     for (StoredRecord record : writeLog()) {
       writeLog();
@@ -124,7 +130,7 @@ class DamagedLogTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 2, formatVersion=2 and type=1", "5, 9, formatVersion=1 and type=9"})
+  @CsvSource({"4, 3, formatVersion=3 and type=1", "5, 9, formatVersion=2 and type=9"})
   void refusesIntactRecordOfUnknownFormatAndChangesNothing(
       int offset, byte value, String expectedText) {
     StoredRecord record = findEntries(writeLog(), 1, 2);
@@ -132,7 +138,8 @@ class DamagedLogTest {
     ByteBuffer content = machine.readFile(name).put(record.position() + offset, value);
     CRC32C checksum = new CRC32C();
     checksum.update(content.slice(record.position() + 4, record.length() - 4));
-    content.putInt(record.position(), (int) checksum.getValue() ^ record.position());
+    content.putInt(
+        record.position(), (int) checksum.getValue() ^ Long.hashCode(record.position() ^ nodeId));
     machine.editFile(name, file -> file.write(0, content));
 
     machine.assertRefusedUnchanged(
@@ -214,7 +221,71 @@ class DamagedLogTest {
     }
   }
 
-  /** Saves four entries beyond the manifest's synced position, kills, and corrupts the first. */
+  @Test
+  void defectInSyncedEndAfterPowerLossMakesReplicasIncomplete() {
+    writeLog();
+    int defectPosition = readLog().limit() + 40;
+    StorageProcess process = machine.startProcess(FSYNC);
+    machine.disk.suspendWorker("log-syncer", true);
+    for (int count = 0; count < 3; count++) {
+      process.appendEntries(0, 1, 100);
+      process.waitUntilSaved();
+    }
+    machine.disk.losePower();
+    flipBit(defectPosition);
+
+    assertFalse(machine.startProcess(FSYNC).storage.isComplete(0));
+  }
+
+  /** The other directory has the same node id if {@code seed} is that of {@link #writeLog}. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void longerLogOfAnotherDirectoryIsNotComplete(int seed) {
+    SimulatedMachine other = new SimulatedMachine(seed);
+    try (StorageProcess process = other.startProcess(FSYNC)) {
+      process.attachReplica(new ModelReplica(0, 1, 100, 0));
+      process.attachReplica(new ModelReplica(1, 3, 100, 0));
+      process.waitUntilSaved();
+      process.appendEntries(0, 3, 100);
+      process.appendEntries(1, 100, 100);
+    }
+    writeLog();
+    for (String name : other.listSegments()) {
+      machine.editFile(name, file -> file.write(0, other.readFile(name)));
+    }
+
+    assertFalse(machine.startProcess(FSYNC).storage.isComplete(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100, 3 * (LogRecord.HEADER_LENGTH + 100)})
+  void loweredTailPositionOfRingDropsNoEntry(int distance) throws IOException {
+    writeLog();
+    StorageProcess process = machine.startProcess(Durability.PROCESS_CRASH);
+    process.appendEntries(0, 1, 100);
+    process.waitUntilSaved();
+    machine.disk.suspendWorker("log-writer", true);
+    process.appendEntries(0, 3, 100);
+    machine.disk.killProcess();
+    try (Disk disk = machine.disk.open()) {
+      Manifest manifest =
+          Manifest.decode(MirroredFile.read(disk, Manifest.FILE_NAME).getRecoveredValue());
+      ByteBuffer ring =
+          disk.findStagingMemory(manifest.stagingId()).getBuffer().order(ByteOrder.LITTLE_ENDIAN);
+      ring.putLong(128, ring.getLong(128) - distance);
+    }
+
+    machine.startProcess(FSYNC).close();
+
+    StorageProcess restarted = machine.startProcess(FSYNC);
+    assertEquals(List.of(), getIncompleteIds(restarted));
+    assertEquals(ENTRY_COUNT + 4, restarted.getReplica(0).getLastIndex());
+  }
+
+  /**
+   * Saves a batch of four entries beyond the manifest's synced position, kills, and corrupts the
+   * first.
+   */
   private void damageEndOfKilledLog(Durability durability) {
     writeLog();
     int defectPosition = readLog().limit() + LogRecord.HEADER_LENGTH + 130;
@@ -225,7 +296,9 @@ class DamagedLogTest {
     process.waitUntilSaved();
     List<String> manifestNames = List.of("manifest-0", "manifest-1");
     manifestNames.forEach(name -> machine.disk.setUnwritable(name, true));
-    process.appendEntries(0, 4, 100);
+    for (int count = 0; count < 4; count++) {
+      process.getReplica(0).appendEntry(process.storage, 100);
+    }
     process.waitUntil(
         "the entries are saved", () -> process.storage.getSavedIndex(0) == ENTRY_COUNT + 5);
     machine.disk.killProcess();
@@ -237,6 +310,7 @@ class DamagedLogTest {
   private List<StoredRecord> writeLog() {
     machine = new SimulatedMachine(1);
     try (StorageProcess process = machine.startProcess(FSYNC)) {
+      nodeId = process.directory.getNodeId();
       for (int partitionId = 0; partitionId < REPLICA_COUNT; partitionId++) {
         process.attachReplica(new ModelReplica(partitionId, 2 * partitionId + 1, 100, 0));
       }
@@ -246,7 +320,7 @@ class DamagedLogTest {
       }
     }
     ByteBuffer log = readLog();
-    LogRecord record = new LogRecord(log);
+    LogRecord record = new LogRecord(log, nodeId);
     List<StoredRecord> records = new ArrayList<>();
     for (int position = 0; position < log.limit(); position += record.getLength()) {
       record.moveTo(position);

@@ -177,9 +177,9 @@ class DataDirectoryTest {
   @ValueSource(strings = {"node-1", "manifest-0"})
   void refusesUnknownFormatVersion(String fileName) {
     machine.startProcess(config).close();
-    setFormatVersion(3, fileName);
+    setFormatVersion(4, fileName);
 
-    machine.assertRefusedUnchanged(config, fileName + " has formatVersion=3");
+    machine.assertRefusedUnchanged(config, fileName + " has formatVersion=4");
   }
 
   @Test
@@ -190,8 +190,8 @@ class DataDirectoryTest {
     machine.startProcess(config);
     machine.disk.losePower();
 
-    assertEquals(2, machine.readFile("node-0").getInt(4));
-    assertEquals(2, machine.readFile("node-1").getInt(4));
+    assertEquals(3, machine.readFile("node-0").getInt(4));
+    assertEquals(3, machine.readFile("node-1").getInt(4));
     assertEquals(7, machine.startProcess(config).getReplica(0).getLastIndex());
   }
 

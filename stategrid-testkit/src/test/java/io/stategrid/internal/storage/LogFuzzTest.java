@@ -45,12 +45,12 @@ class LogFuzzTest {
   void rejectsRandomHeadersWithoutReadingOutOfBounds() {
     SplittableRandom random = new SplittableRandom(1);
     byte[] bytes = new byte[128];
-    LogRecord record = new LogRecord(ByteBuffer.wrap(bytes));
+    LogRecord record = new LogRecord(ByteBuffer.wrap(bytes), 1);
     for (int i = 0; i < 200_000; i++) {
       random.nextBytes(bytes);
       int offset = random.nextInt(bytes.length + 1);
       if (offset + LogRecord.HEADER_LENGTH <= bytes.length && random.nextBoolean()) {
-        bytes[offset + 4] = 1;
+        bytes[offset + 4] = (byte) (1 + i % 2);
         record.getBuffer().putInt(offset + 8, random.nextInt(-30, 150));
       }
       assertFalse(record.moveTo(offset).isValid(i, bytes.length - offset));

@@ -13,14 +13,19 @@ import io.stategrid.Durability;
 import io.stategrid.GridException;
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.failure.FailureLatch;
+import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +66,34 @@ class NativeDiskTest {
       assertTrue(process.getReplica(0).getLastIndex() >= savedIndex);
     }
     assertEquals(List.of(), listPaths(root.resolve("memory")));
+  }
+
+  @Test
+  void blockedLogHandlerDoesNotBlockDiskTask() throws InterruptedException {
+    CountDownLatch handlerRelease = new CountDownLatch(1);
+    CountDownLatch stepEnd = new CountDownLatch(1);
+    Logger logger = Logger.getLogger(NativeDiskTest.class.getName());
+    logger.setLevel(Level.INFO);
+    logger.setFilter(_ -> {
+      assertDoesNotThrow(() -> handlerRelease.await());
+      return false;
+    });
+    try (Disk disk =
+        NativeDisk.open(root.resolve("data"), root.resolve("memory"), new FailureLatch())) {
+      disk.startWorker(
+          "test",
+          _ -> {
+            MemberLogger.of(NativeDiskTest.class)
+                .log(System.Logger.Level.WARNING, "the disk is full");
+            stepEnd.countDown();
+            return DiskTask.UNTIL_WOKEN;
+          });
+      boolean hasEnded = stepEnd.await(30, TimeUnit.SECONDS);
+      handlerRelease.countDown();
+      assertTrue(hasEnded);
+    } finally {
+      Reference.reachabilityFence(logger);
+    }
   }
 
   @Test

@@ -176,9 +176,8 @@ class ReplicaStorageTest {
 
     StorageProcess restarted = machine.startProcess(durability);
 
-    // Only FSYNC mode keeps a batch in the ring until it is synced, and can write it again.
-    assertEquals(durability == FSYNC, restarted.storage.isComplete(0));
-    assertEquals(durability == FSYNC, restarted.storage.getSavedIndex(0) == 10);
+    assertTrue(restarted.storage.isComplete(0));
+    assertEquals(10, restarted.storage.getSavedIndex(0));
   }
 
   @ParameterizedTest
@@ -190,9 +189,8 @@ class ReplicaStorageTest {
 
     StorageProcess restarted = machine.startProcess(durability);
 
-    // Without FSYNC, the repair may or may not have ended before the close.
-    assertTrue(restarted.storage.isComplete(0) || durability != FSYNC);
-    assertEquals(restarted.storage.isComplete(0), restarted.storage.getSavedIndex(0) == 10);
+    assertTrue(restarted.storage.isComplete(0));
+    assertEquals(10, restarted.storage.getSavedIndex(0));
   }
 
   @Test

@@ -143,6 +143,32 @@ class StorageFaultCasesTest {
     }
   }
 
+  @Test
+  void powerLossAfterRestartWithFailedSyncsLosesNothing() {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      List<SimulatedProcess> processes = List.copyOf(grid.cluster.getProcesses());
+      grid.assertIncrementReturns(processes.getFirst(), 1);
+      for (SimulatedProcess process : processes) {
+        process.getDisk().setFailedPagesReadable(true);
+        process.getDisk().setSyncFailing(true);
+      }
+      var _ = grid.submit(grid.getPrimary(), CounterCluster.Ending.RETURN);
+      grid.cluster.runFor(Duration.ofMillis(50));
+      for (SimulatedProcess process : processes) {
+        process.kill();
+        process.getDisk().deleteStagingMemory();
+        process.getDisk().setSyncFailing(false);
+      }
+      grid.cluster.startAll();
+      grid.assertAppliedInOrder(grid.submitIncrements(grid.getPrimary(), 50), 3);
+
+      grid.cluster.getHosts().forEach(SimulatedHost::losePower);
+      grid.cluster.startAll();
+
+      grid.assertEveryCopyHolds(52);
+    }
+  }
+
   private static void assertProblem(SimulatedProcess process, MemberProblem.Kind kind) {
     List<MemberProblem> problems = process.getNode().getStatistics().problems();
     assertTrue(problems.stream().anyMatch(problem -> problem.kind() == kind), problems::toString);

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -28,7 +27,6 @@ final class CrashFaults {
   private final FaultContext context;
   private final RandomSource random;
   private final FaultModel model;
-  private final List<Long> memberIdsWithLostBytes = new ArrayList<>();
 
   private final Set<SimulatedProcess> processesWithLostData = new HashSet<>();
   private final Set<SimulatedProcess> processesWithRestoredLoss = new HashSet<>();
@@ -95,19 +93,11 @@ final class CrashFaults {
     }
   }
 
-  /**
-   * A failed sync drops written bytes. Only FSYNC mode writes them again; otherwise they are lost,
-   * until the member has replaced its checkpoints.
-   */
+  /** A failed sync drops written bytes, at once or when the page cache is lost. */
   void failSyncs(SimulatedProcess target) {
-    Damage damage = getUnsyncedDamage();
-    if (target.isRunning() && model.tryAddFailure(target.getHost(), damage)) {
-      if (damage == Damage.LOSS) {
-
-        processesWithLostData.add(target);
-        memberIdsWithLostBytes.add(target.getNode().getMemberId());
-      }
+    if (target.isRunning() && model.tryAddFailure(target.getHost(), Damage.NONE)) {
       SimulatedDisk disk = target.getDisk();
+      disk.setFailedPagesReadable(target.getNode().getMemberId() % 2 == 0);
       disk.setSyncFailing(true);
       context.beginFault("failing_sync", target, () -> disk.setSyncFailing(false));
     }
@@ -190,15 +180,6 @@ final class CrashFaults {
         random.drawBoolean(0.7)
             ? new OldDisk(process.getDisk().copyWithMemory(), Damage.ROLLBACK, hasLostData)
             : new OldDisk(process.getDisk().copy(), Damage.ROLLBACK_OR_LOSS, hasLostData));
-  }
-
-  /** Returns true if a member is still repairing its log after a failed sync. */
-  boolean hasUnrepairedLog() {
-    return memberIdsWithLostBytes.stream()
-        .map(context.cluster::findProcess)
-        .filter(Objects::nonNull)
-        .map(process -> process.getNode().getStatistics().counters())
-        .anyMatch(counters -> counters.getOrDefault("storage_damaged_bytes", 0L) > 0);
   }
 
   /** Starts a new recovery period. Every loss of data has been repaired. */

@@ -375,7 +375,6 @@ final class FaultGenerator implements ProcessListener {
     }
     boolean isHealthy =
         !context.hasActiveFaults()
-            && !crashes.hasUnrepairedLog()
             && findRedundancyProblem() == null
             && !SimulatedOperator.hasMovedDirectory(cluster.getRunningProcesses());
     healthyCheckCount = isHealthy ? healthyCheckCount + 1 : 0;

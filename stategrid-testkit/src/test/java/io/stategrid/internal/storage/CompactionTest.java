@@ -1,0 +1,101 @@
+package io.stategrid.internal.storage;
+
+import static io.stategrid.Durability.FSYNC;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.Durability;
+import io.stategrid.internal.config.Capacities;
+import io.stategrid.testkit.simulation.SimulatedDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A disk of the documented size under more entries than it can write. */
+class CompactionTest {
+  private static final int SEGMENT_LENGTH = 128 << 10;
+  private static final int ROW_COUNT = 20_000;
+  private static final long CAPACITY =
+      8L * StorageProcess.PARTITION_COUNT * ROW_COUNT * Long.BYTES + 16L * SEGMENT_LENGTH;
+
+  private final SimulatedMachine machine = new SimulatedMachine(1);
+  private final SimulatedDisk disk = machine.disk;
+
+  CompactionTest() {
+    // The proportions of production: a ring of 2 segments, and compaction from 32.
+    Capacities small = Capacities.SMALL;
+    Capacities.DiskLog diskLog =
+        new Capacities.DiskLog(
+            SEGMENT_LENGTH,
+            2 * SEGMENT_LENGTH,
+            32L * SEGMENT_LENGTH,
+            128L * SEGMENT_LENGTH,
+            small.diskLog().writeIntervalNs(),
+            small.diskLog().syncIntervalNs());
+    machine.capacities = new Capacities(small.memory(), small.requests(), diskLog, 1);
+    disk.setCapacity(CAPACITY);
+  }
+
+  /** A primary waits while the storage is stalled, and a backup does not. Partition 0 is idle. */
+  @ParameterizedTest
+  @CsvSource({"FSYNC, true", "FSYNC, false", "PROCESS_CRASH, true", "PROCESS_CRASH, false"})
+  void overloadNeverFillsDisk(Durability durability, boolean isPrimary) {
+    StorageProcess process = startWithReplicas(durability);
+    disk.setLatency(5_000_000, 10_000_000);
+
+    for (int count = 0; count < 40_000; count++) {
+      for (int partitionId = 1; partitionId < StorageProcess.PARTITION_COUNT; partitionId++) {
+        if (!isPrimary || !process.storage.isStalled()) {
+          process.getReplica(partitionId).appendEntry(process.storage, 2000);
+        }
+      }
+      process.runCycle();
+      assertTrue(disk.getUsedLength() < CAPACITY - SEGMENT_LENGTH, "count=" + count);
+    }
+
+    assertTrue(process.getCounter("storage_appended_bytes") > 5 * CAPACITY);
+    process.waitUntilSaved();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FSYNC, false", "FSYNC, true", "PROCESS_CRASH, false", "PROCESS_CRASH, true"})
+  void resumesAfterSyncerHasHungUnderLoad(Durability durability, boolean restarts) {
+    StorageProcess process = startWithReplicas(durability);
+    disk.suspendWorker("log-syncer", true);
+    for (int count = 0; count < 20_000; count++) {
+      process.appendEntries(count % StorageProcess.PARTITION_COUNT, 1, 1000);
+    }
+
+    if (restarts) {
+      disk.killProcess();
+      process = machine.startProcess(durability);
+    } else {
+      disk.suspendWorker("log-syncer", false);
+    }
+
+    process.appendEntries(0, 1, 1000);
+    process.waitUntilSaved();
+  }
+
+  @Test
+  void largeReplicaIsSavedWhileSmallOnesKeepArriving() {
+    StorageProcess process = machine.startProcess(FSYNC);
+    process.attachReplica(new ModelReplica(0, 1, ROW_COUNT, 0));
+
+    for (int count = 0; count < 4000 && process.storage.getSavedIndex(0) < 0; count++) {
+      process.attachReplica(new ModelReplica(1, 3, 2000, 0));
+      process.runCycle();
+    }
+
+    assertEquals(0, process.storage.getSavedIndex(0));
+  }
+
+  private StorageProcess startWithReplicas(Durability durability) {
+    StorageProcess process = machine.startProcess(durability);
+    for (int partitionId = 0; partitionId < StorageProcess.PARTITION_COUNT; partitionId++) {
+      process.attachReplica(new ModelReplica(partitionId, 2 * partitionId + 1, ROW_COUNT, 0));
+    }
+    process.waitUntilSaved();
+    return process;
+  }
+}

@@ -2,7 +2,8 @@ package io.stategrid.cli.operator;
 
 import io.stategrid.GridException;
 import io.stategrid.MemberInfo;
-import io.stategrid.internal.cluster.OperatorCommand;
+import io.stategrid.PartitionInfo;
+import io.stategrid.internal.cluster.LossAcceptance;
 import io.stategrid.internal.cluster.OperatorView;
 import io.stategrid.internal.cluster.RecoveryClient;
 import io.stategrid.internal.cluster.RecoveryOrder;
@@ -13,6 +14,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -41,11 +43,12 @@ public final class AcceptLossCommand extends ClusterCommand {
     try (ClusterConnection connection = openConnection()) {
       ClusterSurvey survey = connection.surveyCluster();
       List<Long> memberIds;
+      List<Integer> partitionIds;
       if (survey.view().hasCoordinator()) {
         List<String> description = describeLoss(survey);
         if (description.isEmpty()) {
           output.println("No partition waits for a loss to be accepted.");
-          if (isServing(survey)) {
+          if (survey.partitions().stream().allMatch(AcceptLossCommand::isServing)) {
             return 0;
           }
           output.println("Some are unavailable for another cause; see 'stategrid status'.");
@@ -55,16 +58,29 @@ public final class AcceptLossCommand extends ClusterCommand {
           return EXIT_NEGATIVE;
         }
         memberIds = listUpMemberIds(survey);
+        partitionIds = listPartitionIds(survey, AcceptLossCommand::isInDoubt);
       } else {
         RecoveryOrder order = recoverVoters(connection, output);
         if (order == null) {
           return EXIT_NEGATIVE;
         }
         memberIds = order.memberIds();
+        partitionIds = listPartitionIds(connection.surveyCluster(), _ -> true);
       }
-      if (waitUntil(() -> continueAcceptance(connection, memberIds), VIEW_POLL_INTERVAL)) {
-        output.println("Every partition is available again.");
-        return 0;
+      if (waitUntil(
+          () -> continueAcceptance(connection, memberIds, partitionIds), VIEW_POLL_INTERVAL)) {
+        List<String> furtherLoss = describeLoss(connection.surveyCluster());
+        if (furtherLoss.isEmpty()) {
+          output.println("Every partition is available again.");
+          return 0;
+        }
+        output.println(
+            "The confirmed partitions are available again. Others wait for a new confirmation.");
+        furtherLoss.forEach(output::println);
+        output.printf(
+            "To give up their data too, repeat this command with --confirm %s%n",
+            computeCode(furtherLoss));
+        return EXIT_NEGATIVE;
       }
       output.printf(
           "After timeout=%s, the cluster is still not available; see 'stategrid status'.%n",
@@ -74,24 +90,51 @@ public final class AcceptLossCommand extends ClusterCommand {
   }
 
   /**
-   * Returns whether every partition serves, and otherwise repeats the request: it expires, possibly
-   * before a partition is found to be unproven. The operator has not confirmed the loss of any of
-   * {@code memberIds}, so nothing is requested while one of them is down.
+   * Returns whether every partition serves or needs another confirmation, and otherwise repeats the
+   * request, which expires. The operator has not confirmed the loss of any of {@code memberIds}, so
+   * nothing is requested while one of them is down.
    */
-  private static boolean continueAcceptance(ClusterConnection connection, List<Long> memberIds)
+  private static boolean continueAcceptance(
+      ClusterConnection connection, List<Long> memberIds, List<Integer> partitionIds)
       throws InterruptedException {
     ClusterSurvey survey = connection.surveyCluster();
-    if (isServing(survey)) {
+    if (survey.view().hasCoordinator()
+        && survey.partitions().stream()
+            .allMatch(partition ->
+                isServing(partition)
+                    || (isInDoubt(partition) && !partitionIds.contains(partition.partitionId())))) {
       return true;
     }
     if (listUpMemberIds(survey).containsAll(memberIds)) {
-      connection.sendCommand(OperatorCommand.ACCEPT_LOSS);
+      connection.acceptLoss(new LossAcceptance(survey.view().logHolderNodeIds(), partitionIds));
     }
     return false;
   }
 
+  private static List<Integer> listPartitionIds(
+      ClusterSurvey survey, Predicate<PartitionInfo> filter) {
+    return survey.partitions().stream().filter(filter).map(PartitionInfo::partitionId).toList();
+  }
+
+  private static boolean isInDoubt(PartitionInfo partition) {
+    String reason = partition.unavailableReason();
+    return reason != null && reason.startsWith(OperatorView.POSSIBLE_LOSS_PREFIX);
+  }
+
+  private static boolean isServing(PartitionInfo partition) {
+    return partition.isActive() && partition.unavailableReason() == null;
+  }
+
+  private static String computeCode(List<String> description) {
+    return "%08x".formatted(description.hashCode());
+  }
+
+  /** Follows the state from which the loss is described, and the directories are listed. */
   private static List<Long> listUpMemberIds(ClusterSurvey survey) {
-    return survey.members().stream().filter(survey::isUp).map(SurveyedMember::memberId).toList();
+    return survey.view().status().members().stream()
+        .filter(MemberInfo::isUp)
+        .map(MemberInfo::memberId)
+        .toList();
   }
 
   /** Returns null unless the recovery was confirmed. Its members have then joined. */
@@ -126,7 +169,7 @@ public final class AcceptLossCommand extends ClusterCommand {
   /** The code ties the confirmation to the loss that the operator has read about. */
   private boolean isConfirmed(List<String> description, PrintWriter output) {
     description.forEach(output::println);
-    String expectedCode = "%08x".formatted(description.hashCode());
+    String expectedCode = computeCode(description);
     if (expectedCode.equals(confirmationCode)) {
       return true;
     }
@@ -160,23 +203,12 @@ public final class AcceptLossCommand extends ClusterCommand {
             .containsAll(order.memberIds());
   }
 
-  private static boolean isServing(ClusterSurvey survey) {
-    return survey.view().hasCoordinator()
-        && survey.partitions().stream()
-            .allMatch(partition -> partition.isActive() && partition.unavailableReason() == null);
-  }
-
   /** Returns no line if accepting a loss would change nothing. */
   private static List<String> describeLoss(ClusterSurvey survey) {
     List<String> lines = new ArrayList<>();
     PartitionReasons.groupReasons(
             survey.partitions(),
-            partition -> {
-              String reason = partition.unavailableReason();
-              return reason != null && reason.startsWith(OperatorView.POSSIBLE_LOSS_PREFIX)
-                  ? reason
-                  : null;
-            })
+            partition -> isInDoubt(partition) ? partition.unavailableReason() : null)
         .forEach(loss -> lines.add("  " + loss));
     if (!lines.isEmpty()) {
       lines.addFirst("Acknowledged updates may be lost:");

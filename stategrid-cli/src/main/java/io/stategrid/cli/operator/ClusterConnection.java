@@ -9,6 +9,7 @@ import io.stategrid.cli.launcher.FileTrees;
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.CatalogChange;
 import io.stategrid.internal.cluster.CreationStatus;
+import io.stategrid.internal.cluster.LossAcceptance;
 import io.stategrid.internal.cluster.OperatorClient;
 import io.stategrid.internal.cluster.OperatorCommand;
 import io.stategrid.internal.cluster.OperatorView;
@@ -97,7 +98,10 @@ final class ClusterConnection implements AutoCloseable {
 
   /** Returns the view of the member at {@code address}, or null after {@code replyTimeout}. */
   @Nullable OperatorView findView(InetSocketAddress address, Duration replyTimeout) {
-    return pollView(OperatorCommand.GET_STATUS, List.of(address), replyTimeout.toNanos(), 0);
+    OperatorClient client =
+        new OperatorClient(
+            getTransport(), List.of(address), OperatorCommand.GET_STATUS, random.nextLong());
+    return pollView(client, replyTimeout.toNanos(), 0);
   }
 
   /** Returns the cluster's state as its members confirm it now. */
@@ -108,7 +112,19 @@ final class ClusterConnection implements AutoCloseable {
   /** Sends {@code command} until a member with a coordinator answers, or 2 s after any answer. */
   OperatorView sendCommand(OperatorCommand command) {
     List<InetSocketAddress> addresses = selectSeeds();
-    OperatorView view = pollView(command, addresses, timeout.toNanos(), REPLY_TIMEOUT_NS);
+    return awaitView(
+        new OperatorClient(getTransport(), addresses, command, random.nextLong()), addresses);
+  }
+
+  /** Sends {@code acceptance} as {@link #sendCommand} sends a command. */
+  void acceptLoss(LossAcceptance acceptance) {
+    List<InetSocketAddress> addresses = selectSeeds();
+    awaitView(
+        new OperatorClient(getTransport(), addresses, acceptance, random.nextLong()), addresses);
+  }
+
+  private OperatorView awaitView(OperatorClient client, List<InetSocketAddress> addresses) {
+    OperatorView view = pollView(client, timeout.toNanos(), REPLY_TIMEOUT_NS);
     if (view == null) {
       throw new GridException(describeSilence(addresses, getTransport().getLastRefusal()));
     }
@@ -281,10 +297,7 @@ final class ClusterConnection implements AutoCloseable {
   }
 
   /** After the first answer, waits for at most {@code graceNs} for one with a coordinator. */
-  private @Nullable OperatorView pollView(
-      OperatorCommand command, List<InetSocketAddress> addresses, long timeoutNs, long graceNs) {
-    OperatorClient client =
-        new OperatorClient(getTransport(), addresses, command, random.nextLong());
+  private @Nullable OperatorView pollView(OperatorClient client, long timeoutNs, long graceNs) {
     long deadlineNs = getTimeNs() + timeoutNs;
     OperatorView view = null;
     while (getTimeNs() < deadlineNs && (view == null || !view.hasCoordinator())) {

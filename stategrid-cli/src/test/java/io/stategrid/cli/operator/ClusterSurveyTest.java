@@ -163,7 +163,8 @@ class ClusterSurveyTest {
             7,
             isStopping,
             voterGroups,
-            Catalog.EMPTY);
+            Catalog.EMPTY,
+            List.of());
     return ClusterSurvey.createSurvey(
         view,
         LongStream.rangeClosed(1, 5).mapToObj(this::createMember).toList(),

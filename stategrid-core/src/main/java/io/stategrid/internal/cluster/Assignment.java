@@ -1,7 +1,12 @@
 package io.stategrid.internal.cluster;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,5 +85,26 @@ public record Assignment(
     List<ReplicaId> remainingLearners = new ArrayList<>(newLearners);
     remainingLearners.removeAll(set.getReplicas());
     return new Assignment(active, newProposed, remainingLearners);
+  }
+
+  /**
+   * Drops each proposed set, except the last {@code retainedCount}, that a later one repeats: the
+   * same directories in the same roles, and the same processes as far as they are still members.
+   * The replies that fence the later set also fence the earlier. The newest set is not fenced by
+   * its own primary, and so stands for no other.
+   */
+  Assignment withoutRedundantSets(ClusterState state, int retainedCount) {
+    UnaryOperator<ReplicaId> normalizer =
+        id -> state.findMember(id.memberId()) == null ? new ReplicaId(0, id.nodeId()) : id;
+    Set<Map.Entry<ReplicaId, Set<ReplicaId>>> laterRoles = new HashSet<>();
+    List<ReplicaSet> kept = new ArrayList<>(List.of(proposed.getLast()));
+    for (ReplicaSet set : proposed.subList(0, proposed.size() - 1).reversed()) {
+      Set<ReplicaId> backups = set.backups().stream().map(normalizer).collect(Collectors.toSet());
+      if (laterRoles.add(Map.entry(normalizer.apply(set.primary()), backups))
+          || kept.size() < retainedCount) {
+        kept.add(set);
+      }
+    }
+    return new Assignment(active, kept.reversed(), learners, unprovenLog);
   }
 }

@@ -32,16 +32,23 @@ final class Availability {
     return Math.min(requiredBackups + 1, hostCount - 1);
   }
 
-  /** Returns the first set since the active one that the reachable replicas cannot fence. */
-  static @Nullable ReplicaSet findUnfenceableSet(
-      Assignment assignment, Predicate<ReplicaId> isReachable) {
-    for (ReplicaSet set : assignment.getSets()) {
-      if (!isReachable.test(set.primary())
-          && set.backups().stream().filter(isReachable).count() < set.getFenceQuorumSize()) {
-        return set;
-      }
+  /**
+   * Returns whether {@code set} can be fenced without a seal or an entry of a later epoch, by the
+   * rules that its next primary applies.
+   *
+   * @param isLive true if the very process that the set names can answer
+   * @param hasHolder true if any process can answer for the replica's directory
+   */
+  static boolean isFenceable(
+      ReplicaSet set, Predicate<ReplicaId> isLive, Predicate<ReplicaId> hasHolder) {
+    int quorumSize = set.getFenceQuorumSize();
+    if (isLive.test(set.primary()) || set.backups().stream().filter(isLive).count() >= quorumSize) {
+      return true;
     }
-    return null;
+    // One restarted directory may be old, so the others must be a quorum without it.
+    return set.requiredAcks() == 0
+        ? hasHolder.test(set.primary())
+        : set.getReplicas().stream().filter(hasHolder).count() > quorumSize;
   }
 
   /** Returns whether a process runs on {@code replica}'s data directory. */
@@ -107,16 +114,20 @@ final class Availability {
   /** Returns what accepting the partition's loss could drop, or null if nothing is in doubt. */
   static @Nullable String describePossibleLoss(ClusterState state, Assignment assignment) {
     ReplicaSet newest = assignment.getNewest();
+    // A proposed primary reports by itself if it cannot prove its log.
     if (newest == null
-        || (newest.acceptLoss()
-            && !assignment.proposed().isEmpty()
+        || (!assignment.proposed().isEmpty()
             && assignment.unprovenLog() == null
             && isMemberRunning(state, newest.primary()))) {
       return null;
     }
     LogPosition unprovenLog = assignment.unprovenLog();
     ReplicaSet unfenceable =
-        findUnfenceableSet(assignment, replica -> isNodeRunning(state, replica));
+        assignment.getSets().stream()
+            .filter(set ->
+                !isFenceable(set, id -> isMemberRunning(state, id), id -> isNodeRunning(state, id)))
+            .findFirst()
+            .orElse(null);
     String missing;
     if (unprovenLog != null) {
       missing =

@@ -116,8 +116,10 @@ final class CatalogOpening {
   private static Decision decideSettings(Catalog catalog, List<Applicant> deciders) {
     Catalog changed =
         CatalogMerger.adoptSettings(catalog, deciders.getFirst().request().declarations());
+    // A member that is readmitted declares what it started with, and is not checked against it.
     boolean isAgreed =
         !changed.equals(catalog)
+            && deciders.stream().noneMatch(decider -> decider.request().isReadmission())
             && deciders.stream()
                 .noneMatch(decider ->
                     CatalogMerger.mergeRequest(changed, decider.request()).hasConflicts());

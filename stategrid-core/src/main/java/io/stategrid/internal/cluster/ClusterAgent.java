@@ -4,6 +4,7 @@ import io.stategrid.ClusterStatus;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.MemberProblem;
+import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.cluster.ControlChannel.Message;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
@@ -16,13 +17,16 @@ import io.stategrid.internal.consensus.ReplicatedRegister;
 import io.stategrid.internal.consensus.Voter;
 import io.stategrid.internal.consensus.WireFormatException;
 import io.stategrid.internal.consensus.WireReader;
+import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.platform.AddressResolver;
 import io.stategrid.internal.transport.Transport;
+import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * still while this process is not scheduled, so a member that was paused suspects nobody.
  */
 public final class ClusterAgent {
+  private static final System.Logger LOGGER = MemberLogger.of(ClusterAgent.class);
   private static final long FINAL_SAVE_TIMEOUT_NS = 1_000_000_000;
   private static final long WAIT_DESCRIPTION_INTERVAL_NS = 100_000_000;
 
@@ -67,6 +72,7 @@ public final class ClusterAgent {
   /** A moved directory keeps its saved state to itself, so that a copy never finds the original. */
   private boolean isIsolated;
 
+  private Catalog lastDeclarations;
   private boolean hasJoined;
   private long nextWaitDescriptionNs;
   private long lastClockNs;
@@ -102,6 +108,7 @@ public final class ClusterAgent {
     reportCache = new ReportCache(config.getPartitionCount());
     view = new LocalView(config, self, transport, dataPlane);
     admission = new Admission(config, memberId, dataPlane.findStoredTableIds());
+    lastDeclarations = admission.getRequest().declarations();
     departure = new Departure(self, config.getLeaveTimeout().toNanos());
     disseminator = new StateDisseminator(channel, self.toVoter());
     heartbeats =
@@ -133,7 +140,7 @@ public final class ClusterAgent {
         new OperatorServer(
             channel, register, view, heartbeats, operatorRequests, this::getCoordinator);
     Sightings sightings = new Sightings();
-    recovery = new RecoveryAgent(channel, register, heartbeats, sightings);
+    recovery = new RecoveryAgent(channel, register, heartbeats, sightings, dataPlane);
     bootstrap =
         new Bootstrap(
             config, self, random, seeds, channel, register, view, this::recoverSavedState);
@@ -160,13 +167,19 @@ public final class ClusterAgent {
         dispatchMessage(message);
       }
     } catch (WireFormatException e) {
-      malformedMessageCount++;
+      if (Long.bitCount(++malformedMessageCount) == 1) {
+        LOGGER.log(
+            Level.WARNING,
+            "ignored a malformed control message from memberId=%d (malformedMessageCount=%d): %s"
+                .formatted(source, malformedMessageCount, e.getMessage()));
+      }
     }
   }
 
   /** Runs one duty cycle. Call it at least once per tick. */
   public void doWork(long nowNs) {
-    long gapNs = Math.max(0, nowNs - lastClockNs);
+    long previousNs = lastClockNs;
+    long gapNs = Math.max(0, nowNs - previousNs);
     if (activeNs > 0) {
       pauseMeter.recordGap(gapNs); // The first gap is the start of the process.
     }
@@ -180,7 +193,7 @@ public final class ClusterAgent {
       }
       return;
     }
-    pollRequests();
+    pollRequests(previousNs, nowNs);
     pollRefusal();
     if (view.isRefused() || !identity.pollSave()) {
       return;
@@ -227,7 +240,7 @@ public final class ClusterAgent {
 
   /** Asks the coordinator to stop every member cleanly. The request expires after 5 s. */
   public void requestClusterStop() {
-    operatorRequests.addCommand(OperatorCommand.STOP_CLUSTER);
+    operatorRequests.addStop();
   }
 
   /** Returns whether the cluster has stopped, on any member's request. The process may exit. */
@@ -237,7 +250,13 @@ public final class ClusterAgent {
 
   /** For the next 5 s, lets the coordinator open the partitions that cannot be proven complete. */
   public void requestAcceptLoss() {
-    operatorRequests.addCommand(OperatorCommand.ACCEPT_LOSS);
+    ClusterRecord record = view.getRecord();
+    if (record != null) {
+      operatorRequests.addLossAcceptance(
+          new LossAcceptance(
+              LossAcceptance.listLogHolders(record.state()),
+              IntStream.range(0, config.getPartitionCount()).boxed().toList()));
+    }
   }
 
   /** Returns this member's input to a {@link VoterRecovery}. Agent thread only. */
@@ -329,15 +348,16 @@ public final class ClusterAgent {
     }
   }
 
-  private void pollRequests() {
+  private void pollRequests(long previousNs, long nowNs) {
     if (isLeaveRequested) {
       departure.startLeave(activeNs);
     }
+    heartbeats.setLossAcceptance(operatorRequests.pollLossAcceptance(previousNs, nowNs));
     hasJoined = hasJoined || dataPlane.isReady();
     heartbeats.setFlags(
         (hasJoined ? 0 : Heartbeat.JOINING)
             | (departure.isDeparting() ? Heartbeat.LEAVING : 0)
-            | operatorRequests.pollFlags(activeNs)
+            | (operatorRequests.pollStop(previousNs, nowNs) ? Heartbeat.STOP_CLUSTER : 0)
             | (transport.isHostSlow() ? Heartbeat.SLOW_HOST : 0));
     if (departure.isComplete(heartbeats.isCoordinatorSilent(activeNs), activeNs)) {
       register.stop();
@@ -396,6 +416,13 @@ public final class ClusterAgent {
     WireReader body = message.body();
     InetSocketAddress source = transport.getSourceAddress();
     bootstrap.observeMessage(message, source);
+    if (isIsolated
+        && identity.isFormerAddressUnknown()
+        && source != null
+        && message.clusterId() == channel.getClusterId()) {
+      // Like a member with an empty directory, it follows the cluster that contacts it.
+      heartbeats.setHint(source);
+    }
     boolean isOwnCluster =
         !isIsolated && message.clusterId() != 0 && message.clusterId() == channel.getClusterId();
     switch (message.type()) {
@@ -405,10 +432,7 @@ public final class ClusterAgent {
         }
       }
       case HEARTBEAT, FORWARDED_HEARTBEAT ->
-          discovery.onHeartbeat(
-              message,
-              Heartbeat.read(body, reportCache, admission.getRequest().declarations()),
-              activeNs);
+          discovery.onHeartbeat(message, readHeartbeat(body), activeNs);
       case HEARTBEAT_REPLY ->
           discovery.onHeartbeatReply(message.clusterId(), HeartbeatReply.read(body), activeNs);
       case PROBE -> heartbeats.sendUrgently();
@@ -453,9 +477,21 @@ public final class ClusterAgent {
     }
   }
 
+  /** An applicant repeats its declarations, which are decoded only if they differ from the last. */
+  private Heartbeat readHeartbeat(WireReader body) {
+    Heartbeat heartbeat = Heartbeat.read(body, reportCache, lastDeclarations);
+    if (heartbeat.joinRequest() != null) {
+      lastDeclarations = heartbeat.joinRequest().declarations();
+    }
+    return heartbeat;
+  }
+
   private void onConsensusMessage(ConsensusMessage message) {
     Proposal proposal = message.proposal();
-    if (proposal != null && !isValid(proposal)) {
+    Proposal accepted = register.getAccepted();
+    boolean isNew =
+        proposal != null && (accepted == null || proposal.ballot().isAfter(accepted.ballot()));
+    if (proposal != null && isNew && !isValid(proposal)) {
       return;
     }
     register.observeNode(message.getSenderLocation());
@@ -521,6 +557,7 @@ public final class ClusterAgent {
       }
       heartbeats.setState(record.state(), proposal.getAllVoters(), proposal.ballot().version());
       admission.onState(record.state(), activeNs);
+      operatorRequests.onState(record.state(), self.memberId());
       departure.onCommitted(record, proposal, activeNs);
       if (view.deliverState()) {
         stateChangeNs = activeNs;

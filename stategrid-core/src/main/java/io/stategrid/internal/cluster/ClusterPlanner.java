@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Computes the next cluster record and voters from the committed ones and the failure detector. It
@@ -43,7 +45,7 @@ final class ClusterPlanner {
   private final FailureDetector detector;
   private final CatalogPlanner catalogPlanner;
   private final PlacementTracker placement;
-  private final LossAcceptance lossAcceptance = new LossAcceptance();
+
   private final Map<Long, Long> handoffEndTimesNs = new HashMap<>();
   private final Set<Long> restartedNodeIds = new HashSet<>();
   private final int[] newestEpochs;
@@ -91,10 +93,8 @@ final class ClusterPlanner {
     FailoverPlanner failover =
         new FailoverPlanner(state, detector, reports, placement.getTargets());
     List<Assignment> assignments = new ArrayList<>(state.assignments());
-    boolean isLossAccepted =
-        lossAcceptance.pollAcceptance(state, detector, isRequested(Heartbeat.ACCEPT_LOSS))
-            && !isAwaitingRestarts;
-    boolean isUrgent = repairPartitions(assignments, failover, isLossAccepted, nowNs);
+    Set<Integer> acceptedIds = isAwaitingRestarts ? Set.of() : findAcceptedPartitionIds(state);
+    boolean isUrgent = repairPartitions(assignments, failover, acceptedIds, nowNs);
     failover.getSuspectedMemberIds().forEach(detector::addSuspicion);
     if (!isUrgent && !isAwaitingRestarts && !placement.getTargets().isEmpty()) {
       migratePartitions(state, assignments, reports, voters, nowNs);
@@ -121,7 +121,10 @@ final class ClusterPlanner {
   }
 
   private boolean repairPartitions(
-      List<Assignment> assignments, FailoverPlanner failover, boolean isLossAccepted, long nowNs) {
+      List<Assignment> assignments,
+      FailoverPlanner failover,
+      Set<Integer> acceptedIds,
+      long nowNs) {
     boolean hasRepaired = false;
     for (int partitionId = 0; partitionId < assignments.size(); partitionId++) {
       Assignment assignment = failover.applyProgress(partitionId, assignments.get(partitionId));
@@ -134,7 +137,9 @@ final class ClusterPlanner {
         newestEpochTimesNs[partitionId] = nowNs;
       }
       Assignment repaired =
-          isLossAccepted ? failover.planLossAcceptance(partitionId, assignment, newest) : null;
+          acceptedIds.contains(partitionId)
+              ? failover.planLossAcceptance(partitionId, assignment, newest)
+              : null;
       if (repaired == null) {
         long ageNs = nowNs - newestEpochTimesNs[partitionId];
         repaired = failover.planRepair(partitionId, assignment, newest, ageNs, isAwaitingRestarts);
@@ -223,12 +228,25 @@ final class ClusterPlanner {
 
   /** When all members leave, they stop the cluster, so that their logs are sealed. */
   private boolean isStopRequested(ClusterState state) {
-    return isRequested(Heartbeat.STOP_CLUSTER)
+    return streamRequesters(state).anyMatch(heartbeat -> heartbeat.hasFlag(Heartbeat.STOP_CLUSTER))
         || (state.areAllMembersLeaving() && detector.getLeaveDurationNs(localMemberId) >= 0);
   }
 
-  private boolean isRequested(int flag) {
-    return detector.getFreshHeartbeats().stream().anyMatch(heartbeat -> heartbeat.hasFlag(flag));
+  private Set<Integer> findAcceptedPartitionIds(ClusterState state) {
+    return streamRequesters(state)
+        .map(Heartbeat::lossAcceptance)
+        .filter(acceptance -> acceptance != null && acceptance.appliesTo(state))
+        .flatMap(acceptance -> acceptance.partitionIds().stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** Leaves out a member that has expired, whose requests may date from before a long pause. */
+  private Stream<Heartbeat> streamRequesters(ClusterState state) {
+    return detector.getFreshHeartbeats().stream()
+        .filter(heartbeat -> {
+          Member member = state.findMember(heartbeat.sender().memberId());
+          return heartbeat.joinRequest() != null || (member != null && member.hasCallerId());
+        });
   }
 
   /** Only activates epochs, and completes the stop when every primary that can seal has sealed. */

@@ -28,6 +28,7 @@ import org.agrona.collections.Long2LongHashMap;
  *
  * assignment: hasActive u8 | set? | count | set* | count | replica* | isUnproven u8 | (epoch | index)?
  * set:        epoch | replica | count | replica* | requiredAcks | acceptLoss u8
+ *             | (count | awaitedNodeId i64*)? (absent before format version 4)
  * replica:    member index + 1, or 0 | memberId i64 | nodeId i64
  * </pre>
  *
@@ -111,7 +112,8 @@ record ClusterRecord(
     boolean isStopped = reader.readBoolean();
     int falseSuspicionScore = reader.readInt();
     List<Integer> partitionWeights = reader.readList(reader::readInt);
-    List<Assignment> assignments = reader.readList(() -> readAssignment(reader, members));
+    List<Assignment> assignments =
+        reader.readList(() -> readAssignment(reader, formatVersion, members));
     if (partitionWeights.contains(0)
         || !(partitionWeights.isEmpty() || partitionWeights.size() == assignments.size())) {
       throw new WireFormatException(
@@ -189,10 +191,11 @@ record ClusterRecord(
     }
   }
 
-  private static Assignment readAssignment(WireReader reader, List<Member> members) {
+  private static Assignment readAssignment(
+      WireReader reader, int formatVersion, List<Member> members) {
     return new Assignment(
-        reader.readBoolean() ? readSet(reader, members) : null,
-        reader.readList(() -> readSet(reader, members)),
+        reader.readBoolean() ? readSet(reader, formatVersion, members) : null,
+        reader.readList(() -> readSet(reader, formatVersion, members)),
         reader.readList(() -> readReplica(reader, members)),
         reader.readBoolean() ? new LogPosition(reader.readVarint(), reader.readVarint()) : null);
   }
@@ -201,15 +204,22 @@ record ClusterRecord(
     writeReplica(writer.writeVarint(set.epoch()), set.primary(), references);
     writer.writeList(set.backups(), backup -> writeReplica(writer, backup, references));
     writer.writeVarint(set.requiredAcks()).writeBoolean(set.acceptLoss());
+    if (set.acceptLoss()) {
+      writer.writeList(set.awaitedNodeIds(), writer::writeLong);
+    }
   }
 
-  private static ReplicaSet readSet(WireReader reader, List<Member> members) {
-    return new ReplicaSet(
-        reader.readInt(),
-        readReplica(reader, members),
-        reader.readList(() -> readReplica(reader, members)),
-        reader.readInt(),
-        reader.readBoolean());
+  private static ReplicaSet readSet(WireReader reader, int formatVersion, List<Member> members) {
+    ReplicaSet set =
+        new ReplicaSet(
+            reader.readInt(),
+            readReplica(reader, members),
+            reader.readList(() -> readReplica(reader, members)),
+            reader.readInt(),
+            reader.readBoolean());
+    return set.acceptLoss() && formatVersion == FORMAT_VERSION
+        ? set.withAwaitedNodes(reader.readList(reader::readLong))
+        : set;
   }
 
   private static void writeReplica(

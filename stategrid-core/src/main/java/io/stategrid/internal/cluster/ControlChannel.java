@@ -2,15 +2,13 @@ package io.stategrid.internal.cluster;
 
 import static io.stategrid.internal.protocol.MessageType.FIRST_DATA_PLANE_TYPE;
 
+import io.stategrid.internal.cluster.FragmentedMessage.Fragment;
 import io.stategrid.internal.consensus.WireFormatException;
 import io.stategrid.internal.consensus.WireReader;
 import io.stategrid.internal.consensus.WireWriter;
 import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.transport.Transport;
-import java.io.ByteArrayOutputStream;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * message:  type u8 | formatVersion u8 | clusterId i64 (0 = none known) | body
- * FRAGMENT: messageId varint | fragmentCount varint | fragmentIndex varint | length varint | bytes
+ * MANIFEST: a {@link FragmentedMessage}
+ * FRAGMENT: length varint | bytes
+ * FRAGMENT_REQUEST: checksum i64
  * </pre>
  */
 final class ControlChannel {
@@ -52,26 +52,33 @@ final class ControlChannel {
     RECOVERY_QUERY,
     RECOVERY_ORDER,
     RECOVERY_REPORT,
-    CATALOG_REPLY
+    CATALOG_REPLY,
+    MANIFEST,
+    FRAGMENT_REQUEST
   }
 
   /** A complete message; {@code body} is positioned after the header. */
   record Message(MessageType type, long clusterId, WireReader body) {}
 
-  private record Assembly(long source, long messageId, List<byte @Nullable []> fragments) {}
+  /** A message that may be sent many times: itself, or its manifest and its fragments. */
+  record EncodedMessage(DirectBuffer frame, List<Fragment> fragments) {}
 
-  private static final int FORMAT_VERSION = 5;
+  /** The longest value that a message can carry. */
+  static final int MAX_VALUE_LENGTH =
+      (FragmentedMessage.MAX_FRAGMENT_COUNT - 2) * FragmentedMessage.FRAGMENT_LENGTH;
+
+  private static final int FORMAT_VERSION = 6;
   private static final List<MessageType> TYPES = List.of(MessageType.values());
-  private static final int FRAGMENT_LENGTH = Transport.MAX_MESSAGE_LENGTH - 100;
-  private static final int MAX_FRAGMENT_COUNT = 64;
-  private static final int MAX_ASSEMBLY_COUNT = 8;
+  private static final int MAX_FRAME_LENGTH = Transport.MAX_MESSAGE_LENGTH - 100;
+
+  /** A message with more fragments than this is sent only as its receiver requests them. */
+  private static final int MAX_UNREQUESTED_FRAGMENT_COUNT = 4;
 
   private final Transport transport;
-  private final ArrayDeque<Assembly> assemblies = new ArrayDeque<>();
+  private final FragmentStore store = new FragmentStore();
   private final WireWriter writer = new WireWriter();
   private final WireReader reusedReader = new WireReader(new byte[0]);
   private long clusterId;
-  private long nextMessageId;
 
   ControlChannel(Transport transport) {
     this.transport = transport;
@@ -87,59 +94,56 @@ final class ControlChannel {
 
   void send(InetSocketAddress address, MessageType type, Consumer<WireWriter> body) {
     body.accept(startMessage(type));
-    if (writer.getLength() <= FRAGMENT_LENGTH) {
+    if (writer.getLength() <= MAX_FRAME_LENGTH) {
       transport.sendToAddress(address, writer.getBuffer(), 0, writer.getLength());
     } else {
-      send(address, createFrames());
+      send(address, finishMessage());
     }
   }
 
-  /** Sends the result of {@link #encode}. */
-  void send(InetSocketAddress address, List<DirectBuffer> frames) {
-    for (DirectBuffer frame : frames) {
-      transport.sendToAddress(address, frame, 0, frame.capacity());
+  void send(InetSocketAddress address, EncodedMessage message) {
+    store.storeFragments(message.fragments());
+    if (message.fragments().size() <= MAX_UNREQUESTED_FRAGMENT_COUNT) {
+      message.fragments().forEach(fragment -> sendFragment(address, fragment.bytes()));
     }
+    transport.sendToAddress(address, message.frame(), 0, message.frame().capacity());
   }
 
-  /** Broadcasts the result of {@link #encode}. */
-  void broadcast(List<DirectBuffer> frames) {
-    for (DirectBuffer frame : frames) {
-      transport.broadcast(frame, 0, frame.capacity());
+  /** Sends all fragments at once, because each member's requests would cost more. */
+  void broadcast(EncodedMessage message) {
+    store.storeFragments(message.fragments());
+    for (Fragment fragment : message.fragments()) {
+      startMessage(MessageType.FRAGMENT).writeBytes(fragment.bytes());
+      transport.broadcast(writer.getBuffer(), 0, writer.getLength());
     }
+    transport.broadcast(message.frame(), 0, message.frame().capacity());
   }
 
-  /** Returns the transport messages of one control message, which may be sent many times. */
-  List<DirectBuffer> encode(MessageType type, Consumer<WireWriter> body) {
+  EncodedMessage encode(MessageType type, Consumer<WireWriter> body) {
     body.accept(startMessage(type));
-    return createFrames();
-  }
-
-  private List<DirectBuffer> createFrames() {
-    byte[] bytes = writer.toByteArray();
-    if (bytes.length <= FRAGMENT_LENGTH) {
-      return List.of(new UnsafeBuffer(bytes));
-    }
-    List<DirectBuffer> frames = new ArrayList<>();
-    int fragmentCount = Math.ceilDiv(bytes.length, FRAGMENT_LENGTH);
-    nextMessageId++;
-    for (int index = 0; index < fragmentCount; index++) {
-      int start = index * FRAGMENT_LENGTH;
-      WireWriter fragment = startMessage(MessageType.FRAGMENT);
-      fragment.writeVarint(nextMessageId).writeVarint(fragmentCount).writeVarint(index);
-      fragment.writeBytes(
-          Arrays.copyOfRange(bytes, start, Math.min(bytes.length, start + FRAGMENT_LENGTH)));
-      frames.add(new UnsafeBuffer(fragment.toByteArray()));
-    }
-    return frames;
+    return finishMessage();
   }
 
   /**
-   * Returns the message that these bytes complete, or null if fragments are missing. Its body is
-   * valid until the next call.
+   * Returns the message that these bytes complete, or null if there is none. Its body is valid
+   * until the next call.
    */
   @Nullable Message decode(long source, DirectBuffer buffer, int offset, int length) {
     Message message = decodeHeader(reusedReader.reset(buffer, offset, length));
-    return message.type() == MessageType.FRAGMENT ? addFragment(source, message.body()) : message;
+    WireReader body = message.body();
+    byte[] bytes = null;
+    switch (message.type()) {
+      case MANIFEST ->
+          bytes = store.onManifest(source, FragmentedMessage.read(body), this::requestFragment);
+      case FRAGMENT ->
+          bytes =
+              store.onFragment(source, Fragment.create(body.readBytes()), this::requestFragment);
+      case FRAGMENT_REQUEST -> onFragmentRequest(body.readLong());
+      default -> {
+        return message;
+      }
+    }
+    return bytes == null ? null : decodeHeader(new WireReader(bytes));
   }
 
   /** Polls the transport of a process that is not a member, for messages of {@code type}. */
@@ -179,30 +183,36 @@ final class ControlChannel {
     return new Message(TYPES.get(typeCode - 1), reader.readLong(), reader);
   }
 
-  private @Nullable Message addFragment(long source, WireReader reader) {
-    Assembly assembly =
-        getAssembly(source, reader.readVarint(), reader.readIndex(MAX_FRAGMENT_COUNT));
-    List<byte @Nullable []> fragments = assembly.fragments();
-    fragments.set(reader.readIndex(fragments.size()), reader.readBytes());
-    if (fragments.contains(null)) {
-      return null;
+  private EncodedMessage finishMessage() {
+    if (writer.getLength() <= MAX_FRAME_LENGTH) {
+      return new EncodedMessage(new UnsafeBuffer(writer.toByteArray()), List.of());
     }
-    assemblies.remove(assembly);
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    fragments.forEach(bytes::writeBytes);
-    return decodeHeader(new WireReader(bytes.toByteArray()));
+    byte[] bytes = writer.getBuffer().byteArray();
+    int headLength =
+        Math.clamp(writer.getLongestValueOffset(), 1, FragmentedMessage.FRAGMENT_LENGTH);
+    List<Fragment> fragments = FragmentedMessage.splitBytes(bytes, headLength, writer.getLength());
+    new FragmentedMessage(
+            Arrays.copyOf(bytes, headLength), fragments.stream().map(Fragment::checksum).toList())
+        .write(startMessage(MessageType.MANIFEST));
+    return new EncodedMessage(new UnsafeBuffer(writer.toByteArray()), fragments);
   }
 
-  private Assembly getAssembly(long source, long messageId, int fragmentCount) {
-    for (Assembly assembly : assemblies) {
-      if (assembly.source() == source && assembly.messageId() == messageId) {
-        return assembly;
-      }
+  private void requestFragment(long checksum) {
+    InetSocketAddress source = transport.getSourceAddress();
+    if (source != null) {
+      send(source, MessageType.FRAGMENT_REQUEST, body -> body.writeLong(checksum));
     }
-    if (assemblies.size() == MAX_ASSEMBLY_COUNT) {
-      assemblies.removeFirst();
+  }
+
+  private void onFragmentRequest(long checksum) {
+    InetSocketAddress source = transport.getSourceAddress();
+    byte[] bytes = store.findFragment(checksum);
+    if (source != null && bytes != null) {
+      sendFragment(source, bytes);
     }
-    assemblies.addLast(new Assembly(source, messageId, Arrays.asList(new byte[fragmentCount][])));
-    return assemblies.getLast();
+  }
+
+  private void sendFragment(InetSocketAddress address, byte[] bytes) {
+    send(address, MessageType.FRAGMENT, body -> body.writeBytes(bytes));
   }
 }

@@ -5,11 +5,14 @@ import io.stategrid.internal.cluster.ControlChannel.MessageType;
 import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.ReplicatedRegister;
 import io.stategrid.internal.consensus.Voter;
+import io.stategrid.internal.logging.MemberLogger;
+import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Objects;
 
 /** Runs the planner for one term of leadership, and proposes what it changes. */
 final class Coordinator {
+  private static final System.Logger LOGGER = MemberLogger.of(Coordinator.class);
   private static final long IDLE_PLAN_INTERVAL_NS = 50_000_000;
   private static final long BUSY_PLAN_INTERVAL_NS = 5_000_000;
 
@@ -123,7 +126,16 @@ final class Coordinator {
       return 0;
     }
     nextBatchNs = nowNs + state.members().size() * BATCH_INTERVAL_PER_MEMBER_NS;
-    register.propose(next.encode(), voters);
+    byte[] value = next.encode();
+    if (value.length > ControlChannel.MAX_VALUE_LENGTH) {
+      nextBatchNs = nextPlanNs = nowNs + DORMANT_PLAN_INTERVAL_NS;
+      LOGGER.log(
+          Level.ERROR,
+          "the next cluster state is not proposed: its length=%d exceeds maxLength=%d"
+              .formatted(value.length, ControlChannel.MAX_VALUE_LENGTH));
+      return 0;
+    }
+    register.propose(value, voters);
     return plan.failoverCount();
   }
 
@@ -150,6 +162,7 @@ final class Coordinator {
     }
     return heartbeat.flags() == 0
         && heartbeat.joinRequest() == null
+        && heartbeat.lossAcceptance() == null
         && updatesPerSecond < LoadMonitor.HIGH_UPDATES_PER_SECOND;
   }
 }

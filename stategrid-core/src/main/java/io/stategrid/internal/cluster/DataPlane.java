@@ -10,6 +10,9 @@ public interface DataPlane {
   /** Returns the ids of the application's tables of which the recovered replicas hold rows. */
   List<Integer> findStoredTableIds();
 
+  /** Returns the partitions whose logs in the data directory may lack saved entries. */
+  List<Integer> findIncompletePartitionIds();
+
   /** Returns whether this member is admitted and can read every partition. */
   boolean isReady();
 

@@ -34,6 +34,11 @@ final class FailoverPlanner {
   private static final int MAX_STALLED_PROPOSAL_COUNT = 4;
   private static final int MAX_BACKOFF_SHIFT = 8;
 
+  /**
+   * The number of proposals determines the backoff, so this many stay even if they are redundant.
+   */
+  private static final int RETAINED_PROPOSAL_COUNT = MAX_BACKOFF_SHIFT + 1;
+
   private final ClusterState state;
   private final FailureDetector detector;
   private final ReportIndex reports;
@@ -82,6 +87,10 @@ final class FailoverPlanner {
             proposed.get(i), proposed.subList(i + 1, proposed.size()), assignment.learners());
       }
     }
+    if (proposed.size() > RETAINED_PROPOSAL_COUNT) {
+      assignment = assignment.withoutRedundantSets(state, RETAINED_PROPOSAL_COUNT);
+      proposed = assignment.proposed();
+    }
     if (proposed.isEmpty() || !detector.hasFreshReports(proposed.getLast().primary().memberId())) {
       return assignment;
     }
@@ -128,7 +137,9 @@ final class FailoverPlanner {
         return null;
       }
       repaired =
-          canFence(assignment) ? replacePrimary(partitionId, assignment, newest, false) : null;
+          canFence(partitionId, assignment)
+              ? replacePrimary(partitionId, assignment, newest, false)
+              : null;
       failoverCount += repaired == null ? 0 : 1;
       if (repaired != null && isAccused) {
         suspectedMemberIds.add(newest.primary().memberId());
@@ -192,7 +203,8 @@ final class FailoverPlanner {
     }
     // Another primary helps an unproven log only if the proof needs no restarted replica.
     if (assignment.unprovenLog() != null
-        && Availability.findUnfenceableSet(assignment, this::isMemberResponsive) != null) {
+        && !assignment.getSets().stream()
+            .allMatch(set -> Availability.isFenceable(set, this::isMemberResponsive, _ -> false))) {
       return false;
     }
     long timeoutNs = STALL_TIMEOUT_NS << (proposalCount - 1);
@@ -278,7 +290,9 @@ final class FailoverPlanner {
 
     // A pending set that can still commit is left to complete, which keeps the list short.
     boolean canWait = !assignment.proposed().isEmpty() && unchangedCount >= newest.requiredAcks();
-    if (unchangedCount == newest.backups().size() || canWait || !canFence(assignment)) {
+    if (unchangedCount == newest.backups().size()
+        || canWait
+        || !canFence(partitionId, assignment)) {
       return null;
     }
     Assignment repaired = proposeSet(partitionId, assignment, newest, replicas, failed, false);
@@ -320,6 +334,16 @@ final class FailoverPlanner {
     ReplicaSet set =
         ReplicaSet.create(
             state.skipLostIds(newest.epoch() + 1), replicas, state.requiredBackups(), acceptLoss);
+    if (acceptLoss) {
+      set =
+          set.withAwaitedNodes(
+              assignment.getAllReplicas().stream()
+                  .map(replica -> state.findHolder(replica.nodeId()))
+                  .filter(holder -> holder != null && holder.isRunning())
+                  .map(Member::nodeId)
+                  .distinct()
+                  .toList());
+    }
     return assignment.withProposal(set, List.copyOf(learners));
   }
 
@@ -334,8 +358,11 @@ final class FailoverPlanner {
     return nodeIds;
   }
 
-  private boolean canFence(Assignment assignment) {
-    return Availability.findUnfenceableSet(assignment, this::isNodeResponsive) == null;
+  private boolean canFence(int partitionId, Assignment assignment) {
+    return assignment.getSets().stream()
+        .allMatch(set ->
+            Availability.isFenceable(set, this::isMemberResponsive, this::isNodeResponsive)
+                || reports.hasLogBeyond(partitionId, set));
   }
 
   private @Nullable Member keepIfUsable(@Nullable Member member) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,6 +107,7 @@ final class FailureDetector {
         || wasSilent
         || previous == null
         || previous.flags() != heartbeat.flags()
+        || !Objects.equals(previous.lossAcceptance(), heartbeat.lossAcceptance())
         || (previous.joinRequest() == null && heartbeat.joinRequest() != null)
         || previous.nextCallerId() != heartbeat.nextCallerId();
   }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param flags a combination of this class's constants
  * @param reports the conditions of the sender's replicas
  * @param joinRequest null unless the sender knows a coordinator and is not admitted
+ * @param lossAcceptance an operator's request that has not expired, or null
  */
 record Heartbeat(
     Member sender,
@@ -35,11 +36,12 @@ record Heartbeat(
     long longestPauseNs,
     int flags,
     List<Report> reports,
-    @Nullable JoinRequest joinRequest) {
+    @Nullable JoinRequest joinRequest,
+    @Nullable LossAcceptance lossAcceptance) {
 
   static final int LEAVING = 1;
   static final int STOP_CLUSTER = 2;
-  static final int ACCEPT_LOSS = 4;
+
   static final int NEEDS_STATE = 8;
   static final int SLOW_HOST = 32;
 
@@ -75,6 +77,10 @@ record Heartbeat(
     if (joinRequest != null) {
       joinRequest.write(writer);
     }
+    writer.writeBoolean(lossAcceptance != null);
+    if (lossAcceptance != null) {
+      lossAcceptance.write(writer);
+    }
   }
 
   static Heartbeat read(WireReader reader, ReportCache reportCache, Catalog knownDeclarations) {
@@ -91,6 +97,7 @@ record Heartbeat(
         reader.readVarint(),
         reader.readByte(),
         reader.readList(() -> Report.read(reader, partitionCount, reportCache)),
-        reader.readBoolean() ? JoinRequest.read(reader, knownDeclarations) : null);
+        reader.readBoolean() ? JoinRequest.read(reader, knownDeclarations) : null,
+        reader.readBoolean() ? LossAcceptance.read(reader) : null);
   }
 }

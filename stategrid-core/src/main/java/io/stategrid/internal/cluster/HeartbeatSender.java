@@ -1,16 +1,17 @@
 package io.stategrid.internal.cluster;
 
 import io.stategrid.GridConfig;
+import io.stategrid.internal.cluster.ControlChannel.EncodedMessage;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
 import io.stategrid.internal.consensus.Voter;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ final class HeartbeatSender {
   private boolean isConfirmed;
   private boolean wasAnswered;
   private int flags;
+  private @Nullable LossAcceptance lossAcceptance;
   private long sequence;
   private long answeredSequence;
   private long urgentSequence;
@@ -147,6 +149,13 @@ final class HeartbeatSender {
     }
   }
 
+  void setLossAcceptance(@Nullable LossAcceptance acceptance) {
+    if (!Objects.equals(lossAcceptance, acceptance)) {
+      lossAcceptance = acceptance;
+      sendUrgently();
+    }
+  }
+
   /** Sends a heartbeat now, and repeats it until the coordinator answers. */
   void sendUrgently() {
     urgentSequence = sequence + 1;
@@ -221,7 +230,7 @@ final class HeartbeatSender {
       }
       return;
     }
-    List<DirectBuffer> frames = channel.encode(MessageType.HEARTBEAT, heartbeat::write);
+    EncodedMessage frames = channel.encode(MessageType.HEARTBEAT, heartbeat::write);
     Set<InetSocketAddress> addresses = new LinkedHashSet<>();
     if (leader != null) {
       addresses.add(leader.address());
@@ -282,7 +291,8 @@ final class HeartbeatSender {
             | (needsState ? Heartbeat.NEEDS_STATE : 0)
             | (wasAnswered ? 0 : Heartbeat.NEVER_ANSWERED),
         collector.collectReports(),
-        isAdmitted() || getCoordinator(nowNs) == null ? null : admission.getRequest());
+        isAdmitted() || getCoordinator(nowNs) == null ? null : admission.getRequest(),
+        lossAcceptance);
   }
 
   /** Retries back off with the coordinator's silence, so that a long outage causes no storm. */

@@ -1,27 +1,38 @@
 package io.stategrid.internal.cluster;
 
-import org.agrona.collections.LongHashSet;
+import io.stategrid.internal.consensus.WireReader;
+import io.stategrid.internal.consensus.WireWriter;
+import java.util.List;
 
 /**
- * Limits an operator's request to the loss that the operator was shown. While a member that ran
- * during the request is down, its logs would be given up too, so the request does not apply.
+ * The loss that an operator was shown, and has accepted. It is encoded in the order of its
+ * components.
+ *
+ * @param nodeIds the directories that ran and may hold logs. While one of them is down, its logs
+ *     would be given up too, so the acceptance does not apply.
+ * @param partitionIds the partitions that may open without proof
  */
-final class LossAcceptance {
-  private final LongHashSet presentNodeIds = new LongHashSet();
+public record LossAcceptance(List<Long> nodeIds, List<Integer> partitionIds) {
+  static List<Long> listLogHolders(ClusterState state) {
+    return state.members().stream()
+        .filter(member -> member.isRunning() && state.mayHoldLog(member))
+        .map(Member::nodeId)
+        .toList();
+  }
 
-  /** Returns whether partitions may be opened without proof now. Call it for every plan. */
-  boolean pollAcceptance(ClusterState state, FailureDetector detector, boolean isRequested) {
-    if (!isRequested) {
-      presentNodeIds.clear();
-      return false;
-    }
-    for (Member member : state.members()) {
-      if (detector.isResponsive(member.memberId()) && state.mayHoldLog(member)) {
-        presentNodeIds.add(member.nodeId());
-      }
-    }
-    return presentNodeIds.stream()
+  boolean appliesTo(ClusterState state) {
+    return nodeIds.stream()
         .map(state::findMemberByNodeId)
         .allMatch(member -> member != null && member.isRunning());
+  }
+
+  void write(WireWriter writer) {
+    writer
+        .writeList(nodeIds, writer::writeLong)
+        .writeList(partitionIds, id -> writer.writeVarint(id));
+  }
+
+  static LossAcceptance read(WireReader reader) {
+    return new LossAcceptance(reader.readList(reader::readLong), reader.readList(reader::readInt));
   }
 }

@@ -96,7 +96,7 @@ public final class NodeIdentity implements DurableRegister {
       former = former == null ? saved : former;
       // Version 1 has no address of a member that had left, so that start may be no move.
       LOGGER.log(
-          former.address().getPort() == 0 ? Level.DEBUG : Level.WARNING,
+          isFormerAddressUnknown() ? Level.DEBUG : Level.WARNING,
           "dataDirectory={0} was moved or copied from address={1}. It joins through its seeds as a"
               + " new node, and replaces no member.",
           config.getDataDirectory(),
@@ -124,6 +124,11 @@ public final class NodeIdentity implements DurableRegister {
   /** Returns the address of {@link #getFormerNodeId} as it was configured, or an empty text. */
   String getFormerAddress() {
     return former == null ? "" : former.configuredAddress();
+  }
+
+  /** Returns whether this is the version 1 directory of a member that had left its cluster. */
+  boolean isFormerAddressUnknown() {
+    return former != null && former.address().getPort() == 0;
   }
 
   /** Stops answering for the former id, for good. */

@@ -33,10 +33,23 @@ public final class OperatorClient {
       List<InetSocketAddress> addresses,
       OperatorCommand command,
       long requestId) {
+    this(transport, addresses, new Request(requestId, command, null));
+  }
+
+  /** Creates a client that sends {@link OperatorCommand#ACCEPT_LOSS}. */
+  public OperatorClient(
+      Transport transport,
+      List<InetSocketAddress> addresses,
+      LossAcceptance acceptance,
+      long requestId) {
+    this(transport, addresses, new Request(requestId, OperatorCommand.ACCEPT_LOSS, acceptance));
+  }
+
+  private OperatorClient(Transport transport, List<InetSocketAddress> addresses, Request request) {
     this.transport = transport;
     this.addresses = List.copyOf(addresses);
     channel = new ControlChannel(transport);
-    request = new Request(requestId, command);
+    this.request = request;
   }
 
   /**
@@ -79,7 +92,8 @@ public final class OperatorClient {
                   .filter(voters -> !voters.isEmpty())
                   .map(voters -> voters.stream().map(Voter::memberId).toList())
                   .toList(),
-              state.catalog());
+              state.catalog(),
+              LossAcceptance.listLogHolders(state));
     } else if (view == null) {
       view =
           new OperatorView(
@@ -89,7 +103,8 @@ public final class OperatorClient {
               0,
               false,
               List.of(),
-              Catalog.EMPTY);
+              Catalog.EMPTY,
+              List.of());
     }
   }
 }

@@ -12,14 +12,22 @@ final class OperatorMessages {
 
   private OperatorMessages() {}
 
-  /** A command; repeating it is harmless. */
-  record Request(long requestId, OperatorCommand command) {
+  /** A command; repeating it is harmless. Only ACCEPT_LOSS has an {@code acceptance}. */
+  record Request(long requestId, OperatorCommand command, @Nullable LossAcceptance acceptance) {
     void write(WireWriter writer) {
       writer.writeLong(requestId).writeVarint(COMMANDS.indexOf(command));
+      if (acceptance != null) {
+        acceptance.write(writer);
+      }
     }
 
     static Request read(WireReader reader) {
-      return new Request(reader.readLong(), reader.readChoice(COMMANDS));
+      long requestId = reader.readLong();
+      OperatorCommand command = reader.readChoice(COMMANDS);
+      return new Request(
+          requestId,
+          command,
+          command == OperatorCommand.ACCEPT_LOSS ? LossAcceptance.read(reader) : null);
     }
   }
 

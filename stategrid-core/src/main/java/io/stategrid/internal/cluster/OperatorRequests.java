@@ -1,40 +1,66 @@
 package io.stategrid.internal.cluster;
 
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The operator's requests that this member repeats in its heartbeats. Each expires after 5 s of
- * active time. Any thread may add one; the other methods belong to the agent thread.
+ * The operator's requests that this member repeats in its heartbeats. Each expires after 5 s, also
+ * during a pause of this process. Any thread may add one; the other methods belong to the agent
+ * thread.
  */
 final class OperatorRequests {
   private static final long DURATION_NS = 5_000_000_000L;
 
-  private static final class ExpiringRequest {
-    final AtomicBoolean isNew = new AtomicBoolean();
+  private static final class ExpiringRequest<T> {
+    final AtomicReference<@Nullable T> added = new AtomicReference<>();
+    @Nullable T current;
     long endNs;
 
-    boolean pollActive(long nowNs) {
-      if (isNew.get() && isNew.getAndSet(false)) {
-        endNs = nowNs + DURATION_NS;
+    /**
+     * {@code previousNs} precedes the arrival of a new request, which a pause may have followed.
+     */
+    @Nullable T pollRequest(long previousNs, long nowNs) {
+      if (added.get() != null) {
+        current = added.getAndSet(null);
+        endNs = previousNs + DURATION_NS;
       }
-      return nowNs < endNs;
+      return nowNs < endNs ? current : null;
+    }
+
+    void clear() {
+      added.set(null);
+      current = null;
     }
   }
 
-  private final ExpiringRequest clusterStop = new ExpiringRequest();
-  private final ExpiringRequest lossAcceptance = new ExpiringRequest();
+  private final ExpiringRequest<OperatorCommand> clusterStop = new ExpiringRequest<>();
+  private final ExpiringRequest<LossAcceptance> lossAcceptance = new ExpiringRequest<>();
+  private int callerId;
 
-  void addCommand(OperatorCommand command) {
-    switch (command) {
-      case GET_STATUS -> {}
-      case ACCEPT_LOSS -> lossAcceptance.isNew.set(true);
-      case STOP_CLUSTER -> clusterStop.isNew.set(true);
-    }
+  void addStop() {
+    clusterStop.added.set(OperatorCommand.STOP_CLUSTER);
   }
 
-  /** Returns the {@link Heartbeat} flags of the requests that have not expired. */
-  int pollFlags(long nowNs) {
-    return (clusterStop.pollActive(nowNs) ? Heartbeat.STOP_CLUSTER : 0)
-        | (lossAcceptance.pollActive(nowNs) ? Heartbeat.ACCEPT_LOSS : 0);
+  void addLossAcceptance(LossAcceptance acceptance) {
+    lossAcceptance.added.set(acceptance);
+  }
+
+  /** Drops the requests when this member has expired: the cluster has moved on since. */
+  void onState(ClusterState state, long memberId) {
+    Member self = state.findMember(memberId);
+    int newCallerId = self == null ? 0 : self.callerId();
+    if (callerId != 0 && newCallerId != callerId) {
+      clusterStop.clear();
+      lossAcceptance.clear();
+    }
+    callerId = newCallerId;
+  }
+
+  boolean pollStop(long previousNs, long nowNs) {
+    return clusterStop.pollRequest(previousNs, nowNs) != null;
+  }
+
+  @Nullable LossAcceptance pollLossAcceptance(long previousNs, long nowNs) {
+    return lossAcceptance.pollRequest(previousNs, nowNs);
   }
 }

@@ -32,7 +32,12 @@ final class OperatorServer {
 
   /** A state that is withheld from members is withheld from commands, which would follow it too. */
   void onOperatorRequest(OperatorMessages.Request request, InetSocketAddress source) {
-    operatorRequests.addCommand(request.command());
+    if (request.command() == OperatorCommand.STOP_CLUSTER) {
+      operatorRequests.addStop();
+    }
+    if (request.acceptance() != null) {
+      operatorRequests.addLossAcceptance(request.acceptance());
+    }
     OperatorMessages.Reply reply =
         new OperatorMessages.Reply(
             request.requestId(),

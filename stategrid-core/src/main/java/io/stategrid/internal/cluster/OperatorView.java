@@ -11,6 +11,7 @@ import java.util.List;
  * @param version the version of the state; 0 if the member has none
  * @param isStopping whether the whole cluster has been told to stop
  * @param voterGroups the member ids of the voters, and during a change also of the previous ones
+ * @param logHolderNodeIds the directories that run and may hold logs
  */
 public record OperatorView(
     ClusterStatus status,
@@ -19,7 +20,8 @@ public record OperatorView(
     long version,
     boolean isStopping,
     List<List<Long>> voterGroups,
-    Catalog catalog) {
+    Catalog catalog,
+    List<Long> logHolderNodeIds) {
   /** Starts the unavailable reason of each partition that accepting the loss would open. */
   public static final String POSSIBLE_LOSS_PREFIX = "the log cannot be proven complete";
 

@@ -21,12 +21,15 @@ final class RecoveryAgent {
   private final ReplicatedRegister register;
   private final HeartbeatSender heartbeats;
   private final Sightings sightings;
+  private final DataPlane dataPlane;
 
   RecoveryAgent(
       ControlChannel channel,
       ReplicatedRegister register,
       HeartbeatSender heartbeats,
-      Sightings sightings) {
+      Sightings sightings,
+      DataPlane dataPlane) {
+    this.dataPlane = dataPlane;
     this.channel = channel;
     this.register = register;
     this.heartbeats = heartbeats;
@@ -42,7 +45,8 @@ final class RecoveryAgent {
         register.getTerm(),
         heartbeats.getCoordinator(nowNs) != null,
         register.getAccepted(),
-        List.copyOf(contacts));
+        List.copyOf(contacts),
+        dataPlane.findIncompletePartitionIds());
   }
 
   /** Takes the order's state as committed, if the order is meant for this process as it is now. */
@@ -62,6 +66,10 @@ final class RecoveryAgent {
     Proposal accepted = register.getAccepted();
     if (accepted == null) {
       return "a coordinator needs a quorum of the voters";
+    }
+    if (!heartbeats.hasState() && identity.isFormerAddressUnknown()) {
+      return "this member had left its cluster before the upgrade. Start the members that stayed;"
+          + " they contact it if it is one of their seeds";
     }
     if (!heartbeats.hasState()) {
       return ("the data directory was moved or copied from address=%s, and no seed is a member that"

@@ -1,5 +1,6 @@
 package io.stategrid.internal.cluster;
 
+import io.stategrid.internal.cluster.ControlChannel.EncodedMessage;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
 import io.stategrid.internal.transport.Transport;
 import java.net.InetSocketAddress;
@@ -9,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +64,7 @@ public final class RecoveryClient {
             .map(report -> report.sender().address())
             .toList();
     if (isSendDue) {
-      List<DirectBuffer> frames = channel.encode(MessageType.RECOVERY_ORDER, order::write);
+      EncodedMessage frames = channel.encode(MessageType.RECOVERY_ORDER, order::write);
       pendingAddresses.forEach(address -> channel.send(address, frames));
     }
     transport.flush();

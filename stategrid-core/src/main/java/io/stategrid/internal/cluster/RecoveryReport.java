@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasCoordinator whether the sender has had news of a coordinator lately
  * @param accepted the newest state in the sender's directory
  * @param contacts where other processes of the cluster may run
+ * @param incompletePartitionIds the partitions whose logs in that directory may lack saved entries
  */
 public record RecoveryReport(
     Member sender,
@@ -25,7 +26,8 @@ public record RecoveryReport(
     long term,
     boolean hasCoordinator,
     @Nullable Proposal accepted,
-    List<InetSocketAddress> contacts) {
+    List<InetSocketAddress> contacts,
+    List<Integer> incompletePartitionIds) {
   Ballot getBallot() {
     return accepted == null ? Ballot.NONE : accepted.ballot();
   }
@@ -37,7 +39,9 @@ public record RecoveryReport(
     if (accepted != null) {
       accepted.write(writer);
     }
-    writer.writeList(contacts, writer::writeAddress);
+    writer
+        .writeList(contacts, writer::writeAddress)
+        .writeList(incompletePartitionIds, id -> writer.writeVarint(id));
   }
 
   static RecoveryReport read(WireReader reader) {
@@ -47,6 +51,7 @@ public record RecoveryReport(
         reader.readVarint(),
         reader.readBoolean(),
         reader.readBoolean() ? Proposal.read(reader) : null,
-        reader.readList(reader::readAddress));
+        reader.readList(reader::readAddress),
+        reader.readList(reader::readInt));
   }
 }

@@ -11,13 +11,30 @@ import java.util.List;
  * @param backups on other hosts than the primary; at least {@code requiredAcks} of them
  * @param requiredAcks the number of backups that must hold an entry before it commits
  * @param acceptLoss an operator allows the primary to open with a log that is not proven complete
+ * @param awaitedNodeIds with {@code acceptLoss}, the replicas' directories that ran when it was
+ *     proposed. Their logs are not given up.
  */
 public record ReplicaSet(
-    int epoch, ReplicaId primary, List<ReplicaId> backups, int requiredAcks, boolean acceptLoss) {
+    int epoch,
+    ReplicaId primary,
+    List<ReplicaId> backups,
+    int requiredAcks,
+    boolean acceptLoss,
+    List<Long> awaitedNodeIds) {
 
   /** Copies {@code backups}. */
   public ReplicaSet {
     backups = List.copyOf(backups);
+  }
+
+  /** Creates a set that awaits no directory. */
+  public ReplicaSet(
+      int epoch, ReplicaId primary, List<ReplicaId> backups, int requiredAcks, boolean acceptLoss) {
+    this(epoch, primary, backups, requiredAcks, acceptLoss, List.of());
+  }
+
+  ReplicaSet withAwaitedNodes(List<Long> nodeIds) {
+    return new ReplicaSet(epoch, primary, backups, requiredAcks, acceptLoss, nodeIds);
   }
 
   /** Returns the set whose primary is the first of {@code replicas}. */

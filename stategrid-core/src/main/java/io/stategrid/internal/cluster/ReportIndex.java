@@ -72,6 +72,16 @@ final class ReportIndex {
         : null;
   }
 
+  /** Returns whether a responsive replica holds the seal of {@code set}, or a later entry. */
+  boolean hasLogBeyond(int partitionId, ReplicaSet set) {
+    return reportsByPartition.get(partitionId).stream()
+        .filter(timed -> timed.report().kind() == ReportKind.LOG_END)
+        .filter(timed -> detector.isResponsive(timed.reporterId()))
+        .anyMatch(timed ->
+            timed.report().epoch() > set.epoch()
+                || (timed.report().epoch() == set.epoch() && timed.report().subject() == 1));
+  }
+
   private boolean isReadyAtLevel(int partitionId, ReplicaSet set, ReplicaId replica, byte level) {
     TimedReport ready =
         findReport(partitionId, set, ReportKind.LEARNER_READY, set.primary(), replica);

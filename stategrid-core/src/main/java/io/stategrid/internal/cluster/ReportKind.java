@@ -36,5 +36,11 @@ public enum ReportKind {
    * By the primary: its agent has not kept up with its work for some time. Value = the thousandths
    * of that agent's time that this partition's callers take.
    */
-  SATURATED
+  SATURATED,
+
+  /**
+   * By a replica that waits for a new epoch; the epoch is that of its log's last entry, and subject
+   * = 1 if that is a seal.
+   */
+  LOG_END
 }

@@ -1,5 +1,6 @@
 package io.stategrid.internal.cluster;
 
+import io.stategrid.internal.cluster.ControlChannel.EncodedMessage;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
 import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.Voter;
@@ -9,9 +10,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
-import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,8 +97,8 @@ final class StateDisseminator {
   private final Voter self;
   private final ArrayDeque<Delegation> delegations = new ArrayDeque<>();
   private @Nullable Proposal latest;
-  private @Nullable List<DirectBuffer> completeFrames;
-  private List<DirectBuffer> noticeFrames = List.of();
+  private @Nullable EncodedMessage completeFrames;
+  private @Nullable EncodedMessage noticeFrames;
   private long noticeDelayNs;
   private long nextNoticeNs = Long.MAX_VALUE;
   private long repairBudgetNs = -REPAIR_BURST_NS;
@@ -138,7 +137,7 @@ final class StateDisseminator {
       delta = new Delta(latest.ballot().version(), prefixLength, suffix, self);
     }
     setLatest(proposal);
-    List<DirectBuffer> frames = channel.encode(MessageType.STATE, delta::write);
+    EncodedMessage frames = channel.encode(MessageType.STATE, delta::write);
     channel.broadcast(frames);
     if (previous != null) {
       for (Member member : findAffectedMembers(previous, state)) {
@@ -177,7 +176,8 @@ final class StateDisseminator {
    * member runs. A process there may have saved a state so old that it knows no current voter.
    */
   void notifyAbsentMembers(ClusterState state, SeedList seeds, long nowNs) {
-    if (nowNs < nextAbsenceNoticeNs) {
+    EncodedMessage notice = noticeFrames;
+    if (notice == null || nowNs < nextAbsenceNoticeNs) {
       return;
     }
     nextAbsenceNoticeNs = nowNs + ABSENCE_NOTICE_INTERVAL_NS;
@@ -186,7 +186,7 @@ final class StateDisseminator {
     state.members().stream()
         .filter(Member::isRunning)
         .forEach(member -> addresses.remove(member.address()));
-    addresses.forEach(address -> channel.send(address, noticeFrames));
+    addresses.forEach(address -> channel.send(address, notice));
   }
 
   void doWork(long nowNs) {
@@ -196,7 +196,7 @@ final class StateDisseminator {
         && tryStartRepair(nowNs)) {
       channel.send(delegations.removeFirst().address(), getCompleteFrames(latest));
     }
-    if (nowNs >= nextNoticeNs) {
+    if (noticeFrames != null && nowNs >= nextNoticeNs) {
       channel.broadcast(noticeFrames);
       noticeDelayNs *= 3;
       nextNoticeNs = noticeDelayNs > LAST_NOTICE_DELAY_NS ? Long.MAX_VALUE : nowNs + noticeDelayNs;
@@ -237,7 +237,7 @@ final class StateDisseminator {
     delegate = address;
   }
 
-  private List<DirectBuffer> getCompleteFrames(Proposal proposal) {
+  private EncodedMessage getCompleteFrames(Proposal proposal) {
     if (completeFrames == null) {
       completeFrames = channel.encode(MessageType.STATE, new Delta(0, 0, proposal, null)::write);
     }

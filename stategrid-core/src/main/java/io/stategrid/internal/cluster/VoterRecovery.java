@@ -120,7 +120,7 @@ public final class VoterRecovery {
     List<Assignment> assignments = record.state().assignments();
     for (int partitionId = 0; partitionId < assignments.size(); partitionId++) {
       Assignment assignment = assignments.get(partitionId);
-      if (!assignment.getSetReplicas().stream().allMatch(id -> isDirectoryRunning(id.nodeId()))) {
+      if (!hasCompleteLogs(partitionId, assignment)) {
         boolean hasReplica =
             assignment.getAllReplicas().stream().anyMatch(id -> isDirectoryRunning(id.nodeId()));
         partitionIdsByLoss
@@ -131,6 +131,17 @@ public final class VoterRecovery {
     }
     partitionIdsByLoss.forEach(
         (loss, ids) -> lines.add("%s may be missing in partitionIds=%s.".formatted(loss, ids)));
+    List<String> damagedMembers =
+        reports.stream()
+            .filter(
+                report -> report.accepted() != null && !report.incompletePartitionIds().isEmpty())
+            .map(report -> describeMember(report.sender()))
+            .toList();
+    if (!partitionIdsByLoss.isEmpty() && !damagedMembers.isEmpty()) {
+      lines.add(
+          "The logs of %s are damaged, or were not synced before a power loss."
+              .formatted(damagedMembers));
+    }
     if (absentVoters.isEmpty() && partitionIdsByLoss.isEmpty()) {
       lines.add("Every voter's and replica's directory runs, so nothing in them is lost.");
     }
@@ -200,6 +211,16 @@ public final class VoterRecovery {
                   + " a second host; its data directory may be empty")
               .formatted(minSize, newVoters.size()));
     }
+  }
+
+  private boolean hasCompleteLogs(int partitionId, Assignment assignment) {
+    List<Member> holders =
+        reports.stream()
+            .filter(report -> !report.incompletePartitionIds().contains(partitionId))
+            .map(RecoveryReport::sender)
+            .toList();
+    return assignment.getSetReplicas().stream()
+        .allMatch(id -> holders.stream().anyMatch(holder -> holder.answersFor(id.nodeId())));
   }
 
   private boolean isDirectoryRunning(long nodeId) {

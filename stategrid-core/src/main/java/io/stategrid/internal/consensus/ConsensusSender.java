@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * the synced one, because a quorum of replies must survive a power loss.
  */
 final class ConsensusSender {
+  /** A longer value can take several round trips, so it does not serve as the heartbeat. */
+  private static final int LONG_VALUE_LENGTH = 64 << 10;
+
   private final Voter self;
   private final VoterStorage storage;
   private final QuorumTracker quorum;
@@ -50,8 +53,12 @@ final class ConsensusSender {
           storage.isCommitted()
               ? reply != null && !reply.message().isPositive()
               : reply == null || !reply.hasSynced(accepted);
-      sendRequest(
-          voter, MessageKind.ACCEPT_REQUEST, storage.getTerm(), isPayloadNeeded ? accepted : null);
+      if (!isPayloadNeeded || accepted.value().length > LONG_VALUE_LENGTH) {
+        sendRequest(voter, MessageKind.ACCEPT_REQUEST, storage.getTerm(), null);
+      }
+      if (isPayloadNeeded) {
+        sendRequest(voter, MessageKind.ACCEPT_REQUEST, storage.getTerm(), accepted);
+      }
     }
   }
 

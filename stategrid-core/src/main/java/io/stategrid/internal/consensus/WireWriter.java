@@ -13,6 +13,8 @@ import org.agrona.ExpandableArrayBuffer;
 public final class WireWriter {
   private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
   private int length;
+  private int longestValueOffset;
+  private int longestValueLength;
 
   /** Writes the low 8 bits of {@code value}. */
   public WireWriter writeByte(int value) {
@@ -44,6 +46,10 @@ public final class WireWriter {
   /** Writes a varint length and the bytes. */
   public WireWriter writeBytes(byte[] value) {
     writeVarint(value.length);
+    if (value.length > longestValueLength) {
+      longestValueOffset = length;
+      longestValueLength = value.length;
+    }
     buffer.putBytes(length, value);
     length += value.length;
     return this;
@@ -69,12 +75,19 @@ public final class WireWriter {
   /** Discards everything written. */
   public WireWriter reset() {
     length = 0;
+    longestValueOffset = 0;
+    longestValueLength = 0;
     return this;
   }
 
   /** Returns the buffer whose first {@link #getLength} bytes have been written. */
   public DirectBuffer getBuffer() {
     return buffer;
+  }
+
+  /** Returns where the longest array that {@link #writeBytes} has written begins. */
+  public int getLongestValueOffset() {
+    return longestValueOffset;
   }
 
   public int getLength() {

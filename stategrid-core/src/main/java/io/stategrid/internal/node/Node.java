@@ -363,6 +363,11 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   }
 
   @Override
+  public List<Integer> findIncompletePartitionIds() {
+    return partitions.findIncompletePartitionIds();
+  }
+
+  @Override
   public void collectReports(ReportSink sink) {
     partitions.collectReports(sink);
   }

@@ -40,6 +40,7 @@ final class Partition implements LogSource {
   private Assignment assignment = Assignment.UNASSIGNED;
   private long formerNodeId;
   private boolean isAssigned;
+  private boolean isRestartedReplica;
   private boolean mayDiscard;
   private int promisedEpoch;
   private long promisedMemberId;
@@ -91,7 +92,8 @@ final class Partition implements LogSource {
     if (newest == null) {
       return;
     }
-    if (!namesEarlierProcess()) {
+    isRestartedReplica = namesEarlierProcess();
+    if (!isRestartedReplica) {
       // Whatever an earlier process has lost, no set that must still be fenced depends on it.
       services.storage().markComplete(partitionId);
     }
@@ -200,6 +202,11 @@ final class Partition implements LogSource {
       primary.collectReports(sink, isActiveEpoch());
     }
     ReplicaSet newest = assignment.getNewest();
+    if (isRestartedReplica || (newest != null && isAwaitingSuccessor(newest))) {
+      ReplicaState state = replica.getState();
+      sink.addReport(
+          ReportKind.LOG_END, partitionId, state.getLastEpoch(), state.isSealed() ? 1 : 0, 0);
+    }
     if (newest == null || !newest.hasMember(context.getMemberId())) {
       return;
     }
@@ -305,6 +312,14 @@ final class Partition implements LogSource {
     ReplicaSet newest = assignment.getNewest();
     boolean isNewest = newest != null && newest.epoch() == promisedEpoch;
     current.getFollowers().setLearners(isNewest ? assignment.learners() : List.of());
+  }
+
+  /** Returns whether this member is in a proposed set that may have to be replaced. */
+  private boolean isAwaitingSuccessor(ReplicaSet newest) {
+    return !assignment.proposed().isEmpty()
+        && (primary != null
+            ? !primary.isOpen()
+            : newest.hasBackup(context.getMemberId()) && backup.isPrimaryExpired());
   }
 
   /** Returns whether a replica set names an earlier process on this member's data directory. */

@@ -35,6 +35,7 @@ import io.stategrid.internal.transfer.LogFollower;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -242,6 +243,14 @@ public final class PartitionAgent {
         sink.addReport(ReportKind.SATURATED, partitionId, primary.getEpoch(), 0, permille);
       }
     }
+  }
+
+  /** Returns the partitions whose logs may lack saved entries. */
+  public List<Integer> findIncompletePartitionIds() {
+    return IntStream.range(0, partitions.length)
+        .filter(id -> !services.storage().isComplete(id))
+        .boxed()
+        .toList();
   }
 
   /** Returns the ids of the application's tables of which the replicas hold rows. */

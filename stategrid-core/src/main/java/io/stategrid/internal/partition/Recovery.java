@@ -64,6 +64,7 @@ final class Recovery {
     this.set = Objects.requireNonNull(assignment.getNewest());
     this.tally = new FenceTally(assignment);
     this.startRunTimeNs = context.getRunTimeNs();
+    awaitedNodeIds.addAll(set.awaitedNodeIds());
     tally.add(localReply, context.readClockNs());
     openTimeNs = tally.getOpenTimeNs();
   }

@@ -129,6 +129,29 @@ final class CatalogAdmissionTest {
   }
 
   @Test
+  void restartDoesNotLengthenRetentionAgainstOwnersThatAreReadmitted() {
+    CatalogFixture large =
+        new CatalogFixture(1, 5, declareOrders(Order.class, Duration.ofHours(1)));
+    large.cluster.startAll();
+    List<Node> expired = large.cluster.processes.subList(3, 5);
+    List<Node> restarted = large.cluster.processes.subList(0, 3);
+    large.cluster.isCut = (source, target) -> expired.contains(source) || expired.contains(target);
+    large.cluster.runFor(8_000);
+    restarted.getFirst().agent.requestClusterStop();
+    large.cluster.waitUntil(() -> large.cluster.getRunning().size() == 2, 5_000);
+    large.setDeclarations(ORIGINAL);
+    restarted.forEach(Node::start);
+    large.cluster.runFor(1_000);
+
+    large.cluster.isCut = (_, _) -> false;
+    large.cluster.runFor(5_000);
+
+    assertEquals(
+        Duration.ofHours(1), large.cluster.getState().catalog().getRetentions().get(IDS_TABLE_ID));
+    large.assertRefused(restarted, "retention=86400s", "retention=3600s");
+  }
+
+  @Test
   void changedRetentionBindsNewMembersButNotOneThatWasPaused() {
     cluster.startAll();
     Node paused = fixture.startOnNewHost(ORIGINAL);

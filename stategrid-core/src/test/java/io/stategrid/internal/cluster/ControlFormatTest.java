@@ -1,17 +1,17 @@
 package io.stategrid.internal.cluster;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.cluster.Assignment.LogPosition;
-import io.stategrid.internal.cluster.ControlChannel.Message;
+import io.stategrid.internal.cluster.ControlChannel.EncodedMessage;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
 import io.stategrid.internal.cluster.FakeCluster.Node;
 import io.stategrid.internal.cluster.FakeTransport.Datagram;
 import io.stategrid.internal.consensus.Ballot;
 import io.stategrid.internal.consensus.Proposal;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -26,21 +26,28 @@ import org.junit.jupiter.api.Test;
 
 final class ControlFormatTest {
   @Test
-  void largeRecordSurvivesFragmentationInReverseOrder() {
-    ClusterRecord record = createRecord(3_000);
+  void largeRecordSurvivesFragmentationAndPacketLoss() {
+    ClusterRecord record = createRecord(100_000);
     Proposal proposal =
         new Proposal(
             new Ballot(2, record.state().version()), List.of(), List.of(), record.encode());
-    ControlChannel channel = new ControlChannel(null);
-    List<DirectBuffer> frames = channel.encode(MessageType.STATE, proposal::write);
-    assertTrue(frames.size() > 1);
+    assertTrue(proposal.value().length > 4_000_000);
+    FakeCluster network = new FakeCluster(1, 1, 1);
+    network.lossRate = 0.2;
+    InetSocketAddress target = FakeCluster.createAddress(2);
+    ControlChannel sender =
+        new ControlChannel(new FakeTransport(network, 1, FakeCluster.createAddress(1), 1));
+    ControlChannel receiver = new ControlChannel(new FakeTransport(network, 2, target, 2));
+    EncodedMessage message = sender.encode(MessageType.STATE, proposal::write);
 
-    Message message = null;
-    for (DirectBuffer frame : frames.reversed()) {
-      assertNull(message);
-      message = channel.decode(1, frame, 0, frame.capacity());
+    List<Proposal> received = new ArrayList<>();
+    for (int round = 0; round < 1_000 && received.isEmpty(); round++) {
+      sender.send(target, message);
+      receiver.pollReplies(MessageType.STATE, reply -> received.add(Proposal.read(reply.body())));
+      sender.pollReplies(MessageType.STATE, _ -> {});
     }
-    assertEquals(record, ClusterRecord.decode(Proposal.read(message.body())));
+
+    assertEquals(record, ClusterRecord.decode(received.getFirst()));
   }
 
   @Test
@@ -106,7 +113,7 @@ final class ControlFormatTest {
               Long.MIN_VALUE + i / 4,
               i % 8 < 4,
               random.nextLong(),
-              FakeCluster.createAddress(i),
+              FakeCluster.createAddress(i % 60_000),
               i,
               Ownership.values()[i % 3],
               IntStream.range(-5, 45 + i % 2).map(id -> id << 24).boxed().toList(),

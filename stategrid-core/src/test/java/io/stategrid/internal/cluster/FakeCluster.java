@@ -133,6 +133,7 @@ final class FakeCluster {
   int initialHostCount;
   long hostIdMultiplier = 1;
   double lossRate;
+  long receiveBufferLength = Long.MAX_VALUE;
   boolean isBroadcastLost;
   boolean hasForgedStates;
   int nowMs;
@@ -352,10 +353,12 @@ final class FakeCluster {
         assertEquals(set.backups().size() + 1, hostCount, set::toString);
       }
       if (previous != null) {
-        // A set disappears only when a later one is active (I3, I4).
+        // A set disappears only when a later one is active (I3, I4), or the list is compacted.
         for (ReplicaSet set : previous.getValue().assignments().get(partitionId).getSets()) {
           assertTrue(
-              assignment.getSets().contains(set) || assignment.active().epoch() > set.epoch(),
+              assignment.getSets().contains(set)
+                  || assignment.active().epoch() > set.epoch()
+                  || assignment.proposed().size() > 8,
               set::toString);
         }
       }

@@ -73,6 +73,11 @@ final class FakeDataPlane implements DataPlane {
   }
 
   @Override
+  public List<Integer> findIncompletePartitionIds() {
+    return List.of();
+  }
+
+  @Override
   public boolean isReady() {
     return state != null
         && process.activeMs >= admissionMs + COPY_MS
@@ -88,6 +93,16 @@ final class FakeDataPlane implements DataPlane {
 
   @Override
   public void collectReports(ReportSink sink) {
+    for (int partitionId = 0;
+        state != null && partitionId < state.assignments().size();
+        partitionId++) {
+      ReplicaSet active = state.assignments().get(partitionId).active();
+      if (cluster.sealedSets.contains(active)
+          && !active.hasMember(process.memberId)
+          && state.assignments().get(partitionId).hasNode(process.nodeId)) {
+        sink.addReport(ReportKind.LOG_END, partitionId, active.epoch(), 1, 0);
+      }
+    }
     for (Role role : roles.values()) {
       if (process.isStorageStalled) {
         sink.addReport(ReportKind.STORAGE_STALLED, role.partitionId, role.set.epoch(), 0, 0);

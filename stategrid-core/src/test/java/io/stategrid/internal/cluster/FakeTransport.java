@@ -25,6 +25,7 @@ final class FakeTransport implements Transport {
   private List<Peer> peers = List.of();
   boolean isHostSlow;
   private InetSocketAddress sourceAddress;
+  private long inboxByteCount;
   long packetCount;
   long directByteCount;
 
@@ -38,7 +39,9 @@ final class FakeTransport implements Transport {
   }
 
   void receive(Datagram datagram) {
-    if (inbox.size() < MAX_QUEUE_LENGTH) {
+    int length = datagram.bytes().capacity();
+    if (inbox.size() < MAX_QUEUE_LENGTH && inboxByteCount + length <= cluster.receiveBufferLength) {
+      inboxByteCount += length;
       inbox.add(datagram);
     }
   }
@@ -70,6 +73,7 @@ final class FakeTransport implements Transport {
     int count = inbox.size();
     for (int i = 0; i < count; i++) {
       Datagram datagram = inbox.remove();
+      inboxByteCount -= datagram.bytes().capacity();
       sourceAddress = datagram.sourceAddress();
       handler.onMessage(
           datagram.sourceMemberId(), datagram.bytes(), 0, datagram.bytes().capacity());

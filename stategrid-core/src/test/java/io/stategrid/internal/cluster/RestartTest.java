@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.PartitionInfo;
 import io.stategrid.internal.cluster.FakeCluster.Node;
+import io.stategrid.internal.consensus.Proposal;
+import io.stategrid.internal.consensus.WireWriter;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -154,7 +156,7 @@ final class RestartTest {
     reasons.forEach(
         reason -> assertTrue(reason.contains("may be missing; absentReplicas=[host"), reason));
 
-    sendCommand(cluster, OperatorCommand.ACCEPT_LOSS);
+    voters.getFirst().agent.requestAcceptLoss();
     cluster.waitUntilStable();
   }
 
@@ -170,6 +172,28 @@ final class RestartTest {
     String description = cluster.recoverVoters(cluster.seeds);
     cluster.waitUntilStable();
     assertTrue(description.contains("a separate cluster with a new id"), description);
+  }
+
+  @Test
+  void seedsThatHadLeftBeforeUpgradeFromFormatVersionOneJoin() {
+    FakeCluster cluster = FakeCluster.startCluster(5, 1);
+    for (Node seed : cluster.processes.subList(0, 3)) {
+      seed.agent.requestLeave();
+      cluster.waitUntil(() -> seed.agent == null, 5_000);
+    }
+    cluster.waitUntilStable();
+    Proposal state = cluster.getCoordinator().agent.createRecoveryReport().accepted();
+    cluster.processes.forEach(Node::kill);
+    for (Node process : cluster.processes) {
+      WireWriter writer = new WireWriter().writeByte(1).writeVarint(state.ballot().term());
+      state.write(writer.writeLong(0).writeLong(0).writeBoolean(true));
+      process.savedValue = writer.toByteArray();
+      process.initialNodeId = process.nodeId;
+    }
+
+    cluster.startAll();
+
+    assertEquals(5, cluster.getState().members().stream().filter(Member::isRunning).count());
   }
 
   private static OperatorView sendCommand(FakeCluster cluster, OperatorCommand command) {

@@ -36,6 +36,11 @@ public final class SimulatedOperator {
     }
   }
 
+  /** Returns what the command says that a recovery of the voters by {@code processes} gives up. */
+  public static String describeLoss(List<SimulatedProcess> processes) {
+    return String.join("\n", new VoterRecovery(collectReports(processes)).describeLoss());
+  }
+
   /** Returns whether one of two voters is lost or has moved, by the newest saved state. */
   public static boolean hasLostOneOfTwoVoters(List<SimulatedProcess> processes) {
     List<RecoveryReport> reports = collectReports(processes);

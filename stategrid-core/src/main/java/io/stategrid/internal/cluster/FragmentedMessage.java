@@ -1,0 +1,60 @@
+package io.stategrid.internal.cluster;
+
+import io.stategrid.internal.consensus.WireFormatException;
+import io.stategrid.internal.consensus.WireReader;
+import io.stategrid.internal.consensus.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+
+/**
+ * The manifest of a control message that exceeds one transport message. A fragment is named by the
+ * checksum of its content, and fragments are counted from the start of the message's longest value.
+ * Retries therefore complete each other, and an unchanged catalog is not sent again.
+ *
+ * @param head the bytes before the first fragment, which begin with the message's type
+ */
+@SuppressWarnings("ArrayRecordComponent") // Neither record is compared.
+record FragmentedMessage(byte[] head, List<Long> checksums) {
+  /** A part of one or more messages. */
+  record Fragment(long checksum, byte[] bytes) {
+    static Fragment create(byte[] bytes) {
+      CRC32C high = new CRC32C();
+      CRC32 low = new CRC32();
+      high.update(bytes);
+      low.update(bytes);
+      return new Fragment(high.getValue() << Integer.SIZE | low.getValue(), bytes);
+    }
+  }
+
+  static final int FRAGMENT_LENGTH = 32 << 10;
+  static final int MAX_FRAGMENT_COUNT = 512;
+
+  /** Returns the fragments of the bytes from {@code offset} on. */
+  static List<Fragment> splitBytes(byte[] bytes, int offset, int endOffset) {
+    List<Fragment> fragments = new ArrayList<>();
+    for (int start = offset; start < endOffset; start += FRAGMENT_LENGTH) {
+      fragments.add(
+          Fragment.create(
+              Arrays.copyOfRange(bytes, start, Math.min(endOffset, start + FRAGMENT_LENGTH))));
+    }
+    return fragments;
+  }
+
+  void write(WireWriter writer) {
+    writer.writeBytes(head).writeList(checksums, writer::writeLong);
+  }
+
+  static FragmentedMessage read(WireReader reader) {
+    FragmentedMessage message =
+        new FragmentedMessage(reader.readBytes(), reader.readList(reader::readLong));
+    if (message.head.length == 0 || message.checksums.size() > MAX_FRAGMENT_COUNT) {
+      throw new WireFormatException(
+          "headLength=%d or fragmentCount=%d is out of range"
+              .formatted(message.head.length, message.checksums.size()));
+    }
+    return message;
+  }
+}

@@ -213,6 +213,13 @@ record Setting<T>(
     if (secret.length() < MIN_SECRET_LENGTH) {
       throw createError(name + " length", secret.length(), "be at least " + MIN_SECRET_LENGTH);
     }
+    // Under LC_ALL=C, every non-ASCII byte of a variable becomes this, so all such secrets are
+    // equal.
+    if (secret.indexOf('\uFFFD') >= 0) {
+      throw new IllegalArgumentException(
+          name
+              + " has characters that could not be decoded; use an ASCII secret or a UTF-8 locale");
+    }
   }
 
   private static void checkRowMemory(String name, long byteCount) {

@@ -32,6 +32,11 @@ class GridConfigTest {
   }
 
   @Test
+  void refusesSecretThatLocaleCouldNotDecode() {
+    assertInvalidArgument("UTF-8", () -> builder.setClusterSecret("\uFFFD".repeat(32)));
+  }
+
+  @Test
   void parsesTextAsUsersTypeIt() {
     GridConfig config =
         builder

@@ -52,9 +52,10 @@ final class WorkerOptions {
 
   RunOptions createRunOptions(Path outputDirectory, Path dataDirectory) {
     Map<String, String> settings = new LinkedHashMap<>(gridOverrides);
-    String secret = System.getenv(SettingOptions.SECRET_VARIABLE);
-    if (secret != null && !secret.isEmpty()) {
-      settings.putIfAbsent("cluster_secret", secret);
+    settings.keySet().forEach(SettingOptions::refuseSecret);
+    String secret = SettingOptions.findSecretVariable();
+    if (secret != null) {
+      settings.put("cluster_secret", secret);
     }
     List<String> allJvmOptions = new ArrayList<>(jvmOptions);
     for (String name : observerNames) {

@@ -1,6 +1,8 @@
 package io.stategrid.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.cli.scenario.ScenarioParser;
@@ -9,8 +11,10 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -106,6 +111,7 @@ class RunCommandTest {
           """
           --set=release_delay=1h          | release_delay=3600s must be between
           --set=host_name=a               | host_name cannot be set
+          --set=clusterSecret=0123456789abcdef | cluster_secret must come from
           --jvm-option=-XX:+UnknownOption | exited with code 1
           """)
   void exitsWithTwoAndNamesTheCause(String option, String expectedMessage) throws IOException {
@@ -120,6 +126,33 @@ class RunCommandTest {
     assertEquals(Main.EXIT_FAILURE, runScenario("run", output));
     assertTrue(console.toString().contains("which no run wrote"), console::toString);
     assertTrue(Files.exists(file));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"cluster_secret: 0123456789abcdef", "cluster_secret: *0123456789abcdef:]"})
+  void refusesSecretInScenarioWithoutPrintingIt(String setting) throws IOException {
+    Files.writeString(scenario, SCENARIO.replace("partition_count: 8", setting));
+    assertEquals(Main.EXIT_FAILURE, executeCommand("validate", scenario.toString()));
+    assertFalse(console.toString().contains("0123456789"), console::toString);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cluster_secret: @0123456789abcdef", "0123456789abcdef"})
+  void syntaxErrorOfSettingsFileDoesNotPrintItsText(String text) throws IOException {
+    Path settings = Files.writeString(directory.resolve("settings.yaml"), text);
+    assertEquals(Main.EXIT_FAILURE, executeCommand("status", "--settings=" + settings));
+    assertTrue(console.toString().contains("line 1"), console::toString);
+    assertFalse(console.toString().contains("0123456789"), console::toString);
+  }
+
+  @Test
+  void refusesRunDirectoryThatOtherUsersCanEnter() throws IOException {
+    String hash = UUID.nameUUIDFromBytes(output.toString().getBytes(UTF_8)).toString();
+    Path run = Files.createDirectory(sharedMemory.resolve("stategrid-run-" + hash.substring(0, 8)));
+    Files.setPosixFilePermissions(run, PosixFilePermissions.fromString("rwxrwxrwx"));
+    assertEquals(Main.EXIT_FAILURE, runScenario("run", output));
+    assertTrue(console.toString().contains("must be a directory of this user"), console::toString);
   }
 
   @Test

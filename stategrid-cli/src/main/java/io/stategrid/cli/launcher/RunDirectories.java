@@ -1,18 +1,23 @@
 package io.stategrid.cli.launcher;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -26,6 +31,8 @@ final class RunDirectories implements AutoCloseable {
   private static final String PACKED_PREFIX = "stategrid-run-";
   private static final String MACHINE_PREFIX = "stategrid-machine-";
   private static final String LOCK_NAME = "lock";
+  private static final Set<PosixFilePermission> PRIVATE_MODE =
+      PosixFilePermissions.fromString("rwx------");
   private static final Duration MIN_ABANDONED_AGE = Duration.ofMinutes(1);
 
   /** Marks an output directory whose subdirectories a run wrote, and the next may delete. */
@@ -48,9 +55,13 @@ final class RunDirectories implements AutoCloseable {
     try {
       Files.createDirectories(output);
       Files.createDirectories(options.dataDirectory());
-      Files.createDirectories(
-          sharedMemory,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      Files.createDirectories(sharedMemory, PosixFilePermissions.asFileAttribute(PRIVATE_MODE));
+      if (!isPrivateDirectory(sharedMemory)) {
+        throw new RunException(
+            sharedMemory
+                + " must be a directory of this user with mode 0700; remove it, or choose another"
+                + " --shared-memory-directory");
+      }
       lockFile = FileChannel.open(sharedMemory.resolve(LOCK_NAME), CREATE, WRITE);
       if (lockFile.tryLock() == null) {
         lockFile.close();
@@ -152,6 +163,16 @@ final class RunDirectories implements AutoCloseable {
     lockFile.close();
   }
 
+  /** Its name is predictable, and its sockets carry the secret and serialized objects. */
+  private static boolean isPrivateDirectory(Path path) throws IOException {
+    PosixFileAttributes attributes =
+        Files.readAttributes(path, PosixFileAttributes.class, NOFOLLOW_LINKS);
+    return attributes.isDirectory()
+        && attributes.permissions().equals(PRIVATE_MODE)
+        && Files.getAttribute(path, "unix:uid", NOFOLLOW_LINKS)
+            .equals((int) new UnixSystem().getUid());
+  }
+
   private static String hashPath(Path path) {
     return UUID.nameUUIDFromBytes(path.toString().getBytes(UTF_8)).toString().substring(0, 8);
   }
@@ -163,6 +184,7 @@ final class RunDirectories implements AutoCloseable {
       for (Path run : runs) {
         Path lock = run.resolve(LOCK_NAME);
         if (Files.isWritable(lock)
+            && isPrivateDirectory(run)
             && Files.getLastModifiedTime(lock)
                 .toInstant()
                 .isBefore(Instant.now().minus(MIN_ABANDONED_AGE))) {

@@ -17,6 +17,13 @@ import java.net.URI;
 public final class MetricsEndpoint implements AutoCloseable {
   private static final String PATH = "/metrics";
 
+  static {
+    // The JDK's server has no limits by default, so stalled clients could take every descriptor.
+    System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "64");
+    System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "5");
+    System.getProperties().putIfAbsent("sun.net.httpserver.maxRspTime", "30");
+  }
+
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final HttpServer server;

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
+import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -47,19 +48,41 @@ public final class SettingOptions {
         readSettings(settingsFile).forEach((name, text) -> applySetting(builder, name, text));
       }
       overrides.forEach((name, text) -> applySetting(builder, name, text));
-      String secret =
-          secretFile == null ? System.getenv(SECRET_VARIABLE) : Files.readString(secretFile);
+      String secret = secretFile == null ? findSecretVariable() : Files.readString(secretFile);
       return secret == null ? builder : builder.set("cluster_secret", secret);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the settings or the secret", e);
     }
   }
 
-  private static void applySetting(GridConfig.Builder builder, String name, String text) {
+  /** Returns null if the variable is unset or empty, as a shell makes it from an unset one. */
+  public static @Nullable String findSecretVariable() {
+    String secret = System.getenv(SECRET_VARIABLE);
+    return secret == null || secret.isEmpty() ? null : secret;
+  }
+
+  /** Throws if {@code name} is that of the secret, which no command line or report may hold. */
+  public static void refuseSecret(String name) {
     if (name.replaceAll("[\\s_-]", "").equalsIgnoreCase("clustersecret")) {
       throw new IllegalArgumentException(
           "cluster_secret must come from --secret-file or the variable " + SECRET_VARIABLE);
     }
+  }
+
+  /**
+   * Returns where a YAML error is. The parser's own message quotes the text there, so it is left
+   * out if the text may be a secret.
+   */
+  public static String describeYamlError(JacksonException error, boolean mayQuoteSecret) {
+    int lineNumber =
+        error.getCause() instanceof MarkedYamlEngineException marked
+            ? marked.getProblemMark().map(mark -> mark.getLine() + 1).orElse(1)
+            : error.getLocation() == null ? 1 : Math.max(1, error.getLocation().getLineNr());
+    return mayQuoteSecret ? "see line " + lineNumber : error.getOriginalMessage().strip();
+  }
+
+  private static void applySetting(GridConfig.Builder builder, String name, String text) {
+    refuseSecret(name);
     builder.set(name, text);
   }
 
@@ -82,9 +105,8 @@ public final class SettingOptions {
     } catch (JacksonException e) {
       throw new IllegalArgumentException(
           file
-              + " must be YAML with one 'name: value' for each setting: "
-              + e.getOriginalMessage().strip(),
-          e);
+              + " must be YAML with one 'name: value' for each setting, and no name twice: "
+              + describeYamlError(e, true));
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.stategrid.cli.scenario;
 
 import io.stategrid.GridConfig;
+import io.stategrid.cli.operator.SettingOptions;
 import io.stategrid.cli.scenario.Fault.Action;
 import io.stategrid.cli.scenario.Phase.Burst;
 import io.stategrid.cli.scenario.Phase.HotKey;
@@ -59,7 +60,10 @@ public final class ScenarioParser {
     try {
       return parseScenario(Fields.ofRoot(mapper.readTree(text)));
     } catch (JacksonException e) {
-      throw new ScenarioException("not valid YAML: " + e.getOriginalMessage().strip(), e);
+      throw new ScenarioException(
+          "not valid YAML: "
+              + SettingOptions.describeYamlError(
+                  e, text.toLowerCase(Locale.ROOT).contains("secret")));
     }
   }
 
@@ -94,6 +98,7 @@ public final class ScenarioParser {
   private static Map<String, String> parseGridSettings(Fields fields) {
     Map<String, String> settings = fields.getAllTexts();
     try {
+      settings.keySet().forEach(SettingOptions::refuseSecret);
       settings.forEach(GridConfig.builder()::set);
     } catch (IllegalArgumentException e) {
       throw new ScenarioException("grid: " + e.getMessage(), e);

@@ -1,0 +1,75 @@
+package io.stategrid.cli.operator;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.cli.Main;
+import io.stategrid.internal.config.SettingParser;
+import io.stategrid.testkit.cluster.TestCluster;
+import io.stategrid.testkit.cluster.TestProcesses;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a command's process receives from outside: its variables, and clients of its metrics. */
+@Timeout(120)
+final class EnvironmentTest {
+  @Test
+  void emptySecretVariableCountsAsUnset(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 2, _ -> {})) {
+      String seed = SettingParser.formatAddress(cluster.getConfig(0).getBindAddress());
+      ProcessBuilder builder =
+          TestProcesses.createJvm(
+              Main.class,
+              "catalog",
+              "list",
+              "--set=cluster_name=test-cluster",
+              "--set=seeds=" + seed);
+      builder.environment().put(SettingOptions.SECRET_VARIABLE, "");
+      assertEquals(0, builder.redirectOutput(ProcessBuilder.Redirect.DISCARD).start().waitFor());
+    }
+  }
+
+  @Test
+  void metricsEndpointClosesStalledConnectionsAndServesAgain(@TempDir Path directory)
+      throws IOException {
+    InetSocketAddress address = TestProcesses.findFreeAddresses(1).getFirst();
+    List<Socket> sockets = new ArrayList<>();
+    try (TestCluster cluster =
+            TestCluster.start(directory, 1, builder -> builder.setRequiredBackups(0));
+        MetricsEndpoint endpoint = new MetricsEndpoint(cluster.getMember(0), address)) {
+      for (int count = 0; count < 100; count++) {
+        sockets.add(new Socket(address.getAddress(), address.getPort()));
+        sockets.getLast().getOutputStream().write("GET /metrics HTTP/1.1\r\n".getBytes(US_ASCII));
+      }
+      for (Socket socket : sockets) {
+        socket.setSoTimeout(30_000);
+        assertTrue(isClosedByServer(socket));
+      }
+      try (var response = endpoint.getUri().toURL().openStream()) {
+        assertTrue(
+            new String(response.readAllBytes(), US_ASCII).contains("stategrid_member_running"));
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  private static boolean isClosedByServer(Socket socket) throws IOException {
+    try {
+      return socket.getInputStream().read() < 0;
+    } catch (SocketException _) {
+      return true; // A close with unread input resets the connection.
+    }
+  }
+}

@@ -35,6 +35,7 @@ class ArchitectureTest {
           "node.EmbeddedGrid",
           "node.AgentThread",
           "node.CallTracker",
+          "node.ExitHook",
           "node.ForwardedReads",
           "node.MemberCloser",
           "node.ReadFuture",

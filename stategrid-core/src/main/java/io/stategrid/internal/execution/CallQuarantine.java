@@ -78,7 +78,10 @@ public final class CallQuarantine implements ProblemSource {
   public void onClusterState(ClusterState newState) {
     for (Member member : newState.members()) {
       if (state != null && member.ownPartitions() && member.callerId() > maxCallerId) {
-        replaceLostMember();
+        // Only a running agent is readmitted, so its call has returned, even if that news was lost.
+        if (!reports.removeIf(report -> report.call().memberId() == member.memberId())) {
+          replaceLostMember();
+        }
       }
     }
     newState.members().forEach(member -> maxCallerId = Math.max(maxCallerId, member.callerId()));

@@ -13,6 +13,7 @@ import io.stategrid.internal.protocol.Partitioner;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,9 @@ public final class CallWatchdog {
   /** The agent cannot return from its call during a poll, so a large cluster takes several. */
   private static final int MAX_OWNERS_PER_POLL = 16;
 
+  /** Enough polls to reach the owners of 60 hosts several times each. */
+  private static final int EXIT_REPORT_COUNT = 20;
+
   /** What the watchdog does to the agent's thread. */
   public interface AgentControl {
     StackTraceElement[] getStackTrace();
@@ -73,6 +77,9 @@ public final class CallWatchdog {
   private long pollTimeNs;
   private long durationNs;
   private int nextOwnerIndex;
+
+  /** Counts the reports of a call that is ending the JVM, or is null. */
+  private volatile @Nullable CountDownLatch exitReports;
 
   // The agent uses these outside its calls, and the watchdog while it has locked one.
   private long[] ownerMemberIds = {};
@@ -103,6 +110,11 @@ public final class CallWatchdog {
     if (!call.tryLock(callNumber)) {
       return;
     }
+    CountDownLatch remainingReports = exitReports;
+    if (remainingReports != null) {
+      durationNs = Math.max(durationNs, UNINTERRUPTIBLE_DURATION_NS);
+      remainingReports.countDown();
+    }
     String processorName;
     long routingKey;
     try {
@@ -126,6 +138,16 @@ public final class CallWatchdog {
     if (hasReached(FAILURE_DURATION_NS, previousDurationNs)) {
       agent.failMember(describeCall(processorName, routingKey, agent));
     }
+  }
+
+  /**
+   * Has the running call, which is in {@link Runtime#exit}, reported as one that never returns, and
+   * waits for that. Otherwise its retry would end the next primary too.
+   */
+  public void reportExitingCall() throws InterruptedException {
+    CountDownLatch remainingReports = new CountDownLatch(EXIT_REPORT_COUNT);
+    exitReports = remainingReports;
+    var _ = remainingReports.await(FAILURE_DURATION_NS, NANOSECONDS);
   }
 
   /** Returns the name of the processor that is running now, or null. Any thread may call this. */

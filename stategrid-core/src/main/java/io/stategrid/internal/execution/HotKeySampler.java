@@ -2,61 +2,30 @@ package io.stategrid.internal.execution;
 
 import io.stategrid.HotKey;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.agrona.collections.Long2LongCounterMap;
 
 /**
- * Estimates the most updated routing keys with the Space-Saving algorithm, from one request in 64.
- * The other requests cost a decrement and a branch. See journal/operator-commands.md.
+ * Estimates the most updated routing keys by counting one request in 64. That bounds the counted
+ * keys of a window by the update rate. The other requests cost a decrement and a branch. See
+ * journal/operator-commands.md.
  */
 final class HotKeySampler {
   static final long WINDOW_NS = 2_000_000_000;
 
   private static final int MEAN_SAMPLE_INTERVAL = 64;
-  private static final int SLOT_COUNT = 64;
   private static final int MAX_REPORTED_COUNT = 5;
 
   /** Fewer samples of a key in one window can be chance. */
   private static final int MIN_SAMPLE_COUNT = 4;
 
-  /** The samples of one period. */
-  private static final class Window {
-    final long[] keys = new long[SLOT_COUNT];
-
-    /** Upper bounds: a key inherits the count of the key that it evicts. */
-    final int[] counts = new int[SLOT_COUNT];
-
-    /** Lower bounds: the samples since the key got its slot. */
-    final int[] ownCounts = new int[SLOT_COUNT];
-
-    void addSample(long key) {
-      int slot = 0;
-      for (int i = 0; i < SLOT_COUNT; i++) {
-        if (keys[i] == key) {
-          counts[i]++;
-          ownCounts[i]++;
-          return;
-        }
-        slot = counts[i] < counts[slot] ? i : slot;
-      }
-      keys[slot] = key;
-      counts[slot]++;
-      ownCounts[slot] = 1;
-    }
-
-    void clear() {
-      Arrays.fill(counts, 0);
-      Arrays.fill(ownCounts, 0);
-    }
-  }
-
   /** A fixed interval would see only one key of a workload that cycles through its keys. */
   private final SplittableRandom intervals = new SplittableRandom(1);
 
-  private Window current = new Window();
-  private Window previous = new Window();
+  private Long2LongCounterMap current = new Long2LongCounterMap(0);
+  private Long2LongCounterMap previous = new Long2LongCounterMap(0);
   private long windowIndex;
   private int countdown = MEAN_SAMPLE_INTERVAL;
 
@@ -64,7 +33,7 @@ final class HotKeySampler {
     if (--countdown == 0) {
       countdown = intervals.nextInt(1, 2 * MEAN_SAMPLE_INTERVAL);
       advanceWindow(nowNs);
-      current.addSample(routingKey);
+      current.incrementAndGet(routingKey);
     }
   }
 
@@ -72,13 +41,12 @@ final class HotKeySampler {
   List<HotKey> getHotKeys(long nowNs) {
     advanceWindow(nowNs);
     List<HotKey> hotKeys = new ArrayList<>();
-    for (int i = 0; i < SLOT_COUNT; i++) {
-      long sampleCount = previous.ownCounts[i];
+    previous.forEach((routingKey, sampleCount) -> {
       if (sampleCount >= MIN_SAMPLE_COUNT) {
         long rate = sampleCount * MEAN_SAMPLE_INTERVAL * 1_000_000_000 / WINDOW_NS;
-        hotKeys.add(new HotKey(previous.keys[i], rate));
+        hotKeys.add(new HotKey(routingKey, rate));
       }
-    }
+    });
     hotKeys.sort(Comparator.comparingLong(HotKey::updatesPerSecond).reversed());
     return hotKeys.subList(0, Math.min(hotKeys.size(), MAX_REPORTED_COUNT));
   }
@@ -86,7 +54,7 @@ final class HotKeySampler {
   private void advanceWindow(long nowNs) {
     long index = nowNs / WINDOW_NS;
     for (long step = Math.min(index - windowIndex, 2); step > 0; step--) {
-      Window oldest = previous;
+      Long2LongCounterMap oldest = previous;
       oldest.clear();
       previous = current;
       current = oldest;

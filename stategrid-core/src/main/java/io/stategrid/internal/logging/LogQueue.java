@@ -1,5 +1,6 @@
 package io.stategrid.internal.logging;
 
+import java.time.ZoneId;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +30,8 @@ public final class LogQueue {
   /** Starts the thread, which would otherwise inherit the core and the priority of the agent. */
   public void start() {
     executor.prestartCoreThread();
+    // A formatter needs the time zones, whose file cannot be opened while descriptors are lacking.
+    var _ = ZoneId.getAvailableZoneIds();
   }
 
   /** Makes every {@link MemberLogger} use this queue for the records of the current thread. */
@@ -69,7 +72,7 @@ public final class LogQueue {
       publication.run();
     } catch (OutOfMemoryError _) {
       return false;
-    } catch (RuntimeException | LinkageError _) {
+    } catch (Throwable _) {
       // The application's handler is broken, so nothing is left to report that to.
     }
     return true;

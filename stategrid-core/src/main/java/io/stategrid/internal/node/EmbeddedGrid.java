@@ -26,6 +26,7 @@ import io.stategrid.internal.platform.Platforms;
 import io.stategrid.internal.platform.StartupThread;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Grid} of an application: a {@link Node}, its thread, and the convenient API. */
@@ -83,20 +84,22 @@ public final class EmbeddedGrid implements Grid {
 
   /** Starts a member without waiting for its admission. */
   public static EmbeddedGrid start(GridConfig config, Platform platform) {
-    return StartupThread.runTask(() -> startThreads(config, platform));
-  }
-
-  private static EmbeddedGrid startThreads(GridConfig config, Platform platform) {
-    Node node;
+    AtomicBoolean hasNode = new AtomicBoolean();
     try {
-      node = new Node(config, platform);
+      return StartupThread.runTask(() -> {
+        Node node = new Node(config, platform);
+        hasNode.set(true);
+        return startThreads(config, node, platform);
+      });
     } catch (RuntimeException | Error exception) {
-      platform.endpoint().close();
-      platform.resolver().close();
-      platform.rings().close();
-      platform.disk().close();
+      if (!hasNode.get()) { // A node closes its platform itself.
+        platform.close();
+      }
       throw exception;
     }
+  }
+
+  private static EmbeddedGrid startThreads(GridConfig config, Node node, Platform platform) {
     EmbeddedGrid grid = new EmbeddedGrid(config, node, platform.failureLatch());
     grid.watchdog.startThreads();
     return grid;

@@ -31,6 +31,7 @@ final class Watchdog {
   private final FailureLatch failureLatch;
   private final Termination termination;
   private final LogQueue logQueue = new LogQueue();
+  private final ExitHook exitHook;
   private final long stopTimeoutNs;
   private volatile long stallNs;
   private long lastCycleCount = -1;
@@ -51,6 +52,7 @@ final class Watchdog {
     this.calls = calls;
     this.failureLatch = failureLatch;
     termination = new Termination(callbacks);
+    exitHook = new ExitHook(agent, node.getCallWatchdog());
     stopTimeoutNs =
         Math.max(BLOCKED_THRESHOLD_NS, node.getContext().getConfig().getLeaveTimeout().toNanos());
   }
@@ -59,12 +61,14 @@ final class Watchdog {
   void startThreads() {
     Thread thread = Thread.ofPlatform().name("stategrid-watchdog").daemon().unstarted(this::run);
     try {
+      exitHook.register();
       logQueue.start();
       callbacks.start();
       thread.start();
       agent.start(thread, logQueue);
     } catch (RuntimeException | Error failure) {
       failureLatch.report(failure);
+      exitHook.unregister();
       logQueue.close();
       callbacks.close();
       node.close();
@@ -169,6 +173,7 @@ final class Watchdog {
 
   private void terminate(TerminationCause cause) {
     if (!hasTerminated) {
+      exitHook.unregister();
       logQueue.close();
     }
     termination.complete(cause);

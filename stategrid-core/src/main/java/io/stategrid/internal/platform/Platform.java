@@ -23,4 +23,13 @@ public record Platform(
     Disk disk,
     MachineMemory memory,
     FailureLatch failureLatch,
-    Capacities capacities) {}
+    Capacities capacities) {
+
+  /** Releases the port and the directories of a platform that no member has taken over. */
+  public void close() {
+    endpoint.close();
+    resolver.close();
+    rings.close();
+    disk.close();
+  }
+}

@@ -10,6 +10,9 @@ import io.stategrid.internal.storage.NativeDisk;
 import java.security.SecureRandom;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableRingBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Opens the {@link Platform} of a real process. */
 public final class Platforms {
@@ -26,12 +29,13 @@ public final class Platforms {
     requireSupportedRuntime();
     UdpEndpoint endpoint = new UdpEndpoint(config.getBindAddress());
     HostRings rings = null;
+    Disk disk = null;
     try {
       rings =
           new FileHostRings(
               config.getSharedMemoryDirectory(), config.getClusterName(), config.getHostName());
       FailureLatch failureLatch = new FailureLatch();
-      Disk disk =
+      disk =
           NativeDisk.open(
               config.getDataDirectory(), config.getSharedMemoryDirectory(), failureLatch);
       SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
@@ -46,10 +50,13 @@ public final class Platforms {
           new SystemMemory(),
           failureLatch,
           Capacities.selectForCoreCount(StartupThread.countProcessCores()));
-    } catch (RuntimeException failure) {
+    } catch (RuntimeException | Error failure) {
       endpoint.close();
       if (rings != null) {
         rings.close();
+      }
+      if (disk != null) {
+        disk.close();
       }
       throw failure;
     }
@@ -64,7 +71,7 @@ public final class Platforms {
   }
 
   /**
-   * Checks the operating system and the JVM flags.
+   * Checks the operating system, the JVM flags and the version of Agrona.
    *
    * @throws GridException if the grid cannot run on this system
    * @throws IllegalStateException if a JVM option is missing
@@ -78,5 +85,29 @@ public final class Platforms {
               .formatted(system, architecture));
     }
     JvmOptions.checkExports();
+    requireBoundedRing();
+  }
+
+  /**
+   * The application's dependencies can select an older Agrona, whose full ring accepts a message
+   * that fits neither of its two free parts, and so fails a member under overload.
+   */
+  private static void requireBoundedRing() {
+    ExpandableRingBuffer ring = new ExpandableRingBuffer(128, 128, false);
+    DirectBuffer message = new UnsafeBuffer(new byte[56]);
+    ring.append(message, 0, 48);
+    ring.append(message, 0, 48);
+    ring.consume((_, _, _, _) -> true, 1);
+    boolean isRefused;
+    try {
+      isRefused = !ring.append(message, 0, 56);
+    } catch (IndexOutOfBoundsException _) {
+      isRefused = false;
+    }
+    if (!isRefused) {
+      throw new GridException(
+          "StateGrid needs Agrona 2.6.1 or later, but the class path has an older version; manage"
+              + " the version of org.agrona:agrona in the application's build");
+    }
   }
 }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -25,17 +26,22 @@ public final class SystemResolver implements AddressResolver {
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 10;
 
   private final Map<String, Lookup> lookupsByHost = new HashMap<>();
-  private final ThreadPoolExecutor executor =
-      new ThreadPoolExecutor(
-          MAX_THREAD_COUNT,
-          MAX_THREAD_COUNT,
-          IDLE_THREAD_TIMEOUT_SECONDS,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().name("stategrid-resolver").daemon().factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final ThreadPoolExecutor executor;
 
   public SystemResolver() {
+    this(Thread.ofPlatform().name("stategrid-resolver").daemon().factory());
+  }
+
+  SystemResolver(ThreadFactory threadFactory) {
+    executor =
+        new ThreadPoolExecutor(
+            MAX_THREAD_COUNT,
+            MAX_THREAD_COUNT,
+            IDLE_THREAD_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            threadFactory,
+            new ThreadPoolExecutor.DiscardPolicy());
     executor.allowCoreThreadTimeOut(true);
   }
 
@@ -44,7 +50,12 @@ public final class SystemResolver implements AddressResolver {
     Lookup lookup = lookupsByHost.computeIfAbsent(name.getHostString(), Lookup::new);
     if (!lookup.isPending && System.nanoTime() - lookup.refreshTimeNs >= 0) {
       lookup.isPending = true;
-      executor.execute(lookup);
+      try {
+        executor.execute(lookup);
+      } catch (OutOfMemoryError _) {
+        // At the thread limit, the previous addresses stay, as in an outage of the name server.
+        lookup.scheduleRefresh();
+      }
     }
     return lookup.addresses.stream().map(ip -> new InetSocketAddress(ip, name.getPort())).toList();
   }
@@ -74,9 +85,13 @@ public final class SystemResolver implements AddressResolver {
       } catch (UnknownHostException _) {
         // The previous addresses stay: an outage of the name server must not separate members.
       } finally {
-        refreshTimeNs = System.nanoTime() + REFRESH_INTERVAL_NS;
-        isPending = false;
+        scheduleRefresh();
       }
+    }
+
+    void scheduleRefresh() {
+      refreshTimeNs = System.nanoTime() + REFRESH_INTERVAL_NS;
+      isPending = false;
     }
   }
 }

@@ -20,6 +20,7 @@ final class AnonymousMapping {
   static final long HUGE_PAGE_LENGTH = 2L << 20;
 
   // Linux values, equal on x86-64 and AArch64.
+  private static final int PROT_NONE = 0;
   private static final int PROT_READ_WRITE = 0x3;
   private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x4022;
   private static final long MAP_FAILED = -1;
@@ -32,6 +33,10 @@ final class AnonymousMapping {
       linkFunction(
           "mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
   private static final MethodHandle MUNMAP = linkFunction("munmap", JAVA_INT, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle MUNLOCK =
+      linkFunction("munlock", JAVA_INT, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle MPROTECT =
+      linkFunction("mprotect", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final MethodHandle MADVISE =
       linkFunction("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
 
@@ -46,12 +51,15 @@ final class AnonymousMapping {
     long start =
         (long)
             invokeFunction(
-                MMAP, 0L, mappedLength, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0L);
+                MMAP, 0L, mappedLength, PROT_NONE, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0L);
     if (start == MAP_FAILED) {
-      throw new IllegalStateException(
-          "mmap could not reserve length="
-              + mappedLength
-              + " bytes of address space; check ulimit -v, and that vm.overcommit_memory is not 2");
+      throw createReservationError(mappedLength);
+    }
+    // After mlockall(MCL_FUTURE), the kernel would fault in every accessible page of the range.
+    invokeFunction(MUNLOCK, start, mappedLength);
+    if ((int) invokeFunction(MPROTECT, start, mappedLength, PROT_READ_WRITE) != 0) {
+      invokeFunction(MUNMAP, start, mappedLength);
+      throw createReservationError(mappedLength);
     }
     segment =
         MemorySegment.ofAddress(start)
@@ -89,6 +97,14 @@ final class AnonymousMapping {
     } finally {
       Reference.reachabilityFence(segment);
     }
+  }
+
+  private static IllegalStateException createReservationError(long length) {
+    return new IllegalStateException(
+        "mmap could not reserve length="
+            + length
+            + " bytes of address space; check ulimit -v, ulimit -l after mlockall, and that"
+            + " vm.overcommit_memory is not 2");
   }
 
   private static MethodHandle linkFunction(

@@ -23,6 +23,18 @@ class HotKeySamplerTest {
   }
 
   @Test
+  void findsBusiestKeyWithOnePercentOfTheLoadInEveryWindow() {
+    for (int window = 1; window <= 20; window++) {
+      for (int i = 0; i < 160_000; i++) {
+        sampler.recordRequest(i % 100 == 0 ? 7 : 100 + i % 4001, window * WINDOW_NS);
+      }
+      List<HotKey> hotKeys = sampler.getHotKeys((window + 1) * WINDOW_NS);
+      assertEquals(List.of(7L), hotKeys.stream().limit(1).map(HotKey::routingKey).toList());
+      assertEquals(800, (double) hotKeys.getFirst().updatesPerSecond(), 450);
+    }
+  }
+
+  @Test
   void forgetsKeyWhenItsUpdatesEnd() {
     for (int i = 0; i < 10_000; i++) {
       sampler.recordRequest(7, WINDOW_NS);

@@ -31,15 +31,30 @@ class PlatformsTest {
 
   @Test
   void missingJvmFlagIsNamedInError() throws IOException, InterruptedException {
+    assertRuntimeRefused(
+        "", "-Xshare:auto", "--add-exports java.base/jdk.internal.misc=ALL-UNNAMED");
+  }
+
+  @Test
+  void agronaWithOverflowingRingIsRefused() throws IOException, InterruptedException {
+    assertRuntimeRefused(
+        "target/old-libraries/agrona.jar:",
+        "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+        "Agrona 2.6.1");
+  }
+
+  private static void assertRuntimeRefused(
+      String classPathPrefix, String jvmOption, String expectedPart)
+      throws IOException, InterruptedException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String classPath = classPathPrefix + System.getProperty("java.class.path");
     Process process =
-        new ProcessBuilder(
-                java, "-cp", System.getProperty("java.class.path"), RuntimeCheck.class.getName())
+        new ProcessBuilder(java, jvmOption, "-cp", classPath, RuntimeCheck.class.getName())
             .redirectErrorStream(true)
             .start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertNotEquals(0, process.waitFor());
-    assertTrue(output.contains("--add-exports java.base/jdk.internal.misc=ALL-UNNAMED"), output);
+    assertTrue(output.contains(expectedPart), output);
   }
 
   static final class RuntimeCheck {

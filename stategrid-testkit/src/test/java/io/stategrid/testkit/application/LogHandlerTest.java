@@ -2,12 +2,14 @@ package io.stategrid.testkit.application;
 
 import static io.stategrid.testkit.application.Counters.ADD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.TerminationCause;
+import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.internal.platform.Platform;
 import io.stategrid.internal.platform.Platforms;
@@ -99,6 +101,17 @@ final class LogHandlerTest {
 
     platform.failureLatch().report(new GridException("planned failure"));
     assertEquals(TerminationCause.FAILED, grid.getTermination().join());
+  }
+
+  @Test
+  void errorOfHandlerDoesNotReachThreadThatLogs() {
+    handlerDefect =
+        () -> {
+          throw new Error("planned failure, as for an unreadable tzdb.dat");
+        };
+    MemberLogger.of(LogHandlerTest.class)
+        .log(System.Logger.Level.WARNING, "a disk thread's warning");
+    assertTrue(records.stream().anyMatch(record -> record.getMessage().contains("disk thread")));
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A processor call that takes long on every primary, between increments of the same caller. */
 class LongCallTest {
@@ -124,6 +125,40 @@ class LongCallTest {
     assertRejected(cluster.awaitResult(submitBlock(caller, durationMs, false)), "cancelled");
     assertEquals(expectedRunCount, blockedProcesses.size());
     assertEquals(Outcome.APPLIED, cluster.awaitResult(submitBlock(caller, 0, false)).outcome());
+  }
+
+  @Test
+  void runsIdenticalCallOnceBlockedMemberIsReadmitted() {
+    SimulatedProcess caller = grid.getNonReplicas().getFirst();
+    SimulatedProcess primary = grid.getPrimary();
+    long returnTimeNs = cluster.getScheduler().getNowNs() + 6_700_000_000L;
+    for (SimulatedProcess process : cluster.getProcesses()) {
+      Node node = process.getNode();
+      process.interceptMessages((sourceId, buffer, offset, length) -> {
+        if (buffer.getByte(offset) != MessageType.BLOCKING_CALLS
+            || cluster.getScheduler().getNowNs() < returnTimeNs) {
+          node.onMessage(sourceId, buffer, offset, length);
+        }
+      });
+    }
+    assertCancelled(cluster.awaitResult(submitBlock(caller, 6800, false)));
+    cluster.runFor(Duration.ofSeconds(10));
+    assertTrue(primary.isReady());
+
+    cluster.awaitResult(submitBlock(caller, 6800, false));
+    assertEquals(2, blockedProcesses.size());
+  }
+
+  @Test
+  @ExpectedToFail("Bug 126: no member is left to announce that the call has returned")
+  void runsIdenticalCallOnceFirstOneHasReturnedAfterItsMemberFailed() {
+    SimulatedProcess caller = grid.getNonReplicas().getFirst();
+    cluster.awaitResult(submitBlock(caller, 9500, false));
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.startAll();
+
+    cluster.awaitResult(submitBlock(caller, 9500, false));
+    assertEquals(2, blockedProcesses.size());
   }
 
   @Test

@@ -12,6 +12,12 @@ Those may fill 7/8 of the ring, while a primary waits from 1/2. A backup cannot 
 ring. Entries never take the free space that one round of checkpoints needs. Among unsaved replicas, a large one no longer waits
 for small ones that arrive much later.
 
+**Directories that are full already.** The log may contain no dead record at all, so nothing can be freed before checkpoints are
+written somewhere. The first start after the upgrade writes them to a temporary ring, names that in the manifest, deletes the old
+segments and writes the ring. A kill at any step loses nothing
+(`CompactionTest.compactsLogWithWhichEarlierReleaseHasFilledDiskAlthoughStartIsKilled`); a power loss in between takes this member's
+replicas, and is detected. Later starts never do this, because on a disk that another program fills, that program could take the space.
+
 **Cost.** Under overload, updates get at most half of the disk's bandwidth while the log is overdue.
 
 **Test.** `CompactionTest.overloadNeverFillsDisk` and `largeReplicaIsSavedWhileSmallOnesKeepArriving`.

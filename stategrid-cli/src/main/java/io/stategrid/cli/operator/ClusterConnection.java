@@ -40,7 +40,7 @@ final class ClusterConnection implements AutoCloseable {
   /** How long a member may take to answer before it counts as silent. */
   private static final long REPLY_TIMEOUT_NS = 2_000_000_000;
 
-  private static final String HOST_NAME_PREFIX = "operator-";
+  static final String HOST_NAME_PREFIX = "operator-";
   private static final long POLL_INTERVAL_NS = 1_000_000;
 
   private final SecureRandom random = new SecureRandom();

@@ -62,6 +62,14 @@ final class ClusterProblems {
       }
       if (!member.isRunning()) {
         problems.add(describeAbsence(survey, member));
+      } else if (survey.partitions().stream()
+          .anyMatch(partition -> survey.isLagging(partition, member.memberId()))) {
+        problems.add(
+            new Problem(
+                "backup_lagging",
+                false,
+                member.formatName(),
+                "as a backup, it does not keep up with its primary"));
       }
     }
     if (!isAwaitingFirstCatalog(survey)) {

@@ -18,12 +18,19 @@ import org.jspecify.annotations.Nullable;
  * @param view as a member has stored it
  * @param members by host name, including the failed ones that the state no longer has
  * @param partitions with an unavailable reason also for each that no primary was seen to serve
+ * @param laggingBackupIds by partition id, the backups that were never seen to keep up
  */
 record ClusterSurvey(
-    OperatorView view, List<SurveyedMember> members, List<PartitionInfo> partitions) {
+    OperatorView view,
+    List<SurveyedMember> members,
+    List<PartitionInfo> partitions,
+    Map<Integer, Set<Long>> laggingBackupIds) {
 
   static ClusterSurvey createSurvey(
-      OperatorView view, List<SurveyedMember> members, Set<Integer> servedPartitionIds) {
+      OperatorView view,
+      List<SurveyedMember> members,
+      Set<Integer> servedPartitionIds,
+      Map<Integer, Set<Long>> laggingBackupIds) {
     Map<Long, SurveyedMember> membersById =
         members.stream().collect(Collectors.toMap(SurveyedMember::memberId, Function.identity()));
     return new ClusterSurvey(
@@ -36,7 +43,24 @@ record ClusterSurvey(
                     membersById,
                     partition,
                     servedPartitionIds.contains(partition.partitionId())))
-            .toList());
+            .toList(),
+        laggingBackupIds);
+  }
+
+  /** Returns whether a backup answers its primary, but does not save the partition's entries. */
+  boolean isLagging(PartitionInfo partition, long memberId) {
+    return partition.backupMemberIds().contains(memberId)
+        && laggingBackupIds.getOrDefault(partition.partitionId(), Set.of()).contains(memberId);
+  }
+
+  /** Returns the running members that hold a replica of {@code partition}. */
+  List<SurveyedMember> listRunningReplicas(PartitionInfo partition) {
+    return members.stream()
+        .filter(SurveyedMember::isRunning)
+        .filter(member ->
+            member.memberId() == partition.primaryMemberId()
+                || partition.backupMemberIds().contains(member.memberId()))
+        .toList();
   }
 
   /** Returns the state's members with the corrected partitions. */

@@ -39,6 +39,10 @@ final class ClusterSurveyor {
   private final Map<InetSocketAddress, RemovedMember> removedMembers = new HashMap<>();
   private final Map<Integer, Long> firstCommitIndexes = new HashMap<>();
   private final Set<Integer> servedPartitionIds = new HashSet<>();
+
+  /** For each partition, the backups that lagged in every answer of its primary. */
+  private final Map<Integer, Set<Long>> laggingBackupIds = new HashMap<>();
+
   private final Set<InetSocketAddress> foreignAddresses = new HashSet<>();
   private List<InetSocketAddress> polledAddresses = List.of();
   private Map<InetSocketAddress, Answer> roundAnswers = Map.of();
@@ -74,6 +78,7 @@ final class ClusterSurveyor {
     return view.status().members().isEmpty()
         || (view.hasCoordinator()
             && servedPartitionIds.size() == view.status().partitions().size()
+            && laggingBackupIds.values().stream().allMatch(Set::isEmpty)
             && view.status().getUnavailablePartitions().isEmpty()
             && view.status().members().stream()
                 .allMatch(member ->
@@ -130,6 +135,9 @@ final class ClusterSurveyor {
   }
 
   private void recordProgress(WritableLog log) {
+    laggingBackupIds
+        .computeIfAbsent(log.partitionId(), _ -> new HashSet<>(log.laggingBackupIds()))
+        .retainAll(log.laggingBackupIds());
     long firstIndex = firstCommitIndexes.computeIfAbsent(log.partitionId(), _ -> log.commitIndex());
     if (!log.hasUncommittedEntries() || log.commitIndex() > firstIndex) {
       servedPartitionIds.add(log.partitionId());
@@ -146,6 +154,7 @@ final class ClusterSurveyor {
 
   private List<RemovedMember> listRemovedMembers() {
     return removedMembers.values().stream()
+        .filter(removed -> !removed.hostName().startsWith(ClusterConnection.HOST_NAME_PREFIX))
         .filter(removed ->
             view.status().members().stream()
                 .noneMatch(member -> member.address().equals(removed.address())))
@@ -172,6 +181,9 @@ final class ClusterSurveyor {
               closedAddresses));
     }
     for (RemovedMember member : listRemovedMembers()) {
+      if (!member.ownPartitions() && closedAddresses.contains(member.address())) {
+        continue; // A client that has exited is not missed.
+      }
       members.add(
           describeMember(
               member.memberId(),
@@ -182,7 +194,7 @@ final class ClusterSurveyor {
               closedAddresses));
     }
     members.sort(Comparator.comparing(SurveyedMember::hostName));
-    return ClusterSurvey.createSurvey(view, members, servedPartitionIds);
+    return ClusterSurvey.createSurvey(view, members, servedPartitionIds, laggingBackupIds);
   }
 
   private boolean isListed(long memberId) {

@@ -3,6 +3,7 @@ package io.stategrid.cli.operator;
 import io.stategrid.internal.node.MemberReply;
 import io.stategrid.internal.node.StatisticsMessages;
 import io.stategrid.internal.platform.Platforms;
+import io.stategrid.internal.transport.MessageHandler;
 import io.stategrid.internal.transport.Transport;
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -37,6 +38,15 @@ final class MemberPoll {
    */
   static Map<InetSocketAddress, Answer> fetchAnswers(
       Transport transport, List<InetSocketAddress> addresses, Duration timeout) {
+    return fetchAnswers(transport, addresses, timeout, (_, _, _, _) -> {});
+  }
+
+  /** The same, but passes every other message to {@code otherHandler}. */
+  static Map<InetSocketAddress, Answer> fetchAnswers(
+      Transport transport,
+      List<InetSocketAddress> addresses,
+      Duration timeout,
+      MessageHandler otherHandler) {
     Map<InetSocketAddress, Answer> answers = new HashMap<>();
     // The source address of a reply differs from the target's behind a port mapping.
     long firstRequestId = ThreadLocalRandom.current().nextLong();
@@ -58,6 +68,8 @@ final class MemberPoll {
         long index = reply == null ? -1 : reply.requestId() - firstRequestId;
         if (reply != null && index >= 0 && index < addresses.size()) {
           answers.put(addresses.get((int) index), new Answer(memberId, reply));
+        } else if (reply == null) {
+          otherHandler.onMessage(memberId, buffer, offset, length);
         }
       });
     } while (!answers.keySet().containsAll(addresses)

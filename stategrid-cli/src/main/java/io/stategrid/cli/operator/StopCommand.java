@@ -1,26 +1,38 @@
 package io.stategrid.cli.operator;
 
 import io.stategrid.GridException;
+import io.stategrid.PartitionInfo;
 import io.stategrid.cli.operator.MemberPoll.Answer;
 import io.stategrid.cli.operator.SurveyedMember.Contact;
 import io.stategrid.internal.cluster.OperatorCommand;
+import io.stategrid.internal.node.ExitReport;
+import io.stategrid.internal.platform.Platforms;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
 /** {@code stategrid stop}. */
 @Command(
     name = "stop",
     description =
-        "Stops every member cleanly, and waits until none answers. Exits with 1 if a member was out"
-            + " of contact, and may still run.")
+        "Stops every member cleanly. Exits with 1 unless each has confirmed that it has saved its"
+            + " replicas.")
 public final class StopCommand extends ClusterCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final long RECEIVE_INTERVAL_NS = 1_000_000;
+
+  private final Map<Long, ExitReport> reportsByMemberId = new HashMap<>();
+  private final Set<Long> exitedMemberIds = new HashSet<>();
 
   @Override
   int execute(PrintWriter output) throws IOException, InterruptedException {
@@ -30,59 +42,125 @@ public final class StopCommand extends ClusterCommand {
         throw new GridException(
             "the cluster has no coordinator, so nothing was stopped; see 'stategrid status'");
       }
-      List<SurveyedMember> members =
-          survey.members().stream().filter(member -> member.contact() != Contact.EXITED).toList();
-      List<SurveyedMember> running = members.stream().filter(SurveyedMember::isRunning).toList();
-      output.printf("Stopping %d members.%n", members.stream().filter(survey::isUp).count());
-      connection.sendCommand(OperatorCommand.STOP_CLUSTER);
-      awaitSilence(connection, running);
-      Set<InetSocketAddress> closedAddresses =
-          MemberPoll.findClosedPorts(
-              members.stream()
-                  .filter(member -> !member.isRunning())
-                  .map(SurveyedMember::address)
-                  .toList());
-      List<String> unconfirmedNames =
-          members.stream()
-              .filter(member -> !member.isRunning() && !closedAddresses.contains(member.address()))
-              .map(SurveyedMember::formatName)
-              .toList();
-      if (!unconfirmedNames.isEmpty()) {
-        output.printf(
-            "%d members have stopped. These were out of contact, and may still run: %s%n",
-            running.size(), String.join(", ", unconfirmedNames));
+      List<String> refusals =
+          PartitionReasons.groupReasons(
+              survey.partitions(), partition -> findRefusal(survey, partition));
+      if (!refusals.isEmpty()) {
+        output.println(
+            "Nothing was stopped. Start members with new directories, and wait until the replicas"
+                + " have moved:");
+        refusals.forEach(refusal -> output.println("  " + refusal));
         return EXIT_NEGATIVE;
       }
-      output.println("No member answers any more: the cluster has stopped.");
+      List<SurveyedMember> members =
+          survey.members().stream().filter(member -> member.contact() != Contact.EXITED).toList();
+      output.printf("Stopping %d members.%n", members.stream().filter(survey::isUp).count());
+      connection.sendCommand(OperatorCommand.STOP_CLUSTER);
+      awaitReports(connection, members.stream().filter(SurveyedMember::isRunning).toList());
+      List<String> failures = listFailures(survey, members);
+      if (!failures.isEmpty()) {
+        output.printf(
+            "%d members have stopped, but the stop is incomplete:%n",
+            members.stream().filter(this::hasReported).count());
+        failures.forEach(failure -> output.println("  " + failure));
+        return EXIT_NEGATIVE;
+      }
+      output.println("Every member has saved its replicas: the cluster has stopped.");
       return 0;
     }
   }
 
-  /** A process that a supervisor has started since has another member id, and is not awaited. */
-  private void awaitSilence(ClusterConnection connection, List<SurveyedMember> members)
-      throws InterruptedException {
+  private static @Nullable String findRefusal(ClusterSurvey survey, PartitionInfo partition) {
+    List<SurveyedMember> replicas = survey.listRunningReplicas(partition);
+    return !replicas.isEmpty() && replicas.stream().allMatch(SurveyedMember::hasLostFiles)
+        ? "every running replica has lost files, so the rows are only in memory"
+        : null;
+  }
+
+  /**
+   * Waits until each member has reported or has exited, or for the timeout. A member does not
+   * answer during its last sync. A process that a supervisor has started since has another member
+   * id.
+   */
+  private void awaitReports(ClusterConnection connection, List<SurveyedMember> members) {
     long deadlineNs = System.nanoTime() + getTimeout().toNanos();
-    List<InetSocketAddress> addresses = members.stream().map(SurveyedMember::address).toList();
-    while (true) {
+    List<SurveyedMember> awaited = new ArrayList<>(members);
+    while (!awaited.isEmpty() && System.nanoTime() - deadlineNs < 0) {
+      List<InetSocketAddress> addresses = awaited.stream().map(SurveyedMember::address).toList();
       Map<InetSocketAddress, Answer> answers =
-          MemberPoll.fetchAnswers(connection.getTransport(), addresses, ClusterSurveyor.DURATION);
-      List<String> names =
-          members.stream()
-              .filter(member -> {
-                Answer answer = answers.get(member.address());
-                return answer != null && answer.memberId() == member.memberId();
-              })
-              .map(SurveyedMember::formatName)
-              .toList();
-      if (names.isEmpty()) {
-        return;
+          MemberPoll.fetchAnswers(
+              connection.getTransport(), addresses, POLL_INTERVAL, this::onMessage);
+      awaited.removeIf(this::hasReported);
+      Set<InetSocketAddress> closedAddresses =
+          MemberPoll.findClosedPorts(
+              awaited.stream()
+                  .map(SurveyedMember::address)
+                  .filter(address -> !answers.containsKey(address))
+                  .toList());
+      for (SurveyedMember member : awaited) {
+        Answer answer = answers.get(member.address());
+        if (answer == null
+            ? closedAddresses.contains(member.address())
+            : answer.memberId() != member.memberId()) {
+          exitedMemberIds.add(member.memberId());
+        }
       }
-      if (System.nanoTime() - deadlineNs > 0) {
-        throw new GridException(
-            "%d members still run after timeout=%s: %s"
-                .formatted(names.size(), timeoutText, String.join(", ", names)));
+      // A report precedes the exit, and so has arrived by the end of this wait.
+      for (long endNs = System.nanoTime() + POLL_INTERVAL.toNanos();
+          System.nanoTime() - endNs < 0; ) {
+        Platforms.sleepNs(RECEIVE_INTERVAL_NS);
+        connection.getTransport().poll(this::onMessage);
       }
-      Thread.sleep(POLL_INTERVAL);
+      awaited.removeIf(
+          member -> hasReported(member) || exitedMemberIds.contains(member.memberId()));
     }
+  }
+
+  private void onMessage(long memberId, DirectBuffer buffer, int offset, int length) {
+    ExitReport report = ExitReport.decode(buffer, offset, length);
+    if (report != null) {
+      reportsByMemberId.put(memberId, report);
+    }
+  }
+
+  private boolean hasReported(SurveyedMember member) {
+    return reportsByMemberId.containsKey(member.memberId());
+  }
+
+  private List<String> listFailures(ClusterSurvey survey, List<SurveyedMember> members) {
+    Set<InetSocketAddress> closedAddresses =
+        MemberPoll.findClosedPorts(
+            members.stream()
+                .filter(member -> !hasReported(member))
+                .map(SurveyedMember::address)
+                .toList());
+    List<String> failures = new ArrayList<>();
+    for (SurveyedMember member : members) {
+      ExitReport report = reportsByMemberId.get(member.memberId());
+      if (report != null) {
+        if (!report.error().isEmpty()) {
+          failures.add(member.formatName() + ": " + report.error());
+        }
+      } else if (!exitedMemberIds.contains(member.memberId())
+          && !closedAddresses.contains(member.address())) {
+        failures.add("unconfirmed, and may still run: " + member.formatName());
+      } else if (member.isRunning()) {
+        failures.add("exited without confirming its last sync: " + member.formatName());
+      }
+    }
+    // Of an available partition, the members that ran have every acknowledged update.
+    if (reportsByMemberId.values().stream().anyMatch(report -> !report.syncsBeforeSaving())) {
+      failures.addAll(
+          PartitionReasons.groupReasons(
+              survey.partitions(),
+              partition ->
+                  partition.unavailableReason() != null
+                          && survey.listRunningReplicas(partition).size()
+                              <= partition.backupMemberIds().size()
+                      ? "was unavailable, and a power-off may lose what only an absent replica's"
+                          + " ring holds"
+                      : null));
+    }
+    return failures;
   }
 }

@@ -47,9 +47,7 @@ final class StopSafety {
     }
     reasons.addAll(
         PartitionReasons.groupReasons(
-            survey.partitions(),
-            partition ->
-                findUnsafeReason(partition, survivorIds, survey.view().requiredBackups())));
+            survey.partitions(), partition -> findUnsafeReason(survey, partition, survivorIds)));
     if (!reasons.isEmpty()) {
       reasons.addAll(impairments);
     }
@@ -63,11 +61,15 @@ final class StopSafety {
     }
     return member.isLeaving()
         ? "is leaving"
-        : member.findDisablingProblem().map(problem -> "reports: " + problem.message()).orElse("");
+        : member
+            .findDisablingProblem()
+            .map(problem -> "reports: " + problem.message())
+            .orElse(member.lacksDiskSpace() ? "has no disk space for further updates" : "");
   }
 
   private static @Nullable String findUnsafeReason(
-      PartitionInfo partition, Set<Long> survivorIds, int requiredBackups) {
+      ClusterSurvey survey, PartitionInfo partition, Set<Long> survivorIds) {
+    int requiredBackups = survey.view().requiredBackups();
     if (partition.unavailableReason() != null) {
       return "unavailable: " + partition.unavailableReason();
     }
@@ -78,12 +80,16 @@ final class StopSafety {
     if (!hasPrimary && requiredBackups == 0) {
       return "with required_backups=0, only the primary has every update";
     }
-    long replicaCount =
-        partition.backupMemberIds().stream().filter(survivorIds::contains).count()
-            + (hasPrimary ? 1 : 0);
+    List<Long> backupIds =
+        partition.backupMemberIds().stream().filter(survivorIds::contains).toList();
+    long laggingCount = backupIds.stream().filter(id -> survey.isLagging(partition, id)).count();
+    long replicaCount = backupIds.size() - laggingCount + (hasPrimary ? 1 : 0);
     return replicaCount > requiredBackups
         ? null
-        : "would keep replicaCount=%d with requiredBackups=%d"
-            .formatted(replicaCount, requiredBackups);
+        : "would keep replicaCount=%d with requiredBackups=%d%s"
+            .formatted(
+                replicaCount,
+                requiredBackups,
+                laggingCount == 0 ? "" : ", because a backup does not keep up");
   }
 }

@@ -68,6 +68,17 @@ record SurveyedMember(
         .findFirst();
   }
 
+  boolean hasLostFiles() {
+    return getProblems().stream().anyMatch(problem -> problem.kind() == Kind.DATA_DIRECTORY_LOST);
+  }
+
+  /** Returns whether it holds replicas on a disk that has no space for further entries. */
+  boolean lacksDiskSpace() {
+    return statistics != null
+        && statistics.counters().getOrDefault("storage_replica_bytes", 0L) > 0
+        && statistics.counters().getOrDefault("storage_spare_bytes", 0L) == 0;
+  }
+
   String formatName() {
     return hostName + " " + SettingParser.formatAddress(address);
   }

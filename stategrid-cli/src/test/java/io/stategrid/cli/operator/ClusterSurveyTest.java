@@ -30,6 +30,8 @@ class ClusterSurveyTest {
   private final Map<Long, Duration> timesSinceRemoval = new HashMap<>();
   private List<List<Long>> voterGroups = List.of(List.of(1L, 2L, 3L, 4L, 5L));
   private @Nullable String unavailableReason;
+  private Set<Long> laggingBackupIds = Set.of();
+  private Map<String, Long> counters = Map.of();
   private boolean isServed = true;
   private boolean isStopping;
 
@@ -115,6 +117,29 @@ class ClusterSurveyTest {
   }
 
   @Test
+  void idleMemberWithoutDiskSpaceIsNoSurvivor() {
+    counters = Map.of("storage_replica_bytes", 1000L, "storage_spare_bytes", 1L);
+    assertEquals(List.of(), findUnsafeReasons("h1"));
+    counters = Map.of("storage_replica_bytes", 1000L, "storage_spare_bytes", 0L);
+    assertEquals(
+        "h2 127.0.0.1:7402 has no disk space for further updates",
+        findUnsafeReasons("h1").getLast());
+    assertEquals(List.of(), findUnsafeReasons("h2"));
+  }
+
+  @Test
+  void laggingBackupIsNoSurvivorButMayBeStopped() {
+    laggingBackupIds = Set.of(3L);
+    assertEquals(
+        List.of(
+            "partition 0: would keep replicaCount=1 with requiredBackups=1, because a backup does"
+                + " not keep up"),
+        findUnsafeReasons("h2"));
+    assertEquals(List.of(), findUnsafeReasons("h3"));
+    assertEquals("backup_lagging", ClusterProblems.listProblems(createSurvey()).getFirst().kind());
+  }
+
+  @Test
   void waitForTheFirstCatalogIsNotReportedAsALoss() {
     unavailableReason = OperatorView.POSSIBLE_LOSS_PREFIX;
     problems.put(2L, MemberProblem.createFailure(Kind.NOT_ADMITTED, "a table is undeclared"));
@@ -168,7 +193,8 @@ class ClusterSurveyTest {
     return ClusterSurvey.createSurvey(
         view,
         LongStream.rangeClosed(1, 5).mapToObj(this::createMember).toList(),
-        isServed ? Set.of(0) : Set.of());
+        isServed ? Set.of(0) : Set.of(),
+        Map.of(0, laggingBackupIds));
   }
 
   private SurveyedMember createMember(long id) {
@@ -185,6 +211,7 @@ class ClusterSurveyTest {
             : new MemberInfo(id, "h" + id, address, true, true, false),
         timesSinceRemoval.getOrDefault(id, Duration.ZERO),
         contacts.getOrDefault(id, Contact.ANSWERS),
-        new MemberStatistics(-1, 0, 0, 0, List.of(), Map.of(), memberProblems));
+        new MemberStatistics(
+            -1, 0, 0, 0, List.of(), id == 2 ? counters : Map.of(), memberProblems));
   }
 }

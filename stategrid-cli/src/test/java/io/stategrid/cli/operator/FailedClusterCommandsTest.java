@@ -1,16 +1,27 @@
 package io.stategrid.cli.operator;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
+import io.stategrid.MemberProblem;
+import io.stategrid.TerminationCause;
 import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.internal.platform.Platforms;
+import io.stategrid.risk.AmountArguments;
+import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.RiskModel;
+import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
 import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +52,77 @@ class FailedClusterCommandsTest {
             .runCommand("stop")
             .assertMatches(1, "3 members have stopped", "may still run: host-3");
       }
+    }
+  }
+
+  @Test
+  void namesFailedNonOwnerOnlyWhileItMayStillRun() throws IOException, InterruptedException {
+    try (OperatedCluster cluster = new OperatedCluster(directory)) {
+      InetSocketAddress address = TestProcesses.findFreeAddresses(1).getFirst();
+      GridConfig config =
+          cluster.members.getConfig(0).toBuilder()
+              .setHostName("client")
+              .setBindAddress(address)
+              .setDataDirectory(directory.resolve("client"))
+              .setOwnPartitions(false)
+              .build();
+      ((EmbeddedGrid) Grid.join(config)).halt();
+      while (cluster.members.getMember(0).getClusterStatus().members().size() == 4) {
+        Thread.sleep(50);
+      }
+      cluster.waitForOutput("3 members (0 down)", "status");
+
+      try (var _ = new DatagramSocket(address)) {
+        cluster.runCommand("stop").assertMatches(1, "may still run: client");
+      }
+    }
+  }
+
+  @Test
+  void stopRefusesToDiscardTheOnlyCopyAndCloseSavesIt() throws IOException, InterruptedException {
+    try (OperatedCluster cluster = new OperatedCluster(directory)) {
+      cluster
+          .members
+          .getMember(0)
+          .update(RiskModel.CREATE_BOOK, 1, new AmountArguments(5))
+          .getValueOrThrow();
+      for (int index = 0; index < 3; index++) {
+        Files.move(
+            cluster.members.getConfig(index).getDataDirectory(),
+            directory.resolve("removed-" + index));
+      }
+      for (int index = 0; index < 3; index++) {
+        while (cluster.members.getMember(index).getStatistics().problems().stream()
+            .noneMatch(problem -> problem.kind() == MemberProblem.Kind.DATA_DIRECTORY_LOST)) {
+          Thread.sleep(50);
+        }
+      }
+
+      cluster.runCommand("stop").assertMatches(1, "Nothing was stopped", "only in memory");
+
+      IntStream.range(0, 3)
+          .mapToObj(index ->
+              CompletableFuture.runAsync(
+                  () -> cluster.members.leave(index), Thread.ofPlatform()::start))
+          .toList()
+          .forEach(CompletableFuture::join);
+      cluster.members.restartStoppedMembers();
+      assertEquals(
+          5, cluster.members.getMember(0).get(BookLimit.TABLE, 1, BookLimit.KEY).value().limit());
+    }
+  }
+
+  /** With two hosts, the replicas of the damaged member cannot move. */
+  @Test
+  void stopAndMemberReportThatTheLastSaveHasFailed() throws IOException {
+    try (OperatedCluster cluster = new OperatedCluster(directory, 2)) {
+      Path dataDirectory = cluster.members.getConfig(1).getDataDirectory();
+      Files.move(dataDirectory, directory.resolve("removed"));
+      Files.createDirectories(dataDirectory.resolve("other"));
+
+      cluster.runCommand("stop").assertMatches(1, "host-1", "cannot save the replicas");
+
+      assertEquals(TerminationCause.FAILED, cluster.members.getMember(1).getTermination().join());
     }
   }
 

@@ -9,7 +9,9 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 
 /**
@@ -49,7 +51,7 @@ public final class Libc {
     BIND(49, 200),
     CLOSE(3, 57),
     FACCESSAT(269, 48),
-    FALLOCATE(285, 47),
+
     FLOCK(73, 32),
     GETEUID(107, 175),
     GETPRIORITY(140, 141),
@@ -68,7 +70,8 @@ public final class Libc {
     SENDMMSG(307, 269),
     SETPRIORITY(141, 140),
     SETSOCKOPT(54, 208),
-    SOCKET(41, 198);
+    SOCKET(41, 198),
+    STATFS(137, 43);
 
     private final long number;
 
@@ -120,9 +123,16 @@ public final class Libc {
   /** Returns a descriptor or the negated error number. A new file is private to the user. */
   public int openFile(Path file, int flags) {
     try (Arena arena = Arena.ofConfined()) {
-      long name = arena.allocateFrom(file.toString()).address();
+      long name = encodePath(arena, file).address();
       return invoke(SystemCall.OPENAT, AT_FDCWD, name, flags | O_CLOEXEC, OWNER_READ_WRITE, 0);
     }
+  }
+
+  /** Returns the zero-terminated name under which the JDK passes {@code path} to the kernel. */
+  public static MemorySegment encodePath(Arena arena, Path path) {
+    Charset charset = Charset.forName(System.getProperty("sun.jnu.encoding"));
+    return arena.allocateFrom(
+        ValueLayout.JAVA_BYTE, (path.toAbsolutePath() + "\0").getBytes(charset));
   }
 
   /** Returns whether the file with the zero-terminated path {@code name} exists. */

@@ -71,5 +71,9 @@ final class MemberCloser {
     deadlineNs = System.nanoTime() + leaveTimeoutNs;
     agent.execute(cluster::requestLeave, deadlineNs);
     agent.waitUntil(() -> cluster.hasLeft() || cluster.hasStopped(), deadlineNs);
+    // The member's own timeout also ends as hasLeft, but never before this deadline.
+    if (System.nanoTime() - deadlineNs >= 0) {
+      agent.execute(node::reportLeaveTimeout, deadlineNs + leaveTimeoutNs);
+    }
   }
 }

@@ -27,5 +27,9 @@ public record MemberReply(
 
   /** A member that failed without leaving, and was removed {@code elapsedNs} ago. */
   public record RemovedMember(
-      long memberId, String hostName, InetSocketAddress address, long elapsedNs) {}
+      long memberId,
+      String hostName,
+      InetSocketAddress address,
+      boolean ownPartitions,
+      long elapsedNs) {}
 }

@@ -1,6 +1,8 @@
 package io.stategrid.internal.node;
 
+import io.stategrid.Durability;
 import io.stategrid.GridConfig;
+import io.stategrid.GridException;
 import io.stategrid.MemberStatistics;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
@@ -20,6 +22,7 @@ import io.stategrid.internal.cluster.ReportSink;
 import io.stategrid.internal.execution.CallWatchdog;
 import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.execution.RowSource;
+import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.listener.ListenerAgent;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.memory.RowMemoryMonitor;
@@ -85,15 +88,19 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   private final MessageReader reader;
   private final FramePacker framePacker = new FramePacker();
   private final RemovedMembers removedMembers = new RemovedMembers();
+  private final ExitReporter exitReporter;
+  private final FailureLatch failureLatch;
   private final LongAdder staleReadCount = new LongAdder();
   private boolean isAdmitted;
   private boolean wasReady;
+  private volatile @Nullable GridException handoverFailure;
 
   /** Opens the data directory, recovers its replicas, and prepares to join. */
   public Node(GridConfig config, Platform platform) {
     memberId = platform.random().nextLong(1, Long.MAX_VALUE);
     partitionCount = config.getPartitionCount();
     resolver = platform.resolver();
+    failureLatch = platform.failureLatch();
     directory =
         DataDirectory.open(config, platform.disk(), platform.random(), platform.capacities());
     rowMemory = new MemoryPool(platform.capacities(), memberId);
@@ -103,6 +110,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               config, directory.getClusterRegister(), directory.getNodeId(), platform.random());
       transport = new HostTransport(config, memberId, platform);
       transport.setBroadcastExpander(framePacker);
+      exitReporter = new ExitReporter(transport);
       context = new MemberContext(memberId, config, platform.clock(), transport);
       declarations = context.getDeclarationGate();
       rowMemoryMonitor = new RowMemoryMonitor(context, rowMemory, platform.memory());
@@ -383,10 +391,41 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
         updates::close,
         forwarder::close,
         listeners::close,
+        this::saveAfterDeparture,
         transport,
         resolver,
         directory,
         rowMemory);
+  }
+
+  /** Makes the member end as failed, once it has saved its replicas, unless it has no role left. */
+  void reportLeaveTimeout() {
+    if (partitions.hasAssignment() && !cluster.hasStopped()) {
+      handoverFailure =
+          new GridException(
+              "leave_timeout has passed before the member had handed over its replicas. Partitions"
+                  + " may need its data directory; start it again if any is unavailable");
+    }
+  }
+
+  /** After an internal error the replicas may be inconsistent, and so are not saved anew. */
+  private void saveAfterDeparture() {
+    GridException failure = handoverFailure;
+    if ((!cluster.hasLeft() && failure == null) || failureLatch.getFailure() != null) {
+      return;
+    }
+    String error = "";
+    try {
+      directory.saveAndClose();
+    } catch (GridException e) {
+      failure = e;
+      error = String.valueOf(e.getMessage());
+    }
+    exitReporter.sendReport(
+        new ExitReport(context.getConfig().getDurability() == Durability.FSYNC, error));
+    if (failure != null) {
+      failureLatch.report(failure);
+    }
   }
 
   /** Called by the agent thread after {@link #close}, when it will touch no row again. */
@@ -413,8 +452,10 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       case MessageType.PACKED_FRAME ->
           subscriber.onFrame(sourceId, framePacker.unpack(reader), primaryListener);
       case MessageType.FRAME_AGE -> partitions.getReleaseDelayPolicy().onReport(sourceId, reader);
-      case MessageType.STATISTICS_REQUEST ->
-          StatisticsMessages.sendReply(transport, createReply(reader.getLong()));
+      case MessageType.STATISTICS_REQUEST -> {
+        exitReporter.addRequestSource();
+        StatisticsMessages.sendReply(transport, createReply(reader.getLong()));
+      }
       case MessageType.READ_RESULT -> forwarder.onResult(sourceId, reader);
       case MessageType.EVERY_CHANGE -> conflation.onAnnouncement();
       case MessageType.ROW_MEMORY -> partitions.onRowMemory(sourceId, reader);

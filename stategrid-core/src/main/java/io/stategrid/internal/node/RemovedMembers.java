@@ -6,15 +6,17 @@ import io.stategrid.internal.cluster.MemberState;
 import io.stategrid.internal.node.MemberReply.RemovedMember;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongHashSet;
 
 /**
  * Remembers the members that failed, after the cluster state has dropped them, until a member with
- * the same directory or address is admitted. Non-owners are left out: they may be short-lived
- * clients that never return.
+ * the same directory or address is admitted. A non-owner may be a short-lived client that never
+ * returns, so it is forgotten after an hour, and displaces no owner.
  */
 final class RemovedMembers {
   private static final int MAX_REMOVAL_COUNT = 64;
+  private static final long NON_OWNER_RETENTION_NS = TimeUnit.HOURS.toNanos(1);
 
   private record Removal(Member member, long timeNs) {}
 
@@ -27,7 +29,7 @@ final class RemovedMembers {
       if (state.findMember(member.memberId()) == null) {
         // A failed member is down for seconds first, whereas a leaving state can be skipped.
         boolean hasLeft = leavingMemberIds.remove(member.memberId()) || member.isRunning();
-        if (!hasLeft && member.ownPartitions()) {
+        if (!hasLeft) {
           removals.addLast(new Removal(member, nowNs));
         }
       }
@@ -40,17 +42,24 @@ final class RemovedMembers {
     }
     removals.removeIf(removal -> hasSuccessor(removal.member()));
     while (removals.size() > MAX_REMOVAL_COUNT) {
-      removals.removeFirst();
+      removals.remove(
+          removals.stream()
+              .filter(removal -> !removal.member().ownPartitions())
+              .findFirst()
+              .orElseGet(removals::getFirst));
     }
   }
 
   List<RemovedMember> listMembers(long nowNs) {
     return removals.stream()
+        .filter(removal ->
+            removal.member().ownPartitions() || nowNs - removal.timeNs() < NON_OWNER_RETENTION_NS)
         .map(removal ->
             new RemovedMember(
                 removal.member().memberId(),
                 removal.member().hostName(),
                 removal.member().address(),
+                removal.member().ownPartitions(),
                 nowNs - removal.timeNs()))
         .toList();
   }

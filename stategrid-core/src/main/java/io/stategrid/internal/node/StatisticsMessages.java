@@ -66,7 +66,8 @@ public final class StatisticsMessages {
                 writer
                     .writeVarint(log.partitionId())
                     .writeVarint(log.commitIndex())
-                    .writeBoolean(log.hasUncommittedEntries()))
+                    .writeBoolean(log.hasUncommittedEntries())
+                    .writeList(log.laggingBackupIds(), writer::writeLong))
         .writeList(
             reply.removedMembers(),
             member ->
@@ -74,6 +75,7 @@ public final class StatisticsMessages {
                     .writeLong(member.memberId())
                     .writeString(member.hostName())
                     .writeAddress(member.address())
+                    .writeBoolean(member.ownPartitions())
                     .writeVarint(member.elapsedNs()));
     writeStatistics(writer, reply.statistics());
     sendMessage(transport, address, writer);
@@ -114,11 +116,19 @@ public final class StatisticsMessages {
         reader.readLong(),
         reader.readVarint(),
         reader.readLong(),
-        reader.readList(
-            () -> new WritableLog(reader.readInt(), reader.readVarint(), reader.readBoolean())),
+        reader.readList(() ->
+            new WritableLog(
+                reader.readInt(),
+                reader.readVarint(),
+                reader.readBoolean(),
+                reader.readList(reader::readLong))),
         reader.readList(() ->
             new RemovedMember(
-                reader.readLong(), reader.readString(), reader.readAddress(), reader.readVarint())),
+                reader.readLong(),
+                reader.readString(),
+                reader.readAddress(),
+                reader.readBoolean(),
+                reader.readVarint())),
         readStatistics(reader));
   }
 

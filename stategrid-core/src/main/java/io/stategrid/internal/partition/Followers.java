@@ -167,6 +167,15 @@ final class Followers {
     }
   }
 
+  /** Returns the member ids of the backups that have not saved {@code index}. */
+  List<Long> listBackupsBefore(long index) {
+    return followers.stream()
+        .limit(backupValues.length)
+        .filter(backup -> backup.savedIndex < index)
+        .map(backup -> backup.memberId)
+        .toList();
+  }
+
   /** Returns whether every follower that answers has saved {@code index}. */
   boolean hasReachedAll(long index) {
     return followers.stream().allMatch(f -> f.savedIndex >= index || isUnreachable(f));

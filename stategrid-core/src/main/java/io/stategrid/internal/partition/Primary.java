@@ -110,7 +110,8 @@ final class Primary implements RowSource {
     return new WritableLog(
         replica.getPartitionId(),
         publishedIndex,
-        publishedIndex < replica.getState().getLastIndex());
+        publishedIndex < replica.getState().getLastIndex(),
+        followers.listBackupsBefore(Math.min(readyIndex, publishedIndex)));
   }
 
   /** Returns the release time of the published entry {@code index}, or a slightly later time. */

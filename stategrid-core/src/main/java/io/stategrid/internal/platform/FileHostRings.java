@@ -4,7 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.stategrid.GridException;
 import io.stategrid.internal.libc.Libc;
-import io.stategrid.internal.libc.Libc.SystemCall;
+import io.stategrid.internal.libc.SharedFiles;
 import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.platform.RingDirectory.LockedRingFile;
 import java.io.IOException;
@@ -32,7 +32,6 @@ public final class FileHostRings implements HostRings {
   private static final int RING_CAPACITY = 8 << 20;
 
   private static final System.Logger LOGGER = MemberLogger.of(FileHostRings.class);
-  private static final int EOPNOTSUPP = 95;
 
   /** A recursive deletion that is still running can remove a new file too. */
   private static final int MAX_RESTORE_ATTEMPTS = 8;
@@ -151,17 +150,10 @@ public final class FileHostRings implements HostRings {
   private RingWriter publishOwnFile(long memberId) throws IOException {
     LockedRingFile file = Objects.requireNonNull(ownFile);
     int length = BroadcastRing.getBufferLength(RING_CAPACITY);
-    // Reserving the pages turns a full file system into this error instead of a later SIGBUS.
-    int result;
-    do {
-      result = libc.invoke(SystemCall.FALLOCATE, file.descriptor(), 0, 0, length, 0);
-    } while (result == -Libc.EINTR);
-    if (result < 0 && result != -EOPNOTSUPP) {
-      throw new IOException("reserving " + length + " bytes: " + Libc.describeError(-result));
-    }
     RingWriter writer;
     try (FileChannel channel =
         FileChannel.open(file.path(), StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      SharedFiles.writeZeros(channel, length);
       writer = BroadcastRing.createWriter(mapRing(memberId, channel, MapMode.READ_WRITE, length));
     }
     Path path = Files.move(file.path(), directory.getRingFile(memberId));
@@ -210,7 +202,7 @@ public final class FileHostRings implements HostRings {
     OwnRing(long memberId, RingWriter writer) {
       this.memberId = memberId;
       this.writer = writer;
-      fileName = Arena.ofAuto().allocateFrom(directory.getRingFile(memberId).toString());
+      fileName = Libc.encodePath(Arena.ofAuto(), directory.getRingFile(memberId));
     }
 
     @Override

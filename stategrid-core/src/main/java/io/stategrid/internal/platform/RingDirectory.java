@@ -7,8 +7,10 @@ import io.stategrid.internal.libc.Libc;
 import io.stategrid.internal.libc.Libc.SystemCall;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -85,8 +87,27 @@ final class RingDirectory {
     Files.deleteIfExists(file.path());
   }
 
+  /**
+   * Also cleans the directories of other host names: a container may get a new one at each start.
+   */
   void removeUnlockedFiles() throws IOException {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.ring")) {
+    removeUnlockedFiles(directory);
+    try (DirectoryStream<Path> hostDirectories = Files.newDirectoryStream(getParent(directory))) {
+      for (Path hostDirectory : hostDirectories) {
+        if (!directory.endsWith(hostDirectory.getFileName())) {
+          try {
+            removeUnlockedFiles(hostDirectory);
+            Files.delete(hostDirectory);
+          } catch (FileSystemException | DirectoryIteratorException _) {
+            // A live process has a file in it, or another one has removed it.
+          }
+        }
+      }
+    }
+  }
+
+  private void removeUnlockedFiles(Path hostDirectory) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(hostDirectory, "*.ring")) {
       for (Path file : files) {
         removeIfUnlocked(file);
       }

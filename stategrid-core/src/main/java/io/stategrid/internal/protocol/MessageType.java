@@ -28,6 +28,7 @@ public final class MessageType {
   public static final byte ROW_MEMORY = 91;
   public static final byte BLOCKING_CALLS = 92;
 
+  public static final byte EXIT_REPORT = 125;
   public static final byte STATISTICS_REQUEST = 126;
   public static final byte STATISTICS_REPLY = 127;
 

@@ -1,7 +1,5 @@
 package io.stategrid.internal.storage;
 
-import io.stategrid.internal.storage.PartitionLog.OpenCheckpoint;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +51,7 @@ final class Checkpointer {
   /** The bytes of entries that checkpoints have not matched since the log became overdue. */
   private long owedLength;
 
+  private long spareLength;
   private long selectionCapacity;
   private long previousTailPosition = PartitionLog.NO_POSITION;
   private long previousStepNs;
@@ -74,6 +73,16 @@ final class Checkpointer {
   /** Must be called when a partition's generation changes. */
   void resetSelection() {
     nextSelectionPosition = 0;
+  }
+
+  /** Returns the free space that one round of checkpoints needs. */
+  static long getReservedLength(long liveLength, LogSettings settings) {
+    return liveLength + (long) RESERVED_SEGMENT_COUNT * settings.segmentLength();
+  }
+
+  /** Returns the free space beyond that, which entries may use. */
+  long getSpareLength() {
+    return Math.max(0, spareLength);
   }
 
   boolean isSpaceReserved() {
@@ -107,7 +116,7 @@ final class Checkpointer {
     for (PartitionLog partition : partitions) {
       if (partition.replica != null) {
         liveLength +=
-            getSnapshotLength(partition, partition.replica)
+            partition.getSnapshotLength()
                 + LogRecord.HEADER_LENGTH
                 + LogRecord.CHECKPOINT_PAYLOAD_LENGTH;
       }
@@ -166,38 +175,13 @@ final class Checkpointer {
 
   /** Writes the partition's next chunk or its CHECKPOINT record, and returns the payload length. */
   private int writeRecord(LogAppender appender, PartitionLog partition) {
-    OpenCheckpoint checkpoint = partition.openCheckpoint;
-    if (checkpoint == null) {
-      SnapshotCursor cursor = Objects.requireNonNull(partition.replica).openSnapshot();
-      checkpoint = new OpenCheckpoint(cursor, appender.getTailPosition());
-      partition.openCheckpoint = checkpoint;
+    int length = partition.writeCheckpointRecord(appender);
+    if (partition.openCheckpoint == null) {
+      completedCount++;
+      resetSelection();
+      completionHandler.run();
     }
-    LogRecord record = appender.getNextRecord();
-    if (!checkpoint.cursor.isDone()) {
-      int length = checkpoint.cursor.writeChunk(record.getBuffer(), record.getPayloadOffset());
-      if (length > 0) {
-        appender.publishRecord(LogRecord.CHUNK, partition, length);
-        checkpoint.length += length;
-        checkpoint.chunkCount++;
-      }
-      return length;
-    }
-    record.getBuffer().putLong(record.getPayloadOffset(), checkpoint.position);
-    record.getBuffer().putInt(record.getPayloadOffset() + Long.BYTES, checkpoint.chunkCount);
-    appender.publishRecord(LogRecord.CHECKPOINT, partition, LogRecord.CHECKPOINT_PAYLOAD_LENGTH);
-    partition.openCheckpoint = null;
-    partition.hasCheckpoint = true;
-    partition.checkpointPosition = checkpoint.position;
-    partition.checkpointEndPosition = appender.getTailPosition();
-    partition.checkpointLength = checkpoint.length;
-    completedCount++;
-    resetSelection();
-    completionHandler.run();
-    return LogRecord.CHECKPOINT_PAYLOAD_LENGTH;
-  }
-
-  private static long getSnapshotLength(PartitionLog partition, StoredReplica replica) {
-    return Math.max(replica.getByteCount(), partition.checkpointLength);
+    return length;
   }
 
   /** Returns the log length at which compaction starts. */
@@ -226,8 +210,7 @@ final class Checkpointer {
         continue;
       }
       // The smallest comes first, but a large one does not wait for those that arrive much later.
-      long duePosition =
-          partition.generationPosition + getSnapshotLength(partition, partition.replica);
+      long duePosition = partition.generationPosition + partition.getSnapshotLength();
       if (!partition.hasCheckpoint && duePosition < firstDuePosition) {
         firstUnsaved = partition;
         firstDuePosition = duePosition;
@@ -241,8 +224,8 @@ final class Checkpointer {
     long logLength = tailPosition - startPosition;
     long liveLength = getLiveLength();
     long targetLength = getTargetLength(liveLength);
-    long reservedLength = liveLength + (long) RESERVED_SEGMENT_COUNT * settings.segmentLength();
-    isSpaceReserved = logLength > targetLength && capacity - logLength < reservedLength;
+    spareLength = capacity - logLength - getReservedLength(liveLength, settings);
+    isSpaceReserved = logLength > targetLength && spareLength < 0;
     isOverdue = isSpaceReserved || logLength > targetLength + targetLength / 2;
     if (firstUnsaved != null && !isOverdue) {
       selected = firstUnsaved;

@@ -9,9 +9,12 @@ import io.stategrid.internal.logging.MemberLogger;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -41,7 +44,7 @@ public final class DataDirectory implements AutoCloseable {
     register =
         new NodeRegister(nodeFile, config.getClusterName(), settings.getCheckIntervalNs(), random);
     manifestFile = MirroredFile.read(disk, Manifest.FILE_NAME);
-    resources.push(disk::close);
+
     resources.push(nodeFile);
     resources.push(manifestFile);
     resources.push(register);
@@ -84,19 +87,34 @@ public final class DataDirectory implements AutoCloseable {
     if (log != null) {
       throw new IllegalStateException("openReplicaStorage was called already");
     }
+    LogRecovery<S> recovery = null;
     try {
-      LogRecovery<S> recovery =
-          new LogRecovery<>(
-              disk, settings, manifestFile, register, config.getPartitionCount(), random);
-      MemberLog recoveredLog = recoverLog(recovery, emptyReplicaFactory);
-      log = recoveredLog;
-      resources.push(recoveredLog);
-      recovery.getReplicas().forEach(recoveredHandler);
-      return recoveredLog;
-    } catch (IOException | GridException e) {
+      ByteBuffer content = manifestFile.getRecoveredValue();
+      recovery = createRecovery(content == null ? null : Manifest.decode(content));
+      recovery.readLog(emptyReplicaFactory);
+      SetAsideFiles setAside = new SetAsideFiles(disk, random.nextInt());
+      nodeFile.openForWriting(setAside);
+      manifestFile.openForWriting(setAside);
+      // Only an earlier release lets its log take the space that compaction needs.
+      Manifest moved = nodeFile.hasOlderVersion() ? recovery.moveFullLogToRing() : null;
+      if (moved != null) {
+        LogRecovery<S> replaced = recovery;
+        recovery = null;
+        replaced.getReplicas().forEach(StoredReplica::close);
+        recovery = createRecovery(moved);
+        recovery.readLog(emptyReplicaFactory);
+      }
+      log = recovery.openLog(setAside);
+    } catch (IOException | RuntimeException e) {
+      if (recovery != null) {
+        recovery.getReplicas().forEach(StoredReplica::close);
+      }
       close();
       throw createOpenFailure(config, e);
     }
+    resources.push(log);
+    recovery.getReplicas().forEach(recoveredHandler);
+    return log;
   }
 
   /** Passes each condition that needs an operator to {@code consumer}. Agent thread only. */
@@ -113,35 +131,92 @@ public final class DataDirectory implements AutoCloseable {
   public void close() {
     // An interrupted thread cannot use file channels.
     boolean isInterrupted = Thread.interrupted();
-    closeResources();
+    closeFiles();
+    disk.close();
     if (isInterrupted) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private <S extends StoredReplica> MemberLog recoverLog(
-      LogRecovery<S> recovery, IntFunction<S> emptyReplicaFactory) throws IOException {
+  /**
+   * Closes the directory of a member whose replicas are intact. If files were lost, it saves the
+   * replicas and the register anew.
+   *
+   * @throws GridException unless a start after a power-off would find every replica
+   */
+  public void saveAndClose() {
     try {
-      recovery.readLog(emptyReplicaFactory);
-      SetAsideFiles setAside = new SetAsideFiles(disk, random.nextInt());
-      nodeFile.openForWriting(setAside);
-      manifestFile.openForWriting(setAside);
-      return recovery.openLog(setAside);
-    } catch (IOException | RuntimeException e) {
-      recovery.getReplicas().forEach(StoredReplica::close);
-      throw e;
+      List<IOException> failures = closeFiles();
+      if (failures.isEmpty() || log == null || !log.hasReplicas()) {
+        return;
+      }
+      if (failures.stream().noneMatch(FileLostException.class::isInstance)) {
+        String advice =
+            settings.syncsBeforeSaving()
+                ? ""
+                : ". Do not power off or reboot this host before the member has started on a"
+                    + " working disk";
+        throw createCloseFailure(failures.getFirst() + advice, failures.getFirst());
+      }
+      saveToReplacement(log);
+    } catch (IOException e) {
+      throw createCloseFailure("files were lost, and saving them anew failed with " + e, e);
+    } finally {
+      close();
     }
   }
 
-  private void closeResources() {
+  private <S extends StoredReplica> LogRecovery<S> createRecovery(@Nullable Manifest manifest)
+      throws IOException {
+    return new LogRecovery<>(
+        disk, settings, manifestFile, manifest, register, config.getPartitionCount(), random);
+  }
+
+  /** Logs and returns the failures. */
+  private List<IOException> closeFiles() {
+    List<IOException> failures = new ArrayList<>();
     while (!resources.isEmpty()) {
       try {
         resources.pop().close();
       } catch (IOException e) {
         Level level = e instanceof ClosedChannelException ? Level.DEBUG : Level.WARNING;
         LOGGER.log(level, "cannot sync dataDirectory={0}: {1}", config.getDataDirectory(), e);
+        failures.add(e);
       }
     }
+    return failures;
+  }
+
+  private void saveToReplacement(MemberLog closedLog) throws IOException {
+    Disk target = disk.openReplacement();
+    Manifest manifest =
+        closedLog.createRewriter(target, settings, getNodeId()).writeToSegments(random.nextLong());
+    replaceValue(target, Manifest.FILE_NAME, manifest.encode());
+    replaceValue(target, NodeRegister.FILE_NAME, register.encodeContent());
+    if (!target.getName().equals(disk.getName())) {
+      throw createCloseFailure(
+          "another directory has taken its path; the replicas are saved in " + target.getName(),
+          null);
+    }
+    LOGGER.log(
+        Level.WARNING,
+        "dataDirectory={0} had lost files, and was saved anew",
+        config.getDataDirectory());
+  }
+
+  private void replaceValue(Disk target, String name, ByteBuffer value) throws IOException {
+    try (MirroredFile file = MirroredFile.read(target, name)) {
+      file.openForWriting(new SetAsideFiles(target, random.nextInt()));
+      file.write(value);
+      file.syncMirror();
+    }
+  }
+
+  private GridException createCloseFailure(String reason, @Nullable IOException cause) {
+    return new GridException(
+        "cannot save the replicas in dataDirectory=%s: %s"
+            .formatted(config.getDataDirectory(), reason),
+        cause);
   }
 
   private static GridException createOpenFailure(GridConfig config, Exception cause) {

@@ -13,11 +13,19 @@ import org.jspecify.annotations.Nullable;
  * name throws a {@link FileLostException}.
  */
 public interface Disk extends AutoCloseable {
+  /** Returns the absolute path that the directory had when it was opened. */
+  String getName();
+
   /** Returns a value that changes whenever the machine loses its page cache, or more often. */
   long getBootId();
 
   /** Returns a value that differs between this directory and a copy on the same machine. */
   long getDirectoryId();
+
+  /**
+   * Like {@link #getDirectoryId}, but it survives a new mount at the same path instead of a rename.
+   */
+  long getMountIndependentId();
 
   /** Returns whether {@link DiskFile#verifyPath} returns without waiting for a device or server. */
   boolean isLocal();
@@ -33,6 +41,9 @@ public interface Disk extends AutoCloseable {
 
   /** Returns the length of a file, or -1 if it is missing. */
   long getFileLength(String name) throws IOException;
+
+  /** Returns a value that changes when an existing file is written or replaced. */
+  long getFileVersion(String name) throws IOException;
 
   /** Gives a file a second name, which must not exist. It takes no space. */
   void linkFile(String name, String linkName) throws IOException;
@@ -54,6 +65,13 @@ public interface Disk extends AutoCloseable {
    * user's.
    */
   @Nullable StagingMemory findStagingMemory(long stagingId) throws IOException;
+
+  /**
+   * Returns where to save what this directory has lost: itself if it is still at its path, or else
+   * a new directory, which closes with this one. That has the same path, unless the path has
+   * content.
+   */
+  Disk openReplacement() throws IOException;
 
   /** Runs {@code task} in the background, independently of all other tasks. */
   DiskWorker startWorker(String name, DiskTask task);

@@ -28,7 +28,7 @@ final class FileIdentity {
   FileIdentity(Path path) throws IOException {
     Arena arena = Arena.ofAuto();
     this.path = path;
-    pathName = arena.allocateFrom(path.toString());
+    pathName = Libc.encodePath(arena, path);
     status = arena.allocate(STATUS_LENGTH, Long.BYTES);
     if (!readStatus()) {
       throw new FileLostException(path + " was deleted");

@@ -212,7 +212,7 @@ final class LogPipeline {
   }
 
   void collectProblems(StorageProblems problems) {
-    problems.addFailures(List.of(writer, syncer, register));
+    problems.addFailures(List.of(writer, syncer, register), syncer.hasFreeSpace());
     if (writeTimer.isOverdue()
         || syncTimer.isOverdue()
         || registerTimer.isOverdue()

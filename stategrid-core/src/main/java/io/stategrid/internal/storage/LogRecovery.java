@@ -4,7 +4,6 @@ import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.protocol.Partitioner;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -46,11 +45,12 @@ final class LogRecovery<S extends StoredReplica> {
   private final PartitionLog[] partitions;
   private final ReplicaLoader<S> loader;
 
-  /** Reads the manifest and scans the log. */
+  /** Scans the log that {@code stored} describes, which is null if no manifest file is valid. */
   LogRecovery(
       Disk disk,
       LogSettings settings,
       MirroredFile manifestFile,
+      @Nullable Manifest stored,
       NodeRegister register,
       int partitionCount,
       RandomGenerator random)
@@ -61,8 +61,6 @@ final class LogRecovery<S extends StoredReplica> {
     this.manifestFile = manifestFile;
     this.register = register;
     this.nextStagingId = random.nextLong();
-    ByteBuffer content = manifestFile.getRecoveredValue();
-    Manifest stored = content == null ? null : Manifest.decode(content);
     isForeignLog =
         !register.hasRecoveredIdentity()
             || (stored != null && stored.nodeId() != 0 && stored.nodeId() != register.getNodeId());
@@ -90,15 +88,63 @@ final class LogRecovery<S extends StoredReplica> {
     return loader.getLoadedReplicas();
   }
 
+  /**
+   * Moves a log that has left no space for its own compaction into a staging ring, as checkpoints.
+   * Until the next recovery has written them, a power loss takes the replicas.
+   *
+   * @return the new manifest, or null if the log is unchanged
+   */
+  @Nullable Manifest moveFullLogToRing() throws IOException {
+    long liveLength = 0;
+    long startPosition = scan.getEndPosition();
+    for (PartitionLog partition : partitions) {
+      liveLength += partition.getSnapshotLength();
+      startPosition = Math.min(startPosition, partition.getRetainedPosition());
+    }
+    Retention synced = scan.getSyncedRetention();
+    startPosition =
+        synced == null ? startPosition : Math.min(startPosition, synced.startPosition());
+    long reservedLength = Checkpointer.getReservedLength(liveLength, settings);
+    long logLength = scan.getEndPosition() - startPosition;
+    long storedLength =
+        segments.getEndPosition() - segments.getSegmentStart(manifest.startPosition());
+    if (logLength <= 2 * reservedLength
+        || disk.getUsableLength() >= reservedLength + logLength - storedLength
+        || hasUnreadableRecords()
+        || hasLaterRecords()) {
+      return null;
+    }
+    BitSet incomplete = findDamagedPartitions(false);
+    incomplete.or(scan.getIncompletePartitions());
+    Manifest moved;
+    try {
+      moved =
+          new LogRewriter(disk, settings, register.getNodeId(), partitions, incomplete)
+              .writeToRing(nextStagingId, liveLength);
+    } catch (IOException e) {
+      LOGGER.log(
+          Level.WARNING,
+          "the log has filled its disk, and cannot be compacted in sharedMemoryDirectory; provide"
+              + " {0} MiB more: {1}",
+          reservedLength >> 20,
+          e);
+      return null;
+    }
+    manifestFile.write(moved.encode());
+    manifestFile.syncMirror();
+    if (recoveredRing != null) {
+      recoveredRing.release();
+    }
+    return moved;
+  }
+
   /** Repairs the log, starts the register and then the log's workers. */
   MemberLog openLog(SetAsideFiles setAside) throws IOException {
-    reader.seek(scan.getEndPosition());
-    // A power loss may leave valid records behind a torn one, but so does damage to the log's end.
-    boolean hasLaterRecords = ring == null && reader.skipDefect(segments.getEndPosition());
+    boolean hasLaterRecords = hasLaterRecords();
     boolean isEndDamaged = hasLaterRecords && (isPowerLossExcluded() || wasDefectSynced());
     BitSet damagedPartitions = findDamagedPartitions(isEndDamaged);
-    boolean hasUnreadableRecords = scan.hasGaps() || !loader.getFailedPartitions().isEmpty();
-    setAsideLog(hasUnreadableRecords, hasLaterRecords, damagedPartitions, setAside);
+    boolean hasUnreadableRecords = hasUnreadableRecords();
+    setAsideLog(hasUnreadableRecords, hasLaterRecords, isEndDamaged, damagedPartitions, setAside);
     long intactPosition = hasUnreadableRecords ? scan.getEndPosition() : manifest.startPosition();
     RecoveredRing reusedRing =
         recoveredRing != null
@@ -124,6 +170,18 @@ final class LogRecovery<S extends StoredReplica> {
         partitions,
         damagedPartitions,
         scan);
+  }
+
+  private boolean hasUnreadableRecords() {
+    return scan.hasGaps() || !loader.getFailedPartitions().isEmpty();
+  }
+
+  /**
+   * A power loss may leave valid records behind a torn one, but so does damage to the log's end.
+   */
+  private boolean hasLaterRecords() throws IOException {
+    reader.seek(scan.getEndPosition());
+    return ring == null && reader.skipDefect(segments.getEndPosition());
   }
 
   /** Returns the ring's tail position, or the end of the valid records that pass it. */
@@ -252,6 +310,7 @@ final class LogRecovery<S extends StoredReplica> {
   private void setAsideLog(
       boolean hasUnreadableRecords,
       boolean hasLaterRecords,
+      boolean isEndDamaged,
       BitSet damagedPartitions,
       SetAsideFiles setAside)
       throws IOException {
@@ -264,7 +323,14 @@ final class LogRecovery<S extends StoredReplica> {
     for (long segmentStart : segmentStarts) {
       String name = Segments.getName(segmentStart);
       if (hasLaterRecords && segmentStart == segments.getSegmentStart(endPosition)) {
-        setAside.tryCopyFile(name);
+        try {
+          setAside.copyFile(name);
+        } catch (IOException e) {
+          if (isEndDamaged) {
+            throw e; // The cut would delete saved records.
+          }
+          LOGGER.log(Level.WARNING, "cannot copy the torn end of file {0}: {1}", name, e);
+        }
       } else if (keepsWholeLog || segmentStart > endPosition) {
         setAside.linkFile(name);
       }
@@ -286,8 +352,12 @@ final class LogRecovery<S extends StoredReplica> {
       throws IOException {
     long endPosition = scan.getEndPosition();
     long writtenPosition = ring != null && reusesRing ? ring.getSyncedPosition() : endPosition;
+    if (ring != null) {
+      segments.deleteBefore(
+          manifest.startPosition(), Long.MAX_VALUE); // The ring may need the space.
+    }
     if (ring != null && reusesRing) {
-      ring.setDirectoryId(disk.getDirectoryId());
+      ring.setDirectory(disk);
       ring.setTailPosition(endPosition);
     } else if (ring != null) {
       try (SegmentWriter writer =

@@ -19,6 +19,7 @@ final class LogSyncer extends RetryingTask {
 
   private final Disk disk;
   private final Segments segments;
+  private final SegmentMonitor monitor;
   private final LogSettings settings;
   private final MirroredFile manifestFile;
   private final long intactPosition;
@@ -32,6 +33,7 @@ final class LogSyncer extends RetryingTask {
   private volatile long capacity = UNKNOWN_USABLE_LENGTH;
   private volatile long stepCount;
   private volatile boolean hasSetAsideFiles;
+  private volatile boolean hasFreeSpace = true;
   private @Nullable StagingMemory memory;
   private @Nullable StagingRing preparedRing;
 
@@ -55,6 +57,7 @@ final class LogSyncer extends RetryingTask {
     super("syncing the log");
     this.disk = disk;
     this.segments = segments;
+    this.monitor = new SegmentMonitor(disk, segments, manifest.nodeId());
     this.settings = settings;
     this.manifestFile = manifestFile;
     this.manifest = manifest;
@@ -96,6 +99,11 @@ final class LogSyncer extends RetryingTask {
     return stepCount;
   }
 
+  /** Any thread: returns false if the file system has no space for a record. */
+  boolean hasFreeSpace() {
+    return hasFreeSpace;
+  }
+
   /** Any thread: returns whether the directory has {@link SetAsideFiles}. */
   boolean hasSetAsideFiles() {
     return hasSetAsideFiles;
@@ -135,6 +143,8 @@ final class LogSyncer extends RetryingTask {
     stepCount++;
     manifestFile.verifyPaths();
     manifestFile.verifyContent();
+    long usableLength = Math.min(disk.getUsableLength(), UNKNOWN_USABLE_LENGTH);
+    hasFreeSpace = usableLength >= LogRecord.MAX_LENGTH;
     if (nowNs - checkTimeNs >= settings.getCheckIntervalNs() || checkTimeNs == 0) {
       verifySegments();
       hasSetAsideFiles = SetAsideFiles.containsAny(disk.listFiles());
@@ -155,7 +165,8 @@ final class LogSyncer extends RetryingTask {
     if (!deleteObsoleteSegments()) {
       return 0;
     }
-    long usableLength = Math.min(disk.getUsableLength(), UNKNOWN_USABLE_LENGTH);
+    monitor.updateRange(getVerifiablePosition(), manifest.syncedPosition());
+    usableLength = Math.min(disk.getUsableLength(), UNKNOWN_USABLE_LENGTH);
     capacity = getWrittenPosition() - segments.getSegmentStart(deletedPosition) + usableLength;
     return ring == null ? settings.getCheckIntervalNs() : settings.getSyncDelayNs();
   }
@@ -178,6 +189,7 @@ final class LogSyncer extends RetryingTask {
   void closeLog() throws IOException {
     manifestFile.verifyPaths();
     manifestFile.verifyContent();
+    verifySegments();
     syncLog(true);
     writeManifest(manifest.withStaging(false, 0));
     manifestFile.syncMirror();
@@ -212,7 +224,12 @@ final class LogSyncer extends RetryingTask {
   }
 
   private void verifySegments() throws IOException {
-    segments.verifyRange(Math.max(intactPosition, manifest.startPosition()), getWrittenPosition());
+    segments.verifyRange(getVerifiablePosition(), getWrittenPosition());
+    monitor.verifySegments(getVerifiablePosition());
+  }
+
+  private long getVerifiablePosition() {
+    return Math.max(intactPosition, manifest.startPosition());
   }
 
   private StagingRing createRing() throws IOException {
@@ -220,7 +237,7 @@ final class LogSyncer extends RetryingTask {
     try {
       memory = disk.createStagingMemory(manifest.stagingId(), length);
       StagingRing created = StagingRing.create(memory, manifest.syncedPosition());
-      created.setDirectoryId(disk.getDirectoryId());
+      created.setDirectory(disk);
       return created;
     } catch (IOException e) {
       LOGGER.log(

@@ -2,6 +2,7 @@ package io.stategrid.internal.storage;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -199,6 +200,7 @@ final class MemberLog implements ReplicaStorage, Closeable {
   public void collectCounters(ObjLongConsumer<String> counters) {
     pipeline.collectCounters(counters);
     counters.accept("storage_replica_bytes", checkpointer.getLiveLength());
+    counters.accept("storage_spare_bytes", checkpointer.getSpareLength());
     counters.accept("storage_checkpoints", checkpointer.getCompletedCount());
     counters.accept("storage_dropped_appends", droppedAppendCount);
   }
@@ -207,6 +209,21 @@ final class MemberLog implements ReplicaStorage, Closeable {
   public void close() throws IOException {
     writeMarkers();
     pipeline.close();
+  }
+
+  boolean hasReplicas() {
+    return Arrays.stream(partitions).anyMatch(partition -> partition.replica != null);
+  }
+
+  /** Returns a writer of the replicas as they are in memory. Call it after {@link #close}. */
+  LogRewriter createRewriter(Disk disk, LogSettings settings, long nodeId) throws IOException {
+    BitSet incomplete = (BitSet) incompletePartitions.clone();
+    for (PartitionLog partition : partitions) {
+      if (partition.replica != null && partition.replica.getLastIndex() < partition.savedIndex) {
+        incomplete.set(partition.partitionId);
+      }
+    }
+    return new LogRewriter(disk, settings, nodeId, partitions, incomplete);
   }
 
   private void startGeneration(PartitionLog partition) {

@@ -141,6 +141,9 @@ final class MirroredFile implements Closeable {
   /** Replaces the value, which survives a power loss when this returns. */
   void write(ByteBuffer value) throws IOException {
     int valueLength = value.remaining();
+    if (valueLength > MAX_FILE_LENGTH - HEADER_LENGTH) {
+      throw new IOException("valueLength=%d is too long for file %s".formatted(valueLength, name));
+    }
     ByteBuffer content = allocateBuffer(HEADER_LENGTH + valueLength);
     content.putInt(0).putInt(FORMAT_VERSION).putLong(++sequenceNumber).putInt(valueLength);
     content.put(value).putInt(0, computeChecksum(content, valueLength)).flip();

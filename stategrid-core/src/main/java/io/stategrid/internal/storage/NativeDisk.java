@@ -1,7 +1,12 @@
 package io.stategrid.internal.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import io.stategrid.GridException;
 import io.stategrid.internal.failure.FailureLatch;
+import io.stategrid.internal.libc.Libc;
+import io.stategrid.internal.libc.Libc.SystemCall;
 import io.stategrid.internal.logging.LogQueue;
 import io.stategrid.internal.logging.MemberLogger;
 import java.io.Closeable;
@@ -19,7 +24,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,25 +34,12 @@ public final class NativeDisk implements Disk {
   private static final System.Logger LOGGER = MemberLogger.of(NativeDisk.class);
   private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
 
-  private static final Set<String> LOCAL_FILE_SYSTEMS =
-      Set.of(
-          "bcachefs",
-          "btrfs",
-          "ext2",
-          "ext3",
-          "ext4",
-          "f2fs",
-          "overlay",
-          "ramfs",
-          "tmpfs",
-          "xfs",
-          "zfs");
-
   private final Path directory;
   private final Path sharedMemoryDirectory;
   private final long bootId;
   private final FailureLatch failureLatch;
   private final FileIdentity identity;
+  private final long mountIndependentId;
   private final LogQueue logQueue = new LogQueue();
   private final List<DiskWorker> workers = new ArrayList<>();
 
@@ -67,6 +59,13 @@ public final class NativeDisk implements Disk {
       resources.push(requireLock(PathLock.tryLockDirectory(directory)));
       resources.push(requireLock(PathLock.tryLockFile(directory.resolve("lock"))));
       identity = new FileIdentity(directory);
+      // Unlike a directory, a file keeps its inode number in an overlay. This one is never written.
+      Map<String, Object> lock =
+          Files.readAttributes(directory.resolve("lock"), "unix:ino,creationTime");
+      String description =
+          lock.get("ino") + " " + lock.get("creationTime") + " " + directory.toRealPath();
+      mountIndependentId =
+          UUID.nameUUIDFromBytes(description.getBytes(UTF_8)).getMostSignificantBits();
     } catch (IOException | GridException e) {
       close();
       throw e;
@@ -88,6 +87,12 @@ public final class NativeDisk implements Disk {
       Path dataDirectory, Path sharedMemoryDirectory, FailureLatch failureLatch, Path bootIdPath) {
     try {
       UUID bootId = UUID.fromString(Files.readString(bootIdPath).strip());
+      Path workingDirectory = Path.of("").toAbsolutePath();
+      if (!dataDirectory.isAbsolute() && !Files.isDirectory(workingDirectory)) {
+        throw new IOException(
+            "it is relative, and user.dir=%s does not exist, or the locale cannot encode its name; use an absolute path"
+                .formatted(workingDirectory));
+      }
       createDirectory(dataDirectory.toAbsolutePath());
       return new NativeDisk(
           dataDirectory,
@@ -110,12 +115,13 @@ public final class NativeDisk implements Disk {
   }
 
   @Override
+  public long getMountIndependentId() {
+    return mountIndependentId;
+  }
+
+  @Override
   public boolean isLocal() {
-    try {
-      return LOCAL_FILE_SYSTEMS.contains(Files.getFileStore(directory).type());
-    } catch (IOException _) {
-      return false; // The mount table does not list it.
-    }
+    return FileSystemType.isLocal(directory);
   }
 
   @Override
@@ -146,6 +152,11 @@ public final class NativeDisk implements Disk {
     } catch (NoSuchFileException e) {
       return -1;
     }
+  }
+
+  @Override
+  public long getFileVersion(String name) throws IOException {
+    return Files.readAttributes(getVerifiedDirectory().resolve(name), "unix:ino,ctime").hashCode();
   }
 
   @Override
@@ -180,12 +191,50 @@ public final class NativeDisk implements Disk {
 
   @Override
   public @Nullable StagingMemory findStagingMemory(long stagingId) throws IOException {
-    try {
-      return Files.exists(getStagingPath(stagingId)) ? openStagingMemory(stagingId, 0) : null;
-    } catch (AccessDeniedException e) {
-      LOGGER.log(Level.WARNING, "the staging ring {0} belongs to another user", e.getFile());
+    Path path = getStagingPath(stagingId);
+    if (!Files.exists(path, NOFOLLOW_LINKS)) {
       return null;
     }
+    // Any user may create a file of this name once a reboot has removed it.
+    Object ownerId = Files.getAttribute(path, "unix:uid", NOFOLLOW_LINKS);
+    boolean isTrusted =
+        ownerId.equals(new Libc().invoke(SystemCall.GETEUID, 0, 0, 0, 0, 0))
+            || ownerId.equals(Files.getAttribute(directory, "unix:uid"));
+    try {
+      if (isTrusted && Files.isRegularFile(path, NOFOLLOW_LINKS)) {
+        return openStagingMemory(stagingId, 0);
+      }
+    } catch (AccessDeniedException _) {
+      // It is reported below.
+    }
+    LOGGER.log(
+        Level.WARNING, "{0} is ignored: it belongs to another user, or is no regular file", path);
+    return null;
+  }
+
+  @Override
+  public Disk openReplacement() throws IOException {
+    try {
+      identity.verifyPath();
+      return this;
+    } catch (FileLostException _) {
+      Path path = directory.toAbsolutePath();
+      String[] names = path.toFile().list();
+      if (names != null && names.length > 0) {
+        path =
+            Files.createTempDirectory(
+                path.resolve("..").normalize(), path.getFileName() + ".saved-");
+      }
+      createDirectory(path);
+      NativeDisk replacement = new NativeDisk(path, sharedMemoryDirectory, bootId, failureLatch);
+      resources.push(replacement::close);
+      return replacement;
+    }
+  }
+
+  @Override
+  public String getName() {
+    return directory.toAbsolutePath().toString();
   }
 
   @Override

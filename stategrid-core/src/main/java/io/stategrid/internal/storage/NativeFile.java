@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.stategrid.internal.libc.SharedFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
@@ -37,7 +38,9 @@ final class NativeFile implements DiskFile {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 
-  MappedByteBuffer mapContent() throws IOException {
+  /** Maps the file, after it has cleared its first {@code zeroedLength} bytes. */
+  MappedByteBuffer mapContent(int zeroedLength) throws IOException {
+    SharedFiles.writeZeros(channel, zeroedLength);
     return channel.map(FileChannel.MapMode.READ_WRITE, 0, channel.size());
   }
 

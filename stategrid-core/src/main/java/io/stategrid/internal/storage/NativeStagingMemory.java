@@ -6,15 +6,12 @@ import java.nio.MappedByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.Set;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 
 /** A locked and mapped file in the shared memory directory. */
 final class NativeStagingMemory implements StagingMemory {
   private static final int PAGE_LENGTH = 4096;
-  private static final int FILL_LENGTH = 64 * PAGE_LENGTH;
-  private static final Set<String> VOLATILE_FILE_SYSTEMS = Set.of("tmpfs", "ramfs");
 
   private final Path path;
   private final PathLock lock;
@@ -60,11 +57,7 @@ final class NativeStagingMemory implements StagingMemory {
 
   @Override
   public boolean isVolatile() {
-    try {
-      return VOLATILE_FILE_SYSTEMS.contains(Files.getFileStore(path).type());
-    } catch (IOException e) {
-      return false; // The mount table does not list it.
-    }
+    return FileSystemType.isVolatile(path);
   }
 
   @Override
@@ -90,12 +83,7 @@ final class NativeStagingMemory implements StagingMemory {
   }
 
   private void mapFile(int zeroedLength) throws IOException {
-    // A write reports a full file system as an error; a store to a sparse mapping raises SIGBUS.
-    ByteBuffer zeros = ByteBuffer.allocate(Math.min(FILL_LENGTH, zeroedLength));
-    for (int offset = 0; offset < zeroedLength; offset += FILL_LENGTH) {
-      file.write(offset, zeros.clear().limit(Math.min(FILL_LENGTH, zeroedLength - offset)));
-    }
-    buffer = file.mapContent();
+    buffer = file.mapContent(zeroedLength);
     // A store to each page spares the agent thread the page faults.
     for (int offset = 0; offset < buffer.capacity(); offset += PAGE_LENGTH) {
       buffer.put(offset, buffer.get(offset));

@@ -157,9 +157,22 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
       writeRequest(newestRequest);
     }
     file.syncMirror();
+    file.verifyPaths();
+    file.verifyContent();
+  }
+
+  /** Returns the identity and the newest value, as the files hold them. */
+  ByteBuffer encodeContent() {
+    return encodeRequest(newestRequest);
   }
 
   private void writeRequest(Request request) throws IOException {
+    isMirrorSynced = false;
+    file.write(encodeRequest(request));
+    savedTicket = request.ticket();
+  }
+
+  private ByteBuffer encodeRequest(Request request) {
     byte[] value = request.value();
     int valueLength = value == null ? 0 : value.length;
     ByteBuffer content =
@@ -171,9 +184,7 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
     } else {
       content.putInt(value.length).put(value);
     }
-    isMirrorSynced = false;
-    file.write(content.flip());
-    savedTicket = request.ticket();
+    return content.flip();
   }
 
   private static byte[] readBytes(ByteBuffer source, int length) {

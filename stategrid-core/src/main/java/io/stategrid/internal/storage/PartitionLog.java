@@ -1,5 +1,6 @@
 package io.stategrid.internal.storage;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The agent thread's view of one partition's records in the log. */
@@ -53,6 +54,40 @@ final class PartitionLog {
     hasCheckpoint = false;
     hasSavedCheckpoint = false;
     openCheckpoint = null;
+  }
+
+  /** Writes the next chunk or the CHECKPOINT record, and returns the payload length. */
+  int writeCheckpointRecord(LogAppender appender) {
+    OpenCheckpoint checkpoint = openCheckpoint;
+    if (checkpoint == null) {
+      SnapshotCursor cursor = Objects.requireNonNull(replica).openSnapshot();
+      checkpoint = new OpenCheckpoint(cursor, appender.getTailPosition());
+      openCheckpoint = checkpoint;
+    }
+    LogRecord record = appender.getNextRecord();
+    if (!checkpoint.cursor.isDone()) {
+      int length = checkpoint.cursor.writeChunk(record.getBuffer(), record.getPayloadOffset());
+      if (length > 0) {
+        appender.publishRecord(LogRecord.CHUNK, this, length);
+        checkpoint.length += length;
+        checkpoint.chunkCount++;
+      }
+      return length;
+    }
+    record.getBuffer().putLong(record.getPayloadOffset(), checkpoint.position);
+    record.getBuffer().putInt(record.getPayloadOffset() + Long.BYTES, checkpoint.chunkCount);
+    appender.publishRecord(LogRecord.CHECKPOINT, this, LogRecord.CHECKPOINT_PAYLOAD_LENGTH);
+    openCheckpoint = null;
+    hasCheckpoint = true;
+    checkpointPosition = checkpoint.position;
+    checkpointEndPosition = appender.getTailPosition();
+    checkpointLength = checkpoint.length;
+    return LogRecord.CHECKPOINT_PAYLOAD_LENGTH;
+  }
+
+  /** Returns the approximate length of a checkpoint's chunks, or 0 without a replica. */
+  long getSnapshotLength() {
+    return replica == null ? 0 : Math.max(replica.getByteCount(), checkpointLength);
   }
 
   /** Returns whether recovery could use entries that are appended now. */

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The staging memory that a manifest names, as a start finds it.
  *
  * @param ring the end of the log, or null if the memory does not hold it
- * @param isOwned false if the directory is a copy, whose original may still need the memory
+ * @param isOwned false if the directory may be a copy, whose original may still need the memory
  * @param isObsolete whether the memory is known to hold nothing of use
  */
 record RecoveredRing(
@@ -24,7 +24,7 @@ record RecoveredRing(
     return new RecoveredRing(
         memory,
         isCurrent ? StagingRing.recover(memory, manifest.syncedPosition()) : null,
-        !StagingRing.isOfOtherDirectory(memory.getBuffer(), disk.getDirectoryId()),
+        StagingRing.isOfDirectory(memory.getBuffer(), disk),
         !isCurrent);
   }
 

@@ -1,8 +1,6 @@
 package io.stategrid.internal.storage;
 
-import io.stategrid.internal.logging.MemberLogger;
 import java.io.IOException;
-import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
@@ -13,8 +11,6 @@ import java.util.List;
  */
 final class SetAsideFiles {
   static final String NAME_INFIX = ".damaged-";
-
-  private static final System.Logger LOGGER = MemberLogger.of(SetAsideFiles.class);
 
   private final Disk disk;
   private final String suffix;
@@ -43,8 +39,8 @@ final class SetAsideFiles {
     disk.linkFile(name, name + suffix);
   }
 
-  /** Sets aside a file that will be truncated, as far as the disk has room for a copy. */
-  void tryCopyFile(String name) {
+  /** Sets aside a file that will be truncated. */
+  void copyFile(String name) throws IOException {
     try (DiskFile source = disk.openFile(name);
         DiskFile copy = disk.openFile(name + suffix)) {
       ByteBuffer buffer = ByteBuffer.allocate(LogRecord.MAX_LENGTH);
@@ -53,8 +49,6 @@ final class SetAsideFiles {
         copy.write(offset, buffer.flip());
       }
       copy.sync();
-    } catch (IOException e) {
-      LOGGER.log(Level.WARNING, "cannot copy the torn end of file {0}: {1}", name, e);
     }
   }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * offset   0  format version i64
  *          8  the id of the data directory i64, or 0 if it is unknown
+ *         16  its mount-independent id i64, or 0
  *        128  tail position i64: the end of the last whole record
  *        256  synced position i64: a record boundary up to which the segments hold the log. Up to
  *             directory version 2, they may not have been synced.
@@ -31,6 +32,7 @@ final class StagingRing {
   private static final System.Logger LOGGER = MemberLogger.of(StagingRing.class);
   private static final long FORMAT_VERSION = 1;
   private static final int DIRECTORY_OFFSET = 8;
+  private static final int MOUNT_INDEPENDENT_ID_OFFSET = 16;
   private static final int TAIL_OFFSET = 128;
   private static final int SYNCED_OFFSET = 256;
   private static final int DATA_OFFSET = 384;
@@ -74,10 +76,14 @@ final class StagingRing {
     return ring;
   }
 
-  /** Returns whether {@code memory} holds the ring of another directory than the given one. */
-  static boolean isOfOtherDirectory(ByteBuffer memory, long directoryId) {
-    long ownerId = readHeaderField(memory, DIRECTORY_OFFSET);
-    return ownerId != 0 && ownerId != directoryId;
+  /**
+   * Returns whether {@code memory} is known to hold the ring of this directory, not of its
+   * original.
+   */
+  static boolean isOfDirectory(ByteBuffer memory, Disk disk) {
+    return readHeaderField(memory, DIRECTORY_OFFSET) == disk.getDirectoryId()
+        || readHeaderField(memory, MOUNT_INDEPENDENT_ID_OFFSET) == disk.getMountIndependentId()
+        || readHeaderField(memory, 0) == 0; // Its creation was interrupted.
   }
 
   /**
@@ -124,8 +130,9 @@ final class StagingRing {
     }
   }
 
-  void setDirectoryId(long directoryId) {
-    buffer.putLong(DIRECTORY_OFFSET, directoryId);
+  void setDirectory(Disk disk) {
+    buffer.putLong(DIRECTORY_OFFSET, disk.getDirectoryId());
+    buffer.putLong(MOUNT_INDEPENDENT_ID_OFFSET, disk.getMountIndependentId());
   }
 
   long getTailPosition() {

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 
 /** Describes the conditions of a data directory for an operator, at most one of each kind. */
 final class StorageProblems {
-  /** The JDK reports ENOSPC and EDQUOT only as text. */
+  /** The JDK reports ENOSPC and EDQUOT only as text, which the locale may translate. */
   private static final Pattern FULL_DISK_MESSAGE =
       Pattern.compile("No space left|[Qq]uota exceeded");
 
@@ -25,7 +25,7 @@ final class StorageProblems {
     this.config = config;
   }
 
-  void addFailures(List<RetryingTask> tasks) {
+  void addFailures(List<RetryingTask> tasks, boolean hasFreeSpace) {
     for (RetryingTask task : tasks) {
       IOException failure = task.getFailure();
       if (failure instanceof FileLostException) {
@@ -33,7 +33,8 @@ final class StorageProblems {
             Kind.DATA_DIRECTORY_LOST,
             "has lost files: %s. The member saves no update. Restart it once its replicas have moved; if they cannot, start members with new directories first"
                 .formatted(failure.getMessage()));
-      } else if (failure != null && FULL_DISK_MESSAGE.matcher(failure.toString()).find()) {
+      } else if (failure != null
+          && (!hasFreeSpace || FULL_DISK_MESSAGE.matcher(failure.toString()).find())) {
         addFailure(
             Kind.DISK_FULL,
             "is on a full disk: %s fails with \"%s\". The member resumes once there is space"

@@ -55,6 +55,20 @@ class FileHostRingsTest {
   }
 
   @Test
+  void removesRingOfDeadProcessWithAnotherHostName() throws IOException {
+    try (HostRings live = openRings("live")) {
+      live.createRing(1);
+      Path deadDirectory = Files.createDirectory(directory.resolve(CLUSTER_DIRECTORY + "/dead"));
+      Files.createFile(deadDirectory.resolve("2.ring"));
+
+      try (HostRings _ = openRings("restarted")) {
+        assertFalse(Files.exists(deadDirectory));
+        assertTrue(Files.exists(directory.resolve(CLUSTER_DIRECTORY + "/live/1.ring")));
+      }
+    }
+  }
+
+  @Test
   void removesRingOfDeadProcessButNotOfLiveOne() throws IOException {
     try (HostRings live = openRings("a")) {
       live.createRing(1);

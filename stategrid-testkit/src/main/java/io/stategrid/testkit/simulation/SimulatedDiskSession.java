@@ -62,6 +62,29 @@ final class SimulatedDiskSession implements Disk {
   }
 
   @Override
+  public long getMountIndependentId() {
+    return getDirectoryId();
+  }
+
+  @Override
+  public String getName() {
+    return "/simulated";
+  }
+
+  @Override
+  public long getFileVersion(String name) throws IOException {
+    beginDirectoryOperation();
+    return Objects.requireNonNull(disk.files.get(name), name).getWriteCount();
+  }
+
+  @Override
+  public Disk openReplacement() throws IOException {
+    beginOperation();
+    isDirectoryDeleted = false;
+    return this;
+  }
+
+  @Override
   public boolean isLocal() {
     return disk.isLocal;
   }

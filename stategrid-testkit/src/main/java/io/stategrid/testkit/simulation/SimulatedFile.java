@@ -15,6 +15,7 @@ final class SimulatedFile {
   private byte[] syncedBytes = new byte[0];
   private int cachedLength;
   private int syncedLength;
+  private long writeCount;
 
   /** The next sync writes [dirtyStart, dirtyEnd). Other bytes differ only after a failed sync. */
   private int dirtyStart = Integer.MAX_VALUE;
@@ -23,6 +24,10 @@ final class SimulatedFile {
 
   int getLength() {
     return cachedLength;
+  }
+
+  long getWriteCount() {
+    return writeCount;
   }
 
   void read(int offset, ByteBuffer destination) {
@@ -36,6 +41,7 @@ final class SimulatedFile {
     if (length > 0) {
       setLength(Math.max(cachedLength, offset + length));
       source.get(cachedBytes, offset, length);
+      writeCount++;
       markDirty(offset, offset + length);
     }
   }

@@ -2,9 +2,11 @@ package io.stategrid.internal.storage;
 
 import static io.stategrid.Durability.FSYNC;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Durability;
+import io.stategrid.GridException;
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.testkit.simulation.SimulatedDisk;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,50 @@ class CompactionTest {
 
     process.appendEntries(0, 1, 1000);
     process.waitUntilSaved();
+  }
+
+  /** The larger replicas do not fit the usual ring. */
+  @ParameterizedTest
+  @CsvSource({"FSYNC, 100", "PROCESS_CRASH, 100", "FSYNC, 20000", "PROCESS_CRASH, 20000"})
+  void compactsLogWithWhichEarlierReleaseHasFilledDiskAlthoughStartIsKilled(
+      Durability durability, int rowCount) {
+    StorageProcess process = machine.startProcess(durability);
+    disk.setCapacity(Long.MAX_VALUE);
+    for (int partitionId = 0; partitionId < 2; partitionId++) {
+      process.attachReplica(new ModelReplica(partitionId, 2 * partitionId + 2, rowCount, 0));
+    }
+    process.waitUntilSaved();
+    process.appendEntries(1, 1000, 2000);
+    process.waitUntilSaved();
+    long capacity = disk.getUsedLength();
+    disk.setCapacity(capacity);
+    process.appendEntries(1, 50, 2000);
+    disk.killProcess();
+    machine.setFormatVersion(2, "node-0", "node-1");
+
+    boolean isKilled = true;
+    for (int operationCount = 0; isKilled; operationCount++) {
+      SimulatedMachine host = machine.copyMachine();
+      host.disk.setCapacity(capacity);
+      host.disk.killProcessAfter(operationCount);
+      try {
+        host.startProcess(durability);
+      } catch (GridException e) {
+        assertFalse(host.disk.isKillPending(), e::toString);
+      }
+      isKilled = !host.disk.isKillPending();
+      host.disk.killProcessAfter(-1);
+      host.disk.killProcess();
+
+      StorageProcess restarted = host.startProcess(durability);
+
+      assertTrue(restarted.storage.isComplete(0) && restarted.storage.isComplete(1));
+      assertTrue(
+          restarted.getReplica(1).getLastIndex()
+              >= Math.max(1000, process.storage.getSavedIndex(1)));
+      restarted.appendEntries(0, 1, 1000);
+      restarted.waitUntilSaved();
+    }
   }
 
   @Test

@@ -17,7 +17,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -177,7 +176,7 @@ class DataDirectoryTest {
   @ValueSource(strings = {"node-1", "manifest-0"})
   void refusesUnknownFormatVersion(String fileName) {
     machine.startProcess(config).close();
-    setFormatVersion(4, fileName);
+    machine.setFormatVersion(4, fileName);
 
     machine.assertRefusedUnchanged(config, fileName + " has formatVersion=4");
   }
@@ -185,7 +184,7 @@ class DataDirectoryTest {
   @Test
   void raisesFormatVersionOfBothNodeFilesDurablyBeforeAnyAppend() {
     saveOneReplica(0);
-    setFormatVersion(1, "node-0", "node-1", "manifest-0", "manifest-1");
+    machine.setFormatVersion(1, "node-0", "node-1", "manifest-0", "manifest-1");
 
     machine.startProcess(config);
     machine.disk.losePower();
@@ -198,7 +197,7 @@ class DataDirectoryTest {
   @Test
   void refusesStartWhenFormatVersionCannotBeRaised() {
     saveOneReplica(0);
-    setFormatVersion(1, "node-0", "node-1", "manifest-0", "manifest-1");
+    machine.setFormatVersion(1, "node-0", "node-1", "manifest-0", "manifest-1");
     machine.editFile("node-0", file -> file.truncate(0));
     machine.disk.setFull(true);
 
@@ -263,20 +262,5 @@ class DataDirectoryTest {
         .filter(name -> name.startsWith(fileName + ".damaged-"))
         .findFirst()
         .orElseThrow();
-  }
-
-  private void setFormatVersion(int formatVersion, String... fileNames) {
-    for (String fileName : fileNames) {
-      ByteBuffer content = machine.readFile(fileName).putInt(4, formatVersion);
-      CRC32C checksum = new CRC32C();
-      checksum.update(content.slice(4, 16 + content.getInt(16)));
-      content.putInt(0, (int) checksum.getValue());
-      machine.editFile(
-          fileName,
-          file -> {
-            file.write(0, content);
-            file.sync();
-          });
-    }
   }
 }

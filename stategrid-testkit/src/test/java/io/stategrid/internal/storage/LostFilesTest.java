@@ -2,11 +2,14 @@ package io.stategrid.internal.storage;
 
 import static io.stategrid.Durability.FSYNC;
 import static io.stategrid.Durability.PROCESS_CRASH;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Durability;
+import io.stategrid.GridException;
 import io.stategrid.MemberProblem;
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.failure.FailureLatch;
@@ -14,6 +17,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -65,6 +71,70 @@ class LostFilesTest {
       Files.write(root.resolve("data").resolve(fileName), new byte[100]);
 
       assertLost(process, fileName);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsSavingWhenFullSegmentGetsOtherContentOfSameLength(boolean isInPlace)
+      throws IOException {
+    try (StorageProcess process = startWithEntries(FSYNC)) {
+      Path segment = root.resolve("data").resolve(FIRST_SEGMENT);
+      // A backup by hard links changes the file's status, and must not count.
+      Files.createLink(root.resolve("backup"), segment);
+      for (int count = 0; count < 3000; count++) {
+        process.runCycle();
+      }
+      assertEquals(List.of(), process.getProblems());
+
+      byte[] zeros = new byte[(int) Files.size(segment)];
+      if (isInPlace) {
+        Files.write(segment, zeros, StandardOpenOption.WRITE);
+      } else {
+        Files.move(
+            Files.write(root.resolve("zeros"), zeros), segment, StandardCopyOption.ATOMIC_MOVE);
+      }
+
+      assertLost(process, FIRST_SEGMENT);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "node-0 node-1", "manifest-0 manifest-1", FIRST_SEGMENT, LAST_SEGMENT})
+  void closeSavesAnewWhatWasLost(String fileNames) throws IOException {
+    StorageProcess process = startWithEntries(PROCESS_CRASH);
+    process.attachReplica(new ModelReplica(1, 4, 400_000, 3));
+    process.saveRegister((byte) 7);
+    for (String name : fileNames.split(" ")) {
+      IoUtil.delete(root.resolve("data").resolve(name).toFile(), true);
+    }
+
+    process.directory.saveAndClose();
+
+    try (StorageProcess restarted = startProcess("data", PROCESS_CRASH)) {
+      assertEquals(process.directory.getNodeId(), restarted.directory.getNodeId());
+      assertArrayEquals(new byte[] {7}, restarted.directory.getClusterRegister().load());
+      assertTrue(restarted.storage.isComplete(0) && restarted.storage.isComplete(1));
+      assertEquals(ENTRY_COUNT, restarted.getReplica(0).getLastIndex());
+      assertEquals(3, restarted.getReplica(1).getLastIndex());
+    }
+  }
+
+  @Test
+  void closeSavesBesideDirectoryThatHasTakenThePath() throws IOException {
+    StorageProcess process = startWithEntries(FSYNC);
+    Files.move(root.resolve("data"), root.resolve("original"));
+    copyDirectory("original", "data");
+    Map<String, ByteBuffer> expectedFiles = readFiles("data");
+
+    String message =
+        assertThrows(GridException.class, process.directory::saveAndClose).getMessage();
+
+    assertEquals(expectedFiles, readFiles("data"));
+    try (StorageProcess saved =
+        startProcess(message.substring(message.indexOf("data.saved-")), FSYNC)) {
+      assertEquals(ENTRY_COUNT, saved.getReplica(0).getLastIndex());
     }
   }
 

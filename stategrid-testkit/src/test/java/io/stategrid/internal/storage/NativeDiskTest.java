@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.stategrid.Durability;
 import io.stategrid.GridException;
@@ -18,8 +19,11 @@ import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -31,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NativeDiskTest {
   @TempDir Path root;
@@ -105,6 +110,64 @@ class NativeDiskTest {
 
     try (StorageProcess process = startProcess(root, Durability.PROCESS_CRASH)) {
       assertFalse(process.storage.isComplete(0));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"directory", "link", "other_user"})
+  void ignoresForeignEntryWithTheNameOfItsRing(String kind) throws Exception {
+    killChildAfterIndex(Durability.PROCESS_CRASH, 10);
+    Path ring = listPaths(root.resolve("memory")).getFirst();
+    switch (kind) {
+      case "directory" ->
+          Files.createDirectory(Files.move(ring, root.resolve("moved")).resolveSibling(ring));
+      case "link" -> Files.createSymbolicLink(ring, Files.move(ring, root.resolve("moved")));
+      default -> {
+        assumeTrue(
+            Files.getAttribute(root, "unix:uid").equals(0), "only root can give a file away");
+        Files.setAttribute(ring, "unix:uid", 2002);
+      }
+    }
+
+    try (StorageProcess process = startProcess(root, Durability.PROCESS_CRASH)) {
+      assertFalse(process.storage.isComplete(0));
+    }
+
+    assertEquals(List.of(ring), listPaths(root.resolve("memory")));
+  }
+
+  /** The header has a device's number at offset 8. The first release wrote no id at all. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesItsRingAfterNewMountButNotOneOfUnknownDirectory(boolean isUnknown) throws Exception {
+    long savedIndex = killChildAfterIndex(Durability.PROCESS_CRASH, 10);
+    Path ring = listPaths(root.resolve("memory")).getFirst();
+    try (FileChannel channel = FileChannel.open(ring, StandardOpenOption.WRITE)) {
+      channel.write(isUnknown ? ByteBuffer.allocate(16) : ByteBuffer.allocate(8).putLong(0, 77), 8);
+    }
+
+    try (StorageProcess process = startProcess(root, Durability.PROCESS_CRASH)) {
+      assertTrue(
+          process.storage.isComplete(0) && process.getReplica(0).getLastIndex() >= savedIndex);
+    }
+
+    assertEquals(isUnknown ? List.of(ring) : List.of(), listPaths(root.resolve("memory")));
+  }
+
+  @Test
+  void resolvesRelativeDirectoryAgainstUserDir() throws Exception {
+    Path workingDirectory = Files.createDirectory(root.resolve("working"));
+    ProcessBuilder builder =
+        TestProcesses.createJvm(RelativeDirectoryOpener.class).directory(workingDirectory.toFile());
+    builder.command().add(1, "-Duser.dir=" + root);
+
+    assertEquals(0, builder.start().waitFor());
+    assertTrue(Files.exists(root.resolve("data/lock")));
+  }
+
+  static final class RelativeDirectoryOpener {
+    static void main() {
+      openDisk(Path.of(""), new FailureLatch()).close();
     }
   }
 

@@ -19,6 +19,8 @@ import java.util.SplittableRandom;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+import org.agrona.collections.MutableLong;
 
 /** A simulated disk and its clock. */
 final class SimulatedMachine {
@@ -38,11 +40,24 @@ final class SimulatedMachine {
   final SplittableRandom random;
   final SimulatedDisk disk;
   Capacities capacities = Capacities.SMALL;
-  private long nowNs = 1;
+  private final MutableLong nowNs;
 
   SimulatedMachine(long seed) {
     random = new SplittableRandom(seed);
-    disk = new SimulatedDisk(() -> nowNs, random);
+    nowNs = new MutableLong(1);
+    disk = new SimulatedDisk(nowNs::get, random);
+  }
+
+  private SimulatedMachine(SimulatedMachine original) {
+    random = original.random;
+    nowNs = original.nowNs;
+    disk = original.disk.copyWithMemory();
+    capacities = original.capacities;
+  }
+
+  /** Returns a machine with the same clock, and copies of the files and the staging memory. */
+  SimulatedMachine copyMachine() {
+    return new SimulatedMachine(this);
   }
 
   StorageProcess startProcess(Durability durability) {
@@ -76,6 +91,21 @@ final class SimulatedMachine {
     }
   }
 
+  void setFormatVersion(int formatVersion, String... fileNames) {
+    for (String fileName : fileNames) {
+      ByteBuffer content = readFile(fileName).putInt(4, formatVersion);
+      CRC32C checksum = new CRC32C();
+      checksum.update(content.slice(4, 16 + content.getInt(16)));
+      content.putInt(0, (int) checksum.getValue());
+      editFile(
+          fileName,
+          file -> {
+            file.write(0, content);
+            file.sync();
+          });
+    }
+  }
+
   /** Asserts that a start is refused with {@code expectedText}, and changes no file. */
   void assertRefusedUnchanged(GridConfig config, String expectedText) {
     Map<String, ByteBuffer> expectedFiles = readFiles();
@@ -101,8 +131,8 @@ final class SimulatedMachine {
   }
 
   private long startCycle() {
-    nowNs += CYCLE_NS;
+    nowNs.addAndGet(CYCLE_NS);
     disk.doWork();
-    return nowNs;
+    return nowNs.get();
   }
 }

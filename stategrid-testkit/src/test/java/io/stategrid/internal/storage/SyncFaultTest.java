@@ -167,6 +167,19 @@ class SyncFaultTest {
     assertEquals(3, process.storage.getSavedIndex(0));
   }
 
+  @Test
+  void closeOnFullDiskFailsAndKeepsTheRing() {
+    StorageProcess process = startWithReplica(PROCESS_CRASH);
+    disk.setFull(true);
+    process.appendEntries(0, 10, 150);
+
+    String message =
+        assertThrows(GridException.class, process.directory::saveAndClose).getMessage();
+
+    assertTrue(message.contains("No space left") && message.contains("Do not power off"), message);
+    assertEquals(10, machine.startProcess(PROCESS_CRASH).getReplica(0).getLastIndex());
+  }
+
   private StorageProcess startWithReplica(Durability durability) {
     StorageProcess process = machine.startProcess(durability);
     process.attachReplica(new ModelReplica(0, 1, 100, 0));

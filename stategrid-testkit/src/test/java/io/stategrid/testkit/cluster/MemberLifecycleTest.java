@@ -128,6 +128,24 @@ class MemberLifecycleTest {
   }
 
   @Test
+  void leaveThatTimesOutEndsAsFailed() {
+    cluster.crash(0);
+    cluster.reconfigure(
+        0,
+        builder ->
+            builder
+                .addProcessor(INTERRUPT)
+                .addProcessor(THROW)
+                .setLeaveTimeout(Duration.ofMillis(1)));
+    cluster.restartStoppedMembers();
+    Grid grid = cluster.getMember(0);
+
+    cluster.leave(0);
+
+    assertEquals(TerminationCause.FAILED, grid.getTermination().join());
+  }
+
+  @Test
   void refusedDataDirectoryLeavesNoThread() {
     cluster.crash(0);
     GridConfig config = cluster.getConfig(0).toBuilder().setPartitionCount(1).build();

@@ -175,7 +175,9 @@ final class AgentThread implements CallWatchdog.AgentControl {
     }
     isClosing = true;
     try {
-      closeNode();
+      if (closeNode()) {
+        node.releaseAddressSpace(); // Never for an abandoned call, which may be reading a row.
+      }
     } catch (Throwable failure) {
       failureLatch.report(failure);
     }
@@ -195,9 +197,10 @@ final class AgentThread implements CallWatchdog.AgentControl {
     idlePolicy.awaitNextCycle(startNs, node.getPollIntervalNs());
   }
 
-  private void closeNode() {
+  /** Returns false if another thread has started to close the node. */
+  private boolean closeNode() {
     if (hasCloseStarted.getAndSet(true)) {
-      return;
+      return false;
     }
     var _ = Thread.interrupted();
     if (failureLatch.getFailure() != null) {
@@ -205,8 +208,8 @@ final class AgentThread implements CallWatchdog.AgentControl {
       awaitFreeHeap();
     }
     node.close();
-    node.releaseAddressSpace();
     callbacks.flush();
+    return true;
   }
 
   /** A close that failed halfway would keep the port and the data directory from a new member. */

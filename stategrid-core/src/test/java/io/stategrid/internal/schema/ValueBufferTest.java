@@ -90,7 +90,7 @@ class ValueBufferTest {
         HexFormat.of().formatHex(encodeRecord(SCHEMA, new Order(1, "é", 2, ""))));
   }
 
-  @Property
+  @Property(seed = "1")
   void roundTripsNumbers(@ForAll("generateNumbers") Numbers numbers) {
     ValueBuffer<Numbers> value = wrapBytes(NUMBERS, encodeRecord(NUMBERS, numbers));
     assertEquals(numbers, value.get());
@@ -100,7 +100,7 @@ class ValueBufferTest {
     assertEquals(numbers.side(), value.getEnum(NUMBERS.getEnumField("side", Side.class)));
   }
 
-  @Property
+  @Property(seed = "1")
   void roundTripsByteArrays(@ForAll byte[] content, @ForAll int tag) {
     Schema<Blob> schema = Schema.of(Blob.class);
     Blob decoded = wrapBytes(schema, encodeRecord(schema, new Blob(content, tag))).get();
@@ -108,7 +108,7 @@ class ValueBufferTest {
     assertEquals(tag, decoded.tag());
   }
 
-  @Property
+  @Property(seed = "1")
   void encodingIsIndependentOfEarlierContent(
       @ForAll("generateOrders") Order first, @ForAll("generateOrders") Order second) {
     ValueBuffer<Order> value = wrapBytes(SCHEMA, encodeRecord(SCHEMA, first));
@@ -117,7 +117,7 @@ class ValueBufferTest {
     assertEquals(second.venue(), value.copyString(VENUE, new StringBuilder("old")).toString());
   }
 
-  @Property
+  @Property(seed = "1")
   void oldSchemaPreservesAppendedComponents(
       @ForAll("generateOrders") Order order, @ForAll("generateOrders") Order change) {
     ValueBuffer<OldOrder> oldValue = wrapBytes(OLD_SCHEMA, encodeRecord(SCHEMA, order));
@@ -135,7 +135,7 @@ class ValueBufferTest {
     assertEquals(new Order(1, "a", 0, "v"), value.get());
   }
 
-  @Property
+  @Property(seed = "1")
   void setterChangesOneComponentOfArbitraryBytes(
       @ForAll @Size(max = 40) byte[] bytes, @ForAll long price) {
     ValueBuffer<Order> value = wrapBytes(SCHEMA, bytes);

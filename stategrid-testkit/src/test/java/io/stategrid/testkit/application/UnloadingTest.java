@@ -27,16 +27,23 @@ import org.junit.jupiter.api.io.TempDir;
 /** A closed member leaves nothing behind, so that a container can redeploy its application. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class UnloadingTest {
+  private static final long ROW_MEMORY_LENGTH = 64L << 30;
+
   @Test
   void closeReleasesThreadsMappingsAndTheClassLoader(@TempDir Path directory) throws Exception {
     // The JDK caches the last record whose equals method it has linked, in a soft reference.
     Counters.runJvm(Container.class, directory, "-XX:SoftRefLRUPolicyMSPerMB=0");
   }
 
+  /** Returns whether a line of {@code /proc/self/maps} is long enough to hold the rows. */
+  static boolean isRowMemory(String mapping) {
+    String[] range = mapping.split("[- ]", 3);
+    return Long.parseUnsignedLong(range[1], 16) - Long.parseUnsignedLong(range[0], 16)
+        >= ROW_MEMORY_LENGTH;
+  }
+
   /** Runs the {@link Application} in a class loader of its own. Exits with 0 if nothing remains. */
   static final class Container {
-    private static final long ROW_MEMORY_LENGTH = 64L << 30;
-
     private Container() {}
 
     static void main(String[] arguments) throws Exception {
@@ -72,12 +79,7 @@ final class UnloadingTest {
     /** Returns the mappings of files in {@code directory}, and those that can hold the rows. */
     private static List<String> findMappings(String directory) throws IOException {
       return Files.readAllLines(Path.of("/proc/self/maps")).stream()
-          .filter(line -> {
-            String[] range = line.split("[- ]", 3);
-            long length =
-                Long.parseUnsignedLong(range[1], 16) - Long.parseUnsignedLong(range[0], 16);
-            return line.contains(directory) || length >= ROW_MEMORY_LENGTH;
-          })
+          .filter(line -> line.contains(directory) || isRowMemory(line))
           .toList();
     }
 

@@ -11,16 +11,25 @@ import java.util.UUID;
 
 /** The wall clock of this machine. */
 public final class SystemWallClock implements WallClock {
-  private final long bootId = readBootId();
+  /** Earlier releases stored readings without the suspended time, which are not comparable. */
+  private final long bootId =
+      readBootId() + (RawMonotonicClock.INSTANCE.hasBeenSuspended() ? 1 : 0);
 
   /** Hashes the kernel's boot id and the offsets of this process's time namespace. */
   static long readBootId() {
+    String identity = readProcFile(Path.of("/proc/sys/kernel/random/boot_id")) + readTimeOffsets();
+    return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).getMostSignificantBits();
+  }
+
+  /** Returns the offsets of this process's time namespace, or "" if the kernel has none. */
+  static String readTimeOffsets() {
     Path timeOffsets = Path.of("/proc/self/timens_offsets");
+    return Files.exists(timeOffsets) ? readProcFile(timeOffsets) : "";
+  }
+
+  private static String readProcFile(Path file) {
     try {
-      String identity =
-          Files.readString(Path.of("/proc/sys/kernel/random/boot_id"))
-              + (Files.exists(timeOffsets) ? Files.readString(timeOffsets) : "");
-      return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).getMostSignificantBits();
+      return Files.readString(file);
     } catch (IOException exception) {
       throw new GridException("cannot read the boot id from /proc: " + exception, exception);
     }

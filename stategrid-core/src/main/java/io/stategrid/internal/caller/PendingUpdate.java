@@ -44,6 +44,11 @@ public abstract class PendingUpdate implements Completion {
   boolean isResolved;
   boolean isCancelled;
   @Nullable SendWindow window;
+  int chargedBytes;
+
+  /** Null for a put or delete, whose entry is about as long as its request. */
+  @Nullable EntryLengthEstimate entryEstimate;
+
   int epoch;
   long releaseTimeNs;
   @Nullable ClockBounds bounds;

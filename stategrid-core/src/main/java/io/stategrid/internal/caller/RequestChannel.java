@@ -180,6 +180,9 @@ final class RequestChannel {
     if (context.getRunTimeNs() >= nextRewindRunTimeNs) {
       nextRewindRunTimeNs = context.getRunTimeNs() + retryTimeoutNs / 2;
       sendSequence = Math.clamp(sequence, awaitedSequence, sendSequence);
+      for (long repeated = sendSequence; repeated < unsentSequence; repeated++) {
+        SendWindow.releaseIfUndercharged(getUpdate(repeated));
+      }
     }
   }
 

@@ -2,7 +2,8 @@ package io.stategrid.internal.caller;
 
 /**
  * Limits what this process has sent to one primary without a result, so that all callers together
- * fit that primary's socket buffer. Overload then waits at the callers, where it is back pressure.
+ * fit that primary's socket buffer, and their entries fit those of its backups. Overload then waits
+ * at the callers, where it is back pressure.
  */
 final class SendWindow {
   private static final int CLUSTER_BUDGET_BYTES = 3 << 20;
@@ -11,6 +12,9 @@ final class SendWindow {
 
   /** A request also costs its primary a log entry to replicate and broadcast. */
   private static final int REQUEST_OVERHEAD_BYTES = 96;
+
+  /** What the entries of a processor have beyond this length is charged in addition. */
+  private static final int ORDINARY_ENTRY_BYTES = 256;
 
   private static final long MAX_LATENCY_NS = 100_000_000;
 
@@ -48,16 +52,34 @@ final class SendWindow {
       release(update);
       update.window = this;
       update.sendRunTimeNs = runTimeNs;
-      usedBytes += REQUEST_OVERHEAD_BYTES + update.getPayloadLength();
+      update.chargedBytes = computeCharge(update);
+      usedBytes += update.chargedBytes;
     }
     return true;
   }
 
-  /** Returns the charge of {@code update}, whose payload is still its arguments. */
+  /** Returns the charge of {@code update}. */
   static void release(PendingUpdate update) {
     if (update.window != null) {
-      update.window.usedBytes -= REQUEST_OVERHEAD_BYTES + update.getPayloadLength();
+      update.window.usedBytes -= update.chargedBytes;
       update.window = null;
     }
+  }
+
+  /**
+   * Makes a repetition of {@code update} wait for the window if its entry is now expected to be
+   * much longer. The repeated results would otherwise be lost in one burst, like the first ones.
+   */
+  static void releaseIfUndercharged(PendingUpdate update) {
+    if (update.window != null && computeCharge(update) > 2 * update.chargedBytes) {
+      release(update);
+    }
+  }
+
+  private static int computeCharge(PendingUpdate update) {
+    int entryLength = update.entryEstimate == null ? 0 : update.entryEstimate.getExpectedLength();
+    return REQUEST_OVERHEAD_BYTES
+        + update.getPayloadLength()
+        + Math.max(0, entryLength - ORDINARY_ENTRY_BYTES);
   }
 }

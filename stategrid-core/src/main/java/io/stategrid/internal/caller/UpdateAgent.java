@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Takes the updates of all threads of this process, and routes their results back. */
@@ -42,6 +43,7 @@ public final class UpdateAgent {
   private final long[] dueTimesNs;
 
   private final Long2ObjectHashMap<SendWindow> windows = new Long2ObjectHashMap<>();
+  private final Int2ObjectHashMap<EntryLengthEstimate> entryEstimates = new Int2ObjectHashMap<>();
   private final ProcessorGate processorGate;
   private int pendingCount;
   private int callerId;
@@ -125,6 +127,9 @@ public final class UpdateAgent {
                   ResultRecord.getReleaseTimeNs(buffer, result),
                   ResultRecord.getResultLength(buffer, result));
       if (update != null) {
+        if (update.entryEstimate != null) {
+          update.entryEstimate.recordEntry(ResultRecord.getEntryLength(buffer, result));
+        }
         update.setResult(
             ResultRecord.getKind(buffer, result),
             ResultRecord.getIndex(buffer, result),
@@ -290,6 +295,7 @@ public final class UpdateAgent {
       update.deliver();
       return;
     }
+    update.entryEstimate = processor == null ? null : getEntryEstimate(processor);
     channel.add(update);
     pendingCount++;
   }
@@ -298,6 +304,15 @@ public final class UpdateAgent {
   private RequestChannel activateChannel(int partitionId) {
     dueTimesNs[partitionId] = 0;
     return channels[partitionId];
+  }
+
+  private EntryLengthEstimate getEntryEstimate(Processor<?, ?> processor) {
+    EntryLengthEstimate estimate = entryEstimates.get(processor.getId());
+    if (estimate == null) {
+      estimate = new EntryLengthEstimate(processor);
+      entryEstimates.put(processor.getId(), estimate);
+    }
+    return estimate;
   }
 
   private SendWindow getWindow(long primaryMemberId) {

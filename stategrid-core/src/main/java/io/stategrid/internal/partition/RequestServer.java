@@ -168,6 +168,7 @@ final class RequestServer {
         sequence,
         index,
         records.getKind(sequence),
+        records.getResultLength(sequence),
         records.getBuffer(sequence),
         records.getResultOffset(sequence),
         records.getResultLength(sequence));

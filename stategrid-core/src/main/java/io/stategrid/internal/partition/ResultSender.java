@@ -82,6 +82,7 @@ final class ResultSender {
               LogEntry.getSequence(buffer, entry),
               index,
               kind,
+              LogEntry.getLength(buffer, entry),
               buffer,
               entry + LogEntry.HEADER_LENGTH,
               LogEntry.getResultLength(buffer, entry));
@@ -99,6 +100,7 @@ final class ResultSender {
       long sequence,
       long index,
       byte kind,
+      int entryLength,
       DirectBuffer buffer,
       int offset,
       int length) {
@@ -115,7 +117,16 @@ final class ResultSender {
     int start = recipient.length;
     recipient.length += ResultRecord.HEADER_LENGTH + length;
     ResultRecord.writeHeader(
-        recipient.results, start, partitionId, epoch, releaseTimeNs, sequence, index, kind, length);
+        recipient.results,
+        start,
+        partitionId,
+        epoch,
+        releaseTimeNs,
+        sequence,
+        index,
+        kind,
+        entryLength,
+        length);
     recipient.results.putBytes(start + ResultRecord.HEADER_LENGTH, buffer, offset, length);
   }
 

@@ -13,19 +13,21 @@ import org.agrona.MutableDirectBuffer;
  * 14 sequence i64
  * 22 index i64
  * 30 kind u8
- * 31 resultLength u16
- * 33 result
+ * 31 entryLength u16    of the log entry, or of the result if it is repeated
+ * 33 resultLength u16
+ * 35 result
  * </pre>
  */
 public final class ResultRecord {
-  public static final int HEADER_LENGTH = 33;
+  public static final int HEADER_LENGTH = 35;
 
   private static final int EPOCH_OFFSET = 2;
   private static final int RELEASE_TIME_OFFSET = 6;
   private static final int SEQUENCE_OFFSET = 14;
   private static final int INDEX_OFFSET = 22;
   private static final int KIND_OFFSET = 30;
-  private static final int RESULT_LENGTH_OFFSET = 31;
+  private static final int ENTRY_LENGTH_OFFSET = 31;
+  private static final int RESULT_LENGTH_OFFSET = 33;
 
   private ResultRecord() {}
 
@@ -38,6 +40,7 @@ public final class ResultRecord {
       long sequence,
       long index,
       byte kind,
+      int entryLength,
       int resultLength) {
     buffer.putChar(offset, (char) partitionId);
     buffer.putInt(offset + EPOCH_OFFSET, epoch);
@@ -45,6 +48,7 @@ public final class ResultRecord {
     buffer.putLong(offset + SEQUENCE_OFFSET, sequence);
     buffer.putLong(offset + INDEX_OFFSET, index);
     buffer.putByte(offset + KIND_OFFSET, kind);
+    buffer.putChar(offset + ENTRY_LENGTH_OFFSET, (char) entryLength);
     buffer.putChar(offset + RESULT_LENGTH_OFFSET, (char) resultLength);
   }
 
@@ -84,6 +88,10 @@ public final class ResultRecord {
 
   public static byte getKind(DirectBuffer buffer, int offset) {
     return buffer.getByte(offset + KIND_OFFSET);
+  }
+
+  public static int getEntryLength(DirectBuffer buffer, int offset) {
+    return buffer.getChar(offset + ENTRY_LENGTH_OFFSET);
   }
 
   public static int getResultLength(DirectBuffer buffer, int offset) {

@@ -63,7 +63,7 @@ public enum FieldKind {
     return this == LONG || this == INT || this == SHORT || this == BYTE;
   }
 
-  boolean isVariableLength() {
+  public boolean isVariableLength() {
     return this == STRING || this == BYTES;
   }
 }

@@ -1,0 +1,47 @@
+package io.stategrid.internal.caller;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.stategrid.Processor;
+import org.junit.jupiter.api.Test;
+
+class SendWindowTest {
+  public record Count(long value) {}
+
+  public record Text(String value) {}
+
+  @Test
+  void admitsThousandsOfCallsWithShortFixedResults() {
+    assertEquals(2731, countAdmittedCalls(Count.class, 60));
+  }
+
+  @Test
+  void leavesRoomForResultsOfVariableLengthToGrow() {
+    assertEquals(432, countAdmittedCalls(Text.class, 60));
+  }
+
+  @Test
+  void chargesLongEntries() {
+    assertEquals(7, countAdmittedCalls(Count.class, 40_000));
+  }
+
+  private static <R> int countAdmittedCalls(Class<R> resultType, int entryLength) {
+    EntryLengthEstimate estimate =
+        new EntryLengthEstimate(Processor.of("call", 1, Count.class, resultType, (_, _, _) -> {}));
+    for (int count = 0; count < 200; count++) {
+      estimate.recordEntry(entryLength);
+    }
+    SendWindow window = new SendWindow(1, 3);
+    for (int count = 0; ; count++) {
+      PendingUpdate update =
+          new PendingUpdate() {
+            @Override
+            protected void deliver() {}
+          };
+      update.entryEstimate = estimate;
+      if (!window.tryAcquire(update, false, 0)) {
+        return count;
+      }
+    }
+  }
+}

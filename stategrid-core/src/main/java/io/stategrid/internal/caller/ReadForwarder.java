@@ -20,9 +20,11 @@ import io.stategrid.internal.stream.StreamSubscriber;
 import io.stategrid.internal.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * Completes reads that the local copy refused. Each one is retried when the copy has reached the
  * time of its call. If the copy will not get there soon, the read is also sent to the primary, and
  * the first answer wins. A forwarded value never enters the copy. A read of copied tables that does
- * not fit one message only waits for the copy.
+ * not fit one message only waits for the copy, and another thread than the agent then reads it.
  */
 public final class ReadForwarder {
   private static final int MAX_ROW_COUNT = 200;
@@ -45,13 +47,18 @@ public final class ReadForwarder {
   private static final int MAX_SENT_PER_PARTITION = 16;
 
   /** A long duty cycle makes copies stale, and so causes more reads to come here. */
-  private static final long TICK_NS_PER_READ = 4_000;
+  private static final long TICK_NS_PER_ROW = 4_000;
 
-  private static final int MIN_READS_PER_DUTY_CYCLE = 32;
+  private static final int MIN_ROWS_PER_DUTY_CYCLE = 32;
+
+  /** Copying this many bytes takes less time than {@link #TICK_NS_PER_ROW}. */
+  private static final int VALUE_BYTES_PER_ROW = 4096;
 
   private static final class PendingRead {
     final long routingKey;
     final Row<?>[] rows;
+    final boolean areRowsCopied;
+    final Executor oversizedReadExecutor;
     final CompletableFuture<ReadStatus> answer = new CompletableFuture<>();
     long readId;
     long startNs;
@@ -59,6 +66,9 @@ public final class ReadForwarder {
     int sendEpoch;
     long resendRunTimeNs;
     int sendCount;
+
+    /** The read counts towards {@link WaitingReads#sentCount}. */
+    boolean isAwaitingPrimary;
 
     // The primary's answer, which is in the rows and waits for its release time.
     @Nullable ClockBounds bounds;
@@ -69,16 +79,19 @@ public final class ReadForwarder {
     /** The request or the answer does not fit one message. */
     boolean isOversized;
 
-    PendingRead(long routingKey, Row<?>[] rows) {
+    PendingRead(
+        long routingKey, Row<?>[] rows, boolean areRowsCopied, Executor oversizedReadExecutor) {
+      this.areRowsCopied = areRowsCopied;
+      this.oversizedReadExecutor = oversizedReadExecutor;
       this.routingKey = routingKey;
       this.rows = rows;
       isOversized = rows.length > MAX_ROW_COUNT;
     }
   }
 
-  /** The reads of one partition that have no answer, and some that have got one since. */
+  /** The reads of one partition that have no answer. */
   private static final class WaitingReads {
-    final ArrayDeque<PendingRead> reads = new ArrayDeque<>(0);
+    final LinkedHashSet<PendingRead> reads = new LinkedHashSet<>();
     int epoch;
     long nextRetryRunTimeNs;
     int sentCount;
@@ -98,6 +111,10 @@ public final class ReadForwarder {
   private final ArrayDeque<PendingRead> answeredReads = new ArrayDeque<>();
   private final Long2ObjectHashMap<PendingRead> unansweredReads = new Long2ObjectHashMap<>();
   private long lastReadId;
+  private int firstPartitionId;
+
+  /** What is left of the rows that the current step of the duty cycle may read. */
+  private long rowBudget;
 
   public ReadForwarder(
       MemberContext context, StreamSubscriber subscriber, LocalReader localReader) {
@@ -116,16 +133,20 @@ public final class ReadForwarder {
   /**
    * Starts a read, from any thread. The agent writes to {@code rows} and completes the future,
    * unless the read is refused at once for exceeding the limit of reads in flight.
+   *
+   * @param oversizedReadExecutor does both instead of the agent if the rows exceed one message
    */
-  public CompletableFuture<ReadStatus> submit(long routingKey, Row<?>[] rows) {
-    if (rows.length == 0 || (rows.length > MAX_ROW_COUNT && !areCopied(rows))) {
+  public CompletableFuture<ReadStatus> submit(
+      long routingKey, Row<?>[] rows, Executor oversizedReadExecutor) {
+    boolean areRowsCopied = areCopied(rows);
+    if (rows.length == 0 || (rows.length > MAX_ROW_COUNT && !areRowsCopied)) {
       throw new IllegalArgumentException(
           "rowCount="
               + rows.length
               + " of a read without a local copy must be between 1 and "
               + MAX_ROW_COUNT);
     }
-    PendingRead read = new PendingRead(routingKey, rows);
+    PendingRead read = new PendingRead(routingKey, rows, areRowsCopied, oversizedReadExecutor);
     if (readCount.incrementAndGet() > maxReadCount || !submissions.offer(read)) {
       readCount.decrementAndGet();
       refuseRead(read.answer);
@@ -157,7 +178,8 @@ public final class ReadForwarder {
     }
     DirectBuffer buffer = reader.getBuffer();
     read.isOversized = offset == buffer.capacity();
-    if (read.isOversized && areCopied(read.rows)) {
+    if (read.isOversized && read.areRowsCopied) {
+      stopAwaitingPrimary(read);
       return;
     }
     for (int i = 0; i < read.rows.length && !read.isOversized; i++) {
@@ -183,20 +205,18 @@ public final class ReadForwarder {
         answeredReads.add(read);
       }
     }
-    int budget =
-        (int) Math.max(MIN_READS_PER_DUTY_CYCLE, context.getTickIntervalNs() / TICK_NS_PER_READ);
-    for (int partitionId = 0; partitionId < waitingReads.length && budget > 0; partitionId++) {
-      WaitingReads waiting = waitingReads[partitionId];
-      if (!waiting.reads.isEmpty() && isRetryDue(partitionId, waiting)) {
-        waiting.epoch = subscriber.getCopy(partitionId).getEpoch();
-        waiting.nextRetryRunTimeNs = context.getRunTimeNs() + context.getRetryTimeoutNs();
-        budget -= waiting.reads.size();
-        for (int count = waiting.reads.size(); count > 0; count--) {
-          retryRead(waiting.reads.remove(), partitionId);
-        }
+    rowBudget = Math.max(MIN_ROWS_PER_DUTY_CYCLE, context.getTickIntervalNs() / TICK_NS_PER_ROW);
+    for (int count = waitingReads.length; count > 0 && rowBudget > 0; count--) {
+      // The next duty cycle continues after the partition that has used up the budget.
+      retryReads(firstPartitionId);
+      firstPartitionId = (firstPartitionId + 1) % waitingReads.length;
+    }
+    rowBudget = Math.max(MIN_ROWS_PER_DUTY_CYCLE, rowBudget);
+    for (long count = rowBudget; count > 0 && rowBudget > 0; count--) {
+      if (submissions.drain(submissionHandler, 1) == 0) {
+        break;
       }
     }
-    submissions.drain(submissionHandler, Math.max(MIN_READS_PER_DUTY_CYCLE, budget));
   }
 
   public void collectCounters(ObjLongConsumer<String> consumer) {
@@ -228,11 +248,29 @@ public final class ReadForwarder {
   }
 
   private void addRead(PendingRead read) {
-    read.readId = ++lastReadId;
-    read.startNs = context.readClockNs();
-    read.deadlineNs = read.startNs + timeoutNs;
+    if (read.readId == 0) {
+      read.readId = ++lastReadId;
+      read.startNs = context.readClockNs();
+      read.deadlineNs = read.startNs + timeoutNs;
+    }
     unansweredReads.put(read.readId, read);
     retryRead(read, Partitioner.getPartitionId(read.routingKey, waitingReads.length));
+  }
+
+  private void retryReads(int partitionId) {
+    WaitingReads waiting = waitingReads[partitionId];
+    if (waiting.reads.isEmpty() || !isRetryDue(partitionId, waiting)) {
+      return;
+    }
+    waiting.epoch = subscriber.getCopy(partitionId).getEpoch();
+    waiting.nextRetryRunTimeNs = context.getRunTimeNs() + context.getRetryTimeoutNs();
+    for (int count = waiting.reads.size(); count > 0; count--) {
+      if (rowBudget <= 0) {
+        waiting.nextRetryRunTimeNs = 0;
+        return;
+      }
+      retryRead(waiting.reads.removeFirst(), partitionId);
+    }
   }
 
   /** A stale partition costs one check per duty cycle, however many reads wait for it. */
@@ -244,11 +282,15 @@ public final class ReadForwarder {
 
   /** Reads locally, or else asks the primary if that is due and lets the read wait again. */
   private void retryRead(PendingRead read, int partitionId) {
-    if (read.bounds != null) {
+    boolean isExpired = context.getNowNs() > read.deadlineNs;
+    boolean isReadable = read.areRowsCopied && localReader.isFresh(partitionId, read.startNs);
+    if (read.isOversized && (isReadable || isExpired)) {
+      removeUnansweredRead(read);
+      read.oversizedReadExecutor.execute(() -> readOversized(read, isExpired));
       return;
     }
-    ReadStatus status = localReader.readStartedAt(read.startNs, read.routingKey, read.rows);
-    if (status != ReadStatus.STALE || context.getNowNs() > read.deadlineNs) {
+    ReadStatus status = isReadable ? readWithinBudget(read) : ReadStatus.STALE;
+    if (status != ReadStatus.STALE || isExpired) {
       removeUnansweredRead(read);
       completeRead(read, status == ReadStatus.STALE ? ReadStatus.UNAVAILABLE : status);
       return;
@@ -263,12 +305,30 @@ public final class ReadForwarder {
     waitingReads[partitionId].reads.add(read);
   }
 
+  private ReadStatus readWithinBudget(PendingRead read) {
+    ReadStatus status = localReader.readStartedAt(read.startNs, read.routingKey, read.rows);
+    for (Row<?> row : read.rows) {
+      rowBudget -= 1 + getData(row).getValueLength() / VALUE_BYTES_PER_ROW;
+    }
+    return status;
+  }
+
+  /** Runs on any thread, which owns the read until it completes it or returns it to the agent. */
+  private void readOversized(PendingRead read, boolean isLastAttempt) {
+    ReadStatus status = localReader.readStartedAt(read.startNs, read.routingKey, read.rows);
+    if (status != ReadStatus.STALE) {
+      completeRead(read, status);
+    } else if (isLastAttempt || !submissions.offer(read)) {
+      completeRead(read, ReadStatus.UNAVAILABLE);
+    }
+  }
+
   /**
    * A copy that is late but advancing answers sooner than the primary could over the same path, and
    * forwarding would add to the load that has made it late.
    */
   private boolean isWaitingFaster(PendingRead read, int partitionId, PartitionCopy copy) {
-    if (!areCopied(read.rows)) {
+    if (!read.areRowsCopied) {
       return false;
     }
     if (read.sendCount == 0 && waitingReads[partitionId].sentCount >= MAX_SENT_PER_PARTITION) {
@@ -292,11 +352,20 @@ public final class ReadForwarder {
 
   private void removeUnansweredRead(PendingRead read) {
     unansweredReads.remove(read.readId);
-    WaitingReads waiting =
-        waitingReads[Partitioner.getPartitionId(read.routingKey, waitingReads.length)];
-    if (read.sendCount > 0 && waiting.sentCount-- == MAX_SENT_PER_PARTITION) {
+    getWaitingReads(read).reads.remove(read);
+    stopAwaitingPrimary(read);
+  }
+
+  private void stopAwaitingPrimary(PendingRead read) {
+    WaitingReads waiting = getWaitingReads(read);
+    if (read.isAwaitingPrimary && waiting.sentCount-- == MAX_SENT_PER_PARTITION) {
       waiting.nextRetryRunTimeNs = 0;
     }
+    read.isAwaitingPrimary = false;
+  }
+
+  private WaitingReads getWaitingReads(PendingRead read) {
+    return waitingReads[Partitioner.getPartitionId(read.routingKey, waitingReads.length)];
   }
 
   private boolean tryDeliverAnswer(PendingRead read) {
@@ -320,6 +389,9 @@ public final class ReadForwarder {
   private void sendRead(PendingRead read, int partitionId, PartitionCopy copy) {
     if (read.sendCount == 0) {
       context.increment(Counter.READS_FORWARDED);
+    }
+    if (!read.isAwaitingPrimary) {
+      read.isAwaitingPrimary = true;
       waitingReads[partitionId].sentCount++;
     }
     read.sendEpoch = copy.getEpoch();

@@ -52,7 +52,8 @@ public final class EmbeddedGrid implements Grid {
     watchdog = new Watchdog(node, agent, callbacks, calls, failureLatch);
     updates = new FutureUpdates(node.getUpdateAgent());
     submitter = new UpdateSubmitter(calls, config.getUpdateTimeout());
-    forwardedReads = new ForwardedReads(node.getReadForwarder(), calls, config.getReadTimeout());
+    forwardedReads =
+        new ForwardedReads(node.getReadForwarder(), calls, callbacks, config.getReadTimeout());
     scanner = new BlockingScanner(config, node, agent, calls);
     statistics = new StatisticsReader(node, agent, calls, watchdog);
     closer = new MemberCloser(node, agent, watchdog, failureLatch);

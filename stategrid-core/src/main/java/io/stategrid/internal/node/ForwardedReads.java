@@ -7,17 +7,20 @@ import io.stategrid.internal.node.CallTracker.Call;
 import io.stategrid.internal.schema.DetachedRows;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 
 /** Completes the application's reads that the local copy has refused. Thread-safe. */
 final class ForwardedReads {
   private final ReadForwarder forwarder;
   private final CallTracker calls;
+  private final Executor callbacks;
   private final long timeoutNs;
 
-  ForwardedReads(ReadForwarder forwarder, CallTracker calls, Duration timeout) {
+  ForwardedReads(ReadForwarder forwarder, CallTracker calls, Executor callbacks, Duration timeout) {
     this.forwarder = forwarder;
     this.calls = calls;
+    this.callbacks = callbacks;
     timeoutNs = timeout.toNanos();
   }
 
@@ -45,7 +48,8 @@ final class ForwardedReads {
 
   private Call<ReadStatus> submit(long routingKey, DetachedRows rows) {
     long deadlineNs = System.nanoTime() + timeoutNs;
-    CompletableFuture<ReadStatus> answer = forwarder.submit(routingKey, rows.getCopies());
+    CompletableFuture<ReadStatus> answer =
+        forwarder.submit(routingKey, rows.getCopies(), callbacks);
     return new Call<>(
         answer, deadlineNs, "read_timeout has passed", _ -> forwarder.refuseRead(answer));
   }

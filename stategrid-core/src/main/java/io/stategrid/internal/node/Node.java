@@ -318,10 +318,10 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
 
   /** Starts a forwarded read whose future is completed inside {@link #doWork}. */
   public CompletableFuture<ReadStatus> forwardRead(long routingKey, Row<?>[] rows) {
-    return forwarder.submit(routingKey, rows);
+    return forwarder.submit(routingKey, rows, Runnable::run);
   }
 
-  ReadForwarder getReadForwarder() {
+  public ReadForwarder getReadForwarder() {
     return forwarder;
   }
 

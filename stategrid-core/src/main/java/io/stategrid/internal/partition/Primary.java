@@ -144,14 +144,21 @@ final class Primary implements RowSource {
   }
 
   /**
-   * Appends the clock records and expiry marks that must precede an entry of time {@code nowNs}.
+   * Appends the clock records and expiry marks that must precede an entry or a read of time {@code
+   * nowNs}. Returns false if they are due but cannot be appended, so that expired rows may look
+   * present.
    */
-  void recordTime(long nowNs) {
-    if (time.isWriteDue(nowNs) && isWritable()) {
-      SystemEntryWriter entries = services.systemEntries().begin(replica, set.epoch());
-      time.writeRows(replica.getLastIndex(), entries);
-      entries.flush();
+  boolean recordTime(long nowNs) {
+    if (!time.isWriteDue(nowNs)) {
+      return true;
     }
+    if (!isWritable()) {
+      return false;
+    }
+    SystemEntryWriter entries = services.systemEntries().begin(replica, set.epoch());
+    time.writeRows(replica.getLastIndex(), entries);
+    entries.flush();
+    return true;
   }
 
   /** Appends the finished entry at offset 0 of {@code entry}. */

@@ -51,7 +51,8 @@ final class ReadServer {
     if (length == 0 || !RowRecord.isValid(reader.getBuffer(), offset, offset + length)) {
       throw new MalformedMessageException("the keys of readId=" + readId + " are invalid");
     }
-    if (!primary.hasLeaseAt(context.readClockNs())) {
+    long nowNs = context.readClockNs();
+    if (!primary.hasLeaseAt(nowNs) || !primary.recordTime(nowNs)) {
       return;
     }
     MessageWriter writer = context.getWriter().begin(MessageType.READ_RESULT);

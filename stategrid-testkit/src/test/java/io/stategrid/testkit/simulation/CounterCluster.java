@@ -152,10 +152,14 @@ final class CounterCluster implements AutoCloseable {
 
   /** Discards the frames that the running {@code process} receives. */
   static void dropFrames(SimulatedProcess process) {
+    dropMessages(process, MessageType.FRAME, MessageType.PACKED_FRAME);
+  }
+
+  /** Discards the messages of these types that the running {@code process} receives. */
+  static void dropMessages(SimulatedProcess process, Byte... types) {
     Node node = process.getNode();
     process.interceptMessages((sourceId, buffer, offset, length) -> {
-      byte type = buffer.getByte(offset);
-      if (type != MessageType.FRAME && type != MessageType.PACKED_FRAME) {
+      if (!List.of(types).contains(buffer.getByte(offset))) {
         node.onMessage(sourceId, buffer, offset, length);
       }
     });

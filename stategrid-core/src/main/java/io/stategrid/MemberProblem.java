@@ -37,7 +37,9 @@ public record MemberProblem(Kind kind, Severity severity, String message) {
     /** The member's own updates to some partition have had no result for seconds. */
     UPDATES_TIME_OUT,
     /** Every call of a processor is rejected, because its calls have blocked several members. */
-    PROCESSOR_SUSPENDED
+    PROCESSOR_SUSPENDED,
+    /** Some of the member's local copies have not caught up with their primaries for seconds. */
+    COPY_BEHIND
   }
 
   /** The effect of a problem, most severe first. */

@@ -64,7 +64,14 @@ final class PartitionFeed implements CopyObserver {
   }
 
   void doWork() {
-    if (start == null && !writers.isEmpty()) {
+    if (writers.isEmpty()) {
+      return;
+    }
+    if (copy.isStalled()) {
+      if (start != null) {
+        onReset();
+      }
+    } else if (start == null) {
       start = copy.getPosition();
     }
     if (!records.isEmpty()) {

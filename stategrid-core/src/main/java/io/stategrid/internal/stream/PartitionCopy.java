@@ -33,6 +33,9 @@ public final class PartitionCopy implements LogSink {
   /** Callers stop sending to a primary whose frames have been missing for this long. */
   private static final long SILENCE_TIMEOUT_NS = 250_000_000;
 
+  /** A copy that has missed published entries for this long is stalled. */
+  private static final long STALL_TIMEOUT_NS = 3_000_000_000L;
+
   private final MemberContext context;
   private final int partitionId;
   private final CopyMemory memory;
@@ -47,6 +50,10 @@ public final class PartitionCopy implements LogSink {
   private long primaryMemberId;
   private long lastFrameRunTimeNs;
   private long lastCloseRunTimeNs;
+
+  /** How long frames have kept arriving without one that this copy could apply completely. */
+  private long behindDurationNs;
+
   private int lastEpoch;
   private long lastIndex;
   private long lastReleaseTimeNs;
@@ -90,6 +97,11 @@ public final class PartitionCopy implements LogSink {
   /** Returns whether readers have a view whose closed timestamp has risen that recently. */
   public boolean hasAdvancedWithin(long durationNs) {
     return view != null && context.getRunTimeNs() - lastCloseRunTimeNs < durationNs;
+  }
+
+  /** Returns whether this copy has been missing changes for seconds, although frames arrive. */
+  public boolean isStalled() {
+    return behindDurationNs > STALL_TIMEOUT_NS;
   }
 
   public LogFollower getFollower() {
@@ -165,12 +177,17 @@ public final class PartitionCopy implements LogSink {
     if (sectionEpoch < epoch) {
       return false;
     }
+    behindDurationNs += Math.min(context.getRunTimeNs() - lastFrameRunTimeNs, SILENCE_TIMEOUT_NS);
     lastFrameRunTimeNs = context.getRunTimeNs();
     if (observer != null && range.isConflated()) {
       follower.refetch(range);
       return false;
     }
-    return follower.offer(range);
+    if (!follower.offer(range)) {
+      return false;
+    }
+    behindDurationNs = 0;
+    return true;
   }
 
   /** Publishes a section's closed timestamp, which is Long.MIN_VALUE if it closes nothing. */

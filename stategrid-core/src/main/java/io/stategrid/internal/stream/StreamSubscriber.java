@@ -1,5 +1,6 @@
 package io.stategrid.internal.stream;
 
+import io.stategrid.MemberProblem;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.log.LogRange;
@@ -11,7 +12,9 @@ import io.stategrid.internal.transfer.FetchScheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Receives the frames of all primaries, and keeps this process's copies. */
@@ -42,6 +45,7 @@ public final class StreamSubscriber {
     Arrays.setAll(copies, id -> new PartitionCopy(context, id, memory, reader, fetchScheduler));
     readLeadMonitor = new ReadLeadMonitor(context, reader, copies);
     context.addProblemSource(readLeadMonitor);
+    context.addProblemSource(this::collectProblems);
   }
 
   public PartitionCopy getCopy(int partitionId) {
@@ -104,6 +108,18 @@ public final class StreamSubscriber {
   public void close() {
     for (PartitionCopy copy : copies) {
       copy.withdrawView();
+    }
+  }
+
+  private void collectProblems(Consumer<MemberProblem> consumer) {
+    int[] partitionIds =
+        IntStream.range(0, copies.length).filter(id -> copies[id].isStalled()).toArray();
+    if (partitionIds.length > 0) {
+      consumer.accept(
+          MemberProblem.createWarning(
+              MemberProblem.Kind.COPY_BEHIND,
+              "its copies of %d partitions have been loading or missing changes for seconds, first partitionId=%d. Until they catch up, their reads are forwarded, their scans throw and their subscriptions wait."
+                  .formatted(partitionIds.length, partitionIds[0])));
     }
   }
 

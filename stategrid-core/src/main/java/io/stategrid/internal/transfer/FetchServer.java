@@ -24,8 +24,8 @@ import org.agrona.collections.IntArrayList;
  * take longer than the tail covers.
  *
  * <pre>
- * header:        partitionId u16, isForCopy u8, requestId i64, requesterId i64, epoch i32,
- *                baseIndex i64 (a position below it needs a snapshot)
+ * header:        partitionId u16, isForCopy u8, requestId i64, requesterId i64, isRouted u8,
+ *                epoch i32, baseIndex i64 (a position below it needs a snapshot)
  * FETCH_ENTRIES: header, isLast u8, sourceIndex i64, section
  * FETCH_CHUNK:   header, transferId i64, chunkIndex i32, isLast u8 (of this response), SnapshotChunk
  * </pre>
@@ -41,6 +41,9 @@ public final class FetchServer {
         long memberId, int partitionId, int epoch, LogTail log, long previousIndex, long limit);
   }
 
+  /** Set when a message is sent, because saved chunks may be sent again on the other path. */
+  private static final int IS_ROUTED_OFFSET = 20;
+
   private static final int MAX_RESPONSE_BYTES = 200_000;
   private static final int MAX_CHUNKS_PER_DUTY_CYCLE = 2;
 
@@ -54,6 +57,7 @@ public final class FetchServer {
 
   private record Request(
       TransferKey key,
+      boolean isRouted,
       int epoch,
       long requestId,
       long transferId,
@@ -64,7 +68,7 @@ public final class FetchServer {
       long arrivalRunTimeNs) {
     /** Returns whether a snapshot for this request also suits the host's other copies. */
     boolean isShareable() {
-      return key.isForCopy() && tables.isUnrestricted();
+      return key.isForCopy() && !isRouted && tables.isUnrestricted();
     }
   }
 
@@ -123,6 +127,7 @@ public final class FetchServer {
     Request request =
         new Request(
             key,
+            reader.getBoolean(),
             reader.getInt(),
             reader.getLong(),
             reader.getLong(),
@@ -142,7 +147,7 @@ public final class FetchServer {
       answerFromLog(request, source.getLog(), Math.min(limit, request.untilIndex()));
     } else {
       (key.isForCopy() ? copyRequests : replicaRequests)
-          .merge(key, request, (a, b) -> a.requestId() > b.requestId() ? a : b);
+          .merge(key, request, FetchServer::selectRequest);
       if (key.isForCopy() && request.transferId() != 0) {
         // Transfers in progress come first: if all take turns, each falls behind the log tail.
         copyRequests.putFirst(key, copyRequests.get(key));
@@ -171,9 +176,15 @@ public final class FetchServer {
     }
   }
 
+  /** Selects the newer request. A direct one that still waits here has not failed. */
+  private static Request selectRequest(Request waiting, Request arrived) {
+    boolean isRoutedRetry = waiting.requestId() == arrived.requestId() && arrived.isRouted();
+    return waiting.requestId() > arrived.requestId() || isRoutedRetry ? waiting : arrived;
+  }
+
   private void answerFromLog(Request request, LogTail log, long limit) {
     TransferKey key = request.key();
-    if (!key.isForCopy() || limit != request.untilIndex()) {
+    if (!key.isForCopy() || request.isRouted() || limit != request.untilIndex()) {
       sendEntries(request, log, limit, true);
     } else if (gapHandler.repairGap(
         key.memberId(), key.partitionId(), request.epoch(), log, request.lastIndex(), limit)) {
@@ -246,7 +257,10 @@ public final class FetchServer {
   }
 
   private static void sendResponse(MessageWriter response, Request request, boolean isSnapshot) {
-    if (isSnapshot && request.isShareable()) {
+    response.getBuffer().putByte(IS_ROUTED_OFFSET, (byte) (request.isRouted() ? 1 : 0));
+    if (request.isRouted()) {
+      response.send(request.key().memberId());
+    } else if (isSnapshot && request.isShareable()) {
       response.sendToHost(request.key().memberId());
     } else {
       response.sendDirect(request.key().memberId());
@@ -313,6 +327,7 @@ public final class FetchServer {
         .putBoolean(request.key().isForCopy())
         .putLong(request.requestId())
         .putLong(request.key().memberId())
+        .putBoolean(false)
         .putInt(request.epoch())
         .putLong(log.getBaseIndex());
   }

@@ -16,11 +16,14 @@ import org.agrona.DirectBuffer;
  * equal up to it, and a sink that has no such position gets a snapshot.
  *
  * <pre>
- * FETCH: partitionId u16, isForCopy u8, epoch i32, requestId i64, transferId i64 (0 unless chunks
+ * FETCH: partitionId u16, isForCopy u8, isRouted u8, epoch i32, requestId i64, transferId i64 (0 unless chunks
  *        are being loaded), lastEpoch i32, lastIndex i64, untilIndex i64, TableFilter
  * </pre>
  *
  * <p>The request id changes only after a whole response, so a retry gets the same chunks again.
+ *
+ * <p>Requests and responses go from socket to socket. Without a response, every other request and
+ * its response take the route of the frames instead, which avoids a link that is cut.
  *
  * <p>A copy's snapshot goes to its whole host. Another copy there that needs one too loads it
  * passively, and sends no request unless the chunks stop.
@@ -37,6 +40,12 @@ public final class LogFollower {
 
   /** After this many requests without a response, the source is busy or gone. */
   private static final int MAX_RESPONSIVE_ATTEMPTS = 3;
+
+  /** After this many requests without a response, the other path is tried too. */
+  private static final int ATTEMPTS_BEFORE_OTHER_PATH = 2;
+
+  /** The direct path is tried first again once the route has been unused for this long. */
+  private static final long ROUTE_PREFERENCE_NS = 1_000_000_000;
 
   private final MemberContext context;
   private final FetchScheduler scheduler;
@@ -60,6 +69,7 @@ public final class LogFollower {
   private boolean isFetching;
   private int attemptCount;
   private long deadlineNs;
+  private long routePreferenceEndNs;
   private long transferId;
   private boolean isPassive;
   private int nextChunkIndex;
@@ -153,6 +163,7 @@ public final class LogFollower {
   public void onResponse(byte type, long memberId, MessageReader reader) {
     long responseId = reader.getLong();
     boolean isOwn = reader.getLong() == context.getMemberId();
+    boolean isRouted = reader.getBoolean();
     int responseEpoch = reader.getInt();
     long sourceBaseIndex = reader.getLong();
     if (memberId != sourceMemberId
@@ -161,6 +172,7 @@ public final class LogFollower {
         || !(isOwn ? responseId == requestId : canShare(type, sourceBaseIndex))) {
       return;
     }
+    routePreferenceEndNs = isRouted ? context.getRunTimeNs() + ROUTE_PREFERENCE_NS : 0;
     if (type == MessageType.FETCH_CHUNK) {
       onChunk(reader, isOwn);
       loadEarlyChunks(isOwn);
@@ -201,6 +213,8 @@ public final class LogFollower {
     if (transferId != 0 || sink.getLastIndex() <= 0) {
       timeoutNs += SNAPSHOT_TIMEOUT_NS;
     }
+    boolean isOtherPath = attemptCount >= ATTEMPTS_BEFORE_OTHER_PATH && attemptCount % 2 == 0;
+    boolean isRouted = (context.getRunTimeNs() < routePreferenceEndNs) != isOtherPath;
     deadlineNs =
         context.getRunTimeNs() + (timeoutNs << Math.min(attemptCount++, MAX_BACKOFF_EXPONENT));
     MessageWriter writer =
@@ -208,6 +222,7 @@ public final class LogFollower {
             .getWriter()
             .begin(MessageType.FETCH, partitionId)
             .putBoolean(isCopy)
+            .putBoolean(isRouted)
             .putInt(epoch)
             .putLong(requestId)
             .putLong(transferId)
@@ -217,7 +232,12 @@ public final class LogFollower {
                 gapEndIndex > sink.getLastIndex() && !isLoadingSnapshot()
                     ? gapEndIndex
                     : Long.MAX_VALUE);
-    context.getTableFilter().writeTo(writer).sendDirect(sourceMemberId);
+    context.getTableFilter().writeTo(writer);
+    if (isRouted) {
+      writer.send(sourceMemberId);
+    } else {
+      writer.sendDirect(sourceMemberId);
+    }
   }
 
   /** Returns whether a response to another member of this host may be of use. */

@@ -17,6 +17,7 @@ final class Dispatcher implements RingReader.RecordHandler {
   private final RelayElection election;
   private final Outbox outbox;
   private final HostStateExchange hostStates;
+  private final DetourClockExchange detourClocks;
   private final FrameBuffer.FrameHandler headFrameHandler = this::onHeadFrame;
   private final FrameBuffer.FrameHandler bodyFrameHandler = this::onBodyFrame;
   private MessageHandler handler = (_, _, _, _) -> {};
@@ -31,13 +32,15 @@ final class Dispatcher implements RingReader.RecordHandler {
       SiblingRings rings,
       RelayElection election,
       Outbox outbox,
-      HostStateExchange hostStates) {
+      HostStateExchange hostStates,
+      DetourClockExchange detourClocks) {
     this.context = context;
     this.peers = peers;
     this.rings = rings;
     this.election = election;
     this.outbox = outbox;
     this.hostStates = hostStates;
+    this.detourClocks = detourClocks;
   }
 
   void setExpander(BroadcastExpander expander) {
@@ -126,7 +129,9 @@ final class Dispatcher implements RingReader.RecordHandler {
       }
     } else if (baseKind == FrameBuffer.BROADCAST && target == context.hostInstanceId()) {
       deliverBroadcast(source, buffer, offset, length);
-    } else if (baseKind == FrameBuffer.BROADCAST) {
+    } else if (baseKind == FrameBuffer.CLOCK_SAMPLE && target == context.hostInstanceId()) {
+      detourClocks.onSample(buffer, offset, length);
+    } else if (baseKind == FrameBuffer.BROADCAST || baseKind == FrameBuffer.CLOCK_SAMPLE) {
       forwardFrame(peers.findHost(target), kind, source, target, buffer, offset, length);
     } else {
       countDrop();

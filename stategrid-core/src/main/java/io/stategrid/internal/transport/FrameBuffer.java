@@ -26,6 +26,9 @@ final class FrameBuffer {
   /** Added to the kind by an intermediate host, so that no frame takes more than two hops. */
   static final int FORWARDED = 4;
 
+  /** A sample of {@link DetourClockExchange}. The target is a host instance id. */
+  static final int CLOCK_SAMPLE = 8;
+
   static final int HEADER_LENGTH = 20;
 
   private final int capacity;

@@ -43,6 +43,7 @@ public final class HostTransport implements Transport {
   private final HostStateExchange hostStates;
   private final Outbox outbox;
   private final HostProber prober;
+  private final DetourClockExchange detourClocks;
   private final AddressSender addressSender;
   private final Dispatcher dispatcher;
   private final PacketReceiver receiver;
@@ -92,7 +93,8 @@ public final class HostTransport implements Transport {
     outbox = new Outbox(context, router, writer);
     prober = new HostProber(peers, router, writer, counters);
     addressSender = new AddressSender(context, writer);
-    dispatcher = new Dispatcher(context, peers, rings, election, outbox, hostStates);
+    detourClocks = new DetourClockExchange(context, peers, router, outbox);
+    dispatcher = new Dispatcher(context, peers, rings, election, outbox, hostStates, detourClocks);
     receiver =
         new PacketReceiver(
             context, peers, router, election, hostStates, writer, addressSender, dispatcher);
@@ -209,6 +211,9 @@ public final class HostTransport implements Transport {
       election.markConnected(pollTimeNs);
     }
     election.checkConnection(pollTimeNs);
+    if (election.isRelay()) {
+      detourClocks.sendSamples(pollTimeNs);
+    }
     outbox.sendPackets();
     if (election.isRelay()) {
       router.updateRoutes(pollTimeNs);

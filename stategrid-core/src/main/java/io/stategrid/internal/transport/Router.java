@@ -104,6 +104,11 @@ final class Router {
     return needsDetour && isLocalHostStalling(HANDOFF_SHARE);
   }
 
+  /** Returns whether the link to {@code host} is down, while its next hop reaches it. */
+  boolean isReachedOnlyByDetour(RemoteHost host) {
+    return !host.health.isReachable() && canReach(host.nextHop, host, true);
+  }
+
   /** If most links of a two-hop layout stall, the cause is on this host. */
   private boolean isLocalHostStalling(double minShare) {
     int stalledCount = 0;

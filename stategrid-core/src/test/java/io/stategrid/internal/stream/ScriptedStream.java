@@ -154,6 +154,7 @@ final class ScriptedStream implements AutoCloseable {
         .begin(type)
         .putLong(requestId)
         .putLong(MEMBER_ID)
+        .putBoolean(false)
         .putInt(copy.getEpoch())
         .putLong(log.getBaseIndex());
   }

@@ -80,7 +80,7 @@ class SnapshotReorderingTest {
       }
       ResponseId id =
           new ResponseId(sourceId, reader.getPartitionId(), reader.getBoolean(), reader.getLong());
-      reader.skip(3 * Long.BYTES + 2 * Integer.BYTES); // From requesterId to chunkIndex.
+      reader.skip(3 * Long.BYTES + 1 + 2 * Integer.BYTES); // From requesterId to chunkIndex.
       boolean endsResponse = reader.getBoolean();
       byte[] bytes = new byte[length];
       buffer.getBytes(offset, bytes);

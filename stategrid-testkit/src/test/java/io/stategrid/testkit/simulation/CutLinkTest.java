@@ -1,0 +1,92 @@
+package io.stategrid.testkit.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.MemberProblem;
+import io.stategrid.Subscription;
+import io.stategrid.internal.protocol.MessageType;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One link between two hosts is cut, and both still reach all others. */
+class CutLinkTest {
+  private final CounterCluster grid =
+      new CounterCluster(1, 5, builder -> builder.setPartitionCount(1));
+  private final SimulatedProcess primary = grid.getPrimary();
+  private final SimulatedProcess reader = grid.getNonReplicas().getFirst();
+  private final CounterListener listener = new CounterListener();
+
+  @AfterEach
+  void closeCluster() {
+    grid.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void copyAndSubscriptionCatchUpOverDetour(boolean dropsInbound, boolean dropsOutbound) {
+    Subscription<CounterCluster.Counter> subscription = listener.subscribe(grid, reader);
+    CounterCluster.dropFrames(reader);
+    cutLink(reader.getHost(), dropsInbound, dropsOutbound);
+    grid.assertAppliedInOrder(grid.submitIncrements(primary, 10), 1);
+    reader.interceptMessages(reader.getNode());
+
+    grid.cluster.runFor(Duration.ofSeconds(1));
+
+    subscription.poll(listener);
+    assertEquals(LongStream.rangeClosed(1, 10).boxed().toList(), listener.changedValues);
+    assertEquals(0, listener.overflowCount);
+    grid.assertEveryCopyHolds(10);
+  }
+
+  @Test
+  void newHostJoinsAndReadsLocally() {
+    grid.assertIncrementReturns(primary, 1);
+    SimulatedHost host = grid.cluster.addHost(2);
+    cutLink(host, true, true);
+
+    grid.cluster.startAll();
+
+    grid.assertEveryCopyHolds(1);
+  }
+
+  @Test
+  void copyThatCannotCatchUpEndsItsSnapshotAndIsReported() {
+    Subscription<CounterCluster.Counter> subscription = listener.subscribe(grid, reader);
+    CounterCluster.dropFrames(reader);
+    grid.assertIncrementReturns(primary, 1);
+    CounterCluster.dropMessages(primary, MessageType.FETCH);
+    reader.interceptMessages(reader.getNode());
+
+    listener.pollFor(grid, subscription, Duration.ofSeconds(5));
+
+    assertFalse(subscription.hasAllSnapshots());
+    assertEquals(1, listener.overflowCount);
+    assertEquals(List.of(MemberProblem.Kind.COPY_BEHIND), listProblemKinds());
+
+    primary.interceptMessages(primary.getNode());
+    listener.pollFor(grid, subscription, Duration.ofSeconds(1));
+
+    assertTrue(subscription.hasAllSnapshots());
+    assertEquals(List.of(1L), listener.snapshotValues);
+    assertEquals(List.of(), listProblemKinds());
+  }
+
+  private List<MemberProblem.Kind> listProblemKinds() {
+    return reader.getNode().getStatistics().problems().stream().map(MemberProblem::kind).toList();
+  }
+
+  private void cutLink(SimulatedHost host, boolean dropsInbound, boolean dropsOutbound) {
+    grid.cluster
+        .getNetwork()
+        .dropPackets(packet ->
+            (dropsInbound && packet.isBetween(primary.getHost(), host))
+                || (dropsOutbound && packet.isBetween(host, primary.getHost())));
+  }
+}

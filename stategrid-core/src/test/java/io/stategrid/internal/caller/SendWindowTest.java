@@ -25,7 +25,7 @@ class SendWindowTest {
     assertEquals(7, countAdmittedCalls(Count.class, 40_000));
   }
 
-  private static <R> int countAdmittedCalls(Class<R> resultType, int entryLength) {
+  private static <R extends Record> int countAdmittedCalls(Class<R> resultType, int entryLength) {
     EntryLengthEstimate estimate =
         new EntryLengthEstimate(Processor.of("call", 1, Count.class, resultType, (_, _, _) -> {}));
     for (int count = 0; count < 200; count++) {

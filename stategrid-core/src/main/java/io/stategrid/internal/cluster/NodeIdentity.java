@@ -86,7 +86,16 @@ public final class NodeIdentity implements DurableRegister {
       throw createReadFailure(config, e);
     }
     Binding saved = binding;
-    if (saved.isAt(address)) {
+    if (register.isFromRecoveryCopy()) {
+      // It may have forgotten a vote, so it has no more weight than a moved directory.
+      binding = Binding.create(random.nextLong(1, Long.MAX_VALUE), address);
+      former = former == null ? saved : former;
+      LOGGER.log(
+          Level.WARNING,
+          "dataDirectory={0} has lost both node files. It keeps its log, and joins as a moved"
+              + " directory does.",
+          config.getDataDirectory());
+    } else if (saved.isAt(address)) {
       binding = Binding.create(saved.nodeId(), address);
     } else if (former != null && former.isAt(address)) {
       binding = Binding.create(former.nodeId(), address);

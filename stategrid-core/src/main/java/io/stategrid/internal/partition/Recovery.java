@@ -14,6 +14,7 @@ import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.replication.ReplicaState;
 import io.stategrid.internal.transfer.LogFollower;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
@@ -44,6 +45,7 @@ final class Recovery {
 
   private boolean isAwaitingAbsentNode;
   private long[] receiverIds = {};
+  private List<Member> runningHolders = List.of();
   private long nextFenceNs;
   private long openTimeNs;
   private @Nullable FenceReply source;
@@ -115,6 +117,11 @@ final class Recovery {
             .distinct()
             .toArray();
     Arrays.stream(receiverIds).forEach(fence::sendDirect);
+    runningHolders =
+        Arrays.stream(receiverIds)
+            .mapToObj(state::findMember)
+            .filter(member -> member != null && member.isRunning())
+            .toList();
     if (set.acceptLoss()) {
       updateAwaitedNodes(state);
     }
@@ -123,7 +130,7 @@ final class Recovery {
   /** Continues the adoption, and returns whether the replica now holds every committed entry. */
   boolean adoptBestLog() {
     if (source == null) {
-      if (!isFenced() || isAwaitingOldPrimary()) {
+      if (!isFenced() || isAwaitingOldPrimary() || isAwaitingOptionalBackups()) {
         return false;
       }
       source = tally.getBestReply();
@@ -180,6 +187,18 @@ final class Recovery {
         && set.hasMember(active.primary().memberId())
         && tally.findReply(active.primary().memberId()) == null
         && context.getNowNs() < openTimeNs;
+  }
+
+  /**
+   * Without a required backup, a restarted primary proves the log alone. Its directory may be an
+   * old copy, so the backups that run are still heard.
+   */
+  private boolean isAwaitingOptionalBackups() {
+    ReplicaSet active = assignment.active();
+    return active != null
+        && active.requiredAcks() == 0
+        && tally.findReply(active.primary().memberId()) == null
+        && runningHolders.stream().anyMatch(member -> tally.findReply(member.memberId()) == null);
   }
 
   private void updateAwaitedNodes(ClusterState state) {

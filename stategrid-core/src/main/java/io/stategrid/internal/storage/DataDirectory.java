@@ -41,8 +41,17 @@ public final class DataDirectory implements AutoCloseable {
     this.random = random;
     settings = LogSettings.create(config.getDurability() == Durability.FSYNC, capacities.diskLog());
     nodeFile = MirroredFile.read(disk, NodeRegister.FILE_NAME);
+    ByteBuffer copiedContent =
+        nodeFile.getRecoveredValue() == null
+            ? MirroredFile.read(disk, RecoveryCopy.FILE_NAME).getRecoveredValue()
+            : null;
     register =
-        new NodeRegister(nodeFile, config.getClusterName(), settings.getCheckIntervalNs(), random);
+        new NodeRegister(
+            nodeFile,
+            copiedContent,
+            config.getClusterName(),
+            settings.getCheckIntervalNs(),
+            random);
     manifestFile = MirroredFile.read(disk, Manifest.FILE_NAME);
 
     resources.push(nodeFile);
@@ -65,7 +74,7 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  /** Returns the directory's identity. It is new if the cluster register was lost. */
+  /** Returns the directory's identity. It is new if the node and the recovery files were lost. */
   public long getNodeId() {
     return register.getNodeId();
   }

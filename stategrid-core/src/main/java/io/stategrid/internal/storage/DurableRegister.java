@@ -8,6 +8,14 @@ public interface DurableRegister {
   byte @Nullable [] load();
 
   /**
+   * Returns whether that value comes from a copy that may lack later saves, because the files were
+   * lost.
+   */
+  default boolean isFromRecoveryCopy() {
+    return false;
+  }
+
+  /**
    * Starts to save {@code value}, which the caller must not modify afterwards. Never blocks. A
    * value that is superseded before its write starts is skipped.
    *

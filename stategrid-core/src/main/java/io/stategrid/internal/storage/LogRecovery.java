@@ -155,7 +155,7 @@ final class LogRecovery<S extends StoredReplica> {
             : null;
     Manifest repaired = repairLog(reusedRing != null, damagedPartitions, intactPosition);
     // The manifest is saved before a new identity, so an identity without a manifest is damage.
-    register.start(disk);
+    register.start(disk, setAside);
     LogSyncer syncer =
         new LogSyncer(disk, segments, settings, manifestFile, repaired, reusedRing, intactPosition);
     if (reusedRing != null || !getReplicas().isEmpty()) {

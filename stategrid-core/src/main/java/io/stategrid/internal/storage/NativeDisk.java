@@ -14,6 +14,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -26,6 +27,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class NativeDisk implements Disk {
   private static final System.Logger LOGGER = MemberLogger.of(NativeDisk.class);
   private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
+
+  private static final long RING_LOCK_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(1);
+  private static final long RING_LOCK_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final Path directory;
   private final Path sharedMemoryDirectory;
@@ -202,7 +208,7 @@ public final class NativeDisk implements Disk {
             || ownerId.equals(Files.getAttribute(directory, "unix:uid"));
     try {
       if (isTrusted && Files.isRegularFile(path, NOFOLLOW_LINKS)) {
-        return openStagingMemory(stagingId, 0);
+        return awaitStagingMemory(stagingId);
       }
     } catch (AccessDeniedException _) {
       // It is reported below.
@@ -272,6 +278,29 @@ public final class NativeDisk implements Disk {
   private Path getVerifiedDirectory() throws IOException {
     identity.verifyPath();
     return directory;
+  }
+
+  /** A copy of this directory locks the ring while its start reads it. */
+  private @Nullable StagingMemory awaitStagingMemory(long stagingId) throws IOException {
+    long deadlineNs = System.nanoTime() + RING_LOCK_TIMEOUT_NS;
+    while (true) {
+      StagingMemory memory = openStagingMemory(stagingId, 0);
+      if (memory != null) {
+        return memory;
+      }
+      ByteBuffer header = ByteBuffer.allocate(StagingRing.getMemoryLength(0));
+      try (FileChannel channel = FileChannel.open(getStagingPath(stagingId))) {
+        channel.read(header, 0);
+      }
+      if (!StagingRing.isOfDirectory(header, this)) {
+        return null;
+      }
+      if (System.nanoTime() - deadlineNs > 0) {
+        throw new IOException(
+            getStagingPath(stagingId) + " is locked by a member on a copy of this directory");
+      }
+      LockSupport.parkNanos(RING_LOCK_RETRY_INTERVAL_NS);
+    }
   }
 
   private @Nullable StagingMemory openStagingMemory(long stagingId, int zeroedLength)

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * nodeId i64 | name length i32 | cluster name, UTF-8 | value length i32, -1 if none | value
+ *     | 1 u8, only while the value is the one from the {@link RecoveryCopy}
  * </pre>
  */
 final class NodeRegister extends RetryingTask implements DurableRegister, Closeable {
@@ -35,6 +36,9 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
   private final long checkIntervalNs;
   private final long nodeId;
   private final byte @Nullable [] recoveredValue;
+  private final boolean hasRecoveredIdentity;
+  private final boolean isFromRecoveryCopy;
+  private @Nullable RecoveryCopy recoveryCopy;
   private @Nullable DiskWorker worker;
   private volatile Request newestRequest;
   private volatile long savedTicket = -1;
@@ -42,14 +46,22 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
   private boolean isMirrorSynced = true;
   private long checkTimeNs;
 
-  /** Reads the identity, or draws a new one. Writes nothing. */
+  /**
+   * Reads the identity from {@code file} or else {@code copiedContent}, or draws a new one. Writes
+   * nothing.
+   */
   NodeRegister(
-      MirroredFile file, String clusterName, long checkIntervalNs, RandomGenerator random) {
+      MirroredFile file,
+      @Nullable ByteBuffer copiedContent,
+      String clusterName,
+      long checkIntervalNs,
+      RandomGenerator random) {
     super("saving the cluster register");
     this.file = file;
     this.checkIntervalNs = checkIntervalNs;
     this.clusterName = clusterName.getBytes(UTF_8);
-    ByteBuffer content = file.getRecoveredValue();
+    ByteBuffer content = copiedContent == null ? file.getRecoveredValue() : copiedContent;
+    hasRecoveredIdentity = content != null;
     if (content == null) {
       nodeId = random.nextLong(1, Long.MAX_VALUE);
       recoveredValue = null;
@@ -64,6 +76,7 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
       int valueLength = content.getInt();
       recoveredValue = valueLength < 0 ? null : readBytes(content, valueLength);
     }
+    isFromRecoveryCopy = copiedContent != null || (content != null && content.hasRemaining());
     newestRequest = new Request(0, recoveredValue);
   }
 
@@ -71,16 +84,17 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
    * Saves a new identity, repairs a damaged copy or raises the format version, and starts the
    * background worker. From then on, an older release refuses the directory.
    */
-  void start(Disk disk) throws IOException {
+  void start(Disk disk, SetAsideFiles setAside) throws IOException {
     try {
       writeRequest(newestRequest);
       file.syncMirror();
     } catch (IOException e) {
       // On a full disk the shorter copy cannot grow. The worker repeats the repair.
-      if (!hasRecoveredIdentity() || file.hasOlderVersion()) {
+      if (file.getRecoveredValue() == null || file.hasOlderVersion()) {
         throw e;
       }
     }
+    recoveryCopy = new RecoveryCopy(disk, setAside);
     worker = disk.startWorker("register", this);
   }
 
@@ -89,7 +103,12 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
   }
 
   boolean hasRecoveredIdentity() {
-    return file.getRecoveredValue() != null;
+    return hasRecoveredIdentity;
+  }
+
+  @Override
+  public boolean isFromRecoveryCopy() {
+    return isFromRecoveryCopy;
   }
 
   /**
@@ -134,7 +153,8 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
     }
     if (getFailure() != null || nowNs - checkTimeNs >= checkIntervalNs || checkTimeNs == 0) {
       file.verifyPaths();
-      if (!isSaving) {
+      // One sync per check, so that the next save waits for no more.
+      if (!isSaving && (getFailure() != null || !tryUpdateRecoveryCopy(request))) {
         file.rewriteCopy();
         isMirrorSynced = true;
       }
@@ -153,12 +173,22 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
       return;
     }
     worker.stop();
-    if (newestRequest.ticket() != savedTicket || !file.isContentKnown()) {
-      writeRequest(newestRequest);
+    try (RecoveryCopy _ = recoveryCopy) {
+      if (newestRequest.ticket() != savedTicket || !file.isContentKnown()) {
+        writeRequest(newestRequest);
+      }
+      file.syncMirror();
+      file.verifyPaths();
+      file.verifyContent();
+      tryUpdateRecoveryCopy(newestRequest);
     }
-    file.syncMirror();
-    file.verifyPaths();
-    file.verifyContent();
+  }
+
+  /** Returns whether it has written the saved {@code request}. */
+  private boolean tryUpdateRecoveryCopy(Request request) {
+    return recoveryCopy != null
+        && !recoveryCopy.isCurrent(request.ticket())
+        && recoveryCopy.tryWrite(request.ticket(), encodeRequest(request));
   }
 
   /** Returns the identity and the newest value, as the files hold them. */
@@ -177,12 +207,15 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
     int valueLength = value == null ? 0 : value.length;
     ByteBuffer content =
         MirroredFile.allocateBuffer(
-            Long.BYTES + 2 * Integer.BYTES + clusterName.length + valueLength);
+            Long.BYTES + 2 * Integer.BYTES + clusterName.length + valueLength + 1);
     content.putLong(nodeId).putInt(clusterName.length).put(clusterName);
     if (value == null) {
       content.putInt(-1);
     } else {
       content.putInt(value.length).put(value);
+    }
+    if (isFromRecoveryCopy && request.ticket() == 0) {
+      content.put((byte) 1);
     }
     return content.flip();
   }

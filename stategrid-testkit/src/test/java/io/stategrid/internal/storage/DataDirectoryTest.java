@@ -45,7 +45,7 @@ class DataDirectoryTest {
     StorageProcess first = machine.startProcess(config);
     first.saveRegister((byte) 1);
     first.close();
-    machine.corruptFiles("node-0", "node-1");
+    machine.corruptFiles("node-0", "node-1", "recovery-0", "recovery-1");
 
     StorageProcess second = machine.startProcess(config);
     machine.disk.losePower();
@@ -55,11 +55,36 @@ class DataDirectoryTest {
     assertEquals(second.directory.getNodeId(), machine.startProcess(config).directory.getNodeId());
   }
 
-  /** Without its node files, nothing says that the log is of the cluster that the member joins. */
+  @Test
+  void keepsLogWithoutNodeFilesAndMarksTheRegisterUntilItsNextSave() {
+    saveOneReplica(0);
+    try (StorageProcess process = machine.startProcess(config)) {
+      process.saveRegister((byte) 1);
+    }
+    machine.corruptFiles("node-0", "node-1");
+    machine.assertRefusedUnchanged(
+        config.toBuilder().setClusterName("pricing").build(), "clusterName=risk");
+    machine.startProcess(config);
+    machine.disk.killProcess();
+
+    try (StorageProcess process = machine.startProcess(config)) {
+      assertEquals(7, process.getReplica(0).getLastIndex());
+      assertArrayEquals(new byte[] {1}, process.directory.getClusterRegister().load());
+      assertTrue(process.directory.getClusterRegister().isFromRecoveryCopy());
+      process.saveRegister((byte) 2);
+    }
+
+    assertFalse(machine.startProcess(config).directory.getClusterRegister().isFromRecoveryCopy());
+  }
+
+  /**
+   * Without its node and recovery files, nothing says that the log is of the cluster that the
+   * member joins.
+   */
   @Test
   void setsLogAndBothCorruptNodeFilesAsideAndStartsEmpty() {
     saveOneReplica(0);
-    machine.corruptFiles("node-0", "node-1");
+    machine.corruptFiles("node-0", "node-1", "recovery-0", "recovery-1");
     String segmentName = machine.listSegments().getFirst();
     ByteBuffer expectedSegment = machine.readFile(segmentName);
     ByteBuffer expectedNodeFile = machine.readFile("node-1");

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
@@ -181,6 +182,24 @@ class LostFilesTest {
       assertEquals(ENTRY_COUNT + 1, original.getReplica(0).getLastIndex());
     }
     assertEquals(Map.of(), readFiles("memory"));
+  }
+
+  @Test
+  void originalWaitsWhileCopyReadsItsRing() throws Exception {
+    killWithEntryOnlyInRing(startWithEntries(PROCESS_CRASH));
+    Path ring = root.resolve("memory").resolve(readFiles("memory").keySet().iterator().next());
+    CompletableFuture<StorageProcess> start;
+    try (PathLock _ = PathLock.tryLockFile(ring)) {
+      start =
+          CompletableFuture.supplyAsync(
+              () -> startProcess("data", PROCESS_CRASH), Thread.ofPlatform()::start);
+      Thread.sleep(500);
+    }
+
+    try (StorageProcess original = start.join()) {
+      assertTrue(original.storage.isComplete(0));
+      assertEquals(ENTRY_COUNT + 1, original.getReplica(0).getLastIndex());
+    }
   }
 
   @Test

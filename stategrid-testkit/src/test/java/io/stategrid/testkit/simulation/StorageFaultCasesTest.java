@@ -12,7 +12,9 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clusters whose disks fail, or lose files, while the members run. */
 class StorageFaultCasesTest {
@@ -166,6 +168,49 @@ class StorageFaultCasesTest {
       grid.cluster.startAll();
 
       grid.assertEveryCopyHolds(52);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "1, false", "3, true", "3, false"})
+  void logsWithoutAnyNodeFileAreRecovered(int hostCount, boolean isStopped) {
+    try (CounterCluster grid =
+        new CounterCluster(1, hostCount, config -> config.setRequiredBackups(hostCount / 2))) {
+      List<SimulatedProcess> processes = List.copyOf(grid.cluster.getProcesses());
+      grid.assertAppliedInOrder(grid.submitIncrements(grid.getPrimary(), 50), 1);
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      if (isStopped) {
+        grid.getPrimary().stopCluster();
+        grid.cluster.runUntil(() -> grid.cluster.getRunningProcesses().isEmpty(), TIMEOUT);
+      }
+      processes.forEach(SimulatedProcess::kill);
+      processes.forEach(process -> Damage.DELETED_NODE_FILES.applyTo(process.getDisk()));
+      processes.forEach(SimulatedProcess::start);
+
+      grid.acceptLoss(processes);
+
+      grid.assertEveryCopyHolds(50);
+      grid.assertIncrementReturns(processes.getFirst(), 51);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDirectoryOfPrimaryWithoutRequiredBackupsYieldsToItsBackups(boolean isColdStart) {
+    try (CounterCluster grid = new CounterCluster(1, 3, config -> config.setRequiredBackups(0))) {
+      SimulatedProcess primary = grid.getPrimary();
+      grid.assertIncrementReturns(primary, 1);
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      SimulatedDisk oldDisk = primary.getDisk().copy();
+      grid.assertAppliedInOrder(grid.submitIncrements(primary, 49), 2);
+      grid.cluster.runFor(Duration.ofSeconds(1));
+
+      (isColdStart ? grid.cluster.getProcesses() : List.of(primary))
+          .forEach(SimulatedProcess::kill);
+      primary.replaceDisk(oldDisk);
+      grid.cluster.startAll();
+
+      grid.assertEveryCopyHolds(50);
     }
   }
 

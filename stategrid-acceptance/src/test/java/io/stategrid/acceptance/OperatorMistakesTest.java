@@ -18,9 +18,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 class OperatorMistakesTest {
   @Test
-  void keepsOneHistoryWithCopyOfRunningMember(
+  void keepsOneHistoryWithCopiedAndMovedDirectory(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path outputDirectory) throws Exception {
-    OperatorRun run = OperatorRun.createRun(1, 3, 0, List.of(OperatorMistake.START_COPY));
+    OperatorRun run =
+        OperatorRun.createRun(
+            1, 3, 0, List.of(OperatorMistake.START_COPY, OperatorMistake.MOVE_HOST));
 
     Findings findings =
         PromiseChecker.checkHistory(run.recordHistory(outputDirectory), ReadBounds.DEFAULT);

@@ -70,7 +70,6 @@ final class MistakeDriver {
       case MOVE_HOST_AFTER_CLOSE -> {
         cluster.closeProcesses(cluster.getAllIndexes());
         addresses.moveProcesses(host);
-        restartAndAcceptLoss();
       }
       case MOVE_CLUSTER -> {
         endCluster();

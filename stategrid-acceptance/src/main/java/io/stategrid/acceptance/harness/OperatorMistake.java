@@ -15,7 +15,7 @@ public enum OperatorMistake {
   MOVE_HOST,
   /** The same after a kill or a stop of the whole cluster. */
   MOVE_HOST_DURING_RESTART,
-  /** The same after all members close. That can leave 2 voters, and need {@code accept-loss}. */
+  /** The same after all members close, which can leave 2 voters. */
   MOVE_HOST_AFTER_CLOSE,
   /** Restarts every host at new addresses, which needs {@code accept-loss}. */
   MOVE_CLUSTER,

@@ -2,14 +2,12 @@ package io.stategrid.internal.cluster;
 
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.JoinRequest;
-import io.stategrid.internal.config.SettingParser;
 import java.util.List;
 
 /** A process that asks for admission, and what it declares. */
 record Applicant(Member member, JoinRequest request) {
   String formatName() {
-    return "the member at %s on host %s"
-        .formatted(SettingParser.formatAddress(member.address()), member.hostName());
+    return member.formatName();
   }
 
   /** Returns the stored tables that {@code declarations} lacks and no operator has exempted. */

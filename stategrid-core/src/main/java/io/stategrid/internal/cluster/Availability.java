@@ -91,6 +91,14 @@ final class Availability {
         newest.backups().stream().filter(backup -> isMemberRunning(state, backup)).count();
     boolean isActive = assignment.proposed().isEmpty();
     String reason = describePossibleLoss(state, assignment);
+    if (state.isRolledBack()) {
+      reason =
+          "%s: the cluster was restarted on old copies of its directories, and %s knew a later state. All updates since those copies are missing. Restart the cluster on its current directories, or accept the loss%s"
+              .formatted(
+                  OperatorView.POSSIBLE_LOSS_PREFIX,
+                  state.rollbackSource(),
+                  reason == null ? "" : "; also, " + reason);
+    }
     if (reason == null && backupCount < newest.requiredAcks()) {
       reason =
           "runningBackupCount=%d is below requiredBackups=%d"

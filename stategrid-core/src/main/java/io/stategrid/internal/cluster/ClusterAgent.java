@@ -57,6 +57,8 @@ public final class ClusterAgent {
   private final Bootstrap bootstrap;
   private final Discovery discovery;
   private final RecoveryAgent recovery;
+  private final LinkProbe linkProbe;
+  private final SplitBrainGuard splitBrainGuard;
   private final OperatorServer operatorServer;
   private final Departure departure;
   private final LocalView view;
@@ -74,6 +76,7 @@ public final class ClusterAgent {
 
   private Catalog lastDeclarations;
   private boolean hasJoined;
+  private @Nullable String expulsion;
   private long nextWaitDescriptionNs;
   private long lastClockNs;
 
@@ -104,6 +107,7 @@ public final class ClusterAgent {
     lastClockNs = clock.getTimeNs();
     maxActiveStepNs = TimingLimits.getMaxControlStepNs(config);
     channel = new ControlChannel(transport);
+    linkProbe = new LinkProbe(config, memberId, channel);
     seeds = new SeedList(config, resolver);
     reportCache = new ReportCache(config.getPartitionCount());
     view = new LocalView(config, self, transport, dataPlane);
@@ -139,6 +143,7 @@ public final class ClusterAgent {
     operatorServer =
         new OperatorServer(
             channel, register, view, heartbeats, operatorRequests, this::getCoordinator);
+    splitBrainGuard = new SplitBrainGuard(seeds, channel, view, heartbeats, disseminator);
     Sightings sightings = new Sightings();
     recovery = new RecoveryAgent(channel, register, heartbeats, sightings, dataPlane);
     bootstrap =
@@ -207,8 +212,10 @@ public final class ClusterAgent {
     view.logWait(activeNs);
     updateCoordinator();
     disseminator.doWork(activeNs);
+    splitBrainGuard.doWork(register.isLeader(), activeNs);
     Voter leader = heartbeats.getCoordinator(activeNs);
     view.setCoordinatorMemberId(leader == null ? 0 : leader.memberId());
+    linkProbe.doWork(leader != null, nowNs);
     if (!view.isReplaced()) {
       heartbeats.doWork(activeNs);
     }
@@ -286,6 +293,7 @@ public final class ClusterAgent {
   /** Passes this member's current problems to {@code consumer}. */
   public void collectProblems(Consumer<MemberProblem> consumer) {
     admission.collectProblems(consumer);
+    linkProbe.collectProblems(consumer);
   }
 
   /** Returns this member's view of the cluster. */
@@ -322,7 +330,7 @@ public final class ClusterAgent {
     if (isIsolated) {
       return;
     }
-    heartbeats.setState(state, accepted.getAllVoters(), register.getCommittedVersion());
+    heartbeats.setState(record, accepted.getAllVoters(), register.getCommittedVersion());
     if (register.getCommitted() != null) {
       disseminator.setLatest(accepted);
     }
@@ -358,6 +366,7 @@ public final class ClusterAgent {
         (hasJoined ? 0 : Heartbeat.JOINING)
             | (departure.isDeparting() ? Heartbeat.LEAVING : 0)
             | (operatorRequests.pollStop(previousNs, nowNs) ? Heartbeat.STOP_CLUSTER : 0)
+            | (linkProbe.isDegraded() ? Heartbeat.DEGRADED_LINK : 0)
             | (transport.isHostSlow() ? Heartbeat.SLOW_HOST : 0));
     if (departure.isComplete(heartbeats.isCoordinatorSilent(activeNs), activeNs)) {
       register.stop();
@@ -367,6 +376,11 @@ public final class ClusterAgent {
   }
 
   private void pollRefusal() {
+    if (expulsion != null) {
+      throw new GridException(expulsion);
+    }
+    // The rest of this duty cycle runs, so that a pending join fails with this error.
+    expulsion = view.wasAdmitted() && view.isRefused() ? view.getJoinError() : null;
     Proposal accepted = register.getAccepted();
     String refusal =
         admission.pollRefusal(accepted != null && accepted.hasNode(self.nodeId()), activeNs);
@@ -467,6 +481,13 @@ public final class ClusterAgent {
           operatorServer.onCatalogRequest(CatalogRequest.read(body), source, activeNs);
       case CLUSTER_QUERY, CLUSTER_ANSWER, CREATION_REQUEST, CREATION_QUERY, SEED_REPORT ->
           bootstrap.onMessage(message, source, activeNs);
+      case LINK_PROBE -> linkProbe.onProbe(body, source);
+      case LINK_PROBE_REPLY -> linkProbe.onReply(body);
+      case CLUSTER_CHECK, CLUSTER_REPORT, CLUSTER_VERDICT -> {
+        if (!isIsolated) {
+          splitBrainGuard.onMessage(message, source, hasJoined, activeNs);
+        }
+      }
       case RECOVERY_QUERY, RECOVERY_ORDER -> {
         if (message.type() == MessageType.RECOVERY_ORDER) {
           applyRecoveryOrder(RecoveryOrder.read(body));
@@ -514,14 +535,23 @@ public final class ClusterAgent {
 
   /** Keeps a value that this member could not use out of its register. */
   private boolean isValid(Proposal proposal) {
-    ClusterState state = view.decodeRecord(proposal).state();
+    ClusterRecord record = view.decodeRecord(proposal);
+    ClusterState state = record.state();
     return !proposal.voters().isEmpty()
+        && heartbeats.isAncestorOf(record)
         && view.checkSettings(state.assignments().size(), state.requiredBackups(), "the cluster");
   }
 
   private void coordinateHeartbeat(Heartbeat heartbeat) {
-    if (register.isLeader()) {
+    Proposal accepted = register.getAccepted();
+    if (accepted == null || !register.isLeader()) {
+      return;
+    }
+    ClusterRecord record = view.decodeRecord(accepted);
+    if (record.descendsFrom(heartbeat)) {
       getCoordinator().onHeartbeat(heartbeat, activeNs);
+    } else {
+      getCoordinator().onDivergedHeartbeat(heartbeat, record, activeNs);
     }
   }
 
@@ -555,9 +585,10 @@ public final class ClusterAgent {
       } else {
         disseminator.setLatest(proposal);
       }
-      heartbeats.setState(record.state(), proposal.getAllVoters(), proposal.ballot().version());
+      heartbeats.setState(record, proposal.getAllVoters(), proposal.ballot().version());
       admission.onState(record.state(), activeNs);
       operatorRequests.onState(record.state(), self.memberId());
+      linkProbe.onState(record.state());
       departure.onCommitted(record, proposal, activeNs);
       if (view.deliverState()) {
         stateChangeNs = activeNs;

@@ -88,12 +88,16 @@ final class ClusterPlanner {
         OwnerEligibility.planOwnership(
             committed, MembershipPlanner.planMembers(committed, voters, detector, catalogPlanner));
     updateRestartWait(state, isRestarted, nowNs);
+    Set<Integer> acceptedIds = isAwaitingRestarts ? Set.of() : findAcceptedPartitionIds(state);
+    if (state.isRolledBack() && acceptedIds.size() == state.assignments().size()) {
+      state = state.withRollbackSource("");
+    }
     ReportIndex reports = new ReportIndex(state, detector);
     placement.updateTargets(state, voters, detector, reports);
     FailoverPlanner failover =
         new FailoverPlanner(state, detector, reports, placement.getTargets());
     List<Assignment> assignments = new ArrayList<>(state.assignments());
-    Set<Integer> acceptedIds = isAwaitingRestarts ? Set.of() : findAcceptedPartitionIds(state);
+
     boolean isUrgent = repairPartitions(assignments, failover, acceptedIds, nowNs);
     failover.getSuspectedMemberIds().forEach(detector::addSuspicion);
     if (!isUrgent && !isAwaitingRestarts && !placement.getTargets().isEmpty()) {
@@ -109,7 +113,8 @@ final class ClusterPlanner {
             state.withTable(assignments, isStopping),
             false,
             detector.getFalseSuspicionScore(),
-            placement.getPartitionWeights()),
+            placement.getPartitionWeights(),
+            record.lineage()),
         nextVoters,
         isUrgent,
         failover.getFailoverCount(),
@@ -275,6 +280,7 @@ final class ClusterPlanner {
         state.withTable(assignments, true),
         isStopped,
         0,
-        List.of());
+        List.of(),
+        record.lineage());
   }
 }

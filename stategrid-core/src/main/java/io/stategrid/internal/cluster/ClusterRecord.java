@@ -23,6 +23,7 @@ import org.agrona.collections.Long2LongHashMap;
  * count | formerCluster* (absent in format version 2)
  * (1 | member identity)* | 0
  * (state | callerId | formerNodeId (absent in format version 2)) for each member
+ * lineage | rollbackSource (both absent before format version 4)
  * nextCallerId | isStopping u8 | isStopped u8 | falseSuspicionScore | count | weight*
  * partitionCount | assignment*
  *
@@ -46,7 +47,8 @@ record ClusterRecord(
     ClusterState state,
     boolean isStopped,
     int falseSuspicionScore,
-    List<Integer> partitionWeights) {
+    List<Integer> partitionWeights,
+    Lineage lineage) {
   private static final int FORMAT_VERSION = 4;
   private static final int OLDEST_FORMAT_VERSION = 2;
   private static final List<Ownership> OWNERSHIPS = List.of(Ownership.values());
@@ -54,7 +56,23 @@ record ClusterRecord(
 
   /** Returns the first record of a cluster. */
   static ClusterRecord createFirst(long clusterId, ClusterState state) {
-    return new ClusterRecord(clusterId, List.of(), state, false, 0, List.of());
+    return new ClusterRecord(clusterId, List.of(), state, false, 0, List.of(), Lineage.EMPTY);
+  }
+
+  ClusterRecord withLineage(Lineage newLineage, ClusterState newState) {
+    return new ClusterRecord(
+        clusterId,
+        formerClusters,
+        newState,
+        isStopped,
+        falseSuspicionScore,
+        partitionWeights,
+        newLineage);
+  }
+
+  /** Returns whether the sender's committed state may have led to this one. */
+  boolean descendsFrom(Heartbeat heartbeat) {
+    return lineage.includes(heartbeat.lineageHead(), heartbeat.version(), state.version());
   }
 
   byte[] encode() {
@@ -76,6 +94,8 @@ record ClusterRecord(
           .writeVarint(member.callerId())
           .writeVarint(member.formerNodeId());
     }
+    lineage.write(writer);
+    writer.writeString(state.rollbackSource());
     writer.writeVarint(state.nextCallerId()).writeBoolean(state.isStopping());
     writer.writeBoolean(isStopped).writeVarint(falseSuspicionScore);
     writer.writeList(partitionWeights, weight -> writer.writeVarint(weight));
@@ -96,7 +116,9 @@ record ClusterRecord(
     int requiredBackups = reader.readInt();
     Catalog catalog = isOldestFormat ? Catalog.EMPTY : CatalogCodec.read(reader, knownCatalog);
     List<FormerCluster> formerClusters =
-        isOldestFormat ? List.of() : reader.readList(() -> FormerCluster.read(reader));
+        isOldestFormat
+            ? List.of()
+            : reader.readList(() -> FormerCluster.read(reader, formatVersion == FORMAT_VERSION));
     List<Member> members = new ArrayList<>();
     HostCodec hosts = new HostCodec();
     ProcessorSetCodec processorSets = new ProcessorSetCodec();
@@ -107,6 +129,9 @@ record ClusterRecord(
         member
             .withState(reader.readChoice(MEMBER_STATES), reader.readInt())
             .withFormerNodeId(isOldestFormat ? 0 : reader.readVarint()));
+    boolean isNewestFormat = formatVersion == FORMAT_VERSION;
+    Lineage lineage = isNewestFormat ? Lineage.read(reader) : Lineage.EMPTY;
+    String rollbackSource = isNewestFormat ? reader.readString() : "";
     int nextCallerId = reader.readInt();
     boolean isStopping = reader.readBoolean();
     boolean isStopped = reader.readBoolean();
@@ -127,10 +152,18 @@ record ClusterRecord(
         clusterId,
         formerClusters,
         new ClusterState(
-            version, requiredBackups, isStopping, nextCallerId, members, assignments, catalog),
+            version,
+            requiredBackups,
+            isStopping,
+            nextCallerId,
+            members,
+            assignments,
+            catalog,
+            rollbackSource),
         isStopped,
         falseSuspicionScore,
-        partitionWeights);
+        partitionWeights,
+        lineage);
   }
 
   /** Writes what a process says about itself. */

@@ -20,6 +20,7 @@ public final class ClusterState {
   private final List<Member> members;
   private final List<Assignment> assignments;
   private final Catalog catalog;
+  private final String rollbackSource;
   private final Long2ObjectHashMap<Member> membersById = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<Member> membersByNodeId = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<Member> movedMembersByFormerId = new Long2ObjectHashMap<>();
@@ -34,6 +35,19 @@ public final class ClusterState {
       List<Member> members,
       List<Assignment> assignments,
       Catalog catalog) {
+    this(version, requiredBackups, isStopping, nextCallerId, members, assignments, catalog, "");
+  }
+
+  ClusterState(
+      long version,
+      int requiredBackups,
+      boolean isStopping,
+      int nextCallerId,
+      List<Member> members,
+      List<Assignment> assignments,
+      Catalog catalog,
+      String rollbackSource) {
+    this.rollbackSource = rollbackSource;
     this.version = version;
     this.requiredBackups = requiredBackups;
     this.isStopping = isStopping;
@@ -86,6 +100,18 @@ public final class ClusterState {
   /** Returns the declarations of all members that have ever been admitted. */
   public Catalog catalog() {
     return catalog;
+  }
+
+  /**
+   * Returns whether the cluster runs on old directories: no primary serves until that is accepted.
+   */
+  public boolean isRolledBack() {
+    return !rollbackSource.isEmpty();
+  }
+
+  /** Returns the member that has revealed the rollback, or an empty text. */
+  String rollbackSource() {
+    return rollbackSource;
   }
 
   /** Returns the member with {@code memberId}; null if it was removed or has restarted. */
@@ -149,12 +175,25 @@ public final class ClusterState {
             nextCallerId,
             members,
             newAssignments,
-            catalog);
+            catalog,
+            rollbackSource);
   }
 
   ClusterState withMembers(List<Member> newMembers) {
     return new ClusterState(
-        version, requiredBackups, isStopping, nextCallerId, newMembers, assignments, catalog);
+        version,
+        requiredBackups,
+        isStopping,
+        nextCallerId,
+        newMembers,
+        assignments,
+        catalog,
+        rollbackSource);
+  }
+
+  ClusterState withRollbackSource(String source) {
+    return new ClusterState(
+        version, requiredBackups, isStopping, nextCallerId, members, assignments, catalog, source);
   }
 
   /** Returns whether everything but the version is equal. */
@@ -164,7 +203,8 @@ public final class ClusterState {
         && nextCallerId == other.nextCallerId
         && members.equals(other.members)
         && assignments.equals(other.assignments)
-        && catalog.equals(other.catalog);
+        && catalog.equals(other.catalog)
+        && rollbackSource.equals(other.rollbackSource);
   }
 
   @Override

@@ -54,7 +54,12 @@ final class ControlChannel {
     RECOVERY_REPORT,
     CATALOG_REPLY,
     MANIFEST,
-    FRAGMENT_REQUEST
+    FRAGMENT_REQUEST,
+    CLUSTER_CHECK,
+    CLUSTER_REPORT,
+    CLUSTER_VERDICT,
+    LINK_PROBE,
+    LINK_PROBE_REPLY
   }
 
   /** A complete message; {@code body} is positioned after the header. */

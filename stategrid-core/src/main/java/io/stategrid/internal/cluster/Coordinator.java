@@ -9,6 +9,7 @@ import io.stategrid.internal.logging.MemberLogger;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the planner for one term of leadership, and proposes what it changes. */
 final class Coordinator {
@@ -38,9 +39,11 @@ final class Coordinator {
   private final ReplicatedRegister register;
   private final ControlChannel channel;
   private final long term;
+  private final long lineageTermId;
   private final FailureDetector detector;
   private final CatalogPlanner catalogPlanner;
   private final ClusterPlanner planner;
+  private @Nullable Heartbeat divergedHeartbeat;
   private long plannedVersion;
   private long lastPlanNs = -MIN_PLAN_GAP_NS;
   private long nextPlanNs;
@@ -61,6 +64,7 @@ final class Coordinator {
     this.register = register;
     this.channel = channel;
     term = register.getTerm();
+    lineageTermId = memberId + term;
     planner =
         new ClusterPlanner(
             memberId,
@@ -74,6 +78,17 @@ final class Coordinator {
 
   long getTerm() {
     return term;
+  }
+
+  /**
+   * Takes the heartbeat of a process whose committed state has not led to {@code accepted}. Either
+   * the voters were rolled back, or this coordinator is deposed and can commit nothing about it.
+   */
+  void onDivergedHeartbeat(Heartbeat heartbeat, ClusterRecord accepted, long nowNs) {
+    if (heartbeat.lineageHead().rollbackCount() >= accepted.lineage().rollbackCount()) {
+      divergedHeartbeat = heartbeat;
+      schedulePlan(nowNs);
+    }
   }
 
   void onHeartbeat(Heartbeat heartbeat, long nowNs) {
@@ -113,10 +128,11 @@ final class Coordinator {
     for (Member member : plan.membersToProbe()) {
       channel.send(member.address(), MessageType.PROBE, _ -> {});
     }
-    ClusterRecord next = plan.record();
+    ClusterRecord next = addLineage(plan.record());
     List<Voter> voters = plan.voters();
     if (next.state().hasSameContent(state)
         && next.isStopped() == record.isStopped()
+        && next.lineage().rollbackCount() == record.lineage().rollbackCount()
         && next.partitionWeights().equals(record.partitionWeights())
         && voters.equals(committed.voters())) {
       return 0;
@@ -137,6 +153,20 @@ final class Coordinator {
     }
     register.propose(value, voters);
     return plan.failoverCount();
+  }
+
+  private ClusterRecord addLineage(ClusterRecord planned) {
+    ClusterState state = planned.state();
+    Lineage lineage = planned.lineage().withTerm(lineageTermId, state.version() + 1);
+    Heartbeat diverged = divergedHeartbeat;
+    if (diverged == null
+        || diverged.lineageHead().rollbackCount() < lineage.rollbackCount()
+        || state.isStopping()) {
+      return planned.withLineage(lineage, state);
+    }
+    return planned.withLineage(
+        new Lineage(lineage.terms(), diverged.lineageHead().rollbackCount() + 1),
+        state.withRollbackSource(diverged.sender().formatName()));
   }
 
   private void schedulePlan(long nowNs) {

@@ -3,6 +3,7 @@ package io.stategrid.internal.cluster;
 import io.stategrid.GridConfig;
 import io.stategrid.internal.cluster.ControlChannel.Message;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
+import io.stategrid.internal.cluster.SplitBrainGuard.Verdict;
 import io.stategrid.internal.consensus.NodeLocation;
 import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.ReplicatedRegister;
@@ -59,6 +60,9 @@ final class Discovery {
     long clusterId = channel.getClusterId();
     Voter leader = register.getLeader();
     boolean isOwnCluster = clusterId != 0 && message.clusterId() == clusterId;
+    if (isOwnCluster && expelIfDiverged(heartbeat)) {
+      return;
+    }
     String refusal = isOwnCluster ? findRefusal(sender) : "";
     boolean isCompatible =
         isOwnCluster
@@ -146,6 +150,25 @@ final class Discovery {
     if (heartbeats.getCoordinator(nowNs) == null) {
       sightings.addSighting(location, nowNs);
     }
+  }
+
+  /** Ends the sender, and returns true, if it belongs to a history that a rollback has dropped. */
+  private boolean expelIfDiverged(Heartbeat heartbeat) {
+    ClusterRecord record = view.getRecord();
+    if (record == null
+        || heartbeat.lineageHead().rollbackCount() >= record.lineage().rollbackCount()
+        || record.descendsFrom(heartbeat)) {
+      return false;
+    }
+    Verdict verdict =
+        new Verdict(
+            record.clusterId(),
+            "the cluster was restarted on old copies of its directories, and this member's data"
+                + " directory is newer. To keep the later updates, restart the cluster on its"
+                + " current directories. To give them up, run 'stategrid accept-loss' and empty"
+                + " this directory");
+    channel.send(heartbeat.sender().address(), MessageType.CLUSTER_VERDICT, verdict::write);
+    return true;
   }
 
   /**

@@ -184,9 +184,7 @@ final class FailoverPlanner {
 
   private boolean isPrimaryUnusable(int partitionId, ReplicaSet set) {
     Member primary = state.findMember(set.primary().memberId());
-    if (primary == null
-        || !primary.hasCallerId()
-        || detector.isStorageStalled(primary.memberId())) {
+    if (primary == null || !primary.hasCallerId() || detector.isImpaired(primary.memberId())) {
       return true;
     }
     // A primary that only the coordinator misses keeps its role while a backup grants its lease.
@@ -271,7 +269,7 @@ final class FailoverPlanner {
     List<Member> restarted = new ArrayList<>();
     for (ReplicaId backup : newest.backups()) {
       Member member = state.findMemberByNodeId(backup.nodeId());
-      if (member == null || !member.isRunning() || detector.isStorageStalled(member.memberId())) {
+      if (member == null || !member.isRunning() || detector.isImpaired(member.memberId())) {
         failed.add(backup);
       } else if (member.memberId() != backup.memberId()) {
         restarted.add(member);

@@ -3,10 +3,12 @@ package io.stategrid.internal.cluster;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +35,10 @@ final class FailureDetector {
     long contactNs;
     long contactStartNs;
     long leaveStartNs = -1;
-    long stallStartNs = -1;
+    long stallDurationNs;
     long stalledUntilNs;
+    long degradedSinceNs = -1;
+    long degradedUntilNs;
     long suspectedNs;
     long quarantineNs;
     boolean isSuspicionOpen;
@@ -56,6 +60,12 @@ final class FailureDetector {
   private static final long MIN_SHARED_STALL_DURATION_NS = 5_000_000_000L;
 
   private static final long STALL_MEMORY_NS = 5_000_000_000L;
+
+  /** An overload reaches the other hosts' probes within this time. */
+  private static final long MIN_DEGRADED_DURATION_NS = 750_000_000;
+
+  private static final long DEGRADED_MEMORY_NS = 10_000_000_000L;
+  private static final int HOSTS_PER_DEGRADED_HOST = 4;
   private static final long FALSE_SUSPICION_WINDOW_NS = 1_000_000_000;
 
   private final Map<Long, History> histories = new LinkedHashMap<>();
@@ -96,6 +106,11 @@ final class FailureDetector {
     if (heartbeat.hasFlag(Heartbeat.LEAVING) && history.leaveStartNs < 0) {
       history.leaveStartNs = receiveNs;
     }
+    if (!heartbeat.hasFlag(Heartbeat.DEGRADED_LINK)) {
+      history.degradedSinceNs = -1;
+    } else if (history.degradedSinceNs < 0) {
+      history.degradedSinceNs = receiveNs;
+    }
     if (history.isSuspicionOpen && history.contactNs > history.suspectedNs) {
       history.isSuspicionOpen = false;
       if (receiveNs - history.suspectedNs < FALSE_SUSPICION_WINDOW_NS) {
@@ -104,6 +119,7 @@ final class FailureDetector {
     }
     boolean hasNewReport = replaceReports(history, heartbeat, receiveNs);
     return hasNewReport
+        || history.degradedSinceNs >= 0
         || wasSilent
         || previous == null
         || previous.flags() != heartbeat.flags()
@@ -118,6 +134,7 @@ final class FailureDetector {
     nowNs = newNowNs;
     accusationDelay.update(elapsedNs, getFreshHeartbeats());
     detectStalledStorage();
+    detectDegradedLinks(state);
     intervalNs = Heartbeat.getIntervalNs(state.members().size());
     for (Member member : state.members()) {
       if (!histories.containsKey(member.memberId())) {
@@ -173,9 +190,7 @@ final class FailureDetector {
 
   /** Returns whether {@code member} may be given a role now. */
   boolean isUsable(Member member) {
-    return member.isRunning()
-        && isResponsive(member.memberId())
-        && !isStorageStalled(member.memberId());
+    return member.isRunning() && isResponsive(member.memberId()) && !isImpaired(member.memberId());
   }
 
   /** Returns for how long the member has been responsive without interruption. */
@@ -226,8 +241,10 @@ final class FailureDetector {
     return leaveStartNs < 0 ? -1 : nowNs - leaveStartNs;
   }
 
-  boolean isStorageStalled(long memberId) {
-    return nowNs < getHistory(memberId).stalledUntilNs;
+  /** Returns whether the member answers, but must have no role because of its disk or its link. */
+  boolean isImpaired(long memberId) {
+    History history = getHistory(memberId);
+    return nowNs < Math.max(history.stalledUntilNs, history.degradedUntilNs);
   }
 
   /** Returns whether the member's last heartbeat reports a stalled disk, for however long. */
@@ -278,7 +295,7 @@ final class FailureDetector {
     List<Report> reports = heartbeat.reports();
     boolean hasNewReport =
         !hasSameKeys(history.reports, reports) && realignReports(history, heartbeat, receiveNs);
-    boolean hasStall = false;
+    history.stallDurationNs = 0;
     for (int i = 0; i < reports.size(); i++) {
       Report report = reports.get(i);
       TimedReport timed = history.reports.get(i);
@@ -286,31 +303,55 @@ final class FailureDetector {
         history.reports.set(
             i, new TimedReport(timed.reporterId(), report, timed.firstSeenNs(), receiveNs));
       }
-      hasStall |= report.kind() == ReportKind.STORAGE_STALLED;
+      if (report.kind() == ReportKind.STORAGE_STALLED) {
+        history.stallDurationNs = report.value();
+      }
     }
-    if (!hasStall) {
-      history.stallStartNs = -1;
-    } else if (history.stallStartNs < 0) {
-      history.stallStartNs = receiveNs;
-    }
-    return hasNewReport || hasStall;
+    return hasNewReport || history.stallDurationNs > 0;
   }
 
+  /** A stall that has outlasted the longer timeout no longer suggests a cause that others share. */
   private void detectStalledStorage() {
     long stalledCount =
         histories.values().stream()
-            .filter(history -> hasStallReport(history) || nowNs < history.stalledUntilNs)
+            .filter(history ->
+                hasStallReport(history)
+                    ? history.stallDurationNs < MIN_SHARED_STALL_DURATION_NS
+                    : nowNs < history.stalledUntilNs)
             .count();
     long minDurationNs = stalledCount > 1 ? MIN_SHARED_STALL_DURATION_NS : MIN_STALL_DURATION_NS;
     for (History history : histories.values()) {
-      if (hasStallReport(history) && history.receiveNs - history.stallStartNs >= minDurationNs) {
+      if (hasStallReport(history) && history.stallDurationNs >= minDurationNs) {
         history.stalledUntilNs = nowNs + STALL_MEMORY_NS;
       }
     }
   }
 
+  /**
+   * If many hosts have degraded links, the network or the cluster is overloaded, and none is
+   * blamed.
+   */
+  private void detectDegradedLinks(ClusterState state) {
+    Set<String> hostNames = new HashSet<>();
+    List<History> confirmed = new ArrayList<>();
+    for (Member member : state.members()) {
+      History history = getHistory(member.memberId());
+      if (history.degradedSinceNs >= 0 && member.isRunning()) {
+        hostNames.add(member.hostName());
+        if (history.receiveNs - history.degradedSinceNs >= MIN_DEGRADED_DURATION_NS) {
+          confirmed.add(history);
+        }
+      }
+    }
+    if (!confirmed.isEmpty()
+        && hostNames.size()
+            <= Math.max(1, Availability.countOwnerHosts(state) / HOSTS_PER_DEGRADED_HOST)) {
+      confirmed.forEach(history -> history.degradedUntilNs = nowNs + DEGRADED_MEMORY_NS);
+    }
+  }
+
   private boolean hasStallReport(History history) {
-    return history.stallStartNs >= 0 && isFresh(history);
+    return history.stallDurationNs > 0 && isFresh(history);
   }
 
   private static boolean hasSameKeys(List<TimedReport> known, List<Report> reports) {

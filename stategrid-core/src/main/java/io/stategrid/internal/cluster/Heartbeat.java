@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param requiredBackups the sender's setting
  * @param sequence rises with each heartbeat
  * @param version the sender's committed version, or 0
+ * @param lineageHead identifies the state of that version
  * @param nextCallerId from the sender's committed state: it has seen every earlier admission
  * @param unansweredNs for how long no other host has answered the sender, which reveals one-way
  *     isolation
@@ -31,6 +32,7 @@ record Heartbeat(
     int requiredBackups,
     long sequence,
     long version,
+    Lineage.Head lineageHead,
     int nextCallerId,
     long unansweredNs,
     long longestPauseNs,
@@ -41,6 +43,9 @@ record Heartbeat(
 
   static final int LEAVING = 1;
   static final int STOP_CLUSTER = 2;
+
+  /** The sender's {@link LinkProbe} fails. */
+  static final int DEGRADED_LINK = 4;
 
   static final int NEEDS_STATE = 8;
   static final int SLOW_HOST = 32;
@@ -68,7 +73,8 @@ record Heartbeat(
   void write(WireWriter writer) {
     ClusterRecord.writeSender(writer, sender);
     writer.writeVarint(partitionCount).writeVarint(requiredBackups).writeVarint(sequence);
-    writer.writeVarint(version).writeVarint(nextCallerId).writeVarint(unansweredNs);
+    lineageHead.write(writer.writeVarint(version));
+    writer.writeVarint(nextCallerId).writeVarint(unansweredNs);
     writer
         .writeVarint(longestPauseNs)
         .writeByte(flags)
@@ -92,6 +98,7 @@ record Heartbeat(
         reader.readInt(),
         reader.readVarint(),
         reader.readVarint(),
+        Lineage.Head.read(reader),
         reader.readInt(),
         reader.readVarint(),
         reader.readVarint(),

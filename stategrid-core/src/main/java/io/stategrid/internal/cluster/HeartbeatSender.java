@@ -51,6 +51,7 @@ final class HeartbeatSender {
   private @Nullable InetSocketAddress hint;
   private long coordinatorTerm;
   private long committedVersion;
+  private Lineage.Head lineageHead = Lineage.EMPTY.getHead();
   private long highestSeenVersion;
   private boolean isConfirmed;
   private boolean wasAnswered;
@@ -114,6 +115,11 @@ final class HeartbeatSender {
     return state != null;
   }
 
+  /** Returns whether this member's committed state may have led to {@code record}. */
+  boolean isAncestorOf(ClusterRecord record) {
+    return record.lineage().includes(lineageHead, committedVersion, record.state().version());
+  }
+
   long getCoordinatorTerm() {
     return coordinatorTerm;
   }
@@ -125,8 +131,9 @@ final class HeartbeatSender {
   }
 
   /** Sets whom to contact. {@code newCommittedVersion} is 0 if the state is not committed. */
-  void setState(ClusterState newState, List<Voter> newVoters, long newCommittedVersion) {
-    state = newState;
+  void setState(ClusterRecord record, List<Voter> newVoters, long newCommittedVersion) {
+    state = record.state();
+    lineageHead = record.lineage().getHead();
     voters = newVoters;
     List<Voter> remote = voters.stream().filter(voter -> !isOnOwnHost(voter)).toList();
     remoteVoters = 2 * remote.size() < voters.size() ? List.of() : remote;
@@ -284,6 +291,7 @@ final class HeartbeatSender {
         requiredBackups,
         ++sequence,
         committedVersion,
+        lineageHead,
         state == null || committedVersion == 0 ? 0 : state.nextCallerId(),
         nowNs - firstUnansweredNs,
         pauseMeter.getLongestPauseNs(),

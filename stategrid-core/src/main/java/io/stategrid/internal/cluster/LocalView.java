@@ -286,4 +286,9 @@ final class LocalView {
       joinError = reason;
     }
   }
+
+  /** Refuses the join, or ends this member if it has been admitted. */
+  void expelMember(String reason) {
+    joinError = reason;
+  }
 }

@@ -3,6 +3,7 @@ package io.stategrid.internal.cluster;
 import io.stategrid.GridConfig;
 import io.stategrid.Processor;
 import io.stategrid.internal.config.Machine;
+import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.consensus.NodeLocation;
 import io.stategrid.internal.consensus.Voter;
 import java.net.InetSocketAddress;
@@ -93,6 +94,10 @@ public record Member(
 
   boolean isOnMachineOf(Member other) {
     return machineId != 0 && machineId == other.machineId;
+  }
+
+  String formatName() {
+    return "the member at %s on host %s".formatted(SettingParser.formatAddress(address), hostName);
   }
 
   NodeLocation toLocation() {

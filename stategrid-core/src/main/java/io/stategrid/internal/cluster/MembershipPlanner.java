@@ -59,7 +59,8 @@ final class MembershipPlanner {
         planner.nextCallerId,
         members,
         state.assignments(),
-        catalogPlanner.getCatalog());
+        catalogPlanner.getCatalog(),
+        state.rollbackSource());
   }
 
   private Member updateMember(Member member) {

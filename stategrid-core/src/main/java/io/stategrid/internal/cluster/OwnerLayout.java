@@ -64,7 +64,7 @@ record OwnerLayout(
         && member.state() != MemberState.LEAVING
         && detector.getLeaveDurationNs(memberId) < 0
         && !detector.isReplaceable(memberId)
-        && !detector.isStorageStalled(memberId);
+        && !detector.isImpaired(memberId);
   }
 
   /**

@@ -69,7 +69,20 @@ final class PlannerWarmUp {
         if (member.memberId() != failedId) {
           List<Report> reports = createReports(record.state(), member.memberId(), failedId);
           detector.addHeartbeat(
-              new Heartbeat(member, PARTITION_COUNT, 1, step, 1, 0, 0, 0, 0, reports, null, null),
+              new Heartbeat(
+                  member,
+                  PARTITION_COUNT,
+                  1,
+                  step,
+                  1,
+                  Lineage.EMPTY.getHead(),
+                  0,
+                  0,
+                  0,
+                  0,
+                  reports,
+                  null,
+                  null),
               step * STEP_NS);
         }
       }

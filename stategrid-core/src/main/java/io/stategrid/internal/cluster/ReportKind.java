@@ -24,8 +24,8 @@ public enum ReportKind {
    */
   LEARNER_READY,
   /**
-   * By any member that may own partitions, for partition 0 and epoch 0: it cannot save entries or
-   * votes, so its roles should move away.
+   * By any member, for partition 0 and epoch 0: it cannot save entries or votes in time, so its
+   * roles should move away. Value = for how many nanoseconds.
    */
   STORAGE_STALLED,
   /** By the primary of a stopping cluster: the final entry is on every reachable replica. */

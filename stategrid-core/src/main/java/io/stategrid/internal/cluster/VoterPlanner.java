@@ -53,8 +53,7 @@ final class VoterPlanner {
           || detector.getLeaveDurationNs(member.memberId()) >= LEAVE_GRACE_NS) {
         continue;
       }
-      if (detector.isReplaceable(member.memberId())
-          || detector.isStorageStalled(member.memberId())) {
+      if (detector.isReplaceable(member.memberId()) || detector.isImpaired(member.memberId())) {
         impairedVoters.add(member);
       } else {
         healthyVoters.add(member);
@@ -126,7 +125,7 @@ final class VoterPlanner {
     long memberId = member.memberId();
     return member.state() == MemberState.UP
         && member.ownPartitions()
-        && !detector.isStorageStalled(memberId)
+        && !detector.isImpaired(memberId)
         && !detector.hasStallReport(memberId)
         && detector.isResponsive(memberId)
         && detector.hasConfirmedAdmission(member)

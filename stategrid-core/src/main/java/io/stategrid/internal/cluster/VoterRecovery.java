@@ -6,6 +6,7 @@ import io.stategrid.internal.consensus.Ballot;
 import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.ReplicatedRegister;
 import io.stategrid.internal.consensus.Voter;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -71,13 +72,21 @@ public final class VoterRecovery {
     Ballot ballot = ReplicatedRegister.createBallotAfterLoss(base.ballot(), term);
     List<FormerCluster> formerClusters = new ArrayList<>();
     ClusterState state = record.state();
+    List<InetSocketAddress> addresses = listRecordedAddresses();
     if (hasVoterMajority) {
       formerClusters.addAll(record.formerClusters());
-      formerClusters.add(new FormerCluster(record.clusterId(), List.of()));
+      formerClusters.add(new FormerCluster(record.clusterId(), List.of(), addresses));
     } else {
       // A listed member that misses the order must still be able to follow.
-      formerClusters.add(
-          new FormerCluster(record.clusterId(), members.stream().map(Member::nodeId).toList()));
+      List<Long> nodeIds = members.stream().map(Member::nodeId).toList();
+      if (!addresses.isEmpty()) {
+        record
+            .formerClusters()
+            .forEach(former ->
+                formerClusters.add(
+                    new FormerCluster(former.clusterId(), nodeIds, former.addresses())));
+      }
+      formerClusters.add(new FormerCluster(record.clusterId(), nodeIds, addresses));
       // If this is a copy, the recorded addresses belong to the original and must get no packet.
       state =
           state.withMembers(
@@ -93,7 +102,9 @@ public final class VoterRecovery {
             state,
             record.isStopped(),
             0,
-            record.partitionWeights());
+            record.partitionWeights(),
+            new Lineage(List.of(), record.lineage().rollbackCount())
+                .withTerm(seed, ballot.version()));
     List<Voter> voters = newVoters.stream().map(Member::toVoter).toList();
     return new RecoveryOrder(
         memberIds, base.ballot(), new Proposal(ballot, voters, List.of(), next.encode()));
@@ -147,12 +158,12 @@ public final class VoterRecovery {
     }
     lines.add(
         hasVoterMajority
-            ? "A majority of the voters runs, so absent members can join later. Start them one at a"
-                + " time, each after the last has joined."
+            ? "A majority of the voters runs, so absent members can join later. Start them only"
+                + " while they can reach this cluster."
             : "No majority of the voters runs at its recorded addresses, so this becomes a separate"
                 + " cluster with a new id. No directory that is not listed can join it. Erase"
                 + " those, unless they are the originals of these copies: the old cluster can"
-                + " resume from them.");
+                + " resume from them while it cannot reach this one.");
     return lines;
   }
 
@@ -183,6 +194,21 @@ public final class VoterRecovery {
           "the members belong to different clusters, by clusterId: %s. Stop those that do not belong here"
               .formatted(membersByClusterId));
     }
+  }
+
+  /**
+   * Returns none unless a directory runs at its recorded address, which shows that it is no copy.
+   */
+  private List<InetSocketAddress> listRecordedAddresses() {
+    List<Voter> recorded = base.getAllVoters();
+    record.state().members().forEach(member -> recorded.add(member.toVoter()));
+    boolean isOriginal =
+        recorded.stream()
+            .anyMatch(node ->
+                members.stream()
+                    .anyMatch(each ->
+                        each.nodeId() == node.nodeId() && each.address().equals(node.address())));
+    return isOriginal ? recorded.stream().map(Voter::address).distinct().toList() : List.of();
   }
 
   private boolean hasMajority(List<Voter> voters) {

@@ -47,7 +47,7 @@ final class ConsensusSender {
   /** Sends a leader's heartbeats, with the accepted proposal for each voter that may lack it. */
   void sendAcceptRequests() {
     Proposal accepted = storage.getAccepted();
-    for (NodeLocation voter : locations.listReceivers(accepted)) {
+    for (NodeLocation voter : locations.listReceivers(accepted, formerNodeId)) {
       Reply reply = quorum.findReply(voter.nodeId());
       boolean isPayloadNeeded =
           storage.isCommitted()
@@ -64,7 +64,7 @@ final class ConsensusSender {
 
   /** Asks each voter that has not replied for its vote or its pre-vote. */
   void sendVoteRequests(MessageKind kind, long term) {
-    for (NodeLocation voter : locations.listReceivers(storage.getAccepted())) {
+    for (NodeLocation voter : locations.listReceivers(storage.getAccepted(), formerNodeId)) {
       if (quorum.findReply(voter.nodeId()) == null) {
         sendRequest(voter, kind, term, null);
       }

@@ -2,6 +2,8 @@ package io.stategrid.internal.consensus;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The whole content of the register. It stands for a Raft log that ends at {@code ballot}.
@@ -10,10 +12,17 @@ import java.util.List;
  * @param voters the configuration
  * @param previousVoters during joint consensus, the configuration being replaced; else empty
  * @param value opaque; never modified
+ * @param witness the voter that the group has dropped to become 2; see {@link QuorumTracker}
  */
 @SuppressWarnings("ArrayRecordComponent") // Proposals are compared by ballot only.
 public record Proposal(
-    Ballot ballot, List<Voter> voters, List<Voter> previousVoters, byte[] value) {
+    Ballot ballot,
+    List<Voter> voters,
+    List<Voter> previousVoters,
+    byte[] value,
+    @Nullable Voter witness) {
+
+  static final int WITNESSED_GROUP_SIZE = 2;
 
   /** The content of a register that has accepted nothing. */
   static final Proposal NONE = new Proposal(Ballot.NONE, List.of(), List.of(), new byte[0]);
@@ -24,9 +33,14 @@ public record Proposal(
     previousVoters = List.copyOf(previousVoters);
   }
 
+  /** Creates a proposal without a witness. */
+  public Proposal(Ballot ballot, List<Voter> voters, List<Voter> previousVoters, byte[] value) {
+    this(ballot, voters, previousVoters, value, null);
+  }
+
   /** Returns the same ballot and configuration with {@code newValue}. */
   public Proposal withValue(byte[] newValue) {
-    return new Proposal(ballot, voters, previousVoters, newValue);
+    return new Proposal(ballot, voters, previousVoters, newValue, witness);
   }
 
   /** Returns the voters of both configurations, one for each node id, in a new list. */
@@ -59,21 +73,43 @@ public record Proposal(
     return !previousVoters.isEmpty();
   }
 
-  /** Appends the ballot, both voter lists and the value. */
+  /** Appends the ballot, both voter lists, the value and the witness. */
   public void write(WireWriter writer) {
     ballot.write(writer);
     writer.writeList(voters, voter -> voter.write(writer));
     writer.writeList(previousVoters, voter -> voter.write(writer));
-    writer.writeBytes(value);
+    writer.writeBytes(value).writeBoolean(witness != null);
+    if (witness != null) {
+      witness.write(writer);
+    }
   }
 
   /** Reads what {@link #write} wrote. */
   public static Proposal read(WireReader reader) {
+    return read(reader, true);
+  }
+
+  static Proposal read(WireReader reader, boolean hasWitnessField) {
     return new Proposal(
         Ballot.read(reader),
         reader.readList(() -> Voter.read(reader)),
         reader.readList(() -> Voter.read(reader)),
-        reader.readBytes());
+        reader.readBytes(),
+        hasWitnessField && reader.readBoolean() ? Voter.read(reader) : null);
+  }
+
+  /** Returns the witness of the proposal that follows this one with the given configurations. */
+  @Nullable Voter chooseNextWitness(List<Voter> nextVoters, List<Voter> nextPreviousVoters) {
+    if (nextPreviousVoters.size() == WITNESSED_GROUP_SIZE) {
+      return witness;
+    }
+    if (nextVoters.size() != WITNESSED_GROUP_SIZE) {
+      return null;
+    }
+    return Stream.concat(Stream.ofNullable(witness), nextPreviousVoters.stream())
+        .filter(voter -> findIndex(nextVoters, voter.nodeId()) < 0)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the index of {@code nodeId} in {@code voters}, or -1. */

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * copies that run elsewhere never form a quorum. A process that the configuration does not name may
  * have an old disk. If one replies, there must be {@link #getRestartQuorumSize} replies in all, so
  * that any two quorums share a voter besides that one. A moved directory counts towards that total.
+ *
+ * <p>A group of 2 has no such majority if one has moved. Its witness then replies at its own
+ * address, as the third voter would have: it cannot side with two different copies.
  */
 public final class QuorumTracker {
   /** A node's latest reply and when it arrived. */
@@ -48,11 +51,13 @@ public final class QuorumTracker {
 
   /** Returns whether the replies that pass {@code filter} are a quorum of each configuration. */
   boolean hasQuorum(Proposal proposal, Predicate<Reply> filter) {
-    return hasQuorumOf(proposal.voters(), filter)
-        && (!proposal.isJoint() || hasQuorumOf(proposal.previousVoters(), filter));
+    return hasQuorumOf(proposal.voters(), proposal.witness(), filter)
+        && (!proposal.isJoint()
+            || hasQuorumOf(proposal.previousVoters(), proposal.witness(), filter));
   }
 
-  private boolean hasQuorumOf(List<Voter> voters, Predicate<Reply> filter) {
+  private boolean hasQuorumOf(
+      List<Voter> voters, @Nullable Voter witness, Predicate<Reply> filter) {
     int recordedCount = 0;
     int restartedCount = 0;
     int movedCount = 0;
@@ -64,6 +69,13 @@ public final class QuorumTracker {
       } else if (hasMovedReply(voter, voters, filter)) {
         movedCount++;
       }
+    }
+    if (voters.size() == Proposal.WITNESSED_GROUP_SIZE && recordedCount == 1 && movedCount == 1) {
+      Reply reply = witness == null ? null : repliesByNodeId.get(witness.nodeId());
+      return reply != null
+          && filter.test(reply)
+          && Proposal.findIndex(voters, reply.message().sender().nodeId()) < 0
+          && Proposal.findIndex(voters, reply.message().formerNodeId()) < 0;
     }
     return recordedCount - restartedCount > voters.size() / 2
         || (recordedCount > voters.size() / 2

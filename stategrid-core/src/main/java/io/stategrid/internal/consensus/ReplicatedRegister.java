@@ -441,7 +441,8 @@ public final class ReplicatedRegister {
     if (!previous.isEmpty()) {
       leaderContactNs = nowNs; // New voters get a full check-quorum period to reply.
     }
-    storage.setAccepted(new Proposal(ballot, voters, previous, value), false);
+    Voter witness = storage.getAccepted().chooseNextWitness(voters, previous);
+    storage.setAccepted(new Proposal(ballot, voters, previous, value, witness), false);
     storage.requestSync();
     sendRequests();
   }

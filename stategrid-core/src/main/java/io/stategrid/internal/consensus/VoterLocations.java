@@ -11,7 +11,9 @@ final class VoterLocations {
 
   /** Keeps {@code location} if it concerns a voter of {@code proposal}. */
   void observeNode(NodeLocation location, Proposal proposal) {
-    if (proposal.hasNode(location.nodeId())) {
+    Voter witness = proposal.witness();
+    if (proposal.hasNode(location.nodeId())
+        || (witness != null && witness.nodeId() == location.nodeId())) {
       locationsByNodeId.put(location.nodeId(), location);
     }
     if (!locationsByFormerId.isEmpty()) {
@@ -23,17 +25,26 @@ final class VoterLocations {
   }
 
   /** Returns every node that may reply for a voter of {@code proposal}. */
-  List<NodeLocation> listReceivers(Proposal proposal) {
+  List<NodeLocation> listReceivers(Proposal proposal, long ownFormerNodeId) {
     List<NodeLocation> receivers = new ArrayList<>();
+    boolean hasMovedVoter = proposal.hasNode(ownFormerNodeId);
     for (Voter voter : proposal.getAllVoters()) {
-      NodeLocation observed = locationsByNodeId.get(voter.nodeId());
-      receivers.add(
-          observed != null ? observed : new NodeLocation(voter.nodeId(), 0, voter.address()));
+      receivers.add(getLocation(voter));
       NodeLocation moved = locationsByFormerId.get(voter.nodeId());
       if (moved != null && !proposal.hasNode(moved.nodeId())) {
         receivers.add(moved);
       }
+      hasMovedVoter |= moved != null;
+    }
+    Voter witness = proposal.witness();
+    if (hasMovedVoter && witness != null && !proposal.hasNode(witness.nodeId())) {
+      receivers.add(getLocation(witness));
     }
     return receivers;
+  }
+
+  private NodeLocation getLocation(Voter voter) {
+    NodeLocation observed = locationsByNodeId.get(voter.nodeId());
+    return observed != null ? observed : new NodeLocation(voter.nodeId(), 0, voter.address());
   }
 }

@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
  * formatVersion u8 | term varint | votedMemberId i64 | isCommitted u8 | Proposal
  * </pre>
  *
- * <p>Version 1 has an i64 before {@code isCommitted}, which is ignored.
+ * <p>Version 1 has an i64 before {@code isCommitted}, which is ignored. Before version 3, a
+ * proposal has no witness.
  */
 final class VoterStorage {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int OLDEST_FORMAT_VERSION = 1;
 
   /** Changes that no reply waits for are saved at most this often. */
@@ -136,6 +137,10 @@ final class VoterStorage {
     if (version == OLDEST_FORMAT_VERSION) {
       reader.readLong();
     }
-    return new Content(term, votedMemberId, reader.readBoolean(), Proposal.read(reader));
+    return new Content(
+        term,
+        votedMemberId,
+        reader.readBoolean(),
+        Proposal.read(reader, version == FORMAT_VERSION));
   }
 }

@@ -306,6 +306,7 @@ final class Partition implements LogSource {
   }
 
   private void updatePrimary(Primary current, ClusterState state) {
+    current.setSuspended(state.isRolledBack());
     if (!replica.getState().isSealed()) {
       current.expireCallers(state);
     }

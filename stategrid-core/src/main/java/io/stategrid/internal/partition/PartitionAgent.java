@@ -55,6 +55,7 @@ public final class PartitionAgent {
   private final ExpirySweeper expirySweeper;
   private final AdmissionQueue admissionQueue;
   private final SaturationMeter saturation;
+  private final DiskHealth diskHealth;
   private final SaturationBackoff relayBackoff = new SaturationBackoff();
   private final CongestionMonitor congestion;
   private final ReleaseDelayPolicy releaseDelayPolicy;
@@ -111,6 +112,7 @@ public final class PartitionAgent {
     expirySweeper = new ExpirySweeper(services.retentions());
     readServer = new ReadServer(context);
     saturation = new SaturationMeter(context);
+    diskHealth = new DiskHealth(partitionCount);
     admissionQueue =
         new AdmissionQueue(
             context, saturation, rowMemory.getWriteBatch(), this::prefetchRows, this::serveCaller);
@@ -231,9 +233,10 @@ public final class PartitionAgent {
   }
 
   public void collectReports(ReportSink sink) {
-    if (services.storage().isImpaired() && context.getConfig().isOwnPartitions()) {
-      sink.addReport(ReportKind.STORAGE_STALLED, 0, 0, 0, 0);
+    for (Partition partition : assignedPartitions) {
+      diskHealth.observePartition(partition, context.getRunTimeNs());
     }
+    diskHealth.collectReports(services.storage().isImpaired(), context.getRunTimeNs(), sink);
     for (Partition partition : assignedPartitions) {
       partition.collectReports(sink);
       Primary primary = partition.getOpenPrimary();

@@ -41,6 +41,7 @@ final class Primary implements RowSource {
   private long timestampLimitNs = Long.MAX_VALUE;
   private boolean isOpen;
   private boolean hasLease;
+  private boolean isSuspended;
   private long sampleTimeNs;
   private long sampleIndex;
   private long readyIndex;
@@ -94,6 +95,11 @@ final class Primary implements RowSource {
 
   boolean isOpen() {
     return isOpen;
+  }
+
+  /** A suspended primary acts as if it had no lease: it serves neither updates nor reads. */
+  void setSuspended(boolean isSuspended) {
+    this.isSuspended = isSuspended;
   }
 
   /** Returns whether no other primary can have opened by {@code timeNs}. */
@@ -291,7 +297,7 @@ final class Primary implements RowSource {
   }
 
   private long getLeaseEndNs() {
-    return Math.min(followers.getLeaseEndNs(), timestampLimitNs);
+    return isSuspended ? Long.MIN_VALUE : Math.min(followers.getLeaseEndNs(), timestampLimitNs);
   }
 
   private void appendControlEntry(byte kind, int callerId, long sequence) {

@@ -130,10 +130,11 @@ final class ControlFormatTest {
     }
     return new ClusterRecord(
         -5,
-        List.of(new FormerCluster(-7, List.of(8L))),
-        new ClusterState(77, 1, true, memberCount, members, assignments, Catalog.EMPTY),
+        List.of(new FormerCluster(-7, List.of(8L), List.of(FakeCluster.createAddress(9)))),
+        new ClusterState(77, 1, true, memberCount, members, assignments, Catalog.EMPTY, "a member"),
         true,
         3,
-        Collections.nCopies(assignments.size(), 40_000));
+        Collections.nCopies(assignments.size(), 40_000),
+        new Lineage(List.of(), 2).withTerm(-3, 70));
   }
 }

@@ -39,6 +39,7 @@ final class FakeDataPlane implements DataPlane {
   private final Node process;
   private Map<Integer, Role> roles = Map.of();
   private int admissionMs;
+  private int healthyMs;
   ClusterState state;
 
   FakeDataPlane(FakeCluster cluster, Node process) {
@@ -103,10 +104,13 @@ final class FakeDataPlane implements DataPlane {
         sink.addReport(ReportKind.LOG_END, partitionId, active.epoch(), 1, 0);
       }
     }
+    if (process.isStorageStalled) {
+      sink.addReport(
+          ReportKind.STORAGE_STALLED, 0, 0, 0, (process.activeMs - healthyMs) * 1_000_000L);
+    } else {
+      healthyMs = process.activeMs;
+    }
     for (Role role : roles.values()) {
-      if (process.isStorageStalled) {
-        sink.addReport(ReportKind.STORAGE_STALLED, role.partitionId, role.set.epoch(), 0, 0);
-      }
       if (role.set.primary().memberId() == process.memberId) {
         collectPrimaryReports(role, state.assignments().get(role.partitionId), sink);
         continue;

@@ -82,7 +82,10 @@ final class HostNamesTest {
             List.of(),
             MemberState.UP,
             0);
-    detector.addHeartbeat(new Heartbeat(sender, 1, 1, 1, 1, 0, 0, 0, 0, List.of(), null, null), 0);
+    detector.addHeartbeat(
+        new Heartbeat(
+            sender, 1, 1, 1, 1, Lineage.EMPTY.getHead(), 0, 0, 0, 0, List.of(), null, null),
+        0);
     members.add(HostNames.inheritName(sender, members));
   }
 

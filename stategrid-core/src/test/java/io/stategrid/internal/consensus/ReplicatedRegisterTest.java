@@ -199,6 +199,6 @@ final class ReplicatedRegisterTest {
     node.savedValue[0] = 9;
 
     WireFormatException failure = assertThrows(WireFormatException.class, node::start);
-    assertEquals("formatVersion=9 is not between 1 and 2", failure.getMessage());
+    assertEquals("formatVersion=9 is not between 1 and 3", failure.getMessage());
   }
 }

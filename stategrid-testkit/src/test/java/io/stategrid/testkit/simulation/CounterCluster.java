@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.GridConfig;
 import io.stategrid.Limits;
+import io.stategrid.MemberInfo;
 import io.stategrid.Outcome;
 import io.stategrid.PartitionInfo;
 import io.stategrid.Processor;
@@ -134,6 +135,19 @@ final class CounterCluster implements AutoCloseable {
       cluster.runUntil(() -> process.getClient().tryRead(KEY, row) != ReadStatus.STALE, TIMEOUT);
       assertEquals(expected, row.get().value(), process.toString());
     }
+  }
+
+  /** Stops every member, and waits until all have exited. */
+  void stopCluster() {
+    getPrimary().stopCluster();
+    cluster.runUntil(() -> cluster.getRunningProcesses().isEmpty(), TIMEOUT);
+  }
+
+  List<SimulatedProcess> getVoters() {
+    return getPrimary().getClusterStatus().members().stream()
+        .filter(MemberInfo::isVoter)
+        .map(member -> cluster.findProcess(member.memberId()))
+        .toList();
   }
 
   /** Acts as an operator of {@code processes} until the cluster is healthy. */

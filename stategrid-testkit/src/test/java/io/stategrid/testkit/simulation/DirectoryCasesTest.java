@@ -30,12 +30,12 @@ final class DirectoryCasesTest {
   void directoryRestoredFromCleanStopDoesNotResumeWithVoterThatMissedTheLastRun() {
     try (CounterCluster grid = createWithCount(3, 10)) {
       List<SimulatedProcess> all = grid.cluster.getProcesses();
-      stopCluster(grid);
+      grid.stopCluster();
       SimulatedDisk backup = all.get(0).getDisk().copy();
       all.subList(0, 2).forEach(SimulatedProcess::start);
       grid.acceptLoss(all.subList(0, 2));
       grid.assertIncrementReturns(all.get(0), 11);
-      stopCluster(grid);
+      grid.stopCluster();
 
       all.get(0).replaceDisk(backup);
       List.of(all.get(0), all.get(2)).forEach(SimulatedProcess::start);
@@ -50,17 +50,17 @@ final class DirectoryCasesTest {
   void secondRecoveryFromRestoredDirectoryIsNotOverriddenByTheFirst() {
     try (CounterCluster grid = createWithCount(3, 10)) {
       List<SimulatedProcess> all = grid.cluster.getProcesses();
-      stopCluster(grid);
+      grid.stopCluster();
       SimulatedDisk backup = all.get(0).getDisk().copy();
       all.subList(0, 2).forEach(SimulatedProcess::start);
       grid.acceptLoss(all.subList(0, 2));
       grid.assertIncrementReturns(all.get(0), 11);
       for (int restart = 0; restart < 3; restart++) {
-        stopCluster(grid);
+        grid.stopCluster();
         all.subList(0, 2).forEach(SimulatedProcess::start);
         grid.cluster.awaitHealth();
       }
-      stopCluster(grid);
+      grid.stopCluster();
       all.get(0).replaceDisk(backup);
       List<SimulatedProcess> recovered = List.of(all.get(0), all.get(2));
       recovered.forEach(SimulatedProcess::start);
@@ -282,6 +282,23 @@ final class DirectoryCasesTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"3,0", "3,1", "3,2", "5,3", "5,4"})
+  void hostsThatClosedOneByOneNeedNoOperatorAfterOneHasMoved(int hostCount, int movedIndex) {
+    try (CounterCluster grid = createWithCount(hostCount, 10)) {
+      for (SimulatedProcess process : grid.cluster.getProcesses()) {
+        process.leave();
+        grid.cluster.runUntil(() -> !process.isRunning(), TIMEOUT);
+        grid.cluster.runFor(Duration.ofSeconds(1));
+      }
+      grid.cluster.getProcesses().get(movedIndex).moveToNewAddress();
+
+      grid.cluster.startAll();
+
+      grid.assertEveryCopyHolds(10);
+    }
+  }
+
   @Test
   void restartAfterLossOfThirdHostNeedsNoOperator() {
     try (CounterCluster grid = createWithCount(3, 10)) {
@@ -458,15 +475,10 @@ final class DirectoryCasesTest {
 
   private static void endAllProcesses(CounterCluster grid, boolean isCleanStop) {
     if (isCleanStop) {
-      stopCluster(grid);
+      grid.stopCluster();
     } else {
       grid.cluster.getProcesses().forEach(SimulatedProcess::kill);
     }
-  }
-
-  private static void stopCluster(CounterCluster grid) {
-    grid.getPrimary().stopCluster();
-    grid.cluster.runUntil(() -> grid.cluster.getRunningProcesses().isEmpty(), TIMEOUT);
   }
 
   private static void assertNoneBecomesReady(

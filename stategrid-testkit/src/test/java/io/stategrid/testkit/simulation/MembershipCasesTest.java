@@ -1,6 +1,5 @@
 package io.stategrid.testkit.simulation;
 
-import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -14,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +29,7 @@ class MembershipCasesTest {
           new CounterCluster(seed, 2, config -> config.setOwnersPerHost(2).setPartitionCount(8))) {
         List<SimulatedProcess> second = grid.addVoterProcesses();
         grid.cluster.runFor(Duration.ofSeconds(2));
-        stopCluster(grid);
+        grid.stopCluster();
         second.get(0).setHostName("h1");
         second.get(1).setHostName("h0");
 
@@ -93,7 +91,7 @@ class MembershipCasesTest {
   void memberWithoutReplicasThatClosesIsNotRecordedAsFailed() {
     try (CounterCluster grid = new CounterCluster(4)) {
       List<SimulatedProcess> owners = List.copyOf(grid.cluster.getProcesses());
-      Set<SimulatedProcess> voters = getVoters(grid);
+      Set<SimulatedProcess> voters = Set.copyOf(grid.getVoters());
       SimulatedProcess idle =
           owners.stream()
               .filter(owner -> !voters.contains(owner))
@@ -115,7 +113,7 @@ class MembershipCasesTest {
   @ValueSource(ints = {2, 3})
   void processesThatOtherHostsCannotReachGetNoVote(int hostCount) {
     try (CounterCluster grid = new CounterCluster(hostCount)) {
-      Set<SimulatedProcess> voters = getVoters(grid);
+      Set<SimulatedProcess> voters = Set.copyOf(grid.getVoters());
       List<SimulatedProcess> blocked = addProcesses(grid, hostCount);
       grid.cluster
           .getNetwork()
@@ -125,7 +123,7 @@ class MembershipCasesTest {
       blocked.forEach(SimulatedProcess::kill);
       grid.cluster.runFor(Duration.ofSeconds(2));
 
-      assertEquals(voters, getVoters(grid));
+      assertEquals(voters, Set.copyOf(grid.getVoters()));
       SimulatedProcess restarted = grid.getPrimary();
       restarted.kill();
       grid.cluster.runFor(Duration.ofMillis(100));
@@ -138,7 +136,7 @@ class MembershipCasesTest {
   void processesWhoseJoinsFailDuringOutageTakeNoVote() {
     try (CounterCluster grid = new CounterCluster(4)) {
       List<SimulatedProcess> owners = List.copyOf(grid.cluster.getProcesses());
-      Set<SimulatedProcess> voters = getVoters(grid);
+      Set<SimulatedProcess> voters = Set.copyOf(grid.getVoters());
       owners.forEach(SimulatedProcess::kill);
       owners.stream().filter(voters::contains).forEach(SimulatedProcess::start);
       List<SimulatedProcess> joining = addProcesses(grid, 4);
@@ -164,7 +162,7 @@ class MembershipCasesTest {
 
       for (int sample = 0; sample < 30; sample++) {
         grid.cluster.runFor(Duration.ofMillis(200));
-        assertEquals(owners, getVoters(grid));
+        assertEquals(owners, Set.copyOf(grid.getVoters()));
       }
     }
   }
@@ -198,7 +196,7 @@ class MembershipCasesTest {
   void repeatedJoinsOfClientDoNotKeepRestartedClusterClosed() {
     try (CounterCluster grid = new CounterCluster(5)) {
       List<SimulatedProcess> owners = List.copyOf(grid.cluster.getProcesses().subList(0, 4));
-      stopCluster(grid);
+      grid.stopCluster();
       owners.forEach(SimulatedProcess::start);
       SimulatedProcess client = owners.getFirst().getHost().addProcess();
 
@@ -218,20 +216,8 @@ class MembershipCasesTest {
         .toList();
   }
 
-  private static void stopCluster(CounterCluster grid) {
-    grid.getPrimary().stopCluster();
-    grid.cluster.runUntil(() -> grid.cluster.getRunningProcesses().isEmpty(), TIMEOUT);
-  }
-
   private static SimulatedProcess getCoordinator(CounterCluster grid) {
     return grid.cluster.findProcess(grid.getPrimary().getClusterStatus().coordinatorMemberId());
-  }
-
-  private static Set<SimulatedProcess> getVoters(CounterCluster grid) {
-    return grid.getPrimary().getClusterStatus().members().stream()
-        .filter(MemberInfo::isVoter)
-        .map(member -> grid.cluster.findProcess(member.memberId()))
-        .collect(Collectors.toSet());
   }
 
   private static void assertDistinctHosts(ClusterStatus status) {

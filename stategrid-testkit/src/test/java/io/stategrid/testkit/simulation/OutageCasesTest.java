@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Durability;
-import io.stategrid.MemberInfo;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -74,8 +73,7 @@ class OutageCasesTest {
       SimulatedProcess replica = grid.getReplicas().get(replicaIndex);
       List<SimulatedProcess> voters = grid.addVoterProcesses();
       grid.assertIncrementReturns(replica, 1);
-      replica.stopCluster();
-      grid.cluster.runUntil(() -> grid.cluster.getRunningProcesses().isEmpty(), TIMEOUT);
+      grid.stopCluster();
 
       voters.forEach(SimulatedProcess::start);
       replica.start();
@@ -139,12 +137,7 @@ class OutageCasesTest {
   @Test
   void stopRequestOfPausedMemberDoesNotStopTheNextStart() {
     try (CounterCluster grid = new CounterCluster(4)) {
-      List<Long> voterIds =
-          grid.getPrimary().getClusterStatus().members().stream()
-              .filter(MemberInfo::isVoter)
-              .map(MemberInfo::memberId)
-              .toList();
-      List<SimulatedProcess> voters = voterIds.stream().map(grid.cluster::findProcess).toList();
+      List<SimulatedProcess> voters = grid.getVoters();
       SimulatedProcess paused =
           grid.cluster.getProcesses().stream()
               .filter(each -> !voters.contains(each))

@@ -1,0 +1,78 @@
+package io.stategrid.internal.partition;
+
+import io.stategrid.internal.cluster.ReportKind;
+import io.stategrid.internal.cluster.ReportSink;
+import io.stategrid.internal.replication.Replica;
+
+/**
+ * Measures for how long this member's disk has been full, failing or slow. Short recoveries do not
+ * reset that time, so a disk that fails most of its syncs loses its roles too.
+ *
+ * <p>A disk is slow if a primary has not saved what its backups have. That comparison does not
+ * blame one disk for an overload of all. A member that has lost its roles has no such evidence, so
+ * for a while after a stall any late save counts.
+ */
+final class DiskHealth {
+  private static final long STALL_DURATION_NS = 300_000_000;
+
+  private static final long RECOVERY_DURATION_NS = 1_000_000_000;
+  private static final long PROBATION_DURATION_NS = 60_000_000_000L;
+
+  private final long[] awaitedIndexes;
+  private final long[] awaitedSinceNs;
+  private final int[] awaitedEpochs;
+  private long lastUpdateNs;
+  private long stallDurationNs;
+  private long recoveryEndNs;
+  private long probationEndNs;
+  private boolean hasLateSave;
+
+  DiskHealth(int partitionCount) {
+    awaitedIndexes = new long[partitionCount];
+    awaitedSinceNs = new long[partitionCount];
+    awaitedEpochs = new int[partitionCount];
+  }
+
+  /** Observes one partition. All times are the member's run time. */
+  void observePartition(Partition partition, long nowNs) {
+    Replica replica = partition.getReplica();
+    Primary primary = partition.getOpenPrimary();
+    int partitionId = replica.getPartitionId();
+    int epoch = replica.getState().getLastEpoch();
+    long savedIndex = replica.getSavedIndex();
+    // A loaded snapshot is saved only by its checkpoint, which takes long on any disk.
+    long dueIndex = savedIndex == 0 ? 0 : replica.getState().getLastIndex();
+    if (nowNs >= probationEndNs) {
+      dueIndex =
+          primary != null && primary.getSet().requiredAcks() > 0
+              ? primary.getFollowers().getReplicatedIndex()
+              : 0;
+    }
+    if (epoch != awaitedEpochs[partitionId]
+        || Math.min(dueIndex, awaitedIndexes[partitionId]) <= savedIndex) {
+      awaitedEpochs[partitionId] = epoch;
+      awaitedIndexes[partitionId] = dueIndex;
+      awaitedSinceNs[partitionId] = nowNs;
+    }
+    hasLateSave |= nowNs - awaitedSinceNs[partitionId] >= STALL_DURATION_NS;
+  }
+
+  /** Follows the observation of every assigned partition. */
+  void collectReports(boolean isImpaired, long nowNs, ReportSink sink) {
+    if (isImpaired || hasLateSave) {
+      long minDurationNs = hasLateSave || nowNs < probationEndNs ? STALL_DURATION_NS : 1;
+      stallDurationNs = Math.max(minDurationNs, stallDurationNs + nowNs - lastUpdateNs);
+      recoveryEndNs = nowNs + RECOVERY_DURATION_NS;
+      if (stallDurationNs >= STALL_DURATION_NS) {
+        probationEndNs = nowNs + PROBATION_DURATION_NS;
+      }
+    } else if (nowNs >= recoveryEndNs) {
+      stallDurationNs = 0;
+    }
+    hasLateSave = false;
+    lastUpdateNs = nowNs;
+    if (stallDurationNs > 0) {
+      sink.addReport(ReportKind.STORAGE_STALLED, 0, 0, 0, stallDurationNs);
+    }
+  }
+}

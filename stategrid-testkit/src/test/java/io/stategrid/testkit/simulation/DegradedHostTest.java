@@ -1,0 +1,128 @@
+package io.stategrid.testkit.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.MemberProblem;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A host that still answers heartbeats, but whose link or disk cannot do an owner's work. */
+class DegradedHostTest {
+  enum LinkFault {
+    RISING_DELAY,
+    LOSS_OF_FRAGMENTS,
+    SMALL_MTU
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void rolesLeaveHostWithDegradedLinkAndReturnAfterItsRepair(LinkFault fault) {
+    try (CounterCluster grid = new CounterCluster(4)) {
+      SimulatedProcess degraded = grid.getPrimary();
+      SimulatedProcess caller = grid.getReplicas().getLast();
+      boolean[] isRepaired = {false};
+      degradeLinks(
+          grid, fault, packet -> !isRepaired[0] && packet.crossesBoundaryOf(degraded.getHost()));
+      grid.cluster.runFor(Duration.ofSeconds(4));
+
+      for (int value = 1; value <= 15; value++) {
+        assertFalse(grid.getReplicas().contains(degraded));
+        grid.assertIncrementReturns(caller, value);
+        grid.cluster.runFor(Duration.ofSeconds(1));
+      }
+
+      isRepaired[0] = true;
+      grid.cluster.runFor(Duration.ofSeconds(13));
+      assertTrue(
+          caller.getClusterStatus().partitions().stream()
+              .anyMatch(
+                  partition -> partition.primaryMemberId() == degraded.getNode().getMemberId()));
+    }
+  }
+
+  @Test
+  void nothingMovesWhenEveryLinkDropsLongPackets() {
+    try (CounterCluster grid = new CounterCluster(4)) {
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      var partitions = grid.getPrimary().getClusterStatus().partitions();
+
+      degradeLinks(grid, LinkFault.SMALL_MTU, Packet::isRemote);
+      grid.cluster.runFor(Duration.ofSeconds(10));
+
+      assertEquals(partitions, grid.getPrimary().getClusterStatus().partitions());
+      assertTrue(
+          grid.getPrimary().getNode().getStatistics().problems().stream()
+              .anyMatch(problem -> problem.kind() == MemberProblem.Kind.NETWORK_TOO_SLOW));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 60_000})
+  void slowDiskDelaysUpdatesOnlyUntilItsRolesHaveMoved(int latencyMs) {
+    try (CounterCluster grid = new CounterCluster(4)) {
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      SimulatedProcess caller = grid.getReplicas().getLast();
+      long latencyNs = Duration.ofMillis(latencyMs).toNanos();
+      grid.getPrimary().getDisk().setLatency(latencyNs, latencyNs + 1);
+
+      assertIncrementWithin(grid, caller, 1, Duration.ofMillis(600));
+      for (int value = 2; value < 300; value++) {
+        assertIncrementWithin(grid, caller, value, Duration.ofMillis(100));
+        grid.cluster.runFor(Duration.ofMillis(50));
+      }
+    }
+  }
+
+  @Test
+  void nothingMovesWhenEveryDiskIsSlow() {
+    try (CounterCluster grid = new CounterCluster(4)) {
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      SimulatedProcess primary = grid.getPrimary();
+      List<?> partitions = primary.getClusterStatus().partitions();
+      grid.cluster
+          .getProcesses()
+          .forEach(process -> process.getDisk().setLatency(200_000_000, 220_000_000));
+
+      for (int value = 1; value < 20; value++) {
+        grid.assertIncrementReturns(primary, value);
+      }
+
+      assertEquals(partitions, primary.getClusterStatus().partitions());
+    }
+  }
+
+  private static void assertIncrementWithin(
+      CounterCluster grid, SimulatedProcess caller, long expected, Duration timeout) {
+    long startNs = grid.cluster.getScheduler().getNowNs();
+    grid.assertIncrementReturns(caller, expected);
+    long latencyNs = grid.cluster.getScheduler().getNowNs() - startNs;
+    assertTrue(latencyNs < timeout.toNanos(), "value=" + expected + ", latencyNs=" + latencyNs);
+  }
+
+  private static void degradeLinks(
+      CounterCluster grid, LinkFault fault, Predicate<Packet> isAffected) {
+    SimulatedNetwork network = grid.cluster.getNetwork();
+    RandomGenerator random = grid.cluster.splitRandom();
+    switch (fault) {
+      case RISING_DELAY -> {
+        for (int step = 0; step < 110; step++) {
+          network.delayPackets(isAffected, 1_000_000);
+          grid.cluster.runFor(Duration.ofMillis(10));
+        }
+      }
+      case LOSS_OF_FRAGMENTS ->
+          network.dropPackets(
+              isAffected.and(packet ->
+                  random.nextDouble() > Math.pow(0.8, Math.ceilDiv(packet.length(), 1_500))));
+      case SMALL_MTU -> network.dropPackets(isAffected.and(packet -> packet.length() > 1_500));
+    }
+  }
+}

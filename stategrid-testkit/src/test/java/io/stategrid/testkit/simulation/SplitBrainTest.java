@@ -1,0 +1,221 @@
+package io.stategrid.testkit.simulation;
+
+import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.Outcome;
+import io.stategrid.ReadStatus;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A second history of one cluster stops serving as soon as the first one can be reached. */
+class SplitBrainTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberWithNewerStateStopsClusterOnOldDirectoriesUntilLossIsAccepted(boolean isPaused) {
+    try (CounterCluster grid = new CounterCluster(4)) {
+      List<SimulatedProcess> voters = grid.getVoters();
+      SimulatedProcess newer = listOthers(grid, voters).getFirst();
+      List<SimulatedDisk> backups = backUpAndUpdate(grid, voters);
+      if (isPaused) {
+        newer.pause(Duration.ofSeconds(8).toNanos());
+      } else {
+        newer.kill();
+      }
+      restoreDirectories(voters, backups);
+      grid.cluster.runFor(Duration.ofSeconds(7));
+      assertTrue(voters.getFirst().isReady());
+
+      newer.setRefusalExpected(true);
+      if (!isPaused) {
+        newer.start();
+      }
+      grid.cluster.runFor(Duration.ofSeconds(2));
+
+      assertEquals(ReadStatus.STALE, readCounter(voters.getFirst()));
+      assertNotEquals(
+          Outcome.APPLIED,
+          grid.cluster
+              .awaitResult(grid.submit(voters.getFirst(), CounterCluster.Ending.RETURN))
+              .outcome());
+      assertTrue(grid.getPartition().unavailableReason().contains("old copies of its directories"));
+      assertFalse(newer.isRunning());
+
+      grid.acceptLoss(voters);
+      newer.start();
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      assertFalse(newer.isRunning());
+      assertEquals(ReadStatus.PRESENT, readCounter(voters.getFirst()));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 74: if only old directories run, no member knows that later updates exist")
+  void clusterWhoseDirectoriesAreAllOldServesNoOldValue() {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      List<SimulatedProcess> all = grid.cluster.getProcesses();
+      restoreDirectories(all, backUpAndUpdate(grid, all));
+      grid.cluster.runFor(Duration.ofSeconds(5));
+
+      assertEquals(ReadStatus.STALE, readCounter(all.getFirst()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void majorityEndsOnceItReachesMinorityThatHasAcceptedItsLoss(boolean isMajorityRunning) {
+    try (CounterCluster grid = new CounterCluster(5)) {
+      List<SimulatedProcess> all = List.copyOf(grid.cluster.getProcesses());
+      all.forEach(process -> process.setRefusalExpected(true));
+      List<SimulatedProcess> majority = all.subList(isMajorityRunning ? 2 : 1, 5);
+      List<SimulatedProcess> minority =
+          isMajorityRunning
+              ? all.subList(0, 2)
+              : List.of(all.getFirst(), grid.cluster.addHost(1).getProcesses().getFirst());
+      var split = splitNetwork(grid, minority);
+      if (!isMajorityRunning) {
+        all.forEach(SimulatedProcess::kill);
+        minority.forEach(SimulatedProcess::start);
+      }
+      for (int step = 0; step < 3; step++) {
+        grid.cluster.runFor(Duration.ofSeconds(2));
+        SimulatedOperator.continueLossAcceptance(minority);
+      }
+
+      split.remove();
+      majority.stream().filter(each -> !each.isRunning()).forEach(SimulatedProcess::start);
+      grid.cluster.runFor(Duration.ofMillis(500));
+
+      for (int step = 0; step < 100; step++) {
+        assertFalse(majority.stream().anyMatch(SimulatedProcess::isReady));
+        grid.cluster.runFor(Duration.ofMillis(50));
+      }
+      assertTrue(minority.stream().allMatch(SimulatedProcess::isReady));
+    }
+  }
+
+  @Test
+  void absentVotersJoinClusterThatWasRecoveredFromOutdatedVoters() {
+    List<InetSocketAddress> seeds = new ArrayList<>();
+    try (CounterCluster grid = createWithSeeds(3, seeds)) {
+      List<SimulatedProcess> recovered = List.copyOf(grid.cluster.getProcesses().subList(0, 2));
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      List<SimulatedDisk> backups = recovered.stream().map(each -> each.getDisk().copy()).toList();
+      for (SimulatedProcess replaced : recovered) {
+        grid.cluster.addHost(1);
+        setSeeds(seeds, grid.cluster.getRunningProcesses());
+        grid.cluster.getProcesses().getLast().start();
+        grid.cluster.awaitHealth();
+        replaced.leave();
+        grid.cluster.runUntil(() -> !replaced.isRunning(), TIMEOUT);
+      }
+      List<SimulatedProcess> absent = grid.cluster.getRunningProcesses();
+      grid.stopCluster();
+      setSeeds(seeds, recovered);
+      restoreDirectories(recovered, backups);
+      grid.acceptLoss(recovered);
+      grid.assertIncrementReturns(recovered.getFirst(), 1);
+
+      setSeeds(seeds, absent);
+      grid.cluster.startAll();
+
+      grid.assertEveryCopyHolds(1);
+    }
+  }
+
+  @Test
+  void clusterOfSecondInitEndsOnceTheFirstReachesIt() {
+    List<InetSocketAddress> seeds = new ArrayList<>();
+    try (CounterCluster grid = createWithSeeds(3, seeds)) {
+      List<SimulatedProcess> seedProcesses = List.copyOf(grid.cluster.getProcesses());
+      setSeeds(seeds, seedProcesses);
+      List.of(1, 1, 1).forEach(grid.cluster::addHost);
+      grid.cluster.startAll();
+      List<SimulatedProcess> others = listOthers(grid, seedProcesses);
+      grid.assertIncrementReturns(others.getFirst(), 1);
+      for (SimulatedProcess seed : seedProcesses) {
+        seed.kill();
+        seed.replaceDisk(grid.cluster.createDisk());
+        grid.cluster.runFor(Duration.ofSeconds(6));
+      }
+      var split = splitNetwork(grid, others);
+      for (SimulatedProcess seed : seedProcesses) {
+        seed.setRefusalExpected(true);
+        seed.start();
+        seed.getNode().getClusterAgent().requestCreation();
+      }
+      grid.cluster.runUntil(
+          () -> seedProcesses.stream().allMatch(SimulatedProcess::isReady), TIMEOUT);
+
+      split.remove();
+      grid.cluster.runFor(Duration.ofMillis(500));
+
+      assertEquals(others, grid.cluster.getRunningProcesses());
+      grid.assertIncrementReturns(others.getFirst(), 2);
+    }
+  }
+
+  /** Copies the directories after a stop, restarts the cluster and updates the counter to 2. */
+  private static List<SimulatedDisk> backUpAndUpdate(
+      CounterCluster grid, List<SimulatedProcess> processes) {
+    grid.assertIncrementReturns(grid.getPrimary(), 1);
+    grid.stopCluster();
+    List<SimulatedDisk> backups = processes.stream().map(each -> each.getDisk().copy()).toList();
+    grid.cluster.startAll();
+    grid.assertIncrementReturns(grid.getPrimary(), 2);
+    grid.cluster.runFor(Duration.ofSeconds(1));
+    return backups;
+  }
+
+  private static void restoreDirectories(
+      List<SimulatedProcess> processes, List<SimulatedDisk> backups) {
+    processes.forEach(SimulatedProcess::kill);
+    for (int i = 0; i < processes.size(); i++) {
+      processes.get(i).replaceDisk(backups.get(i));
+      processes.get(i).start();
+    }
+  }
+
+  private static SimulatedNetwork.Rule splitNetwork(
+      CounterCluster grid, List<SimulatedProcess> side) {
+    return grid.cluster
+        .getNetwork()
+        .dropPackets(packet -> side.contains(packet.source()) != side.contains(packet.target()));
+  }
+
+  /** Later starts use {@code seeds}, once it is not empty. */
+  private static CounterCluster createWithSeeds(int hostCount, List<InetSocketAddress> seeds) {
+    return new CounterCluster(
+        1,
+        hostCount,
+        config -> {
+          config.setInitialHostCount(hostCount);
+          if (!seeds.isEmpty()) {
+            config.setSeeds(seeds);
+          }
+        });
+  }
+
+  private static void setSeeds(List<InetSocketAddress> seeds, List<SimulatedProcess> processes) {
+    seeds.clear();
+    processes.forEach(process -> seeds.add(process.getAddress()));
+  }
+
+  private static ReadStatus readCounter(SimulatedProcess process) {
+    return process.getClient().tryRead(CounterCluster.KEY, CounterCluster.newRow());
+  }
+
+  private static List<SimulatedProcess> listOthers(
+      CounterCluster grid, List<SimulatedProcess> processes) {
+    return grid.cluster.getProcesses().stream().filter(each -> !processes.contains(each)).toList();
+  }
+}

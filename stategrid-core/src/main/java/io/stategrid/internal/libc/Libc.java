@@ -50,6 +50,7 @@ public final class Libc {
   public enum SystemCall {
     BIND(49, 200),
     CLOSE(3, 57),
+    CONNECT(42, 203),
     FACCESSAT(269, 48),
 
     FLOCK(73, 32),

@@ -12,8 +12,8 @@ import io.stategrid.internal.cluster.SelectionClient;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.internal.platform.RawMonotonicClock;
+import io.stategrid.internal.platform.SegmentingEndpoint;
 import io.stategrid.internal.platform.SystemResolver;
-import io.stategrid.internal.platform.UdpEndpoint;
 import io.stategrid.internal.transport.HostTransport;
 import io.stategrid.internal.transport.Transport;
 import java.io.IOException;
@@ -80,7 +80,7 @@ public final class SeedConnection implements AutoCloseable {
         config,
         random.nextLong(1, Long.MAX_VALUE),
         RawMonotonicClock.INSTANCE,
-        new UdpEndpoint(localAddress),
+        SegmentingEndpoint.open(localAddress),
         new PrivateRings(random.nextLong() | 1));
   }
 

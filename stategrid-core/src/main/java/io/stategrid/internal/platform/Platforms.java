@@ -27,7 +27,7 @@ public final class Platforms {
    */
   public static Platform openNative(GridConfig config) {
     requireSupportedRuntime();
-    UdpEndpoint endpoint = new UdpEndpoint(config.getBindAddress());
+    DatagramEndpoint endpoint = SegmentingEndpoint.open(config.getBindAddress());
     HostRings rings = null;
     Disk disk = null;
     try {

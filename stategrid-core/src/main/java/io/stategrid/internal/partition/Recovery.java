@@ -49,9 +49,7 @@ final class Recovery {
   private long nextFenceNs;
   private long openTimeNs;
   private @Nullable FenceReply source;
-  private long progress;
   private long backupChunkCount;
-  private long progressRunTimeNs;
 
   Recovery(
       MemberContext context,
@@ -148,16 +146,12 @@ final class Recovery {
       return true;
     }
     follower.fetch();
-    if (follower.getProgress() != progress) {
-      progress = follower.getProgress();
-      progressRunTimeNs = context.getRunTimeNs();
-    }
     return false;
   }
 
   /** Returns whether the replica that has the best log has stopped answering. */
   boolean hasLostSource() {
-    return source != null && context.getRunTimeNs() - progressRunTimeNs > ADOPTION_TIMEOUT_NS;
+    return source != null && follower.isSourceSilentFor(ADOPTION_TIMEOUT_NS);
   }
 
   void collectReports(ReportSink sink) {
@@ -170,8 +164,12 @@ final class Recovery {
           ReportKind.UNPROVEN, partitionId, set.epoch(), best.lastEpoch(), best.lastIndex());
       return;
     }
-    // Waiting for a lease or for late replies is progress too, since it ends by itself.
-    boolean isWaiting = openTimeNs == FenceTally.NEVER || context.getNowNs() < openTimeNs;
+    // Waiting for a lease, for late replies or for a turn to fetch is progress too, since it ends
+    // by itself.
+    boolean isWaiting =
+        openTimeNs == FenceTally.NEVER
+            || context.getNowNs() < openTimeNs
+            || follower.isAwaitingTurn();
     long value =
         follower.getProgress() + backupChunkCount + (isWaiting ? getAgeNs() / 1_000_000 : 0);
     sink.addReport(ReportKind.RECOVERING, partitionId, set.epoch(), 0, value);

@@ -37,6 +37,7 @@ public final class FramePublisher {
 
   private boolean isHeartbeat;
   private boolean hasSections;
+  private int resentLength;
 
   public FramePublisher(MemberContext context, ConflationPolicy conflation) {
     this.context = context;
@@ -94,8 +95,14 @@ public final class FramePublisher {
     log.read(previousIndex, limit, range);
     writer.putShort(partitionId).putInt(epoch).putInt(NOT_CLOSED);
     long lastIndex = encoder.writeSection(range, writer, false);
+    resentLength = writer.getPosition();
     packer.pack(writer);
     writer.sendToHost(memberId);
     return lastIndex;
+  }
+
+  /** Returns the length of the last frame of {@link #resendToHost}, before it was packed. */
+  int getResentLength() {
+    return resentLength;
   }
 }

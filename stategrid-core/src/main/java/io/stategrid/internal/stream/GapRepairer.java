@@ -4,6 +4,7 @@ import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.log.LogTail;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.transfer.FetchServer;
+import io.stategrid.internal.transfer.ResponseBudget;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,13 @@ public final class GapRepairer implements FetchServer.GapHandler {
   @Override
   @SuppressWarnings("ReferenceEquality") // A host has one ClockBounds object.
   public boolean repairGap(
-      long memberId, int partitionId, int epoch, LogTail log, long previousIndex, long limit) {
+      long memberId,
+      int partitionId,
+      int epoch,
+      LogTail log,
+      long previousIndex,
+      long limit,
+      ResponseBudget budget) {
     long expiryNs = context.getRunTimeNs() - context.getRetryTimeoutNs() / 2;
     while (!recentRepairs.isEmpty() && recentRepairs.getFirst().runTimeNs() < expiryNs) {
       recentRepairs.removeFirst();
@@ -47,8 +54,9 @@ public final class GapRepairer implements FetchServer.GapHandler {
       }
     }
     long index = previousIndex;
-    for (int count = 0; count < FetchServer.MAX_RESPONSE_MESSAGES && index < limit; count++) {
+    for (boolean hasMore = index < limit; hasMore; ) {
       index = publisher.resendToHost(memberId, partitionId, epoch, log, index, limit);
+      hasMore = index < limit && budget.allowsMoreAfter(index, publisher.getResentLength());
     }
     recentRepairs.add(new Repair(host, partitionId, previousIndex, index, context.getRunTimeNs()));
     return true;

@@ -17,9 +17,14 @@ public final class FetchScheduler {
 
   private static final int MAX_CATCH_UP_COUNT = 9;
 
+  private final BlockPool blockPool = new BlockPool();
   private final List<LogFollower> catchingUp = new ArrayList<>();
   private final ArrayDeque<LogFollower> waiting = new ArrayDeque<>();
   private final List<LogFollower> outstanding = new ArrayList<>();
+
+  BlockPool getBlockPool() {
+    return blockPool;
+  }
 
   void enqueue(LogFollower follower) {
     waiting.add(follower);

@@ -31,20 +31,22 @@ import org.agrona.collections.IntArrayList;
  * </pre>
  */
 public final class FetchServer {
-  /** Bounds the messages that a {@link GapHandler} sends for one request. */
-  public static final int MAX_RESPONSE_MESSAGES = 4;
-
   /** Pushes published entries to the copies of a host again. */
   public interface GapHandler {
     /** Returns false if the entries after {@code previousIndex} are already in transit. */
     boolean repairGap(
-        long memberId, int partitionId, int epoch, LogTail log, long previousIndex, long limit);
+        long memberId,
+        int partitionId,
+        int epoch,
+        LogTail log,
+        long previousIndex,
+        long limit,
+        ResponseBudget budget);
   }
 
   /** Set when a message is sent, because saved chunks may be sent again on the other path. */
   private static final int IS_ROUTED_OFFSET = 20;
 
-  private static final int MAX_RESPONSE_BYTES = 200_000;
   private static final int MAX_CHUNKS_PER_DUTY_CYCLE = 2;
 
   /** A request takes two ticks, so with long ticks a replica gets several chunks for each. */
@@ -52,6 +54,12 @@ public final class FetchServer {
 
   private static final int MAX_CHUNKS_PER_RESPONSE = 8;
   private static final long TRANSFER_TIMEOUT_NS = 2_000_000_000L;
+
+  /** Added for each partition, because all of a follower's may take a turn between two requests. */
+  private static final long TURN_TIMEOUT_NS = 20_000_000;
+
+  /** Each transfer keeps its last response, so with many transfers a response has fewer chunks. */
+  private static final int MAX_SAVED_CHUNK_COUNT = 256;
 
   private record TransferKey(long memberId, int partitionId, boolean isForCopy) {}
 
@@ -64,11 +72,17 @@ public final class FetchServer {
       int lastEpoch,
       long lastIndex,
       long untilIndex,
+      int minEntryCount,
+      int nextChunkIndex,
       TableFilter tables,
       long arrivalRunTimeNs) {
     /** Returns whether a snapshot for this request also suits the host's other copies. */
     boolean isShareable() {
       return key.isForCopy() && !isRouted && tables.isUnrestricted();
+    }
+
+    ResponseBudget createBudget() {
+      return new ResponseBudget(lastIndex + minEntryCount);
     }
   }
 
@@ -134,6 +148,8 @@ public final class FetchServer {
             reader.getInt(),
             reader.getLong(),
             reader.getLong(),
+            reader.getInt(),
+            reader.getInt(),
             TableFilter.read(reader),
             context.getRunTimeNs());
     LogSource source = sources.apply(partitionId);
@@ -184,10 +200,16 @@ public final class FetchServer {
 
   private void answerFromLog(Request request, LogTail log, long limit) {
     TransferKey key = request.key();
-    if (!key.isForCopy() || request.isRouted() || limit != request.untilIndex()) {
+    if (!key.isForCopy() || request.isRouted() || request.untilIndex() == Long.MAX_VALUE) {
       sendEntries(request, log, limit, true);
     } else if (gapHandler.repairGap(
-        key.memberId(), key.partitionId(), request.epoch(), log, request.lastIndex(), limit)) {
+        key.memberId(),
+        key.partitionId(),
+        request.epoch(),
+        log,
+        request.lastIndex(),
+        limit,
+        request.createBudget())) {
       sendEntries(request, log, request.lastIndex(), true);
     }
   }
@@ -225,11 +247,17 @@ public final class FetchServer {
       // Entries newer than the chunk must wait: the chunk would overwrite their rows.
       sendEntries(request, log, Math.min(limit, transfer.asOfIndex), false);
     }
-    transfer.deadlineNs = context.getRunTimeNs() + TRANSFER_TIMEOUT_NS;
+    transfer.deadlineNs =
+        context.getRunTimeNs()
+            + TRANSFER_TIMEOUT_NS
+            + TURN_TIMEOUT_NS * context.getConfig().getPartitionCount();
     for (int i = 0, offset = 0; i < transfer.messageLengths.size(); i++) {
       int length = transfer.messageLengths.getInt(i);
-      sendResponse(
-          context.getWriter().restore(transfer.chunkMessages, offset, length), request, true);
+      int chunkIndex = transfer.chunkCount - transfer.messageLengths.size() + i;
+      if (transfer.transferId != request.transferId() || chunkIndex >= request.nextChunkIndex()) {
+        sendResponse(
+            context.getWriter().restore(transfer.chunkMessages, offset, length), request, true);
+      }
       offset += length;
     }
   }
@@ -280,7 +308,7 @@ public final class FetchServer {
             : Math.clamp(
                 context.getTickIntervalNs() / TICK_PER_REPLICA_CHUNK_NS,
                 1,
-                MAX_CHUNKS_PER_RESPONSE);
+                Math.clamp(MAX_SAVED_CHUNK_COUNT / transfers.size(), 1, MAX_CHUNKS_PER_RESPONSE));
     transfer.messageLengths.clear();
     int savedLength = 0;
     boolean isLast = false;
@@ -301,7 +329,7 @@ public final class FetchServer {
 
   private void sendEntries(Request request, LogTail log, long limit, boolean endsResponse) {
     long index = request.lastIndex();
-    int byteCount = 0;
+    ResponseBudget budget = request.createBudget();
     boolean hasMore = index < limit || endsResponse;
     while (hasMore) {
       MessageWriter writer = beginResponse(MessageType.FETCH_ENTRIES, request, log);
@@ -313,8 +341,7 @@ public final class FetchServer {
       } else {
         range.writeTo(writer);
       }
-      byteCount += writer.getPosition();
-      hasMore = index < limit && byteCount < MAX_RESPONSE_BYTES;
+      hasMore = index < limit && budget.allowsMoreAfter(index, writer.getPosition());
       writer.getBuffer().putByte(isLastOffset, (byte) (endsResponse && !hasMore ? 1 : 0));
       sendResponse(writer, request, !endsResponse);
     }

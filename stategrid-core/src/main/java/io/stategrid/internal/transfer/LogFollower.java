@@ -17,10 +17,13 @@ import org.agrona.DirectBuffer;
  *
  * <pre>
  * FETCH: partitionId u16, isForCopy u8, isRouted u8, epoch i32, requestId i64, transferId i64 (0 unless chunks
- *        are being loaded), lastEpoch i32, lastIndex i64, untilIndex i64, TableFilter
+ *        are being loaded), lastEpoch i32, lastIndex i64, untilIndex i64,
+ *        minEntryCount i32, nextChunkIndex i32, TableFilter
  * </pre>
  *
- * <p>The request id changes only after a whole response, so a retry gets the same chunks again.
+ * <p>The request id changes only after a whole response, so a retry gets the missing chunks again.
+ * Each request asks for twice as many entries as have been pushed since the previous one, so a
+ * follower catches up at any rate of updates.
  *
  * <p>Requests and responses go from socket to socket. Without a response, every other request and
  * its response take the route of the frames instead, which avoids a link that is cut.
@@ -54,7 +57,7 @@ public final class LogFollower {
   private final LogSink sink;
   private final LogRange fetchedRange;
 
-  private final RangeBuffer bufferedRanges = new RangeBuffer();
+  private final RangeBuffer bufferedRanges;
   private final EarlyChunks earlyChunks = new EarlyChunks();
 
   /**
@@ -63,6 +66,16 @@ public final class LogFollower {
    */
   private long gapEndIndex;
 
+  /** The end of the newest pushed section. */
+  private long pushedIndex;
+
+  /** {@link #pushedIndex} at the previous request of this catch-up, or 0. */
+  private long requestPushedIndex;
+
+  /** The sink's index at the previous request. */
+  private long requestLastIndex;
+
+  private long firstAttemptRunTimeNs;
   private int epoch;
   private long sourceMemberId;
   private long requestId = 1;
@@ -90,6 +103,7 @@ public final class LogFollower {
     this.isCopy = isCopy;
     this.sink = sink;
     fetchedRange = new LogRange(isCopy);
+    bufferedRanges = new RangeBuffer(scheduler.getBlockPool());
   }
 
   /** Abandons any fetch, and takes entries from {@code sourceMemberId} from now on. */
@@ -99,13 +113,25 @@ public final class LogFollower {
     finishRequest();
     abortSnapshot();
     bufferedRanges.clear();
-
     gapEndIndex = 0;
+    pushedIndex = 0;
+    requestPushedIndex = 0;
   }
 
   /** Returns a number that rises with each response. */
   public long getProgress() {
     return requestId;
+  }
+
+  /** Returns whether a request waits for its turn, and its source has answered the last one. */
+  public boolean isAwaitingTurn() {
+    return isFetching && attemptCount == 0;
+  }
+
+  /** Returns whether the source has left several requests unanswered, for that long. */
+  public boolean isSourceSilentFor(long durationNs) {
+    return attemptCount > MAX_RESPONSIVE_ATTEMPTS
+        && context.getRunTimeNs() - firstAttemptRunTimeNs > durationNs;
   }
 
   public boolean isLoadingSnapshot() {
@@ -117,6 +143,7 @@ public final class LogFollower {
    * sink is now known to hold the source's log at least up to the end of that section.
    */
   public boolean offer(LogRange range) {
+    pushedIndex = Math.max(pushedIndex, range.getLastIndex());
     if (transferId != 0) {
       if (isPassive && hasTimedOut()) {
         finishRequest();
@@ -134,6 +161,9 @@ public final class LogFollower {
           completeRepair();
         }
       }
+      if (!isFetching) {
+        requestPushedIndex = 0;
+      }
       return !isLoadingSnapshot();
     }
     if (range.getPreviousIndex() > sink.getLastIndex()) {
@@ -145,6 +175,7 @@ public final class LogFollower {
 
   /** Fetches the entries of a pushed section that the sink cannot use, as if it had been lost. */
   public void refetch(LogRange range) {
+    pushedIndex = Math.max(pushedIndex, range.getLastIndex());
     if (transferId == 0 && range.getLastIndex() > sink.getLastIndex()) {
       gapEndIndex = Math.max(gapEndIndex, range.getLastIndex());
       fetch();
@@ -172,6 +203,8 @@ public final class LogFollower {
         || !(isOwn ? responseId == requestId : canShare(type, sourceBaseIndex))) {
       return;
     }
+    // A long response can take longer than the timeout.
+    deadlineNs = Math.max(deadlineNs, context.getRunTimeNs() + context.getRetryTimeoutNs());
     routePreferenceEndNs = isRouted ? context.getRunTimeNs() + ROUTE_PREFERENCE_NS : 0;
     if (type == MessageType.FETCH_CHUNK) {
       onChunk(reader, isOwn);
@@ -209,6 +242,15 @@ public final class LogFollower {
   }
 
   void sendRequest() {
+    // A long response may be what has overrun a buffer, so a retry asks for a short one.
+    long minEntryCount =
+        attemptCount > 0 || requestPushedIndex == 0 ? 0 : 2 * (pushedIndex - requestPushedIndex);
+    if (attemptCount == 0 || sink.getLastIndex() > requestLastIndex) {
+      attemptCount = 0;
+      firstAttemptRunTimeNs = context.getRunTimeNs();
+    }
+    requestPushedIndex = pushedIndex;
+    requestLastIndex = sink.getLastIndex();
     long timeoutNs = context.getRetryTimeoutNs();
     if (transferId != 0 || sink.getLastIndex() <= 0) {
       timeoutNs += SNAPSHOT_TIMEOUT_NS;
@@ -228,16 +270,23 @@ public final class LogFollower {
             .putLong(transferId)
             .putInt(sink.getLastEpoch())
             .putLong(sink.getLastIndex())
-            .putLong(
-                gapEndIndex > sink.getLastIndex() && !isLoadingSnapshot()
-                    ? gapEndIndex
-                    : Long.MAX_VALUE);
+            .putLong(getUntilIndex(minEntryCount))
+            .putInt(Math.clamp(minEntryCount, 0, Integer.MAX_VALUE))
+            .putInt(nextChunkIndex);
     context.getTableFilter().writeTo(writer);
     if (isRouted) {
       writer.send(sourceMemberId);
     } else {
       writer.sendDirect(sourceMemberId);
     }
+  }
+
+  /** If the buffer is full, the gap also takes in what is pushed until the response arrives. */
+  private long getUntilIndex(long minEntryCount) {
+    if (gapEndIndex <= sink.getLastIndex() || isLoadingSnapshot()) {
+      return Long.MAX_VALUE;
+    }
+    return bufferedRanges.hasOverflowed() ? gapEndIndex + minEntryCount : gapEndIndex;
   }
 
   /** Returns whether a response to another member of this host may be of use. */
@@ -286,6 +335,7 @@ public final class LogFollower {
     }
     if (chunkTransferId != transferId && isFirst) {
       abortSnapshot();
+      bufferedRanges.clear();
       transferId = chunkTransferId;
       snapshotEndIndex = Long.MAX_VALUE;
       if (!isOwn) {
@@ -306,6 +356,7 @@ public final class LogFollower {
       return;
     }
     nextChunkIndex = chunkIndex + 1;
+    requestLastIndex = Long.MIN_VALUE; // A part of a response shows that the source answers.
     try {
       sink.loadSnapshotChunk(buffer, offset, length);
     } catch (MalformedMessageException exception) {

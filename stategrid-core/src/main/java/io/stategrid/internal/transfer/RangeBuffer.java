@@ -1,26 +1,37 @@
 package io.stategrid.internal.transfer;
 
 import io.stategrid.internal.log.LogRange;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeMap;
-import org.agrona.ExpandableDirectByteBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Pushed entries that arrived after a gap, until the gap is repaired. */
 final class RangeBuffer {
-  private static final int MAX_BYTE_COUNT = 2 << 20;
+  private static final int MAX_BLOCK_COUNT = 32;
+
+  private final BlockPool pool;
 
   /** By previous index. */
   private final TreeMap<Long, LogRange> ranges = new TreeMap<>();
 
-  /** Off the heap: a collector that copied them would pause a member that is already behind. */
-  private @Nullable MutableDirectBuffer bytes;
-
-  private int byteCount;
+  private final List<MutableDirectBuffer> blocks = new ArrayList<>();
+  private int lastBlockLength;
   private long endIndex;
+  private boolean hasOverflowed;
+
+  RangeBuffer(BlockPool pool) {
+    this.pool = pool;
+  }
 
   boolean isEmpty() {
     return ranges.isEmpty();
+  }
+
+  /** Returns whether the last range that had entries did not fit. */
+  boolean hasOverflowed() {
+    return hasOverflowed;
   }
 
   /**
@@ -28,28 +39,26 @@ final class RangeBuffer {
    * 0.
    */
   long add(LogRange range) {
-    if (byteCount >= MAX_BYTE_COUNT) {
-      return range.getLastIndex();
+    if (range.getLength() > 0 && !ranges.containsKey(range.getPreviousIndex())) {
+      hasOverflowed = !reserveSpace(range.getLength());
+      if (hasOverflowed) {
+        return range.getLastIndex();
+      }
+      ranges.put(range.getPreviousIndex(), range.copyTo(blocks.getLast(), lastBlockLength));
+      lastBlockLength += range.getLength();
     }
     long missingIndex = range.getPreviousIndex() > endIndex ? range.getPreviousIndex() : 0;
     endIndex = Math.max(endIndex, range.getLastIndex());
-    if (range.getLength() > 0 && !ranges.containsKey(range.getPreviousIndex())) {
-      if (bytes == null) {
-        bytes = new ExpandableDirectByteBuffer();
-      }
-      ranges.put(range.getPreviousIndex(), range.copyTo(bytes, byteCount));
-      byteCount += range.getLength();
-    }
     return missingIndex;
   }
 
   /**
    * Removes the first range if no gap separates it from {@code lastIndex}. It is valid until the
-   * next {@link #add}.
+   * next call of any method.
    */
   @Nullable LogRange pollAfter(long lastIndex) {
     if (ranges.isEmpty()) {
-      byteCount = 0;
+      releaseBlocks();
       return null;
     }
     return ranges.firstKey() <= lastIndex ? ranges.pollFirstEntry().getValue() : null;
@@ -57,7 +66,26 @@ final class RangeBuffer {
 
   void clear() {
     ranges.clear();
-    byteCount = 0;
+    releaseBlocks();
     endIndex = 0;
+  }
+
+  private boolean reserveSpace(int length) {
+    if (!blocks.isEmpty() && lastBlockLength + length <= BlockPool.BLOCK_LENGTH) {
+      return true;
+    }
+    MutableDirectBuffer block = blocks.size() < MAX_BLOCK_COUNT ? pool.tryAcquireBlock() : null;
+    if (block == null) {
+      return false;
+    }
+    blocks.add(block);
+    lastBlockLength = 0;
+    return true;
+  }
+
+  private void releaseBlocks() {
+    while (!blocks.isEmpty()) {
+      pool.releaseBlock(blocks.removeLast());
+    }
   }
 }

@@ -1,0 +1,34 @@
+package io.stategrid.internal.transfer;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory that the {@link RangeBuffer}s of a group of followers share. It is off the heap: a
+ * collector that copied it would pause a member that is already behind.
+ */
+final class BlockPool {
+  /** Exceeds any section. */
+  static final int BLOCK_LENGTH = 64 << 10;
+
+  private static final int MAX_BLOCK_COUNT = 256;
+
+  private final ArrayDeque<MutableDirectBuffer> freeBlocks = new ArrayDeque<>();
+  private int blockCount;
+
+  /** Returns null if all blocks are in use. */
+  @Nullable MutableDirectBuffer tryAcquireBlock() {
+    if (freeBlocks.isEmpty() && blockCount < MAX_BLOCK_COUNT) {
+      blockCount++;
+      return new UnsafeBuffer(ByteBuffer.allocateDirect(BLOCK_LENGTH));
+    }
+    return freeBlocks.pollLast();
+  }
+
+  void releaseBlock(MutableDirectBuffer block) {
+    freeBlocks.add(block);
+  }
+}

@@ -1,0 +1,295 @@
+package io.stategrid.internal.transfer;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.GridConfig;
+import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.log.EntryKind;
+import io.stategrid.internal.log.LogEntry;
+import io.stategrid.internal.log.LogMemory;
+import io.stategrid.internal.log.LogRange;
+import io.stategrid.internal.log.LogTail;
+import io.stategrid.internal.log.SnapshotChunk;
+import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.TableFilter;
+import io.stategrid.internal.storage.SnapshotCursor;
+import io.stategrid.internal.store.MemoryPool;
+import io.stategrid.internal.transport.Transport;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Followers and a fetch server with production capacities, whose messages take one step each. */
+class CatchUpTest {
+  private static final int EPOCH = 1;
+  private static final long MEMBER_ID = 1;
+  private static final long STEP_NS = 5_000_000;
+  private static final int ENTRY_LENGTH = 2000;
+  private static final int PARTITION_COUNT = 512;
+
+  @AutoClose private final MemoryPool pool = new MemoryPool(Capacities.STANDARD, 0);
+  private final LogTail log = new LogMemory(pool).createLog(0, 0);
+  private final ArrayDeque<byte[]> messages = new ArrayDeque<>();
+  private final FetchScheduler scheduler = new FetchScheduler();
+  private final List<LogFollower> followers = new ArrayList<>();
+  private final MemberContext context = createContext();
+  private final FetchServer server =
+      new FetchServer(context, _ -> new Source(), (_, _, _, _, _, _, _) -> false);
+  private long nowNs;
+  private int chunkCount = 1;
+  private int maxMessagesPerStep = Integer.MAX_VALUE;
+
+  @Test
+  void followerGainsOnPartitionThatWritesMegabytesPerRoundTrip() {
+    CountingSink sink = addFollower();
+    appendEntries(5000);
+
+    for (int step = 0; step < 100; step++) {
+      pushEntries(500);
+      runStep();
+    }
+
+    assertEquals(log.getLastIndex(), sink.lastIndex);
+    assertEquals(0, sink.snapshotCount);
+  }
+
+  @Test
+  void longSnapshotOfBusyPartitionCompletesOnce() {
+    CountingSink sink = addFollower();
+    sink.lastIndex = -1;
+    chunkCount = 800;
+
+    for (int step = 0; step < 300; step++) {
+      pushEntries(500);
+      runStep();
+    }
+
+    assertEquals(log.getLastIndex(), sink.lastIndex);
+    assertEquals(1, sink.snapshotCount);
+  }
+
+  @Test
+  void snapshotCompletesAlthoughNoResponseFitsSocketBuffer() {
+    CountingSink sink = addFollower();
+    sink.lastIndex = -1;
+    chunkCount = 16;
+    maxMessagesPerStep = 3;
+
+    followers.getFirst().fetch();
+    for (int step = 0; step < 300; step++) {
+      runStep();
+    }
+
+    assertEquals(1, sink.snapshotCount);
+  }
+
+  @Test
+  void followersWithGapsShareOneBudgetOfDirectMemory() {
+    IntStream.range(0, PARTITION_COUNT).forEach(_ -> addFollower());
+    appendEntries(1);
+    long startBytes = getDirectMemoryBytes();
+
+    pushEntries(100);
+
+    long usedBytes = getDirectMemoryBytes() - startBytes;
+    assertTrue(usedBytes < 20 << 20, "usedBytes=" + usedBytes);
+  }
+
+  /** A round of all followers takes 43 round trips, which is over 400 ms. */
+  @Test
+  void sourceIsSilentOnlyIfRequestsHaveBeenSent() {
+    List<CountingSink> sinks =
+        IntStream.range(0, PARTITION_COUNT).mapToObj(_ -> addFollower()).toList();
+    sinks.forEach(sink -> sink.lastIndex = -1);
+    chunkCount = 3;
+    followers.forEach(LogFollower::fetch);
+
+    for (int step = 0; step < 2000; step++) {
+      runStep();
+      assertTrue(followers.stream().noneMatch(follower -> follower.isSourceSilentFor(200_000_000)));
+    }
+    assertTrue(sinks.stream().allMatch(sink -> sink.snapshotCount == 1));
+
+    maxMessagesPerStep = 0;
+    followers.getFirst().fetch();
+    for (int step = 0; step < 200; step++) {
+      runStep();
+    }
+    assertTrue(followers.getFirst().isSourceSilentFor(200_000_000));
+  }
+
+  private CountingSink addFollower() {
+    CountingSink sink = new CountingSink();
+    followers.add(new LogFollower(context, scheduler, followers.size(), false, sink));
+    followers.getLast().follow(EPOCH, MEMBER_ID);
+    return sink;
+  }
+
+  private void appendEntries(int entryCount) {
+    UnsafeBuffer entry = new UnsafeBuffer(new byte[ENTRY_LENGTH]);
+    LogEntry.begin(entry, EPOCH, 1, 1, 0, 0);
+    LogEntry.finish(entry, EntryKind.APPLIED, ENTRY_LENGTH - LogEntry.HEADER_LENGTH, ENTRY_LENGTH);
+    for (int count = 0; count < entryCount; count++) {
+      log.append(entry, 0, ENTRY_LENGTH);
+    }
+  }
+
+  /** Appends entries, and pushes them to every follower behind the messages in transit. */
+  private void pushEntries(int entryCount) {
+    long index = log.getLastIndex();
+    appendEntries(entryCount);
+    deliverMessages();
+    while (index < log.getLastIndex()) {
+      long previousIndex = index;
+      index = log.read(previousIndex, log.getLastIndex(), new LogRange()).getLastIndex();
+      followers.forEach(
+          follower -> follower.offer(log.read(previousIndex, log.getLastIndex(), new LogRange())));
+    }
+  }
+
+  private void runStep() {
+    nowNs += STEP_NS;
+    context.advanceTime(STEP_NS);
+    deliverMessages();
+    server.doWork(false);
+    scheduler.doWork();
+  }
+
+  private void deliverMessages() {
+    List<byte[]> delivered = messages.stream().limit(maxMessagesPerStep).toList();
+    messages.clear();
+    for (byte[] message : delivered) {
+      MessageReader reader =
+          new MessageReader(PARTITION_COUNT).wrap(new UnsafeBuffer(message), 0, message.length);
+      byte type = reader.getByte();
+      int partitionId = reader.getPartitionId();
+      if (type == MessageType.FETCH) {
+        server.onFetch(MEMBER_ID, partitionId, reader);
+      } else {
+        reader.getBoolean();
+        followers.get(partitionId).onResponse(type, MEMBER_ID, reader);
+      }
+    }
+  }
+
+  private MemberContext createContext() {
+    GridConfig config =
+        GridConfig.builder()
+            .setDataDirectory(Path.of("unused"))
+            .setBindAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 1))
+            .setPartitionCount(PARTITION_COUNT)
+            .build();
+    Object transport =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Transport.class},
+            (_, method, arguments) -> {
+              if (method.getName().startsWith("send")) {
+                messages.add(new byte[(int) arguments[3]]);
+                ((DirectBuffer) arguments[1]).getBytes((int) arguments[2], messages.getLast());
+              }
+              return method.getName().equals("getRoundTripNs") ? (Object) 0L : null;
+            });
+    return new MemberContext(MEMBER_ID, config, () -> nowNs, (Transport) transport);
+  }
+
+  private static long getDirectMemoryBytes() {
+    return ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+        .filter(bean -> bean.getName().equals("direct"))
+        .mapToLong(BufferPoolMXBean::getTotalCapacity)
+        .sum();
+  }
+
+  /** Serves the one log for every partition, and snapshots of empty chunks. */
+  private final class Source implements LogSource {
+    @Override
+    public long getFetchLimit(int epoch, boolean isForCopy) {
+      return log.getLastIndex();
+    }
+
+    @Override
+    public LogTail getLog() {
+      return log;
+    }
+
+    @Override
+    public SnapshotCursor openSnapshot(boolean isForCopy, TableFilter tables) {
+      int startEpoch = log.getLastEpoch();
+      long startIndex = log.getLastIndex();
+      return new SnapshotCursor() {
+        private int writtenCount;
+
+        @Override
+        public int writeChunk(MutableDirectBuffer buffer, int offset) {
+          int flags = writtenCount++ == 0 ? SnapshotChunk.FIRST : 0;
+          flags |= isDone() ? SnapshotChunk.LAST : 0;
+          SnapshotChunk.putHeader(
+              buffer, offset, flags, startEpoch, startIndex, log.getLastIndex());
+          return SnapshotChunk.HEADER_LENGTH;
+        }
+
+        @Override
+        public boolean isDone() {
+          return writtenCount == chunkCount;
+        }
+      };
+    }
+  }
+
+  private static final class CountingSink implements LogSink {
+    int lastEpoch;
+    long lastIndex;
+    int snapshotCount;
+
+    @Override
+    public int getLastEpoch() {
+      return lastEpoch;
+    }
+
+    @Override
+    public long getLastIndex() {
+      return lastIndex;
+    }
+
+    @Override
+    public void applyEntries(LogRange entries) {
+      assertEquals(lastIndex, entries.getPreviousIndex());
+      lastEpoch = EPOCH;
+      lastIndex = entries.getLastIndex();
+    }
+
+    @Override
+    public void beginSnapshot(int startEpoch, long startIndex) {
+      lastEpoch = startEpoch;
+      lastIndex = startIndex;
+    }
+
+    @Override
+    public void loadSnapshotChunk(DirectBuffer buffer, int offset, int length) {}
+
+    @Override
+    public void completeSnapshot() {
+      snapshotCount++;
+    }
+
+    @Override
+    public void abortSnapshot() {
+      lastIndex = -1;
+    }
+  }
+}

@@ -18,4 +18,4 @@ cycle, and marks store their time as 32-bit seconds.
 **Cost.** After a reboot of all of a partition's hosts, its marks are invalid until a tick or an import, even with correct clocks.
 One system row and one method are new.
 
-**Test.** `ElapsedTimeTest.datesRebootOfEveryHostAfterAllEarlierTimes`, and the risk model's test of a mark from before a reboot.
+**Test.** `ElapsedTimeTest.datesRebootOfEveryHostAfterAllEarlierTimes`, and `ValuationTest.markFromBeforeRebootOfEveryHostIsInvalid`.

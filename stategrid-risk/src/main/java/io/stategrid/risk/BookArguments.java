@@ -11,11 +11,17 @@ public record BookArguments(
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long limit,
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long used,
     boolean halted,
-    int maxMarkAgeSeconds) {
+    int maxMarkAgeSeconds,
+    boolean hasOrders) {
   public static final Schema<BookArguments> SCHEMA = Schema.of(BookArguments.class);
   public static final LongField<BookArguments> LIMIT = SCHEMA.getLongField("limit");
   public static final LongField<BookArguments> USED = SCHEMA.getLongField("used");
   public static final BooleanField<BookArguments> HALTED = SCHEMA.getBooleanField("halted");
   public static final IntField<BookArguments> MAX_MARK_AGE_SECONDS =
       SCHEMA.getIntField("maxMarkAgeSeconds");
+
+  /** Creates the arguments of a book that has had no order. */
+  public BookArguments(long limit, long used, boolean halted, int maxMarkAgeSeconds) {
+    this(limit, used, halted, maxMarkAgeSeconds, false);
+  }
 }

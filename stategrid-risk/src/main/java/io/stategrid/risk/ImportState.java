@@ -6,19 +6,34 @@ import java.time.Duration;
 
 /**
  * The progress of a named import of positions, for which applications wait before they trade. The
- * row key is the name, such as the business date.
+ * row key is the name, such as the business date. Rows with long keys record which files have
+ * completed a name.
  *
  * @param complete whether every value of the file was in the grid at the end of the import
  * @param positionCount the number of positions in the file
  * @param fileDigest identifies the file, once no stored value was found to differ from it; else 0
+ * @param positionDigest identifies the positions of the file of the last claim
+ * @param runId the run that last claimed the name, and that alone can complete it
+ * @param loadStartTimeMs the partition's time when {@code fileDigest} was set
  */
-public record ImportState(boolean complete, long positionCount, long fileDigest) {
+public record ImportState(
+    boolean complete,
+    long positionCount,
+    long fileDigest,
+    long positionDigest,
+    long runId,
+    long loadStartTimeMs) {
   public static final Table<ImportState> TABLE = Table.of("risk.imports", ImportState.class);
 
   /** The routing key of every row. */
   public static final long ROUTING_KEY = 0;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** Creates a state that no run has claimed. */
+  public ImportState(boolean complete, long positionCount, long fileDigest) {
+    this(complete, positionCount, fileDigest, 0, 0, 0);
+  }
 
   /** Waits until the import {@code name} is complete; returns false after {@code timeout}. */
   public static boolean awaitCompletion(Grid grid, String name, Duration timeout)

@@ -33,6 +33,9 @@ final class LoadProcessors {
     }
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     if (limit.exists()) {
+      if (book.hasOrders()) {
+        limit.setBoolean(BookLimit.HAS_ORDERS, true);
+      }
       BookLimit stored = limit.get();
       reportExistingBook(
           book.equals(
@@ -40,7 +43,8 @@ final class LoadProcessors {
                   stored.limit(),
                   Math.max(0, stored.used()),
                   stored.halted(),
-                  stored.maxMarkAgeSeconds())),
+                  stored.maxMarkAgeSeconds(),
+                  book.hasOrders())),
           result);
       return;
     }
@@ -48,6 +52,7 @@ final class LoadProcessors {
     limit.setLong(BookLimit.USED, book.used());
     limit.setBoolean(BookLimit.HALTED, book.halted());
     limit.setInt(BookLimit.MAX_MARK_AGE_SECONDS, book.maxMarkAgeSeconds());
+    limit.setBoolean(BookLimit.HAS_ORDERS, book.hasOrders());
     finishNewBook(context, limit, result);
   }
 
@@ -56,14 +61,20 @@ final class LoadProcessors {
     Row<Position> position =
         context.getRow(Position.TABLE, arguments.getLong(QuantityArguments.INSTRUMENT));
     long quantity = arguments.getLong(QuantityArguments.QUANTITY);
+    boolean hasNewFill =
+        arguments.getBoolean(QuantityArguments.CHECKS_FILLS)
+            && position.getInt(Position.FILL_CHECKSUM)
+                != arguments.getInt(QuantityArguments.EXPECTED_FILL_CHECKSUM);
     if (position.exists()
+        && !hasNewFill
         && position.getLong(Position.QUANTITY)
             == arguments.getLong(QuantityArguments.EXPECTED_QUANTITY)) {
       PositionRows.importQuantity(context, position, quantity);
     }
     result.setInt(LoadResult.EXISTING_COUNT, position.exists() ? 1 : 0);
     result.setInt(
-        LoadResult.DIFFERING_COUNT, position.getLong(Position.QUANTITY) == quantity ? 0 : 1);
+        LoadResult.DIFFERING_COUNT,
+        !hasNewFill && position.getLong(Position.QUANTITY) == quantity ? 0 : 1);
   }
 
   static void loadPositions(
@@ -102,7 +113,12 @@ final class LoadProcessors {
       long quantity = items.getLong();
       long markPrice = items.getLong();
       if (!position.exists() || position.getBoolean(Position.MARK_ONLY)) {
-        boolean hasTick = Marks.hasRecentTick(context, position, BookRows.getLimitRow(context));
+        boolean hasTick =
+            Marks.hasRecentTick(
+                context,
+                position,
+                BookRows.getLimitRow(context),
+                arguments.getInt(LoadArguments.ELAPSED_SECONDS));
         long price = hasTick && !replacesMarks ? position.getLong(Position.MARK_PRICE) : markPrice;
         PositionRows.importPosition(context, position, quantity, price, sequence);
         position.setBytes(Position.PADDING, padding, 0, padding.length);

@@ -49,9 +49,17 @@ final class Marks {
   /** Returns whether the mark is a valid tick of a feed that is running. */
   static boolean hasRecentTick(
       ProcessorContext context, Row<Position> position, Row<BookLimit> limit) {
+    return hasRecentTick(context, position, limit, 0);
+  }
+
+  /** Returns whether the mark is a valid tick of a feed that ran {@code elapsedSeconds} ago. */
+  static boolean hasRecentTick(
+      ProcessorContext context, Row<Position> position, Row<BookLimit> limit, int elapsedSeconds) {
     return hasValidTick(context, position, limit)
         && isYoungerThan(
-            context, position.getInt(Position.MARK_WRITE_SECONDS), FEED_TIMEOUT_SECONDS);
+            context,
+            position.getInt(Position.MARK_WRITE_SECONDS),
+            (int) Math.min(Integer.MAX_VALUE, (long) FEED_TIMEOUT_SECONDS + elapsedSeconds));
   }
 
   /** Records that the mark price was written now. */
@@ -66,10 +74,16 @@ final class Marks {
     position.setBoolean(Position.TICKED, false);
   }
 
-  /** A row without a write time reads as 0. */
+  /** A row without a write time reads as 0. Nothing has measured a reboot of every host. */
   private static boolean isYoungerThan(ProcessorContext context, int writeSeconds, int ageSeconds) {
     int elapsedSeconds = getTimeSeconds(context) - writeSeconds;
-    return writeSeconds != 0 && elapsedSeconds >= 0 && elapsedSeconds < ageSeconds;
+    long rebootTimeMs = context.getLastRebootTimeMs();
+    boolean hasUnknownAge =
+        rebootTimeMs != Long.MIN_VALUE && writeSeconds - (int) (rebootTimeMs / 1000) < 0;
+    return writeSeconds != 0
+        && !hasUnknownAge
+        && elapsedSeconds >= 0
+        && elapsedSeconds < ageSeconds;
   }
 
   static int getTimeSeconds(ProcessorContext context) {

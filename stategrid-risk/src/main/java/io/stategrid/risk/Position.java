@@ -22,6 +22,7 @@ import io.stategrid.Table;
  *     {@code markPrice}
  * @param ticked whether {@code markPrice} is the price of a tick
  * @param markOnly whether a tick created the row, and nothing has set its quantity since
+ * @param fillChecksum changes with every fill, trade and bust, and with nothing else
  */
 @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
 public record Position(
@@ -33,7 +34,8 @@ public record Position(
     byte[] padding,
     int markWriteSeconds,
     boolean ticked,
-    boolean markOnly) {
+    boolean markOnly,
+    int fillChecksum) {
   public static final Table<Position> TABLE = Table.of("risk.positions", Position.class);
   public static final Schema<Position> SCHEMA = TABLE.getSchema();
   public static final LongField<Position> QUANTITY = SCHEMA.getLongField("quantity");
@@ -45,4 +47,29 @@ public record Position(
   static final IntField<Position> MARK_WRITE_SECONDS = SCHEMA.getIntField("markWriteSeconds");
   static final BooleanField<Position> TICKED = SCHEMA.getBooleanField("ticked");
   static final BooleanField<Position> MARK_ONLY = SCHEMA.getBooleanField("markOnly");
+  static final IntField<Position> FILL_CHECKSUM = SCHEMA.getIntField("fillChecksum");
+
+  /** Creates a position that has had no fill. */
+  public Position(
+      long quantity,
+      long markPrice,
+      long sequence,
+      long checksum,
+      long markTime,
+      byte[] padding,
+      int markWriteSeconds,
+      boolean ticked,
+      boolean markOnly) {
+    this(
+        quantity,
+        markPrice,
+        sequence,
+        checksum,
+        markTime,
+        padding,
+        markWriteSeconds,
+        ticked,
+        markOnly,
+        0);
+  }
 }

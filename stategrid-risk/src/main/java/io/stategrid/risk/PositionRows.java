@@ -100,6 +100,11 @@ final class PositionRows {
     long newQuantity = Math.addExact(position.getLong(Position.QUANTITY), quantity);
     writePosition(position, exposure, newQuantity, markPrice, sequence);
     position.setBoolean(Position.MARK_ONLY, false);
+    // With the time, two clusters that have booked equal quantities differ.
+    long fillChecksum =
+        RiskModel.computeChecksum(
+            position.getInt(Position.FILL_CHECKSUM), context.getPartitionTimeMs(), sequence);
+    position.setInt(Position.FILL_CHECKSUM, (int) fillChecksum | 1);
     exposure.setBoolean(BookExposure.UNTRADED, false);
     OpenAmounts.revalueOrders(context, position, BookRows.getLimitRow(context), sequence);
   }

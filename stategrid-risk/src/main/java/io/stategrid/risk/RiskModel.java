@@ -137,7 +137,7 @@ public final class RiskModel {
 
   /**
    * Replaces a position's quantity if it is the expected one, so that no concurrent fill is lost.
-   * Otherwise {@link LoadResult#differingCount} is 1, unless it already has the new quantity.
+   * {@link LoadResult#differingCount} is 1 if it then has another quantity, or has had a fill.
    */
   public static final Processor<QuantityArguments, LoadResult> CORRECT_QUANTITY =
       Processor.of(
@@ -146,6 +146,15 @@ public final class RiskModel {
           QuantityArguments.class,
           LoadResult.class,
           LoadProcessors::correctQuantity);
+
+  /** Takes one step of a named import, under {@link ImportState#ROUTING_KEY}. */
+  public static final Processor<ImportStep, ImportStep.Result> ADVANCE_IMPORT =
+      Processor.of(
+          "risk.advance_import",
+          1,
+          ImportStep.class,
+          ImportStep.Result.class,
+          ImportProcessor::advanceImport);
 
   private final Processor<FillArguments, RiskResult> fillProcessor;
   private final Processor<TradeArguments, RiskResult> tradeProcessor;
@@ -240,6 +249,7 @@ public final class RiskModel {
             LOAD_POSITIONS,
             RELOAD_POSITIONS,
             CORRECT_QUANTITY,
+            ADVANCE_IMPORT,
             fillProcessor,
             tradeProcessor,
             bustProcessor,

@@ -23,6 +23,7 @@ final class InMemoryBook implements ProcessorContext {
   private final Map<RowKey, Row<?>> writtenRows = new HashMap<>();
   private final Map<RowKey, Long> writeTimesMs = new HashMap<>();
   private boolean isRejected;
+  private long lastRebootTimeMs = Long.MIN_VALUE;
   private long timeMs = 1_800_000_000_000L;
 
   <A, R> R update(Processor<A, R> processor, A arguments) {
@@ -98,6 +99,17 @@ final class InMemoryBook implements ProcessorContext {
   @Override
   public long getPartitionTimeMs() {
     return timeMs;
+  }
+
+  /** Continues after a reboot of every host, whose clocks show a downtime of only 2 s. */
+  void rebootHosts() {
+    timeMs += 2000;
+    lastRebootTimeMs = timeMs;
+  }
+
+  @Override
+  public long getLastRebootTimeMs() {
+    return lastRebootTimeMs;
   }
 
   @Override

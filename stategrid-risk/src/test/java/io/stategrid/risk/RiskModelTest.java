@@ -183,7 +183,7 @@ class RiskModelTest {
             .map(table -> table.getRetention())
             .filter(Objects::nonNull)
             .toList());
-    assertEquals(17, config.getProcessors().size());
+    assertEquals(18, config.getProcessors().size());
   }
 
   @Property(tries = 50)

@@ -107,6 +107,44 @@ class ValuationTest extends BookFixture {
   }
 
   @Test
+  void repeatedCorrectionKeepsFillThatRestoredExpectedQuantity() {
+    importPosition(0, 5);
+    QuantityArguments correction =
+        new QuantityArguments(INSTRUMENT, book.getRecord(Position.TABLE, INSTRUMENT), 100);
+    applyMark(6, 1);
+    assertEquals(0, book.update(RiskModel.CORRECT_QUANTITY, correction).differingCount());
+    applyTrade("x", "", -100, 5);
+    assertEquals(1, book.update(RiskModel.CORRECT_QUANTITY, correction).differingCount());
+    assertEquals(0, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  void resumedImportKeepsTickThatFollowedItsFirstRun() {
+    ImportStep step = new ImportStep(ImportStep.Kind.CLAIM, "D", 1, 1, 3, 5);
+    book.update(RiskModel.ADVANCE_IMPORT, step);
+    book.update(RiskModel.ADVANCE_IMPORT, step.withKind(ImportStep.Kind.CONFIRM_FILE));
+    applyMark(25, 1);
+    book.advanceTime(Duration.ofMinutes(10));
+
+    int elapsedSeconds = book.update(RiskModel.ADVANCE_IMPORT, step).elapsedSeconds();
+    PositionBatch batch = new PositionBatch(0);
+    batch.addPosition(INSTRUMENT, 1, 10);
+    book.update(
+        RiskModel.LOAD_POSITIONS,
+        new LoadArguments(0, batch.takeArguments().positions(), elapsedSeconds));
+    assertEquals(25, getExposure());
+  }
+
+  @Test
+  void markFromBeforeRebootOfEveryHostIsInvalid() {
+    applyMark(20, 1);
+    book.rebootHosts();
+    assertEquals(NO_VALID_MARK, reserveOrder("a", -1, 20));
+    applyMark(20, 2);
+    assertEquals(APPLIED, reserveOrder("a", -1, 20));
+  }
+
+  @Test
   void acceptsOnlyPositivelyPricedBuysWithoutMark() {
     assertEquals(NO_VALID_MARK, reserveOrder("a", -1, 10));
     assertEquals(NO_VALID_MARK, reserveOrder("a", 1, 0));

@@ -5,33 +5,73 @@ import io.stategrid.risk.BookLimit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a book has besides its limit and its positions. A file carries the first three, and only
- * records that the book has open orders and execution ids.
+ * What a book has besides its limit and its positions. A file only records that the book has open
+ * orders and execution ids, with checksums by which a cluster can tell whether it has the same.
  *
  * @param reserved the fixed-point sum of the book's reserved amounts
  * @param maxMarkAgeSeconds 0 for the default
+ * @param hasHadOrders whether the book's limit covers its exposure
+ * @param ordersChecksum 0 without open orders, or if the file lacks it
+ * @param executionsChecksum 0 without executions, or if the file lacks it
  */
 public record BookState(
     boolean halted,
     long reserved,
     int maxMarkAgeSeconds,
     boolean hasOpenOrders,
-    boolean hasExecutions) {
-  public static final BookState NONE = new BookState(false, 0, 0, false, false);
+    boolean hasExecutions,
+    boolean hasHadOrders,
+    long ordersChecksum,
+    long executionsChecksum) {
+  public static final BookState NONE = new BookState(false, 0, 0, false, false, false, 0, 0);
+
+  /** A spreadsheet shows at most 11 digits without an exponent. */
+  private static final long MAX_CHECKSUM = 99_999_999_999L;
 
   /** Returns the state of a book with these rows, each null if absent. */
-  public static BookState fromRows(@Nullable BookLimit limit, @Nullable BookExposure exposure) {
+  public static BookState fromRows(
+      @Nullable BookLimit limit,
+      @Nullable BookExposure exposure,
+      long orderDigest,
+      long fillDigest) {
     // A row stored before the untraded flag existed has had no trade if it has had no update.
     boolean hasExecutions = exposure != null && !exposure.untraded() && exposure.sequence() > 0;
-    return limit == null
-        ? new BookState(false, 0, 0, false, hasExecutions)
-        : new BookState(
-            limit.halted(),
-            Math.max(0, limit.used()),
-            limit.maxMarkAgeSeconds(),
-            limit.openBuyAmount() != 0
-                || limit.openSellAmount() != 0
-                || limit.unreconciledOrderCount() != 0,
-            hasExecutions);
+    long executionsChecksum = hasExecutions ? toChecksum(fillDigest) : 0;
+    if (limit == null) {
+      return new BookState(false, 0, 0, false, hasExecutions, false, 0, executionsChecksum);
+    }
+    boolean hasOpenOrders =
+        limit.openBuyAmount() != 0
+            || limit.openSellAmount() != 0
+            || limit.unreconciledOrderCount() != 0
+            || orderDigest != 0;
+    return new BookState(
+        limit.halted(),
+        Math.max(0, limit.used()),
+        limit.maxMarkAgeSeconds(),
+        hasOpenOrders,
+        hasExecutions,
+        limit.hasOrders(),
+        hasOpenOrders ? toChecksum(orderDigest + limit.unreconciledOrderCount()) : 0,
+        executionsChecksum);
+  }
+
+  /** Returns the text from which the stored digests of format version 2 were computed. */
+  String formatForDigest() {
+    return "BookState[halted="
+        + halted
+        + ", reserved="
+        + reserved
+        + ", maxMarkAgeSeconds="
+        + maxMarkAgeSeconds
+        + ", hasOpenOrders="
+        + hasOpenOrders
+        + ", hasExecutions="
+        + hasExecutions
+        + "]";
+  }
+
+  private static long toChecksum(long digest) {
+    return 1 + Math.floorMod(digest, MAX_CHECKSUM);
   }
 }

@@ -20,6 +20,9 @@ enum Column {
   MAX_MARK_AGE_SECONDS(0, "maxmarkageseconds"),
   HAS_OPEN_ORDERS(0, "hasopenorders"),
   HAS_EXECUTIONS(0, "hasexecutions"),
+  HAS_HAD_ORDERS(0, "hashadorders"),
+  ORDERS_CHECKSUM(0, "orderschecksum"),
+  EXECUTIONS_CHECKSUM(0, "executionschecksum"),
   SIDE(0, "side positionside direction longshort longorshort ls buysell buyorsell bs"),
 
   // These are only checked, and a file may have several of each.
@@ -45,7 +48,15 @@ enum Column {
 
   /** The columns of a {@link BookState}, in the order of an export. */
   static final List<Column> STATE =
-      List.of(HALTED, RESERVED, MAX_MARK_AGE_SECONDS, HAS_OPEN_ORDERS, HAS_EXECUTIONS);
+      List.of(
+          HALTED,
+          RESERVED,
+          MAX_MARK_AGE_SECONDS,
+          HAS_OPEN_ORDERS,
+          HAS_EXECUTIONS,
+          HAS_HAD_ORDERS,
+          ORDERS_CHECKSUM,
+          EXECUTIONS_CHECKSUM);
 
   private static final Map<String, Column> COLUMNS_BY_COMPACT_NAME = new HashMap<>();
 

@@ -5,6 +5,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -71,6 +72,17 @@ record CsvLayout(
     return createBuilder(separator).ofCsvRecord(file).stream()
         .filter(record -> record.getStartingLineNumber() > header.getStartingLineNumber())
         .filter(record -> hasTextFrom(record, 0));
+  }
+
+  /** Returns whether the last character, of one byte or two, ends a line. */
+  boolean endsWithLineEnd() throws IOException {
+    try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
+      input.seek(input.length() - Character.BYTES);
+      int previousByte = input.read();
+      int lastByte = input.read();
+      int character = lastByte == 0 ? previousByte : lastByte;
+      return character == '\n' || character == '\r';
+    }
   }
 
   /** Returns whether a record that omits an optional field still has the required ones in order. */

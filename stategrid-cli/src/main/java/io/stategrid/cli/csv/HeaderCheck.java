@@ -9,13 +9,17 @@ final class HeaderCheck {
   private static final String SYMBOL = "[\\p{Sc}\\uFFFD]";
   private static final Pattern SCALE =
       Pattern.compile(
-          "(?i:\\b(?:(?:thousand|million|billion)s|pence|cents|in"
-              + " (?:thousand|million|billion|lots|contracts|percent|%|0{3})|0{3}s)\\b)|(?:[(x]|"
+          "(?i:\\b(?:(?:thousand|million|billion|lakh|crore)s?|hundreds|mio|mln|pence|cents|per"
+              + " ?cent|in"
+              + " (?:lots|contracts|pct|bps|1?[,.]?0{3})|(?:1[,.]?)?0{3}['\\u2019]?s|100s)\\b|\\bin"
+              + " %|% of (?:par|face|nominal))|(?:[(x]|"
               + SYMBOL
               + "|\\b[A-Z]{3})\\h?(?:['\\u2019]0{3}|1,?0{3}\\)|0{3})(?![\\d.,])"
               + "|(?:"
               + SYMBOL
-              + "|\\b(?<code>[A-Z]{3}))\\h?(?i:k|m|mm|mn|mio|bn)\\b|\\bGB[pX]\\b");
+              + "|\\b(?<code>[A-Z]{3}))\\h?(?i:k|m|mm|mn|mio|bn)\\b|\\bGB[pX]\\b"
+              + "|\\b[TkKmM](?<prefixedCode>[A-Z]{3})\\b|\\b[TkKmM]"
+              + SYMBOL);
   private static final Pattern CURRENCY =
       Pattern.compile("(?:\\b(?i:in|currency:?)\\h+|\\()([A-Z]{3})\\b");
   private static final Pattern SHORTS_ONLY =
@@ -37,7 +41,8 @@ final class HeaderCheck {
     }
     String text = String.join(" ", record.getFields());
     for (Matcher scale = SCALE.matcher(text); scale.find(); ) {
-      if (scale.group("code") == null || CurrencyCheck.isCurrency(scale.group("code"))) {
+      String code = scale.group(scale.group("code") == null ? "prefixedCode" : "code");
+      if (code == null || CurrencyCheck.isCurrency(code)) {
         throw new IllegalArgumentException(
             "the text above the header gives the unit %s; convert the figures to whole units, and remove it"
                 .formatted(FieldReader.quoteText(scale.group())));

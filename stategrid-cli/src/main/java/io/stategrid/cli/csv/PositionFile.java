@@ -23,15 +23,36 @@ public record PositionFile(List<Book> books, List<String> ignoredTitles) {
       digest =
           RiskModel.computeChecksum(
               book.getId(), Objects.requireNonNullElse(book.getLimit(), -1L), digest);
-      digest =
-          RiskModel.computeChecksum(
-              book.getPositionCount(), String.valueOf(book.getState()).hashCode(), digest);
+      BookState state = book.getState();
+      String stateText = state == null ? "null" : state.formatForDigest();
+      digest = RiskModel.computeChecksum(book.getPositionCount(), stateText.hashCode(), digest);
       for (int index = 0; index < book.getPositionCount(); index++) {
         digest =
             RiskModel.computeChecksum(
                 book.getQuantity(index),
                 book.getMarkPrice(index),
                 digest + book.getInstrument(index));
+      }
+    }
+    return digest | 1;
+  }
+
+  /**
+   * Returns a hash of the positions, or of the limits if there are none, which is never 0. Neither
+   * the order of the rows nor an ignored column changes it.
+   */
+  public long computePositionDigest() {
+    boolean hasPositions = getPositionCount() > 0;
+    long digest = 0;
+    for (Book book : books) {
+      if (!hasPositions) {
+        digest +=
+            RiskModel.computeChecksum(
+                Objects.requireNonNullElse(book.getLimit(), -1L), 0, book.getId());
+      }
+      for (int index = 0; index < book.getPositionCount(); index++) {
+        long key = RiskModel.computeChecksum(book.getInstrument(index), 0, book.getId());
+        digest += RiskModel.computeChecksum(book.getQuantity(index), book.getMarkPrice(index), key);
       }
     }
     return digest | 1;

@@ -40,6 +40,8 @@ public final class PositionReader {
   private final Map<Long, BookEntry> books = new LinkedHashMap<>();
   private final List<String> errors = new ArrayList<>();
   private @Nullable CsvRecord firstRecord;
+  private @Nullable CsvRecord lastRecord;
+  private int previousFieldCount;
   private long errorCount;
 
   private PositionReader(CsvLayout layout, @Nullable DecimalSeparator decimalSeparator)
@@ -86,6 +88,10 @@ public final class PositionReader {
     try (Stream<CsvRecord> records = layout.openRecords()) {
       records.forEachOrdered(record -> runCheck(record, () -> readRecord(record)));
     }
+    CsvRecord last = lastRecord;
+    if (last != null && !layout.endsWithLineEnd()) {
+      runCheck(last, () -> checkLastRecord(last));
+    }
     if (errorCount > 0) {
       throw new IllegalArgumentException(
           "%s is invalid, with errorCount=%d; nothing was imported%n%s%s"
@@ -113,7 +119,18 @@ public final class PositionReader {
     }
   }
 
+  /** An interrupted copy ends within a row, whose last value may have lost digits. */
+  private void checkLastRecord(CsvRecord record) {
+    if (record.getFieldCount() < Math.min(previousFieldCount, layout.titles().size())) {
+      throw new IllegalArgumentException(
+          "the file ends within this row, after %d fields; copy it again, or add a line end if it is complete"
+              .formatted(record.getFieldCount()));
+    }
+  }
+
   private void readRecord(CsvRecord record) {
+    previousFieldCount = (lastRecord == null ? layout.header() : lastRecord).getFieldCount();
+    lastRecord = record;
     if (layout.hasExtraFields(record)) {
       throw new IllegalArgumentException(
           "it has more fields than the header; quote a value that contains '%c'"
@@ -178,13 +195,21 @@ public final class PositionReader {
     if (maxMarkAgeSeconds > Integer.MAX_VALUE) {
       throw fields.createError(record, Column.MAX_MARK_AGE_SECONDS, "does not fit 32 bits");
     }
+    boolean hasOpenOrders = fields.readFlag(record, Column.HAS_OPEN_ORDERS);
+    boolean hasExecutions = fields.readFlag(record, Column.HAS_EXECUTIONS);
     BookState state =
         new BookState(
             fields.readFlag(record, Column.HALTED),
             fields.readOptionalCount(record, Column.RESERVED),
             (int) maxMarkAgeSeconds,
-            fields.readFlag(record, Column.HAS_OPEN_ORDERS),
-            fields.readFlag(record, Column.HAS_EXECUTIONS));
+            hasOpenOrders,
+            hasExecutions,
+            // An older export does not say whether its trades came from orders.
+            layout.hasColumn(Column.HAS_HAD_ORDERS)
+                ? fields.readFlag(record, Column.HAS_HAD_ORDERS)
+                : hasOpenOrders || hasExecutions,
+            fields.readOptionalCount(record, Column.ORDERS_CHECKSUM),
+            fields.readOptionalCount(record, Column.EXECUTIONS_CHECKSUM));
     if (entry.stateLine == 0) {
       entry.book.setState(state);
       entry.stateLine = record.getStartingLineNumber();

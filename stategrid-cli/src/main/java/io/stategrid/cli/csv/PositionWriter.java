@@ -70,7 +70,10 @@ public final class PositionWriter {
               formatAmount(state.reserved()),
               Integer.toString(state.maxMarkAgeSeconds()),
               formatFlag(state.hasOpenOrders()),
-              formatFlag(state.hasExecutions())));
+              formatFlag(state.hasExecutions()),
+              formatFlag(state.hasHadOrders()),
+              Long.toString(state.ordersChecksum()),
+              Long.toString(state.executionsChecksum())));
     }
     if (book.getPositionCount() == 0) {
       writer.writeRecord(fields);

@@ -26,8 +26,14 @@ final class FileComparison {
    *     newer than its file
    * @param dropsHistory whether open orders and execution ids may be lost
    * @param overwrites whether the file's quantities, mark prices and limits replace the cluster's
+   * @param wasComplete whether the file has completed its name before, and so must halt no book
    */
-  record Options(boolean isPartial, boolean isResumed, boolean dropsHistory, boolean overwrites) {}
+  record Options(
+      boolean isPartial,
+      boolean isResumed,
+      boolean dropsHistory,
+      boolean overwrites,
+      boolean wasComplete) {}
 
   /** A quantity that differs from the file's. */
   record QuantityCorrection(long book, QuantityArguments arguments) {}
@@ -40,6 +46,8 @@ final class FileComparison {
   private final Set<Long> booksLosingExecutions = new TreeSet<>();
   private final List<QuantityCorrection> quantityCorrections = new ArrayList<>();
   private final Map<Long, Long> correctedLimitsByBook = new HashMap<>();
+  private final List<Long> booksToHalt = new ArrayList<>();
+  private long missingPositionCount;
   private long differenceCount;
   private long stateDifferenceCount;
   private long unlistedPositionCount;
@@ -88,6 +96,16 @@ final class FileComparison {
     return correctedLimitsByBook;
   }
 
+  /** Returns the existing books that lose open orders, and are not halted yet. */
+  List<Long> getBooksToHalt() {
+    return booksToHalt;
+  }
+
+  /** Returns how many of the file's positions the load must create. */
+  long getMissingPositionCount() {
+    return missingPositionCount;
+  }
+
   /** Returns whether the book's open orders are in neither the file nor the cluster. */
   boolean losesOrders(long book) {
     return booksLosingOrders.contains(book);
@@ -104,8 +122,7 @@ final class FileComparison {
     if (stateDifferenceCount > 0) {
       output.println(
           "No import changes an existing book's halted, reserved or max_mark_age_seconds. To keep"
-              + " the cluster's values, pass --ignore-column for each of the file's columns after"
-              + " limit.");
+              + " the cluster's values, pass --ignore-column for each of these three.");
     }
     if (unlistedPositionCount > 0 && !options.overwrites()) {
       output.println(
@@ -116,7 +133,8 @@ final class FileComparison {
         booksLosingExecutions, "execution ids, so a resent fill would be booked twice", output);
     if (isLossRefused()) {
       output.println(
-          "Start the members on their data directories instead. If those are lost, pass"
+          "If this cluster has traded since its export, export it again. Otherwise start the"
+              + " members on their data directories instead. If those are lost, pass"
               + " --drop-orders-and-executions, which halts the books that had open orders.");
     }
     if (!hasObstacles()) {
@@ -148,7 +166,9 @@ final class FileComparison {
     }
     for (int index = 0; index < book.getPositionCount(); index++) {
       Position position = stored.positionsByInstrument.remove(book.getInstrument(index));
-      if (position != null) {
+      if (position == null || position.markOnly()) {
+        missingPositionCount++;
+      } else {
         comparePosition(book, index, position);
       }
     }
@@ -166,19 +186,25 @@ final class FileComparison {
   private void compareState(BookState state, StoredBook stored) {
     BookLimit storedLimit = stored.limit;
     BookState storedState = stored.getState();
-    // The cluster that the file was exported from still has both, or has seen the orders end.
+    // Only equal checksums show that this cluster has them. It may be a standby or a restored copy.
     if (state.hasOpenOrders()
-        && !storedState.hasOpenOrders()
-        && (storedLimit == null || !storedLimit.hasOrders())) {
+        && (state.ordersChecksum() == 0
+            || state.ordersChecksum() != storedState.ordersChecksum())) {
       booksLosingOrders.add(stored.id);
     }
-    if (state.hasExecutions() && !storedState.hasExecutions()) {
+    if (state.hasExecutions()
+        && (state.executionsChecksum() == 0
+            || state.executionsChecksum() != storedState.executionsChecksum())) {
       booksLosingExecutions.add(stored.id);
     }
     if (storedLimit != null) {
       String location = "book=" + stored.id;
-      compareValue(
-          location, "halted", state.halted() || losesOrders(stored.id), storedState.halted());
+      if (!losesOrders(stored.id) || options.wasComplete()) {
+        compareValue(
+            location, "halted", state.halted() || losesOrders(stored.id), storedState.halted());
+      } else if (!storedState.halted()) {
+        booksToHalt.add(stored.id);
+      }
       compareValue(
           location,
           "reserved",
@@ -194,8 +220,7 @@ final class FileComparison {
 
   private void comparePosition(Book book, int index, Position position) {
     long markPrice = book.getMarkPrice(index);
-    if (position.markOnly()
-        || (position.quantity() == book.getQuantity(index) && position.markPrice() == markPrice)) {
+    if (position.quantity() == book.getQuantity(index) && position.markPrice() == markPrice) {
       return;
     }
     String location = formatPosition(book, book.getInstrument(index));
@@ -211,7 +236,7 @@ final class FileComparison {
     if (options.overwrites() && stored.quantity() != quantity) {
       quantityCorrections.add(
           new QuantityCorrection(
-              book.getId(), new QuantityArguments(instrument, stored.quantity(), quantity)));
+              book.getId(), new QuantityArguments(instrument, stored, quantity)));
     }
   }
 
@@ -230,7 +255,7 @@ final class FileComparison {
   private static void printLoss(Set<Long> books, String loss, PrintWriter output) {
     if (!books.isEmpty()) {
       output.printf(
-          "Neither the file nor this cluster has the books' %s: %s%s%n",
+          "The file does not have, and this cluster may not have, the books' %s: %s%s%n",
           loss,
           books.stream().limit(MAX_LISTED_COUNT).toList(),
           books.size() > MAX_LISTED_COUNT ? " and more" : "");

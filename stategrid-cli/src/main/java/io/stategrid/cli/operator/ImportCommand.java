@@ -1,16 +1,11 @@
 package io.stategrid.cli.operator;
 
 import io.stategrid.Grid;
-import io.stategrid.GridException;
-import io.stategrid.Outcome;
-import io.stategrid.ReadResult;
-import io.stategrid.ReadStatus;
-import io.stategrid.UpdateResult;
 import io.stategrid.cli.csv.DecimalSeparator;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionReader;
 import io.stategrid.internal.config.SettingParser;
-import io.stategrid.risk.ImportState;
+import io.stategrid.risk.ImportStep;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -103,28 +98,26 @@ public final class ImportCommand extends ClusterCommand {
   private int importFile(
       ClusterConnection connection, PositionFile file, String importName, PrintWriter output)
       throws InterruptedException {
-    long digest = file.computeDigest();
     Grid grid = connection.joinCluster(StoredBooks.TABLES);
-    ImportState state = readState(grid, importName);
-    boolean isSameFile = state != null && state.fileDigest() == digest;
-    // Repeating a completed import must not stop the applications that start later in the day.
-    boolean wasComplete = state != null && isSameFile && state.complete();
+    ImportRun run = new ImportRun(file, importName);
+    ImportStep.Result claim = run.takeStep(grid, ImportStep.Kind.CLAIM);
     // Since its completion, the differences are the day's fills and ticks.
+    boolean wasComplete = claim.hasCompletedBefore();
     boolean overwrites = isOverwriteRequested && !wasComplete;
-    if (!isSameFile || overwrites) {
-      writeState(grid, importName, new ImportState(false, file.getPositionCount(), 0));
-    }
-    FileComparison comparison = compareFile(grid, file, isSameFile && !wasComplete, overwrites);
+    FileComparison comparison = compareFile(grid, file, claim.isResumed(), overwrites, wasComplete);
     comparison.printResult(output);
     if (comparison.hasObstacles()) {
       output.printf(
           "The import \"%s\" has FAILED, and has loaded nothing.%s%n",
           importName,
-          wasComplete ? " An earlier import of this file under this name stays complete." : "");
+          claim.isComplete()
+              ? " An earlier import of this file under this name stays complete."
+              : "");
       if (comparison.hasCorrectableValues() && !overwrites) {
         output.println(
             (wasComplete
-                    ? "To load this file again for a new day, pass another --name and --overwrite."
+                    ? "These positions have completed this name before. To load them again, pass"
+                        + " another --name and --overwrite."
                     : "If the file is right, repeat the import with --overwrite.")
                 + " That undoes every fill that the file lacks. If the cluster is right, run"
                 + " 'stategrid export', and import that file under this name.");
@@ -132,13 +125,12 @@ public final class ImportCommand extends ClusterCommand {
       return EXIT_NEGATIVE;
     }
     // The digest says that no mark is older than the file, which an overwrite has yet to ensure.
-    if (!isSameFile && !overwrites) {
-      writeState(grid, importName, new ImportState(false, file.getPositionCount(), digest));
-    }
+    run.takeStep(grid, overwrites ? ImportStep.Kind.CHECK : ImportStep.Kind.CONFIRM_FILE);
     // With its copies, this process would receive every row that it loads.
     grid = connection.joinCluster();
-    if (!new PositionLoader(grid, file, comparison, output).loadBooks(overwrites)) {
-      compareFile(connection.joinCluster(StoredBooks.TABLES), file, true, false)
+    if (!new PositionLoader(grid, file, comparison, run, output)
+        .loadBooks(overwrites, claim.elapsedSeconds())) {
+      compareFile(connection.joinCluster(StoredBooks.TABLES), file, true, false, wasComplete)
           .printResult(output);
       output.printf(
           "The import \"%s\" has FAILED: rows were written by others before it loaded them. Stop"
@@ -148,39 +140,16 @@ public final class ImportCommand extends ClusterCommand {
     }
     // A process that sees the completion must not read an older state of another partition.
     Thread.sleep(connection.getMaxReadSkew());
-    writeState(grid, importName, new ImportState(true, file.getPositionCount(), digest));
+    run.takeStep(grid, ImportStep.Kind.COMPLETE);
     output.printf("The import \"%s\" is complete.%n", importName);
     return 0;
   }
 
   private FileComparison compareFile(
-      Grid grid, PositionFile file, boolean isResumed, boolean overwrites) {
-    boolean hasOnlyLimits = file.getPositionCount() == 0;
+      Grid grid, PositionFile file, boolean isResumed, boolean overwrites, boolean wasComplete) {
     return FileComparison.compareFile(
         grid,
         file,
-        new FileComparison.Options(
-            isPartial || hasOnlyLimits, isResumed, dropsHistory, overwrites));
-  }
-
-  private static @Nullable ImportState readState(Grid grid, String importName) {
-    ReadResult<ImportState> result =
-        grid.get(ImportState.TABLE, ImportState.ROUTING_KEY, importName);
-    if (result.status() == ReadStatus.UNAVAILABLE) {
-      throw new GridException(
-          "cannot read the state of the import \"%s\"; see 'stategrid status'"
-              .formatted(importName));
-    }
-    return result.value();
-  }
-
-  private static void writeState(Grid grid, String importName, ImportState state) {
-    UpdateResult<Void> result =
-        grid.put(ImportState.TABLE, ImportState.ROUTING_KEY, importName, state);
-    if (result.outcome() != Outcome.APPLIED) {
-      throw new GridException(
-          "cannot record %s: outcome=%s, error=%s. Repeating the import is safe"
-              .formatted(state, result.outcome(), result.error()));
-    }
+        new FileComparison.Options(isPartial, isResumed, dropsHistory, overwrites, wasComplete));
   }
 }

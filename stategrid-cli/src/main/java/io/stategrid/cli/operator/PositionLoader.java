@@ -8,10 +8,12 @@ import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.workload.LoadWindow;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookArguments;
+import io.stategrid.risk.HaltArguments;
 import io.stategrid.risk.LoadArguments;
 import io.stategrid.risk.LoadResult;
 import io.stategrid.risk.PositionBatch;
 import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.RiskResult;
 import java.io.PrintWriter;
 
 /** Writes the books and positions of a file. Loads are idempotent. */
@@ -33,12 +35,17 @@ final class PositionLoader {
   private final LoadWindow window;
   private final PositionFile file;
   private final FileComparison comparison;
+  private final Grid grid;
+  private final ImportRun run;
   private final PrintWriter output;
   private final Totals limits = new Totals();
   private final Totals positions = new Totals();
   private long nextProgressNs = System.nanoTime() + PROGRESS_INTERVAL_NS;
 
-  PositionLoader(Grid grid, PositionFile file, FileComparison comparison, PrintWriter output) {
+  PositionLoader(
+      Grid grid, PositionFile file, FileComparison comparison, ImportRun run, PrintWriter output) {
+    this.grid = grid;
+    this.run = run;
     this.comparison = comparison;
     window = new LoadWindow(grid, MAX_IN_FLIGHT, MAX_ATTEMPTS);
     this.file = file;
@@ -50,8 +57,12 @@ final class PositionLoader {
    * value, apart from a tick's price.
    *
    * @param overwrites whether to replace the values that the comparison has found to differ
+   * @param elapsedSeconds the time since an interrupted run of this import began, or 0
    */
-  boolean loadBooks(boolean overwrites) {
+  boolean loadBooks(boolean overwrites, int elapsedSeconds) {
+    for (long book : comparison.getBooksToHalt()) {
+      submitChange(RiskModel.SET_HALTED, book, new HaltArguments(true));
+    }
     long uncorrectedCount = overwrites ? correctValues() : 0;
     Processor<LoadArguments, LoadResult> processor =
         overwrites ? RiskModel.RELOAD_POSITIONS : RiskModel.LOAD_POSITIONS;
@@ -65,7 +76,9 @@ final class PositionLoader {
         batch.addPosition(
             book.getInstrument(index), book.getQuantity(index), book.getMarkPrice(index));
         if (batch.isFull() || index == book.getPositionCount() - 1) {
-          submitLoad(processor, book.getId(), batch.takeArguments(), positions);
+          LoadArguments arguments =
+              new LoadArguments(0, batch.takeArguments().positions(), elapsedSeconds);
+          submitLoad(processor, book.getId(), arguments, positions);
         }
       }
     }
@@ -77,7 +90,9 @@ final class PositionLoader {
           "%d positions keep the price of a tick, which is newer than the file.%n",
           positions.tickedCount);
     }
-    return limits.differingCount + positions.differingCount + uncorrectedCount == 0;
+    // A fill that has created a position may have exactly the file's quantity.
+    return limits.differingCount + positions.differingCount + uncorrectedCount == 0
+        && positions.createdCount >= comparison.getMissingPositionCount();
   }
 
   /** Returns the number of quantities that have changed since the comparison, and are kept. */
@@ -85,8 +100,8 @@ final class PositionLoader {
     Totals corrections = new Totals();
     comparison
         .getCorrectedLimitsByBook()
-        .forEach((book, limit) ->
-            window.submitLoad(RiskModel.SET_LIMIT, book, new AmountArguments(limit), _ -> {}));
+        .forEach(
+            (book, limit) -> submitChange(RiskModel.SET_LIMIT, book, new AmountArguments(limit)));
     for (FileComparison.QuantityCorrection correction : comparison.getQuantityCorrections()) {
       submitLoad(
           RiskModel.CORRECT_QUANTITY, correction.book(), correction.arguments(), corrections);
@@ -108,14 +123,21 @@ final class PositionLoader {
       submitLoad(
           RiskModel.RESTORE_BOOK,
           book.getId(),
-          new BookArguments(limit, state.reserved(), isHalted, state.maxMarkAgeSeconds()),
+          new BookArguments(
+              limit, state.reserved(), isHalted, state.maxMarkAgeSeconds(), state.hasHadOrders()),
           limits);
     }
   }
 
   private <A> void submitLoad(
       Processor<A, LoadResult> processor, long book, A arguments, Totals totals) {
+    run.checkClaim(grid);
     window.submitLoad(processor, book, arguments, result -> recordResult(totals, result));
+  }
+
+  private <A> void submitChange(Processor<A, RiskResult> processor, long book, A arguments) {
+    run.checkClaim(grid);
+    window.submitLoad(processor, book, arguments, _ -> {});
   }
 
   private void recordResult(Totals totals, LoadResult result) {

@@ -6,7 +6,9 @@ import io.stategrid.Table;
 import io.stategrid.cli.csv.BookState;
 import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.Position;
+import io.stategrid.risk.RiskModel;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads every book of a cluster, each at one version. */
 final class StoredBooks {
   /** The tables that the member must copy. */
-  static final Table<?>[] TABLES = {BookLimit.TABLE, BookExposure.TABLE, Position.TABLE};
+  static final Table<?>[] TABLES = {
+    BookLimit.TABLE, BookExposure.TABLE, Position.TABLE, OpenOrder.TABLE
+  };
 
   /** The rows of one book. */
   static final class StoredBook {
@@ -24,13 +28,28 @@ final class StoredBooks {
     final Map<Long, Position> positionsByInstrument = new TreeMap<>();
     @Nullable BookLimit limit;
     @Nullable BookExposure exposure;
+    private long orderDigest;
+    private long fillDigest;
 
     StoredBook(long id) {
       this.id = id;
     }
 
     BookState getState() {
-      return BookState.fromRows(limit, exposure);
+      return BookState.fromRows(limit, exposure, orderDigest, fillDigest);
+    }
+
+    private void addPosition(long instrument, Position position) {
+      positionsByInstrument.put(instrument, position);
+      if (position.quantity() != 0 || position.fillChecksum() != 0) {
+        fillDigest +=
+            RiskModel.computeChecksum(position.quantity(), position.fillChecksum(), instrument);
+      }
+    }
+
+    private void addOrder(String orderId, OpenOrder order) {
+      orderDigest +=
+          RiskModel.computeChecksum(order.instrument(), order.quantity(), orderId.hashCode());
     }
   }
 
@@ -53,8 +72,11 @@ final class StoredBooks {
           (book, row) ->
               books
                   .computeIfAbsent(book, StoredBook::new)
-                  .positionsByInstrument
-                  .put(row.getLongKey(), row.get()));
+                  .addPosition(row.getLongKey(), row.get()));
+      scan.forEachRow(
+          OpenOrder.TABLE,
+          (book, row) ->
+              books.computeIfAbsent(book, StoredBook::new).addOrder(row.getStringKey(), row.get()));
       books.values().forEach(consumer);
     }
   }

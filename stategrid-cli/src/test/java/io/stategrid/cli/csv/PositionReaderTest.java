@@ -75,6 +75,30 @@ class PositionReaderTest {
     assertError(HEADER + lines.replace(';', '\n'), expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Limits in EUR million",
+        "Limits in USD thousand",
+        "Limits ($ million)",
+        "Quantities in 1000s",
+        "Prices in % of par",
+        "All amounts in TEUR",
+        "Limits in kUSD",
+        "Limits in Mio. EUR",
+        "Quantities in 1,000s"
+      })
+  void refusesScaleAboveHeader(String title) {
+    assertError(title + "\n" + HEADER + "1,7,100,98.5,50\n", "gives the unit");
+  }
+
+  @Test
+  void refusesFileThatEndsWithinRow() throws IOException {
+    String text = HEADER + "1,7,100,10.0000,5000.0000\n2,7,100,12";
+    assertError(text, "line 3: the file ends within this row");
+    assertEquals(2, readText(text + "\n", null).getPositionCount());
+  }
+
   @Test
   void reportsEveryInvalidLine() {
     assertError(HEADER + "x,1,1,1\n".repeat(60), "errorCount=60");

@@ -149,11 +149,11 @@ class ImportExportTest {
       cluster.runCommand("export", export).assertMatches(0);
       assertEquals(
           List.of(
-              "1,7,11,2.5000,800.0000,1,0.0000,0,1,0",
-              "1,8,5,1.5000,800.0000,1,0.0000,0,1,0",
-              "1,9,0,1.0000,800.0000,1,0.0000,0,1,0",
-              "2,7,1,1.0000,,0,0.0000,0,0,0"),
-          Files.readAllLines(export).stream().skip(1).toList());
+              "1,7,11,2.5000,800.0000,1,0.0000,0,1,0,1",
+              "1,8,5,1.5000,800.0000,1,0.0000,0,1,0,1",
+              "1,9,0,1.0000,800.0000,1,0.0000,0,1,0,1",
+              "2,7,1,1.0000,,0,0.0000,0,0,0,0"),
+          readWithoutChecksums(export).stream().skip(1).toList());
       cluster.runCommand("get", 1).assertMatches(0, "exposure: 35.0000", "open_sells=15.0000");
 
       // A script that runs again during the day must not undo a fill.
@@ -224,14 +224,21 @@ class ImportExportTest {
           .assertMatches(0, "Limits: 2 created", "Positions: 100 created");
       cluster.runCommand("export", secondFile).assertMatches(0);
     }
-    List<String> lines = Files.readAllLines(file);
-    assertEquals(Long.MIN_VALUE + ",,,,1.2340,1,0.2000,60,0,0", lines.get(1));
-    assertEquals("8,,,,100.0000,0,0.0000,0,1,0", lines.getLast());
+    List<String> lines = readWithoutChecksums(file);
+    assertEquals(Long.MIN_VALUE + ",,,,1.2340,1,0.2000,60,0,0,0", lines.get(1));
+    assertEquals("8,,,,100.0000,0,0.0000,0,1,0,1", lines.getLast());
     // Only the execution ids are gone, and the book that has lost its order is halted.
     List<String> expectedLines =
-        new ArrayList<>(lines.stream().map(line -> line.replaceFirst(",1$", ",0")).toList());
-    expectedLines.set(lines.size() - 1, "8,,,,100.0000,1,0.0000,0,0,0");
-    assertEquals(expectedLines, Files.readAllLines(secondFile));
+        new ArrayList<>(lines.stream().map(line -> line.replaceFirst(",1,0$", ",0,0")).toList());
+    expectedLines.set(lines.size() - 1, "8,,,,100.0000,1,0.0000,0,0,0,1");
+    assertEquals(expectedLines, readWithoutChecksums(secondFile));
+  }
+
+  /** The last two columns depend on the times of the fills. */
+  private static List<String> readWithoutChecksums(Path export) throws IOException {
+    return Files.readAllLines(export).stream()
+        .map(line -> line.replaceFirst("(,[^,]*){2}$", ""))
+        .toList();
   }
 
   private Path writeFile(String... lines) throws IOException {

@@ -1,0 +1,256 @@
+package io.stategrid.cli.operator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.Grid;
+import io.stategrid.Outcome;
+import io.stategrid.cli.Main;
+import io.stategrid.risk.AmountArguments;
+import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.ImportState;
+import io.stategrid.risk.OrderArguments;
+import io.stategrid.risk.Position;
+import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.TradeArguments;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Imports that are repeated, overlap, or meet another history than their file's. */
+@Timeout(120)
+final class RepeatedImportTest {
+  private static final String HEADER = "book,instrument,quantity,mark_price,limit";
+
+  @TempDir Path directory;
+  private OperatedCluster cluster;
+  private Grid grid;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new OperatedCluster(directory);
+    grid = cluster.members.getMember(0);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void completedOverwriteKeepsFillAfterRefusedImport() throws IOException {
+    Path file = writeFile("1,7,100,10,5000");
+    cluster.runCommand("import", file, "--name=D", "--overwrite").assertMatches(0);
+    bookTrade(grid, 400);
+    cluster.runCommand("import", writeFile("1,7,101,10,5000"), "--name=D").assertMatches(1);
+
+    cluster.runCommand("import", file, "--name=D", "--overwrite").assertMatches(1);
+    assertEquals(500, getQuantity());
+  }
+
+  @Test
+  void completedOverwriteKeepsFillWithOtherRowOrderOrIgnoredColumn() throws IOException {
+    Path file = writeFile("1,7,100,10,5000", "1,8,1,1,5000");
+    cluster.runCommand("import", file, "--name=D", "--overwrite").assertMatches(0);
+    bookTrade(grid, 400);
+
+    cluster
+        .runCommand("import", file, "--name=D", "--overwrite", "--ignore-column=limit")
+        .assertMatches(1, "stays complete");
+    cluster
+        .runCommand(
+            "import", writeFile("1,8,1,1,5000", "1,7,100,10,5000"), "--name=D", "--overwrite")
+        .assertMatches(1, "stays complete");
+    assertEquals(500, getQuantity());
+  }
+
+  @Test
+  void overwriteThatFormatVersionOneCompletedKeepsFill() throws IOException {
+    Path file = writeFile("1,7,100,10,5000");
+    cluster.runCommand("import", file, "--name=earlier").assertMatches(0);
+    grid.put(ImportState.TABLE, ImportState.ROUTING_KEY, "D", new ImportState(true, 1, 0));
+    bookTrade(grid, 400);
+
+    for (int count = 0; count < 2; count++) {
+      cluster.runCommand("import", file, "--name=D", "--overwrite").assertMatches(1);
+    }
+    assertEquals(500, getQuantity());
+  }
+
+  @Test
+  void overtakenImportLeavesNameOfOtherFileIncomplete() throws Exception {
+    Path other = writeFile("1,7,100,10,5000");
+    int exitCode =
+        runImport(
+            "Positions:",
+            () -> cluster.runCommand("import", other, "--name=D").assertMatches(1),
+            writeFile("1,7,50,10,5000"));
+
+    assertEquals(Main.EXIT_FAILURE, exitCode);
+    assertFalse(ImportState.awaitCompletion(grid, "D", Duration.ofMillis(100)));
+  }
+
+  @Test
+  void overtakenOverwriteKeepsFillsAfterTheOthersCompletion() throws IOException {
+    cluster.runCommand("import", writeFile("1,7,90,10,5000"), "--name=earlier").assertMatches(0);
+    Path file = writeFile("1,7,100,10,5000");
+    runImport(
+        "values in the cluster differ",
+        () -> {
+          cluster.runCommand("import", file, "--name=D", "--overwrite").assertMatches(0);
+          bookTrade(grid, -10);
+        },
+        file);
+
+    assertEquals(90, getQuantity());
+  }
+
+  @Test
+  void fillThatReachesQuantityOfFileFailsImport() throws IOException {
+    cluster.runCommand("import", writeFile("1,7,100,10,5000"), "--name=earlier").assertMatches(0);
+    assertEquals(
+        1,
+        runImport(
+            "values in the cluster differ",
+            () -> bookTrade(grid, 100),
+            writeFile("1,7,200,10,5000")));
+  }
+
+  @Test
+  void fillThatCreatesPositionWithQuantityOfFileFailsImport() throws IOException {
+    assertEquals(
+        1, runImport("have no limit", () -> bookTrade(grid, 100), writeFile("1,7,100,10,")));
+  }
+
+  @Test
+  void fileOfFlatBooksOmitsTheirPositions() throws IOException {
+    cluster.runCommand("import", writeFile("1,7,-400,10,5000"), "--name=earlier").assertMatches(0);
+    Path file = writeFile("1,,,,5000");
+    cluster.runCommand("import", file, "--partial", "--name=limits").assertMatches(0);
+    cluster.runCommand("import", file).assertMatches(1, "quantity is absent in the file");
+    cluster.runCommand("import", file, "--overwrite").assertMatches(0);
+    assertEquals(0, getQuantity());
+  }
+
+  @Test
+  void exportHaltsBookOfStandbyThatHasTraded() throws IOException {
+    Path file = writeFile("1,7,0,10,10000");
+    Path export = directory.resolve("export.csv");
+    try (OperatedCluster standby =
+        new OperatedCluster(Files.createDirectory(directory.resolve("standby")))) {
+      for (OperatedCluster each : new OperatedCluster[] {cluster, standby}) {
+        each.runCommand("import", file).assertMatches(0);
+        Grid member = each.members.getMember(0);
+        member.update(RiskModel.RESERVE_ORDER, 1, new OrderArguments(7, 1, 10_0000, "first"));
+        member.update(
+            OperatedCluster.MODEL.getTradeProcessor(),
+            1,
+            new TradeArguments(7, 1, 10_0000, "e", "first"));
+      }
+      grid.update(RiskModel.RESERVE_ORDER, 1, new OrderArguments(7, 800, 10_0000, "open"));
+      cluster.runCommand("export", export).assertMatches(0);
+
+      standby
+          .runCommand("import", export, "--overwrite")
+          .assertMatches(1, "reservations would be missing: [1]", "booked twice: [1]");
+      standby.runCommand("import", export, "--drop-orders-and-executions").assertMatches(0);
+      assertTrue(
+          standby
+              .members
+              .getMember(0)
+              .get(BookLimit.TABLE, 1, BookLimit.KEY)
+              .getValueOrThrow()
+              .halted());
+    }
+  }
+
+  @Test
+  void restoredBookCountsItsExposureAgainstReservation() throws IOException {
+    cluster.runCommand("import", writeFile("1,7,0,10,10000")).assertMatches(0);
+    grid.update(RiskModel.RESERVE_ORDER, 1, new OrderArguments(7, 900, 10_0000, "o"));
+    grid.update(
+        OperatedCluster.MODEL.getTradeProcessor(),
+        1,
+        new TradeArguments(7, 900, 10_0000, "e", "o"));
+    Path export = directory.resolve("export.csv");
+    cluster.runCommand("export", export).assertMatches(0);
+    try (OperatedCluster restored =
+        new OperatedCluster(Files.createDirectory(directory.resolve("restored")))) {
+      restored.runCommand("import", export, "--drop-orders-and-executions").assertMatches(0);
+      assertEquals(
+          Outcome.REJECTED,
+          restored
+              .members
+              .getMember(0)
+              .update(RiskModel.RESERVE, 1, new AmountArguments(9000_0000))
+              .outcome());
+    }
+  }
+
+  /** Overwrites under the name D, and runs {@code action} when the command prints {@code cue}. */
+  private int runImport(String cue, Runnable action, Path file) {
+    StringWriter text =
+        new StringWriter() {
+          private boolean hasRun;
+
+          @Override
+          public void flush() {
+            if (!hasRun && toString().contains(cue)) {
+              hasRun = true;
+              action.run();
+            }
+          }
+        };
+    PrintWriter writer =
+        new PrintWriter(text, true) {
+          @Override
+          public void print(String string) {
+            super.print(string);
+            flush();
+          }
+        };
+    int exitCode =
+        Main.createCommandLine()
+            .setOut(writer)
+            .setErr(writer)
+            .execute(
+                "import",
+                file.toString(),
+                "--name=D",
+                "--overwrite",
+                "--settings=" + directory.resolve("settings.yaml"),
+                "--secret-file=" + cluster.secretFile);
+    assertTrue(text.toString().contains(cue), text::toString);
+    return exitCode;
+  }
+
+  private static void bookTrade(Grid member, long quantity) {
+    TradeArguments trade =
+        new TradeArguments(7, quantity, 10_0000, UUID.randomUUID().toString(), "");
+    assertEquals(
+        Outcome.APPLIED,
+        member.update(OperatedCluster.MODEL.getTradeProcessor(), 1, trade).outcome());
+  }
+
+  private long getQuantity() {
+    grid.update(
+        RiskModel.CREATE_BOOK, 1, new AmountArguments(0)); // Orders the read after the import.
+    return grid.get(Position.TABLE, 1, 7).getValueOrThrow().quantity();
+  }
+
+  private Path writeFile(String... lines) throws IOException {
+    return Files.writeString(
+        Files.createTempFile(directory, "positions", ".csv"),
+        HEADER + "\n" + String.join("\n", lines) + "\n");
+  }
+}

@@ -1,0 +1,95 @@
+package io.stategrid.risk;
+
+import io.stategrid.ProcessorContext;
+import io.stategrid.Row;
+import io.stategrid.Value;
+
+/** Orders the runs of one import name, and remembers which files have completed it. */
+final class ImportProcessor {
+  private ImportProcessor() {}
+
+  static void advanceImport(
+      ProcessorContext context, Value<ImportStep> arguments, Value<ImportStep.Result> result) {
+    ImportStep step = arguments.get();
+    Row<ImportState> row = context.getRow(ImportState.TABLE, step.name());
+    ImportState state = row.get();
+    if (step.kind() == ImportStep.Kind.CLAIM) {
+      result.set(claimName(context, step, row));
+      return;
+    }
+    boolean hasClaim = state.runId() == step.runId();
+    if (!hasClaim) {
+      // A run that has been loading may have written over the other file's values.
+      if (step.kind().compareTo(ImportStep.Kind.CONTINUE) >= 0 && !isSameFile(state, step)) {
+        row.set(new ImportState(false, state.positionCount(), 0));
+      }
+    } else if (step.kind() == ImportStep.Kind.COMPLETE) {
+      row.set(createState(true, step, step.fileDigest(), state.loadStartTimeMs()));
+      getCompletion(context, step.name(), step.positionDigest()).set(row.get());
+      getUnknownCompletion(context, step.name()).delete();
+    } else if (step.kind() == ImportStep.Kind.CONFIRM_FILE && state.fileDigest() == 0) {
+      row.set(createState(state.complete(), step, step.fileDigest(), context.getPartitionTimeMs()));
+    }
+    result.set(new ImportStep.Result(hasClaim, false, row.get().complete(), false, 0));
+  }
+
+  private static ImportStep.Result claimName(
+      ProcessorContext context, ImportStep step, Row<ImportState> row) {
+    ImportState state = row.get();
+    if (state.complete() && state.positionDigest() == 0) {
+      // Earlier versions kept only the last completion, and the first of them no digest.
+      (state.fileDigest() == 0
+              ? getUnknownCompletion(context, step.name())
+              : getCompletion(context, step.name(), state.fileDigest()))
+          .set(state);
+    }
+    Row<ImportState> unknown = getUnknownCompletion(context, step.name());
+    boolean hasCompletedBefore =
+        getCompletion(context, step.name(), step.positionDigest()).exists()
+            || getCompletion(context, step.name(), step.fileDigest()).exists()
+            || (unknown.exists() && unknown.get().positionCount() == step.positionCount());
+    boolean isComplete = state.complete() && isSameFile(state, step);
+    boolean isResumed = !state.complete() && state.fileDigest() == step.fileDigest();
+    long startTimeMs = isResumed ? state.loadStartTimeMs() : 0;
+    row.set(
+        createState(
+            isComplete, step, isComplete || isResumed ? step.fileDigest() : 0, startTimeMs));
+    long elapsedMs = startTimeMs == 0 ? 0 : context.getPartitionTimeMs() - startTimeMs;
+    return new ImportStep.Result(
+        true,
+        hasCompletedBefore,
+        isComplete,
+        isResumed,
+        Math.clamp(elapsedMs / 1000, 0, Integer.MAX_VALUE));
+  }
+
+  private static boolean isSameFile(ImportState state, ImportStep step) {
+    return state.fileDigest() == step.fileDigest()
+        || state.positionDigest() == step.positionDigest();
+  }
+
+  private static ImportState createState(
+      boolean isComplete, ImportStep step, long fileDigest, long loadStartTimeMs) {
+    return new ImportState(
+        isComplete,
+        step.positionCount(),
+        fileDigest,
+        step.positionDigest(),
+        step.runId(),
+        loadStartTimeMs);
+  }
+
+  /** Returns the row of a completion whose file is known only by its number of positions. */
+  private static Row<ImportState> getUnknownCompletion(ProcessorContext context, String name) {
+    return getCompletion(context, name, 0);
+  }
+
+  private static Row<ImportState> getCompletion(
+      ProcessorContext context, String name, long digest) {
+    long key = digest;
+    for (int index = 0; index < name.length(); index++) {
+      key = RiskModel.computeChecksum(name.charAt(index), 0, key);
+    }
+    return context.getRow(ImportState.TABLE, key);
+  }
+}

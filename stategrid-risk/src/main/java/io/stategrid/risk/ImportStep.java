@@ -1,0 +1,46 @@
+package io.stategrid.risk;
+
+/**
+ * The arguments of {@link RiskModel#ADVANCE_IMPORT}: one step of a run of a named import.
+ *
+ * @param runId random, and not 0
+ * @param fileDigest identifies all values of the file
+ * @param positionDigest identifies its positions, whatever their order and the other columns
+ */
+public record ImportStep(
+    Kind kind, String name, long runId, long positionCount, long fileDigest, long positionDigest) {
+
+  /** The steps, in their order. */
+  public enum Kind {
+    /** Takes the name from any other run, and makes it incomplete unless this file completed it. */
+    CLAIM,
+    /** Only checks the claim, before the first load. */
+    CHECK,
+    /** Checks it too, and records that no stored value differs from the file. */
+    CONFIRM_FILE,
+    /** Checks the claim between loads. */
+    CONTINUE,
+    COMPLETE
+  }
+
+  /**
+   * What a step has found.
+   *
+   * @param hasClaim false if another run has claimed the name since, so that this one must end
+   * @param hasCompletedBefore whether these positions have ever completed the name. Every
+   *     difference since then is a fill or a tick.
+   * @param isComplete whether the name is complete
+   * @param isResumed whether an earlier run has confirmed this file, and not completed it
+   * @param elapsedSeconds the time since then
+   */
+  public record Result(
+      boolean hasClaim,
+      boolean hasCompletedBefore,
+      boolean isComplete,
+      boolean isResumed,
+      int elapsedSeconds) {}
+
+  public ImportStep withKind(Kind newKind) {
+    return new ImportStep(newKind, name, runId, positionCount, fileDigest, positionDigest);
+  }
+}

@@ -1,17 +1,40 @@
 package io.stategrid.risk;
 
+import io.stategrid.DecimalPlaces;
+import io.stategrid.LongField;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
+import io.stategrid.Table;
 import io.stategrid.Value;
+import java.time.Duration;
 
 /** Changes of a book's limit row. */
 final class LimitProcessors {
+  /** An applied update of {@link RiskModel#RESERVE}. The row key is its id. */
+  record AppliedAmount(@DecimalPlaces(RiskModel.DECIMAL_PLACES) long amount) {}
+
+  static final Table<AppliedAmount> AMOUNT_TABLE =
+      Table.ofReplicasOnly("risk.applied_amounts", AppliedAmount.class, Duration.ofDays(7));
+  private static final LongField<AppliedAmount> APPLIED_AMOUNT =
+      AMOUNT_TABLE.getSchema().getLongField("amount");
+
   private LimitProcessors() {}
 
   static void reserveAmount(
       ProcessorContext context, Value<AmountArguments> arguments, Value<RiskResult> result) {
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     long amount = arguments.getLong(AmountArguments.AMOUNT);
+    long updateId = arguments.getLong(AmountArguments.UPDATE_ID);
+    if (updateId != 0) {
+      Row<AppliedAmount> applied = context.getRow(AMOUNT_TABLE, updateId);
+      if (applied.exists()) {
+        boolean isSame = applied.getLong(APPLIED_AMOUNT) == amount;
+        BookRows.finishLimitUpdate(
+            context, isSame ? RiskStatus.DUPLICATE : RiskStatus.EXECUTION_ID_REUSED, limit, result);
+        return;
+      }
+      applied.setLong(APPLIED_AMOUNT, amount); // A rejection discards it.
+    }
     long storedUsed = limit.getLong(BookLimit.USED);
     long used = Math.addExact(getUsedAmount(limit), amount);
     RiskStatus status = amount > 0 ? checkBook(context, limit) : checkExistence(limit);

@@ -36,7 +36,8 @@ public final class RiskModel {
   /**
    * Adds a signed amount to {@link BookLimit#used}. A positive amount is rejected if the book is
    * halted or would exceed its limit. In a book that has had an order, that includes the exposure
-   * and the open orders. A release is rejected if it exceeds the counter.
+   * and the open orders. A release is rejected if it exceeds the counter. Only a call with an
+   * {@link AmountArguments#updateId} is safe to repeat.
    */
   public static final Processor<AmountArguments, RiskResult> RESERVE =
       Processor.of(
@@ -195,6 +196,7 @@ public final class RiskModel {
             VenueSession.TABLE,
             VenueSession.Book.TABLE,
             ImportState.TABLE,
+            LimitProcessors.AMOUNT_TABLE,
             positions.getExecutionTable(),
             trades.getTradeTable(),
             reports.getReportTable());

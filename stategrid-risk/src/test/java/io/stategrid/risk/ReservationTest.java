@@ -12,6 +12,23 @@ import org.junit.jupiter.api.Test;
 
 class ReservationTest extends BookFixture {
   @Test
+  void repeatedReleaseWithIdFreesNoOtherReservation() {
+    reserveAmount(400);
+    reserveAmount(600);
+    AmountArguments release = new AmountArguments(-400, 7);
+    assertEquals(RiskStatus.APPLIED, updateBook(RiskModel.RESERVE, release));
+    assertEquals(RiskStatus.DUPLICATE, updateBook(RiskModel.RESERVE, release));
+    assertEquals(
+        RiskStatus.EXECUTION_ID_REUSED, updateBook(RiskModel.RESERVE, new AmountArguments(-1, 7)));
+    assertEquals(600, getLimit().used());
+
+    AmountArguments reservation = new AmountArguments(500, 8);
+    assertEquals(RiskStatus.LIMIT_EXCEEDED, updateBook(RiskModel.RESERVE, reservation));
+    reserveAmount(-100);
+    assertEquals(RiskStatus.APPLIED, updateBook(RiskModel.RESERVE, reservation));
+  }
+
+  @Test
   void amountsAndOrdersShareOneLimit() {
     assertEquals(APPLIED, reserveOrder("a", 600, 1));
     assertEquals(LIMIT_EXCEEDED, reserveAmount(401));

@@ -178,7 +178,7 @@ class RiskModelTest {
             .setDataDirectory(Path.of("data"))
             .build();
     assertEquals(
-        List.of(Duration.ofDays(7), retention, retention, retention),
+        List.of(Duration.ofDays(7), Duration.ofDays(7), retention, retention, retention),
         config.getTables().stream()
             .map(table -> table.getRetention())
             .filter(Objects::nonNull)

@@ -1,11 +1,15 @@
 package io.stategrid.cli.operator;
 
+import io.stategrid.GridConfig;
+import io.stategrid.Table;
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.CatalogChange;
 import io.stategrid.internal.catalog.ProcessorDeclaration;
 import io.stategrid.internal.config.SettingParser;
+import io.stategrid.risk.RiskModel;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
@@ -109,6 +113,7 @@ public final class CatalogCommand {
     @Override
     int execute(PrintWriter output) throws IOException {
       Duration retention = SettingParser.parseDuration("DURATION", retentionText);
+      requireDeclarable(retention);
       List<CatalogChange> changes =
           tableNames.stream().map(name -> CatalogChange.setRetention(name, retention)).toList();
       try (ClusterConnection connection = openConnection()) {
@@ -120,6 +125,18 @@ public final class CatalogCommand {
           output.printf("Table %s has retention=%s.%n", change.name(), retentionText);
         }
         return 0;
+      }
+    }
+
+    /** Some tables of the risk model have a fixed retention. */
+    private void requireDeclarable(Duration retention) {
+      GridConfig.Builder builder = GridConfig.builder().setDataDirectory(Path.of("unused"));
+      for (Table<?> table : new RiskModel(retention).registerWith(builder).build().getTables()) {
+        if (tableNames.contains(table.getName()) && !retention.equals(table.getRetention())) {
+          throw new IllegalArgumentException(
+              "the risk model fixes the retention of table=%s, so no member could declare retention=%s at its next start"
+                  .formatted(table.getName(), retentionText));
+        }
       }
     }
   }

@@ -71,6 +71,9 @@ class CatalogCommandTest {
     cluster
         .runCommand("catalog", "set-retention", "2d", "risk.trades", "risk.execution")
         .assertMatches(2, "table=risk.execution is not among");
+    cluster
+        .runCommand("catalog", "set-retention", "2d", "risk.closed_orders")
+        .assertMatches(2, "no member could declare");
     assertEquals(-1, cluster.runCommand("catalog", "list").text().indexOf("retention=172800s"));
     cluster
         .runCommand(

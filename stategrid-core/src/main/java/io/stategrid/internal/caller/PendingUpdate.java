@@ -107,6 +107,10 @@ public abstract class PendingUpdate implements Completion {
     return processor;
   }
 
+  public final boolean isLowPriority() {
+    return processor != null && processor.isLowPriority();
+  }
+
   final long getRoutingKey() {
     return routingKey;
   }

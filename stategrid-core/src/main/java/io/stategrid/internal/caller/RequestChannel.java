@@ -47,6 +47,7 @@ final class RequestChannel {
   /** The updates from here on have no deadline yet. */
   private long untimedSequence = 1;
 
+  private volatile boolean isOverloaded;
   private int sendEpoch;
   private long retryTimeoutNs;
   private int timeoutCount;
@@ -97,7 +98,16 @@ final class RequestChannel {
         unsentSequence < untimedSequence
             ? nowNs + updateTimeoutNs - getUpdate(unsentSequence).deadlineNs
             : 0;
-    return overloadDetector.recordWait(waitNs, nowNs);
+    boolean hasBacklog = overloadDetector.recordWait(waitNs, nowNs);
+    if (hasBacklog != isOverloaded) {
+      isOverloaded = hasBacklog;
+    }
+    return hasBacklog;
+  }
+
+  /** Returns the last result of {@link #checkOverload}. Any thread may call this. */
+  boolean isOverloaded() {
+    return isOverloaded;
   }
 
   void add(PendingUpdate update) {

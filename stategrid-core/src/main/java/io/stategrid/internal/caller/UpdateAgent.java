@@ -27,6 +27,10 @@ public final class UpdateAgent {
   /** The error of a call that ends because its member has failed. */
   public static final String FAILURE_ERROR = "the member has failed";
 
+  /** The error of a low-priority call that is refused. */
+  public static final String OVERLOAD_ERROR =
+      "the partition is overloaded, and the processor has a low priority";
+
   /** Each session is bounded, but an application can open any number of them. */
   private static final int MAX_PENDING_COUNT = 1 << 18;
 
@@ -52,6 +56,9 @@ public final class UpdateAgent {
   private boolean isClosing;
   private volatile boolean isAbandoned;
 
+  /** Refuses submissions, because an update that waited in the queue would have no deadline. */
+  private volatile boolean isFull;
+
   public UpdateAgent(
       MemberContext context, StreamSubscriber subscriber, Capacities.Requests capacities) {
     this.context = context;
@@ -73,7 +80,17 @@ public final class UpdateAgent {
 
   /** Queues an update, from any thread. Returns false for back pressure. */
   public boolean trySubmit(PendingUpdate update) {
-    return submissions.offer(update);
+    return !isFull && submissions.offer(update);
+  }
+
+  /**
+   * Returns whether {@code update} has a low priority, and its partition a lasting backlog. Any
+   * thread may call this.
+   */
+  public boolean isRefusedForOverload(PendingUpdate update) {
+    return update.isLowPriority()
+        && channels[Partitioner.getPartitionId(update.getRoutingKey(), channels.length)]
+            .isOverloaded();
   }
 
   /** Throws unless the table of {@code row} is declared. Any thread may call this. */
@@ -173,15 +190,18 @@ public final class UpdateAgent {
         if (primaryMemberId != 0 && callerId != 0) {
           budgetBytes = channel.sendRequests(callerId, getWindow(primaryMemberId), budgetBytes);
         }
-        if (channel.hasUnsentUpdates()) {
-          channel.checkOverload(); // The detector must know when the backlog began.
-        }
         pendingCount -= channel.getPendingCount();
         dueTimesNs[id] =
             Math.min(channel.deliverCompletions(nowNs), channel.sendReceipt(callerId, nowNs));
         pendingCount += channel.getPendingCount();
+        if (channel.hasUnsentUpdates() || channel.isOverloaded()) {
+          channel.checkOverload(); // The detector must know when the backlog began.
+        }
       }
       id = id + 1 == channels.length ? 0 : id + 1;
+    }
+    if (isFull != (pendingCount >= MAX_PENDING_COUNT)) {
+      isFull = pendingCount >= MAX_PENDING_COUNT;
     }
   }
 
@@ -213,6 +233,7 @@ public final class UpdateAgent {
     if (isAbandoned) {
       return;
     }
+    isFull = false; // The closed queue ends every later submission.
     Arrays.stream(channels).forEach(RequestChannel::close);
     submissions.close();
   }
@@ -234,9 +255,7 @@ public final class UpdateAgent {
 
   private void takeSubmissions() {
     for (int count = 0;
-        count < queueCapacity
-            && (pendingCount < MAX_PENDING_COUNT || isClosing)
-            && submissions.drain(batchAdder, UpdateBatch.CAPACITY) > 0;
+        count < queueCapacity && submissions.drain(batchAdder, UpdateBatch.CAPACITY) > 0;
         count += UpdateBatch.CAPACITY) {
       batch.prefetch();
       while (!batch.isEmpty()) {
@@ -288,10 +307,9 @@ public final class UpdateAgent {
 
     RequestChannel channel =
         activateChannel(Partitioner.getPartitionId(update.getRoutingKey(), channels.length));
-    if (processor != null && processor.isLowPriority() && channel.checkOverload()) {
+    if (update.isLowPriority() && channel.checkOverload()) {
       context.increment(Counter.LOW_PRIORITY_REFUSALS);
-      update.setFailure(
-          Outcome.NOT_APPLIED, "the partition is overloaded, and the processor has a low priority");
+      update.setFailure(Outcome.NOT_APPLIED, OVERLOAD_ERROR);
       update.deliver();
       return;
     }

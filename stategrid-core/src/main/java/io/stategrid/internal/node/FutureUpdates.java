@@ -45,6 +45,10 @@ public final class FutureUpdates {
       return answer;
     }
 
+    boolean isRefusedForOverload() {
+      return agent.isRefusedForOverload(this);
+    }
+
     /** Ends the update without the agent. It is withdrawn if the agent has not taken it yet. */
     void abort(String error) {
       if (!answer.isDone()) {

@@ -2,6 +2,7 @@ package io.stategrid.internal.node;
 
 import io.stategrid.UpdateResult;
 import io.stategrid.internal.caller.GuardedThread;
+import io.stategrid.internal.caller.UpdateAgent;
 import io.stategrid.internal.node.CallTracker.Call;
 import io.stategrid.internal.node.FutureUpdates.Update;
 import java.time.Duration;
@@ -19,6 +20,9 @@ final class UpdateSubmitter {
   private static final long QUEUE_RETRY_NS = 100_000;
   private static final long PERMIT_RETRY_MS = 20;
 
+  private static final long MAX_LOW_PRIORITY_WAIT_NS = 1_000_000_000;
+  private static final String LOW_PRIORITY_ERROR =
+      "too many updates stayed in flight for 1 s, and the processor has a low priority";
   private static final String TIMEOUT_ERROR = "no result arrived within update_timeout";
   private static final String IN_FLIGHT_ERROR =
       MAX_IN_FLIGHT + " updates stayed in flight until update_timeout";
@@ -50,7 +54,7 @@ final class UpdateSubmitter {
   <R> CompletableFuture<UpdateResult<R>> start(Update<R> update) {
     Call<Supplier<UpdateResult<R>>> call = createCall(update);
     Semaphore futurePermits = calls.getFuturePermits();
-    if (!acquirePermit(futurePermits, call, CALLBACK_ERROR)) {
+    if (!acquirePermit(futurePermits, update, call, CALLBACK_ERROR)) {
       return CompletableFuture.completedFuture(call.answer().join().get());
     }
     CompletableFuture<UpdateResult<R>> future = new CompletableFuture<>();
@@ -67,11 +71,11 @@ final class UpdateSubmitter {
 
   /** Queues the update, or else aborts its call. */
   private void submit(Update<?> update, Call<?> call) {
-    if (abortIfStopped(call) || !acquirePermit(inFlightPermits, call, IN_FLIGHT_ERROR)) {
+    if (abortIfStopped(call) || !acquirePermit(inFlightPermits, update, call, IN_FLIGHT_ERROR)) {
       return;
     }
     while (!update.trySubmit(permitReleaser)) {
-      if (abortIfDue(call, TIMEOUT_ERROR)) {
+      if (abortIfDue(update, call, TIMEOUT_ERROR)) {
         inFlightPermits.release();
         return;
       }
@@ -80,11 +84,12 @@ final class UpdateSubmitter {
   }
 
   /** Returns false after it has aborted the call. */
-  private boolean acquirePermit(Semaphore permits, Call<?> call, String timeoutError) {
+  private boolean acquirePermit(
+      Semaphore permits, Update<?> update, Call<?> call, String timeoutError) {
     if (permits.tryAcquire()) {
       return true;
     }
-    while (!abortIfDue(call, timeoutError)) {
+    while (!abortIfDue(update, call, timeoutError)) {
       try {
         if (permits.tryAcquire(PERMIT_RETRY_MS, TimeUnit.MILLISECONDS)) {
           return true;
@@ -96,11 +101,16 @@ final class UpdateSubmitter {
     return false;
   }
 
-  private boolean abortIfDue(Call<?> call, String timeoutError) {
+  private boolean abortIfDue(Update<?> update, Call<?> call, String timeoutError) {
     if (Thread.currentThread().isInterrupted()) {
       call.abort().accept(CallTracker.INTERRUPT_ERROR);
     } else if (System.nanoTime() - call.deadlineNs() > 0) {
       call.abort().accept(timeoutError);
+    } else if (update.isRefusedForOverload()) {
+      call.abort().accept(UpdateAgent.OVERLOAD_ERROR);
+    } else if (update.isLowPriority()
+        && System.nanoTime() - call.deadlineNs() + timeoutNs > MAX_LOW_PRIORITY_WAIT_NS) {
+      call.abort().accept(LOW_PRIORITY_ERROR);
     }
     return abortIfStopped(call);
   }

@@ -72,7 +72,7 @@ class ResourceLimitTest {
         }
         grid.cluster.runFor(Duration.ofMillis(5));
       }
-      assertEquals((1 << 18) + 256, submittedCount);
+      assertEquals(1 << 18, submittedCount);
 
       grid.cluster.runFor(Duration.ofSeconds(10));
       assertTrue(caller.getNode().openSession(1).tryPut(KEY, row, 0));

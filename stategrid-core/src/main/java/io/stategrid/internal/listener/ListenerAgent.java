@@ -57,7 +57,8 @@ public final class ListenerAgent {
     this.localReader = localReader;
     tableFilter = context.getTableFilter();
     feeds = new PartitionFeed[context.getConfig().getPartitionCount()];
-    Arrays.setAll(feeds, id -> new PartitionFeed(id, subscriber.getCopy(id)));
+    FeedBudget budget = new FeedBudget();
+    Arrays.setAll(feeds, id -> new PartitionFeed(id, subscriber.getCopy(id), budget));
   }
 
   /** Subscribes to one routing key of {@code table}, or else to all. Any thread may call this. */
@@ -74,6 +75,7 @@ public final class ListenerAgent {
         routingKey.isPresent()
             ? List.of(Partitioner.getPartitionId(routingKey.getAsLong(), feeds.length))
             : IntStream.range(0, feeds.length).boxed().toList();
+    requireClientCount(clientCount.get() + 1); // Before the buffer is allocated.
     SubscriptionChannel channel =
         new SubscriptionChannel(
             table, routingKey, partitionIds, BitUtil.findNextPositivePowerOfTwo(bufferSize));
@@ -109,25 +111,33 @@ public final class ListenerAgent {
   /** Ends every subscription and wait, now and from now on. */
   public void close() {
     abandon();
-    writers.forEach(writer -> writer.getChannel().releasePin());
+    writers.forEach(writer -> writer.getChannel().detachAgent());
+    writers.clear();
     waits.forEach(VersionWait::cancel);
     cancelQueuedClients();
   }
 
   private <C> void addClient(Queue<C> queue, C client) {
-    if (clientCount.incrementAndGet() > MAX_CLIENT_COUNT && !isClosed) {
-      clientCount.decrementAndGet();
-      throw new GridException(
-          "this member has reached limit=" + MAX_CLIENT_COUNT + " of subscriptions and waits");
-    }
+    clientCount.updateAndGet(count -> requireClientCount(count + 1));
     queue.add(client);
     if (isClosed) {
       cancelQueuedClients();
     }
   }
 
+  /** Returns {@code count} unless it exceeds the limit. */
+  private int requireClientCount(int count) {
+    if (count > MAX_CLIENT_COUNT && !isClosed) {
+      throw new GridException(
+          "this member has reached limit=" + MAX_CLIENT_COUNT + " of subscriptions and waits");
+    }
+    return count;
+  }
+
   private void cancelQueuedClients() {
-    newChannels.clear();
+    for (SubscriptionChannel channel; (channel = newChannels.poll()) != null; ) {
+      channel.detachAgent();
+    }
     for (VersionWait wait; (wait = newWaits.poll()) != null; ) {
       wait.cancel();
     }
@@ -161,7 +171,7 @@ public final class ListenerAgent {
       SubscriptionWriter writer = writers.get(i);
       if (writer.getChannel().isClosed) {
         writer.getChannel().partitionIds.forEach(id -> feeds[id].removeWriter(writer));
-        writer.getChannel().releasePin();
+        writer.getChannel().detachAgent();
         ArrayListUtil.fastUnorderedRemove(writers, i);
         clientCount.decrementAndGet();
       } else {

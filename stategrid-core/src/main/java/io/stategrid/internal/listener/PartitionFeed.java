@@ -5,16 +5,18 @@ import io.stategrid.internal.stream.CopyObserver;
 import io.stategrid.internal.stream.CopyPosition;
 import io.stategrid.internal.stream.PartitionCopy;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.ExpandableRingBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the writes that one copy has applied until local reads see them, and then passes them to
- * the partition's subscriptions. Each partition waits separately, so a failover delays no other.
+ * Holds the subscribed writes that one copy has applied until local reads see them, and then passes
+ * them to the partition's subscriptions. Each partition waits separately, so a failover delays no
+ * other.
  */
 final class PartitionFeed implements CopyObserver {
   /** 100 ms of release delay for 400,000 updates per second, each with 200 bytes of writes. */
@@ -25,18 +27,21 @@ final class PartitionFeed implements CopyObserver {
 
   private final int partitionId;
   private final PartitionCopy copy;
+  private final FeedBudget budget;
   private final List<SubscriptionWriter> writers = new ArrayList<>();
+
+  /** The feed has kept a writer's changes after this entry. It is set once the copy is readable. */
+  private final Map<SubscriptionWriter, CopyPosition> starts = new HashMap<>();
+
   private final ExpandableRingBuffer records = new ExpandableRingBuffer(0, MAX_CAPACITY, false);
   private final ExpandableArrayBuffer record = new ExpandableArrayBuffer();
   private final ExpandableRingBuffer.MessageConsumer dispatcher = this::dispatchIfReleased;
 
-  /** The feed has seen every entry after this one. Null while the copy is not readable. */
-  private @Nullable CopyPosition start;
-
   /** The length of the unfinished {@link #record}, or 0. */
   private int recordLength;
 
-  PartitionFeed(int partitionId, PartitionCopy copy) {
+  PartitionFeed(int partitionId, PartitionCopy copy, FeedBudget budget) {
+    this.budget = budget;
     this.partitionId = partitionId;
     this.copy = copy;
   }
@@ -52,6 +57,7 @@ final class PartitionFeed implements CopyObserver {
 
   void removeWriter(SubscriptionWriter writer) {
     writers.remove(writer);
+    starts.remove(writer);
     if (writers.isEmpty()) {
       copy.setObserver(null);
       onReset();
@@ -59,7 +65,8 @@ final class PartitionFeed implements CopyObserver {
   }
 
   /** Returns whether a scan from now on includes every entry that this feed will not dispatch. */
-  boolean isReadyForSnapshot() {
+  boolean isReadyForSnapshot(SubscriptionWriter writer) {
+    CopyPosition start = starts.get(writer);
     return start != null && copy.isReleased(start.version(), start.releaseTimeNs());
   }
 
@@ -68,16 +75,16 @@ final class PartitionFeed implements CopyObserver {
       return;
     }
     if (copy.isStalled()) {
-      if (start != null) {
+      if (!starts.isEmpty()) {
         onReset();
       }
-    } else if (start == null) {
-      start = copy.getPosition();
+    } else if (starts.size() < writers.size()) {
+      writers.forEach(writer -> starts.computeIfAbsent(writer, _ -> copy.getPosition()));
     }
     if (!records.isEmpty()) {
       records.consume(dispatcher, MAX_RECORDS_PER_DUTY_CYCLE);
-    } else if (records.capacity() > RETAINED_CAPACITY) {
-      records.reset(RETAINED_CAPACITY);
+    } else if (records.capacity() > (budget.isHalfUsed() ? 0 : RETAINED_CAPACITY)) {
+      freeRecords();
     }
   }
 
@@ -92,7 +99,7 @@ final class PartitionFeed implements CopyObserver {
     if (recordLength > 0 && record.getLong(ChangeRecord.VERSION_OFFSET) != version) {
       onWritesEnd();
     }
-    if (start == null) {
+    if (starts.isEmpty() || !isSelected(routingKey, RowRecord.getTableId(buffer, recordOffset))) {
       return;
     }
     if (recordLength == 0) {
@@ -110,17 +117,39 @@ final class PartitionFeed implements CopyObserver {
 
   @Override
   public void onWritesEnd() {
-    if (recordLength > 0 && !records.append(record, 0, recordLength)) {
-      onReset();
+    if (recordLength > 0) {
+      int capacity = records.capacity();
+      boolean isAppended = records.append(record, 0, recordLength);
+      boolean hasGrown = records.capacity() > capacity;
+      budget.addBytes(records.capacity() - capacity);
+      if (!isAppended || (hasGrown && budget.isExceeded())) {
+        onReset();
+      }
     }
     recordLength = 0;
   }
 
   @Override
   public void onReset() {
-    start = null;
-    records.reset(0);
+    starts.clear();
+    freeRecords();
     writers.forEach(writer -> writer.signalOverflow(partitionId));
+  }
+
+  private boolean isSelected(long routingKey, int tableId) {
+    for (int i = 0; i < writers.size(); i++) {
+      SubscriptionChannel channel = writers.get(i).getChannel();
+      if (channel.table.getId() == tableId && channel.routingKey.orElse(routingKey) == routingKey) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void freeRecords() {
+    int capacity = records.capacity();
+    records.reset(0);
+    budget.addBytes(records.capacity() - capacity);
   }
 
   private boolean dispatchIfReleased(

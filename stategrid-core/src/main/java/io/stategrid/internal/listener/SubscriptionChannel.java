@@ -5,6 +5,8 @@ import io.stategrid.internal.stream.PinnedVersion;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.BufferUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.concurrent.ringbuffer.OneToOneRingBuffer;
 import org.agrona.concurrent.ringbuffer.RingBufferDescriptor;
@@ -32,13 +34,34 @@ final class SubscriptionChannel {
 
   volatile boolean isClosed;
 
+  private final ByteBuffer memory;
+
+  /**
+   * The agent and the subscriber. A garbage collection might free the ring much later, or never.
+   */
+  private final AtomicInteger userCount = new AtomicInteger(2);
+
   SubscriptionChannel(
       Table<?> table, OptionalLong routingKey, List<Integer> partitionIds, int bufferSize) {
     this.table = table;
     this.routingKey = routingKey;
     this.partitionIds = partitionIds;
     int length = bufferSize + RingBufferDescriptor.TRAILER_LENGTH;
-    ring = new OneToOneRingBuffer(new UnsafeBuffer(ByteBuffer.allocateDirect(length)));
+    memory = ByteBuffer.allocateDirect(length);
+    ring = new OneToOneRingBuffer(new UnsafeBuffer(memory));
+  }
+
+  /** Called once, when the agent will not write to the ring again. */
+  void detachAgent() {
+    releasePin();
+    releaseRing();
+  }
+
+  /** Called once by each side, after its last access to the ring. */
+  void releaseRing() {
+    if (userCount.decrementAndGet() == 0) {
+      BufferUtil.free(memory);
+    }
   }
 
   void releasePin() {

@@ -82,7 +82,8 @@ final class SubscriptionReader<T> implements Subscription<T> {
       if (count < 0) {
         close();
       }
-      isPolling.setRelease(false);
+      isPolling.set(false);
+      releaseRingIfClosed();
     }
     if (hasMemberClosed && count == 0) {
       throw new GridException("the member has closed");
@@ -98,6 +99,14 @@ final class SubscriptionReader<T> implements Subscription<T> {
   @Override
   public void close() {
     channel.isClosed = true;
+    releaseRingIfClosed();
+  }
+
+  /** The flag stays set, so that no later poll reads the ring. */
+  private void releaseRingIfClosed() {
+    if (channel.isClosed && isPolling.compareAndSet(false, true)) {
+      channel.releaseRing();
+    }
   }
 
   private int readMessages() {
@@ -138,8 +147,9 @@ final class SubscriptionReader<T> implements Subscription<T> {
                 partitionId,
                 channel.routingKey,
                 List.of(table),
-                messages::onSnapshotProgress)
+                messages::onScanProgress)
             .tryScan(channel.pin);
+    messages.onScanEnd(snapshot == null ? 0 : snapshot.getLength());
     if (snapshot != null) {
       snapshot.forEachRow(
           table,

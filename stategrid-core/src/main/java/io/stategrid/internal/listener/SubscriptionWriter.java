@@ -2,10 +2,14 @@ package io.stategrid.internal.listener;
 
 import io.stategrid.internal.listener.SubscriptionChannel.ScanStatus;
 import io.stategrid.internal.store.RowRecord;
+import io.stategrid.internal.stream.CopyPosition;
+import io.stategrid.internal.stream.PartitionCopy;
+import io.stategrid.internal.stream.PinnedVersion;
 import java.util.BitSet;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The agent's side of a subscription. It never waits: a change that does not fit the ring ends its
@@ -31,6 +35,11 @@ final class SubscriptionWriter {
   private int scannedPartitionId = NO_PARTITION;
   private int nextPartitionId;
 
+  /**
+   * The pinned version of the scanned partition, until it is released and the signal is written.
+   */
+  private @Nullable CopyPosition unreleasedPosition;
+
   SubscriptionWriter(SubscriptionChannel channel) {
     this.channel = channel;
     channel.partitionIds.forEach(awaitingSnapshot::set);
@@ -44,6 +53,13 @@ final class SubscriptionWriter {
   void writeChange(int partitionId, DirectBuffer buffer, int offset, int length) {
     long routingKey = buffer.getLong(offset + ChangeRecord.ROUTING_KEY_OFFSET);
     if (channel.routingKey.orElse(routingKey) != routingKey || !streaming.get(partitionId)) {
+      return;
+    }
+    if (unreleasedPosition != null
+        && partitionId == scannedPartitionId
+        // The release of a later change implies that of the pinned version, which has the others.
+        && (buffer.getLong(offset + ChangeRecord.VERSION_OFFSET) <= unreleasedPosition.version()
+            || !signalSnapshot())) {
       return;
     }
     int messageLength = ChangeRecord.HEADER_LENGTH;
@@ -64,7 +80,9 @@ final class SubscriptionWriter {
   }
 
   void signalOverflow(int partitionId) {
-    if (streaming.get(partitionId)) {
+    if (unreleasedPosition != null && partitionId == scannedPartitionId) {
+      cancelSnapshot();
+    } else if (streaming.get(partitionId)) {
       streaming.clear(partitionId);
       overflowed.set(partitionId);
     }
@@ -78,6 +96,15 @@ final class SubscriptionWriter {
       }
       overflowed.clear(id);
       awaitingSnapshot.set(id);
+    }
+    if (unreleasedPosition != null) {
+      PartitionCopy copy = feeds[scannedPartitionId].getCopy();
+      if (copy.isReleased(unreleasedPosition.version(), unreleasedPosition.releaseTimeNs())) {
+        signalSnapshot();
+      } else if (copy.getReachablePrimaryId() == 0) {
+        cancelSnapshot();
+      }
+      return;
     }
     if (scannedPartitionId != NO_PARTITION) {
       ScanStatus status = channel.scanStatus;
@@ -105,20 +132,41 @@ final class SubscriptionWriter {
     }
     nextPartitionId = partitionId + 1;
     channel.scanStatus = ScanStatus.PENDING;
-    if (!feeds[partitionId].isReadyForSnapshot()) {
+    if (!feeds[partitionId].isReadyForSnapshot(this)) {
       return;
     }
-    if (needingPin.get(partitionId)) {
-      channel.pin =
-          feeds[partitionId].getCopy().pinVersion(channel.routingKey, List.of(channel.table));
-    }
-    if (writeSignal(ChangeRecord.SNAPSHOT_TYPE, partitionId)) {
-      scannedPartitionId = partitionId;
-      awaitingSnapshot.clear(partitionId);
-      streaming.set(partitionId);
+    scannedPartitionId = partitionId;
+    awaitingSnapshot.clear(partitionId);
+    streaming.set(partitionId);
+    PinnedVersion pin =
+        needingPin.get(partitionId)
+            ? feeds[partitionId].getCopy().pinVersion(channel.routingKey, List.of(channel.table))
+            : null;
+    channel.pin = pin;
+    if (pin == null) {
+      signalSnapshot();
     } else {
-      channel.releasePin();
+      unreleasedPosition = pin.getPosition();
     }
+  }
+
+  /** Lets the subscriber scan the selected partition. Returns false if the ring is full. */
+  private boolean signalSnapshot() {
+    unreleasedPosition = null;
+    boolean isWritten = writeSignal(ChangeRecord.SNAPSHOT_TYPE, scannedPartitionId);
+    if (!isWritten) {
+      cancelSnapshot();
+    }
+    return isWritten;
+  }
+
+  /** Gives up a snapshot of which the subscriber does not know yet. */
+  private void cancelSnapshot() {
+    streaming.clear(scannedPartitionId);
+    awaitingSnapshot.set(scannedPartitionId);
+    channel.releasePin();
+    unreleasedPosition = null;
+    scannedPartitionId = NO_PARTITION;
   }
 
   private boolean writeSignal(int type, int partitionId) {

@@ -47,7 +47,7 @@ final class BlockingScanner {
       throw new IllegalArgumentException("tables=" + tableList + " must be distinct");
     }
     CopyScan scan =
-        new CopyScan(node.getLocalReader(), partitionId, routingKey, tableList, _ -> checkAbort());
+        new CopyScan(node.getLocalReader(), partitionId, routingKey, tableList, this::checkAbort);
     long deadlineNs = System.nanoTime() + config.getReadTimeout().toNanos();
     boolean needsPin = false;
     for (int failureCount = 0; ; ) {
@@ -56,8 +56,12 @@ final class BlockingScanner {
               ? agent.call(
                   () -> node.getCopy(partitionId).pinVersion(routingKey, tableList), deadlineNs)
               : null;
-      long startNs = System.nanoTime();
+      long startNs;
       try (pin) {
+        while (pin != null && scan.isAwaitingRelease(pin)) {
+          awaitRetry(partitionId, deadlineNs);
+        }
+        startNs = System.nanoTime();
         ScanResult result = scan.tryFreshScan(pin);
         if (result != null) {
           return result;
@@ -66,16 +70,19 @@ final class BlockingScanner {
       if (scan.hasVisitedRows() && ++failureCount <= MAX_UNTIMED_ATTEMPTS) {
         deadlineNs += System.nanoTime() - startNs;
       }
-      // A pinned version fails if the scan ends before its release, so the two kinds alternate.
       needsPin = scan.hasVisitedRows() && pin == null;
-      checkAbort();
-      if (System.nanoTime() - deadlineNs > 0) {
-        throw new GridException(
-            "partitionId=%d had no fresh copy within read_timeout=%s"
-                .formatted(partitionId, config.getReadTimeout()));
-      }
-      LockSupport.parkNanos(RETRY_INTERVAL_NS);
+      awaitRetry(partitionId, deadlineNs);
     }
+  }
+
+  private void awaitRetry(int partitionId, long deadlineNs) {
+    checkAbort();
+    if (System.nanoTime() - deadlineNs > 0) {
+      throw new GridException(
+          "partitionId=%d had no fresh copy within read_timeout=%s"
+              .formatted(partitionId, config.getReadTimeout()));
+    }
+    LockSupport.parkNanos(RETRY_INTERVAL_NS);
   }
 
   private void checkAbort() {

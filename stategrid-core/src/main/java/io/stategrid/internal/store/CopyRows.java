@@ -57,6 +57,9 @@ public final class CopyRows extends PartitionRows {
   public interface RowVisitor {
     /** The content of {@code row} is valid only during the call. */
     void onRow(long routingKey, RowData row);
+
+    /** Called for each segment, also if none of its rows is selected. */
+    default void onSegment() {}
   }
 
   public CopyRows(CopyMemory memory) {
@@ -129,6 +132,7 @@ public final class CopyRows extends PartitionRows {
         if (!loadSegment(scanner) || tables.isClosed()) {
           return false;
         }
+        visitor.onSegment();
         for (; scanner.hasKey(); scanner.skipKey()) {
           long rowRoutingKey = scanner.getKey(row);
           if (!read(rowRoutingKey, row, readTimeNs, baseVersion)) {

@@ -1,6 +1,7 @@
 package io.stategrid.internal.stream;
 
 import io.stategrid.Table;
+import io.stategrid.internal.store.CopyRows;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
 import io.stategrid.internal.stream.CopySnapshot.ReadPoint;
@@ -11,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.LongConsumer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,7 @@ public final class CopyScan {
   private final int partitionId;
   private final OptionalLong routingKey;
   private final List<Table<?>> tables;
-  private final LongConsumer progressHandler;
+  private final Runnable progressHandler;
 
   /** The view on whose clock {@link #requiredTimeNs} is. */
   private @Nullable CopyView requiredView;
@@ -43,14 +43,14 @@ public final class CopyScan {
   /**
    * Prepares a scan of copied {@code tables}: of one routing key, or else of all.
    *
-   * @param progressHandler is called during an attempt, with the bytes that it has copied so far
+   * @param progressHandler is called at short intervals during an attempt
    */
   public CopyScan(
       LocalReader reader,
       int partitionId,
       OptionalLong routingKey,
       List<Table<?>> tables,
-      LongConsumer progressHandler) {
+      Runnable progressHandler) {
     this.reader = reader;
     this.partitionId = partitionId;
     this.routingKey = routingKey;
@@ -79,6 +79,14 @@ public final class CopyScan {
     requiredTimeNs = view == requiredView ? Math.min(requiredTimeNs, timeNs) : timeNs;
     requiredView = view;
     return scanView(view, requiredTimeNs, pin);
+  }
+
+  /** Returns whether an attempt with {@code pin} would fail now, and can succeed after a wait. */
+  public boolean isAwaitingRelease(PinnedVersion pin) {
+    CopyView view = pin.view;
+    return pin.position.version() > view.baseVersion
+        && pin.position.releaseTimeNs() > getReleasedTimeNs(view)
+        && reader.getView(partitionId) == view;
   }
 
   /** Returns whether the last fresh scan found the copy fresh, and so started on its rows. */
@@ -118,7 +126,7 @@ public final class CopyScan {
     Map<ByteBuffer, SavedRow> missingRows = new HashMap<>();
     for (SavedRow saved : pin.savedRows) {
       missingRows.put(encodeKey(saved.routingKey(), saved.row()), saved);
-      recordProgress(snapshot);
+      recordProgress();
     }
     if (pin.isClosed()) {
       return null;
@@ -130,13 +138,11 @@ public final class CopyScan {
           new RowData(),
           (rowRoutingKey, row) -> {
             missingRows.remove(encodeKey(rowRoutingKey, row));
-            recordProgress(snapshot);
+            recordProgress();
           });
     }
     missingRows.values().forEach(saved -> addRow(snapshot, saved.routingKey(), saved.row()));
-    boolean isReleased =
-        version <= view.baseVersion || pin.position.releaseTimeNs() <= getReleasedTimeNs(view);
-    return isReleased ? snapshot : null;
+    return isAwaitingRelease(pin) ? null : snapshot;
   }
 
   /** Copies the rows as of {@code readTimeNs}, except those newer than {@code maxVersion}. */
@@ -144,19 +150,24 @@ public final class CopyScan {
       CopyView view, ReadPoint point, long readTimeNs, long maxVersion) {
     hasVisitedRows = true;
     CopySnapshot snapshot = new CopySnapshot(tables, point);
-    for (Table<?> table : tables) {
-      if (!view.rows.scan(
-          table.getId(),
-          routingKey,
-          readTimeNs,
-          view.baseVersion,
-          (rowRoutingKey, row) -> {
+    CopyRows.RowVisitor visitor =
+        new CopyRows.RowVisitor() {
+          @Override
+          public void onRow(long rowRoutingKey, RowData row) {
             if (row.getVersion() <= maxVersion) {
               addRow(snapshot, rowRoutingKey, row);
             } else {
-              recordProgress(snapshot);
+              recordProgress();
             }
-          })) {
+          }
+
+          @Override
+          public void onSegment() {
+            progressHandler.run();
+          }
+        };
+    for (Table<?> table : tables) {
+      if (!view.rows.scan(table.getId(), routingKey, readTimeNs, view.baseVersion, visitor)) {
         return null;
       }
     }
@@ -165,12 +176,12 @@ public final class CopyScan {
 
   private void addRow(CopySnapshot snapshot, long rowRoutingKey, RowData row) {
     snapshot.addRow(rowRoutingKey, row);
-    recordProgress(snapshot);
+    recordProgress();
   }
 
-  private void recordProgress(CopySnapshot snapshot) {
+  private void recordProgress() {
     if (++rowCount % PROGRESS_INTERVAL == 0) {
-      progressHandler.accept(snapshot.getLength());
+      progressHandler.run();
     }
   }
 

@@ -73,7 +73,7 @@ public final class CopySnapshot implements ScanResult {
   }
 
   /** Returns the number of bytes that the rows take. */
-  long getLength() {
+  public long getLength() {
     return length;
   }
 

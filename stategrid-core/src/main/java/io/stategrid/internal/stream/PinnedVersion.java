@@ -45,6 +45,10 @@ public final class PinnedVersion implements AutoCloseable {
     tableIds = tables.stream().mapToInt(Table::getId).toArray();
   }
 
+  public CopyPosition getPosition() {
+    return position;
+  }
+
   /** Releases the version. Any thread may call this. */
   @Override
   public void close() {

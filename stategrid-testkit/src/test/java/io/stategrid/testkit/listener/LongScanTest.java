@@ -181,7 +181,7 @@ final class LongScanTest {
         0,
         OptionalLong.empty(),
         List.of(ITEMS),
-        _ -> delay.run());
+        () -> delay.run());
   }
 
   private PinnedVersion pinVersion() {

@@ -346,6 +346,6 @@ final class SimulatedListenerTest {
         node.getPartitionId(0),
         OptionalLong.of(0),
         List.of(Ledger.ENTRIES),
-        _ -> {});
+        () -> {});
   }
 }

@@ -8,7 +8,7 @@
   leave, and such a member can coordinate the restart. A vote is transferable only if two voters would remain, so two closing
   voters no longer wait for `leave_timeout`.
 - **Rejected:** Removing a leaving voter as soon as its vote cannot move. Members that left within 100 ms then lost their quorum
-  before the stop; it now stays for 200 ms.
+  before the stop; and the status no longer listed a voter that a restart needed. It now stays a member until it exits.
 - **Cost:** If the last members close within 5 s of a crash, `close` waits until the crashed member has expired, to seal the logs.
 - **Test:** `MembershipCasesTest.memberThatIsPausedWhileTheOthersCloseKeepsRunning` and
   `twoOfThreeVotersThatCloseTogetherDoNotWaitForReplacement`.

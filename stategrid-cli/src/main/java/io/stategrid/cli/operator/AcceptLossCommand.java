@@ -14,6 +14,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -42,8 +43,7 @@ public final class AcceptLossCommand extends ClusterCommand {
   int execute(PrintWriter output) throws IOException, InterruptedException {
     try (ClusterConnection connection = openConnection()) {
       ClusterSurvey survey = connection.surveyCluster();
-      List<Long> memberIds;
-      List<Integer> partitionIds;
+      LossAcceptance acceptance;
       if (survey.view().hasCoordinator()) {
         List<String> description = describeLoss(survey);
         if (description.isEmpty()) {
@@ -57,18 +57,20 @@ public final class AcceptLossCommand extends ClusterCommand {
         if (!isConfirmed(description, output)) {
           return EXIT_NEGATIVE;
         }
-        memberIds = listUpMemberIds(survey);
-        partitionIds = listPartitionIds(survey, AcceptLossCommand::isInDoubt);
+        acceptance =
+            new LossAcceptance(
+                survey.view().logHolderNodeIds(),
+                listPartitionIds(survey.partitions(), AcceptLossCommand::isInDoubt));
       } else {
-        RecoveryOrder order = recoverVoters(connection, output);
-        if (order == null) {
+        OperatorView view = recoverVoters(connection, output);
+        if (view == null) {
           return EXIT_NEGATIVE;
         }
-        memberIds = order.memberIds();
-        partitionIds = listPartitionIds(connection.surveyCluster(), _ -> true);
+        acceptance =
+            new LossAcceptance(
+                view.logHolderNodeIds(), listPartitionIds(view.status().partitions(), _ -> true));
       }
-      if (waitUntil(
-          () -> continueAcceptance(connection, memberIds, partitionIds), VIEW_POLL_INTERVAL)) {
+      if (waitUntil(() -> continueAcceptance(connection, acceptance), VIEW_POLL_INTERVAL)) {
         List<String> furtherLoss = describeLoss(connection.surveyCluster());
         if (furtherLoss.isEmpty()) {
           output.println("Every partition is available again.");
@@ -91,29 +93,26 @@ public final class AcceptLossCommand extends ClusterCommand {
 
   /**
    * Returns whether every partition serves or needs another confirmation, and otherwise repeats the
-   * request, which expires. The operator has not confirmed the loss of any of {@code memberIds}, so
-   * nothing is requested while one of them is down.
+   * request, which expires.
    */
-  private static boolean continueAcceptance(
-      ClusterConnection connection, List<Long> memberIds, List<Integer> partitionIds)
+  private static boolean continueAcceptance(ClusterConnection connection, LossAcceptance acceptance)
       throws InterruptedException {
     ClusterSurvey survey = connection.surveyCluster();
     if (survey.view().hasCoordinator()
         && survey.partitions().stream()
             .allMatch(partition ->
                 isServing(partition)
-                    || (isInDoubt(partition) && !partitionIds.contains(partition.partitionId())))) {
+                    || (isInDoubt(partition)
+                        && !acceptance.partitionIds().contains(partition.partitionId())))) {
       return true;
     }
-    if (listUpMemberIds(survey).containsAll(memberIds)) {
-      connection.acceptLoss(new LossAcceptance(survey.view().logHolderNodeIds(), partitionIds));
-    }
+    connection.acceptLoss(acceptance);
     return false;
   }
 
   private static List<Integer> listPartitionIds(
-      ClusterSurvey survey, Predicate<PartitionInfo> filter) {
-    return survey.partitions().stream().filter(filter).map(PartitionInfo::partitionId).toList();
+      List<PartitionInfo> partitions, Predicate<PartitionInfo> filter) {
+    return partitions.stream().filter(filter).map(PartitionInfo::partitionId).toList();
   }
 
   private static boolean isInDoubt(PartitionInfo partition) {
@@ -129,16 +128,8 @@ public final class AcceptLossCommand extends ClusterCommand {
     return "%08x".formatted(description.hashCode());
   }
 
-  /** Follows the state from which the loss is described, and the directories are listed. */
-  private static List<Long> listUpMemberIds(ClusterSurvey survey) {
-    return survey.view().status().members().stream()
-        .filter(MemberInfo::isUp)
-        .map(MemberInfo::memberId)
-        .toList();
-  }
-
-  /** Returns null unless the recovery was confirmed. Its members have then joined. */
-  private @Nullable RecoveryOrder recoverVoters(ClusterConnection connection, PrintWriter output)
+  /** Returns a view in which all recovered members are up, or null without a confirmation. */
+  private @Nullable OperatorView recoverVoters(ClusterConnection connection, PrintWriter output)
       throws InterruptedException {
     RecoveryClient client = new RecoveryClient(connection.getTransport(), connection.selectSeeds());
     List<RecoveryReport> reports;
@@ -157,13 +148,16 @@ public final class AcceptLossCommand extends ClusterCommand {
               .formatted(client.pollOrder(order, System.nanoTime()), timeoutText));
     }
     // A partition that opened earlier could miss the best log.
-    if (!waitUntil(() -> hasAdmitted(connection.fetchView(), order), VIEW_POLL_INTERVAL)) {
+    AtomicReference<OperatorView> view = new AtomicReference<>();
+    if (!waitUntil(
+        () -> hasAdmitted(view.updateAndGet(_ -> connection.fetchView()), order),
+        VIEW_POLL_INTERVAL)) {
       throw new GridException(
           ("the voters were replaced, but not every listed member has joined within timeout=%s. No"
                   + " update was given up; see 'stategrid status', and repeat this command")
               .formatted(timeoutText));
     }
-    return order;
+    return view.get();
   }
 
   /** The code ties the confirmation to the loss that the operator has read about. */
@@ -198,6 +192,7 @@ public final class AcceptLossCommand extends ClusterCommand {
   private static boolean hasAdmitted(OperatorView view, RecoveryOrder order) {
     return view.hasCoordinator()
         && view.status().members().stream()
+            .filter(MemberInfo::isUp)
             .map(MemberInfo::memberId)
             .toList()
             .containsAll(order.memberIds());

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,13 @@ public record Assignment(
   /** Returns whether a set or the learner list names {@code nodeId}: it must keep its replica. */
   public boolean hasNode(long nodeId) {
     return getAllReplicas().stream().anyMatch(replica -> replica.nodeId() == nodeId);
+  }
+
+  /**
+   * Returns whether a present replica is known to hold rows. Any but the active ones may be empty.
+   */
+  boolean hasRows(Predicate<ReplicaId> isPresent) {
+    return active != null && active.getReplicas().stream().anyMatch(isPresent);
   }
 
   /** Returns this row with a new epoch, whose members are removed from {@code newLearners}. */

@@ -139,11 +139,13 @@ final class Availability {
     String missing;
     if (unprovenLog != null) {
       missing =
-          "updates after epoch=%d index=%d".formatted(unprovenLog.epoch(), unprovenLog.index());
+          unprovenLog.epoch() == 0
+              ? "all rows"
+              : "updates after epoch=%d index=%d"
+                  .formatted(unprovenLog.epoch(), unprovenLog.index());
     } else if (unfenceable == null) {
       return null;
-    } else if (assignment.getAllReplicas().stream()
-        .anyMatch(replica -> isNodeRunning(state, replica))) {
+    } else if (assignment.hasRows(replica -> isNodeRunning(state, replica))) {
       missing = "the latest updates of epoch=" + unfenceable.epoch();
     } else {
       missing = "all rows";
@@ -160,6 +162,14 @@ final class Availability {
     }
     return "%s: %s may be missing; absentReplicas=%s. Start them, or accept the loss"
         .formatted(OperatorView.POSSIBLE_LOSS_PREFIX, missing, absentReplicas);
+  }
+
+  /** Returns whether the partition's newest epoch has opened, and its primary runs. */
+  static boolean hasRunningPrimary(ClusterState state, Assignment assignment) {
+    ReplicaSet active = assignment.active();
+    return active != null
+        && assignment.proposed().isEmpty()
+        && isMemberRunning(state, active.primary());
   }
 
   private static boolean isMemberRunning(ClusterState state, ReplicaId replica) {

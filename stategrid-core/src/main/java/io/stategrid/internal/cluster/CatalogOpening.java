@@ -85,6 +85,16 @@ final class CatalogOpening {
       return createObstacle(
           catalog, "waiting for the members with the previous settings to expire", List.of());
     }
+    if (!absentNodeIds.isEmpty()
+        && catalog.isEstablished()
+        && !decision.catalog().getSettings().equals(catalog.getSettings())) {
+      return createObstacle(
+          catalog,
+          "changing settings=%s to %s needs the declarations of %d more voters or owners. Start them or, if they are lost, start once with the previous values"
+              .formatted(
+                  catalog.getSettings(), decision.catalog().getSettings(), absentNodeIds.size()),
+          List.of());
+    }
     boolean isComplete =
         absentNodeIds.isEmpty() || detector.getTimeNs() - lastArrivalNs >= QUIET_PERIOD_NS;
     return isComplete ? decision : postponed;

@@ -135,7 +135,7 @@ public final class ClusterAgent {
               identity,
               new RegisterListener());
       register.setFormerNodeId(self.formerNodeId());
-      isIsolated = self.formerNodeId() != 0;
+      isIsolated = identity.mayBeCopy();
       recoverSavedState();
     } catch (WireFormatException e) {
       throw NodeIdentity.createReadFailure(config, e);

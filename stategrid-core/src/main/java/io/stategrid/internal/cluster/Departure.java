@@ -56,7 +56,7 @@ final class Departure {
       isHandoverImpossible =
           !isStopPossible
               && (hostCount == 0
-                  || (hostCount <= state.requiredBackups()
+                  || ((hostCount <= state.requiredBackups() || hasOnlyVote(state, proposal, member))
                       && !VoterPlanner.hasTransferableVote(state, proposal.voters(), member)));
     }
   }
@@ -71,5 +71,10 @@ final class Departure {
             || isCoordinatorSilent
             || elapsedNs >= leaveTimeoutNs
             || (isHandoverImpossible && elapsedNs >= MIN_LEAVE_WITHOUT_HANDOVER_NS));
+  }
+
+  private static boolean hasOnlyVote(ClusterState state, Proposal proposal, Member member) {
+    return proposal.voters().contains(member.toVoter())
+        && state.assignments().stream().noneMatch(row -> row.hasNode(member.nodeId()));
   }
 }

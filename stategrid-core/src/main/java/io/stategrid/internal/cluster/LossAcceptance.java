@@ -3,6 +3,8 @@ package io.stategrid.internal.cluster;
 import io.stategrid.internal.consensus.WireReader;
 import io.stategrid.internal.consensus.WireWriter;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The loss that an operator was shown, and has accepted. It is encoded in the order of its
@@ -24,6 +26,15 @@ public record LossAcceptance(List<Long> nodeIds, List<Integer> partitionIds) {
     return nodeIds.stream()
         .map(state::findMemberByNodeId)
         .allMatch(member -> member != null && member.isRunning());
+  }
+
+  /** Returns whether its partitions serve again, so that it must not cover a later failure. */
+  boolean isComplete(ClusterState state) {
+    return !state.isRolledBack()
+        && IntStream.range(0, state.assignments().size())
+            .filter(Set.copyOf(partitionIds)::contains)
+            .mapToObj(state.assignments()::get)
+            .allMatch(row -> Availability.hasRunningPrimary(state, row));
   }
 
   void write(WireWriter writer) {

@@ -173,15 +173,7 @@ final class MembershipPlanner {
     members.removeIf(member ->
         isRemovable(member)
             && !usedNodeIds.contains(member.nodeId())
-            && !isNeededAsVoter(member, voters));
-  }
-
-  /** A vote that cannot move is still needed for the stop, if all members turn out to leave. */
-  private boolean isNeededAsVoter(Member member, List<Voter> voters) {
-    return member.isRunning()
-        && voters.contains(member.toVoter())
-        && (detector.getLeaveDurationNs(member.memberId()) < VoterPlanner.LEAVE_GRACE_NS
-            || VoterPlanner.hasTransferableVote(state, voters, member));
+            && !(member.isRunning() && voters.contains(member.toVoter())));
   }
 
   /** A state shows a member as leaving before its removal, so that it does not count as failed. */

@@ -20,6 +20,10 @@ final class MigrationPlanner {
   private static final int MAX_HANDOFF_COUNT = 8;
   private static final long HANDOFF_INTERVAL_NS = 200_000_000;
 
+  /** The limits hold for this many partitions. With more, each is smaller, so more move at once. */
+  private static final int REFERENCE_PARTITION_COUNT = 64;
+
+  private final int limitFactor;
   private final ClusterState state;
   private final FailureDetector detector;
   private final ReportIndex reports;
@@ -37,6 +41,7 @@ final class MigrationPlanner {
       ReportIndex reports,
       Map<Long, Long> handoffEndTimesNs,
       Predicate<Member> isAvoided) {
+    limitFactor = Math.ceilDiv(assignments.size(), REFERENCE_PARTITION_COUNT);
     this.isAvoided = isAvoided;
     this.handoffEndTimesNs = handoffEndTimesNs;
     this.state = state;
@@ -123,7 +128,8 @@ final class MigrationPlanner {
     if (next == null
         || isSameSet(active, next)
         || !ReplicaSet.hasDistinctHosts(next)
-        || proposalCounts.get(next.getFirst().memberId()) >= MAX_HANDOFF_COUNT) {
+        || proposalCounts.get(next.getFirst().memberId())
+            >= (long) limitFactor * MAX_HANDOFF_COUNT) {
       return new Assignment(active, List.of(), learners);
     }
     incrementCount(proposalCounts, next.getFirst().toReplicaId());
@@ -202,7 +208,7 @@ final class MigrationPlanner {
   }
 
   private boolean startCopy(ReplicaSet active, Member destination, boolean isUrgent) {
-    int maxCopyCount = isUrgent ? MAX_URGENT_COPY_COUNT : MAX_OPTIONAL_COPY_COUNT;
+    int maxCopyCount = isUrgent ? limitFactor * MAX_URGENT_COPY_COUNT : MAX_OPTIONAL_COPY_COUNT;
     if (!detector.isUsable(destination)
         || outgoingCopyCounts.get(active.primary().memberId()) >= maxCopyCount
         || incomingCopyCounts.get(destination.memberId()) >= maxCopyCount) {

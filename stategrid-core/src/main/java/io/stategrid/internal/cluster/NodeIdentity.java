@@ -135,6 +135,11 @@ public final class NodeIdentity implements DurableRegister {
     return former == null ? "" : former.configuredAddress();
   }
 
+  /** Returns whether the directory runs at another address than that of its former id. */
+  boolean mayBeCopy() {
+    return former != null && !former.address().equals(binding.address());
+  }
+
   /** Returns whether this is the version 1 directory of a member that had left its cluster. */
   boolean isFormerAddressUnknown() {
     return former != null && former.address().getPort() == 0;

@@ -54,6 +54,9 @@ final class OperatorRequests {
       lossAcceptance.clear();
     }
     callerId = newCallerId;
+    if (lossAcceptance.current != null && lossAcceptance.current.isComplete(state)) {
+      lossAcceptance.current = null;
+    }
   }
 
   boolean pollStop(long previousNs, long nowNs) {

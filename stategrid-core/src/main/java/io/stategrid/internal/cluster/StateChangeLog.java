@@ -35,7 +35,8 @@ final class StateChangeLog {
       ReplicaSet newest = assignment.getNewest();
       ReplicaSet newestBefore = before.getNewest();
       if (newest != null && newestBefore != null) {
-        epochCount += newest.epoch() - newestBefore.epoch();
+        // The epochs that a recovery of the voters skips do not count.
+        epochCount += Math.max(0, newest.epoch() - state.skipLostIds(newestBefore.epoch() + 1) + 1);
         primaryChangeCount += newest.primary().equals(newestBefore.primary()) ? 0 : 1;
       }
       if (LOGGER.isLoggable(Level.DEBUG) && !assignment.equals(before)) {

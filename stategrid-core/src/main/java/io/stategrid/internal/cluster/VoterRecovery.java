@@ -132,8 +132,7 @@ public final class VoterRecovery {
     for (int partitionId = 0; partitionId < assignments.size(); partitionId++) {
       Assignment assignment = assignments.get(partitionId);
       if (!hasCompleteLogs(partitionId, assignment)) {
-        boolean hasReplica =
-            assignment.getAllReplicas().stream().anyMatch(id -> isDirectoryRunning(id.nodeId()));
+        boolean hasReplica = assignment.hasRows(id -> isDirectoryRunning(id.nodeId()));
         partitionIdsByLoss
             .computeIfAbsent(
                 hasReplica ? "The latest acknowledged updates" : "All rows", _ -> new ArrayList<>())

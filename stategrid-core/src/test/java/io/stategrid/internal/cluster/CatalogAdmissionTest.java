@@ -152,6 +152,23 @@ final class CatalogAdmissionTest {
   }
 
   @Test
+  void settingDoesNotChangeWhileOwnerIsAbsent() {
+    CatalogFixture large = new CatalogFixture(1, 5, ORIGINAL);
+    large.cluster.startAll();
+    large.stopCluster();
+    List<Node> early = large.cluster.processes.subList(0, 4);
+    early.forEach(process ->
+        process.settings = ORIGINAL.andThen(builder -> builder.set("durability", "process_crash")));
+    early.forEach(Node::start);
+    large.cluster.runFor(10_000);
+    assertTrue(early.stream().allMatch(process -> process.dataPlane.state == null));
+
+    large.cluster.processes.getLast().start();
+
+    large.assertRefused(early, "durability=process_crash", "durability=fsync");
+  }
+
+  @Test
   void changedRetentionBindsNewMembersButNotOneThatWasPaused() {
     cluster.startAll();
     Node paused = fixture.startOnNewHost(ORIGINAL);

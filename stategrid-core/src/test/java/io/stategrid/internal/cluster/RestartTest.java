@@ -30,6 +30,19 @@ final class RestartTest {
   }
 
   @Test
+  void halfOfTheHostsHandOverManyPartitionsAsFastAsFew() {
+    FakeCluster cluster = new FakeCluster(1, 6, 1);
+    cluster.commonSettings = builder -> builder.setPartitionCount(1024);
+    cluster.startAll();
+    List<Node> leaving = cluster.processes.subList(0, 3);
+
+    leaving.forEach(process -> process.agent.requestLeave());
+
+    cluster.waitUntil(() -> cluster.getRunning().size() == 3, 1_500);
+    leaving.forEach(process -> assertEquals(0, cluster.countReplicas(process)));
+  }
+
+  @Test
   void membersLeaveOneByOneAndRestart() {
     FakeCluster cluster = FakeCluster.startCluster(3, 1);
     for (Node process : cluster.processes) {

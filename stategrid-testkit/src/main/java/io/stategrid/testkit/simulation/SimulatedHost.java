@@ -21,6 +21,7 @@ public final class SimulatedHost {
   private final RandomGenerator random;
   private final int index;
   private final List<SimulatedProcess> processes = new ArrayList<>();
+  private String name;
   private HostClock clock;
   private long instanceId;
   private long wallClockErrorMs;
@@ -30,6 +31,7 @@ public final class SimulatedHost {
     this.cluster = cluster;
     this.random = cluster.splitRandom();
     this.index = index;
+    this.name = "h" + index;
     bootHost();
   }
 
@@ -50,6 +52,15 @@ public final class SimulatedHost {
 
   public List<SimulatedProcess> getProcesses() {
     return Collections.unmodifiableList(processes);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Sets {@code host_name} for the processes that start later. */
+  public void setName(String name) {
+    this.name = name;
   }
 
   /** Returns the clock of the current boot. */

@@ -23,7 +23,7 @@ public final class SimulatedProcess {
   private final long[] trafficCounts = new long[TrafficMetric.values().length];
   private final SimulatedMemory memory = new SimulatedMemory(this);
   private InetSocketAddress address;
-  private String hostName;
+  private @Nullable String hostName;
   private SimulatedDisk disk;
   private long cycleDelayNs;
   private boolean isRefusalExpected;
@@ -38,7 +38,7 @@ public final class SimulatedProcess {
     this.host = host;
     this.name = name;
     this.address = address;
-    this.hostName = host.toString();
+
     this.disk = cluster.createDisk();
   }
 
@@ -51,7 +51,7 @@ public final class SimulatedProcess {
   }
 
   public String getHostName() {
-    return hostName;
+    return hostName == null ? host.getName() : hostName;
   }
 
   /** Sets {@code host_name} for the next start. The process stays on its simulated host. */

@@ -135,6 +135,47 @@ class OutageCasesTest {
   }
 
   @Test
+  void lossIsDescribedAsAllRowsIfOnlyEmptyReplicasRun() {
+    try (CounterCluster grid = new CounterCluster(9)) {
+      grid.assertIncrementReturns(grid.getPrimary(), 1);
+      List<SimulatedProcess> replicas = grid.getReplicas();
+      SimulatedProcess operator = grid.getNonReplicas().getFirst();
+      replicas.subList(0, 2).forEach(SimulatedProcess::kill);
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      assertTrue(grid.getPartition().unavailableReason().contains("the latest updates"));
+
+      operator.getNode().getClusterAgent().requestAcceptLoss();
+      grid.cluster.runFor(Duration.ofMillis(200));
+      replicas.getLast().kill();
+      grid.cluster.runFor(Duration.ofSeconds(7));
+
+      String reason = grid.getPartition().unavailableReason();
+      assertTrue(reason.contains("all rows may be missing"), reason);
+    }
+  }
+
+  @Test
+  void acceptedLossDoesNotCoverNextOutage() {
+    try (CounterCluster grid = new CounterCluster(9)) {
+      SimulatedProcess operator = grid.getNonReplicas().getLast();
+      grid.getReplicas().stream()
+          .filter(each -> !each.equals(operator))
+          .limit(2)
+          .forEach(SimulatedProcess::kill);
+      grid.cluster.runFor(Duration.ofSeconds(6));
+      operator.getNode().getClusterAgent().requestAcceptLoss();
+      grid.cluster.awaitHealth();
+      grid.assertIncrementReturns(operator, 1);
+      List<SimulatedProcess> replicas = grid.getReplicas();
+
+      replicas.stream().filter(each -> !each.equals(operator)).forEach(SimulatedProcess::kill);
+      grid.cluster.runFor(Duration.ofSeconds(3));
+
+      assertTrue(grid.getPartition().unavailableReason().contains("may be missing"));
+    }
+  }
+
+  @Test
   void stopRequestOfPausedMemberDoesNotStopTheNextStart() {
     try (CounterCluster grid = new CounterCluster(4)) {
       List<SimulatedProcess> voters = grid.getVoters();

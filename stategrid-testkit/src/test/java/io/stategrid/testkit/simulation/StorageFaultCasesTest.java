@@ -8,7 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.stategrid.Durability;
 import io.stategrid.MemberProblem;
 import io.stategrid.Outcome;
+import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +104,28 @@ class StorageFaultCasesTest {
 
         grid.assertEveryCopyHolds(50);
       }
+    }
+  }
+
+  @Test
+  void onlySeedRejoinsAfterLossOfItsNodeFiles() {
+    List<InetSocketAddress> seeds = new ArrayList<>();
+    try (CounterCluster grid =
+        new CounterCluster(
+            1,
+            3,
+            config -> {
+              if (!seeds.isEmpty()) {
+                config.setSeeds(seeds);
+              }
+            })) {
+      SimulatedProcess seed = grid.getPrimary();
+      seeds.add(seed.getAddress());
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      seed.kill();
+      Damage.DELETED_NODE_FILES.applyTo(seed.getDisk());
+
+      grid.cluster.startAll();
     }
   }
 

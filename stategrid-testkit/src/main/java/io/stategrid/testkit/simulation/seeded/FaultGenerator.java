@@ -9,6 +9,7 @@ import io.stategrid.MemberInfo;
 import io.stategrid.PartitionInfo;
 import io.stategrid.testkit.simulation.ProcessListener;
 import io.stategrid.testkit.simulation.SimulatedCluster;
+import io.stategrid.testkit.simulation.SimulatedHost;
 import io.stategrid.testkit.simulation.SimulatedOperator;
 import io.stategrid.testkit.simulation.SimulatedProcess;
 import io.stategrid.testkit.simulation.oracle.Oracle;
@@ -41,6 +42,7 @@ final class FaultGenerator implements ProcessListener {
   private final ForeignClusterFaults foreignClusters;
   private final double ownershipTriggerRate;
   private final MembershipFaults membership;
+  private final JoinFaults joins;
   private final DirectoryFaults directories;
   private final DeclarationFaults declarations;
   private final FileFaults files;
@@ -62,6 +64,7 @@ final class FaultGenerator implements ProcessListener {
     this.cluster = cluster;
     this.random = context.random;
     this.membership = new MembershipFaults(context);
+    this.joins = new JoinFaults(context, membership);
     this.crashes = new CrashFaults(context, membership::startProcess);
     this.directories = new DirectoryFaults(context, crashes, membership);
     this.declarations = new DeclarationFaults(context, membership::startProcess);
@@ -87,6 +90,7 @@ final class FaultGenerator implements ProcessListener {
       Collections.nCopies(2, restarts).forEach(enabledFaults::addAll);
     }
     cluster.addListener(membership);
+    cluster.addListener(joins);
     cluster.addListener(declarations);
   }
 
@@ -173,6 +177,10 @@ final class FaultGenerator implements ProcessListener {
         _ -> creation.eraseSeeds(),
         _ -> seedLayout.disturbName(),
         _ -> foreignClusters.takeSeedAddress(),
+        joins::failJoin,
+        joins::repeatJoins,
+        joins::renameHost,
+        membership::closeOthersDuringPause,
         membership::addProcess,
         membership::leaveCluster,
         membership::destroyHost,
@@ -203,6 +211,13 @@ final class FaultGenerator implements ProcessListener {
       case 2, 3 -> network.startWithSlowLinks(target);
       default -> {}
     }
+  }
+
+  /**
+   * Sometimes returns a host whose inbound packets are dropped until the others show it as down.
+   */
+  @Nullable SimulatedHost drawIsolatedHost() {
+    return random.drawBoolean(0.05) ? random.drawElement(cluster.getHosts()) : null;
   }
 
   /**

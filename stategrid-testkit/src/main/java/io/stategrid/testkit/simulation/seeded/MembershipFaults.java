@@ -12,6 +12,7 @@ import io.stategrid.testkit.simulation.seeded.FaultModel.Damage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Joins, leaves and cluster stops, and the supervisor that restarts every stopped process. */
 final class MembershipFaults implements ProcessListener {
@@ -24,6 +25,7 @@ final class MembershipFaults implements ProcessListener {
   private final Set<SimulatedProcess> retiredProcesses = new HashSet<>();
   private final Set<SimulatedProcess> removedProcesses = new HashSet<>();
   private final Set<SimulatedProcess> suspendedProcesses = new HashSet<>();
+  private final Set<SimulatedProcess> leavingProcesses = new HashSet<>();
   private final SeedLayout seedLayout;
   private boolean isClusterStopping;
 
@@ -36,6 +38,9 @@ final class MembershipFaults implements ProcessListener {
 
   @Override
   public void onStop(SimulatedProcess process, boolean isGraceful) {
+    if (!leavingProcesses.remove(process) && isGraceful && !isClusterStopping) {
+      throw context.scheduler.recordFailure(process + " has stopped without a request", null);
+    }
     boolean hasLeft = removedProcesses.remove(process) && isGraceful && !isClusterStopping;
     if (!hasLeft) {
       context.model.addCrash(process.getHost());
@@ -68,11 +73,36 @@ final class MembershipFaults implements ProcessListener {
         random.drawBoolean(0.5) && cluster.getHosts().size() < maxHostCount
             ? cluster.addHost(0)
             : target.getHost();
-    if (host.getProcesses().size() < 3) {
-      SimulatedProcess process = host.addProcess();
-      context.recordFault("join", process);
-      process.start();
+    startNewProcess(host);
+  }
+
+  /** Returns null if {@code host} has enough processes, or the cluster is stopping. */
+  @Nullable SimulatedProcess startNewProcess(SimulatedHost host) {
+    if (isClusterStopping || host.getProcesses().size() >= 3) {
+      return null;
     }
+    SimulatedProcess process = host.addProcess();
+    context.recordFault("join", process);
+    process.start();
+    return process;
+  }
+
+  /** Kills a process that never returns. */
+  void retireProcess(SimulatedProcess process) {
+    retiredProcesses.add(process);
+    process.kill();
+  }
+
+  /** Pauses a host while the members of all others close. */
+  void closeOthersDuringPause(SimulatedProcess target) {
+    long durationNs = random.drawLogUniform(200 * MILLISECOND_NS, 600 * MILLISECOND_NS);
+    context.recordFault("close_during_pause", target.getHost());
+    target.getHost().getProcesses().forEach(process -> process.pause(durationNs));
+    context.scheduleRepair(
+        durationNs, () -> target.getHost().getProcesses().forEach(SimulatedProcess::resume));
+    cluster.getRunningProcesses().stream()
+        .filter(process -> !process.getHost().equals(target.getHost()))
+        .forEach(this::leaveCluster);
   }
 
   /** A process that cannot hand over its roles in time is killed, as by its leave timeout. */
@@ -80,6 +110,7 @@ final class MembershipFaults implements ProcessListener {
     if (target.isReady() && !isClusterStopping && tryAddCrash(target.getHost())) {
       context.recordFault("leave", target);
 
+      leavingProcesses.add(target);
       target.leave();
       long memberId = target.getNode().getMemberId();
       context.scheduleRepair(

@@ -7,6 +7,8 @@ import io.stategrid.GridConfig;
 import io.stategrid.testkit.simulation.NetworkConditions;
 import io.stategrid.testkit.simulation.Scheduler;
 import io.stategrid.testkit.simulation.SimulatedCluster;
+import io.stategrid.testkit.simulation.SimulatedHost;
+import io.stategrid.testkit.simulation.SimulatedNetwork;
 import io.stategrid.testkit.simulation.SimulatedOperator;
 import io.stategrid.testkit.simulation.SimulatedProcess;
 import io.stategrid.testkit.simulation.oracle.Oracle;
@@ -59,6 +61,7 @@ public final class SeededSimulation {
     workload = new Workload(cluster, oracle, parameters);
     singleClusterCheck = new SingleClusterCheck(scheduler);
     cluster.addListener(singleClusterCheck);
+    cluster.addListener(new PlacementCheck(scheduler));
     faults =
         new FaultGenerator(cluster, parameters, options.faultProfile(), oracle, singleClusterCheck);
     copyCheck = new CopyCheck(cluster, workload);
@@ -123,6 +126,8 @@ public final class SeededSimulation {
 
     if (options.hasFixedSize()) {
       measureSteadyState();
+    } else {
+      checkOneWayIsolation();
     }
     faults.startFaults();
     lateFrames.startFaults(parameters.faultPhaseNs());
@@ -151,6 +156,30 @@ public final class SeededSimulation {
     if (!hasRecovered && faults.hasClusterState()) {
       acceptLoss();
     }
+  }
+
+  /** The other faults end by themselves, and so cannot show that this one goes undetected. */
+  private void checkOneWayIsolation() {
+    SimulatedHost host = faults.drawIsolatedHost();
+    if (host == null) {
+      return;
+    }
+    counters.put("fault.lasting_one_way_isolation", 1L);
+    SimulatedNetwork.Rule rule =
+        cluster
+            .getNetwork()
+            .dropPackets(packet -> packet.isRemote() && packet.target().getHost().equals(host));
+    waitUntilResolved(
+        "one-way isolation",
+        () ->
+            cluster.getRunningProcesses().stream()
+                    .filter(process -> !process.getHost().equals(host))
+                    .flatMap(process -> process.getClusterStatus().members().stream())
+                    .anyMatch(member -> member.isUp() && member.hostName().equals(host.getName()))
+                ? host + " is shown as up"
+                : null);
+    rule.remove();
+    waitUntilResolved("end of the isolation", faults::findRedundancyProblem);
   }
 
   /** Returns true if the cluster stays unavailable where the fault model allows that. */

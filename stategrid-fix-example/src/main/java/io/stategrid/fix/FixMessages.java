@@ -7,6 +7,7 @@ import quickfix.field.Account;
 import quickfix.field.ClOrdID;
 import quickfix.field.OrdStatusReqID;
 import quickfix.field.OrdType;
+import quickfix.field.OrderID;
 import quickfix.field.OrderQty;
 import quickfix.field.Price;
 import quickfix.field.SecurityID;
@@ -34,9 +35,25 @@ final class FixMessages {
     return message;
   }
 
+  /** Reverses {@link #createNewOrder}. */
+  static Order parseNewOrder(FixFields message) {
+    long quantity = new BigDecimal(message.getValue(OrderQty.FIELD)).longValueExact();
+    return new Order(
+        message.getValue(ClOrdID.FIELD),
+        Long.parseLong(message.getValue(Account.FIELD)),
+        Long.parseLong(message.getValue(SecurityID.FIELD)),
+        message.getCode(Side.FIELD) == Side.BUY ? quantity : -quantity,
+        new BigDecimal(message.getValue(Price.FIELD))
+            .movePointRight(RiskModel.DECIMAL_PLACES)
+            .longValueExact());
+  }
+
   static Message createStatusRequest(TrackedOrder order) {
     Message message = new OrderStatusRequest();
-    setOrderFields(message, order.key.id(), order.book, order.instrument, order.isBuy);
+    setOrderFields(message, order.getRequestedId(), order.book, order.instrument, order.isBuy);
+    if (order.clientOrderId == null) {
+      message.setField(new OrderID(order.key.id()));
+    }
     message.setField(new OrdStatusReqID(order.key.id()));
     return message;
   }

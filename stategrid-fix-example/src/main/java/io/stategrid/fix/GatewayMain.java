@@ -3,20 +3,26 @@ package io.stategrid.fix;
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
+import io.stategrid.TerminationCause;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.RiskModel;
 import java.io.IOException;
 import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import quickfix.ConfigError;
 import quickfix.SessionSettings;
 
-/** Runs a gateway that takes one order per line from standard input, until the input ends. */
+/**
+ * Runs a gateway that takes one order per line from standard input, until the input ends or the
+ * grid terminates.
+ */
 public final class GatewayMain {
   private static final RiskModel MODEL = new RiskModel();
 
@@ -59,14 +65,32 @@ public final class GatewayMain {
 
   static void runGateway(Grid grid, SessionSettings settings) throws ConfigError {
     try (OrderGateway gateway = new OrderGateway(grid, MODEL, settings)) {
+      CompletableFuture<TerminationCause> termination = grid.getTermination();
+      Thread.ofPlatform()
+          .name("fix-exit")
+          .daemon()
+          .start(() -> exitAfterTermination(termination.join(), gateway));
       for (String line = IO.readln(); line != null; line = IO.readln()) {
         try {
           Order order = parseOrder(line);
           IO.println(order.clientOrderId() + " " + gateway.submitOrder(order));
-        } catch (IllegalArgumentException | ArithmeticException | GridException exception) {
+        } catch (IllegalArgumentException
+            | ArithmeticException
+            | GridException
+            | UncheckedIOException exception) {
           IO.println("not sent: line=" + line + ": " + exception.getMessage());
         }
       }
+    }
+  }
+
+  /** The main thread may be blocked on its input. */
+  private static void exitAfterTermination(TerminationCause cause, OrderGateway gateway) {
+    if (cause != TerminationCause.CLOSED) {
+      System.err.println(
+          "the grid has terminated with cause=" + cause + "; start the gateway again");
+      gateway.close();
+      System.exit(1);
     }
   }
 

@@ -3,12 +3,17 @@ package io.stategrid.fix;
 import io.stategrid.Grid;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import quickfix.ConfigError;
 import quickfix.FileLogFactory;
-import quickfix.FileStoreFactory;
 import quickfix.Session;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
@@ -25,6 +30,7 @@ public final class OrderGateway implements AutoCloseable {
           // A fill has happened, however long it was queued and whatever other tags it has.
           Session.SETTING_CHECK_LATENCY, false,
           Session.SETTING_VALIDATE_INCOMING_MESSAGE, false,
+          Session.SETTING_VALIDATE_FIELDS_OUT_OF_ORDER, false,
           Session.SETTING_REQUIRES_ORIG_SENDING_TIME, false,
           // A message that cannot be parsed halts the books, instead of blocking later ones.
           Session.SETTING_REJECT_GARBLED_MESSAGE, true,
@@ -32,24 +38,37 @@ public final class OrderGateway implements AutoCloseable {
           Session.SETTING_USE_DATA_DICTIONARY, true,
           Session.SETTING_PERSIST_MESSAGES, true);
 
+  private static final System.Logger LOGGER = System.getLogger(OrderGateway.class.getName());
+
+  /** How long an order waits for the reports that arrived before it. */
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
+
   private final RiskClient risk;
-  private final OrderTracker orders;
+  private final SessionID sessionId;
+  private final SessionHandler handler;
+  private final ScheduledExecutorService pollExecutor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("fix-poll").daemon().factory());
   private final SocketInitiator initiator;
+  private boolean isClosed;
 
   /**
    * Connects in the background. After each logon it asks the venue about the orders that are still
-   * reserved, which releases those that an earlier process reserved but never sent.
+   * reserved, which releases those that an earlier process reserved but never sent. It closes
+   * itself once {@code grid} has terminated, because it can then book nothing.
    *
    * @param grid a member that has registered {@code model}
    * @param settings exactly one initiator session, with FileStorePath and FileLogPath
    */
   public OrderGateway(Grid grid, RiskModel model, SessionSettings settings) throws ConfigError {
-    SessionID sessionId = getOnlySessionId(settings);
-    REQUIRED_SETTINGS.forEach((name, value) -> settings.setBool(sessionId, name, value));
+    sessionId = getOnlySessionId(settings);
+    applyRequiredSettings(settings, sessionId);
     risk = new RiskClient(grid, model, sessionId.toString());
-    SessionHandler handler =
-        new SessionHandler(grid, risk, new FileStoreFactory(settings).create(sessionId));
-    orders = handler.getOrders();
+    try {
+      handler = new SessionHandler(grid, risk, settings, sessionId);
+    } catch (IOException exception) {
+      throw new ConfigError(exception);
+    }
     initiator =
         new SocketInitiator(
             handler,
@@ -57,8 +76,12 @@ public final class OrderGateway implements AutoCloseable {
             settings,
             new FileLogFactory(settings),
             new MessageFactory());
-    initiator.setIoFilterChainBuilder(SerialWriteFilter::addToChain);
+    initiator.setIoFilterChainBuilder(chain -> {
+      SerialWriteFilter.addToChain(chain);
+      chain.addLast("received-numbers", handler.getReceivedNumbers());
+    });
     initiator.start();
+    var _ = pollExecutor.scheduleWithFixedDelay(this::pollSession, 1, 1, TimeUnit.SECONDS);
   }
 
   /**
@@ -66,19 +89,48 @@ public final class OrderGateway implements AutoCloseable {
    * is logged out, the order is stored and stays reserved. The venue receives it after the logon,
    * unless its book then refuses orders or the sequence numbers were reset, which releases it.
    *
+   * <p>The order first waits until the reports that have arrived are booked, and those in doubt are
+   * confirmed by the venue. After 5 s, the result is {@code UNRECONCILED}.
+   *
+   * @throws java.io.UncheckedIOException if the message store cannot be written. The order was not
+   *     sent, and is released.
    * @throws io.stategrid.GridException if the grid did not answer in time. The order was not sent,
    *     and is released once the grid answers.
    */
   public RiskStatus submitOrder(Order order) {
-    return orders.submitOrder(order);
+    return handler.getOrders().submitOrder(order, REPORT_TIMEOUT);
   }
 
   /** Logs out. Open orders stay at the venue and stay reserved. */
   @Override
-  public void close() {
+  public synchronized void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
     risk.stopRetries();
+    pollExecutor.shutdown();
     initiator.stop();
-    orders.close();
+    handler.onLogout(sessionId);
+    handler.getOrders().close();
+  }
+
+  static void applyRequiredSettings(SessionSettings settings, SessionID sessionId) {
+    REQUIRED_SETTINGS.forEach((name, value) -> settings.setBool(sessionId, name, value));
+  }
+
+  private void pollSession() {
+    try {
+      if (risk.isGridTerminated()) {
+        LOGGER.log(
+            Level.ERROR, "logging out of session=" + sessionId + ": the grid has terminated");
+        close();
+      } else {
+        handler.pollSession();
+      }
+    } catch (RuntimeException exception) {
+      LOGGER.log(Level.WARNING, "cannot poll session=" + sessionId, exception);
+    }
   }
 
   private static SessionID getOnlySessionId(SessionSettings settings) throws ConfigError {

@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Names an order within a session.
  *
- * @param id the ClOrdID, or the OrderID of an order whose reports have none
+ * @param id the ClOrdID; the OrderID of an order whose reports have none; or {@code
+ *     OrderID/ClOrdID} if another order has had the ClOrdID
  * @param isClientId whether {@code id} is a ClOrdID
  */
 record OrderKey(String id, boolean isClientId) {
@@ -13,12 +14,33 @@ record OrderKey(String id, boolean isClientId) {
     return new OrderKey(clientOrderId, true);
   }
 
-  /** Returns null if {@code rowKey} belongs to another session. */
+  /**
+   * Returns null unless {@code rowKey} starts with the session's name. It may still belong to a
+   * session with a longer name, if its id has a {@linkplain #findSeparator separator}.
+   */
   static @Nullable OrderKey parseRowKey(String sessionName, String rowKey) {
     boolean isClientId = rowKey.startsWith(sessionName + "/");
     return isClientId || rowKey.startsWith(sessionName + "#")
         ? new OrderKey(rowKey.substring(sessionName.length() + 1), isClientId)
         : null;
+  }
+
+  /** Returns the index of the next separator in the id, from {@code startIndex} on, or -1. */
+  int findSeparator(int startIndex) {
+    for (int index = startIndex; index < id.length(); index++) {
+      if (id.charAt(index) == '/' || id.charAt(index) == '#') {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  OrderKey qualifyKey(String venueOrderId) {
+    return isClientId ? new OrderKey(venueOrderId + "/" + id, false) : this;
+  }
+
+  boolean isQualifiedKeyOf(String clientOrderId) {
+    return !isClientId && id.endsWith("/" + clientOrderId);
   }
 
   /** Several sessions may trade one book, and FIX ids are unique only within a session. */

@@ -3,17 +3,24 @@ package io.stategrid.fix;
 import io.stategrid.Outcome;
 import io.stategrid.UpdateResult;
 import io.stategrid.fix.TrackedOrder.Stage;
+import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.ReportResult;
 import io.stategrid.risk.RiskResult;
 import io.stategrid.risk.RiskStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.Collectors;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import quickfix.field.ClOrdID;
 
 /**
  * The session's open orders: it sends them, asks the venue about them, and releases unsent ones.
@@ -21,38 +28,75 @@ import org.jspecify.annotations.Nullable;
 final class OrderTracker implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(OrderTracker.class.getName());
 
+  private static final Duration WAIT_INTERVAL = Duration.ofNanos(100_000);
+
   private final RiskClient risk;
   private final SessionBooks books;
   private final FixSession session;
+  private final ReceivedNumbers received;
+  private final StatusRequests requests;
   private final Map<OrderKey, TrackedOrder> orders = new ConcurrentHashMap<>();
+
+  /** The open orders whose current ClOrdID is not their key, by that ClOrdID. */
+  private final Map<String, TrackedOrder> renamedOrders = new ConcurrentHashMap<>();
 
   /** Waits for the grid in place of a caller whose order has failed. */
   private final ExecutorService releaseExecutor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("fix-release").daemon().factory());
 
   /** Adopts the orders that an earlier process left reserved. */
-  OrderTracker(RiskClient risk, SessionBooks books, FixSession session) {
+  OrderTracker(
+      RiskClient risk,
+      SessionBooks books,
+      FixSession session,
+      ReceivedNumbers received,
+      StatusRequests requests) {
     this.risk = risk;
     this.books = books;
     this.session = session;
+    this.received = received;
+    this.requests = requests;
+    Map<OrderKey, TrackedOrder> ambiguousOrders = new HashMap<>();
     for (TrackedOrder order : risk.findOpenOrders()) {
-      books.addBook(order.book);
-      orders.put(order.key, order);
+      if (risk.isKeyAmbiguous(order)) {
+        ambiguousOrders.put(order.key, order);
+      } else {
+        adoptOrder(order);
+      }
+    }
+    if (!ambiguousOrders.isEmpty()) {
+      session.forEachStoredOrder(
+          1,
+          stored -> {
+            TrackedOrder order =
+                ambiguousOrders.get(OrderKey.ofClientId(stored.order().clientOrderId()));
+            if (order != null && order.book == stored.order().book()) {
+              adoptOrder(order);
+            }
+          });
     }
   }
 
-  /** Makes one attempt, because an order that waits for a grid outage would have an old price. */
-  RiskStatus submitOrder(Order order) {
+  /**
+   * Makes one attempt, because an order that waits for a grid outage would have an old price.
+   *
+   * @param reportTimeout how long the order may wait for the venue's earlier reports to be booked
+   */
+  RiskStatus submitOrder(Order order, Duration reportTimeout) {
     if (releaseExecutor.isShutdown()) {
       throw new IllegalStateException("the gateway is closed");
     }
-    if (books.isHalting()) {
+    boolean isCurrent = awaitReports(order.book(), reportTimeout);
+    if (books.isHalting() || (!isCurrent && risk.checkBook(order.book()) == RiskStatus.HALTED)) {
       return RiskStatus.HALTED;
+    }
+    if (!isCurrent) {
+      return RiskStatus.UNRECONCILED;
     }
     OrderKey key = OrderKey.ofClientId(order.clientOrderId());
     TrackedOrder tracked =
         new TrackedOrder(
-            key, order.book(), order.instrument(), order.quantity() > 0, Stage.RESERVING);
+            key, order.book(), order.instrument(), order.quantity() > 0, true, Stage.RESERVING);
     if (orders.putIfAbsent(key, tracked) != null) {
       return RiskStatus.DUPLICATE;
     }
@@ -63,11 +107,18 @@ final class OrderTracker implements AutoCloseable {
       RiskStatus status = RiskClient.getValue(result).status();
       if (status == RiskStatus.APPLIED) {
         books.addBook(order.book());
+        books.clearResolvedHalt();
         // The acknowledgement may have taken long enough for a halt to follow the reservation.
         status = checkBook(order.book());
       }
       if (status == RiskStatus.APPLIED && session.sendMessage(FixMessages.createNewOrder(order))) {
         tracked.stage = Stage.SENT;
+      } else if (status == RiskStatus.APPLIED && tracked.stage == Stage.RESERVING) {
+        throw new UncheckedIOException(
+            new IOException(
+                "cannot write ClOrdID="
+                    + order.clientOrderId()
+                    + " to the message store; see the session's event log"));
       }
       return status;
     } finally {
@@ -91,11 +142,26 @@ final class OrderTracker implements AutoCloseable {
     }
   }
 
-  /** Returns whether an order may be resent: it is still reserved, and its book accepts orders. */
-  boolean approveResend(TrackedOrder order) {
+  /**
+   * Returns whether a stored order may be resent: it is the newest with its ClOrdID, all of it is
+   * still reserved, and its book accepts orders.
+   */
+  boolean approveResend(Order stored, int sequenceNumber) {
+    TrackedOrder order = findOrder(OrderKey.ofClientId(stored.clientOrderId()), stored.book());
+    if (order == null || !order.isOwn) {
+      return false;
+    }
+    if (order.sequenceNumber == 0) {
+      findSequenceNumbers(sequenceNumber);
+    }
+    if (order.sequenceNumber != sequenceNumber) {
+      return false;
+    }
     RiskStatus status =
-        risk.retryCall(
-            () -> risk.isReserved(order) ? checkBook(order.book) : RiskStatus.ORDER_CLOSED);
+        risk.retryCall(() ->
+            isCovered(stored, risk.findReservation(order))
+                ? checkBook(order.book)
+                : RiskStatus.ORDER_CLOSED);
     if (status == RiskStatus.APPLIED) {
       order.isResent = order.stage == Stage.SENT;
       order.stage = Stage.SENT;
@@ -105,7 +171,7 @@ final class OrderTracker implements AutoCloseable {
     if (order.stage == Stage.STORED) {
       releaseOrder(order);
     } else {
-      requestStatus(order);
+      requests.requestStatus(order);
     }
     return false;
   }
@@ -116,13 +182,31 @@ final class OrderTracker implements AutoCloseable {
     return order == null || order.stage == Stage.RESERVING ? null : order;
   }
 
+  @Nullable TrackedOrder findOrder(OrderKey key, long book) {
+    TrackedOrder order = findOrder(key);
+    return order != null && order.book == book ? order : null;
+  }
+
+  /** Also finds an open order by the ClOrdID of its last replacement. */
+  @Nullable TrackedOrder findOrderByReportedKey(OrderKey key) {
+    TrackedOrder order = findOrder(key);
+    return order != null || !key.isClientId() ? order : renamedOrders.get(key.id());
+  }
+
   /** Tracks {@code order} for as long as the grid has it open. */
   void recordResult(TrackedOrder order, ReportResult result) {
     if (result.open()) {
-      orders.putIfAbsent(order.key, order);
+      addOrder(order);
     } else {
-      orders.remove(order.key, order);
+      removeOrder(order);
     }
+  }
+
+  /** Precedes the {@link #recordResult} of a replacement. */
+  void renameOrder(TrackedOrder order, String clientOrderId, OrderKey currentKey) {
+    renamedOrders.remove(order.getRequestedId(), order);
+    order.clientOrderId = clientOrderId;
+    order.currentKey = currentKey;
   }
 
   /** Releases an order that was refused or never sent. For an accepted one, it asks the venue. */
@@ -130,49 +214,117 @@ final class OrderTracker implements AutoCloseable {
     ReportResult result = risk.retryCall(() -> risk.rejectOrder(order));
     recordResult(order, result);
     if (result.open()) {
-      requestStatus(order);
+      requests.requestStatus(order);
     }
   }
 
   /** Asks about the open orders after a logon, and releases those that a reset has discarded. */
   void reconcileOrders() {
+    boolean hasStoredOrder = false;
     for (TrackedOrder order : orders.values()) {
-      order.isStatusRequested = false;
-      if (order.stage == Stage.STORED
-          && !order.key.id().equals(session.findStoredOrderId(order.sequenceNumber))) {
+      if (order.stage != Stage.STORED) {
+        continue;
+      }
+      FixFields message = session.findStoredMessage(order.sequenceNumber);
+      if (message != null && order.key.id().equals(message.findValue(ClOrdID.FIELD))) {
+        hasStoredOrder = true;
+      } else {
         LOGGER.log(
             Level.WARNING, "a sequence reset discarded the unsent ClOrdID=" + order.key.id());
         releaseOrder(order);
       }
     }
-    requestAllStatuses();
+    if (hasStoredOrder) {
+      // Only a later number shows the venue an order that was stored after the Logon.
+      session.sendHeartbeat();
+    }
+    requestAllStatuses(Integer.MAX_VALUE);
   }
 
-  void requestAllStatuses() {
+  /** Follows the loss of messages below {@code newNumber}, which may include status replies. */
+  void requestAllStatuses(int newNumber) {
+    requests.repeatRequests(newNumber);
     orders.values().stream()
         .filter(order -> order.stage == Stage.SENT)
-        .forEach(this::requestStatus);
+        .forEach(requests::requestStatus);
   }
 
-  void requestStatus(TrackedOrder order) {
-    if (order.key.isClientId() && !order.isStatusRequested && orders.containsKey(order.key)) {
-      order.isStatusRequested = true;
-      session.sendMessage(FixMessages.createStatusRequest(order));
-    }
-  }
-
-  /** Returns the books of the open orders that the venue may have. */
+  /**
+   * Returns the books of the open orders that the venue may have. Forgets the orders that another
+   * process has closed.
+   */
   Set<Long> getBooksWithSentOrders() {
-    return orders.values().stream()
-        .filter(order -> order.stage == Stage.SENT)
-        .map(order -> order.book)
-        .collect(Collectors.toSet());
+    Set<Long> workingBooks = new HashSet<>();
+    for (TrackedOrder order : orders.values()) {
+      if (order.stage != Stage.SENT) {
+        continue;
+      }
+      if (risk.retryCall(() -> risk.findReservation(order)) == null) {
+        removeOrder(order);
+      } else {
+        workingBooks.add(order.book);
+      }
+    }
+    return workingBooks;
   }
 
   /** The next start releases what is still waiting. */
   @Override
   public void close() {
     releaseExecutor.shutdown();
+  }
+
+  /** Waits until each message so far is processed, and each required status has arrived. */
+  private boolean awaitReports(long book, Duration timeout) {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    int lastNumber = received.getLastNumber();
+    // A reset lowers the last number.
+    while (session.getExpectedNumber() <= Math.min(lastNumber, received.getLastNumber())
+        || requests.isAwaitingStatus(book)) {
+      if (System.nanoTime() - deadlineNs >= 0 || Thread.currentThread().isInterrupted()) {
+        return false;
+      }
+      LockSupport.parkNanos(WAIT_INTERVAL.toNanos());
+    }
+    return true;
+  }
+
+  private void adoptOrder(TrackedOrder order) {
+    books.addBook(order.book);
+    // The earlier process may have resent it.
+    order.isResent = true;
+    addOrder(order);
+  }
+
+  private void addOrder(TrackedOrder order) {
+    orders.putIfAbsent(order.key, order);
+    if (!order.getRequestedId().equals(order.key.id())) {
+      renamedOrders.put(order.getRequestedId(), order);
+    }
+  }
+
+  private void removeOrder(TrackedOrder order) {
+    orders.remove(order.key, order);
+    renamedOrders.remove(order.getRequestedId(), order);
+  }
+
+  /** Gives the adopted orders the number of their newest message from {@code firstNumber} on. */
+  private void findSequenceNumbers(int firstNumber) {
+    session.forEachStoredOrder(
+        firstNumber,
+        stored -> {
+          TrackedOrder order = findOrder(OrderKey.ofClientId(stored.order().clientOrderId()));
+          if (order != null && order.isOwn) {
+            order.sequenceNumber = stored.sequenceNumber();
+          }
+        });
+  }
+
+  private static boolean isCovered(Order order, @Nullable OpenOrder reservation) {
+    return reservation != null
+        && reservation.instrument() == order.instrument()
+        && reservation.quantity() == order.quantity()
+        && reservation.price() >= Math.abs(order.price());
   }
 
   private RiskStatus checkBook(long book) {

@@ -1,19 +1,22 @@
 package io.stategrid.fix;
 
 import io.stategrid.GridException;
+import io.stategrid.fix.OrderResolver.Resolution;
+import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.ReportArguments;
 import io.stategrid.risk.ReportResult;
 import io.stategrid.risk.ReportType;
 import io.stategrid.risk.RiskStatus;
 import java.lang.System.Logger.Level;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.Account;
 import quickfix.field.BusinessRejectRefID;
 import quickfix.field.ClOrdID;
 import quickfix.field.MsgType;
-import quickfix.field.OrderID;
-import quickfix.field.OrigClOrdID;
+import quickfix.field.OrdStatusReqID;
 import quickfix.field.RefMsgType;
 import quickfix.field.RefSeqNum;
 
@@ -28,31 +31,60 @@ final class ReportHandler {
   private final SessionBooks books;
   private final OrderTracker orders;
   private final FixSession session;
+  private final StatusRequests requests;
+  private final ClosedOrderLog closedOrders;
+  private final OrderResolver resolver;
 
-  ReportHandler(RiskClient risk, SessionBooks books, OrderTracker orders, FixSession session) {
+  ReportHandler(
+      RiskClient risk,
+      SessionBooks books,
+      OrderTracker orders,
+      FixSession session,
+      StatusRequests requests,
+      ClosedOrderLog closedOrders) {
     this.risk = risk;
     this.books = books;
     this.orders = orders;
     this.session = session;
+    this.requests = requests;
+    this.closedOrders = closedOrders;
+    resolver = new OrderResolver(risk, books, orders);
   }
 
   void handleReport(VenueReport report) {
     Long book = report.findBook();
+    TrackedOrder requestedOrder = null;
     try {
-      TrackedOrder order = findOrder(report.fields(), book);
+      if (report.isStatusReply()) {
+        requestedOrder =
+            requests.findOrder(
+                report.fields().findValue(OrdStatusReqID.FIELD),
+                report.fields().findValue(ClOrdID.FIELD));
+      }
+      Resolution resolution = resolver.resolveOrder(report, requestedOrder);
+      TrackedOrder order = resolution.order();
+      if (requestedOrder == null && report.isStatusReply()) {
+        requestedOrder = order;
+      }
+      if (requestedOrder != null) {
+        requests.removeRequest(requestedOrder);
+      }
       if (order != null) {
         book = order.book;
       } else {
-        order = adoptOrder(report, book);
+        order = adoptOrder(report, resolution.key(), book);
       }
       if (order != null) {
-        applyReport(report, order);
+        applyReport(report, order, resolution);
       }
     } catch (GridException exception) {
       throw exception;
     } catch (RuntimeException exception) {
       // A resend would fail again, and block every later fill.
       haltBook(book, "cannot book report=" + report + ": " + exception);
+    }
+    if (requestedOrder != null) {
+      requests.releaseBook(requestedOrder);
     }
   }
 
@@ -69,34 +101,54 @@ final class ReportHandler {
 
   private void applyReject(FixFields reject) {
     String type = reject.findValue(RefMsgType.FIELD);
-    if (type != null && !type.equals(MsgType.ORDER_SINGLE)) {
+    String referenceId = reject.findValue(BusinessRejectRefID.FIELD);
+    String number = reject.findValue(RefSeqNum.FIELD);
+    FixFields message =
+        number != null && number.matches("[0-9]{1,9}")
+            ? session.findStoredMessage(Integer.parseInt(number))
+            : null;
+    String storedType = message == null ? null : message.findValue(MsgType.FIELD);
+    String storedId = message == null ? null : message.findValue(ClOrdID.FIELD);
+    String rejectedType = type != null ? type : storedType;
+    if (MsgType.ORDER_STATUS_REQUEST.equals(rejectedType)) {
+      applyRequestReject(
+          requests.findOrder(referenceId, storedId != null ? storedId : referenceId));
       return;
     }
-    String orderId = findRejectedOrderId(reject);
+    if (rejectedType != null && !rejectedType.equals(MsgType.ORDER_SINGLE)) {
+      return;
+    }
+    String orderId = MsgType.ORDER_SINGLE.equals(storedType) ? storedId : null;
+    if (referenceId != null && orders.findOrder(OrderKey.ofClientId(referenceId)) != null) {
+      orderId = referenceId;
+    }
     TrackedOrder order = orderId == null ? null : orders.findOrder(OrderKey.ofClientId(orderId));
     if (order != null) {
       applyRejection(new VenueReport(reject), order);
     } else if (orderId == null && type != null) {
-      orders.requestAllStatuses();
+      orders.requestAllStatuses(0);
     }
   }
 
-  private @Nullable String findRejectedOrderId(FixFields reject) {
-    String orderId = reject.findValue(BusinessRejectRefID.FIELD);
-    if (orderId != null && orders.findOrder(OrderKey.ofClientId(orderId)) != null) {
-      return orderId;
+  /** A venue need not answer for an order that has ended, so only an open one is asked again. */
+  private void applyRequestReject(@Nullable TrackedOrder order) {
+    if (order == null) {
+      return;
     }
-    String sequenceNumber = reject.findValue(RefSeqNum.FIELD);
-    return sequenceNumber != null && sequenceNumber.matches("[0-9]{1,9}")
-        ? session.findStoredOrderId(Integer.parseInt(sequenceNumber))
-        : null;
+    if (orders.findOrder(order.key, order.book) != null) {
+      requests.markRejected(order);
+    } else {
+      requests.removeRequest(order);
+      requests.releaseBook(order);
+    }
   }
 
-  private void applyReport(VenueReport report, TrackedOrder order) {
-    if (report.isStatusReply()) {
-      order.isStatusRequested = false;
-    }
-    if (report.isPendingNew() || (report.isLeg() && !report.isExecution())) {
+  private void applyReport(VenueReport report, TrackedOrder order, Resolution resolution) {
+    boolean isNewOrder = resolution.order() == null;
+    boolean wasOpen = orders.findOrder(order.key, order.book) != null;
+    if ((report.isPendingNew() && !isNewOrder)
+        || (report.isLeg() && !report.isExecution())
+        || (report.isOrderDenied() && !report.hasFills() && !wasOpen)) {
       return;
     }
     if (report.getType() == ReportType.REJECTION) {
@@ -104,62 +156,118 @@ final class ReportHandler {
       return;
     }
     if (report.isOrderDenied()
-        && !order.hasRejection
+        && !order.isEndReported
         && risk.retryCall(() -> risk.rejectOrder(order)).status() == RiskStatus.ORDER_WORKING) {
       haltBook(order.book, "the last reports of an accepted order are lost: report=" + report);
     }
-    ReportArguments arguments = report.createArguments(risk.getSessionName(), order);
+    ReportArguments arguments =
+        report.createArguments(risk.getSessionName(), order, resolution.key());
     if (!report.isLeg() && !report.hasReadableTotals()) {
       haltBook(order.book, "CumQty and LeavesQty must be whole numbers in report=" + report);
     } else if (report.isExecution()
         && report.fields().hasTag(Account.FIELD)
         && !Long.valueOf(order.book).equals(report.findBook())) {
       haltBook(order.book, "the Account is not that of the order in report=" + report);
+    } else if (isNewOrder && resolution.isAmbiguous() && report.isExecution()) {
+      haltBook(order.book, "an earlier order with another OrderID may have had report=" + report);
     }
     ReportResult result = risk.retryCall(() -> risk.applyReport(order.book, arguments));
     if (result.status() == RiskStatus.UNKNOWN_TRADE) {
-      throw new IllegalArgumentException("the trade in ExecRefID is unknown");
+      throw new IllegalArgumentException("the trade in ExecRefID, or its quantity, is unknown");
     }
     if (result.status() == RiskStatus.EXECUTION_ID_REUSED) {
-      throw new IllegalArgumentException("the ExecID is that of a trade with another quantity");
+      throw new IllegalArgumentException(
+          "a booked trade has the ExecID, and the report may or may not be its copy");
+    }
+    if (result.status() == RiskStatus.APPLIED && !report.isLeg()) {
+      updateOrder(report, order, arguments, resolution.key());
     }
     orders.recordResult(order, result);
+    if (!result.open() && (wasOpen || !report.isStatusReply())) {
+      closedOrders.addEntry(LocalDate.now(ZoneOffset.UTC), order.book, order.key);
+      closedOrders.writeEntries();
+    }
+    if (result.open() && arguments.orderPrice() == 0 && !wasOpen && !order.isOwn) {
+      checkReservedPrice(report, order);
+    }
+    confirmResult(report, order, result, resolution.isAmbiguous() && !report.isStatusReply());
+  }
+
+  private void updateOrder(
+      VenueReport report, TrackedOrder order, ReportArguments arguments, OrderKey reportedKey) {
+    String newClientId = report.findNewClientId(order);
+    if (newClientId != null) {
+      orders.renameOrder(order, newClientId, reportedKey);
+    }
+    if (arguments.venueOrderId() != 0 && reportedKey.equals(order.currentKey)) {
+      order.venueOrderId = arguments.venueOrderId();
+    }
+    if (!order.isOwn && report.isFirstReport()) {
+      order.instrument = arguments.instrument();
+      order.isBuy = arguments.buy();
+    }
+    if (report.hasLeaves() && (report.isStatusReply() || report.isExecution())) {
+      order.isEndReported = false;
+    }
+  }
+
+  /** The risk model reserves the lowest price for an order that has neither a price nor a mark. */
+  private void checkReservedPrice(VenueReport report, TrackedOrder order) {
+    OpenOrder reservation = risk.retryCall(() -> risk.findReservation(order));
+    if (reservation != null && reservation.price() == 1 && report.hasLeaves()) {
+      haltBook(order.book, "neither a Price nor a mark values the order of report=" + report);
+    }
+  }
+
+  /** Asks for the order's status unless the result is known to agree with the venue. */
+  private void confirmResult(
+      VenueReport report, TrackedOrder order, ReportResult result, boolean isAmbiguous) {
+    if (result.reopened() || (result.uncertain() && report.isOrderEnded())) {
+      order.isEndReported = true;
+    }
+    if (result.uncertain() && report.isStatusReply()) {
+      requests.requireStatusLater(order);
+    } else if (result.uncertain() || isAmbiguous) {
+      requests.requireStatus(order);
+    } else if (result.reopened()) {
+      requests.requestStatus(order);
+    }
     if (result.unreconciled()) {
       LOGGER.log(
           Level.WARNING,
           "book=%d refuses orders: the booked quantity of order=%s differs from the CumQty after report=%s"
-              .formatted(order.book, arguments.orderId(), report));
+              .formatted(order.book, order.key.formatRowKey(risk.getSessionName()), report));
       // A fill can overtake a status reply, so the first reply that differs is checked by another.
       if (!report.isStatusReply() || !order.isUnreconciled) {
-        orders.requestStatus(order);
+        requests.requestStatus(order);
       }
     }
     order.isUnreconciled = result.unreconciled();
   }
 
   private void applyRejection(VenueReport rejection, TrackedOrder order) {
-    if (rejection.isDuplicateRejection()) {
-      orders.requestStatus(order);
-      return;
+    if (!rejection.isDuplicateRejection()) {
+      order.isEndReported = true;
+      if (!order.isResent) {
+        orders.releaseOrder(order);
+        return;
+      }
     }
-    order.hasRejection = true;
-    if (order.isResent) {
-      orders.requestStatus(order);
-    } else {
-      orders.releaseOrder(order);
+    if (orders.findOrder(order.key, order.book) != null) {
+      requests.requestStatus(order);
     }
   }
 
   /**
    * Returns the order of a report that someone else placed, or null if there is nothing to book.
    */
-  private @Nullable TrackedOrder adoptOrder(VenueReport report, @Nullable Long book) {
+  private @Nullable TrackedOrder adoptOrder(VenueReport report, OrderKey key, @Nullable Long book) {
     boolean changesPosition = !report.isSummary() && (report.isExecution() || report.hasFills());
-    if (book != null && addExistingBook(book)) {
+    if (book != null && books.addExistingBook(book)) {
       try {
-        return report.createOrder(getOrderKey(report.fields()), book);
+        return report.createOrder(key, book);
       } catch (IllegalArgumentException exception) {
-        if (changesPosition) {
+        if (changesPosition || (report.hasLeaves() && !report.isSummary())) {
           throw exception;
         }
       }
@@ -171,52 +279,10 @@ final class ReportHandler {
   }
 
   private void haltBook(@Nullable Long book, String cause) {
-    if (book != null && addExistingBook(book)) {
+    if (book != null && books.addExistingBook(book)) {
       books.haltBooks(List.of(book), cause);
     } else {
       books.haltAllBooks(cause);
     }
-  }
-
-  /** Returns false if the grid has no such book. */
-  private boolean addExistingBook(long book) {
-    if (!books.containsBook(book)) {
-      if (risk.retryCall(() -> risk.checkBook(book)) == RiskStatus.UNKNOWN_BOOK) {
-        return false;
-      }
-      risk.retryAction(() -> books.addBook(book));
-    }
-    return true;
-  }
-
-  /** The report of a cancellation may name the order only in OrigClOrdID. */
-  private @Nullable TrackedOrder findOrder(FixFields report, @Nullable Long book) {
-    TrackedOrder order = findOrder(getOrderKey(report), book);
-    String originalId = report.findValue(OrigClOrdID.FIELD);
-    return order != null || originalId == null
-        ? order
-        : findOrder(OrderKey.ofClientId(originalId), book);
-  }
-
-  private @Nullable TrackedOrder findOrder(OrderKey key, @Nullable Long book) {
-    TrackedOrder order = orders.findOrder(key);
-    if (order != null) {
-      return order;
-    }
-    for (long candidate :
-        book != null && books.containsBook(book) ? List.of(book) : books.getBooks()) {
-      order = risk.retryCall(() -> risk.findClosedOrder(key, candidate));
-      if (order != null) {
-        break;
-      }
-    }
-    return order;
-  }
-
-  private static OrderKey getOrderKey(FixFields report) {
-    String clientOrderId = report.findValue(ClOrdID.FIELD);
-    return clientOrderId != null
-        ? OrderKey.ofClientId(clientOrderId)
-        : new OrderKey(report.getValue(OrderID.FIELD), false);
   }
 }

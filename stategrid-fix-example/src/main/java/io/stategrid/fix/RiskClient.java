@@ -4,6 +4,7 @@ import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.ReadResult;
 import io.stategrid.ReadStatus;
+import io.stategrid.Row;
 import io.stategrid.TerminationCause;
 import io.stategrid.UpdateResult;
 import io.stategrid.risk.BookLimit;
@@ -17,14 +18,17 @@ import io.stategrid.risk.ReportType;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskResult;
 import io.stategrid.risk.RiskStatus;
+import io.stategrid.risk.VenueSession;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class RiskClient {
   private static final System.Logger LOGGER = System.getLogger(RiskClient.class.getName());
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_CONCURRENT_READ_COUNT = 64;
 
   private final Grid grid;
   private final RiskModel model;
@@ -72,6 +77,10 @@ final class RiskClient {
       action.run();
       return true;
     });
+  }
+
+  boolean isGridTerminated() {
+    return termination.isDone();
   }
 
   void stopRetries() {
@@ -136,22 +145,31 @@ final class RiskClient {
     return limit.unreconciledOrderCount() == 0 ? RiskStatus.APPLIED : RiskStatus.UNRECONCILED;
   }
 
-  boolean isReserved(TrackedOrder order) {
-    String orderId = order.key.formatRowKey(sessionName);
-    return findValue(grid.get(OpenOrder.TABLE, order.book, orderId)) != null;
+  /** Returns the order's reservation, or null. */
+  @Nullable OpenOrder findReservation(TrackedOrder order) {
+    return findValue(grid.get(OpenOrder.TABLE, order.book, order.key.formatRowKey(sessionName)));
   }
 
-  /** Returns a closed order that the book still remembers, or null. */
+  /** Returns a closed order that the venue had accepted and the book still remembers, or null. */
   @Nullable TrackedOrder findClosedOrder(OrderKey key, long book) {
     OrderState state =
         findValue(grid.get(OrderState.CLOSED_TABLE, book, key.formatRowKey(sessionName)));
-    return state == null || state.side() == 0
-        ? null
-        : new TrackedOrder(
-            key, book, state.instrument(), state.side() > 0, TrackedOrder.Stage.SENT);
+    return state == null || !state.acknowledged() ? null : TrackedOrder.ofState(key, book, state);
   }
 
-  /** Returns this session's reserved orders. */
+  /** Returns the orders and aliases that {@code books} have under {@code keys}, in that order. */
+  List<StoredState> findStates(List<Long> books, List<OrderKey> keys) {
+    List<StoredState> states = new ArrayList<>();
+    for (int start = 0; start < books.size(); start += MAX_CONCURRENT_READ_COUNT) {
+      books.subList(start, Math.min(books.size(), start + MAX_CONCURRENT_READ_COUNT)).stream()
+          .map(book -> readStates(book, keys))
+          .toList()
+          .forEach(future -> states.addAll(awaitStates(future)));
+    }
+    return states;
+  }
+
+  /** Returns the reserved orders whose keys start with this session's name. */
   List<TrackedOrder> findOpenOrders() {
     List<TrackedOrder> orders = new ArrayList<>();
     grid.scanTable(
@@ -160,17 +178,70 @@ final class RiskClient {
           OrderKey key = OrderKey.parseRowKey(sessionName, row.getStringKey());
           if (key != null) {
             OpenOrder open = row.get();
-            // A quantity of 0 has no sign.
-            OrderState state =
-                open.quantity() != 0
-                    ? null
-                    : findValue(grid.get(OrderState.OPEN_TABLE, book, row.getStringKey()));
-            boolean isBuy = state == null ? open.quantity() > 0 : state.side() > 0;
+            OrderState state = findValue(grid.get(OrderState.OPEN_TABLE, book, row.getStringKey()));
             orders.add(
-                new TrackedOrder(key, book, open.instrument(), isBuy, TrackedOrder.Stage.SENT));
+                state != null
+                    ? TrackedOrder.ofState(key, book, state)
+                    : new TrackedOrder(
+                        key,
+                        book,
+                        open.instrument(),
+                        open.quantity() > 0,
+                        true,
+                        TrackedOrder.Stage.SENT));
           }
         });
     return orders;
+  }
+
+  /**
+   * Returns whether the key of an open order may be that of a session with a longer name. Such a
+   * session has a row, unless it stored the order in format version 1, without a state.
+   */
+  boolean isKeyAmbiguous(TrackedOrder order) {
+    String rowKey = order.key.formatRowKey(sessionName);
+    int index = order.key.findSeparator(0);
+    if (index >= 0) {
+      OrderState state = findValue(grid.get(OrderState.OPEN_TABLE, order.book, rowKey));
+      if (state == null || state.fixedValue()) {
+        return true;
+      }
+    }
+    for (; index >= 0; index = order.key.findSeparator(index + 1)) {
+      String otherName = rowKey.substring(0, sessionName.length() + 1 + index);
+      if (findValue(grid.get(VenueSession.TABLE, VenueSession.ROUTING_KEY, otherName)) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private CompletableFuture<List<StoredState>> readStates(long book, List<OrderKey> keys) {
+    List<Row<OrderState>> rows = new ArrayList<>();
+    for (OrderKey key : keys) {
+      rows.add(OrderState.OPEN_TABLE.newRow().setKey(key.formatRowKey(sessionName)));
+      rows.add(OrderState.CLOSED_TABLE.newRow().setKey(key.formatRowKey(sessionName)));
+    }
+    return grid.readAsync(book, rows.toArray(Row<?>[]::new))
+        .thenApply(status -> {
+          if (status != ReadStatus.PRESENT && status != ReadStatus.ABSENT) {
+            throw new GridException("the read of book=" + book + " has status=" + status);
+          }
+          return IntStream.range(0, rows.size())
+              .filter(index -> rows.get(index).exists())
+              .mapToObj(index ->
+                  new StoredState(book, keys.get(index / 2), rows.get(index).get(), index % 2 == 0))
+              .filter(stored -> !stored.isAlias() || !stored.state().aliasedOrderId().isEmpty())
+              .toList();
+        });
+  }
+
+  private static List<StoredState> awaitStates(CompletableFuture<List<StoredState>> future) {
+    try {
+      return future.join();
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+    }
   }
 
   /**

@@ -6,7 +6,6 @@ import java.util.Collection;
 import java.util.Date;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.IntConsumer;
 import quickfix.MessageStore;
 
 /**
@@ -15,15 +14,36 @@ import quickfix.MessageStore;
  * message, so the listener runs before the count is stored, and runs again after a crash.
  */
 final class SequenceGuard implements MessageStore, Closeable {
+  interface Listener {
+    /** Returns whether the unprocessed message may count as received. */
+    boolean approveSkip(int sequenceNumber);
+
+    /** Follows the storing of an outgoing message. After an exception, it is not transmitted. */
+    void handleStoredMessage(int sequenceNumber, String message) throws IOException;
+
+    void handleReset();
+  }
+
   private final MessageStore store;
-  private final IntConsumer skipListener;
+  private final Listener listener;
+
+  /** Other threads read it without QuickFIX/J's lock. */
+  private volatile int expectedNumber;
+
+  /** Guarded by the session's send lock. */
+  private String lastMessage = "";
 
   /** Several, because a Logon or a ResendRequest is processed ahead of a gap. */
   private final NavigableSet<Integer> processedNumbers = new ConcurrentSkipListSet<>();
 
-  SequenceGuard(MessageStore store, IntConsumer skipListener) {
+  SequenceGuard(MessageStore store, Listener listener) throws IOException {
     this.store = store;
-    this.skipListener = skipListener;
+    this.listener = listener;
+    expectedNumber = store.getNextTargetMsgSeqNum();
+  }
+
+  int getExpectedNumber() {
+    return expectedNumber;
   }
 
   void markProcessed(int sequenceNumber) {
@@ -33,10 +53,11 @@ final class SequenceGuard implements MessageStore, Closeable {
   @Override
   public void incrNextTargetMsgSeqNum() throws IOException {
     int sequenceNumber = store.getNextTargetMsgSeqNum();
-    if (!processedNumbers.contains(sequenceNumber)) {
-      skipListener.accept(sequenceNumber);
+    if (!processedNumbers.contains(sequenceNumber) && !listener.approveSkip(sequenceNumber)) {
+      return;
     }
     store.incrNextTargetMsgSeqNum();
+    expectedNumber = sequenceNumber + 1;
     processedNumbers.headSet(sequenceNumber, true).clear();
   }
 
@@ -46,16 +67,20 @@ final class SequenceGuard implements MessageStore, Closeable {
       processedNumbers.clear();
     }
     store.setNextTargetMsgSeqNum(sequenceNumber);
+    expectedNumber = sequenceNumber;
   }
 
   @Override
   public void reset() throws IOException {
     processedNumbers.clear();
     store.reset();
+    listener.handleReset();
+    expectedNumber = 1;
   }
 
   @Override
   public boolean set(int sequenceNumber, String message) throws IOException {
+    lastMessage = message;
     return store.set(sequenceNumber, message);
   }
 
@@ -81,7 +106,9 @@ final class SequenceGuard implements MessageStore, Closeable {
 
   @Override
   public void incrNextSenderMsgSeqNum() throws IOException {
+    int sequenceNumber = store.getNextSenderMsgSeqNum();
     store.incrNextSenderMsgSeqNum();
+    listener.handleStoredMessage(sequenceNumber, lastMessage);
   }
 
   @Override
@@ -92,6 +119,7 @@ final class SequenceGuard implements MessageStore, Closeable {
   @Override
   public void refresh() throws IOException {
     store.refresh();
+    expectedNumber = store.getNextTargetMsgSeqNum();
   }
 
   @Override

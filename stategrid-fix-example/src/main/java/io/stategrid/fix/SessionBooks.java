@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The books that a session has traded, and its {@link VenueSession} row. Both are in the grid, so
@@ -26,8 +27,8 @@ final class SessionBooks {
   private final Grid grid;
   private final RiskClient risk;
   private final Set<Long> books = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger haltCount = new AtomicInteger();
   private volatile VenueSession state;
-  private volatile boolean isHalting;
 
   /** Reads the session's rows. {@code initialState} applies if it has none. */
   SessionBooks(Grid grid, RiskClient risk, VenueSession initialState) {
@@ -52,13 +53,9 @@ final class SessionBooks {
     return Set.copyOf(books);
   }
 
-  boolean containsBook(long book) {
-    return books.contains(book);
-  }
-
   /** Returns whether a halt is waiting for the grid. No order may be sent meanwhile. */
   boolean isHalting() {
-    return isHalting;
+    return haltCount.get() > 0;
   }
 
   /** Makes one attempt to add a book. It joins a {@link #haltAllBooks} that is still in force. */
@@ -70,9 +67,7 @@ final class SessionBooks {
       if (books.contains(book)) {
         return;
       }
-      boolean isHalted =
-          state.halted()
-              && books.stream().allMatch(other -> risk.checkBook(other) == RiskStatus.HALTED);
+      boolean isHalted = isHaltInForce();
       if (isHalted) {
         LOGGER.log(Level.ERROR, "halting book=" + book + ": the session's books are halted");
         risk.haltBooks(List.of(book));
@@ -83,6 +78,31 @@ final class SessionBooks {
           new VenueSession(
               state.connection(), state.sequenceStartMs(), isHalted, state.bookCount() + 1));
       books.add(book);
+    }
+  }
+
+  /** Returns once the book is added, or false if the grid has no such book. */
+  boolean addExistingBook(long book) {
+    if (!books.contains(book)) {
+      if (risk.retryCall(() -> risk.checkBook(book)) == RiskStatus.UNKNOWN_BOOK) {
+        return false;
+      }
+      risk.retryAction(() -> addBook(book));
+    }
+    return true;
+  }
+
+  /** Makes one attempt to end a {@link #haltAllBooks}, if one of its books has been resumed. */
+  void clearResolvedHalt() {
+    if (!state.halted()) {
+      return;
+    }
+    synchronized (this) {
+      if (state.halted() && !isHaltInForce()) {
+        saveState(
+            new VenueSession(
+                state.connection(), state.sequenceStartMs(), false, state.bookCount()));
+      }
     }
   }
 
@@ -115,9 +135,14 @@ final class SessionBooks {
 
   /** If it throws, the gateway or the grid has stopped, and orders stay refused. */
   private void runHalt(Runnable halt) {
-    isHalting = true;
+    haltCount.incrementAndGet();
     risk.retryAction(halt);
-    isHalting = false;
+    haltCount.decrementAndGet();
+  }
+
+  private boolean isHaltInForce() {
+    return state.halted()
+        && books.stream().allMatch(book -> risk.checkBook(book) == RiskStatus.HALTED);
   }
 
   private void saveState(VenueSession newState) {

@@ -3,21 +3,30 @@ package io.stategrid.fix;
 import io.stategrid.Grid;
 import io.stategrid.risk.VenueSession;
 import io.stategrid.risk.VenueSession.Connection;
+import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import quickfix.ApplicationAdapter;
+import quickfix.ConfigError;
 import quickfix.DoNotSend;
 import quickfix.FieldNotFound;
+import quickfix.FileStoreFactory;
+import quickfix.FileUtil;
 import quickfix.Message;
 import quickfix.MessageStore;
+import quickfix.MessageUtils;
 import quickfix.SessionID;
+import quickfix.SessionSettings;
+import quickfix.field.BeginSeqNo;
+import quickfix.field.CheckSum;
 import quickfix.field.ClOrdID;
 import quickfix.field.GapFillFlag;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.NewSeqNo;
+import quickfix.field.OrdStatusReqID;
 import quickfix.field.PossDupFlag;
 import quickfix.field.Text;
 
@@ -27,30 +36,46 @@ import quickfix.field.Text;
  * <p>QuickFIX/J stores a message's sequence number only after its callback has returned, which is
  * after the grid's acknowledgement. If the process dies first, the venue resends the message.
  */
-final class SessionHandler extends ApplicationAdapter {
+final class SessionHandler extends ApplicationAdapter implements SequenceGuard.Listener {
   private static final System.Logger LOGGER = System.getLogger(SessionHandler.class.getName());
-
-  /** The text of QuickFIX/J's Logout, which is its only notice that the venue's numbers fell. */
-  private static final Pattern TOO_LOW_TEXT =
-      Pattern.compile("MsgSeqNum too low, expecting [0-9]+ but received ([0-9]+)");
 
   private final SequenceGuard store;
   private final FixSession session;
+  private final LogonMarker logonMarker;
+  private final ReceivedNumbers received;
   private final SessionBooks books;
+  private final StatusRequests requests;
   private final OrderTracker orders;
   private final ReportHandler reports;
+  private final SequenceHandler sequence;
+  private final GapMonitor gapMonitor;
 
-  SessionHandler(Grid grid, RiskClient risk, MessageStore fileStore) {
-    store = new SequenceGuard(fileStore, this::handleSkippedMessage);
+  SessionHandler(Grid grid, RiskClient risk, SessionSettings settings, SessionID sessionId)
+      throws ConfigError, IOException {
+    String pathPrefix =
+        Path.of(
+                settings.getString(sessionId, FileStoreFactory.SETTING_FILE_STORE_PATH),
+                FileUtil.sessionIdFileName(sessionId))
+            .toString();
+    store = new SequenceGuard(new FileStoreFactory(settings).create(sessionId), this);
     session = new FixSession(store);
+    logonMarker = new LogonMarker(Path.of(pathPrefix + ".logon"));
+    received = new ReceivedNumbers(store::getExpectedNumber, logonMarker::markAnswered);
     // A store without a session row is from a version that wrote none.
     Connection connection =
         session.getExpectedNumber() > 1 ? Connection.LOGGED_OUT : Connection.NEW;
     books =
         new SessionBooks(
             grid, risk, new VenueSession(connection, session.getSequenceStartMs(), false, 0));
-    orders = new OrderTracker(risk, books, session);
-    reports = new ReportHandler(risk, books, orders, session);
+    ClosedOrderLog closedOrders = new ClosedOrderLog(Path.of(pathPrefix + ".closed"));
+    if (!closedOrders.hasFile()) {
+      migrateStoredOrders(session, books, closedOrders);
+    }
+    requests = new StatusRequests(risk, session, received, closedOrders);
+    orders = new OrderTracker(risk, books, session, received, requests);
+    reports = new ReportHandler(risk, books, orders, session, requests, closedOrders);
+    sequence = new SequenceHandler(session, books, orders, logonMarker, closedOrders);
+    gapMonitor = new GapMonitor(session, received, books, orders);
   }
 
   MessageStore getStore() {
@@ -61,6 +86,17 @@ final class SessionHandler extends ApplicationAdapter {
     return orders;
   }
 
+  ReceivedNumbers getReceivedNumbers() {
+    return received;
+  }
+
+  /** Runs once a second, on one thread. */
+  void pollSession() {
+    gapMonitor.pollGap();
+    requests.pollRequests();
+    books.clearResolvedHalt();
+  }
+
   @Override
   public void onCreate(SessionID sessionId) {
     session.bindSession(sessionId);
@@ -68,129 +104,165 @@ final class SessionHandler extends ApplicationAdapter {
 
   @Override
   public void onLogon(SessionID sessionId) {
-    orders.reconcileOrders();
+    gapMonitor.beginCallback();
+    try {
+      orders.reconcileOrders();
+      requests.checkClosedOrders();
+    } finally {
+      gapMonitor.endCallback();
+    }
+  }
+
+  @Override
+  public void onLogout(SessionID sessionId) {
+    logonMarker.endAttempt();
   }
 
   @Override
   public void fromApp(Message message, SessionID sessionId) throws FieldNotFound {
-    FixFields fields = session.parseFields(message.toRawString());
-    switch (message.getHeader().getString(MsgType.FIELD)) {
+    gapMonitor.beginCallback();
+    try {
+      handleApplicationMessage(message.toRawString());
+      store.markProcessed(message.getHeader().getInt(MsgSeqNum.FIELD));
+    } finally {
+      gapMonitor.endCallback();
+    }
+  }
+
+  @Override
+  public void fromAdmin(Message message, SessionID sessionId) throws FieldNotFound {
+    gapMonitor.beginCallback();
+    try {
+      int sequenceNumber = message.getHeader().getInt(MsgSeqNum.FIELD);
+      switch (message.getHeader().getString(MsgType.FIELD)) {
+        case MsgType.LOGON -> sequence.handleLogon(sequenceNumber);
+        case MsgType.LOGOUT -> sequence.handleLogout(sequenceNumber);
+        case MsgType.RESEND_REQUEST ->
+            sequence.handleResendRequest(message.getInt(BeginSeqNo.FIELD));
+        case MsgType.REJECT -> reports.handleReject(session.parseFields(message.toRawString()));
+        case MsgType.SEQUENCE_RESET -> {
+          // Its number is never counted, and may be that of a later message.
+          handleSequenceReset(message, sequenceNumber);
+          return;
+        }
+        default -> {}
+      }
+      store.markProcessed(sequenceNumber);
+    } finally {
+      gapMonitor.endCallback();
+    }
+  }
+
+  @Override
+  public void toAdmin(Message message, SessionID sessionId) {
+    switch (message.getHeader().getOptionalString(MsgType.FIELD).orElse("")) {
+      case MsgType.LOGOUT ->
+          sequence.handleOwnLogout(message.getOptionalString(Text.FIELD).orElse(""));
+      case MsgType.RESEND_REQUEST -> sequence.handleOwnResendRequest(received.getLastNumber());
+      default -> {}
+    }
+  }
+
+  @Override
+  public void toApp(Message message, SessionID sessionId) throws DoNotSend {
+    if (!message.getHeader().isSetField(PossDupFlag.FIELD)) {
+      return;
+    }
+    gapMonitor.beginCallback();
+    // QuickFIX/J sends the message after any other exception.
+    try {
+      if (approveResend(message)) {
+        return;
+      }
+    } catch (FieldNotFound | RuntimeException exception) {
+      LOGGER.log(Level.ERROR, "not sending message=" + message, exception);
+    } finally {
+      gapMonitor.endCallback();
+    }
+    throw new DoNotSend();
+  }
+
+  /** While the session is logged out, the number stays expected, and the venue resends it. */
+  @Override
+  public boolean approveSkip(int sequenceNumber) {
+    if (!session.isLoggedOn()) {
+      return false;
+    }
+    books.haltAllBooks("QuickFIX/J rejected the message with MsgSeqNum=" + sequenceNumber);
+    return true;
+  }
+
+  @Override
+  public void handleStoredMessage(int sequenceNumber, String message) throws IOException {
+    String type = MessageUtils.getStringField(message, MsgType.FIELD);
+    if (MsgType.ORDER_SINGLE.equals(type)) {
+      orders.markStored(MessageUtils.getStringField(message, ClOrdID.FIELD), sequenceNumber);
+    } else if (MsgType.LOGON.equals(type)) {
+      logonMarker.beginAttempt(session.getSequenceStartMs());
+    }
+  }
+
+  @Override
+  public void handleReset() {
+    received.clearNumbers();
+  }
+
+  /** Earlier versions left the session's books and closed orders only in its message store. */
+  private static void migrateStoredOrders(
+      FixSession session, SessionBooks books, ClosedOrderLog closedOrders) {
+    Set<Long> storedBooks = new HashSet<>();
+    session.forEachStoredOrder(
+        1,
+        stored -> {
+          Order order = stored.order();
+          storedBooks.add(order.book());
+          closedOrders.addEntry(
+              stored.day(), order.book(), OrderKey.ofClientId(order.clientOrderId()));
+        });
+    storedBooks.forEach(books::addExistingBook);
+    closedOrders.writeEntries();
+  }
+
+  private void handleApplicationMessage(String text) {
+    FixFields fields = session.parseFields(text);
+    switch (MessageUtils.getStringField(text, MsgType.FIELD)) {
       case MsgType.EXECUTION_REPORT -> reports.handleReport(new VenueReport(fields));
       case MsgType.BUSINESS_MESSAGE_REJECT -> reports.handleReject(fields);
       case MsgType.TRADE_CAPTURE_REPORT ->
           books.haltAllBooks("cannot book the TradeCaptureReport=" + fields);
       default -> LOGGER.log(Level.WARNING, "ignoring message=" + fields);
     }
-    store.markProcessed(message.getHeader().getInt(MsgSeqNum.FIELD));
   }
 
-  @Override
-  public void fromAdmin(Message message, SessionID sessionId) throws FieldNotFound {
-    int sequenceNumber = message.getHeader().getInt(MsgSeqNum.FIELD);
-    switch (message.getHeader().getString(MsgType.FIELD)) {
-      case MsgType.LOGON -> handleLogon(sequenceNumber);
-      case MsgType.LOGOUT -> {
-        if (session.isLoggedOn() && sequenceNumber == session.getExpectedNumber()) {
-          books.setConnection(Connection.LOGGED_OUT, books.getState().sequenceStartMs());
-        }
-      }
-      case MsgType.SEQUENCE_RESET -> handleSequenceReset(message, sequenceNumber);
-      case MsgType.REJECT -> reports.handleReject(session.parseFields(message.toRawString()));
-      default -> {}
-    }
-    store.markProcessed(sequenceNumber);
-  }
-
-  /** After the venue's numbers have fallen, the next logon continues from the new ones. */
-  @Override
-  public void toAdmin(Message message, SessionID sessionId) {
-    Matcher tooLow = TOO_LOW_TEXT.matcher(message.getOptionalString(Text.FIELD).orElse(""));
-    if (!tooLow.matches()) {
-      return;
-    }
-    int sequenceNumber = Math.max(1, Integer.parseInt(tooLow.group(1)));
-    if (sequenceNumber == 1) {
-      endSequence();
-    } else {
-      books.haltAllBooks("the venue's sequence numbers fell: " + tooLow.group());
-    }
-    books.setConnection(Connection.NEW, session.getSequenceStartMs());
-    session.setExpectedNumber(sequenceNumber);
-  }
-
-  @Override
-  public void toApp(Message message, SessionID sessionId) throws DoNotSend {
-    // QuickFIX/J sends the message after any other exception.
-    try {
-      if (approveMessage(message)) {
-        return;
-      }
-    } catch (FieldNotFound | RuntimeException exception) {
-      LOGGER.log(Level.ERROR, "not sending message=" + message, exception);
-    }
-    throw new DoNotSend();
-  }
-
-  private boolean approveMessage(Message message) throws FieldNotFound {
-    Message.Header header = message.getHeader();
-    String type = header.getString(MsgType.FIELD);
-    boolean isOrder = type.equals(MsgType.ORDER_SINGLE);
-    if (!isOrder && !type.equals(MsgType.ORDER_STATUS_REQUEST)) {
-      return true;
-    }
-    String clientOrderId = message.getString(ClOrdID.FIELD);
-    if (!header.isSetField(PossDupFlag.FIELD)) {
-      if (isOrder) {
-        orders.markStored(clientOrderId, header.getInt(MsgSeqNum.FIELD));
-      }
-      return true;
-    }
-    TrackedOrder order = orders.findOrder(OrderKey.ofClientId(clientOrderId));
-    return order != null && (!isOrder || orders.approveResend(order));
-  }
-
-  private void handleLogon(int sequenceNumber) {
-    long sequenceStartMs = session.getSequenceStartMs();
-    if (sequenceNumber == 1 || sequenceStartMs != books.getState().sequenceStartMs()) {
-      endSequence();
-    }
-    books.setConnection(Connection.LOGGED_ON, sequenceStartMs);
-  }
-
-  /** What the venue has not delivered of the previous sequence can no longer be requested. */
-  private void endSequence() {
-    switch (books.getState().connection()) {
-      case NEW -> {}
-      case LOGGED_ON -> books.haltAllBooks("the sequence numbers were reset without a logout");
-      case LOGGED_OUT -> {
-        Set<Long> workingBooks = orders.getBooksWithSentOrders();
-        if (!workingBooks.isEmpty()) {
-          books.haltBooks(workingBooks, "the sequence numbers were reset while orders were open");
-        }
-      }
-    }
+  private boolean approveResend(Message message) throws FieldNotFound {
+    return switch (message.getHeader().getString(MsgType.FIELD)) {
+      case MsgType.ORDER_SINGLE ->
+          orders.approveResend(
+              FixMessages.parseNewOrder(session.parseFields(message.toRawString())),
+              message.getHeader().getInt(MsgSeqNum.FIELD));
+      case MsgType.ORDER_STATUS_REQUEST ->
+          requests.hasRequest(message.getOptionalString(OrdStatusReqID.FIELD).orElse(""));
+      default -> true;
+    };
   }
 
   private void handleSequenceReset(Message reset, int sequenceNumber) throws FieldNotFound {
+    int newNumber = reset.getInt(NewSeqNo.FIELD);
+    // QuickFIX/J discards the messages that it has queued below the new number.
+    for (String text : received.getMessages(session.getExpectedNumber(), newNumber)) {
+      if (text.endsWith(CheckSum.FIELD + "=%03d\u0001".formatted(MessageUtils.checksum(text)))) {
+        handleApplicationMessage(text);
+      } else {
+        books.haltAllBooks(
+            "a SequenceReset skips the garbled message=" + session.parseFields(text));
+      }
+    }
     if (reset.isSetField(GapFillFlag.FIELD) && reset.getBoolean(GapFillFlag.FIELD)) {
       // It normally replaces only heartbeats and logons. The orders' totals show a skipped fill.
-      orders.requestAllStatuses();
-      return;
-    }
-    int expectedNumber = session.getExpectedNumber();
-    int newNumber = reset.getInt(NewSeqNo.FIELD);
-    if (newNumber != expectedNumber
-        && !(sequenceNumber == expectedNumber && newNumber == expectedNumber + 1)) {
-      books.haltAllBooks(
-          "a SequenceReset moved MsgSeqNum=" + expectedNumber + " to NewSeqNo=" + newNumber);
-      orders.requestAllStatuses();
-    }
-  }
-
-  /** Before the logon, the skipped message is a Logon that was refused. */
-  private void handleSkippedMessage(int sequenceNumber) {
-    if (session.isLoggedOn()) {
-      books.haltAllBooks("QuickFIX/J rejected the message with MsgSeqNum=" + sequenceNumber);
+      orders.requestAllStatuses(newNumber);
+    } else {
+      sequence.handleReset(
+          sequenceNumber, newNumber, reset.getHeader().isSetField(PossDupFlag.FIELD));
     }
   }
 }

@@ -1,5 +1,8 @@
 package io.stategrid.fix;
 
+import io.stategrid.risk.OrderState;
+import org.jspecify.annotations.Nullable;
+
 /** An order that the gateway knows, and how far it has been sent. */
 final class TrackedOrder {
   /** How far an order has been sent. */
@@ -14,15 +17,25 @@ final class TrackedOrder {
 
   final OrderKey key;
   final long book;
-  final long instrument;
-  final boolean isBuy;
+
+  /** Whether this session placed the order, so that no other has its ClOrdID. */
+  final boolean isOwn;
+
+  volatile long instrument;
+  volatile boolean isBuy;
   volatile Stage stage;
 
-  /** The MsgSeqNum of a {@link Stage#STORED} order. */
-  volatile int sequenceNumber;
+  /** The ClOrdID after the last replacement, or null if the order's reports have none. */
+  volatile @Nullable String clientOrderId;
 
-  /** Whether a status request of this logon is unanswered. */
-  volatile boolean isStatusRequested;
+  /** The key that {@link #clientOrderId} has in the grid: {@link #key} or an alias. */
+  volatile OrderKey currentKey;
+
+  /** As in {@link OrderState#venueOrderId}. */
+  volatile long venueOrderId;
+
+  /** The MsgSeqNum of the order in the message store, or 0 if it is unknown. */
+  volatile int sequenceNumber;
 
   /** Whether the venue may have two copies, so that it can reject one while the other works. */
   volatile boolean isResent;
@@ -31,15 +44,40 @@ final class TrackedOrder {
   volatile boolean isUnreconciled;
 
   /**
-   * Whether the venue has sent a rejection, which explains a status reply that denies the order.
+   * Whether the venue has reported an end of the order that is not confirmed, such as a rejection.
+   * That explains a status reply that denies the order.
    */
-  volatile boolean hasRejection;
+  volatile boolean isEndReported;
 
-  TrackedOrder(OrderKey key, long book, long instrument, boolean isBuy, Stage stage) {
+  TrackedOrder(
+      OrderKey key, long book, long instrument, boolean isBuy, boolean isOwn, Stage stage) {
     this.key = key;
     this.book = book;
     this.instrument = instrument;
     this.isBuy = isBuy;
+    this.isOwn = isOwn;
     this.stage = stage;
+    clientOrderId = key.isClientId() ? key.id() : null;
+    currentKey = key;
+  }
+
+  static TrackedOrder ofState(OrderKey key, long book, OrderState state) {
+    TrackedOrder order =
+        new TrackedOrder(
+            key, book, state.instrument(), state.side() > 0, state.reserved(), Stage.SENT);
+    order.venueOrderId = state.venueOrderId();
+    String clientOrderId = state.clientOrderId();
+    if (!clientOrderId.isEmpty()) {
+      order.clientOrderId = clientOrderId;
+      order.currentKey =
+          key.isQualifiedKeyOf(clientOrderId) ? key : OrderKey.ofClientId(clientOrderId);
+    }
+    return order;
+  }
+
+  /** Returns the ClOrdID of a status request. FIX requires one, so the OrderID may stand in. */
+  String getRequestedId() {
+    String id = clientOrderId;
+    return id != null ? id : key.id();
   }
 }

@@ -12,11 +12,14 @@ import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.Account;
+import quickfix.field.ClOrdID;
+import quickfix.field.CopyMsgIndicator;
 import quickfix.field.CumQty;
 import quickfix.field.ExecID;
 import quickfix.field.ExecRefID;
@@ -30,7 +33,9 @@ import quickfix.field.NoLegs;
 import quickfix.field.OrdRejReason;
 import quickfix.field.OrdStatus;
 import quickfix.field.OrdStatusReqID;
+import quickfix.field.OrderID;
 import quickfix.field.OrderQty;
+import quickfix.field.OrigClOrdID;
 import quickfix.field.OrigSendingTime;
 import quickfix.field.PossDupFlag;
 import quickfix.field.PossResend;
@@ -145,33 +150,122 @@ record VenueReport(FixFields fields) {
     }
   }
 
-  /** Describes an order that the gateway does not know. */
-  TrackedOrder createOrder(OrderKey key, long book) {
-    return new TrackedOrder(key, book, getInstrument(), isBuy(), TrackedOrder.Stage.SENT);
+  boolean isResent() {
+    return fields.isFlagSet(PossResend.FIELD);
   }
 
-  ReportArguments createArguments(String sessionName, TrackedOrder order) {
+  /** Returns whether the report can begin an order: an acknowledgement, or a first fill. */
+  boolean isFirstReport() {
+    if (isLeg() || !hasReadableTotals()) {
+      return false;
+    }
+    return getType() == ReportType.TRADE
+        ? findQuantity(CumQty.FIELD) == findQuantity(LastQty.FIELD)
+        : fields.getCode(ExecType.FIELD) == ExecType.NEW
+            && !isExecution()
+            && !isStatusReply()
+            && !hasFills();
+  }
+
+  /** Returns whether the order can no longer be filled, at least today. */
+  boolean isOrderEnded() {
+    return hasReadableTotals() && getLeavesQuantity() == 0;
+  }
+
+  /**
+   * Returns whether the report names another book, or another instrument or side than the order.
+   */
+  boolean hasOtherTerms(TrackedOrder order) {
+    Long book = findBook();
+    if (book != null && book != order.book) {
+      return true;
+    }
+    try {
+      return !isLeg()
+          && ((fields.hasTag(SecurityID.FIELD) && getInstrument() != order.instrument)
+              || (fields.hasTag(Side.FIELD) && isBuy() != order.isBuy));
+    } catch (IllegalArgumentException _) {
+      // A value that cannot be read does not show another order.
+      return false;
+    }
+  }
+
+  boolean hasLeaves() {
+    return !hasReadableTotals() || getLeavesQuantity() > 0;
+  }
+
+  OrderKey getOrderKey() {
+    String clientOrderId = fields.findValue(ClOrdID.FIELD);
+    return clientOrderId != null
+        ? OrderKey.ofClientId(clientOrderId)
+        : new OrderKey(fields.getValue(OrderID.FIELD), false);
+  }
+
+  /** Returns {@code key} itself if the report has no OrderID. */
+  OrderKey qualifyKey(OrderKey key) {
+    return getVenueOrderId() == 0 ? key : key.qualifyKey(fields.getValue(OrderID.FIELD));
+  }
+
+  /** Returns a digest of the OrderID, or 0 if the venue has not assigned one yet. */
+  long getVenueOrderId() {
+    String id = fields.findValue(OrderID.FIELD);
+    return id == null || id.equals("NONE") || fields.getCode(ExecType.FIELD) == ExecType.PENDING_NEW
+        ? 0
+        : computeDigest(id).getLeastSignificantBits();
+  }
+
+  /** Returns the ClOrdID that replaces the current one of {@code order}, or null. */
+  @Nullable String findNewClientId(TrackedOrder order) {
+    String originalId = fields.findValue(OrigClOrdID.FIELD);
+    return fields.getCode(ExecType.FIELD) == ExecType.REPLACED
+            && originalId != null
+            && (!isResent() || originalId.equals(order.clientOrderId))
+        ? fields.findValue(ClOrdID.FIELD)
+        : null;
+  }
+
+  /** Describes an order that the gateway does not know. */
+  TrackedOrder createOrder(OrderKey key, long book) {
+    TrackedOrder order =
+        new TrackedOrder(key, book, getInstrument(), isBuy(), false, TrackedOrder.Stage.SENT);
+    order.clientOrderId = fields.findValue(ClOrdID.FIELD);
+    return order;
+  }
+
+  /**
+   * @param reportedKey the key under which the report's own ids find {@code order}
+   */
+  ReportArguments createArguments(String sessionName, TrackedOrder order, OrderKey reportedKey) {
     ReportType type = getType();
     boolean isExecution = isExecution();
     boolean changesPosition = isExecution && !isSummary();
+    // A foreign order's id may now be that of an order with other terms.
+    boolean hasOwnTerms = changesPosition || (!order.isOwn && isFirstReport());
     long instrument =
-        changesPosition && (isLeg() || fields.hasTag(SecurityID.FIELD))
+        hasOwnTerms && (isLeg() || fields.hasTag(SecurityID.FIELD))
             ? getInstrument()
             : order.instrument;
-    boolean isBuy =
-        (changesPosition && (isLeg() || fields.hasTag(Side.FIELD))) ? isBuy() : order.isBuy;
+    boolean isBuy = (hasOwnTerms && (isLeg() || fields.hasTag(Side.FIELD))) ? isBuy() : order.isBuy;
     long tradeQuantity = isExecution ? findQuantity(LastQty.FIELD) : UNREPORTED;
     if (changesPosition
         && type != ReportType.BUST
         && !(fields.hasTag(LastQty.FIELD) && fields.hasTag(LastPx.FIELD))) {
       throw new IllegalArgumentException("a trade must have LastQty and LastPx");
     }
-    boolean hasTotals = !isLeg() && hasReadableTotals();
+    boolean hasTotals = hasReadableTotals();
     long cumulativeQuantity = hasTotals ? getCumulativeQuantity() : UNREPORTED;
     long leavesQuantity = hasTotals ? getLeavesQuantity() : UNREPORTED;
     long tradePrice = findPrice(LastPx.FIELD);
     String orderId = order.key.formatRowKey(sessionName);
-    String scope = orderId + "\u0001" + (changesPosition ? instrument : "");
+    String clientOrderId = Objects.requireNonNullElse(order.clientOrderId, "");
+    // A leg may have an OrderID of its own, and then finds a qualified key only while it is open.
+    OrderKey scopeKey =
+        isLeg() && order.key.isQualifiedKeyOf(clientOrderId)
+            ? OrderKey.ofClientId(clientOrderId)
+            : order.key;
+    String scope =
+        scopeKey.formatRowKey(sessionName) + "\u0001" + (changesPosition ? instrument : "");
+    String unchangedId = order.key.isClientId() ? "" : clientOrderId;
     boolean isAmendment = isExecution && type != ReportType.TRADE;
     return new ReportArguments(
         type,
@@ -181,7 +275,7 @@ record VenueReport(FixFields fields) {
         tradeQuantity,
         tradePrice,
         findTradeDay(),
-        fields.hasTag(Price.FIELD) ? findPrice(Price.FIELD) : tradePrice,
+        fields.hasTag(Price.FIELD) ? findPrice(Price.FIELD) : isExecution ? tradePrice : 0,
         computeOrderQuantity(cumulativeQuantity, leavesQuantity),
         cumulativeQuantity,
         leavesQuantity,
@@ -191,7 +285,18 @@ record VenueReport(FixFields fields) {
         changesPosition ? formatExecutionId(sessionName, ExecID.FIELD) : "",
         changesPosition ? formatExecutionId(sessionName, ExecRefID.FIELD) : "",
         isLeg(),
-        isSummary() ? Math.toIntExact(Math.max(MIN_LEG_COUNT, findQuantity(NoLegs.FIELD))) : 0);
+        isSummary() ? Math.toIntExact(Math.max(MIN_LEG_COUNT, findQuantity(NoLegs.FIELD))) : 0,
+        isResent(),
+        isDoneForDay(),
+        !fields.hasTag(TradeDate.FIELD),
+        getVenueOrderId(),
+        Objects.requireNonNullElse(findNewClientId(order), unchangedId),
+        reportedKey.equals(order.key) ? "" : reportedKey.formatRowKey(sessionName),
+        changesPosition
+            ? computeSharedId(instrument, isBuy, cumulativeQuantity, tradeQuantity)
+            : "",
+        computeDigest(sessionName).getLeastSignificantBits(),
+        fields.isFlagSet(CopyMsgIndicator.FIELD));
   }
 
   @Override
@@ -229,12 +334,39 @@ record VenueReport(FixFields fields) {
         }) {
       content.append('\u0001').append(fields.findValue(tag));
     }
+    if (!isExecution()) {
+      // An order may be restated each day, or replaced back, with the same ExecID.
+      for (int tag : new int[] {TradeDate.FIELD, TransactTime.FIELD, ClOrdID.FIELD, Price.FIELD}) {
+        content.append('\u0001').append(fields.findValue(tag));
+      }
+    }
     return computeId(scope, content.toString());
+  }
+
+  /** Leaves out what a drop copy may change, such as the ClOrdID and the times. */
+  private String computeSharedId(
+      long instrument, boolean isBuy, long cumulativeQuantity, long tradeQuantity) {
+    List<Object> content =
+        List.of(
+            getType(),
+            getVenueOrderId(),
+            instrument,
+            isBuy,
+            cumulativeQuantity,
+            tradeQuantity,
+            findPrice(LastPx.FIELD));
+    return computeId(
+        content.toString(),
+        fields.findValue(ExecID.FIELD) + "\u0001" + fields.findValue(ExecRefID.FIELD));
   }
 
   /** A digest keeps the row key short, however long the venue's ids are. */
   private static String computeId(String scope, String id) {
-    return UUID.nameUUIDFromBytes((scope + "\u0001" + id).getBytes(UTF_8)).toString();
+    return computeDigest(scope + "\u0001" + id).toString();
+  }
+
+  private static UUID computeDigest(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(UTF_8));
   }
 
   /** Returns the id under which stored data has the executions that the trade processor booked. */
@@ -254,11 +386,16 @@ record VenueReport(FixFields fields) {
         : findQuantity(CumQty.FIELD);
   }
 
+  private boolean isDoneForDay() {
+    char status = fields.getCode(OrdStatus.FIELD);
+    return status == OrdStatus.DONE_FOR_DAY || status == OrdStatus.CALCULATED;
+  }
+
   private long getLeavesQuantity() {
     return switch (fields.getCode(OrdStatus.FIELD)) {
-      case OrdStatus.CANCELED, OrdStatus.REJECTED, OrdStatus.EXPIRED, OrdStatus.DONE_FOR_DAY -> 0;
+      case OrdStatus.CANCELED, OrdStatus.REJECTED, OrdStatus.EXPIRED -> 0;
       case OrdStatus.FILLED -> Math.max(0, findQuantity(LeavesQty.FIELD));
-      default -> findQuantity(LeavesQty.FIELD);
+      default -> isDoneForDay() ? 0 : findQuantity(LeavesQty.FIELD);
     };
   }
 
@@ -272,7 +409,7 @@ record VenueReport(FixFields fields) {
   }
 
   /** Returns 0 if there is none. An application-level resend may have new times. */
-  private int findTradeDay() {
+  int findTradeDay() {
     String date = fields.findValue(TradeDate.FIELD);
     if (date == null && !isResent()) {
       int sendingTag =
@@ -325,10 +462,6 @@ record VenueReport(FixFields fields) {
             .movePointRight(RiskModel.DECIMAL_PLACES)
             .setScale(0, RoundingMode.HALF_EVEN)
             .longValueExact();
-  }
-
-  private boolean isResent() {
-    return fields.isFlagSet(PossResend.FIELD);
   }
 
   private boolean hasRejectReason(int reason) {

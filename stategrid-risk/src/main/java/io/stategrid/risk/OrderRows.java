@@ -165,6 +165,13 @@ final class OrderRows {
     target.setLong(OrderState.LIMIT_PRICE, source.getLong(OrderState.LIMIT_PRICE));
     target.setLong(
         OrderState.RESERVED_LIMIT_PRICE, source.getLong(OrderState.RESERVED_LIMIT_PRICE));
+    target.setLong(OrderState.VENUE_ORDER_ID, source.getLong(OrderState.VENUE_ORDER_ID));
+    target.setInt(OrderState.REPORT_DAY, source.getInt(OrderState.REPORT_DAY));
+    target.setBoolean(OrderState.DONE_FOR_DAY, source.getBoolean(OrderState.DONE_FOR_DAY));
+    target.setBoolean(OrderState.RESTARTED, source.getBoolean(OrderState.RESTARTED));
+    if (source.getLength(OrderState.CLIENT_ORDER_ID) > 0) {
+      target.setString(OrderState.CLIENT_ORDER_ID, source.getString(OrderState.CLIENT_ORDER_ID));
+    }
     source.delete();
   }
 }

@@ -1,6 +1,7 @@
 package io.stategrid.risk;
 
 import io.stategrid.BooleanField;
+import io.stategrid.BytesField;
 import io.stategrid.DecimalPlaces;
 import io.stategrid.IntField;
 import io.stategrid.LongField;
@@ -30,6 +31,12 @@ import java.time.Duration;
  * @param summaryQuantity the quantity of those summaries, which stays reserved
  * @param limitPrice the signed fixed-point price at which a fill is expected; 0 if it is unknown
  * @param reservedLimitPrice the {@code limitPrice} with which the order counts in the open amounts
+ * @param venueOrderId the {@link ReportArguments#venueOrderId} that goes with this row's id, or 0
+ * @param reportDay the epoch day of the newest report, other than a status reply, or 0
+ * @param doneForDay whether the order has stopped working, but may be renewed
+ * @param restarted whether the row has described an earlier order with the same ids
+ * @param clientOrderId the id by which the venue knows the order, if it is not part of the row key
+ * @param aliasedOrderId in a closed row whose {@code side} is 0, the order that this id also names
  */
 public record OrderState(
     long instrument,
@@ -47,14 +54,23 @@ public record OrderState(
     int missingLegCount,
     long summaryQuantity,
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long limitPrice,
-    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long reservedLimitPrice) {
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long reservedLimitPrice,
+    long venueOrderId,
+    int reportDay,
+    boolean doneForDay,
+    boolean restarted,
+    String clientOrderId,
+    String aliasedOrderId) {
+  /** How long a closed order is remembered. */
+  public static final Duration CLOSED_RETENTION = Duration.ofDays(7);
+
   /** The orders that have an {@link OpenOrder} row. */
   public static final Table<OrderState> OPEN_TABLE =
       Table.ofReplicasOnly("risk.order_states", OrderState.class);
 
   /** The other orders, for late reservations, late reports and busts. */
   public static final Table<OrderState> CLOSED_TABLE =
-      Table.ofReplicasOnly("risk.closed_orders", OrderState.class, Duration.ofDays(7));
+      Table.ofReplicasOnly("risk.closed_orders", OrderState.class, CLOSED_RETENTION);
 
   private static final Schema<OrderState> SCHEMA = OPEN_TABLE.getSchema();
   static final LongField<OrderState> INSTRUMENT = SCHEMA.getLongField("instrument");
@@ -74,4 +90,10 @@ public record OrderState(
   static final LongField<OrderState> LIMIT_PRICE = SCHEMA.getLongField("limitPrice");
   static final LongField<OrderState> RESERVED_LIMIT_PRICE =
       SCHEMA.getLongField("reservedLimitPrice");
+  static final LongField<OrderState> VENUE_ORDER_ID = SCHEMA.getLongField("venueOrderId");
+  static final IntField<OrderState> REPORT_DAY = SCHEMA.getIntField("reportDay");
+  static final BooleanField<OrderState> DONE_FOR_DAY = SCHEMA.getBooleanField("doneForDay");
+  static final BooleanField<OrderState> RESTARTED = SCHEMA.getBooleanField("restarted");
+  static final BytesField<OrderState> CLIENT_ORDER_ID = SCHEMA.getBytesField("clientOrderId");
+  static final BytesField<OrderState> ALIASED_ORDER_ID = SCHEMA.getBytesField("aliasedOrderId");
 }

@@ -20,12 +20,14 @@ final class ReportProcessor {
    *
    * @param applied false if only a bust of this trade has arrived
    * @param busted whether this trade is busted
-   * @param quantity the trade's signed quantity after its corrections
+   * @param quantity the trade's signed quantity after its corrections, or a correction's own
    * @param cumulativeQuantity the order's filled quantity in the trade's report
    * @param tradeDay the trade's epoch day, or 0
    * @param tradeId for a correction, the id of the trade whose quantity it replaced
    * @param rewritten whether an amendment or a reuse of the id has replaced {@code quantity}, so
    *     that a copy of an earlier report may have another
+   * @param hasQuantity false for a correction that format version 2 stored without its quantity
+   * @param counted whether the order's booked quantity includes this trade before its arrival
    */
   record Report(
       boolean applied,
@@ -34,7 +36,9 @@ final class ReportProcessor {
       long cumulativeQuantity,
       int tradeDay,
       String tradeId,
-      boolean rewritten) {}
+      boolean rewritten,
+      boolean hasQuantity,
+      boolean counted) {}
 
   private static final Schema<Report> SCHEMA = Schema.of(Report.class);
   private static final BooleanField<Report> APPLIED = SCHEMA.getBooleanField("applied");
@@ -44,6 +48,8 @@ final class ReportProcessor {
   private static final IntField<Report> TRADE_DAY = SCHEMA.getIntField("tradeDay");
   private static final BytesField<Report> TRADE_ID = SCHEMA.getBytesField("tradeId");
   private static final BooleanField<Report> REWRITTEN = SCHEMA.getBooleanField("rewritten");
+  private static final BooleanField<Report> HAS_QUANTITY = SCHEMA.getBooleanField("hasQuantity");
+  private static final BooleanField<Report> COUNTED = SCHEMA.getBooleanField("counted");
 
   private final Table<Report> reportTable;
   private final Table<Trade> tradeTable;
@@ -65,11 +71,12 @@ final class ReportProcessor {
     if (report.getLength(ReportArguments.ORDER_ID) > 0) {
       order = OrderRows.getState(context, StringKeys.copyKey(report, ReportArguments.ORDER_ID));
     }
-    Row<OrderState> filledOrder = report.getBoolean(ReportArguments.LEG) ? null : order;
+    boolean wasClosed =
+        order != null && !OrderRows.isOpen(order) && order.getBoolean(OrderState.ACKNOWLEDGED);
     RiskStatus status =
         switch (report.getEnum(ReportArguments.TYPE)) {
-          case TRADE -> applyTrade(context, report, filledOrder, sequence);
-          case BUST, CORRECTION -> applyAmendment(context, report, filledOrder, sequence);
+          case TRADE -> applyTrade(context, report, order, sequence);
+          case BUST, CORRECTION -> applyAmendment(context, report, order, sequence, result);
           case STATUS, DELAYED_STATUS -> applyStatus(context, report, requireOrder(order));
           case REJECTION -> applyRejection(requireOrder(order));
         };
@@ -77,129 +84,245 @@ final class ReportProcessor {
     if (status != RiskStatus.APPLIED) {
       context.reject();
     }
-    if (order != null) {
-      CharSequence orderId = StringKeys.copyKey(report, ReportArguments.ORDER_ID);
-      if (status == RiskStatus.APPLIED && limit.exists()) {
-        ReportedOrders.countLegs(order, report);
-        OrderRows.saveState(context, orderId, order);
-        BookRows.writeLimitSequence(limit, sequence);
-      }
-      Row<OrderState> savedOrder = OrderRows.getState(context, orderId);
-      result.setBoolean(ReportResult.OPEN, OrderRows.isOpen(savedOrder));
-      result.setBoolean(ReportResult.UNRECONCILED, savedOrder.getBoolean(OrderState.UNRECONCILED));
+    if (order == null) {
+      return;
     }
+    if (getFilledOrder(order, report) != null && isUncertain(order, report, status)) {
+      result.setBoolean(ReportResult.UNCERTAIN, true);
+    }
+    if (status == RiskStatus.APPLIED && limit.exists()) {
+      SpreadLegs.addTrade(context, order, report);
+      if (getFilledOrder(order, report) != null) {
+        ReportedOrders.applyIds(context, order, report);
+      }
+      OrderRows.saveState(context, StringKeys.copyKey(report, ReportArguments.ORDER_ID), order);
+      BookRows.writeLimitSequence(limit, sequence);
+    }
+    Row<OrderState> savedOrder =
+        OrderRows.getState(context, StringKeys.copyKey(report, ReportArguments.ORDER_ID));
+    result.setBoolean(ReportResult.OPEN, OrderRows.isOpen(savedOrder));
+    result.setBoolean(ReportResult.UNRECONCILED, savedOrder.getBoolean(OrderState.UNRECONCILED));
+    result.setBoolean(
+        ReportResult.REOPENED, wasClosed && savedOrder.getLong(OrderState.LEAVES) > 0);
+  }
+
+  /**
+   * The totals cannot reveal an amendment that is out of order, or one of an earlier order with
+   * this id, because it brings totals that agree with it.
+   */
+  private static boolean isUncertain(
+      Row<OrderState> order, Value<ReportArguments> report, RiskStatus status) {
+    ReportType type = report.getEnum(ReportArguments.TYPE);
+    boolean isResent = report.getBoolean(ReportArguments.RESENT);
+    boolean isRestarted = order.getBoolean(OrderState.RESTARTED);
+    if (status == RiskStatus.APPLIED && type == ReportType.TRADE) {
+      return isResent && isRestarted;
+    }
+    if (status == RiskStatus.APPLIED
+        && (type == ReportType.BUST || type == ReportType.CORRECTION)) {
+      return isResent || isRestarted;
+    }
+    return ReportedOrders.isPossiblyNew(order, report);
+  }
+
+  /** A leg fills no order. */
+  private static @Nullable Row<OrderState> getFilledOrder(
+      @Nullable Row<OrderState> order, Value<ReportArguments> report) {
+    return report.getBoolean(ReportArguments.LEG) ? null : order;
   }
 
   private RiskStatus applyTrade(
       ProcessorContext context,
       Value<ReportArguments> report,
-      @Nullable Row<OrderState> order,
+      @Nullable Row<OrderState> namedOrder,
       long sequence) {
     long quantity = getSignedQuantity(report);
     Row<Report> trade = StringKeys.getRow(context, reportTable, report, ReportArguments.REPORT_ID);
+    Row<OrderState> order = getFilledOrder(namedOrder, report);
     boolean isKnownOrder = order != null && order.getInt(OrderState.SIDE) != 0;
     if (order != null) {
       ReportedOrders.prepareState(context, order, report);
     }
+    long cumulativeQuantity = report.getLong(ReportArguments.CUMULATIVE);
     boolean isRaisingTotal =
         order != null
             && isKnownOrder
             && order.getBoolean(OrderState.COUNTED)
-            && report.getLong(ReportArguments.CUMULATIVE) > order.getLong(OrderState.CUMULATIVE);
-    boolean isApplied = trade.getBoolean(APPLIED);
-    if (isApplied && !isReusedId(trade, report, isRaisingTotal)) {
-      return trade.getBoolean(REWRITTEN) || trade.getLong(QUANTITY) == quantity
-          ? RiskStatus.DUPLICATE
-          : RiskStatus.EXECUTION_ID_REUSED;
-    }
-    if (!isApplied && !isRaisingTotal && isBookedAsTrade(context, report, quantity)) {
-      return RiskStatus.DUPLICATE;
+            && cumulativeQuantity > order.getLong(OrderState.CUMULATIVE);
+    int tradeDay = ReportedOrders.getTradeDay(namedOrder, report);
+    // A correction's id can be used again for a trade.
+    boolean isApplied = trade.getBoolean(APPLIED) && trade.getLength(TRADE_ID) == 0;
+    if (isApplied) {
+      RiskStatus status = compareTrade(trade, report, tradeDay, isRaisingTotal);
+      if (status != RiskStatus.APPLIED) {
+        return status;
+      }
+    } else if (!isRaisingTotal && isBookedAsTrade(context, report, quantity)) {
+      if (isKnownOrder || !report.getBoolean(ReportArguments.EXECUTION_ID_REUSABLE)) {
+        return RiskStatus.DUPLICATE;
+      }
+      // The stored trade has neither an order nor a day, so it may be another one.
+      if (order == null || cumulativeQuantity <= 0) {
+        return RiskStatus.EXECUTION_ID_REUSED;
+      }
+      ReportedOrders.applyReport(order, report, 0);
+      return RiskStatus.APPLIED;
     }
     boolean isBusted = trade.getBoolean(BUSTED) && !isApplied;
+    boolean isCounted = trade.getBoolean(COUNTED);
     trade.clear();
     trade.setBoolean(APPLIED, true);
     trade.setBoolean(BUSTED, isBusted);
     trade.setBoolean(REWRITTEN, isApplied);
     trade.setLong(QUANTITY, quantity);
-    trade.setLong(CUMULATIVE, report.getLong(ReportArguments.CUMULATIVE));
-    trade.setInt(TRADE_DAY, ReportedOrders.getTradeDay(order, report));
-    changePosition(context, report, quantity, sequence);
-    if (order != null && isBusted) {
+    trade.setLong(CUMULATIVE, cumulativeQuantity);
+    trade.setInt(TRADE_DAY, tradeDay);
+    if (!changePosition(context, report, namedOrder, quantity, sequence)) {
+      return RiskStatus.EXECUTION_ID_REUSED;
+    }
+    if (order != null && !isBusted) {
+      ReportedOrders.applyReport(order, report, quantity);
+    } else if (order != null && !isCounted) {
       // The bust has reported the newer totals.
       ReportedOrders.addBookedQuantity(order, report, quantity);
-    } else if (order != null) {
-      ReportedOrders.applyReport(order, report, quantity);
     }
     return RiskStatus.APPLIED;
   }
 
-  /** A copy of a trade has the same day and total, so a later one marks another trade. */
-  private static boolean isReusedId(
-      Row<Report> trade, Value<ReportArguments> report, boolean isRaisingTotal) {
+  /**
+   * Returns {@code APPLIED} if the report is another trade than the stored one with its id. A copy
+   * has the same day and total, but one that is marked as resent may have new ones.
+   */
+  private static RiskStatus compareTrade(
+      Row<Report> trade, Value<ReportArguments> report, int tradeDay, boolean isRaisingTotal) {
     int storedDay = trade.getInt(TRADE_DAY);
-    int reportedDay = report.getInt(ReportArguments.TRADE_DAY);
-    if (storedDay != 0 && reportedDay != 0 && reportedDay != storedDay) {
-      return reportedDay > storedDay;
+    long storedTotal = trade.getLong(CUMULATIVE);
+    long total = report.getLong(ReportArguments.CUMULATIVE);
+    boolean isLeg = report.getBoolean(ReportArguments.LEG);
+    RiskStatus reuseStatus =
+        report.getBoolean(ReportArguments.RESENT)
+            ? RiskStatus.EXECUTION_ID_REUSED
+            : RiskStatus.APPLIED;
+    if (storedDay != 0 && tradeDay != 0 && tradeDay != storedDay) {
+      if (tradeDay > storedDay) {
+        return reuseStatus;
+      }
+    } else if (isLeg && storedTotal >= 0 && total >= 0 && total != storedTotal) {
+      // No order's total checks a leg.
+      if (total > storedTotal) {
+        return reuseStatus;
+      }
+      return trade.getBoolean(REWRITTEN) ? RiskStatus.DUPLICATE : RiskStatus.EXECUTION_ID_REUSED;
+    } else if (isRaisingTotal && total != storedTotal) {
+      return RiskStatus.APPLIED;
     }
-    return isRaisingTotal
-        && report.getLong(ReportArguments.CUMULATIVE) != trade.getLong(CUMULATIVE);
+    return trade.getBoolean(REWRITTEN) || trade.getLong(QUANTITY) == getSignedQuantity(report)
+        ? RiskStatus.DUPLICATE
+        : RiskStatus.EXECUTION_ID_REUSED;
   }
 
   private RiskStatus applyAmendment(
       ProcessorContext context,
       Value<ReportArguments> report,
-      @Nullable Row<OrderState> order,
-      long sequence) {
+      @Nullable Row<OrderState> namedOrder,
+      long sequence,
+      Value<ReportResult> result) {
     boolean isBust = report.getEnum(ReportArguments.TYPE) == ReportType.BUST;
     long newQuantity = isBust ? 0 : getSignedQuantity(report);
-    Row<Report> amendment =
-        StringKeys.getRow(context, reportTable, report, ReportArguments.REPORT_ID);
+    // A reference may name the trade or any of its corrections.
+    String tradeId = report.getString(ReportArguments.REFERENCE_ID);
+    Row<Report> trade = context.getRow(reportTable, tradeId);
+    if (trade.getLength(TRADE_ID) > 0) {
+      tradeId = trade.getString(TRADE_ID);
+      trade = context.getRow(reportTable, tradeId);
+    }
+    StringBuilder amendmentId = StringKeys.copyKey(report, ReportArguments.REPORT_ID);
+    Row<Report> amendment = context.getRow(reportTable, amendmentId);
+    if (!isBust && amendment.exists() && !isSameCorrection(amendment, tradeId, newQuantity)) {
+      // The id is in use by another execution.
+      amendmentId.append('\0').append(tradeId.hashCode()).append('\0').append(newQuantity);
+      amendment = context.getRow(reportTable, amendmentId);
+    }
     if (amendment.getBoolean(APPLIED)) {
       return RiskStatus.DUPLICATE;
     }
-    // A reference may name the trade or any of its corrections.
-    StringBuilder tradeId = StringKeys.copyKey(report, ReportArguments.REFERENCE_ID);
-    Row<Report> trade = context.getRow(reportTable, tradeId);
-    if (trade.getLength(TRADE_ID) > 0) {
-      trade = context.getRow(reportTable, trade.copyString(TRADE_ID, tradeId));
-    }
     if (!isBust) {
       amendment.setString(TRADE_ID, tradeId);
+      amendment.setLong(QUANTITY, newQuantity);
+      amendment.setBoolean(HAS_QUANTITY, true);
     }
     amendment.setBoolean(APPLIED, true);
-    if (!trade.exists()) {
-      if (!isBust && isBookedAsTrade(context, report, newQuantity)) {
-        return RiskStatus.DUPLICATE;
-      }
-      if (!restoreTrade(context, report, trade, isBust)) {
-        return RiskStatus.UNKNOWN_TRADE;
-      }
+    Row<OrderState> order = getFilledOrder(namedOrder, report);
+    if (order != null) {
+      ReportedOrders.prepareState(context, order, report);
     }
+    boolean hasTotal = order != null && report.getLong(ReportArguments.CUMULATIVE) >= 0;
+    boolean isChecked = order != null && hasTotal && order.getBoolean(OrderState.COUNTED);
+    if (!trade.exists()) {
+      RiskStatus status = restoreTrade(context, report, trade, isChecked);
+      if (status != RiskStatus.APPLIED) {
+        return status;
+      }
+      // The order starts from this report's total, which includes the trade.
+      trade.setBoolean(COUNTED, hasTotal && !isChecked);
+    }
+    result.setBoolean(ReportResult.UNCERTAIN, hasTotal && !isBust && trade.getBoolean(BUSTED));
     long quantityChange =
         Math.subtractExact(newQuantity, trade.getBoolean(BUSTED) ? 0 : trade.getLong(QUANTITY));
     trade.setLong(QUANTITY, newQuantity);
     trade.setBoolean(BUSTED, isBust);
     trade.setBoolean(REWRITTEN, true);
-    changePosition(context, report, quantityChange, sequence);
+    if (!changePosition(context, report, namedOrder, quantityChange, sequence)) {
+      return RiskStatus.EXECUTION_ID_REUSED;
+    }
     if (order != null) {
-      ReportedOrders.prepareState(context, order, report);
       ReportedOrders.applyReport(order, report, quantityChange);
     }
     return RiskStatus.APPLIED;
   }
 
-  /** Fills in a trade that no report has booked. Returns false if its quantity is unknown. */
-  private boolean restoreTrade(
-      ProcessorContext context, Value<ReportArguments> report, Row<Report> trade, boolean isBust) {
+  private static boolean isSameCorrection(Row<Report> stored, String tradeId, long quantity) {
+    return stored.getString(TRADE_ID).equals(tradeId)
+        && (!stored.getBoolean(HAS_QUANTITY) || stored.getLong(QUANTITY) == quantity);
+  }
+
+  /**
+   * Fills in a trade that no report has booked. Format version 1 stored a correction as a bust and
+   * an unrelated trade, so the quantity of a busted trade is unknown.
+   *
+   * @param isChecked whether the order's total will reveal a wrong quantity
+   */
+  private RiskStatus restoreTrade(
+      ProcessorContext context,
+      Value<ReportArguments> report,
+      Row<Report> trade,
+      boolean isChecked) {
+    boolean isBust = report.getEnum(ReportArguments.TYPE) == ReportType.BUST;
+    boolean hasQuantity = report.getLong(ReportArguments.TRADE_QUANTITY) > 0;
     Row<Trade> bookedTrade = findTrade(context, report, ReportArguments.REFERENCE_EXECUTION_ID);
-    if (bookedTrade != null) {
-      trade.setBoolean(APPLIED, bookedTrade.getBoolean(TradeProcessors.BOOKED));
-      trade.setBoolean(BUSTED, bookedTrade.getBoolean(TradeProcessors.BUSTED));
-      trade.setLong(QUANTITY, bookedTrade.getLong(TradeProcessors.QUANTITY));
-    } else if (isBust && report.getLong(ReportArguments.TRADE_QUANTITY) > 0) {
+    if (bookedTrade == null) {
+      if (!isBust || !hasQuantity) {
+        return RiskStatus.UNKNOWN_TRADE;
+      }
       trade.setLong(QUANTITY, getSignedQuantity(report));
+      return RiskStatus.APPLIED;
     }
-    return trade.exists();
+    boolean isBusted = bookedTrade.getBoolean(TradeProcessors.BUSTED);
+    long quantity = bookedTrade.getLong(TradeProcessors.QUANTITY);
+    if (!isBust && isBusted) {
+      return isBookedAsTrade(context, report, getSignedQuantity(report))
+          ? RiskStatus.DUPLICATE
+          : RiskStatus.UNKNOWN_TRADE;
+    }
+    if (isBust
+        && !isChecked
+        && (isBusted || (hasQuantity && quantity != getSignedQuantity(report)))) {
+      return RiskStatus.UNKNOWN_TRADE;
+    }
+    trade.setBoolean(APPLIED, bookedTrade.getBoolean(TradeProcessors.BOOKED));
+    trade.setBoolean(BUSTED, isBusted);
+    trade.setLong(QUANTITY, quantity);
+    return RiskStatus.APPLIED;
   }
 
   private RiskStatus applyStatus(
@@ -248,10 +371,19 @@ final class ReportProcessor {
         : null;
   }
 
-  private static void changePosition(
-      ProcessorContext context, Value<ReportArguments> report, long quantityChange, long sequence) {
+  /** Returns false if it cannot be decided whether another session has changed it already. */
+  private static boolean changePosition(
+      ProcessorContext context,
+      Value<ReportArguments> report,
+      @Nullable Row<OrderState> order,
+      long quantityChange,
+      long sequence) {
     if (report.getBoolean(ReportArguments.SUMMARY)) {
-      return;
+      return true;
+    }
+    RiskStatus claim = ReportCopies.claimExecution(context, report, order);
+    if (claim != RiskStatus.APPLIED) {
+      return claim == RiskStatus.DUPLICATE;
     }
     Row<Position> position =
         context.getRow(Position.TABLE, report.getLong(ReportArguments.INSTRUMENT));
@@ -262,6 +394,7 @@ final class ReportProcessor {
     } else {
       PositionRows.addTrade(context, position, quantityChange, price, sequence);
     }
+    return true;
   }
 
   private static long getSignedQuantity(Value<ReportArguments> report) {

@@ -5,6 +5,7 @@ import static io.stategrid.risk.OrderState.BOOKED;
 import static io.stategrid.risk.OrderState.COUNTED;
 import static io.stategrid.risk.OrderState.CUMULATIVE;
 import static io.stategrid.risk.OrderState.LEAVES;
+import static io.stategrid.risk.OrderState.REPORT_DAY;
 import static io.stategrid.risk.OrderState.SIDE;
 import static io.stategrid.risk.OrderState.TRADE_DAY;
 
@@ -23,14 +24,15 @@ final class ReportedOrders {
     ReportType type = report.getEnum(ReportArguments.TYPE);
     long orderQuantity = report.getLong(ReportArguments.ORDER_QUANTITY);
     if (order.getInt(SIDE) == 0) {
-      OrderRows.initializeState(
-          context,
-          order,
-          report.getLong(ReportArguments.INSTRUMENT),
-          report.getBoolean(ReportArguments.BUY),
-          report.getLong(ReportArguments.ORDER_PRICE));
+      initializeState(context, order, report);
       // The trades that a bust or a correction follows are older than any stored state.
       order.setBoolean(COUNTED, type != ReportType.BUST && type != ReportType.CORRECTION);
+    } else if (isRestart(order, report)) {
+      initializeState(context, order, report);
+      setFilledQuantity(order, 0);
+      order.setBoolean(ACKNOWLEDGED, false);
+      order.setBoolean(OrderState.RESTARTED, true);
+      order.setInt(TRADE_DAY, 0);
     } else if (!order.getBoolean(COUNTED)
         && order.getBoolean(OrderState.FIXED_VALUE)
         && order.getLong(LEAVES) > 0
@@ -54,13 +56,13 @@ final class ReportedOrders {
       addQuantityWithoutTotal(order, report, quantityChange);
     } else {
       if (type == ReportType.TRADE) {
-        applyTradeDay(order, report);
+        order.setInt(TRADE_DAY, Math.max(order.getInt(TRADE_DAY), getTradeDay(order, report)));
       }
       addBookedQuantity(order, report, quantityChange);
       if (!order.getBoolean(COUNTED)) {
         setFilledQuantity(order, cumulativeQuantity);
       }
-      if (isSuperseded(order, type, cumulativeQuantity)) {
+      if (isSuperseded(order, report)) {
         return;
       }
       long filledQuantity = Math.subtractExact(cumulativeQuantity, order.getLong(CUMULATIVE));
@@ -73,6 +75,52 @@ final class ReportedOrders {
     if (cumulativeQuantity >= 0 || order.getLong(LEAVES) > 0) {
       order.setBoolean(ACKNOWLEDGED, true);
     }
+    applyTerms(order, report);
+  }
+
+  /**
+   * Returns whether a report that was dropped, as a duplicate or as late, has totals that the
+   * order's next report could have.
+   */
+  static boolean isPossiblyNew(Row<OrderState> order, Value<ReportArguments> report) {
+    long cumulativeQuantity = report.getLong(ReportArguments.CUMULATIVE);
+    long leavesQuantity = report.getLong(ReportArguments.LEAVES);
+    if (cumulativeQuantity < 0) {
+      return false;
+    }
+    long difference = cumulativeQuantity - order.getLong(CUMULATIVE);
+    return switch (report.getEnum(ReportArguments.TYPE)) {
+      case TRADE -> difference > 0;
+      case BUST -> difference < 0;
+      case CORRECTION -> difference != 0;
+      case STATUS, DELAYED_STATUS ->
+          difference > 0
+              || (difference == 0
+                  && leavesQuantity >= 0
+                  && leavesQuantity != order.getLong(LEAVES));
+      case REJECTION -> false;
+    };
+  }
+
+  /** Stores the ids that the report gives the order. */
+  static void applyIds(
+      ProcessorContext context, Row<OrderState> order, Value<ReportArguments> report) {
+    if (report.getLength(ReportArguments.CLIENT_ORDER_ID) > 0) {
+      order.setString(
+          OrderState.CLIENT_ORDER_ID, StringKeys.copyKey(report, ReportArguments.CLIENT_ORDER_ID));
+    }
+    if (report.getLength(ReportArguments.ALIAS_ID) == 0) {
+      setVenueOrderId(order, report);
+      return;
+    }
+    Row<OrderState> alias =
+        OrderRows.getState(context, StringKeys.copyKey(report, ReportArguments.ALIAS_ID));
+    if (alias.getInt(SIDE) == 0) {
+      alias.setString(
+          OrderState.ALIASED_ORDER_ID, StringKeys.copyKey(report, ReportArguments.ORDER_ID));
+      alias.setInt(REPORT_DAY, order.getInt(REPORT_DAY));
+      setVenueOrderId(alias, report);
+    }
   }
 
   /** A trade in another instrument is not counted, so it leaves the order unreconciled. */
@@ -82,29 +130,6 @@ final class ReportedOrders {
       long quantity = Math.multiplyExact(quantityChange, order.getInt(SIDE));
       order.setLong(BOOKED, Math.addExact(order.getLong(BOOKED), quantity));
     }
-  }
-
-  /**
-   * Keeps the quantity of a spread's summaries reserved until their legs are booked. The legs of a
-   * foreign order need not name it, so only a reserved order waits for them.
-   */
-  static void countLegs(Row<OrderState> order, Value<ReportArguments> report) {
-    boolean isLeg = report.getBoolean(ReportArguments.LEG);
-    if (!(isLeg || report.getBoolean(ReportArguments.SUMMARY))
-        || report.getEnum(ReportArguments.TYPE) != ReportType.TRADE
-        || !order.getBoolean(OrderState.RESERVED)) {
-      return;
-    }
-    int missingCount =
-        Math.addExact(
-            order.getInt(OrderState.MISSING_LEG_COUNT),
-            isLeg ? -1 : report.getInt(ReportArguments.LEG_COUNT));
-    long quantity =
-        Math.addExact(
-            order.getLong(OrderState.SUMMARY_QUANTITY),
-            isLeg ? 0 : report.getLong(ReportArguments.TRADE_QUANTITY));
-    order.setInt(OrderState.MISSING_LEG_COUNT, missingCount);
-    order.setLong(OrderState.SUMMARY_QUANTITY, missingCount > 0 ? quantity : 0);
   }
 
   /** Returns 0 for an order whose id cannot restart: its total alone tells its trades apart. */
@@ -126,33 +151,96 @@ final class ReportedOrders {
         || report.getLong(ReportArguments.INSTRUMENT) == order.getLong(OrderState.INSTRUMENT);
   }
 
-  /** A first fill on a later day means that the venue has restarted the order's id or its total. */
-  private static void applyTradeDay(Row<OrderState> order, Value<ReportArguments> report) {
-    int tradeDay = getTradeDay(order, report);
-    int previousDay = order.getInt(TRADE_DAY);
-    if (tradeDay <= previousDay) {
-      return;
-    }
-    order.setInt(TRADE_DAY, tradeDay);
-    if (previousDay != 0
-        && order.getLong(BOOKED) == order.getLong(CUMULATIVE)
-        && report.getLong(ReportArguments.CUMULATIVE)
-            == report.getLong(ReportArguments.TRADE_QUANTITY)) {
-      setFilledQuantity(order, 0);
+  private static void initializeState(
+      ProcessorContext context, Row<OrderState> order, Value<ReportArguments> report) {
+    long instrument = report.getLong(ReportArguments.INSTRUMENT);
+    long price = report.getLong(ReportArguments.ORDER_PRICE);
+    OrderRows.initializeState(
+        context, order, instrument, report.getBoolean(ReportArguments.BUY), price);
+    if (price == 0) {
+      // An order without a limit price is valued at the last mark, even if that has expired.
+      long markPrice = context.getRow(Position.TABLE, instrument).getLong(Position.MARK_PRICE);
+      order.setLong(OrderState.PRICE, Math.max(1, Math.absExact(markPrice)));
     }
   }
 
-  /** Only a bust, a correction or a current status lowers the total or reopens an order. */
-  private static boolean isSuperseded(
-      Row<OrderState> order, ReportType type, long cumulativeQuantity) {
-    if (type != ReportType.TRADE && type != ReportType.DELAYED_STATUS) {
+  private static void setVenueOrderId(Row<OrderState> order, Value<ReportArguments> report) {
+    long venueOrderId = report.getLong(ReportArguments.VENUE_ORDER_ID);
+    if (venueOrderId != 0) {
+      order.setLong(OrderState.VENUE_ORDER_ID, venueOrderId);
+    }
+  }
+
+  /** A report that may be late only raises the price. A trade's price is not the order's. */
+  private static void applyTerms(Row<OrderState> order, Value<ReportArguments> report) {
+    ReportType type = report.getEnum(ReportArguments.TYPE);
+    long price = report.getLong(ReportArguments.ORDER_PRICE);
+    boolean isStatus = type == ReportType.STATUS || type == ReportType.DELAYED_STATUS;
+    if (price != 0
+        && (isStatus || price != report.getLong(ReportArguments.TRADE_PRICE))
+        && (type == ReportType.STATUS || Math.absExact(price) > order.getLong(OrderState.PRICE))) {
+      OrderRows.changePrice(order, price);
+    }
+    order.setBoolean(OrderState.DONE_FOR_DAY, report.getBoolean(ReportArguments.DONE_FOR_DAY));
+    if (!isStatusReply(report)) {
+      order.setInt(
+          REPORT_DAY, Math.max(order.getInt(REPORT_DAY), report.getInt(ReportArguments.TRADE_DAY)));
+    }
+  }
+
+  /**
+   * An acknowledgement or a first fill on a later day means that the venue has restarted the
+   * order's id or its total.
+   */
+  private static boolean isRestart(Row<OrderState> order, Value<ReportArguments> report) {
+    int previousDay = order.getInt(order.getInt(TRADE_DAY) != 0 ? TRADE_DAY : REPORT_DAY);
+    if (previousDay == 0
+        || getTradeDay(order, report) <= previousDay
+        || order.getLong(BOOKED) != order.getLong(CUMULATIVE)) {
       return false;
     }
-    long newestQuantity = order.getLong(CUMULATIVE);
-    return cumulativeQuantity < newestQuantity
-        || (cumulativeQuantity == newestQuantity
-            && order.getLong(LEAVES) == 0
-            && order.getBoolean(ACKNOWLEDGED));
+    long cumulativeQuantity = report.getLong(ReportArguments.CUMULATIVE);
+    return switch (report.getEnum(ReportArguments.TYPE)) {
+      case TRADE -> cumulativeQuantity == report.getLong(ReportArguments.TRADE_QUANTITY);
+      case DELAYED_STATUS ->
+          cumulativeQuantity == 0
+              && !isStatusReply(report)
+              && !report.getBoolean(ReportArguments.RESENT);
+      default -> false;
+    };
+  }
+
+  /**
+   * Only a bust, a correction or a current status lowers the total or reopens an order. A report
+   * that may be late can still end an order for good, or renew one that is done for the day.
+   */
+  private static boolean isSuperseded(Row<OrderState> order, Value<ReportArguments> report) {
+    ReportType type = report.getEnum(ReportArguments.TYPE);
+    int day = report.getInt(ReportArguments.TRADE_DAY);
+    boolean isEarlierDay = day != 0 && day < order.getInt(REPORT_DAY) && !isStatusReply(report);
+    if (type != ReportType.TRADE
+        && type != ReportType.DELAYED_STATUS
+        && !(type == ReportType.STATUS && isEarlierDay)) {
+      return false;
+    }
+    long difference = report.getLong(ReportArguments.CUMULATIVE) - order.getLong(CUMULATIVE);
+    if (difference != 0 || !order.getBoolean(ACKNOWLEDGED)) {
+      return difference < 0;
+    }
+    if (order.getLong(LEAVES) == 0) {
+      return type == ReportType.TRADE
+          || !order.getBoolean(OrderState.DONE_FOR_DAY)
+          || isEarlierDay
+          || report.getBoolean(ReportArguments.RESENT);
+    }
+    long leavesQuantity = report.getLong(ReportArguments.LEAVES);
+    return leavesQuantity == 0
+        ? report.getBoolean(ReportArguments.DONE_FOR_DAY)
+        : leavesQuantity > 0 && leavesQuantity < order.getLong(LEAVES);
+  }
+
+  private static boolean isStatusReply(Value<ReportArguments> report) {
+    return report.getLength(ReportArguments.REPORT_ID) == 0;
   }
 
   private static void setFilledQuantity(Row<OrderState> order, long quantity) {

@@ -193,6 +193,8 @@ public final class RiskModel {
             OrderTotals.TABLE,
             PriceLevels.TABLE,
             BookValuation.TABLE,
+            SpreadLegs.TABLE,
+            ReportCopies.TABLE,
             VenueSession.TABLE,
             VenueSession.Book.TABLE,
             ImportState.TABLE,

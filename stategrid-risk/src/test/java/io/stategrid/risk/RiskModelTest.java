@@ -177,8 +177,9 @@ class RiskModelTest {
             .registerWith(GridConfig.builder())
             .setDataDirectory(Path.of("data"))
             .build();
+    Duration week = Duration.ofDays(7);
     assertEquals(
-        List.of(Duration.ofDays(7), Duration.ofDays(7), retention, retention, retention),
+        List.of(week, week, week, week, retention, retention, retention),
         config.getTables().stream()
             .map(table -> table.getRetention())
             .filter(Objects::nonNull)

@@ -1,0 +1,221 @@
+package io.stategrid.fix;
+
+import io.stategrid.risk.OrderState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import quickfix.field.OrigClOrdID;
+
+/**
+ * Finds the order of a report. An order keeps the key of its first ClOrdID, and each later ClOrdID
+ * is an alias. A ClOrdID that another order has had is {@linkplain OrderKey#qualifyKey qualified}
+ * by the OrderID.
+ */
+final class OrderResolver {
+  /**
+   * @param order null if the report is the first of its order
+   * @param key the key under which the report's own ids find the order
+   * @param isAmbiguous whether the report may belong to another order with its ClOrdID
+   */
+  record Resolution(@Nullable TrackedOrder order, OrderKey key, boolean isAmbiguous) {}
+
+  private final RiskClient risk;
+  private final SessionBooks books;
+  private final OrderTracker orders;
+
+  OrderResolver(RiskClient risk, SessionBooks books, OrderTracker orders) {
+    this.risk = risk;
+    this.books = books;
+    this.orders = orders;
+  }
+
+  /**
+   * @param requestedOrder the order of the status request that the report answers, or null
+   */
+  Resolution resolveOrder(VenueReport report, @Nullable TrackedOrder requestedOrder) {
+    if (requestedOrder != null
+        && (report.isOrderDenied()
+            || requestedOrder.clientOrderId == null
+            || hasOrderId(report, requestedOrder.venueOrderId))) {
+      TrackedOrder order = orders.findOrder(requestedOrder.key, requestedOrder.book);
+      order = order == null ? requestedOrder : order;
+      return new Resolution(order, order.currentKey, false);
+    }
+    OrderKey key = report.getOrderKey();
+    TrackedOrder qualifiedOrder = orders.findOrder(report.qualifyKey(key));
+    TrackedOrder openOrder =
+        qualifiedOrder != null ? qualifiedOrder : orders.findOrderByReportedKey(key);
+    boolean isOpenOrder = openOrder != null && isOrderOf(report, openOrder);
+    if (openOrder != null && isOpenOrder && !isOtherBook(report, openOrder.book)) {
+      return resolveOpenOrder(openOrder, key);
+    }
+    String originalId = report.fields().findValue(OrigClOrdID.FIELD);
+    OrderKey originalKey = originalId == null ? null : OrderKey.ofClientId(originalId);
+    TrackedOrder original = originalKey == null ? null : orders.findOrderByReportedKey(originalKey);
+    if (!isOpenOrder && original != null && (!report.isResent() || isOrderOf(report, original))) {
+      return resolveAlias(report, original);
+    }
+    List<StoredState> candidates = new ArrayList<>();
+    Resolution resolution = findSameOrder(report, key, candidates);
+    if (resolution != null) {
+      return resolution;
+    }
+    if (openOrder != null && isOpenOrder) {
+      return resolveOpenOrder(openOrder, key);
+    }
+    if (originalKey != null) {
+      List<StoredState> originals = new ArrayList<>();
+      resolution = findSameOrder(report, originalKey, originals);
+      original = resolution != null ? resolution.order() : findOrder(report, originals);
+      if (original != null) {
+        return resolveAlias(report, original);
+      }
+    }
+    return resolveOtherOrderId(report, candidates, openOrder != null);
+  }
+
+  /** The report's OrderID is not stored with its ClOrdID: it has changed, or the order is new. */
+  private Resolution resolveOtherOrderId(
+      VenueReport report, List<StoredState> candidates, boolean isKeyOpen) {
+    boolean isAmbiguous = false;
+    for (StoredState candidate : candidates) {
+      StoredState stored = followAlias(candidate);
+      if (stored == null || report.hasOtherTerms(getOrder(stored))) {
+        continue;
+      }
+      if (!canStartOrder(report, stored)) {
+        return new Resolution(getOrder(stored), candidate.key(), !report.isLeg());
+      }
+      isAmbiguous |= report.isResent();
+    }
+    boolean isKeyUsed = (isKeyOpen || !candidates.isEmpty()) && !report.isLeg();
+    OrderKey key = report.getOrderKey();
+    return new Resolution(null, isKeyUsed ? report.qualifyKey(key) : key, isAmbiguous);
+  }
+
+  /**
+   * Searches the Account's book and then all others, and adds other orders to {@code candidates}.
+   */
+  private @Nullable Resolution findSameOrder(
+      VenueReport report, OrderKey key, List<StoredState> candidates) {
+    Long account = report.findBook();
+    List<Long> otherBooks = new ArrayList<>(books.getBooks());
+    otherBooks.sort(null);
+    List<Long> firstBooks =
+        account != null && otherBooks.remove(account) ? List.of(account) : List.of();
+    for (List<Long> searchedBooks : List.of(firstBooks, otherBooks)) {
+      for (StoredState candidate : findStates(searchedBooks, report, key)) {
+        StoredState stored = followAlias(candidate);
+        if (stored != null && isSameOrder(report, candidate, stored)) {
+          return new Resolution(getOrder(stored), candidate.key(), false);
+        }
+        candidates.add(candidate);
+      }
+    }
+    return null;
+  }
+
+  private boolean isSameOrder(VenueReport report, StoredState candidate, StoredState stored) {
+    OrderState state = stored.state();
+    long venueOrderId = report.getVenueOrderId();
+    boolean isIdEqual =
+        venueOrderId == candidate.state().venueOrderId() || venueOrderId == state.venueOrderId();
+    boolean isCompatible = isIdEqual || hasOrderId(report, state.venueOrderId());
+    if (state.reserved()) {
+      return (isIdEqual && venueOrderId != 0) || isOrderOf(report, getOrder(stored));
+    }
+    // Under its own key and in its own book, the report processor restarts an order.
+    boolean needsOwnKey = candidate.isAlias() || isOtherBook(report, stored.book());
+    boolean isLaterDay =
+        report.findTradeDay() > Math.max(candidate.state().reportDay(), state.tradeDay());
+    if (needsOwnKey && report.isFirstReport() && !report.isResent() && (isLaterDay || !isIdEqual)) {
+      return false;
+    }
+    return isCompatible;
+  }
+
+  private static boolean canStartOrder(VenueReport report, StoredState stored) {
+    if (report.isLeg()) {
+      return false;
+    }
+    if (report.isFirstReport()) {
+      return !report.isExecution() || !stored.isOpen() || stored.state().cumulativeQuantity() > 0;
+    }
+    return !report.isExecution() && !report.hasFills() && !stored.isOpen();
+  }
+
+  private Resolution resolveAlias(VenueReport report, TrackedOrder order) {
+    OrderKey key = report.getOrderKey();
+    String orderId = order.key.formatRowKey(risk.getSessionName());
+    boolean isKeyUsed =
+        findStates(List.of(order.book), report, key).stream()
+            .anyMatch(stored ->
+                !stored.key().equals(key)
+                    || !(stored.key().equals(order.key)
+                        || stored.state().aliasedOrderId().equals(orderId)));
+    return new Resolution(order, isKeyUsed ? report.qualifyKey(key) : key, false);
+  }
+
+  private static Resolution resolveOpenOrder(TrackedOrder order, OrderKey reportedKey) {
+    return new Resolution(
+        order, reportedKey.equals(order.key) ? order.key : order.currentKey, false);
+  }
+
+  private @Nullable TrackedOrder findOrder(VenueReport report, List<StoredState> candidates) {
+    return candidates.stream()
+        .filter(candidate -> !isOtherBook(report, candidate.book()))
+        .map(this::followAlias)
+        .filter(Objects::nonNull)
+        .map(this::getOrder)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private TrackedOrder getOrder(StoredState stored) {
+    TrackedOrder order = orders.findOrder(stored.key(), stored.book());
+    return order != null
+        ? order
+        : TrackedOrder.ofState(stored.key(), stored.book(), stored.state());
+  }
+
+  /** Returns null for an alias whose order has expired. */
+  private @Nullable StoredState followAlias(StoredState stored) {
+    if (!stored.isAlias()) {
+      return stored;
+    }
+    OrderKey key = OrderKey.parseRowKey(risk.getSessionName(), stored.state().aliasedOrderId());
+    return key == null
+        ? null
+        : risk.retryCall(() -> risk.findStates(List.of(stored.book()), List.of(key))).stream()
+            .filter(target -> !target.isAlias())
+            .findFirst()
+            .orElse(null);
+  }
+
+  private List<StoredState> findStates(List<Long> searchedBooks, VenueReport report, OrderKey key) {
+    OrderKey qualifiedKey = report.qualifyKey(key);
+    List<OrderKey> keys = qualifiedKey.equals(key) ? List.of(key) : List.of(qualifiedKey, key);
+    return risk.retryCall(() -> risk.findStates(searchedBooks, keys));
+  }
+
+  private static boolean isOrderOf(VenueReport report, TrackedOrder order) {
+    if (report.isLeg()
+        || (order.venueOrderId != 0 && report.getVenueOrderId() == order.venueOrderId)) {
+      return true;
+    }
+    // Without an OrderID to compare, an execution with other terms halts the order's book.
+    return hasOrderId(report, order.venueOrderId)
+        && (report.isExecution() || !report.hasOtherTerms(order));
+  }
+
+  private static boolean hasOrderId(VenueReport report, long venueOrderId) {
+    long reportedId = report.getVenueOrderId();
+    return reportedId == 0 || venueOrderId == 0 || reportedId == venueOrderId;
+  }
+
+  private static boolean isOtherBook(VenueReport report, long book) {
+    Long account = report.findBook();
+    return account != null && account != book;
+  }
+}

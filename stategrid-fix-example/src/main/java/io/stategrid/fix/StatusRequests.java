@@ -1,0 +1,177 @@
+package io.stategrid.fix;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The session's unanswered OrderStatusRequests. Each order has at most one. */
+final class StatusRequests {
+  static final int RETRY_POLL_COUNT = 5;
+
+  /** Bounds the requests after a reset, which would otherwise delay the day's first reports. */
+  private static final int MAX_RESET_REQUEST_COUNT = 32;
+
+  private static final class Request {
+    final TrackedOrder order;
+
+    /** The reply has a higher MsgSeqNum than this. */
+    volatile int lastReceivedNumber;
+
+    volatile boolean isSent;
+    int pollCount;
+
+    Request(TrackedOrder order) {
+      this.order = order;
+    }
+  }
+
+  private final RiskClient risk;
+  private final FixSession session;
+  private final ReceivedNumbers received;
+  private final ClosedOrderLog closedOrders;
+
+  /** By OrdStatusReqID, which is the id in the order's key. */
+  private final Map<String, Request> requests = new ConcurrentHashMap<>();
+
+  /** Those of {@link #requests} without whose reply a position may be wrong. */
+  private final Map<String, Request> requiredRequests = new ConcurrentHashMap<>();
+
+  /** Used only by the thread that processes the venue's messages. */
+  private final Deque<ClosedOrderLog.Entry> dueEntries = new ArrayDeque<>();
+
+  private boolean isCheckingReset;
+  private volatile boolean hasDueEntries;
+
+  StatusRequests(
+      RiskClient risk, FixSession session, ReceivedNumbers received, ClosedOrderLog closedOrders) {
+    this.risk = risk;
+    this.session = session;
+    this.received = received;
+    this.closedOrders = closedOrders;
+  }
+
+  void requestStatus(TrackedOrder order) {
+    Request request = new Request(order);
+    if (requests.putIfAbsent(order.key.id(), request) == null) {
+      sendRequest(request);
+    }
+  }
+
+  /** The order's book gets no new order until the reply. */
+  void requireStatus(TrackedOrder order) {
+    requestStatus(order);
+    Request request = requests.get(order.key.id());
+    if (request != null) {
+      requiredRequests.put(order.key.id(), request);
+    }
+  }
+
+  /** Works as {@link #requireStatus}, but leaves the request to {@link #pollRequests}. */
+  void requireStatusLater(TrackedOrder order) {
+    requiredRequests.put(
+        order.key.id(), requests.computeIfAbsent(order.key.id(), _ -> new Request(order)));
+  }
+
+  boolean isAwaitingStatus(long book) {
+    return hasDueEntries
+        || requiredRequests.values().stream().anyMatch(request -> request.order.book == book);
+  }
+
+  boolean hasRequest(String requestId) {
+    return requests.containsKey(requestId);
+  }
+
+  /** Returns the order of the request that a reply or a reject names, or null. */
+  @Nullable TrackedOrder findOrder(@Nullable String requestId, @Nullable String clientOrderId) {
+    Request request = requestId == null ? null : requests.get(requestId);
+    if (request != null || clientOrderId == null) {
+      return request == null ? null : request.order;
+    }
+    request = requests.get(clientOrderId);
+    if (request != null && clientOrderId.equals(request.order.getRequestedId())) {
+      return request.order;
+    }
+    return requests.values().stream()
+        .map(other -> other.order)
+        .filter(order -> clientOrderId.equals(order.getRequestedId()))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Allows a further request for the order. Its book waits until {@link #releaseBook}. */
+  void removeRequest(TrackedOrder order) {
+    requests.remove(order.key.id());
+  }
+
+  /** Ends the wait for a request that was removed, unless another is required in its place. */
+  void releaseBook(TrackedOrder order) {
+    requiredRequests.computeIfPresent(
+        order.key.id(), (id, request) -> requests.get(id) == request ? request : null);
+    requestDueEntries();
+  }
+
+  /** A rejected request is sent again by {@link #pollRequests}. */
+  void markRejected(TrackedOrder order) {
+    Request request = requests.get(order.key.id());
+    if (request != null) {
+      request.isSent = false;
+    }
+  }
+
+  /** Repeats each request whose reply may be among the skipped numbers below {@code newNumber}. */
+  void repeatRequests(int newNumber) {
+    for (Request request : requests.values()) {
+      if (request.lastReceivedNumber < newNumber - 1) {
+        sendRequest(request);
+      }
+    }
+  }
+
+  /** Starts or resumes asking for the orders that were closed before a sequence reset. */
+  void checkClosedOrders() {
+    Collection<ClosedOrderLog.Entry> entries = closedOrders.readDueEntries();
+    dueEntries.clear();
+    dueEntries.addAll(entries);
+    isCheckingReset = !entries.isEmpty();
+    hasDueEntries = isCheckingReset;
+    requestDueEntries();
+  }
+
+  /** Repeats the requests that were rejected or not stored, and unanswered required ones. */
+  void pollRequests() {
+    if (!session.isLoggedOn() || received.getLastNumber() >= session.getExpectedNumber()) {
+      return;
+    }
+    requests.forEach((id, request) -> {
+      if ((!request.isSent || requiredRequests.containsKey(id))
+          && ++request.pollCount >= RETRY_POLL_COUNT) {
+        sendRequest(request);
+      }
+    });
+  }
+
+  private void requestDueEntries() {
+    while (!dueEntries.isEmpty() && requiredRequests.size() < MAX_RESET_REQUEST_COUNT) {
+      ClosedOrderLog.Entry entry = dueEntries.getFirst();
+      TrackedOrder order = risk.retryCall(() -> risk.findClosedOrder(entry.key(), entry.book()));
+      if (order != null) {
+        requireStatus(order);
+      }
+      dueEntries.removeFirst();
+    }
+    hasDueEntries = !dueEntries.isEmpty();
+    if (isCheckingReset && dueEntries.isEmpty() && requiredRequests.isEmpty()) {
+      isCheckingReset = false;
+      closedOrders.removeDueEntries();
+    }
+  }
+
+  private void sendRequest(Request request) {
+    request.pollCount = 0;
+    request.lastReceivedNumber = received.getLastNumber();
+    request.isSent = session.sendMessage(FixMessages.createStatusRequest(request.order));
+  }
+}

@@ -1,0 +1,62 @@
+package io.stategrid.risk;
+
+import io.stategrid.BooleanField;
+import io.stategrid.IntField;
+import io.stategrid.LongField;
+import io.stategrid.ProcessorContext;
+import io.stategrid.Row;
+import io.stategrid.Schema;
+import io.stategrid.Table;
+import io.stategrid.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Lets only the first of the sessions that receive an execution change the position. */
+final class ReportCopies {
+  /**
+   * The report that booked an execution. The row key is {@link ReportArguments#sharedId}.
+   *
+   * @param reserved whether its session placed the order
+   */
+  record FirstReport(long sessionId, int tradeDay, boolean dropCopy, boolean reserved) {}
+
+  static final Table<FirstReport> TABLE =
+      Table.ofReplicasOnly("risk.report_copies", FirstReport.class, OrderState.CLOSED_RETENTION);
+
+  private static final Schema<FirstReport> SCHEMA = TABLE.getSchema();
+  private static final LongField<FirstReport> SESSION_ID = SCHEMA.getLongField("sessionId");
+  private static final IntField<FirstReport> TRADE_DAY = SCHEMA.getIntField("tradeDay");
+  private static final BooleanField<FirstReport> DROP_COPY = SCHEMA.getBooleanField("dropCopy");
+  private static final BooleanField<FirstReport> RESERVED = SCHEMA.getBooleanField("reserved");
+
+  private ReportCopies() {}
+
+  /**
+   * Returns {@code APPLIED} if this report must change the position, {@code DUPLICATE} if another
+   * session's has, and {@code EXECUTION_ID_REUSED} if that cannot be decided.
+   */
+  static RiskStatus claimExecution(
+      ProcessorContext context, Value<ReportArguments> report, @Nullable Row<OrderState> order) {
+    if (report.getLength(ReportArguments.SHARED_ID) == 0) {
+      return RiskStatus.APPLIED;
+    }
+    Row<FirstReport> first = StringKeys.getRow(context, TABLE, report, ReportArguments.SHARED_ID);
+    long sessionId = report.getLong(ReportArguments.SESSION_ID);
+    int tradeDay = report.getInt(ReportArguments.TRADE_DAY);
+    boolean isDropCopy = report.getBoolean(ReportArguments.DROP_COPY);
+    boolean isReserved = order != null && order.getBoolean(OrderState.RESERVED);
+    if (first.exists()
+        && first.getLong(SESSION_ID) != sessionId
+        && !(isReserved && first.getBoolean(RESERVED))) {
+      int firstDay = first.getInt(TRADE_DAY);
+      boolean isSameDay = firstDay == 0 || tradeDay == 0 || firstDay == tradeDay;
+      return isSameDay && (isDropCopy || first.getBoolean(DROP_COPY))
+          ? RiskStatus.DUPLICATE
+          : RiskStatus.EXECUTION_ID_REUSED;
+    }
+    first.setLong(SESSION_ID, sessionId);
+    first.setInt(TRADE_DAY, tradeDay);
+    first.setBoolean(DROP_COPY, isDropCopy);
+    first.setBoolean(RESERVED, isReserved);
+    return RiskStatus.APPLIED;
+  }
+}

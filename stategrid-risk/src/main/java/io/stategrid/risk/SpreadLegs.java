@@ -1,0 +1,138 @@
+package io.stategrid.risk;
+
+import static io.stategrid.risk.OrderState.MISSING_LEG_COUNT;
+
+import io.stategrid.ProcessorContext;
+import io.stategrid.Row;
+import io.stategrid.Table;
+import io.stategrid.Value;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Keeps the quantity of a spread's summaries reserved until their legs are booked. A leg is
+ * complete once it has a report for each summary, and its share of the summaries' quantity.
+ */
+final class SpreadLegs {
+  /**
+   * The trades of one spread order, whose id is the row key.
+   *
+   * @param orderQuantity the order's total quantity according to its last summary
+   * @param legCount the number of legs according to that summary
+   * @param incomplete whether a leg was missing at this row's last write
+   * @param legs {@link #LEG_LENGTH} bytes for each leg that has been reported
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
+  record Spread(
+      int summaryCount,
+      long summaryQuantity,
+      long orderQuantity,
+      int legCount,
+      boolean incomplete,
+      byte[] legs) {}
+
+  private record LegKey(long instrument, boolean isBuy) {}
+
+  private record Leg(int reportCount, long bookedQuantity, long orderQuantity) {}
+
+  static final Table<Spread> TABLE =
+      Table.ofReplicasOnly("risk.spread_legs", Spread.class, OrderState.CLOSED_RETENTION);
+
+  private static final int LEG_LENGTH = 3 * Long.BYTES + Integer.BYTES + 1;
+  private static final Spread EMPTY_SPREAD = new Spread(0, 0, 0, 0, false, new byte[0]);
+
+  private SpreadLegs() {}
+
+  /** The legs of a foreign order need not name it, so only a reserved order waits for them. */
+  static void addTrade(
+      ProcessorContext context, Row<OrderState> order, Value<ReportArguments> report) {
+    boolean isLeg = report.getBoolean(ReportArguments.LEG);
+    if (!(isLeg || report.getBoolean(ReportArguments.SUMMARY))
+        || report.getEnum(ReportArguments.TYPE) != ReportType.TRADE
+        || !order.getBoolean(OrderState.RESERVED)) {
+      return;
+    }
+    Row<Spread> row = StringKeys.getRow(context, TABLE, report, ReportArguments.ORDER_ID);
+    int missingCount = order.getInt(MISSING_LEG_COUNT);
+    if (missingCount != 0 && !row.exists()) {
+      // Format version 2 stored only a count of reports.
+      missingCount += isLeg ? -1 : report.getInt(ReportArguments.LEG_COUNT);
+    } else {
+      Spread spread = row.exists() ? row.get() : EMPTY_SPREAD;
+      boolean isAccepted = spread.incomplete() && missingCount == 0;
+      missingCount = storeTrade(row, isAccepted ? EMPTY_SPREAD : spread, report.get());
+    }
+    long quantity =
+        Math.addExact(
+            order.getLong(OrderState.SUMMARY_QUANTITY),
+            isLeg ? 0 : report.getLong(ReportArguments.TRADE_QUANTITY));
+    order.setInt(MISSING_LEG_COUNT, missingCount);
+    order.setLong(OrderState.SUMMARY_QUANTITY, missingCount > 0 ? quantity : 0);
+  }
+
+  /** Returns the number of incomplete legs. */
+  private static int storeTrade(Row<Spread> row, Spread spread, ReportArguments trade) {
+    Map<LegKey, Leg> legs = decodeLegs(spread.legs());
+    if (trade.leg()) {
+      legs.merge(
+          new LegKey(trade.instrument(), trade.buy()),
+          new Leg(1, trade.tradeQuantity(), trade.orderQuantity()),
+          (stored, added) ->
+              new Leg(
+                  stored.reportCount() + 1,
+                  Math.addExact(stored.bookedQuantity(), added.bookedQuantity()),
+                  added.orderQuantity()));
+    }
+    int summaryCount = spread.summaryCount() + (trade.leg() ? 0 : 1);
+    long quantity =
+        Math.addExact(spread.summaryQuantity(), trade.leg() ? 0 : trade.tradeQuantity());
+    long orderQuantity = trade.leg() ? spread.orderQuantity() : trade.orderQuantity();
+    int legCount = trade.leg() ? spread.legCount() : trade.legCount();
+    int missingCount = Math.max(legCount, legs.size());
+    for (Leg leg : legs.values()) {
+      if (leg.reportCount() >= summaryCount && hasShare(leg, quantity, orderQuantity)) {
+        missingCount--;
+      }
+    }
+    row.set(
+        new Spread(
+            summaryCount, quantity, orderQuantity, legCount, missingCount > 0, encodeLegs(legs)));
+    return missingCount;
+  }
+
+  /** A leg's ratio is that of the two order quantities. Without them, any quantity suffices. */
+  private static boolean hasShare(Leg leg, long summaryQuantity, long orderQuantity) {
+    if (leg.orderQuantity() <= 0 || orderQuantity <= 0) {
+      return true;
+    }
+    BigInteger share =
+        BigInteger.valueOf(summaryQuantity)
+            .multiply(BigInteger.valueOf(leg.orderQuantity()))
+            .divide(BigInteger.valueOf(orderQuantity));
+    return share.compareTo(BigInteger.valueOf(leg.bookedQuantity())) <= 0;
+  }
+
+  private static Map<LegKey, Leg> decodeLegs(byte[] bytes) {
+    Map<LegKey, Leg> legs = new LinkedHashMap<>();
+    for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
+      legs.put(
+          new LegKey(buffer.getLong(), buffer.get() != 0),
+          new Leg(buffer.getInt(), buffer.getLong(), buffer.getLong()));
+    }
+    return legs;
+  }
+
+  private static byte[] encodeLegs(Map<LegKey, Leg> legs) {
+    ByteBuffer buffer = ByteBuffer.allocate(legs.size() * LEG_LENGTH);
+    legs.forEach((key, leg) ->
+        buffer
+            .putLong(key.instrument())
+            .put((byte) (key.isBuy() ? 1 : 0))
+            .putInt(leg.reportCount())
+            .putLong(leg.bookedQuantity())
+            .putLong(leg.orderQuantity()));
+    return buffer.array();
+  }
+}

@@ -70,7 +70,15 @@ public final class Main {
           thread.getThreadGroup().uncaughtException(thread, error);
           System.exit(EXIT_FAILURE);
         });
-    System.exit(createCommandLine().execute(arguments));
+    CommandLine commandLine = createCommandLine();
+    int exitCode = commandLine.execute(arguments);
+    commandLine.getOut().flush();
+    if (System.out.checkError()) {
+      commandLine.getErr().println("stategrid: cannot write to standard output");
+      commandLine.getErr().flush();
+      exitCode = EXIT_FAILURE;
+    }
+    System.exit(exitCode);
   }
 
   /** Returns the parser and executor of all commands. */

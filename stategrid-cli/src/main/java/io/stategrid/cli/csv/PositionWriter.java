@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -30,7 +31,11 @@ public final class PositionWriter {
    * needs them. The file appears complete or not at all.
    */
   public static void writeFile(Path file, List<Book> books) throws IOException {
-    Path target = file.toAbsolutePath();
+    boolean exists = Files.exists(file, LinkOption.NOFOLLOW_LINKS);
+    if (exists && !Files.isRegularFile(file)) {
+      throw new IllegalArgumentException(file + " must be a regular file, or a link to one");
+    }
+    Path target = exists ? file.toRealPath() : file.toAbsolutePath();
     Path temporaryFile = Files.createTempFile(target.resolveSibling("."), ".export-", ".tmp");
     try {
       try (CsvWriter writer = CsvWriter.builder().build(temporaryFile)) {

@@ -2,17 +2,25 @@ package io.stategrid.cli.operator;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.Grid;
+import io.stategrid.GridConfig;
+import io.stategrid.GridException;
 import io.stategrid.cli.Main;
+import io.stategrid.cli.csv.PositionWriter;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.testkit.cluster.TestCluster;
 import io.stategrid.testkit.cluster.TestProcesses;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,6 +44,57 @@ final class EnvironmentTest {
       builder.environment().put(SettingOptions.SECRET_VARIABLE, "");
       assertEquals(0, builder.redirectOutput(ProcessBuilder.Redirect.DISCARD).start().waitFor());
     }
+  }
+
+  @Test
+  void commandFailsIfItsOutputIsNotWritten() throws Exception {
+    ProcessBuilder builder = TestProcesses.createJvm(Main.class, "--help");
+    assertEquals(
+        Main.EXIT_FAILURE, builder.redirectOutput(new File("/dev/full")).start().waitFor());
+  }
+
+  @Test
+  void exportWritesThroughSymbolicLink(@TempDir Path directory) throws IOException {
+    Path target = Files.writeString(directory.resolve("backup.csv"), "previous export");
+    PositionWriter.writeFile(
+        Files.createSymbolicLink(directory.resolve("link.csv"), target), List.of());
+    assertTrue(Files.readString(target).startsWith("book,instrument"));
+  }
+
+  @Test
+  void secretWorksIfOpenSslOffersNoCipher(@TempDir Path directory) throws Exception {
+    Path configuration =
+        Files.writeString(
+            directory.resolve("openssl.cnf"),
+            "openssl_conf=main\n"
+                + "[main]\n"
+                + "alg_section=algorithms\n"
+                + "[algorithms]\n"
+                + "default_properties=fips=yes\n");
+    try (OperatedCluster cluster = new OperatedCluster(directory)) {
+      ProcessBuilder builder =
+          TestProcesses.createJvm(
+              Main.class,
+              "catalog",
+              "list",
+              "--settings=" + directory.resolve("settings.yaml"),
+              "--secret-file=" + cluster.secretFile);
+      builder.environment().put("OPENSSL_CONF", configuration.toString());
+      assertEquals(0, builder.redirectOutput(ProcessBuilder.Redirect.DISCARD).start().waitFor());
+    }
+  }
+
+  @Test
+  void memberWithPortZeroIsRefused(@TempDir Path directory) {
+    GridConfig config =
+        GridConfig.builder()
+            .setDataDirectory(directory)
+            .setSharedMemoryDirectory(directory)
+            .setBindAddress("127.0.0.1:0")
+            .setJoinTimeout(Duration.ofSeconds(1))
+            .build();
+    String message = assertThrows(GridException.class, () -> Grid.join(config)).getMessage();
+    assertTrue(message.contains("must have a fixed port"), message);
   }
 
   @Test

@@ -9,8 +9,10 @@ import io.stategrid.internal.cluster.CreationMessages.SeedAddresses;
 import io.stategrid.internal.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Asks for a new cluster from outside. It never blocks: the caller polls it and decides when to
@@ -33,6 +35,10 @@ public final class CreationClient {
   private final SeedList seeds;
   private final long requestId;
   private final Map<InetSocketAddress, Answer> answers = new HashMap<>();
+
+  /** These knew no cluster at first, so the one that they know later may be this request's. */
+  private final Set<InetSocketAddress> initiallyEmptySeeds = new HashSet<>();
+
   private CreationStatus status = CreationStatus.createWaiting("no seed has been asked yet");
   private long nextSendNs = Long.MIN_VALUE;
   private long creatorDeadlineNs = Long.MIN_VALUE;
@@ -56,6 +62,9 @@ public final class CreationClient {
           Reply reply = Reply.read(message.body());
           if (reply.requestId() == requestId) {
             answers.put(reply.target(), new Answer(reply.status(), nowNs));
+            if (!reply.status().isFinal()) {
+              initiallyEmptySeeds.add(reply.target());
+            }
           }
         });
     if (nowNs >= nextSendNs) {
@@ -82,11 +91,21 @@ public final class CreationClient {
     if (creatorAnswer != null) {
       return creatorAnswer.status();
     }
+    CreationStatus undecided = null;
     for (InetSocketAddress address : addresses) {
       Answer answer = answers.get(address);
       if (answer != null && answer.status().isFinal() && nowNs > creatorDeadlineNs) {
-        return answer.status();
+        if (answer.status().kind() != CreationStatus.Kind.EXISTS
+            || !initiallyEmptySeeds.contains(address)) {
+          return answer.status();
+        }
+        undecided = answer.status();
       }
+    }
+    if (undecided != null) {
+      return CreationStatus.createWaiting(
+          "only the lowest seed can tell whether this request has created the cluster; "
+              + undecided.description());
     }
     return unresolvedNames.isEmpty()
         ? CreationPoll.describeSilence(

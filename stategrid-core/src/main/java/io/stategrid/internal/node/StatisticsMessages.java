@@ -12,6 +12,7 @@ import io.stategrid.internal.partition.WritableLog;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.transport.Transport;
 import java.net.InetSocketAddress;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,7 +33,8 @@ public final class StatisticsMessages {
   private static final List<Kind> KINDS = List.of(Kind.values());
   private static final List<Severity> SEVERITIES = List.of(Severity.values());
 
-  // A reply must fit in one message, however many problems there are.
+  // A reply must fit in one message, however many counters and problems there are.
+  private static final int MAX_COUNTER_COUNT = 200;
   private static final int MAX_PROBLEM_COUNT = 16;
   private static final int MAX_PROBLEM_MESSAGE_LENGTH = 800;
 
@@ -91,7 +93,13 @@ public final class StatisticsMessages {
             statistics.hotKeys(),
             key -> writer.writeLong(key.routingKey()).writeVarint(key.updatesPerSecond()))
         .writeList(
-            List.copyOf(statistics.counters().entrySet()),
+            // Only the counters of slow processors are unbounded in number, so they go last.
+            statistics.counters().entrySet().stream()
+                .sorted(
+                    Comparator.comparing(
+                        counter -> counter.getKey().startsWith("slow_processor_calls.")))
+                .limit(MAX_COUNTER_COUNT)
+                .toList(),
             counter -> writer.writeString(counter.getKey()).writeVarint(counter.getValue()))
         .writeList(
             statistics.problems().stream().limit(MAX_PROBLEM_COUNT).toList(),

@@ -18,10 +18,15 @@ import io.stategrid.internal.transport.HostTransport;
 import io.stategrid.internal.transport.Transport;
 import java.io.IOException;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -40,6 +45,14 @@ public final class SeedConnection implements AutoCloseable {
 
   /** How long a refusal or a conflict between seeds may last before it ends the operation. */
   private static final long OBSTACLE_TIMEOUT_NS = 2_000_000_000;
+
+  /** Asks the routing table. */
+  interface RouteFinder {
+    /**
+     * Returns a free local address that leads to {@code seed}, on {@code source} if that is set.
+     */
+    @Nullable InetSocketAddress findRoute(@Nullable InetAddress source, InetSocketAddress seed);
+  }
 
   private final SecureRandom random = new SecureRandom();
   private final SystemResolver resolver = new SystemResolver();
@@ -61,12 +74,38 @@ public final class SeedConnection implements AutoCloseable {
     if (!waitUntil(() -> !seeds.getAddresses().isEmpty())) {
       throw createTimeoutError("none of seeds=" + seeds + " resolves to an address");
     }
-    InetSocketAddress seed = seeds.getAddresses().getFirst();
-    try (DatagramSocket socket = new DatagramSocket()) {
+    return selectLocalAddress(seeds.getAddresses(), SeedConnection::findRoute);
+  }
+
+  /** A seed may have no route, or one from a loopback address, which reaches no other seed. */
+  static InetSocketAddress selectLocalAddress(
+      List<InetSocketAddress> seedAddresses, RouteFinder routes) {
+    Map<InetAddress, InetSocketAddress> candidates = new LinkedHashMap<>();
+    for (InetSocketAddress seed : seedAddresses) {
+      InetSocketAddress local = routes.findRoute(null, seed);
+      if (local != null) {
+        candidates.putIfAbsent(local.getAddress(), local);
+      }
+    }
+    return candidates.values().stream()
+        .max(
+            Comparator.comparingLong(local ->
+                seedAddresses.stream()
+                    .filter(seed -> routes.findRoute(local.getAddress(), seed) != null)
+                    .count()))
+        .orElseThrow(() ->
+            new GridException(
+                "no route leads to any of seeds="
+                    + seedAddresses.stream().map(SettingParser::formatAddress).toList()));
+  }
+
+  private static @Nullable InetSocketAddress findRoute(
+      @Nullable InetAddress source, InetSocketAddress seed) {
+    try (DatagramSocket socket = new DatagramSocket(0, source)) {
       socket.connect(seed);
       return new InetSocketAddress(socket.getLocalAddress(), socket.getLocalPort());
-    } catch (IOException e) {
-      throw new GridException("cannot reach seed=" + SettingParser.formatAddress(seed), e);
+    } catch (IOException | UnsupportedAddressTypeException _) {
+      return null;
     }
   }
 

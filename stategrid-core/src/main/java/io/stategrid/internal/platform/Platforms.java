@@ -27,6 +27,10 @@ public final class Platforms {
    */
   public static Platform openNative(GridConfig config) {
     requireSupportedRuntime();
+    if (config.getBindAddress().getPort() == 0) {
+      throw new GridException(
+          "bind_address must have a fixed port, not 0, so that other members can reach it");
+    }
     DatagramEndpoint endpoint = SegmentingEndpoint.open(config.getBindAddress());
     HostRings rings = null;
     Disk disk = null;

@@ -1,5 +1,8 @@
 package io.stategrid.internal.transport;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -40,9 +43,27 @@ final class Libcrypto {
 
   private static @Nullable SymbolLookup findLibrary() {
     try {
-      return SymbolLookup.libraryLookup("libcrypto.so.3", Arena.global());
+      SymbolLookup library = SymbolLookup.libraryLookup("libcrypto.so.3", Arena.global());
+      // Its configuration may activate no provider that has them.
+      return hasAlgorithm(library, "EVP_CIPHER_fetch", "AES-256-GCM")
+              && hasAlgorithm(library, "EVP_KDF_fetch", "PBKDF2")
+          ? library
+          : null;
     } catch (IllegalArgumentException _) {
       return null;
+    }
+  }
+
+  private static boolean hasAlgorithm(SymbolLookup library, String fetchName, String algorithm) {
+    MethodHandle fetch =
+        Linker.nativeLinker()
+            .downcallHandle(
+                library.findOrThrow(fetchName),
+                FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG));
+    try (Arena arena = Arena.ofConfined()) {
+      return (long) fetch.invokeExact(0L, arena.allocateFrom(algorithm), 0L) != 0;
+    } catch (Throwable cause) {
+      throw new IllegalStateException(fetchName + " failed", cause);
     }
   }
 }

@@ -2,23 +2,25 @@ package io.stategrid.internal.transport;
 
 import static io.stategrid.internal.transport.Libcrypto.linkFunction;
 import static io.stategrid.internal.transport.Libcrypto.requireSuccess;
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.stategrid.internal.platform.DatagramEndpoint;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.lang.ref.Cleaner;
+import java.lang.invoke.MethodHandleProxies;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The implementation of OpenSSL 3, which allocates nothing on the heap; see journal/transport.md.
  */
 final class LibcryptoAesGcm implements AesGcm {
-  private static final Cleaner CLEANER = Cleaner.create();
-
   private static final int CONTROL_GET_TAG = 0x10;
   private static final int CONTROL_SET_TAG = 0x11;
 
@@ -31,7 +33,14 @@ final class LibcryptoAesGcm implements AesGcm {
   private static final class Functions {
     static final MethodHandle GET_CIPHER = linkFunction("EVP_aes_256_gcm", JAVA_LONG);
     static final MethodHandle NEW_CONTEXT = linkFunction("EVP_CIPHER_CTX_new", JAVA_LONG);
-    static final MethodHandle FREE_CONTEXT = linkFunction("EVP_CIPHER_CTX_free", null, JAVA_LONG);
+    static final MethodHandle RESET_CONTEXT = linkFunction("EVP_CIPHER_CTX_reset", null, JAVA_LONG);
+
+    /** A lambda would keep the library's class loader reachable from the cleaner. */
+    @SuppressWarnings("unchecked")
+    static final Consumer<MemorySegment> FREE_CONTEXT =
+        MethodHandleProxies.asInterfaceInstance(
+            Consumer.class, linkFunction("EVP_CIPHER_CTX_free", null, ADDRESS));
+
     static final MethodHandle INIT =
         linkFunction(
             "EVP_CipherInit_ex",
@@ -53,7 +62,10 @@ final class LibcryptoAesGcm implements AesGcm {
 
   private final UnsafeBuffer arguments;
   private final long context;
-  private final Cleaner.Cleanable cleanable;
+
+  /** An automatic arena frees the context with the JDK's cleaner; another would start a thread. */
+  @SuppressWarnings("UnusedVariable")
+  private final MemorySegment contextSegment;
 
   private LibcryptoAesGcm(byte[] key, UnsafeBuffer arguments) throws GeneralSecurityException {
     this.arguments = arguments;
@@ -62,7 +74,8 @@ final class LibcryptoAesGcm implements AesGcm {
       long newContext = (long) Functions.NEW_CONTEXT.invokeExact();
       requireSuccess("EVP_CIPHER_CTX_new", newContext == 0 ? 0 : 1);
       context = newContext;
-      cleanable = CLEANER.register(this, () -> freeContext(newContext));
+      contextSegment =
+          MemorySegment.ofAddress(newContext).reinterpret(Arena.ofAuto(), Functions.FREE_CONTEXT);
       long cipher = (long) Functions.GET_CIPHER.invokeExact();
       long keyAddress = arguments.addressOffset() + DATA_OFFSET;
       requireSuccess(
@@ -105,7 +118,8 @@ final class LibcryptoAesGcm implements AesGcm {
 
   @Override
   public void close() {
-    cleanable.clean();
+    resetContext(context);
+    Reference.reachabilityFence(this);
   }
 
   /** Processes the data area, where the tag follows the text. Returns 1 for success. */
@@ -150,11 +164,11 @@ final class LibcryptoAesGcm implements AesGcm {
         (int) Functions.CONTROL.invokeExact(context, operation, TAG_LENGTH, tag));
   }
 
-  private static void freeContext(long context) {
+  private static void resetContext(long context) {
     try {
-      Functions.FREE_CONTEXT.invokeExact(context);
+      Functions.RESET_CONTEXT.invokeExact(context);
     } catch (Throwable cause) {
-      throw new IllegalStateException("EVP_CIPHER_CTX_free failed", cause);
+      throw new IllegalStateException("EVP_CIPHER_CTX_reset failed", cause);
     }
   }
 }

@@ -99,7 +99,11 @@ final class UnloadingTest {
     private Application() {}
 
     public static void run(String directory) {
-      try (Grid grid = Counters.startMember(Counters.createConfig(Path.of(directory)).build())) {
+      try (Grid grid =
+          Counters.startMember(
+              Counters.createConfig(Path.of(directory))
+                  .setClusterSecret("a secret for tests only")
+                  .build())) {
         STATIC_STATE.addAll(
             List.of(
                 grid,

@@ -1,0 +1,20 @@
+# Bug 158: five small faults
+
+**Found by** independent model-run testing of the process's environment.
+
+**How it showed.** (a) A tmpfs of the documented 40 MiB was 60 KB too small. (b) An `openssl.cnf` without a usable provider failed
+the join. (c) Port 0, or a loopback `advertised_address` with remote seeds, only timed out. (d) With a secret, a cleaner thread
+outlived `close`. (e) Log records name `LogQueue` as their source.
+
+**Cause.** (a) Headers were not counted. (b) The library counted as available if it loaded. (c) Nothing checked them. (d) The
+cipher had its own `Cleaner`. (e) The JDK takes the source from the stack of the thread that publishes.
+
+**Fix.** (a) The manual says 41 MiB. (b) The algorithms are fetched first, and the JDK's are used otherwise. (c) Port 0 is
+refused. (d) An automatic arena frees the context. **The loopback address of (c), and (e), are open.** The logger's name is right.
+
+**Other options.** Setting a record's source needs `java.util.logging`, on which the library does not depend.
+
+**Cost.** None.
+
+**Test.** `EnvironmentTest.secretWorksIfOpenSslOffersNoCipher` and `memberWithPortZeroIsRefused`, `UnloadingTest`;
+`LogHandlerTest.recordNamesClassThatLogged` is expected to fail.

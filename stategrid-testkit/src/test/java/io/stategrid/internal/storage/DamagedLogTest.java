@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts on a log of three replicas in which some records cannot be read. */
 class DamagedLogTest {
@@ -223,18 +224,28 @@ class DamagedLogTest {
 
   @Test
   void defectInSyncedEndAfterPowerLossMakesReplicasIncomplete() {
+    assertFalse(isCompleteAfterDefectInLastBatches(3));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 80: damage to the last batch before a power loss equals a torn write")
+  void defectInLastSyncedBatchAfterPowerLossMakesReplicasIncomplete() {
+    assertFalse(isCompleteAfterDefectInLastBatches(1));
+  }
+
+  /** Syncs batches that the manifest does not cover, cuts the power, and corrupts the first. */
+  private boolean isCompleteAfterDefectInLastBatches(int batchCount) {
     writeLog();
     int defectPosition = readLog().limit() + 40;
     StorageProcess process = machine.startProcess(FSYNC);
     machine.disk.suspendWorker("log-syncer", true);
-    for (int count = 0; count < 3; count++) {
+    for (int count = 0; count < batchCount; count++) {
       process.appendEntries(0, 1, 100);
       process.waitUntilSaved();
     }
     machine.disk.losePower();
     flipBit(defectPosition);
-
-    assertFalse(machine.startProcess(FSYNC).storage.isComplete(0));
+    return machine.startProcess(FSYNC).storage.isComplete(0);
   }
 
   /** The other directory has the same node id if {@code seed} is that of {@link #writeLog}. */

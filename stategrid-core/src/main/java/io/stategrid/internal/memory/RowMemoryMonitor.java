@@ -6,10 +6,10 @@ import io.stategrid.GridException;
 import io.stategrid.MemberProblem;
 import io.stategrid.MemberProblem.Kind;
 import io.stategrid.internal.cluster.ClusterState;
-import io.stategrid.internal.cluster.MemberState;
 import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.platform.MachineMemory;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.ProblemSource;
 import io.stategrid.internal.store.MemoryPool;
@@ -49,7 +49,7 @@ public final class RowMemoryMonitor implements ProblemSource {
   private final MachineMemory machine;
   private final @Nullable Long configuredLimitBytes;
   private final long[] nextLogTimesNs = new long[Usage.values().length];
-  private int hostMemberCount = 1;
+  private final HostShare hostShare;
   private boolean isOwner = true;
   private Usage usage = Usage.NORMAL;
   private int remainingAnnouncementCount;
@@ -59,20 +59,19 @@ public final class RowMemoryMonitor implements ProblemSource {
     this.context = context;
     this.pool = pool;
     this.machine = machine;
+    hostShare = new HostShare(context);
     configuredLimitBytes = context.getConfig().getMaxRowMemory();
   }
 
   /** Takes the members of this host from {@code state}. An owner holds replicas, or is about to. */
   public void onClusterState(ClusterState state, boolean isOwner) {
     this.isOwner = isOwner;
-    String hostName = context.getConfig().getHostName();
-    long otherMemberCount =
-        state.members().stream()
-            .filter(
-                member -> member.hostName().equals(hostName) && member.state() != MemberState.DOWN)
-            .filter(member -> member.memberId() != context.getMemberId())
-            .count();
-    hostMemberCount = 1 + (int) otherMemberCount;
+    hostShare.onClusterState(state);
+  }
+
+  /** Handles ROW_USAGE. */
+  public void onNeighborUsage(long memberId, MessageReader reader) {
+    hostShare.onUsage(memberId, reader);
   }
 
   /**
@@ -83,7 +82,8 @@ public final class RowMemoryMonitor implements ProblemSource {
   public void doWork() {
     long nowNs = context.getNowNs();
     long limitBytes = getLimitBytes();
-    if (!isOwner && pool.getRowBytes() > limitBytes + limitBytes / 2) {
+    hostShare.announceUsage(pool.getRowBytes());
+    if (!isOwner && pool.getRowBytes() > limitBytes + limitBytes / 2 && !isDueToNewerMember()) {
       throw new GridException(describeUsage() + ", so this member stops. " + describeRemedy());
     }
     Usage previous = usage;
@@ -120,8 +120,23 @@ public final class RowMemoryMonitor implements ProblemSource {
     long limitBytes =
         configuredLimitBytes != null
             ? configuredLimitBytes
-            : Math.min(machine.getContainerBytes(), machine.getHostBytes() / hostMemberCount) / 2;
-    return Math.min(limitBytes, pool.getCapacities().poolLength() / 4 * 3);
+            : hostShare.computeShare(machine.getHostBytes() / 2, pool.getRowBytes());
+    return capLimit(limitBytes);
+  }
+
+  private long capLimit(long limitBytes) {
+    long containerBytes =
+        configuredLimitBytes != null ? Long.MAX_VALUE : machine.getContainerBytes() / 2;
+    return Math.min(
+        Math.min(limitBytes, containerBytes), pool.getCapacities().poolLength() / 4 * 3);
+  }
+
+  /** If a host's members together hold too much, the newest one stops. */
+  private boolean isDueToNewerMember() {
+    long ownLimitBytes = capLimit(Long.MAX_VALUE / 2);
+    return configuredLimitBytes == null
+        && pool.getRowBytes() <= ownLimitBytes + ownLimitBytes / 2
+        && pool.getRowBytes() + hostShare.sumOlderRowBytes() <= machine.getHostBytes() / 4 * 3;
   }
 
   private Usage classifyUsage(long limitBytes) {

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Node} on its own thread, and lets other threads run tasks on it. */
@@ -93,7 +94,7 @@ final class AgentThread implements CallWatchdog.AgentControl {
     Runnable runner =
         () -> {
           try {
-            result.complete(task.get());
+            deliverResult(result, task.get());
           } catch (OutOfMemoryError error) { // A query is no reason to stop the member.
             result.completeExceptionally(error);
           }
@@ -108,6 +109,13 @@ final class AgentThread implements CallWatchdog.AgentControl {
               tasks.remove(runner);
               result.completeExceptionally(new GridException(error, failureLatch.getFailure()));
             }));
+  }
+
+  /** Nobody else could close a resource, such as a scan's pin, whose caller has given up. */
+  static <T extends @Nullable Object> void deliverResult(CompletableFuture<T> result, T value) {
+    if (!result.complete(value) && value instanceof AutoCloseable resource) {
+      CloseHelper.close(resource);
+    }
   }
 
   /** Runs {@code task}, and throws as {@link #waitUntil} does. */

@@ -459,6 +459,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       case MessageType.READ_RESULT -> forwarder.onResult(sourceId, reader);
       case MessageType.EVERY_CHANGE -> conflation.onAnnouncement();
       case MessageType.ROW_MEMORY -> partitions.onRowMemory(sourceId, reader);
+      case MessageType.ROW_USAGE -> rowMemoryMonitor.onNeighborUsage(sourceId, reader);
       case MessageType.BLOCKING_CALLS -> runner.getQuarantine().onBlockingCalls(reader);
       case MessageType.RESULTS -> updates.onResults(sourceId, reader);
       case MessageType.REQUEST_GAP -> updates.onGap(reader.getPartitionId(), reader);

@@ -1,6 +1,7 @@
 package io.stategrid.testkit.cluster;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.stategrid.ClusterStatus;
@@ -12,6 +13,7 @@ import io.stategrid.PartitionInfo;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.internal.platform.Platforms;
+import io.stategrid.internal.platform.SystemMemory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -83,6 +85,9 @@ class ContainerHostTest {
         assertEquals(1, partition.backupMemberIds().size());
         assertEquals(Set.of("named", "other"), getHostNames(status, partition));
       }
+      // It was admitted under another name than its own, on a host with two or three members.
+      long limitBytes = members.getFirst().getStatistics().counters().get("row_memory_limit_bytes");
+      assertTrue(limitBytes < new SystemMemory().getHostBytes() / 3, "limitBytes=" + limitBytes);
     } finally {
       container.destroyForcibly().waitFor();
       members.forEach(EmbeddedGrid::halt);

@@ -110,7 +110,39 @@ class RowMemoryTest {
       process.getMemory().setHostBytes(120 * MIB);
       assertEquals(60 * MIB, getStatistic(process, "row_memory_limit_bytes"));
       grid.addVoterProcesses();
-      assertEquals(30 * MIB, getStatistic(process, "row_memory_limit_bytes"));
+      // The two share what their rows leave, and the replicas have a few system rows.
+      assertEquals(
+          30 * MIB,
+          getStatistic(process, "row_memory_limit_bytes"),
+          getStatistic(process, "row_memory_bytes") / 2.0 + 1);
+    }
+  }
+
+  @Test
+  void processWithoutRowsLeavesNeighborWhatItUses() {
+    try (SimulatedCluster shared =
+        new SimulatedCluster(1, (_, builder) -> builder.addTable(UNCOPIED))) {
+      IntStream.range(0, 3).forEach(_ -> shared.addHost(1));
+      shared.startAll();
+      SimulatedProcess owner = shared.getProcesses().getFirst();
+      owner.getMemory().setHostBytes(2 * MIB);
+      Row<Blob> row = UNCOPIED.newRow();
+      row.set(new Blob(new byte[ROW_LENGTH]));
+      int key = 0;
+      while (getStatistic(owner, "row_memory_bytes") < 0.65 * MIB) {
+        assertEquals(Outcome.APPLIED, owner.getClient().write(key, row.setKey(key++)).outcome());
+      }
+      SimulatedProcess newcomer = owner.getHost().addProcess();
+      newcomer.getMemory().setHostBytes(2 * MIB);
+      shared.startAll();
+      shared.runFor(Duration.ofSeconds(1));
+
+      assertEquals(Outcome.APPLIED, owner.getClient().write(key, row.setKey(key)).outcome());
+      shared.runFor(Duration.ofSeconds(1));
+      long limitSum =
+          getStatistic(owner, "row_memory_limit_bytes")
+              + getStatistic(newcomer, "row_memory_limit_bytes");
+      assertEquals(MIB, limitSum, 2.0);
     }
   }
 

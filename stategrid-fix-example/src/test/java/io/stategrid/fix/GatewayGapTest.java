@@ -1,0 +1,205 @@
+package io.stategrid.fix;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.Grid;
+import io.stategrid.TerminationCause;
+import io.stategrid.fix.VenueModel.ModelOrder;
+import io.stategrid.risk.RiskStatus;
+import java.io.Closeable;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quickfix.InvalidMessage;
+import quickfix.MessageUtils;
+import quickfix.Session;
+
+/** A message that is lost or cannot be read stops new orders, and later fills are booked. */
+class GatewayGapTest extends VenueModelFixture {
+  @Test
+  void refusesOrdersDuringGapAndRequestsRestOfIt() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    breakConnection();
+    model.fillOrder(order, 10, "");
+    model.fillOrder(order, 20, "");
+    AtomicInteger requestCount = new AtomicInteger();
+    session.resendHandler =
+        number -> session.resendMessages(number, requestCount.incrementAndGet() == 1 ? 1 : 0);
+    session.isAccepting = true;
+    waitUntil(() -> getQuantity(INSTRUMENT) == 10);
+    assertEquals(RiskStatus.UNRECONCILED, submitOrder("b", 1));
+    session.resendHandler = number -> session.resendMessages(number, Integer.MAX_VALUE);
+    session.awaitProcessing();
+    assertEquals(30, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  void haltsAndBooksLaterFillsAfterWrongBodyLength() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    session.sendMessage("B", "148=news", fields -> SocketVenue.frameMessage(fields, -1, 0));
+    model.fillOrder(order, 60, "");
+    session.awaitProcessing();
+    assertEquals(60, getQuantity(INSTRUMENT));
+    assertTrue(getLimit().halted());
+  }
+
+  @Test
+  void booksFillWithUnknownTagInHeader() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    order.filledQuantity = 100;
+    session.sendMessage(
+        "8",
+        model.createReport(order, "F", "32=100|31=1"),
+        fields -> SocketVenue.frameMessage(fields.replace("35=8|", "35=8|9001=x|")));
+    assertTrading(100, 0);
+  }
+
+  @Test
+  void requestsGarbledReportThatFollowsDisconnection() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    Session gatewaySession = Session.lookupSession(venue.getGatewaySessionId());
+    breakConnection();
+    waitUntil(() -> !gatewaySession.isLoggedOn());
+    int number = session.getNextNumber();
+    String fill = model.fillOrder(order, 100, "");
+    // QuickFIX/J's event queue still holds this when its I/O thread disconnects.
+    String text = SocketVenue.frameMessage(session.formatFields("8", number, false, fill), 0, 1);
+    gatewaySession.next(
+        assertThrows(InvalidMessage.class, () -> MessageUtils.parse(gatewaySession, text))
+            .getFixMessage());
+    restoreConnection();
+    assertTrading(100, 0);
+  }
+
+  @Test
+  void haltsForSequenceResetThatSkipsOneRequestedNumber() throws Exception {
+    startGateway();
+    model.fillOrder(placeOrder("a", 100), 100, "17=t");
+    session.awaitProcessing();
+    breakConnection();
+    session.sendMessage("B", "148=lost");
+    session.resendHandler =
+        number -> {
+          session.writeText(
+              SocketVenue.frameMessage(
+                  session.formatFields("4", number, false, "36=" + (number + 1))));
+          session.resendMessages(number + 1, Integer.MAX_VALUE);
+        };
+    restoreConnection();
+    assertTrue(getLimit().halted());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"m", ""})
+  void statusRevealsFillAfterGapFillThatCoversReply(String clientId) throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder(clientId.isEmpty() ? null : clientId, book, 100);
+    session.awaitProcessing();
+    breakConnection();
+    model.fillOrder(order, 100, "");
+    // The first reply and the fill use up their numbers, but are never transmitted.
+    AtomicInteger gapNumber = new AtomicInteger();
+    session.resendHandler = gapNumber::set;
+    session.requestHandler =
+        _ -> {
+          session.requestHandler = model::handleRequest;
+          session.sendMessage("0", "", _ -> "");
+          session.clearStore();
+          session.resendMessages(gapNumber.get(), Integer.MAX_VALUE);
+        };
+    restoreConnection();
+    assertRefusingOrders();
+  }
+
+  @Test
+  void booksReceivedReportThatGapFillCovers() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    model.fillOrder(order, 100, "17=t");
+    model.endOrder(order, "4", "");
+    session.awaitProcessing();
+    session.resendHandler =
+        number -> {
+          session.clearStore();
+          session.resendMessages(number, Integer.MAX_VALUE);
+        };
+    session.sendMessage("0", "", _ -> "");
+    model.bustTrade(order, "t", 100, "");
+    assertTrading(0, 0);
+  }
+
+  @Test
+  void sendsOrderThatWasStoredDuringLogon() throws Exception {
+    session.isAnsweringLogon = false;
+    gateway = createGateway(grid, session, "HeartBtInt=600", "LogonTimeout=600");
+    waitUntil(() -> session.logonRequestCount == 1);
+    assertEquals(RiskStatus.APPLIED, submitOrder("a", 100));
+    session.answerLogon();
+    waitUntil(() -> model.findOrder("a") != null);
+    assertTrading(0, 100);
+  }
+
+  @Test
+  void rejectionAfterRestartKeepsPendingOrderReserved() throws Exception {
+    startGateway();
+    session.requestHandler = _ -> {};
+    placeOrder("a", 100);
+    gateway.close();
+    session.sendMessage("j", "372=D|379=a|380=0");
+    startGateway();
+    assertTrading(0, 100);
+  }
+
+  @Test
+  void resolvedHaltOfAllBooksHaltsNoFurtherBook() throws Exception {
+    startGateway();
+    placeOrder("a", 1);
+    session.sendMessage("AE", "32=1");
+    assertRefusingOrders();
+    setHalted(book, false);
+    placeOrder("b", 1);
+    setHalted(book, true);
+    assertEquals(
+        RiskStatus.APPLIED,
+        gateway.submitOrder(new Order("c", createOtherBook(), INSTRUMENT, 1, PRICE)));
+  }
+
+  @Test
+  void logsOutOnceGridHasTerminated() throws Exception {
+    CompletableFuture<TerminationCause> termination = new CompletableFuture<>();
+    Grid member =
+        (Grid)
+            Proxy.newProxyInstance(
+                Grid.class.getClassLoader(),
+                new Class<?>[] {Grid.class},
+                (_, method, arguments) ->
+                    method.getName().equals("getTermination")
+                        ? termination
+                        : method.invoke(grid, arguments));
+    gateway = createGateway(member, session);
+    session.awaitProcessing();
+    termination.complete(TerminationCause.CLUSTER_STOPPED);
+    waitUntil(() -> !session.isLoggedOn());
+    gateway.close();
+    assertThrows(IllegalStateException.class, () -> submitOrder("a", 1));
+  }
+
+  @Test
+  void releasesOrderThatMessageStoreRefuses() throws Exception {
+    startGateway();
+    // Every write to a closed store fails, as on a full disk.
+    ((Closeable) Session.lookupSession(venue.getGatewaySessionId()).getStore()).close();
+    assertThrows(UncheckedIOException.class, () -> submitOrder("a", 100));
+    waitUntil(() -> getReservedQuantity() == 0);
+  }
+}

@@ -1,0 +1,283 @@
+package io.stategrid.fix;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.stategrid.fix.VenueModel.ModelOrder;
+import io.stategrid.risk.RiskStatus;
+import io.stategrid.risk.TradeArguments;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each report finds its own order, and is a duplicate only of itself. */
+class GatewayIdentityTest extends VenueModelFixture {
+  @Test
+  void bustOfClosedOrderWithOtherAccountGoesToOrdersBook() throws Exception {
+    startGateway();
+    long otherBook = createOtherBook();
+    model.endOrder(model.acceptOrder("other", otherBook, 1), "4", "");
+    ModelOrder order = placeOrder("a", 100);
+    model.fillOrder(order, 100, "17=t");
+    model.bustTrade(order, "t", 100, "1=" + otherBook);
+    assertRefusingOrders();
+    assertEquals(0, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  void booksCorrectionWithExecIdOfEarlierTrade() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 1000);
+    model.fillOrder(order, 100, "17=x");
+    model.fillOrder(order, 90, "17=y");
+    model.resendReport(model.correctTrade(order, "y", 90, 900, "17=x"), "");
+    assertTrading(1000, 0);
+  }
+
+  @Test
+  void detectsTradeThatRepeatsBustedOne() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    model.fillOrder(order, 100, "17=x");
+    model.bustTrade(order, "x", 100, "");
+    model.fillOrder(order, 100, "17=x");
+    assertRefusingOrders();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedOrderStaysOneOrder(boolean hasNewOrderId) throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder("m1", book, 100);
+    String trade = model.fillOrder(order, 40, "");
+    order.orderId += hasNewOrderId ? "b" : "";
+    model.replaceOrder(order, "m2", "");
+    model.resendReport(trade, "11=m2");
+    assertTrading(40, 60);
+    gateway.close();
+    startGateway();
+    model.fillOrder(order, 60, "17=t");
+    assertTrading(100, 0);
+    model.endOrder(order, "4", "");
+    model.bustTrade(order, "t", 60, "");
+    assertTrading(40, 0);
+  }
+
+  @Test
+  void reservesReplacedPrice() throws Exception {
+    startGateway();
+    model.replaceOrder(model.acceptOrder("m1", book, 100), "m2", "44=3|48=7");
+    session.awaitProcessing();
+    assertEquals(300, getReservedQuantity());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reservesForeignOrderWithIdOfPreviousDay(boolean hasSameOrderId) throws Exception {
+    startGateway();
+    ModelOrder firstOrder = model.acceptOrder("m", book, 10);
+    model.fillOrder(firstOrder, 10, "");
+    model.advanceDay();
+    ModelOrder order = model.createOrder("m", book, -100);
+    order.orderId = hasSameOrderId ? firstOrder.orderId : order.orderId;
+    model.sendReport(order, "0", "");
+    assertTrading(10, 100);
+    model.fillOrder(order, 100, "");
+    assertTrading(-90, 0);
+  }
+
+  @Test
+  void foreignOrderWithOwnClientIdReleasesNothing() throws Exception {
+    startGateway();
+    placeOrder("1", 100);
+    long otherBook = createOtherBook();
+    ModelOrder foreignOrder = model.acceptOrder("1", otherBook, -5);
+    assertTrading(0, 100);
+    assertEquals(5 * PRICE, getLimit(otherBook).openSellAmount());
+    model.endOrder(foreignOrder, "4", "");
+    assertTrading(0, 100);
+    assertEquals(0, getLimit(otherBook).openSellAmount());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"D", "0"})
+  void reservesOrderAfterEachRenewal(String renewalType) throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder("m", book, 100);
+    for (int day = 0; day < 3; day++) {
+      model.endOrder(order, "3", "17=9");
+      assertTrading(0, 0);
+      model.advanceDay();
+      order.finalStatus = null;
+      model.sendReport(order, renewalType, "");
+      assertTrading(0, 100);
+    }
+  }
+
+  @Test
+  void calculatedReportReopensNothing() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    model.endOrder(order, "3", "151=100");
+    session.requestHandler = _ -> {};
+    model.endOrder(order, "B", "151=100");
+    assertTrading(0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"150=I", "97=Y|150=G|19=t|32=40|31=2"})
+  void lateReportLeavesCanceledOrderClosed(String overrides) throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    model.fillOrder(order, 40, "17=t");
+    String lateReport = model.createReport(order, "D", overrides);
+    model.endOrder(order, "4", "");
+    session.sendMessage("8", lateReport);
+    assertTrading(40, 0);
+  }
+
+  @Test
+  void bustBeforeTradeOfForeignOrderLeavesBookReconciled() throws Exception {
+    startGateway();
+    ModelOrder order = model.createOrder("m", book, 100);
+    order.filledQuantity = 40;
+    String trade = model.createReport(order, "F", "17=t|32=40|31=1");
+    model.bustTrade(order, "t", 40, "");
+    session.sendMessage("8", trade);
+    assertTrading(0, 100);
+  }
+
+  @Test
+  void reservesPendingForeignOrder() throws Exception {
+    startGateway();
+    ModelOrder order = model.createOrder("m", book, 100);
+    model.sendReport(order, "A", "39=A");
+    assertTrading(0, 100);
+    model.endOrder(order, "8", "");
+    assertTrading(0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"48=", "48=99|44="})
+  void haltsBookForWorkingOrderWithoutValue(String overrides) throws Exception {
+    startGateway();
+    model.sendReport(model.createOrder("m", book, 100), "0", overrides);
+    assertRefusingOrders();
+  }
+
+  @Test
+  void booksLegsThatRepeatExecIdButNotTheirCopies() throws Exception {
+    startGateway();
+    ModelOrder order = placeSpread();
+    sendLegs(model.fillOrder(order, 50, "442=3|17=x"), "");
+    String summary = model.fillOrder(order, 50, "442=3|17=x|75=20270107");
+    sendLegs(summary, "");
+    assertTrading(100, 0);
+    sendLegs("97=Y|" + summary, "75=20270108");
+    assertTrading(100, 0);
+  }
+
+  @Test
+  void spreadStaysReservedAfterLegsInParts() throws Exception {
+    startGateway();
+    ModelOrder order = placeSpread();
+    String summary = model.fillOrder(order, 50, "442=3");
+    sendLegs(summary, "17=p1|32=25");
+    assertTrading(25, 100);
+    sendLegs(summary, "17=p2|32=25");
+    summary = model.fillOrder(order, 50, "442=3");
+    assertTrading(50, 50);
+    sendLegs(summary, "");
+    assertTrading(100, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void booksDropCopyOnSecondSessionOnce(boolean isCopyFirst) throws Exception {
+    startGateway();
+    try (SocketVenue copySession = new SocketVenue("COPY" + book);
+        var _ = createGateway(grid, copySession, "TargetCompID=COPY" + book)) {
+      ModelOrder order = placeOrder("a", 100);
+      order.filledQuantity = 100;
+      String trade = model.createReport(order, "F", "32=100|31=1");
+      for (SocketVenue target :
+          isCopyFirst ? List.of(copySession, session) : List.of(session, copySession)) {
+        target.sendMessage("8", trade + (target.equals(copySession) ? "|797=Y" : ""));
+        target.awaitProcessing();
+      }
+      assertTrading(100, 0);
+    }
+  }
+
+  @Test
+  void leavesOrdersOfSessionWithLongerName() throws Exception {
+    try (SocketVenue optionsSession = new SocketVenue("VENUE" + book);
+        OrderGateway options = createGateway(grid, optionsSession, "TargetSubID=OPTIONS")) {
+      optionsSession.awaitProcessing();
+      assertEquals(
+          RiskStatus.APPLIED, options.submitOrder(new Order("b", book, INSTRUMENT, 100, PRICE)));
+      startGateway();
+      placeOrder("OPTIONS/c", 10).finalStatus = "4";
+      gateway.close();
+      startGateway();
+      assertTrading(0, 100);
+    }
+  }
+
+  @Test
+  void haltsBookForDeniedOrderWhoseCopyWasRejected() throws Exception {
+    startGateway();
+    placeOrder("a", 100);
+    session.sendMessage("j", "372=D|379=a|380=0");
+    assertTrading(0, 100);
+    model.forgetOrders();
+    session.closeConnection();
+    assertRefusingOrders();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "442=2"})
+  void detectsFillWithExecIdThatVersionOneStored(String overrides) throws Exception {
+    storeVersionOneTrade("t", 100);
+    startGateway();
+    model.fillOrder(model.createOrder("m", book, 100), 100, "17=t|" + overrides);
+    assertRefusingOrders();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 20})
+  void detectsAmendmentOfTradeThatVersionOneCorrected(long newQuantity) throws Exception {
+    storeVersionOneTrade("t", 40);
+    grid.update(
+        MODEL.getBustProcessor(), book, new TradeArguments(0, 0, 0, formatExecutionId("t"), ""));
+    storeVersionOneTrade("c", 30);
+    startGateway();
+    ModelOrder order = model.createOrder("a", book, 30);
+    order.filledQuantity = 30;
+    model.correctTrade(order, "t", 30, newQuantity, newQuantity == 0 ? "150=H|32=30" : "");
+    assertRefusingOrders();
+    assertEquals(30, getQuantity(INSTRUMENT));
+  }
+
+  private void storeVersionOneTrade(String id, long quantity) {
+    grid.update(
+        MODEL.getTradeProcessor(),
+        book,
+        new TradeArguments(INSTRUMENT, quantity, PRICE, formatExecutionId(id), ""));
+  }
+
+  private String formatExecutionId(String id) {
+    return venue.getGatewaySessionId() + "//" + id;
+  }
+
+  private ModelOrder placeSpread() throws InterruptedException {
+    assertEquals(RiskStatus.APPLIED, gateway.submitOrder(new Order("a", book, 9, 100, PRICE)));
+    session.awaitProcessing();
+    return model.findOrder("a");
+  }
+
+  private void sendLegs(String summary, String overrides) {
+    session.sendMessage("8", VenueModel.editReport(summary, "442=2|48=7|54=1|" + overrides));
+    session.sendMessage("8", VenueModel.editReport(summary, "442=2|48=8|54=2|" + overrides));
+  }
+}

@@ -1,0 +1,105 @@
+package io.stategrid.fix;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.Grid;
+import io.stategrid.fix.VenueModel.ModelOrder;
+import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.HaltArguments;
+import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.RiskStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import quickfix.SessionSettings;
+
+/** Adds a {@link VenueModel}, and a gateway in this JVM that each test starts itself. */
+abstract class VenueModelFixture extends TradingFixture {
+  SocketVenue session;
+  VenueModel model;
+  OrderGateway gateway;
+
+  @BeforeEach
+  void startModel() throws IOException {
+    session = new SocketVenue("VENUE" + book);
+    model = new VenueModel(session);
+  }
+
+  @AfterEach
+  void stopModel() throws IOException {
+    session.close();
+    if (gateway != null) {
+      gateway.close();
+    }
+  }
+
+  /** Each of {@code settings} is a line of the session's file. */
+  Path writeSettings(SocketVenue target, String... settings) throws IOException {
+    return Files.writeString(
+        Files.createTempFile(directory, "session", ".cfg"),
+        Files.readString(sessionFile)
+            + "SocketConnectPort="
+            + target.getPort()
+            + "\n"
+            + String.join("\n", settings)
+            + "\n");
+  }
+
+  OrderGateway createGateway(Grid member, SocketVenue target, String... settings) throws Exception {
+    return new OrderGateway(
+        member, MODEL, new SessionSettings(writeSettings(target, settings).toString()));
+  }
+
+  void startGateway(String... settings) throws Exception {
+    gateway = createGateway(grid, session, settings);
+    session.awaitProcessing();
+  }
+
+  /** The venue loses the connection, and refuses new ones until {@link #restoreConnection}. */
+  void breakConnection() {
+    session.isAccepting = false;
+    session.closeConnection();
+  }
+
+  void restoreConnection() throws InterruptedException {
+    session.isAccepting = true;
+    session.awaitProcessing();
+  }
+
+  RiskStatus submitOrder(String id, long quantity) {
+    return gateway.submitOrder(new Order(id, book, INSTRUMENT, quantity, PRICE));
+  }
+
+  ModelOrder placeOrder(String id, long quantity) throws InterruptedException {
+    assertEquals(RiskStatus.APPLIED, submitOrder(id, quantity));
+    session.awaitProcessing();
+    return model.findOrder(id);
+  }
+
+  void setHalted(long haltedBook, boolean isHalted) {
+    grid.update(RiskModel.SET_HALTED, haltedBook, new HaltArguments(isHalted));
+  }
+
+  boolean isRefusingOrders() {
+    BookLimit limit = getLimit();
+    return limit.halted() || limit.unreconciledOrderCount() > 0;
+  }
+
+  void assertRefusingOrders() throws InterruptedException {
+    session.awaitProcessing();
+    assertTrue(isRefusingOrders());
+  }
+
+  /** Asserts the book's quantities after all reports, and that it accepts orders. */
+  void assertTrading(long expectedQuantity, long expectedReservedQuantity)
+      throws InterruptedException {
+    session.awaitProcessing();
+    assertEquals(
+        List.of(expectedQuantity, expectedReservedQuantity, false),
+        List.of(getQuantity(INSTRUMENT), getReservedQuantity(), isRefusingOrders()));
+  }
+}

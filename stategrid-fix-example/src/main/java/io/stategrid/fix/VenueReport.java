@@ -54,6 +54,9 @@ import quickfix.field.TransactTime;
 record VenueReport(FixFields fields) {
   private static final int MIN_LEG_COUNT = 2;
 
+  /** The risk model appends a separator, the side and the instrument to the id of a further leg. */
+  private static final int MAX_EXECUTION_ID_LENGTH = Limits.MAX_KEY_LENGTH - 22;
+
   /** Also reads the codes of FIX 4.2, which some venues keep. */
   ReportType getType() {
     char transactionType = fields.getCode(ExecTransType.FIELD);
@@ -374,7 +377,7 @@ record VenueReport(FixFields fields) {
     String id = fields.findValue(tag);
     String date = Objects.requireNonNullElse(fields.findValue(TradeDate.FIELD), "");
     String executionId = sessionName + "/" + date + "/" + id;
-    return id == null || executionId.getBytes(UTF_8).length > Limits.MAX_KEY_LENGTH
+    return id == null || executionId.getBytes(UTF_8).length > MAX_EXECUTION_ID_LENGTH
         ? ""
         : executionId;
   }

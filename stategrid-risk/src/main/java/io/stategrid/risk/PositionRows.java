@@ -58,6 +58,31 @@ final class PositionRows {
         sequence);
   }
 
+  /**
+   * Changes the quantity of a trade. Its new price replaces only a mark that the trade itself has
+   * set, and renews no age.
+   *
+   * @param tradeSequence the update that last booked or corrected the trade, at {@code oldPrice}
+   */
+  static void correctTrade(
+      ProcessorContext context,
+      Row<Position> position,
+      long quantityChange,
+      long oldPrice,
+      long price,
+      long tradeSequence,
+      long sequence) {
+    if (price != 0
+        && tradeSequence != 0
+        && position.getLong(Position.SEQUENCE) == tradeSequence
+        && position.getLong(Position.MARK_PRICE) == oldPrice
+        && !position.getBoolean(Position.TICKED)) {
+      addQuantity(context, position, quantityChange, price, sequence);
+    } else {
+      subtractTrade(context, position, Math.negateExact(quantityChange), price, sequence);
+    }
+  }
+
   /** Sets a position to a file's values. The mark's age and the order of ticks start again. */
   static void importPosition(
       ProcessorContext context, Row<Position> position, long quantity, long price, long sequence) {

@@ -2,6 +2,7 @@ package io.stategrid.risk;
 
 import io.stategrid.BooleanField;
 import io.stategrid.BytesField;
+import io.stategrid.DecimalPlaces;
 import io.stategrid.IntField;
 import io.stategrid.LongField;
 import io.stategrid.ProcessorContext;
@@ -28,6 +29,9 @@ final class ReportProcessor {
    *     that a copy of an earlier report may have another
    * @param hasQuantity false for a correction that format version 2 stored without its quantity
    * @param counted whether the order's booked quantity includes this trade before its arrival
+   * @param price the trade's price after its corrections
+   * @param sequence the book's update counter at the trade's last change, or 0 if it sets no mark
+   * @param executionId the trade's {@link ReportArguments#executionId}
    */
   record Report(
       boolean applied,
@@ -38,7 +42,10 @@ final class ReportProcessor {
       String tradeId,
       boolean rewritten,
       boolean hasQuantity,
-      boolean counted) {}
+      boolean counted,
+      @DecimalPlaces(RiskModel.DECIMAL_PLACES) long price,
+      long sequence,
+      String executionId) {}
 
   private static final Schema<Report> SCHEMA = Schema.of(Report.class);
   private static final BooleanField<Report> APPLIED = SCHEMA.getBooleanField("applied");
@@ -50,13 +57,16 @@ final class ReportProcessor {
   private static final BooleanField<Report> REWRITTEN = SCHEMA.getBooleanField("rewritten");
   private static final BooleanField<Report> HAS_QUANTITY = SCHEMA.getBooleanField("hasQuantity");
   private static final BooleanField<Report> COUNTED = SCHEMA.getBooleanField("counted");
+  private static final LongField<Report> PRICE = SCHEMA.getLongField("price");
+  private static final LongField<Report> SEQUENCE = SCHEMA.getLongField("sequence");
+  private static final BytesField<Report> EXECUTION_ID = SCHEMA.getBytesField("executionId");
 
   private final Table<Report> reportTable;
-  private final Table<Trade> tradeTable;
+  private final TradeMirror mirror;
 
   ReportProcessor(Duration executionRetention, Table<Trade> tradeTable) {
     reportTable = Table.ofReplicasOnly("risk.reports", Report.class, executionRetention);
-    this.tradeTable = tradeTable;
+    mirror = new TradeMirror(tradeTable);
   }
 
   Table<Report> getReportTable() {
@@ -157,7 +167,8 @@ final class ReportProcessor {
       if (status != RiskStatus.APPLIED) {
         return status;
       }
-    } else if (!isRaisingTotal && isBookedAsTrade(context, report, quantity)) {
+    } else if ((!isRaisingTotal || trade.getBoolean(BUSTED))
+        && isBookedAsTrade(context, report, quantity)) {
       if (isKnownOrder || !report.getBoolean(ReportArguments.EXECUTION_ID_REUSABLE)) {
         return RiskStatus.DUPLICATE;
       }
@@ -177,9 +188,16 @@ final class ReportProcessor {
     trade.setLong(QUANTITY, quantity);
     trade.setLong(CUMULATIVE, cumulativeQuantity);
     trade.setInt(TRADE_DAY, tradeDay);
-    if (!changePosition(context, report, namedOrder, quantity, sequence)) {
+    if (!changePosition(context, report, namedOrder, trade, quantity, sequence)) {
       return RiskStatus.EXECUTION_ID_REUSED;
     }
+    String executionId = report.getString(ReportArguments.EXECUTION_ID);
+    String tradeId = report.getString(ReportArguments.REPORT_ID);
+    boolean isReversed =
+        !isApplied && mirror.isBusted(context, report, executionId, tradeId, quantity);
+    trade.setString(EXECUTION_ID, executionId);
+    mirror.storeTrade(
+        context, report, executionId, tradeId, quantity, true, isBusted || isReversed);
     if (order != null && !isBusted) {
       ReportedOrders.applyReport(order, report, quantity);
     } else if (order != null && !isCounted) {
@@ -258,21 +276,36 @@ final class ReportProcessor {
     }
     boolean hasTotal = order != null && report.getLong(ReportArguments.CUMULATIVE) >= 0;
     boolean isChecked = order != null && hasTotal && order.getBoolean(OrderState.COUNTED);
+    String executionId =
+        trade.getLength(EXECUTION_ID) > 0
+            ? trade.getString(EXECUTION_ID)
+            : report.getString(ReportArguments.REFERENCE_EXECUTION_ID);
     if (!trade.exists()) {
-      RiskStatus status = restoreTrade(context, report, trade, isChecked);
+      Row<Trade> bookedTrade = mirror.findTrade(context, report, executionId, tradeId);
+      RiskStatus status = restoreTrade(context, report, trade, bookedTrade, isChecked);
       if (status != RiskStatus.APPLIED) {
         return status;
       }
       // The order starts from this report's total, which includes the trade.
       trade.setBoolean(COUNTED, hasTotal && !isChecked);
+    } else if (mirror.isBusted(context, report, executionId, tradeId, trade.getLong(QUANTITY))) {
+      trade.setBoolean(BUSTED, true);
     }
+    mirror.storeTrade(
+        context,
+        report,
+        executionId,
+        tradeId,
+        isBust ? trade.getLong(QUANTITY) : newQuantity,
+        trade.getBoolean(APPLIED),
+        isBust);
     result.setBoolean(ReportResult.UNCERTAIN, hasTotal && !isBust && trade.getBoolean(BUSTED));
     long quantityChange =
         Math.subtractExact(newQuantity, trade.getBoolean(BUSTED) ? 0 : trade.getLong(QUANTITY));
     trade.setLong(QUANTITY, newQuantity);
     trade.setBoolean(BUSTED, isBust);
     trade.setBoolean(REWRITTEN, true);
-    if (!changePosition(context, report, namedOrder, quantityChange, sequence)) {
+    if (!changePosition(context, report, namedOrder, trade, quantityChange, sequence)) {
       return RiskStatus.EXECUTION_ID_REUSED;
     }
     if (order != null) {
@@ -296,10 +329,10 @@ final class ReportProcessor {
       ProcessorContext context,
       Value<ReportArguments> report,
       Row<Report> trade,
+      @Nullable Row<Trade> bookedTrade,
       boolean isChecked) {
     boolean isBust = report.getEnum(ReportArguments.TYPE) == ReportType.BUST;
     boolean hasQuantity = report.getLong(ReportArguments.TRADE_QUANTITY) > 0;
-    Row<Trade> bookedTrade = findTrade(context, report, ReportArguments.REFERENCE_EXECUTION_ID);
     if (bookedTrade == null) {
       if (!isBust || !hasQuantity) {
         return RiskStatus.UNKNOWN_TRADE;
@@ -349,26 +382,15 @@ final class ReportProcessor {
 
   private boolean isBookedAsTrade(
       ProcessorContext context, Value<ReportArguments> report, long quantity) {
-    Row<Trade> trade = findTrade(context, report, ReportArguments.EXECUTION_ID);
+    Row<Trade> trade =
+        mirror.findTrade(
+            context,
+            report,
+            report.getString(ReportArguments.EXECUTION_ID),
+            report.getString(ReportArguments.REPORT_ID));
     return trade != null
         && trade.getBoolean(TradeProcessors.BOOKED)
         && trade.getLong(TradeProcessors.QUANTITY) == quantity;
-  }
-
-  /** Returns what the trade processor has stored for an execution id in the report's instrument. */
-  private @Nullable Row<Trade> findTrade(
-      ProcessorContext context,
-      Value<ReportArguments> report,
-      BytesField<ReportArguments> idField) {
-    if (report.getLength(idField) == 0) {
-      return null;
-    }
-    Row<Trade> trade = StringKeys.getRow(context, tradeTable, report, idField);
-    return trade.exists()
-            && trade.getLong(TradeProcessors.INSTRUMENT)
-                == report.getLong(ReportArguments.INSTRUMENT)
-        ? trade
-        : null;
   }
 
   /** Returns false if it cannot be decided whether another session has changed it already. */
@@ -376,6 +398,7 @@ final class ReportProcessor {
       ProcessorContext context,
       Value<ReportArguments> report,
       @Nullable Row<OrderState> order,
+      Row<Report> trade,
       long quantityChange,
       long sequence) {
     if (report.getBoolean(ReportArguments.SUMMARY)) {
@@ -388,12 +411,28 @@ final class ReportProcessor {
     Row<Position> position =
         context.getRow(Position.TABLE, report.getLong(ReportArguments.INSTRUMENT));
     long price = report.getLong(ReportArguments.TRADE_PRICE);
+    long positionSequence = position.getLong(Position.SEQUENCE);
     if (report.getEnum(ReportArguments.TYPE) == ReportType.BUST) {
       PositionRows.subtractTrade(
           context, position, Math.negateExact(quantityChange), price, sequence);
+    } else if (report.getEnum(ReportArguments.TYPE) == ReportType.CORRECTION) {
+      PositionRows.correctTrade(
+          context,
+          position,
+          quantityChange,
+          trade.getLong(PRICE),
+          price,
+          trade.getLong(SEQUENCE),
+          sequence);
     } else {
       PositionRows.addTrade(context, position, quantityChange, price, sequence);
     }
+    // After a newer trade, a correction is no longer the source of the mark.
+    boolean isMarkSource =
+        report.getEnum(ReportArguments.TYPE) == ReportType.TRADE
+            || positionSequence == trade.getLong(SEQUENCE);
+    trade.setLong(PRICE, price);
+    trade.setLong(SEQUENCE, isMarkSource ? sequence : 0);
     return true;
   }
 

@@ -1,6 +1,7 @@
 package io.stategrid.risk;
 
 import io.stategrid.BooleanField;
+import io.stategrid.IntField;
 import io.stategrid.LongField;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
@@ -17,14 +18,22 @@ final class TradeProcessors {
    * StringKeys#appendLeg} extends for each leg but the first.
    *
    * @param hasLegs whether further legs share the execution id
+   * @param reportHash identifies the report processor's row of this trade; 0 if it has none
    */
-  record Trade(long instrument, long quantity, boolean booked, boolean busted, boolean hasLegs) {}
+  record Trade(
+      long instrument,
+      long quantity,
+      boolean booked,
+      boolean busted,
+      boolean hasLegs,
+      int reportHash) {}
 
   private static final Schema<Trade> SCHEMA = Schema.of(Trade.class);
   static final LongField<Trade> INSTRUMENT = SCHEMA.getLongField("instrument");
   static final LongField<Trade> QUANTITY = SCHEMA.getLongField("quantity");
   static final BooleanField<Trade> BOOKED = SCHEMA.getBooleanField("booked");
   static final BooleanField<Trade> BUSTED = SCHEMA.getBooleanField("busted");
+  static final IntField<Trade> REPORT_HASH = SCHEMA.getIntField("reportHash");
   private static final BooleanField<Trade> HAS_LEGS = SCHEMA.getBooleanField("hasLegs");
 
   /** For a processor that does not know the retention: any declared one is at least this long. */
@@ -108,11 +117,19 @@ final class TradeProcessors {
     BookRows.finishUpdate(context, status, exposure, limit, result);
   }
 
-  /** Returns the row of the execution's leg in the instrument, on the side of {@code quantity}. */
   private Row<Trade> getLeg(
       ProcessorContext context, Value<TradeArguments> arguments, long quantity) {
-    long instrument = arguments.getLong(TradeArguments.INSTRUMENT);
     StringBuilder key = StringKeys.copyKey(arguments, TradeArguments.EXECUTION_ID);
+    return getLeg(context, tradeTable, key, arguments.getLong(TradeArguments.INSTRUMENT), quantity);
+  }
+
+  /** Returns the row of the execution's leg in the instrument, on the side of {@code quantity}. */
+  static Row<Trade> getLeg(
+      ProcessorContext context,
+      Table<Trade> tradeTable,
+      StringBuilder key,
+      long instrument,
+      long quantity) {
     Row<Trade> firstLeg = context.getRow(tradeTable, key);
     if (!firstLeg.exists()
         || (firstLeg.getLong(INSTRUMENT) == instrument

@@ -12,12 +12,15 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each report is for order "a", a buy of 1000 at price 1. */
 class ReportProcessorTest extends BookFixture {
   private static final long UNREPORTED = ReportArguments.UNREPORTED;
 
   private int tradeDay = 20_000;
+  private long tradePrice = 1;
 
   @Test
   void reservationCoversLeavesQuantityAfterBust() {
@@ -179,6 +182,60 @@ class ReportProcessorTest extends BookFixture {
     assertNull(getLimit());
   }
 
+  /** Upper case is a report, and lower case the trade or bust processor. */
+  @ParameterizedTest
+  @CsvSource({
+    "Tt, 40",
+    "tT, 40",
+    "TBb, 0",
+    "TbB, 0",
+    "tBb, 0",
+    "tbB, 0",
+    "BtT, 0",
+    "bTB, 0",
+    "TCb, 0",
+    "TtBbTtBb, 0"
+  })
+  void booksExecutionOnceThroughAnyProcessors(String steps, long expectedQuantity) {
+    reserveOrder("a", 100, 1);
+    for (char step : steps.toCharArray()) {
+      switch (step) {
+        case 'T' -> applyReport(ReportType.TRADE, "1", "", 40, 40, 60);
+        case 'B' -> applyReport(ReportType.BUST, "2", "1", 40, 0, 100);
+        case 'C' -> applyReport(ReportType.CORRECTION, "3", "1", 30, 30, 70);
+        case 't' -> applyTrade("stored/1", "a", 40, 1);
+        default ->
+            updateBook(
+                MODEL.getBustProcessor(), new TradeArguments(INSTRUMENT, 40, 1, "stored/1", "a"));
+      }
+    }
+    assertEquals(expectedQuantity, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  void correctionReplacesOnlyMarkOfItsOwnTrade() {
+    tradePrice = 10;
+    applyReport(ReportType.TRADE, "1", "", 10, 10, 0);
+    tradePrice = 20;
+    applyReport(ReportType.TRADE, "2", "", 10, 20, 0);
+    tradePrice = 21;
+    applyReport(ReportType.CORRECTION, "3", "2", 10, 20, 0);
+    assertEquals(20 * 21, getExposure());
+    applyReport(ReportType.CORRECTION, "4", "1", 9, 19, 0);
+    tradePrice = 10;
+    applyReport(ReportType.CORRECTION, "5", "1", 8, 18, 0);
+    assertEquals(18 * 21, getExposure());
+  }
+
+  @Test
+  void valuesForeignOrderWithoutPriceAtExpiredMark() {
+    applyMark(10, 0);
+    book.advanceTime(Duration.ofDays(1));
+    tradePrice = 0;
+    applyStatus(0, 100);
+    assertOpenAmounts(1000, 0);
+  }
+
   private void assertReconciled(long expectedQuantity) {
     assertEquals(expectedQuantity, getQuantity(INSTRUMENT));
     assertEquals(0, getLimit().unreconciledOrderCount());
@@ -206,9 +263,9 @@ class ReportProcessorTest extends BookFixture {
             true,
             false,
             tradeQuantity,
-            1,
+            tradePrice,
             tradeDay,
-            1,
+            tradePrice,
             1000,
             cumulativeQuantity,
             leavesQuantity,

@@ -13,9 +13,6 @@ final class SendWindow {
   /** A request also costs its primary a log entry to replicate and broadcast. */
   private static final int REQUEST_OVERHEAD_BYTES = 96;
 
-  /** What the entries of a processor have beyond this length is charged in addition. */
-  private static final int ORDINARY_ENTRY_BYTES = 256;
-
   private static final long MAX_LATENCY_NS = 100_000_000;
 
   final long primaryMemberId;
@@ -77,9 +74,7 @@ final class SendWindow {
   }
 
   private static int computeCharge(PendingUpdate update) {
-    int entryLength = update.entryEstimate == null ? 0 : update.entryEstimate.getExpectedLength();
-    return REQUEST_OVERHEAD_BYTES
-        + update.getPayloadLength()
-        + Math.max(0, entryLength - ORDINARY_ENTRY_BYTES);
+    int entryBytes = update.entryEstimate == null ? 0 : update.entryEstimate.getChargeBytes();
+    return REQUEST_OVERHEAD_BYTES + update.getPayloadLength() + entryBytes;
   }
 }

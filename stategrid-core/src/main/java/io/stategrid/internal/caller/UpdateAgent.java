@@ -145,7 +145,9 @@ public final class UpdateAgent {
                   ResultRecord.getResultLength(buffer, result));
       if (update != null) {
         if (update.entryEstimate != null) {
-          update.entryEstimate.recordEntry(ResultRecord.getEntryLength(buffer, result));
+          update.entryEstimate.recordEntry(
+              ResultRecord.getEntryLength(buffer, result),
+              ResultRecord.getResultLength(buffer, result));
         }
         update.setResult(
             ResultRecord.getKind(buffer, result),

@@ -12,24 +12,30 @@ class SendWindowTest {
 
   @Test
   void admitsThousandsOfCallsWithShortFixedResults() {
-    assertEquals(2731, countAdmittedCalls(Count.class, 60));
+    assertEquals(2731, countAdmittedCalls(Count.class, 200, 8));
   }
 
   @Test
   void leavesRoomForResultsOfVariableLengthToGrow() {
-    assertEquals(432, countAdmittedCalls(Text.class, 60));
+    assertEquals(886, countAdmittedCalls(Text.class, 200, 8));
   }
 
   @Test
-  void chargesLongEntries() {
-    assertEquals(7, countAdmittedCalls(Count.class, 40_000));
+  void admitsTwoMebibytesOfWrites() {
+    assertEquals(52, countAdmittedCalls(Count.class, 40_000, 0));
   }
 
-  private static <R extends Record> int countAdmittedCalls(Class<R> resultType, int entryLength) {
+  @Test
+  void admitsHalfMebibyteOfResults() {
+    assertEquals(128, countAdmittedCalls(Text.class, 4000, 4000));
+  }
+
+  private static <R extends Record> int countAdmittedCalls(
+      Class<R> resultType, int entryLength, int resultLength) {
     EntryLengthEstimate estimate =
         new EntryLengthEstimate(Processor.of("call", 1, Count.class, resultType, (_, _, _) -> {}));
     for (int count = 0; count < 200; count++) {
-      estimate.recordEntry(entryLength);
+      estimate.recordEntry(entryLength, resultLength);
     }
     SendWindow window = new SendWindow(1, 3);
     for (int count = 0; ; count++) {

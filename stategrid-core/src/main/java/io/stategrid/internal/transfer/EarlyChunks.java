@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The chunk messages of one response that overtook an earlier one. */
 final class EarlyChunks {
-  private static final int MAX_COUNT = 16;
+  private static final int MAX_COUNT = 32;
 
   private final Map<Integer, byte[]> messages = new HashMap<>();
 

@@ -44,8 +44,9 @@ public final class FetchServer {
         ResponseBudget budget);
   }
 
-  /** Set when a message is sent, because saved chunks may be sent again on the other path. */
+  // Set when a message is sent: saved chunks may be sent again on another path or in a new epoch.
   private static final int IS_ROUTED_OFFSET = 20;
+  private static final int EPOCH_OFFSET = 21;
 
   private static final int MAX_CHUNKS_PER_DUTY_CYCLE = 2;
 
@@ -53,6 +54,15 @@ public final class FetchServer {
   private static final long TICK_PER_REPLICA_CHUNK_NS = 500_000;
 
   private static final int MAX_CHUNKS_PER_RESPONSE = 8;
+
+  /**
+   * While a partition is unavailable, its snapshot is this much faster, at the cost of other work.
+   */
+  private static final int URGENT_CHUNK_FACTOR = 4;
+
+  /** The responses of all urgent transfers together must fit a socket buffer. */
+  private static final int MAX_URGENT_CHUNK_COUNT = 64;
+
   private static final long TRANSFER_TIMEOUT_NS = 2_000_000_000L;
 
   /** Added for each partition, because all of a follower's may take a turn between two requests. */
@@ -239,7 +249,7 @@ public final class FetchServer {
           transfer.sharedUntilNs = context.getRunTimeNs() + context.getRetryTimeoutNs() / 2;
         }
       }
-      writeChunks(request, transfer);
+      writeChunks(request, transfer, selectChunkCount(key, source));
       source.onChunkWritten(key.memberId());
     }
     if (transfer.transferId == request.transferId()
@@ -286,6 +296,7 @@ public final class FetchServer {
 
   private static void sendResponse(MessageWriter response, Request request, boolean isSnapshot) {
     response.getBuffer().putByte(IS_ROUTED_OFFSET, (byte) (request.isRouted() ? 1 : 0));
+    response.getBuffer().putInt(EPOCH_OFFSET, request.epoch());
     if (request.isRouted()) {
       response.send(request.key().memberId());
     } else if (isSnapshot && request.isShareable()) {
@@ -301,14 +312,21 @@ public final class FetchServer {
     }
   }
 
-  private void writeChunks(Request request, Transfer transfer) {
-    int maxCount =
-        request.key().isForCopy()
-            ? 1
-            : Math.clamp(
-                context.getTickIntervalNs() / TICK_PER_REPLICA_CHUNK_NS,
-                1,
-                Math.clamp(MAX_SAVED_CHUNK_COUNT / transfers.size(), 1, MAX_CHUNKS_PER_RESPONSE));
+  private int selectChunkCount(TransferKey key, LogSource source) {
+    if (key.isForCopy()) {
+      return 1;
+    }
+    int count =
+        Math.clamp(
+            context.getTickIntervalNs() / TICK_PER_REPLICA_CHUNK_NS,
+            1,
+            Math.clamp(MAX_SAVED_CHUNK_COUNT / transfers.size(), 1, MAX_CHUNKS_PER_RESPONSE));
+    return source.isServing()
+        ? count
+        : Math.clamp(MAX_URGENT_CHUNK_COUNT / transfers.size(), count, URGENT_CHUNK_FACTOR * count);
+  }
+
+  private void writeChunks(Request request, Transfer transfer, int maxCount) {
     transfer.messageLengths.clear();
     int savedLength = 0;
     boolean isLast = false;

@@ -106,12 +106,20 @@ public final class LogFollower {
     bufferedRanges = new RangeBuffer(scheduler.getBlockPool());
   }
 
-  /** Abandons any fetch, and takes entries from {@code sourceMemberId} from now on. */
+  /**
+   * Takes entries from {@code sourceMemberId} from now on, and abandons any fetch. Only a snapshot
+   * from the same source continues in a new epoch: the source restarts it if its log was replaced.
+   */
   public void follow(int epoch, long sourceMemberId) {
+    if (transferId == 0
+        || isPassive
+        || sourceMemberId != this.sourceMemberId
+        || epoch == this.epoch) {
+      finishRequest();
+      abortSnapshot();
+    }
     this.epoch = epoch;
     this.sourceMemberId = sourceMemberId;
-    finishRequest();
-    abortSnapshot();
     bufferedRanges.clear();
     gapEndIndex = 0;
     pushedIndex = 0;

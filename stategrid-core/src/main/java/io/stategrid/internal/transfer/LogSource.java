@@ -15,6 +15,9 @@ public interface LogSource {
   /** Starts a snapshot. That of a copy has only {@code tables}, and no caller table. */
   SnapshotCursor openSnapshot(boolean isForCopy, TableFilter tables);
 
+  /** Returns whether this is an open primary. Otherwise a takeover waits for the snapshot. */
+  boolean isServing();
+
   /** Called for each new chunk of a snapshot for {@code memberId}. */
   default void onChunkWritten(long memberId) {}
 }

@@ -51,6 +51,7 @@ class CatchUpTest {
   private final FetchServer server =
       new FetchServer(context, _ -> new Source(), (_, _, _, _, _, _, _) -> false);
   private long nowNs;
+  private boolean isServing = true;
   private int chunkCount = 1;
   private int maxMessagesPerStep = Integer.MAX_VALUE;
 
@@ -92,6 +93,38 @@ class CatchUpTest {
 
     followers.getFirst().fetch();
     for (int step = 0; step < 300; step++) {
+      runStep();
+    }
+
+    assertEquals(1, sink.snapshotCount);
+  }
+
+  @Test
+  void snapshotContinuesThroughNewEpochsOfItsSource() {
+    CountingSink sink = addFollower();
+    sink.lastIndex = -1;
+    chunkCount = 160;
+
+    for (int step = 0; step < 300; step++) {
+      if (step % 25 == 0) {
+        followers.getFirst().follow(EPOCH + step, MEMBER_ID);
+        followers.getFirst().fetch();
+      }
+      runStep();
+    }
+
+    assertEquals(1, sink.snapshotCount);
+  }
+
+  @Test
+  void snapshotThatTakeoverAwaitsIsFourTimesAsFast() {
+    CountingSink sink = addFollower();
+    sink.lastIndex = -1;
+    chunkCount = 320;
+    isServing = false;
+
+    followers.getFirst().fetch();
+    for (int step = 0; step < 22; step++) {
       runStep();
     }
 
@@ -220,6 +253,11 @@ class CatchUpTest {
     @Override
     public long getFetchLimit(int epoch, boolean isForCopy) {
       return log.getLastIndex();
+    }
+
+    @Override
+    public boolean isServing() {
+      return isServing;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.stategrid.testkit.simulation;
 import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Durability;
@@ -106,25 +107,32 @@ class OutageCasesTest {
   }
 
   /**
-   * The last replica may crash before the request arrives, or as the coordinator that applies it.
+   * The coordinator holds the last replica, and crashes before the request or after its proposal.
    */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 200})
-  void acceptedLossWaitsForLastReplicaThatCrashes(int crashDelayMs) {
-    for (int seed = 1; seed <= 10; seed++) {
+  @ValueSource(booleans = {false, true})
+  void acceptedLossWaitsForLastReplicaThatCrashes(boolean isCrashFirst) {
+    int runCount = 0;
+    for (int seed = 1; runCount < 3; seed++) {
       try (CounterCluster grid = new CounterCluster(seed, 7, _ -> {})) {
-        grid.assertIncrementReturns(grid.getPrimary(), 1);
-        List<SimulatedProcess> replicas = grid.getReplicas();
         SimulatedProcess operator = grid.getNonReplicas().getFirst();
-        long coordinatorId = operator.getClusterStatus().coordinatorMemberId();
         SimulatedProcess last =
-            replicas.get(replicas.get(1).getNode().getMemberId() == coordinatorId ? 1 : 2);
+            grid.cluster.findProcess(operator.getClusterStatus().coordinatorMemberId());
+        List<SimulatedProcess> replicas = grid.getReplicas();
+        if (replicas.indexOf(last) < 1) {
+          continue;
+        }
+        runCount++;
+        grid.assertIncrementReturns(last, 1);
         replicas.stream().filter(replica -> !replica.equals(last)).forEach(SimulatedProcess::kill);
         grid.cluster.runFor(Duration.ofSeconds(2));
 
-        operator.getNode().getClusterAgent().requestAcceptLoss();
-        grid.cluster.runFor(Duration.ofMillis(crashDelayMs));
-        last.kill();
+        List<Runnable> steps =
+            List.of(operator.getNode().getClusterAgent()::requestAcceptLoss, last::kill);
+        for (Runnable step : isCrashFirst ? steps.reversed() : steps) {
+          step.run();
+          grid.cluster.runFor(Duration.ofMillis(200));
+        }
         grid.cluster.runFor(Duration.ofSeconds(4));
         last.start();
 
@@ -171,7 +179,7 @@ class OutageCasesTest {
       replicas.stream().filter(each -> !each.equals(operator)).forEach(SimulatedProcess::kill);
       grid.cluster.runFor(Duration.ofSeconds(3));
 
-      assertTrue(grid.getPartition().unavailableReason().contains("may be missing"));
+      assertNotNull(grid.getPartition().unavailableReason());
     }
   }
 

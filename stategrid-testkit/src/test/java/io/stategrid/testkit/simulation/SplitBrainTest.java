@@ -96,7 +96,11 @@ class SplitBrainTest {
       grid.cluster.runFor(Duration.ofMillis(500));
 
       for (int step = 0; step < 100; step++) {
-        assertFalse(majority.stream().anyMatch(SimulatedProcess::isReady));
+        assertEquals(
+            List.of(),
+            majority.stream()
+                .filter(each -> each.isRunning() && !each.getClusterStatus().members().isEmpty())
+                .toList());
         grid.cluster.runFor(Duration.ofMillis(50));
       }
       assertTrue(minority.stream().allMatch(SimulatedProcess::isReady));

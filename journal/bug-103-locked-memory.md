@@ -14,4 +14,4 @@ range being readable, so that needs its own proof. Not built.
 
 **Cost.** Rows are not locked in memory.
 
-**Test.** `AnonymousMappingTest`; its case for `MCL_CURRENT` is not written, because locking a whole JVM needs a privilege.
+**Test.** `AnonymousMappingTest.mappingAfterMlockallIsNotFaultedIn`; `lockOfUnusedPageDoesNotFaultItIn` is expected to fail.

@@ -10,9 +10,10 @@ import java.util.concurrent.CompletableFuture;
  * GridConfig#getMaxStaleness} behind the primary. Updates are retried until {@link
  * GridConfig#getUpdateTimeout} and take effect at most once.
  *
- * <p>Every wait ends at its timeout, even if the member is blocked, and at an interrupt, whose flag
- * stays set. An update then ends as {@code NOT_APPLIED} if it can be withdrawn and otherwise as
- * {@code UNKNOWN}, a read as {@code UNAVAILABLE}, and a scan with a {@link GridException}.
+ * <p>Every wait ends at its timeout, or up to 1.2 s later if the member is blocked, and at an
+ * interrupt, whose flag stays set. An update then ends as {@code NOT_APPLIED} if it can be
+ * withdrawn and otherwise as {@code UNKNOWN}, a read as {@code UNAVAILABLE}, and a scan with a
+ * {@link GridException}.
  *
  * <p>Arguments are copied before a call returns. The callbacks of futures may block and may call
  * the grid. They have the context class loader of the thread that called {@link #join}.

@@ -5,6 +5,8 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -15,6 +17,7 @@ import java.lang.ref.Reference;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AnonymousMappingTest {
   @Test
@@ -31,6 +34,23 @@ final class AnonymousMappingTest {
             .redirectErrorStream(true)
             .start();
     assertEquals("isResident=false", process.inputReader().readAllAsString().strip());
+  }
+
+  /** Locks one page, as {@code mlockall(MCL_CURRENT)} locks every page of every mapping. */
+  @Test
+  @ExpectedToFail(
+      "Bug 103: the unused part of the reservation is accessible, so a lock faults it in")
+  void lockOfUnusedPageDoesNotFaultItIn() throws Throwable {
+    Linker linker = Linker.nativeLinker();
+    MethodHandle lock =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("mlock"),
+            FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG));
+    AnonymousMapping mapping = new AnonymousMapping(LockedProcess.LENGTH, false);
+    assumeTrue(
+        (int) lock.invokeExact(mapping.getAddress(), LockedProcess.LENGTH) == 0,
+        "mlock is refused");
+    assertFalse(LockedProcess.isResident(mapping));
   }
 
   /** Maps little enough for the limit of locked memory that an unprivileged process has. */

@@ -107,7 +107,7 @@ class LostFilesTest {
     StorageProcess process = startWithEntries(PROCESS_CRASH);
     process.attachReplica(new ModelReplica(1, 4, 400_000, 3));
     process.saveRegister((byte) 7);
-    for (String name : fileNames.split(" ")) {
+    for (String name : fileNames.split(" ", -1)) {
       IoUtil.delete(root.resolve("data").resolve(name).toFile(), true);
     }
 

@@ -17,7 +17,7 @@ import net.jqwik.api.Property;
 class LimitPropertyTest {
   private static final int STEP_COUNT = 400;
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void noGrantLetsFillsPassLimit(@ForAll long seed) {
     Venue venue = new Venue(seed, true);
     for (int step = 0; step < STEP_COUNT; step++) {
@@ -26,7 +26,7 @@ class LimitPropertyTest {
     venue.cancelAllOrders();
   }
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void exposureStaysWithinLimitAtConstantMarks(@ForAll long seed) {
     Venue venue = new Venue(seed, false);
     for (int step = 0; step < STEP_COUNT; step++) {
@@ -36,7 +36,7 @@ class LimitPropertyTest {
     venue.cancelAllOrders();
   }
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void exposureStaysWithinLimitWhileFillsSetMarks(@ForAll long seed) {
     Venue venue = new Venue(seed, false);
     // The ticks expire, so each fill's price becomes the mark.

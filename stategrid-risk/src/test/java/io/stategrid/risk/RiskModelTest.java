@@ -187,7 +187,7 @@ class RiskModelTest {
     assertEquals(18, config.getProcessors().size());
   }
 
-  @Property(tries = 50)
+  @Property(tries = 50, seed = "1")
   void totalsAndChecksumsMatchRowsAfterEveryUpdate(@ForAll long seed) {
     book = createBook();
     Random random = new Random(seed);

@@ -63,6 +63,10 @@ final class FixSession {
     }
   }
 
+  boolean isLoggingOut() {
+    return getSession().isLogoutSent();
+  }
+
   boolean isLoggedOn() {
     return getSession().isLoggedOn();
   }

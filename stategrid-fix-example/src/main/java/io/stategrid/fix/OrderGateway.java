@@ -87,7 +87,8 @@ public final class OrderGateway implements AutoCloseable {
   /**
    * Reserves {@code order}, and sends it only if the result is {@code APPLIED}. While the session
    * is logged out, the order is stored and stays reserved. The venue receives it after the logon,
-   * unless its book then refuses orders or the sequence numbers were reset, which releases it.
+   * unless its book then refuses orders or is past its limit, or the sequence numbers were reset,
+   * which releases it.
    *
    * <p>The order first waits until the reports that have arrived are booked, and those in doubt are
    * confirmed by the venue. After 5 s, the result is {@code UNRECONCILED}.

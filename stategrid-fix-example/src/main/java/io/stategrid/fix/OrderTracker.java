@@ -14,8 +14,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -30,12 +32,16 @@ final class OrderTracker implements AutoCloseable {
 
   private static final Duration WAIT_INTERVAL = Duration.ofNanos(100_000);
 
+  private record DeferredOrder(TrackedOrder tracked, Order order, int lastNumber) {}
+
   private final RiskClient risk;
   private final SessionBooks books;
   private final FixSession session;
   private final ReceivedNumbers received;
   private final StatusRequests requests;
   private final Map<OrderKey, TrackedOrder> orders = new ConcurrentHashMap<>();
+
+  private final Queue<DeferredOrder> deferredOrders = new ConcurrentLinkedQueue<>();
 
   /** The open orders whose current ClOrdID is not their key, by that ClOrdID. */
   private final Map<String, TrackedOrder> renamedOrders = new ConcurrentHashMap<>();
@@ -154,13 +160,23 @@ final class OrderTracker implements AutoCloseable {
     if (order.sequenceNumber == 0) {
       findSequenceNumbers(sequenceNumber);
     }
-    if (order.sequenceNumber != sequenceNumber) {
+    if (order.sequenceNumber != sequenceNumber || order.stage == Stage.DEFERRED) {
+      return false;
+    }
+    // The ResendRequest itself is not counted yet.
+    int lastNumber = received.getLastNumber();
+    if (order.stage == Stage.STORED
+        && (lastNumber > session.getExpectedNumber()
+            || requests.isAwaitingStatus(order.book)
+            || !deferredOrders.isEmpty())) {
+      order.stage = Stage.DEFERRED;
+      deferredOrders.add(new DeferredOrder(order, stored, lastNumber));
       return false;
     }
     RiskStatus status =
         risk.retryCall(() ->
             isCovered(stored, risk.findReservation(order))
-                ? checkBook(order.book)
+                ? checkOrder(order)
                 : RiskStatus.ORDER_CLOSED);
     if (status == RiskStatus.APPLIED) {
       order.isResent = order.stage == Stage.SENT;
@@ -174,6 +190,28 @@ final class OrderTracker implements AutoCloseable {
       requests.requestStatus(order);
     }
     return false;
+  }
+
+  /** The reports that a venue queued during a logout may have used up the book's limit. */
+  synchronized void sendDeferredOrders() {
+    for (DeferredOrder deferred;
+        (deferred = deferredOrders.peek()) != null;
+        deferredOrders.remove()) {
+      TrackedOrder order = deferred.tracked();
+      if (!session.isLoggedOn()
+          || session.isLoggingOut()
+          || !isCurrent(order.book, deferred.lastNumber())) {
+        return;
+      }
+      RiskStatus status = risk.retryCall(() -> checkOrder(order));
+      if (status == RiskStatus.APPLIED) {
+        session.sendMessage(FixMessages.createNewOrder(deferred.order()));
+      }
+      if (order.stage == Stage.DEFERRED) {
+        LOGGER.log(Level.WARNING, "not sending ClOrdID=" + order.key.id() + ": status=" + status);
+        releaseOrder(order);
+      }
+    }
   }
 
   /** Returns an open order that has been stored or sent, or null. */
@@ -278,15 +316,27 @@ final class OrderTracker implements AutoCloseable {
   private boolean awaitReports(long book, Duration timeout) {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     int lastNumber = received.getLastNumber();
-    // A reset lowers the last number.
-    while (session.getExpectedNumber() <= Math.min(lastNumber, received.getLastNumber())
-        || requests.isAwaitingStatus(book)) {
+    while (!isCurrent(book, lastNumber) || (session.isLoggedOn() && !deferredOrders.isEmpty())) {
       if (System.nanoTime() - deadlineNs >= 0 || Thread.currentThread().isInterrupted()) {
         return false;
       }
       LockSupport.parkNanos(WAIT_INTERVAL.toNanos());
     }
     return true;
+  }
+
+  private boolean isCurrent(long book, int lastNumber) {
+    // A reset lowers the last number.
+    return session.getExpectedNumber() > Math.min(lastNumber, received.getLastNumber())
+        && !requests.isAwaitingStatus(book);
+  }
+
+  /** An order that the venue may have stays reserved in any case, so its limit is not checked. */
+  private RiskStatus checkOrder(TrackedOrder order) {
+    RiskStatus status = checkBook(order.book);
+    return status == RiskStatus.APPLIED && order.stage != Stage.SENT
+        ? risk.checkOrder(order)
+        : status;
   }
 
   private void adoptOrder(TrackedOrder order) {

@@ -9,6 +9,7 @@ import io.stategrid.TerminationCause;
 import io.stategrid.UpdateResult;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.HaltArguments;
+import io.stategrid.risk.IdArguments;
 import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.OrderState;
@@ -93,6 +94,12 @@ final class RiskClient {
         RiskModel.RESERVE_ORDER,
         order.book(),
         new OrderArguments(order.instrument(), order.quantity(), order.price(), orderId));
+  }
+
+  /** Returns {@code APPLIED} if a reserved order could still be granted. */
+  RiskStatus checkOrder(TrackedOrder order) {
+    IdArguments orderId = new IdArguments(order.key.formatRowKey(sessionName));
+    return getValue(grid.update(RiskModel.CHECK_ORDER, order.book, orderId)).status();
   }
 
   ReportResult applyReport(long book, ReportArguments report) {

@@ -21,6 +21,9 @@ final class SequenceGuard implements MessageStore, Closeable {
     /** Follows the storing of an outgoing message. After an exception, it is not transmitted. */
     void handleStoredMessage(int sequenceNumber, String message) throws IOException;
 
+    /** Follows a change of the expected number, other than a reset. */
+    void handleProgress();
+
     void handleReset();
   }
 
@@ -59,6 +62,7 @@ final class SequenceGuard implements MessageStore, Closeable {
     store.incrNextTargetMsgSeqNum();
     expectedNumber = sequenceNumber + 1;
     processedNumbers.headSet(sequenceNumber, true).clear();
+    listener.handleProgress();
   }
 
   @Override
@@ -68,6 +72,7 @@ final class SequenceGuard implements MessageStore, Closeable {
     }
     store.setNextTargetMsgSeqNum(sequenceNumber);
     expectedNumber = sequenceNumber;
+    listener.handleProgress();
   }
 
   @Override

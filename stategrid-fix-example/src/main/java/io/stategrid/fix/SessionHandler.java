@@ -203,6 +203,16 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
   }
 
   @Override
+  public void handleProgress() {
+    gapMonitor.beginCallback();
+    try {
+      orders.sendDeferredOrders();
+    } finally {
+      gapMonitor.endCallback();
+    }
+  }
+
+  @Override
   public void handleReset() {
     received.clearNumbers();
   }

@@ -11,6 +11,10 @@ final class TrackedOrder {
     RESERVING,
     /** It was stored while the session was logged out, and has never been transmitted. */
     STORED,
+    /**
+     * It is gap-filled in the store, and is sent anew once the venue's earlier reports are booked.
+     */
+    DEFERRED,
     /** The venue may have it. */
     SENT
   }

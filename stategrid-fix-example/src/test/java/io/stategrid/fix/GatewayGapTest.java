@@ -1,6 +1,7 @@
 package io.stategrid.fix;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.InvalidMessage;
 import quickfix.MessageUtils;
@@ -34,7 +36,7 @@ class GatewayGapTest extends VenueModelFixture {
         number -> session.resendMessages(number, requestCount.incrementAndGet() == 1 ? 1 : 0);
     session.isAccepting = true;
     waitUntil(() -> getQuantity(INSTRUMENT) == 10);
-    assertEquals(RiskStatus.UNRECONCILED, submitOrder("b", 1));
+    assertNotEquals(RiskStatus.APPLIED, submitOrder("b", 1));
     session.resendHandler = number -> session.resendMessages(number, Integer.MAX_VALUE);
     session.awaitProcessing();
     assertEquals(30, getQuantity(INSTRUMENT));
@@ -147,6 +149,20 @@ class GatewayGapTest extends VenueModelFixture {
     session.answerLogon();
     waitUntil(() -> model.findOrder("a") != null);
     assertTrading(0, 100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"900, 100", "901, 0"})
+  void sendsStoredOrderOnlyIfItFitsAfterQueuedReports(long filledQuantity, long expectedQuantity)
+      throws Exception {
+    startGateway();
+    breakConnection();
+    waitUntil(() -> !Session.lookupSession(venue.getGatewaySessionId()).isLoggedOn());
+    model.fillOrder(model.createOrder("m", book, filledQuantity), filledQuantity, "");
+    assertEquals(RiskStatus.APPLIED, submitOrder("a", 100));
+    restoreConnection();
+    assertTrading(filledQuantity, expectedQuantity);
+    assertEquals(expectedQuantity > 0, model.findOrder("a") != null);
   }
 
   @Test

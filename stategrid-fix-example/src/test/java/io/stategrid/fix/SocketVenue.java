@@ -146,6 +146,11 @@ final class SocketVenue implements AutoCloseable {
     store.clear();
   }
 
+  synchronized void setNumbers(int nextNumber, int expectedNumber) {
+    this.nextNumber = nextNumber;
+    this.expectedNumber = expectedNumber;
+  }
+
   synchronized void requestResend(int firstNumber) {
     expectedNumber = firstNumber;
     sendMessage("2", "7=" + firstNumber + "|16=0");

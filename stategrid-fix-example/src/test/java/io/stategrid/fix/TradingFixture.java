@@ -29,7 +29,7 @@ abstract class TradingFixture {
   static final RiskModel MODEL = new RiskModel();
   static final long INSTRUMENT = 7;
   static final long PRICE = 10_000;
-  private static final AtomicLong LAST_BOOK = new AtomicLong();
+  private static final AtomicLong LAST_BOOK = new AtomicLong(100);
 
   static TestCluster cluster;
 

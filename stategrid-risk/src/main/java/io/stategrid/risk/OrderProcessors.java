@@ -29,6 +29,27 @@ final class OrderProcessors {
     BookRows.finishLimitUpdate(context, status, limit, result);
   }
 
+  static void checkOrder(
+      ProcessorContext context, Value<IdArguments> arguments, Value<RiskResult> result) {
+    Row<OrderState> order =
+        OrderRows.getState(context, StringKeys.copyKey(arguments, IdArguments.ID));
+    Row<BookLimit> limit = BookRows.getLimitRow(context);
+    RiskStatus status =
+        OrderRows.isOpen(order)
+            ? LimitProcessors.checkBook(context, limit)
+            : RiskStatus.UNKNOWN_ORDER;
+    if (status == RiskStatus.APPLIED) {
+      Row<Position> position = context.getRow(Position.TABLE, order.getLong(OrderState.INSTRUMENT));
+      int direction =
+          getDirection(
+              order.getInt(OrderState.SIDE), Marks.getValidPrice(context, position, limit));
+      if (!LimitProcessors.isWithinLimit(context, limit, direction)) {
+        status = RiskStatus.LIMIT_EXCEEDED;
+      }
+    }
+    BookRows.finishLimitUpdate(context, status, limit, result);
+  }
+
   static void closeOrder(
       ProcessorContext context, Value<IdArguments> arguments, Value<RiskResult> result) {
     CharSequence orderId = StringKeys.copyKey(arguments, IdArguments.ID);
@@ -53,6 +74,11 @@ final class OrderProcessors {
     order.setInt(OrderState.MISSING_LEG_COUNT, 0);
     order.setLong(OrderState.SUMMARY_QUANTITY, 0);
     finishOrderUpdate(context, orderId, order, result);
+  }
+
+  /** Returns 1 if an order's fill increases the exposure, and otherwise -1. */
+  private static int getDirection(long quantity, long markPrice) {
+    return (quantity > 0) == (markPrice >= 0) ? 1 : -1;
   }
 
   private static void finishOrderUpdate(
@@ -84,7 +110,7 @@ final class OrderProcessors {
       // Only a buy's positive limit price bounds the value of its fills.
       return RiskStatus.NO_VALID_MARK;
     }
-    int direction = (quantity > 0) == (markPrice >= 0) ? 1 : -1;
+    int direction = getDirection(quantity, markPrice);
     OpenAmounts.revalueOrders(context, position, limit, limit.getLong(BookLimit.SEQUENCE));
     LongField<BookLimit> oppositeField = OpenAmounts.getOpenAmountField(-direction);
     long oppositeAmount = limit.getLong(oppositeField);

@@ -80,6 +80,14 @@ public final class RiskModel {
           RiskResult.class,
           OrderProcessors::reserveOrder);
 
+  /**
+   * Applies only if a reserved order's book accepts orders, and is still within its limit on the
+   * order's side. Use it before sending an order that has waited. It changes no reservation.
+   */
+  public static final Processor<IdArguments, RiskResult> CHECK_ORDER =
+      Processor.of(
+          "risk.check_order", 1, IdArguments.class, RiskResult.class, OrderProcessors::checkOrder);
+
   /** Releases the rest of an order's reservation, and refuses a reservation that arrives later. */
   public static final Processor<IdArguments, RiskResult> CLOSE_ORDER =
       Processor.of(
@@ -246,6 +254,7 @@ public final class RiskModel {
             SET_HALTED,
             SET_MAX_MARK_AGE,
             RESERVE_ORDER,
+            CHECK_ORDER,
             CLOSE_ORDER,
             ACCEPT_ORDER_QUANTITY,
             CREATE_BOOK,

@@ -1,0 +1,126 @@
+package io.stategrid.fix;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.stategrid.DecimalPlaces;
+import io.stategrid.Table;
+import io.stategrid.fix.VenueModel.ModelOrder;
+import io.stategrid.risk.AmountArguments;
+import io.stategrid.risk.MarkArguments;
+import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.RiskStatus;
+import io.stategrid.risk.TradeArguments;
+import io.stategrid.risk.VenueSession;
+import io.stategrid.risk.VenueSession.Connection;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Opens the message stores that GatewayMain of 1d28820 left after the end of its input and after
+ * SIGKILL, with the rows that it wrote in that run. Order "a" of book 42 bought 100, had the trade
+ * "t" of 40 and its correction "c" to 30, and was canceled.
+ */
+@Execution(ExecutionMode.SAME_THREAD)
+class GatewayUpgradeTest extends VenueModelFixture {
+  public record ReleasedReport(
+      boolean applied,
+      boolean busted,
+      long quantity,
+      long cumulativeQuantity,
+      int tradeDay,
+      String tradeId,
+      boolean rewritten) {}
+
+  public record ReleasedState(
+      long instrument,
+      byte side,
+      @DecimalPlaces(4) long price,
+      long leavesQuantity,
+      long bookedQuantity,
+      long cumulativeQuantity,
+      boolean reserved,
+      boolean counted,
+      boolean acknowledged,
+      boolean unreconciled,
+      boolean fixedValue,
+      int tradeDay,
+      int missingLegCount,
+      long summaryQuantity) {}
+
+  private static final long STORED_BOOK = 42;
+  private static final String SESSION_NAME = "FIX.4.4:GATEWAY->VENUE";
+  private static final String TRADE_ID = "f25f3085-fff1-3f01-9c82-8cedd764cf24";
+  private static final String CORRECTION_ID = "f63f79d0-8a48-3d93-830d-507a10119f7c";
+
+  @ParameterizedTest
+  @CsvSource({"stop, 16, 13, LOGGED_OUT, 1799442036150", "kill, 15, 12, LOGGED_ON, 1799442035382"})
+  void continuesSequenceAndRecognizesStoredExecutions(
+      String name, int nextNumber, int expectedNumber, Connection connection, long startMs)
+      throws Exception {
+    restoreStore(name, nextNumber, expectedNumber);
+    grid.put(VenueSession.TABLE, 0, SESSION_NAME, new VenueSession(connection, startMs, false, 1));
+    grid.put(VenueSession.Book.TABLE, 0, SESSION_NAME + "/0", new VenueSession.Book(book));
+    grid.update(
+        MODEL.getTradeProcessor(), book, new TradeArguments(INSTRUMENT, 30, PRICE, name, ""));
+    Table<ReleasedReport> reports =
+        Table.ofReplicasOnly("risk.reports", ReleasedReport.class, Duration.ofDays(7));
+    Table<ReleasedState> states =
+        Table.ofReplicasOnly("risk.closed_orders", ReleasedState.class, Duration.ofDays(7));
+    grid.put(reports, book, TRADE_ID, new ReleasedReport(true, false, 30, 40, 0, "", true));
+    grid.put(
+        reports, book, CORRECTION_ID, new ReleasedReport(true, false, 0, 0, 0, TRADE_ID, false));
+    grid.put(
+        states,
+        book,
+        SESSION_NAME + "/a",
+        new ReleasedState(7, (byte) 1, PRICE, 0, 30, 30, true, true, true, false, false, 0, 0, 0));
+    ModelOrder order = model.createOrder("a", book, 100);
+    order.filledQuantity = 30;
+    order.finalStatus = "4";
+    startGateway("TargetCompID=VENUE");
+
+    model.sendReport(order, "F", "17=t|32=40|31=1|14=40|151=60|39=1");
+    model.sendReport(order, "G", "17=c|19=t|32=30|31=1|151=70|39=1");
+    assertTrading(30, 0);
+    assertEquals(RiskStatus.ORDER_CLOSED, submitOrder("a", 1));
+    model.bustTrade(order, "c", 30, "");
+    assertTrading(0, 0);
+  }
+
+  /** The gateway of f4c13b4 wrote the same store, but no session row. */
+  @Test
+  void haltsBooksOfStoreWithoutSessionRow() throws Exception {
+    book = STORED_BOOK;
+    grid.update(RiskModel.CREATE_BOOK, book, new AmountArguments(1000 * PRICE));
+    grid.update(RiskModel.MARK, book, new MarkArguments(INSTRUMENT, PRICE, 0));
+    restoreStore("stop", 16, 13);
+    grid.delete(VenueSession.TABLE, 0, SESSION_NAME);
+    startGateway("TargetCompID=VENUE");
+    assertTrading(0, 0);
+    session.sendMessage("AE", "32=1");
+    assertRefusingOrders();
+  }
+
+  private void restoreStore(String name, int nextNumber, int expectedNumber) throws IOException {
+    session.close();
+    session = new SocketVenue("VENUE");
+    session.setNumbers(nextNumber, expectedNumber);
+    model = new VenueModel(session);
+    Path storeDirectory = Files.createDirectories(directory.resolve("fix/store"));
+    try (ZipInputStream archive =
+        new ZipInputStream(getClass().getResourceAsStream("/upgrade/1d28820/" + name + ".zip"))) {
+      for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
+        Files.copy(archive, storeDirectory.resolve(entry.getName()));
+      }
+    }
+  }
+}

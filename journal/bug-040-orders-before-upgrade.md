@@ -17,4 +17,4 @@ in every stored book was rejected, because it stops books that use the limit as 
 `RESERVE`. Such a book counts its exposure from its next order on. A stored order's limit price is taken to be its reserved price. The first
 `RESERVE` of a stored book that has traded visits the trade ids of its partition once.
 
-**Test.** `OrderMigrationTest`.
+**Test.** `OrderMigrationTest`; `amountCountsExposureInStoredBookWhoseOnlyOrderWasCanceled` is expected to fail.

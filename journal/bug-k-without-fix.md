@@ -13,4 +13,5 @@ Independent model-run testing listed these from the manual. Each was examined by
 | K48 | Calls that start on several primaries at once block them all. | No member can know that a call will not return before it has run for a while. Preventing it would serialize a processor's calls across the cluster. |
 | K52 | An `OutOfMemoryError` on a member's thread ends the member. | It can strike between any two stores of the protocol's state, so continuing could give wrong answers. To the cluster it is a crash, which loses nothing. |
 | K66 | A clone of a running process repeats its AES-GCM nonces. | A clone has the same memory, and gets no signal that it is one. It also has its original's member id and address, which no deployment supports. |
+| K78 | `status` exits with 0 an hour after a silent member's removal, and without a coordinator the meters keep their values. | Updates succeed then, the member stays listed as down (O3), and the meters promise what the member last learned (E1), beside `coordinator_known`. |
 | K80 | An import keeps a tick of the last minute instead of the file's mark. | The tick is newer, the output says so, and `--overwrite` takes the file's. |

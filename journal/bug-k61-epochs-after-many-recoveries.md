@@ -5,3 +5,5 @@ caller ids are 32-bit numbers that follow the version. The 1,024th such recovery
 `ArithmeticException`; nothing wraps around, so no answer is wrong. Wider epochs would change every log record and message. A
 cluster that needs an operator every week reaches the limit after 19 years, and can export its rows into a new cluster before
 that.
+
+`ClusterStateTest` is expected to fail.

@@ -6,6 +6,7 @@ import static io.stategrid.risk.RiskStatus.UNRECONCILED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderMigrationTest extends BookFixture {
   @Test
@@ -68,6 +69,14 @@ class OrderMigrationTest extends BookFixture {
     updateBook(MODEL.getFillProcessor(), new FillArguments(INSTRUMENT, 1, 1));
     storeLimit(0, 2);
     assertEquals(APPLIED, reserveAmount(LIMIT));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 40: format version 1 keeps no trace of an order that was canceled unfilled")
+  void amountCountsExposureInStoredBookWhoseOnlyOrderWasCanceled() {
+    importPosition(90, 10);
+    storeLimit(0, 2); // The order and its close have each incremented the counter.
+    assertEquals(LIMIT_EXCEEDED, reserveAmount(101));
   }
 
   private void storeLimit(long openBuyAmount, long sequence) {

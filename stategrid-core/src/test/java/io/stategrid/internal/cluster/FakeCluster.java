@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Real {@link ClusterAgent}s in simulated time. Checks every committed state's invariants. */
 final class FakeCluster {
@@ -353,12 +354,12 @@ final class FakeCluster {
         assertEquals(set.backups().size() + 1, hostCount, set::toString);
       }
       if (previous != null) {
-        // A set disappears only when a later one is active (I3, I4), or the list is compacted.
+        // A set disappears only when a later one is active (I3, I4), or a later one repeats it.
         for (ReplicaSet set : previous.getValue().assignments().get(partitionId).getSets()) {
           assertTrue(
               assignment.getSets().contains(set)
                   || assignment.active().epoch() > set.epoch()
-                  || assignment.proposed().size() > 8,
+                  || (assignment.proposed().size() > 8 && isRepeatedLater(set, assignment)),
               set::toString);
         }
       }
@@ -372,5 +373,18 @@ final class FakeCluster {
             .distinct()
             .toList();
     return "nowMs=" + nowMs + " " + progress + " " + (states.isEmpty() ? "" : getState());
+  }
+
+  /** Returns whether a later set that must be fenced has the same directories in the same roles. */
+  private static boolean isRepeatedLater(ReplicaSet set, Assignment assignment) {
+    return assignment.proposed().subList(0, assignment.proposed().size() - 1).stream()
+        .anyMatch(later ->
+            later.epoch() > set.epoch()
+                && later.primary().nodeId() == set.primary().nodeId()
+                && getBackupNodeIds(later).equals(getBackupNodeIds(set)));
+  }
+
+  private static Set<Long> getBackupNodeIds(ReplicaSet set) {
+    return set.backups().stream().map(ReplicaId::nodeId).collect(Collectors.toSet());
   }
 }

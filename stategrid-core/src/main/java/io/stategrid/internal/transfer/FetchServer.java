@@ -316,6 +316,10 @@ public final class FetchServer {
     if (key.isForCopy()) {
       return 1;
     }
+    int activeCount = 0;
+    for (Transfer transfer : transfers.values()) {
+      activeCount += transfer.cursor.isDone() ? 0 : 1;
+    }
     int count =
         Math.clamp(
             context.getTickIntervalNs() / TICK_PER_REPLICA_CHUNK_NS,
@@ -323,7 +327,8 @@ public final class FetchServer {
             Math.clamp(MAX_SAVED_CHUNK_COUNT / transfers.size(), 1, MAX_CHUNKS_PER_RESPONSE));
     return source.isServing()
         ? count
-        : Math.clamp(MAX_URGENT_CHUNK_COUNT / transfers.size(), count, URGENT_CHUNK_FACTOR * count);
+        : Math.clamp(
+            MAX_URGENT_CHUNK_COUNT / Math.max(1, activeCount), count, URGENT_CHUNK_FACTOR * count);
   }
 
   private void writeChunks(Request request, Transfer transfer, int maxCount) {

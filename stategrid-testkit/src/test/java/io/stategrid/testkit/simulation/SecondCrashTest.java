@@ -1,0 +1,41 @@
+package io.stategrid.testkit.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.internal.protocol.MessageType;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+class SecondCrashTest {
+  /**
+   * Dropping the chunks stands for a snapshot that takes seconds, as that of a million rows does.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 97: the last replica cannot commit until a new backup has loaded its snapshot",
+      withExceptions = AssertionFailedError.class)
+  void updatesResumeSoonAfterSecondCrashWhileNewBackupLoads() {
+    try (CounterCluster grid = new CounterCluster(1, 7, builder -> builder.setPartitionCount(1))) {
+      List<SimulatedProcess> others = grid.getNonReplicas();
+      SimulatedProcess caller = others.getFirst();
+      CounterCluster.Counter largeRow = new CounterCluster.Counter(0, "x".repeat(8000));
+      IntStream.range(2, 150).forEach(key -> grid.submitWrite(caller, key, largeRow));
+      grid.assertIncrementReturns(caller, 1);
+      others.forEach(process -> CounterCluster.dropMessages(process, MessageType.FETCH_CHUNK));
+      for (int count = 0; count < 2; count++) {
+        grid.cluster.runFor(Duration.ofMillis(1500));
+        grid.getPrimary().kill();
+      }
+
+      CompletableFuture<?> update = grid.submit(caller, CounterCluster.Ending.RETURN);
+      grid.cluster.runFor(Duration.ofSeconds(2));
+
+      assertTrue(update.isDone(), "the partition is still unavailable");
+    }
+  }
+}

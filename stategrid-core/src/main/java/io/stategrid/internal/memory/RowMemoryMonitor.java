@@ -142,12 +142,18 @@ public final class RowMemoryMonitor implements ProblemSource {
   private Usage classifyUsage(long limitBytes) {
     // Rows that expire free a little at a time, which must not look like a recovery.
     long fullBytes = usage == Usage.FULL ? limitBytes - limitBytes / 64 : limitBytes;
-    // After many deletes, the free slots of one table are of no use to another.
-    long allocatedBytes = pool.getAllocatedByteCount() - OTHER_ALLOCATIONS_BYTES;
-    if (pool.getRowBytes() >= fullBytes || allocatedBytes >= fullBytes + fullBytes / 4) {
+    long usedBytes = getUsedBytes();
+    if (usedBytes >= fullBytes) {
       return Usage.FULL;
     }
-    return pool.getRowBytes() >= limitBytes / 5 * 4 ? Usage.HIGH : Usage.NORMAL;
+    return usedBytes >= limitBytes / 5 * 4 ? Usage.HIGH : Usage.NORMAL;
+  }
+
+  /** Free slots count once they exceed a quarter of the rows: no other table can use them. */
+  private long getUsedBytes() {
+    long allocatedBytes =
+        pool.getAllocatedByteCount() - pool.getDuplicateRowBytes() - OTHER_ALLOCATIONS_BYTES;
+    return Math.max(pool.getRowBytes(), allocatedBytes / 5 * 4);
   }
 
   private boolean isRejectingGrowth() {
@@ -171,8 +177,10 @@ public final class RowMemoryMonitor implements ProblemSource {
   }
 
   private String describeUsage() {
-    return "rows take %s of max_row_memory=%s"
-        .formatted(formatByteCount(pool.getRowBytes()), formatByteCount(getLimitBytes()));
+    String subject =
+        getUsedBytes() > pool.getRowBytes() ? "rows and the free slots of their tables" : "rows";
+    return "%s take %s of max_row_memory=%s"
+        .formatted(subject, formatByteCount(getUsedBytes()), formatByteCount(getLimitBytes()));
   }
 
   private String describeRemedy() {

@@ -78,10 +78,16 @@ public final class PartitionAgent {
     backupApplier = new BackupApplier(rowMemory);
     int partitionCount = context.getConfig().getPartitionCount();
     Int2ObjectHashMap<ReplicaState> recovered = new Int2ObjectHashMap<>();
+    Retentions retentions = new Retentions(context.getConfig().getTables());
+    ExpirySweeper sweeper = new ExpirySweeper(retentions);
+    expirySweeper = sweeper;
     ReplicaStorage storage =
         directory.openReplicaStorage(
-            partitionId -> ReplicaState.createForRecovery(partitionId, rowMemory, logMemory),
+            partitionId ->
+                ReplicaState.createForRecovery(
+                    partitionId, rowMemory, logMemory, sweeper::sweepAfterWrites),
             replica -> recovered.put(replica.getPartitionId(), replica));
+    recovered.values().forEach(sweeper::sweepCompletely);
     context.addProblemSource(directory::collectProblems);
     services =
         new PartitionServices(
@@ -91,7 +97,7 @@ public final class PartitionAgent {
             new FetchScheduler(),
             new LeasePolicy(context),
             hostClocks,
-            new Retentions(context.getConfig().getTables()),
+            retentions,
             new SystemEntryWriter(),
             new FramePublisher(context, conflation),
             new ResultSender(context),
@@ -109,7 +115,6 @@ public final class PartitionAgent {
     bufferTrimmer = new BufferTrimmer(runner);
     growthGate = new GrowthGate(context);
     requestServer = new RequestServer(services, runner, logMemory, growthGate);
-    expirySweeper = new ExpirySweeper(services.retentions());
     readServer = new ReadServer(context);
     saturation = new SaturationMeter(context);
     diskHealth = new DiskHealth(partitionCount);

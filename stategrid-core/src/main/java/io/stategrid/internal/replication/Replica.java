@@ -172,6 +172,7 @@ public final class Replica implements LogSink {
   @Override
   public void beginSnapshot(int startEpoch, long startIndex) {
     loadingContent = createContent(startEpoch, startIndex);
+    rowMemory.beginReplacement(content.state().getRows(), loadingContent.state().getRows());
   }
 
   @Override

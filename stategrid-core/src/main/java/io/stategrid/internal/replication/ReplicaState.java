@@ -12,6 +12,7 @@ import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.internal.store.RowCursor;
 import io.stategrid.internal.store.WriteBatch;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -37,16 +38,20 @@ public final class ReplicaState implements StoredReplica {
   /** Set while the state is read from disk. */
   private @Nullable LogMemory recoveryMemory;
 
+  private @Nullable Consumer<ReplicaState> recoverySweeper;
   private @Nullable LogTail recoveredLog;
 
   /**
    * Creates a state that keeps the last entries that are read from disk. After a restart of all
    * members, a replica that lacks a few of them then needs no snapshot.
+   *
+   * @param sweeper removes expired rows, of which the log can hold many times the live ones
    */
   public static ReplicaState createForRecovery(
-      int partitionId, MemoryPool memory, LogMemory logMemory) {
+      int partitionId, MemoryPool memory, LogMemory logMemory, Consumer<ReplicaState> sweeper) {
     ReplicaState state = new ReplicaState(partitionId, memory);
     state.recoveryMemory = logMemory;
+    state.recoverySweeper = sweeper;
     return state;
   }
 
@@ -79,6 +84,7 @@ public final class ReplicaState implements StoredReplica {
   LogTail takeLog(LogMemory logMemory) {
     LogTail log = recoveredLog != null ? recoveredLog : logMemory.createLog(lastEpoch, lastIndex);
     recoveryMemory = null;
+    recoverySweeper = null;
     recoveredLog = null;
     unsweptWriteCount = 0;
     return log;
@@ -114,6 +120,9 @@ public final class ReplicaState implements StoredReplica {
       addEntries(buffer, offset, length, null);
     } finally {
       batch.end();
+    }
+    if (recoverySweeper != null) {
+      recoverySweeper.accept(this);
     }
   }
 

@@ -3,6 +3,8 @@ package io.stategrid.internal.store;
 import io.stategrid.internal.config.Capacities;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -20,6 +22,9 @@ public final class MemoryPool implements AutoCloseable {
   /** Covers the furthest load relative to a masked offset: the last entry of a directory. */
   private static final long GUARD_LENGTH = (long) Long.BYTES << RowTable.MAX_DEPTH;
 
+  private record Replacement(PartitionRows current, PartitionRows next) {}
+
+  private final List<Replacement> replacements = new ArrayList<>();
   private final Capacities.Memory capacities;
   private @Nullable AnonymousMapping mapping;
   private final long baseAddress;
@@ -63,9 +68,32 @@ public final class MemoryPool implements AutoCloseable {
     return new UnsafeBuffer(getAddress(allocate(length)), length);
   }
 
-  /** Returns the sum of the {@link RowCharge}s of all stores' rows. Writer thread only. */
+  /**
+   * Returns the sum of the {@link RowCharge}s of all stores' rows. Of a store and its replacement,
+   * only the larger counts. Writer thread only.
+   */
   public long getRowBytes() {
-    return rowBytes;
+    return rowBytes - getDuplicateRowBytes();
+  }
+
+  /** Returns the charges that {@link #getRowBytes} leaves out. Writer thread only. */
+  public long getDuplicateRowBytes() {
+    long byteCount = 0;
+    for (int index = 0; index < replacements.size(); index++) {
+      Replacement replacement = replacements.get(index);
+      byteCount +=
+          Math.min(replacement.current().getChargedBytes(), replacement.next().getChargedBytes());
+    }
+    return byteCount;
+  }
+
+  /** Records that {@code next} is being loaded to replace {@code current}, until either closes. */
+  public void beginReplacement(PartitionRows current, PartitionRows next) {
+    replacements.add(new Replacement(current, next));
+  }
+
+  void endReplacement(PartitionRows closed) {
+    replacements.removeIf(each -> each.current().equals(closed) || each.next().equals(closed));
   }
 
   void addRowBytes(long byteCount) {

@@ -1,5 +1,6 @@
 package io.stategrid.internal.store;
 
+import java.util.List;
 import org.agrona.DirectBuffer;
 
 /** The tables of one partition. All writes to them pass through the pool's {@link WriteBatch}. */
@@ -18,6 +19,17 @@ public abstract sealed class PartitionRows permits CopyRows, ReplicaRows {
   public void close() {
     flushWrites();
     tables.close();
+    pool.endReplacement(this);
+  }
+
+  /** Returns the sum of the {@link RowCharge}s of these rows. */
+  long getChargedBytes() {
+    List<RowTable> allTables = tables.getTables();
+    long byteCount = 0;
+    for (int index = 0; index < allTables.size(); index++) {
+      byteCount += allTables.get(index).getRowBytes();
+    }
+    return byteCount;
   }
 
   TableSet getTables() {

@@ -58,6 +58,10 @@ final class RowTable {
     return tableId;
   }
 
+  long getRowBytes() {
+    return rowBytes;
+  }
+
   SweepState getSweepState() {
     return sweepState;
   }

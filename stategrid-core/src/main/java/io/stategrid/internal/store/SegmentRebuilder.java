@@ -42,14 +42,19 @@ final class SegmentRebuilder {
     long segment = table.getSegment(position);
     collectRows(segment);
     int stride = chooseStride();
-    if (stride != Segment.getStride(segment) || isSparse(segment, rowCount)) {
+    if (rowCount == 0) {
+      // As in a new table, a segment without slots lets the next row select the stride.
+      table.publishSegment(Segment.allocate(pool, 0, stride, Segment.getDepth(segment)), position);
+      table.invalidateReads();
+      table.freeSegment(segment, stride);
+    } else if (stride != Segment.getStride(segment) || isSparse(segment, rowCount)) {
       replaceSegment(table, position, stride);
     }
   }
 
   /** Returns whether a copy of {@code segment} with {@code rowCount} rows would be much shorter. */
   static boolean isSparse(long segment, int rowCount) {
-    return 3 * getCapacity(rowCount) <= 2 * Segment.getCapacity(segment);
+    return rowCount == 0 || 3 * getCapacity(rowCount) <= 2 * Segment.getCapacity(segment);
   }
 
   /** A new segment is 2/3 full and is rebuilt at 7/8, so the mean load is 0.77. */

@@ -30,12 +30,7 @@ public final class ExpirySweeper {
       return;
     }
     for (Replica replica : replicas) {
-      ReplicaState state = replica.getState();
-      if (state.getUnsweptWriteCount() >= MIN_WRITE_COUNT) {
-        long slotCount = state.getUnsweptWriteCount() * SLOTS_PER_WRITE;
-        state.clearUnsweptWriteCount();
-        removeExpiredRows(state, (int) Math.min(slotCount, Integer.MAX_VALUE));
-      }
+      sweepAfterWrites(replica.getState());
     }
     if (nowNs >= nextSteadyNs) {
       nextSteadyNs = nowNs + STEADY_INTERVAL_NS;
@@ -46,6 +41,20 @@ public final class ExpirySweeper {
         steadyIndex++;
       }
     }
+  }
+
+  /** Sweeps in proportion to the rows that {@code state} has written since the last call. */
+  public void sweepAfterWrites(ReplicaState state) {
+    if (state.getUnsweptWriteCount() >= MIN_WRITE_COUNT) {
+      long slotCount = state.getUnsweptWriteCount() * SLOTS_PER_WRITE;
+      state.clearUnsweptWriteCount();
+      removeExpiredRows(state, (int) Math.min(slotCount, Integer.MAX_VALUE));
+    }
+  }
+
+  /** Removes every expired row of {@code state}. */
+  public void sweepCompletely(ReplicaState state) {
+    removeExpiredRows(state, Integer.MAX_VALUE);
   }
 
   /**

@@ -45,6 +45,20 @@ class ReplicaRowsTest {
     pool.close();
   }
 
+  @Test
+  void emptyTableKeepsNoSlots() {
+    RowKey key = RowKey.ofAnyKind(0);
+    long startBytes = pool.getAllocatedByteCount();
+
+    writeRow(key, 200);
+    writeRow(key, DELETE);
+
+    // A directory and the header of a segment.
+    assertEquals(64, pool.getAllocatedByteCount() - startBytes);
+    writeRow(key, 200);
+    assertMatchesModel(key);
+  }
+
   @ParameterizedTest
   @MethodSource("getSeeds")
   void matchesModelThroughWritesDeletesAndExpiry(int seed) {

@@ -211,6 +211,45 @@ class RowMemoryTest {
   }
 
   @Test
+  void restartLoadsNoExpiredRows() {
+    SimulatedProcess process = startHosts(3, 100 * MIB);
+    long idleBytes = getMaxStatistic("row_memory_bytes");
+    for (int batch = 0; batch < 3; batch++) {
+      getClient().update(RUN_BATCH, 1, new Batch(batch * 200L, 200, 0));
+    }
+    cluster.runFor(Duration.ofMillis(300));
+
+    process.kill();
+    process.start();
+
+    assertEquals(idleBytes, process.getNode().getRowBytes(), 10_000.0);
+  }
+
+  @Test
+  void replicaThatReloadsCountsOnce() {
+    startHosts(3, 100 * MIB);
+    Row<Blob> row = UNCOPIED.newRow();
+    row.set(new Blob(new byte[ROW_LENGTH]));
+    IntStream.range(0, 100).forEach(key -> getClient().write(1, row.setKey(key)));
+    SimulatedProcess primary = cluster.findPrimary(getClient().getPartitionId(1));
+    long rowBytes = primary.getNode().getRowBytes();
+
+    // The primary appends an entry that never commits, so its log diverges.
+    var isolation =
+        cluster.getNetwork().dropPackets(packet -> packet.crossesBoundaryOf(primary.getHost()));
+    var _ = primary.getClient().writeAsync(1, row.setKey(0));
+    cluster.runFor(Duration.ofMillis(300));
+    isolation.remove();
+
+    cluster.runUntil(
+        () -> {
+          assertEquals(rowBytes, primary.getNode().getRowBytes(), 20_000.0);
+          return getStatistic(primary, "replica_snapshots") > 0 && cluster.isHealthy();
+        },
+        TIMEOUT);
+  }
+
+  @Test
   void freesResultsOfBurstThatNoRequestFollows() {
     startHosts(3, 100 * MIB);
     submitBurst(4000);

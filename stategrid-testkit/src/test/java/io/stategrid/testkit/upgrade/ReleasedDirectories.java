@@ -8,6 +8,7 @@ import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.internal.platform.Platform;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.internal.storage.NativeDisk;
+import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -113,7 +114,7 @@ final class ReleasedDirectories implements AutoCloseable {
   }
 
   private Platform openPlatform(GridConfig config) throws IOException {
-    InetSocketAddress freeAddress = new InetSocketAddress(config.getBindAddress().getAddress(), 0);
+    InetSocketAddress freeAddress = TestProcesses.findFreeAddresses(1).getFirst();
     Platform platform =
         Platforms.openNative(config.toBuilder().setBindAddress(freeAddress).build());
     platform.disk().close();

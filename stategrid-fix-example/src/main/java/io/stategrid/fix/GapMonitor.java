@@ -40,6 +40,10 @@ final class GapMonitor {
     callbackCount.decrementAndGet();
   }
 
+  boolean isInCallback() {
+    return callbackCount.get() > 0;
+  }
+
   void pollGap() {
     int expectedNumber = session.getExpectedNumber();
     int logonCount = received.getLogonCount();
@@ -50,7 +54,7 @@ final class GapMonitor {
       stalledPollCount = 0;
       return;
     }
-    if (!wasConnected || callbackCount.get() > 0 || ++stalledPollCount % RESEND_POLL_COUNT != 0) {
+    if (!wasConnected || isInCallback() || ++stalledPollCount % RESEND_POLL_COUNT != 0) {
       return;
     }
     int resentNumber = received.takeFirstResentNumber();

@@ -187,6 +187,8 @@ final class OrderTracker implements AutoCloseable {
     if (order.stage == Stage.STORED) {
       releaseOrder(order);
     } else {
+      // A Reject of the gap fill would name the order's MsgSeqNum.
+      order.isResent = true;
       requests.requestStatus(order);
     }
     return false;

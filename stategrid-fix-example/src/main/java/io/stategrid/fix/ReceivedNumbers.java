@@ -3,6 +3,7 @@ package io.stategrid.fix;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import org.apache.mina.core.filterchain.IoFilterAdapter;
 import org.apache.mina.core.session.IoSession;
@@ -19,7 +20,7 @@ import quickfix.field.PossDupFlag;
  */
 final class ReceivedNumbers extends IoFilterAdapter {
   private final IntSupplier expectedNumber;
-  private final Runnable logonListener;
+  private final IntConsumer logonListener;
 
   /** The application messages that are not processed yet, by MsgSeqNum. */
   private final NavigableMap<Integer, String> messages = new TreeMap<>();
@@ -28,7 +29,7 @@ final class ReceivedNumbers extends IoFilterAdapter {
   private int firstResentNumber;
   private int logonCount;
 
-  ReceivedNumbers(IntSupplier expectedNumber, Runnable logonListener) {
+  ReceivedNumbers(IntSupplier expectedNumber, IntConsumer logonListener) {
     this.expectedNumber = expectedNumber;
     this.logonListener = logonListener;
   }
@@ -51,7 +52,7 @@ final class ReceivedNumbers extends IoFilterAdapter {
     if (MsgType.LOGON.equals(type)) {
       messages.tailMap(number).clear();
       logonCount++;
-      logonListener.run();
+      logonListener.accept(number);
     }
     if (MsgType.SEQUENCE_RESET.equals(type) && !isFlagSet(text, GapFillFlag.FIELD)) {
       lastNumber = Math.max(lastNumber, parseNumber(text, NewSeqNo.FIELD) - 1);

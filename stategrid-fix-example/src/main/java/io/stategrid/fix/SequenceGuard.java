@@ -33,6 +33,8 @@ final class SequenceGuard implements MessageStore, Closeable {
   /** Other threads read it without QuickFIX/J's lock. */
   private volatile int expectedNumber;
 
+  private volatile boolean isRestartPending;
+
   /** Guarded by the session's send lock. */
   private String lastMessage = "";
 
@@ -46,7 +48,15 @@ final class SequenceGuard implements MessageStore, Closeable {
   }
 
   int getExpectedNumber() {
-    return expectedNumber;
+    return isRestartPending ? 1 : expectedNumber;
+  }
+
+  /**
+   * While it is pending, number 1 is expected. That is stored only by {@link
+   * #setNextTargetMsgSeqNum}, so that a crash cannot hide the restart.
+   */
+  void setRestartPending(boolean isPending) {
+    isRestartPending = isPending;
   }
 
   void markProcessed(int sequenceNumber) {
@@ -72,6 +82,7 @@ final class SequenceGuard implements MessageStore, Closeable {
     }
     store.setNextTargetMsgSeqNum(sequenceNumber);
     expectedNumber = sequenceNumber;
+    isRestartPending = false;
     listener.handleProgress();
   }
 
@@ -81,6 +92,7 @@ final class SequenceGuard implements MessageStore, Closeable {
     store.reset();
     listener.handleReset();
     expectedNumber = 1;
+    isRestartPending = false;
   }
 
   @Override
@@ -101,7 +113,7 @@ final class SequenceGuard implements MessageStore, Closeable {
 
   @Override
   public int getNextTargetMsgSeqNum() throws IOException {
-    return store.getNextTargetMsgSeqNum();
+    return getExpectedNumber();
   }
 
   @Override

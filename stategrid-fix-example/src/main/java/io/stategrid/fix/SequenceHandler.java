@@ -51,6 +51,9 @@ final class SequenceHandler {
       endSequence();
     }
     books.setConnection(Connection.LOGGED_ON, sequenceStartMs);
+    if (sequenceNumber == 1) {
+      session.setExpectedNumber(1);
+    }
     logonMarker.clearMarker();
     lastUsedNumber = sequenceNumber;
   }
@@ -74,7 +77,7 @@ final class SequenceHandler {
     } else {
       books.haltAllBooks("the venue's sequence numbers fell: " + tooLow.group());
     }
-    books.setConnection(Connection.NEW, session.getSequenceStartMs());
+    books.setConnection(Connection.LOGGED_ON, session.getSequenceStartMs());
     logonMarker.clearMarker();
     session.setExpectedNumber(sequenceNumber);
   }

@@ -60,7 +60,7 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
     store = new SequenceGuard(new FileStoreFactory(settings).create(sessionId), this);
     session = new FixSession(store);
     logonMarker = new LogonMarker(Path.of(pathPrefix + ".logon"));
-    received = new ReceivedNumbers(store::getExpectedNumber, logonMarker::markAnswered);
+    received = new ReceivedNumbers(store::getExpectedNumber, this::handleArrivedLogon);
     // A store without a session row is from a version that wrote none.
     Connection connection =
         session.getExpectedNumber() > 1 ? Connection.LOGGED_OUT : Connection.NEW;
@@ -115,6 +115,7 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
 
   @Override
   public void onLogout(SessionID sessionId) {
+    store.setRestartPending(false);
     logonMarker.endAttempt();
   }
 
@@ -231,6 +232,17 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
         });
     storedBooks.forEach(books::addExistingBook);
     closedOrders.writeEntries();
+  }
+
+  /**
+   * QuickFIX/J would refuse a Logon that restarts at 1 without ResetSeqNumFlag. A venue that
+   * restarts at every logon would then discard what it has sent after that Logon.
+   */
+  private void handleArrivedLogon(int sequenceNumber) {
+    logonMarker.markAnswered();
+    if (sequenceNumber == 1 && !session.isLoggedOn() && !gapMonitor.isInCallback()) {
+      store.setRestartPending(true);
+    }
   }
 
   private void handleApplicationMessage(String text) {

@@ -3,6 +3,7 @@ package io.stategrid.fix;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.fix.VenueModel.ModelOrder;
+import io.stategrid.risk.OrderState;
 import io.stategrid.risk.RiskStatus;
 import io.stategrid.risk.TradeArguments;
 import java.util.List;
@@ -61,6 +62,17 @@ class GatewayIdentityTest extends VenueModelFixture {
     model.endOrder(order, "4", "");
     model.bustTrade(order, "t", 60, "");
     assertTrading(40, 0);
+  }
+
+  @Test
+  void detectsFillWithIdsThatOutliveTheirClosedOrder() throws Exception {
+    startGateway();
+    model.fillOrder(placeOrder("a", 100), 100, "17=t");
+    session.awaitProcessing();
+    grid.delete(OrderState.CLOSED_TABLE, book, venue.getGatewaySessionId() + "/a");
+    model.advanceDay();
+    model.fillOrder(placeOrder("a", 100), 100, "17=t");
+    assertRefusingOrders();
   }
 
   @Test

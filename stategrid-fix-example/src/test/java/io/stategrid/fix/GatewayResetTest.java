@@ -106,6 +106,21 @@ class GatewayResetTest extends VenueModelFixture {
   }
 
   @Test
+  void booksFillAfterLogonOfVenueThatResetsAtEachOne() throws Exception {
+    startGateway();
+    model.endOrder(placeOrder("a", 1), "4", "");
+    endDay();
+    session.isResettingAtLogon = true;
+    session.logonHandler =
+        () -> {
+          session.logonHandler = () -> {};
+          model.fillOrder(model.createOrder("m", book, 50), 50, "");
+        };
+    restoreConnection();
+    assertTrading(50, 0);
+  }
+
+  @Test
   void unansweredLogonsBeforeResetHaltNothing() throws Exception {
     startGateway("ResetOnLogon=Y");
     model.fillOrder(placeOrder("a", 100), 100, "");

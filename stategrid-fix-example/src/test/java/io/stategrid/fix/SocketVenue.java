@@ -36,8 +36,9 @@ final class SocketVenue implements AutoCloseable {
 
   volatile boolean isAccepting = true;
   volatile boolean isAnsweringLogon = true;
+  volatile boolean isResettingAtLogon;
   volatile int logonRequestCount;
-  volatile int logonCount;
+  volatile Runnable logonHandler = () -> {};
   volatile Consumer<Map<Integer, String>> requestHandler = _ -> {};
   volatile IntConsumer resendHandler = number -> resendMessages(number, Integer.MAX_VALUE);
 
@@ -158,12 +159,12 @@ final class SocketVenue implements AutoCloseable {
 
   synchronized void answerLogon() {
     boolean isReset = logonRequest.containsKey(141);
-    if (isReset) {
+    if (isReset || isResettingAtLogon) {
       resetSequence();
     }
     isLoggedOn = true;
     sendMessage("A", "98=0|108=30" + (isReset ? "|141=Y" : ""));
-    logonCount++;
+    logonHandler.run();
     queueMessage(logonRequest);
   }
 

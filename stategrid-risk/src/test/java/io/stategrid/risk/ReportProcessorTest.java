@@ -198,7 +198,8 @@ class ReportProcessorTest extends BookFixture {
   })
   void booksExecutionOnceThroughAnyProcessors(String steps, long expectedQuantity) {
     reserveOrder("a", 100, 1);
-    for (char step : steps.toCharArray()) {
+    for (int index = 0; index < steps.length(); index++) {
+      char step = steps.charAt(index);
       switch (step) {
         case 'T' -> applyReport(ReportType.TRADE, "1", "", 40, 40, 60);
         case 'B' -> applyReport(ReportType.BUST, "2", "1", 40, 0, 100);

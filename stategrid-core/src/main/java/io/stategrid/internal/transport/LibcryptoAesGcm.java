@@ -118,8 +118,11 @@ final class LibcryptoAesGcm implements AesGcm {
 
   @Override
   public void close() {
-    resetContext(context);
-    Reference.reachabilityFence(this);
+    try {
+      resetContext(context);
+    } finally {
+      Reference.reachabilityFence(this);
+    }
   }
 
   /** Processes the data area, where the tag follows the text. Returns 1 for success. */

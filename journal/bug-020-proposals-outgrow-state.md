@@ -13,5 +13,7 @@
 - **Rejected:** Dropping every set whose primary has reported no opening. It may have opened, and committed updates, just before
   it crashed.
 - **Cost:** None.
-- **Test:** `OutageCasesTest.repeatedJoinsDuringOutageDoNotGrowTheState`,
+- **Test:** `OutageCasesTest.repeatedJoinsDuringOutageDoNotGrowTheState`, `AssignmentTest`,
   `ControlFormatTest.largeRecordSurvivesFragmentationAndPacketLoss`.
+- **Recovery of a damaged cluster:** in one run, 1d28820 grew a state to 3,792,526 bytes, and the same directories then opened with
+  this version and had every row.

@@ -196,7 +196,6 @@ class UpdateCasesTest {
     }
     SimulatedProcess caller = grid.getNonReplicas().getFirst().getHost().addProcess();
     grid.cluster.startAll();
-    grid.cluster.runFor(Duration.ofMillis(500)); // The votes move to the new processes.
     UpdateSession session = caller.getNode().openSession(MOVE_UPDATE_COUNT);
     caller.startThread(() -> {
       session.poll(completion -> outcomes.add(completion.getOutcome()));

@@ -9,8 +9,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * this process is not held against the venue.
  */
 final class GapMonitor {
-  static final int RESEND_POLL_COUNT = 5;
-  static final int HALT_POLL_COUNT = 3 * RESEND_POLL_COUNT;
+  private static final int RESEND_POLL_COUNT = 5;
+  private static final int HALT_POLL_COUNT = 3 * RESEND_POLL_COUNT;
 
   private static final System.Logger LOGGER = System.getLogger(GapMonitor.class.getName());
 

@@ -65,11 +65,10 @@ public final class GatewayMain {
 
   static void runGateway(Grid grid, SessionSettings settings) throws ConfigError {
     try (OrderGateway gateway = new OrderGateway(grid, MODEL, settings)) {
-      CompletableFuture<TerminationCause> termination = grid.getTermination();
-      Thread.ofPlatform()
-          .name("fix-exit")
-          .daemon()
-          .start(() -> exitAfterTermination(termination.join(), gateway));
+      // SIGTERM must end a logon attempt too, which would otherwise count as a logon.
+      Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "fix-shutdown"));
+      CompletableFuture<Void> exit =
+          grid.getTermination().thenAcceptAsync(cause -> exitAfterTermination(cause, gateway));
       for (String line = IO.readln(); line != null; line = IO.readln()) {
         try {
           Order order = parseOrder(line);
@@ -81,6 +80,7 @@ public final class GatewayMain {
           IO.println("not sent: line=" + line + ": " + exception.getMessage());
         }
       }
+      exit.cancel(false);
     }
   }
 

@@ -35,12 +35,15 @@ final class OrderResolver {
    */
   Resolution resolveOrder(VenueReport report, @Nullable TrackedOrder requestedOrder) {
     if (requestedOrder != null
+        && (report.isOrderDenied() || requestedOrder.isOwn || !report.hasOtherTerms(requestedOrder))
         && (report.isOrderDenied()
             || requestedOrder.clientOrderId == null
             || hasOrderId(report, requestedOrder.venueOrderId))) {
       TrackedOrder order = orders.findOrder(requestedOrder.key, requestedOrder.book);
       order = order == null ? requestedOrder : order;
-      return new Resolution(order, order.currentKey, false);
+      return report.isOrderDenied() || order.clientOrderId == null
+          ? new Resolution(order, order.key, false)
+          : resolveKnownOrder(report, order);
     }
     OrderKey key = report.getOrderKey();
     TrackedOrder qualifiedOrder = orders.findOrder(report.qualifyKey(key));
@@ -48,7 +51,7 @@ final class OrderResolver {
         qualifiedOrder != null ? qualifiedOrder : orders.findOrderByReportedKey(key);
     boolean isOpenOrder = openOrder != null && isOrderOf(report, openOrder);
     if (openOrder != null && isOpenOrder && !isOtherBook(report, openOrder.book)) {
-      return resolveOpenOrder(openOrder, key);
+      return resolveKnownOrder(report, openOrder);
     }
     String originalId = report.fields().findValue(OrigClOrdID.FIELD);
     OrderKey originalKey = originalId == null ? null : OrderKey.ofClientId(originalId);
@@ -62,7 +65,7 @@ final class OrderResolver {
       return resolution;
     }
     if (openOrder != null && isOpenOrder) {
-      return resolveOpenOrder(openOrder, key);
+      return resolveKnownOrder(report, openOrder);
     }
     if (originalKey != null) {
       List<StoredState> originals = new ArrayList<>();
@@ -125,6 +128,10 @@ final class OrderResolver {
     if (state.reserved()) {
       return (isIdEqual && venueOrderId != 0) || isOrderOf(report, getOrder(stored));
     }
+    if (report.isStatusReply() && !stored.isOpen() && report.hasOtherTerms(getOrder(stored))) {
+      // The venue has given both ids to a newer order.
+      return false;
+    }
     // Under its own key and in its own book, the report processor restarts an order.
     boolean needsOwnKey = candidate.isAlias() || isOtherBook(report, stored.book());
     boolean isLaterDay =
@@ -157,9 +164,22 @@ final class OrderResolver {
     return new Resolution(order, isKeyUsed ? report.qualifyKey(key) : key, false);
   }
 
-  private static Resolution resolveOpenOrder(TrackedOrder order, OrderKey reportedKey) {
-    return new Resolution(
-        order, reportedKey.equals(order.key) ? order.key : order.currentKey, false);
+  /** Only the grid knows whether an earlier process had to qualify an alias. */
+  private Resolution resolveKnownOrder(VenueReport report, TrackedOrder order) {
+    OrderKey key = report.getOrderKey();
+    if (!key.isClientId() || key.equals(order.key) || order.key.isQualifiedKeyOf(key.id())) {
+      return new Resolution(order, order.key, false);
+    }
+    boolean isCurrentId = key.id().equals(order.clientOrderId);
+    OrderKey currentKey = order.currentKey;
+    if (isCurrentId && currentKey != null) {
+      return new Resolution(order, currentKey, false);
+    }
+    Resolution resolution = resolveAlias(report, order);
+    if (isCurrentId) {
+      order.currentKey = resolution.key();
+    }
+    return resolution;
   }
 
   private @Nullable TrackedOrder findOrder(VenueReport report, List<StoredState> candidates) {
@@ -204,9 +224,11 @@ final class OrderResolver {
         || (order.venueOrderId != 0 && report.getVenueOrderId() == order.venueOrderId)) {
       return true;
     }
-    // Without an OrderID to compare, an execution with other terms halts the order's book.
-    return hasOrderId(report, order.venueOrderId)
-        && (report.isExecution() || !report.hasOtherTerms(order));
+    // Without an OrderID to compare, an execution with other terms halts the order's book. So does
+    // a later one, if the venue acknowledges an own order with the wrong Account.
+    boolean hasOtherTerms =
+        order.isOwn ? report.hasOtherInstrumentOrSide(order) : report.hasOtherTerms(order);
+    return hasOrderId(report, order.venueOrderId) && (report.isExecution() || !hasOtherTerms);
   }
 
   private static boolean hasOrderId(VenueReport report, long venueOrderId) {

@@ -11,8 +11,10 @@ import java.lang.System.Logger.Level;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.Account;
+import quickfix.field.BusinessRejectReason;
 import quickfix.field.BusinessRejectRefID;
 import quickfix.field.ClOrdID;
 import quickfix.field.MsgType;
@@ -26,6 +28,9 @@ import quickfix.field.RefSeqNum;
  */
 final class ReportHandler {
   private static final System.Logger LOGGER = System.getLogger(ReportHandler.class.getName());
+
+  /** "Application not available", and the code of later FIX versions for a throttle. */
+  private static final Set<String> TEMPORARY_REJECT_REASONS = Set.of("4", "8");
 
   private final RiskClient risk;
   private final SessionBooks books;
@@ -112,7 +117,7 @@ final class ReportHandler {
     String rejectedType = type != null ? type : storedType;
     if (MsgType.ORDER_STATUS_REQUEST.equals(rejectedType)) {
       applyRequestReject(
-          requests.findOrder(referenceId, storedId != null ? storedId : referenceId));
+          reject, requests.findOrder(referenceId, storedId != null ? storedId : referenceId));
       return;
     }
     if (rejectedType != null && !rejectedType.equals(MsgType.ORDER_SINGLE)) {
@@ -130,12 +135,14 @@ final class ReportHandler {
     }
   }
 
-  /** A venue need not answer for an order that has ended, so only an open one is asked again. */
-  private void applyRequestReject(@Nullable TrackedOrder order) {
+  /** A venue need not know an order that has ended, so a lasting reject counts as its answer. */
+  private void applyRequestReject(FixFields reject, @Nullable TrackedOrder order) {
     if (order == null) {
       return;
     }
-    if (orders.findOrder(order.key, order.book) != null) {
+    String reason = reject.findValue(BusinessRejectReason.FIELD);
+    if (orders.findOrder(order.key, order.book) != null
+        || (reason != null && TEMPORARY_REJECT_REASONS.contains(reason))) {
       requests.markRejected(order);
     } else {
       requests.removeRequest(order);

@@ -1,5 +1,6 @@
 package io.stategrid.fix;
 
+import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The session's unanswered OrderStatusRequests. Each order has at most one. */
 final class StatusRequests {
-  static final int RETRY_POLL_COUNT = 5;
+  private static final System.Logger LOGGER = System.getLogger(StatusRequests.class.getName());
+  private static final int RETRY_POLL_COUNT = 5;
 
   /** Bounds the requests after a reset, which would otherwise delay the day's first reports. */
   private static final int MAX_RESET_REQUEST_COUNT = 32;
@@ -148,6 +150,12 @@ final class StatusRequests {
     requests.forEach((id, request) -> {
       if ((!request.isSent || requiredRequests.containsKey(id))
           && ++request.pollCount >= RETRY_POLL_COUNT) {
+        LOGGER.log(
+            Level.WARNING,
+            "requesting the status of order="
+                + id
+                + " again"
+                + (requiredRequests.containsKey(id) ? "; new orders wait for the reply" : ""));
         sendRequest(request);
       }
     });

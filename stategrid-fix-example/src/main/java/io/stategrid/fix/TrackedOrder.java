@@ -32,8 +32,11 @@ final class TrackedOrder {
   /** The ClOrdID after the last replacement, or null if the order's reports have none. */
   volatile @Nullable String clientOrderId;
 
-  /** The key that {@link #clientOrderId} has in the grid: {@link #key} or an alias. */
-  volatile OrderKey currentKey;
+  /**
+   * The key that {@link #clientOrderId} has in the grid: {@link #key}, an alias, or null if it is
+   * unknown.
+   */
+  volatile @Nullable OrderKey currentKey;
 
   /** As in {@link OrderState#venueOrderId}. */
   volatile long venueOrderId;
@@ -73,8 +76,7 @@ final class TrackedOrder {
     String clientOrderId = state.clientOrderId();
     if (!clientOrderId.isEmpty()) {
       order.clientOrderId = clientOrderId;
-      order.currentKey =
-          key.isQualifiedKeyOf(clientOrderId) ? key : OrderKey.ofClientId(clientOrderId);
+      order.currentKey = key.isQualifiedKeyOf(clientOrderId) ? key : null;
     }
     return order;
   }

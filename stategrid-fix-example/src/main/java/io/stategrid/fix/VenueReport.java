@@ -180,9 +180,10 @@ record VenueReport(FixFields fields) {
    */
   boolean hasOtherTerms(TrackedOrder order) {
     Long book = findBook();
-    if (book != null && book != order.book) {
-      return true;
-    }
+    return (book != null && book != order.book) || hasOtherInstrumentOrSide(order);
+  }
+
+  boolean hasOtherInstrumentOrSide(TrackedOrder order) {
     try {
       return !isLeg()
           && ((fields.hasTag(SecurityID.FIELD) && getInstrument() != order.instrument)

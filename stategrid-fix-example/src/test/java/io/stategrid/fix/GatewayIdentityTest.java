@@ -26,6 +26,16 @@ class GatewayIdentityTest extends VenueModelFixture {
   }
 
   @Test
+  void haltsBookOfOwnOrderThatVenueReportsInOtherAccount() throws Exception {
+    startGateway();
+    session.requestHandler = _ -> {};
+    placeOrder("a", 100);
+    model.fillOrder(model.acceptOrder("a", createOtherBook(), 100), 100, "");
+    assertRefusingOrders();
+    assertEquals(100, getQuantity(INSTRUMENT));
+  }
+
+  @Test
   void booksCorrectionWithExecIdOfEarlierTrade() throws Exception {
     startGateway();
     ModelOrder order = placeOrder("a", 1000);

@@ -10,6 +10,7 @@ import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,25 @@ class GatewayKillTest extends TradingFixture {
     venue.sendMessages(order.createRejection(ExecType.ORDER_STATUS));
     waitUntil(() -> getReservedQuantity() == 0);
     assertFalse(getLimit().halted());
+  }
+
+  @Test
+  void endsLogonAttemptAtSigterm() throws Exception {
+    try (SocketVenue silentVenue = new SocketVenue("VENUE" + book)) {
+      silentVenue.isAnsweringLogon = false;
+      Files.writeString(
+          sessionFile,
+          "LogonTimeout=600\nSocketConnectPort=" + silentVenue.getPort() + "\n",
+          StandardOpenOption.APPEND);
+      startGateway("none");
+      waitUntil(() -> silentVenue.logonRequestCount > 0);
+      Path marker = directory.resolve("fix/store/FIX.4.4-GATEWAY-VENUE" + book + ".logon");
+      assertTrue(Files.exists(marker));
+      // Process.destroy would also end the input.
+      gateway.toHandle().destroy();
+      gateway.waitFor();
+      assertFalse(Files.exists(marker));
+    }
   }
 
   /** QuickFIX/J rejects the first message by itself, and the gateway cannot book the second. */

@@ -39,7 +39,10 @@ class GatewayRandomTest extends VenueModelFixture {
 
   static LongStream getSeeds() {
     long firstSeed = Long.getLong("gateway.firstSeed", 1);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("gateway.seedCount", 16));
+    // The last two reuse a replaced order's ClOrdID, and then restart or reset.
+    return LongStream.concat(
+        LongStream.range(firstSeed, firstSeed + Long.getLong("gateway.seedCount", 14)),
+        LongStream.of(116, 125));
   }
 
   @ParameterizedTest

@@ -44,12 +44,38 @@ class GatewayResetTest extends VenueModelFixture {
   }
 
   @Test
+  void asksAgainForClosedOrderAfterTemporaryReject() throws Exception {
+    discardBust();
+    session.requestHandler =
+        _ -> {
+          session.requestHandler = model::handleRequest;
+          session.sendMessage("j", "372=H|379=a|380=4");
+        };
+    beginDay();
+    assertEquals(RiskStatus.UNRECONCILED, submitOrder("b", 1));
+    waitUntil(this::isRefusingOrders);
+  }
+
+  @Test
   @ExpectedToFail("Bug 146: a venue that discards both a report and its order leaves no evidence")
   void detectsBustThatResetDiscardsWithItsOrder() throws Exception {
     discardBust();
     model.forgetOrders();
     beginDay();
     assertRefusingOrders();
+  }
+
+  @Test
+  void statusOfNewerOrderWithSameIdsLeavesClosedOrder() throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder("m", book, 100);
+    model.fillOrder(order, 100, "");
+    endDay();
+    long otherBook = createOtherBook();
+    model.createOrder("m", otherBook, -5).orderId = order.orderId;
+    beginDay();
+    assertTrading(100, 0);
+    assertEquals(5 * PRICE, getLimit(otherBook).openSellAmount());
   }
 
   @Test

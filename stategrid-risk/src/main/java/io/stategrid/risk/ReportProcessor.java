@@ -179,6 +179,15 @@ final class ReportProcessor {
       ReportedOrders.applyReport(order, report, 0);
       return RiskStatus.APPLIED;
     }
+    // The total of an order without a state is derived from its reservation.
+    boolean isBooked =
+        order != null
+            && !isApplied
+            && !order.getBoolean(OrderState.FIXED_VALUE)
+            && isBookedWithoutOrder(context, report, quantity);
+    if (isBooked && report.getBoolean(ReportArguments.EXECUTION_ID_REUSABLE)) {
+      return RiskStatus.EXECUTION_ID_REUSED;
+    }
     boolean isBusted = trade.getBoolean(BUSTED) && !isApplied;
     boolean isCounted = trade.getBoolean(COUNTED);
     trade.clear();
@@ -188,7 +197,7 @@ final class ReportProcessor {
     trade.setLong(QUANTITY, quantity);
     trade.setLong(CUMULATIVE, cumulativeQuantity);
     trade.setInt(TRADE_DAY, tradeDay);
-    if (!changePosition(context, report, namedOrder, trade, quantity, sequence)) {
+    if (!isBooked && !changePosition(context, report, namedOrder, trade, quantity, sequence)) {
       return RiskStatus.EXECUTION_ID_REUSED;
     }
     String executionId = report.getString(ReportArguments.EXECUTION_ID);
@@ -382,6 +391,17 @@ final class ReportProcessor {
 
   private boolean isBookedAsTrade(
       ProcessorContext context, Value<ReportArguments> report, long quantity) {
+    return findBookedTrade(context, report, quantity) != null;
+  }
+
+  private boolean isBookedWithoutOrder(
+      ProcessorContext context, Value<ReportArguments> report, long quantity) {
+    Row<Trade> trade = findBookedTrade(context, report, quantity);
+    return trade != null && trade.getBoolean(TradeProcessors.UNCOUNTED);
+  }
+
+  private @Nullable Row<Trade> findBookedTrade(
+      ProcessorContext context, Value<ReportArguments> report, long quantity) {
     Row<Trade> trade =
         mirror.findTrade(
             context,
@@ -389,8 +409,10 @@ final class ReportProcessor {
             report.getString(ReportArguments.EXECUTION_ID),
             report.getString(ReportArguments.REPORT_ID));
     return trade != null
-        && trade.getBoolean(TradeProcessors.BOOKED)
-        && trade.getLong(TradeProcessors.QUANTITY) == quantity;
+            && trade.getBoolean(TradeProcessors.BOOKED)
+            && trade.getLong(TradeProcessors.QUANTITY) == quantity
+        ? trade
+        : null;
   }
 
   /** Returns false if it cannot be decided whether another session has changed it already. */

@@ -65,6 +65,7 @@ final class TradeMirror {
       row.setLong(QUANTITY, quantity);
       row.setBoolean(BOOKED, isBooked);
       row.setBoolean(BUSTED, isBusted);
+      row.setBoolean(TradeProcessors.UNCOUNTED, false);
       row.setInt(REPORT_HASH, computeHash(tradeId));
     }
   }

@@ -19,6 +19,7 @@ final class TradeProcessors {
    *
    * @param hasLegs whether further legs share the execution id
    * @param reportHash identifies the report processor's row of this trade; 0 if it has none
+   * @param uncounted whether the trade processor booked it without an order
    */
   record Trade(
       long instrument,
@@ -26,13 +27,15 @@ final class TradeProcessors {
       boolean booked,
       boolean busted,
       boolean hasLegs,
-      int reportHash) {}
+      int reportHash,
+      boolean uncounted) {}
 
   private static final Schema<Trade> SCHEMA = Schema.of(Trade.class);
   static final LongField<Trade> INSTRUMENT = SCHEMA.getLongField("instrument");
   static final LongField<Trade> QUANTITY = SCHEMA.getLongField("quantity");
   static final BooleanField<Trade> BOOKED = SCHEMA.getBooleanField("booked");
   static final BooleanField<Trade> BUSTED = SCHEMA.getBooleanField("busted");
+  static final BooleanField<Trade> UNCOUNTED = SCHEMA.getBooleanField("uncounted");
   static final IntField<Trade> REPORT_HASH = SCHEMA.getIntField("reportHash");
   private static final BooleanField<Trade> HAS_LEGS = SCHEMA.getBooleanField("hasLegs");
 
@@ -75,6 +78,7 @@ final class TradeProcessors {
       trade.setLong(INSTRUMENT, instrument);
       trade.setLong(QUANTITY, quantity);
       trade.setBoolean(BOOKED, true);
+      trade.setBoolean(UNCOUNTED, arguments.getLength(TradeArguments.ORDER_ID) == 0);
     }
     BookRows.reportPosition(position, result);
     BookRows.finishUpdate(context, status, exposure, limit, result);

@@ -214,6 +214,15 @@ class ReportProcessorTest extends BookFixture {
   }
 
   @Test
+  void countsTradeThatWasBookedWithoutItsOrder() {
+    reserveOrder("a", 100, 1);
+    applyTrade("stored/1", "", 40, 1);
+    applyReport(ReportType.TRADE, "1", "", 40, 40, 60);
+    assertReconciled(40);
+    assertOpenAmounts(60, 0);
+  }
+
+  @Test
   void correctionReplacesOnlyMarkOfItsOwnTrade() {
     tradePrice = 10;
     applyReport(ReportType.TRADE, "1", "", 10, 10, 0);

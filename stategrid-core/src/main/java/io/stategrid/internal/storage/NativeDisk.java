@@ -162,7 +162,8 @@ public final class NativeDisk implements Disk {
 
   @Override
   public long getFileVersion(String name) throws IOException {
-    return Files.readAttributes(getVerifiedDirectory().resolve(name), "unix:ino,ctime").hashCode();
+    return Files.readAttributes(getVerifiedDirectory().resolve(name), "unix:ino,lastModifiedTime")
+        .hashCode();
   }
 
   @Override

@@ -32,7 +32,7 @@ final class SegmentMonitor {
 
   /**
    * Throws a {@link FileLostException} if a segment has lost a record from {@code startPosition}
-   * on. A new version alone proves nothing: a backup's hard link changes it too.
+   * on. A new version alone proves nothing: a file can be touched, or restored whole.
    */
   void verifySegments(long startPosition) throws IOException {
     for (var entry : versionsByStart.tailMap(segments.getSegmentStart(startPosition)).entrySet()) {

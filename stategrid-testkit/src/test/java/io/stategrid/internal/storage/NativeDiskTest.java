@@ -155,6 +155,21 @@ class NativeDiskTest {
   }
 
   @Test
+  void fileVersionIgnoresModeAndHardLinks(@TempDir Path parent) throws Exception {
+    Disk disk = NativeDisk.open(parent.resolve("data"), parent, new FailureLatch());
+    try {
+      Path file = Files.writeString(parent.resolve("data").resolve("segment"), "records");
+      long version = disk.getFileVersion("segment");
+      Thread.sleep(50); // File times have the resolution of the kernel's tick.
+      Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+      Files.createLink(parent.resolve("backup"), file);
+      assertEquals(version, disk.getFileVersion("segment"));
+    } finally {
+      disk.close();
+    }
+  }
+
+  @Test
   void resolvesRelativeDirectoryAgainstUserDir() throws Exception {
     Path workingDirectory = Files.createDirectory(root.resolve("working"));
     ProcessBuilder builder =

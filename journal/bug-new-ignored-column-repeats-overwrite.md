@@ -8,6 +8,6 @@
 
 **Fix.** Completions are recorded under a digest of the positions alone, in any order.
 
-**Cost.** A file that differs only in its limits needs another name.
+**Cost.** It refused [corrected limits](bug-new-corrected-limit-not-loaded.md) at first.
 
 **Test.** `RepeatedImportTest.completedOverwriteKeepsFillWithOtherRowOrderOrIgnoredColumn`.

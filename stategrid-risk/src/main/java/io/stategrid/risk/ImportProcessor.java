@@ -13,6 +13,9 @@ final class ImportProcessor {
     ImportStep step = arguments.get();
     Row<ImportState> row = context.getRow(ImportState.TABLE, step.name());
     ImportState state = row.get();
+    if (step.limitDigest() == 0 && step.positionDigest() == state.positionDigest()) {
+      step = step.withLimitDigest(state.limitDigest()); // A file without limits changes none.
+    }
     if (step.kind() == ImportStep.Kind.CLAIM) {
       result.set(claimName(context, step, row));
       return;
@@ -30,7 +33,7 @@ final class ImportProcessor {
     } else if (step.kind() == ImportStep.Kind.CONFIRM_FILE && state.fileDigest() == 0) {
       row.set(createState(state.complete(), step, step.fileDigest(), context.getPartitionTimeMs()));
     }
-    result.set(new ImportStep.Result(hasClaim, false, row.get().complete(), false, 0));
+    result.set(new ImportStep.Result(hasClaim, false, false, row.get().complete(), false, 0));
   }
 
   private static ImportStep.Result claimName(
@@ -48,6 +51,8 @@ final class ImportProcessor {
         getCompletion(context, step.name(), step.positionDigest()).exists()
             || getCompletion(context, step.name(), step.fileDigest()).exists()
             || (unknown.exists() && unknown.get().positionCount() == step.positionCount());
+    Row<ImportState> completion = getCompletion(context, step.name(), step.positionDigest());
+    boolean hasNewLimits = completion.exists() && !isSameFile(completion.get(), step);
     boolean isComplete = state.complete() && isSameFile(state, step);
     boolean isResumed = !state.complete() && state.fileDigest() == step.fileDigest();
     long startTimeMs = isResumed ? state.loadStartTimeMs() : 0;
@@ -58,6 +63,7 @@ final class ImportProcessor {
     return new ImportStep.Result(
         true,
         hasCompletedBefore,
+        hasNewLimits,
         isComplete,
         isResumed,
         Math.clamp(elapsedMs / 1000, 0, Integer.MAX_VALUE));
@@ -65,7 +71,8 @@ final class ImportProcessor {
 
   private static boolean isSameFile(ImportState state, ImportStep step) {
     return state.fileDigest() == step.fileDigest()
-        || state.positionDigest() == step.positionDigest();
+        || (state.positionDigest() == step.positionDigest()
+            && (step.limitDigest() == 0 || state.limitDigest() == step.limitDigest()));
   }
 
   private static ImportState createState(
@@ -75,6 +82,7 @@ final class ImportProcessor {
         step.positionCount(),
         fileDigest,
         step.positionDigest(),
+        step.limitDigest(),
         step.runId(),
         loadStartTimeMs);
   }

@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param positionCount the number of positions in the file
  * @param fileDigest identifies the file, once no stored value was found to differ from it; else 0
  * @param positionDigest identifies the positions of the file of the last claim
+ * @param limitDigest identifies that file's limits
  * @param runId the run that last claimed the name, and that alone can complete it
  * @param loadStartTimeMs the partition's time when {@code fileDigest} was set
  */
@@ -21,6 +22,7 @@ public record ImportState(
     long positionCount,
     long fileDigest,
     long positionDigest,
+    long limitDigest,
     long runId,
     long loadStartTimeMs) {
   public static final Table<ImportState> TABLE = Table.of("risk.imports", ImportState.class);
@@ -32,7 +34,7 @@ public record ImportState(
 
   /** Creates a state that no run has claimed. */
   public ImportState(boolean complete, long positionCount, long fileDigest) {
-    this(complete, positionCount, fileDigest, 0, 0, 0);
+    this(complete, positionCount, fileDigest, 0, 0, 0, 0);
   }
 
   /** Waits until the import {@code name} is complete; returns false after {@code timeout}. */

@@ -6,9 +6,16 @@ package io.stategrid.risk;
  * @param runId random, and not 0
  * @param fileDigest identifies all values of the file
  * @param positionDigest identifies its positions, whatever their order and the other columns
+ * @param limitDigest identifies its limits, or is 0 if it has none
  */
 public record ImportStep(
-    Kind kind, String name, long runId, long positionCount, long fileDigest, long positionDigest) {
+    Kind kind,
+    String name,
+    long runId,
+    long positionCount,
+    long fileDigest,
+    long positionDigest,
+    long limitDigest) {
 
   /** The steps, in their order. */
   public enum Kind {
@@ -29,6 +36,7 @@ public record ImportStep(
    * @param hasClaim false if another run has claimed the name since, so that this one must end
    * @param hasCompletedBefore whether these positions have ever completed the name. Every
    *     difference since then is a fill or a tick.
+   * @param hasNewLimits whether they last did that with other limits
    * @param isComplete whether the name is complete
    * @param isResumed whether an earlier run has confirmed this file, and not completed it
    * @param elapsedSeconds the time since then
@@ -36,11 +44,17 @@ public record ImportStep(
   public record Result(
       boolean hasClaim,
       boolean hasCompletedBefore,
+      boolean hasNewLimits,
       boolean isComplete,
       boolean isResumed,
       int elapsedSeconds) {}
 
+  ImportStep withLimitDigest(long digest) {
+    return new ImportStep(kind, name, runId, positionCount, fileDigest, positionDigest, digest);
+  }
+
   public ImportStep withKind(Kind newKind) {
-    return new ImportStep(newKind, name, runId, positionCount, fileDigest, positionDigest);
+    return new ImportStep(
+        newKind, name, runId, positionCount, fileDigest, positionDigest, limitDigest);
   }
 }

@@ -14,6 +14,7 @@ public final class Book {
 
   private @Nullable Long limit;
   private @Nullable BookState state;
+  private boolean hasStateValues = true;
 
   public Book(long id) {
     this.id = id;
@@ -38,6 +39,17 @@ public final class Book {
 
   public void setState(BookState state) {
     this.state = state;
+  }
+
+  /**
+   * Returns false if the state says nothing about the halt, the reserved amount and the mark age.
+   */
+  public boolean hasStateValues() {
+    return hasStateValues;
+  }
+
+  void setStateValuesIgnored() {
+    hasStateValues = false;
   }
 
   public void addPosition(long instrument, long quantity, long markPrice) {

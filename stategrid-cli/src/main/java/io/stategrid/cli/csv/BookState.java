@@ -56,6 +56,19 @@ public record BookState(
         executionsChecksum);
   }
 
+  /** Returns this state with the halt, the reserved amount and the mark age of {@code other}. */
+  public BookState withValuesOf(BookState other) {
+    return new BookState(
+        other.halted,
+        other.reserved,
+        other.maxMarkAgeSeconds,
+        hasOpenOrders,
+        hasExecutions,
+        hasHadOrders,
+        ordersChecksum,
+        executionsChecksum);
+  }
+
   /** Returns the text from which the stored digests of format version 2 were computed. */
   String formatForDigest() {
     return "BookState[halted="

@@ -38,7 +38,7 @@ public record PositionFile(List<Book> books, List<String> ignoredTitles) {
   }
 
   /**
-   * Returns a hash of the positions, or of the limits if there are none, which is never 0. Neither
+   * Returns a hash of the positions, or of the books if there are none, which is never 0. Neither
    * the order of the rows nor an ignored column changes it.
    */
   public long computePositionDigest() {
@@ -46,9 +46,7 @@ public record PositionFile(List<Book> books, List<String> ignoredTitles) {
     long digest = 0;
     for (Book book : books) {
       if (!hasPositions) {
-        digest +=
-            RiskModel.computeChecksum(
-                Objects.requireNonNullElse(book.getLimit(), -1L), 0, book.getId());
+        digest += RiskModel.computeChecksum(0, 0, book.getId());
       }
       for (int index = 0; index < book.getPositionCount(); index++) {
         long key = RiskModel.computeChecksum(book.getInstrument(index), 0, book.getId());
@@ -56,6 +54,16 @@ public record PositionFile(List<Book> books, List<String> ignoredTitles) {
       }
     }
     return digest | 1;
+  }
+
+  /** Returns a hash of the limits in any order, which is 0 if there are none. */
+  public long computeLimitDigest() {
+    long digest = 0;
+    for (Book book : books) {
+      Long limit = book.getLimit();
+      digest += limit == null ? 0 : RiskModel.computeChecksum(limit, 0, book.getId());
+    }
+    return digest;
   }
 
   /** Returns the control totals, to compare with those of the system that has the other copy. */

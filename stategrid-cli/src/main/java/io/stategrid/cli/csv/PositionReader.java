@@ -212,6 +212,10 @@ public final class PositionReader {
             fields.readOptionalCount(record, Column.EXECUTIONS_CHECKSUM));
     if (entry.stateLine == 0) {
       entry.book.setState(state);
+      if (Stream.of(Column.HALTED, Column.RESERVED, Column.MAX_MARK_AGE_SECONDS)
+          .noneMatch(stateColumns::contains)) {
+        entry.book.setStateValuesIgnored();
+      }
       entry.stateLine = record.getStartingLineNumber();
     } else if (!state.equals(entry.book.getState())) {
       throw new IllegalArgumentException(

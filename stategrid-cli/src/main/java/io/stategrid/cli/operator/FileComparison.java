@@ -25,7 +25,8 @@ final class FileComparison {
    * @param isResumed whether this import has passed the comparison before, so that any tick is
    *     newer than its file
    * @param dropsHistory whether open orders and execution ids may be lost
-   * @param overwrites whether the file's quantities, mark prices and limits replace the cluster's
+   * @param overwrites whether the file's quantities and mark prices replace the cluster's
+   * @param overwritesLimits whether its limits do
    * @param wasComplete whether the file has completed its name before, and so must halt no book
    */
   record Options(
@@ -33,6 +34,7 @@ final class FileComparison {
       boolean isResumed,
       boolean dropsHistory,
       boolean overwrites,
+      boolean overwritesLimits,
       boolean wasComplete) {}
 
   /** A quantity that differs from the file's. */
@@ -79,7 +81,9 @@ final class FileComparison {
 
   /** Returns whether the import must not proceed. */
   boolean hasObstacles() {
-    return (options.overwrites() ? stateDifferenceCount : differenceCount) > 0 || isLossRefused();
+    long keptCount =
+        differenceCount - (options.overwritesLimits() ? correctedLimitsByBook.size() : 0);
+    return (options.overwrites() ? stateDifferenceCount : keptCount) > 0 || isLossRefused();
   }
 
   /** Returns whether {@link Options#overwrites} would remove a difference. */
@@ -160,6 +164,10 @@ final class FileComparison {
     }
     BookState state = book.getState();
     if (state != null) {
+      if (!book.hasStateValues()) {
+        state = state.withValuesOf(stored.getState());
+        book.setState(state); // The load must find it unchanged.
+      }
       long previousCount = differenceCount;
       compareState(state, stored);
       stateDifferenceCount += differenceCount - previousCount;

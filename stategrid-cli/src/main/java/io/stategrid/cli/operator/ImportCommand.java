@@ -104,7 +104,18 @@ public final class ImportCommand extends ClusterCommand {
     // Since its completion, the differences are the day's fills and ticks.
     boolean wasComplete = claim.hasCompletedBefore();
     boolean overwrites = isOverwriteRequested && !wasComplete;
-    FileComparison comparison = compareFile(grid, file, claim.isResumed(), overwrites, wasComplete);
+    boolean overwritesLimits = overwrites || (isOverwriteRequested && claim.hasNewLimits());
+    FileComparison comparison =
+        FileComparison.compareFile(
+            grid,
+            file,
+            new FileComparison.Options(
+                isPartial,
+                claim.isResumed(),
+                dropsHistory,
+                overwrites,
+                overwritesLimits,
+                wasComplete));
     comparison.printResult(output);
     if (comparison.hasObstacles()) {
       output.printf(
@@ -130,7 +141,10 @@ public final class ImportCommand extends ClusterCommand {
     grid = connection.joinCluster();
     if (!new PositionLoader(grid, file, comparison, run, output)
         .loadBooks(overwrites, claim.elapsedSeconds())) {
-      compareFile(connection.joinCluster(StoredBooks.TABLES), file, true, false, wasComplete)
+      FileComparison.compareFile(
+              connection.joinCluster(StoredBooks.TABLES),
+              file,
+              new FileComparison.Options(isPartial, true, dropsHistory, false, false, wasComplete))
           .printResult(output);
       output.printf(
           "The import \"%s\" has FAILED: rows were written by others before it loaded them. Stop"
@@ -143,13 +157,5 @@ public final class ImportCommand extends ClusterCommand {
     run.takeStep(grid, ImportStep.Kind.COMPLETE);
     output.printf("The import \"%s\" is complete.%n", importName);
     return 0;
-  }
-
-  private FileComparison compareFile(
-      Grid grid, PositionFile file, boolean isResumed, boolean overwrites, boolean wasComplete) {
-    return FileComparison.compareFile(
-        grid,
-        file,
-        new FileComparison.Options(isPartial, isResumed, dropsHistory, overwrites, wasComplete));
   }
 }

@@ -26,7 +26,8 @@ final class ImportRun {
             ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
             file.getPositionCount(),
             file.computeDigest(),
-            file.computePositionDigest());
+            file.computePositionDigest(),
+            file.computeLimitDigest());
   }
 
   /** Throws a {@link GridException} if the step fails, or another run has claimed the name. */

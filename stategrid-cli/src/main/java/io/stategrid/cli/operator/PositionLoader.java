@@ -63,7 +63,8 @@ final class PositionLoader {
     for (long book : comparison.getBooksToHalt()) {
       submitChange(RiskModel.SET_HALTED, book, new HaltArguments(true));
     }
-    long uncorrectedCount = overwrites ? correctValues() : 0;
+    long uncorrectedCount =
+        overwrites || !comparison.getCorrectedLimitsByBook().isEmpty() ? correctValues() : 0;
     Processor<LoadArguments, LoadResult> processor =
         overwrites ? RiskModel.RELOAD_POSITIONS : RiskModel.LOAD_POSITIONS;
     PositionBatch batch = new PositionBatch(0);

@@ -9,6 +9,7 @@ import io.stategrid.Outcome;
 import io.stategrid.cli.Main;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.HaltArguments;
 import io.stategrid.risk.ImportState;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.Position;
@@ -72,6 +73,39 @@ final class RepeatedImportTest {
             "import", writeFile("1,8,1,1,5000", "1,7,100,10,5000"), "--name=D", "--overwrite")
         .assertMatches(1, "stays complete");
     assertEquals(500, getQuantity());
+  }
+
+  @Test
+  void overwriteLoadsCorrectedLimitUnderCompletedName() throws IOException {
+    for (String row : new String[] {"1,7,100,10,", "1,,,,"}) {
+      for (long limit : new long[] {1000, 9000, 1000}) {
+        cluster
+            .runCommand(
+                "import", writeFile(row + limit), "--name=" + row, "--partial", "--overwrite")
+            .assertMatches(0);
+        cluster.runCommand("get", 1).assertMatches(0, "limit: " + limit + ".0000");
+      }
+    }
+  }
+
+  @Test
+  void ignoredStateColumnsKeepValuesOfCluster() throws IOException {
+    cluster.runCommand("import", writeFile("1,7,0,10,10000")).assertMatches(0);
+    bookTrade(grid, 1);
+    Path export = directory.resolve("export.csv");
+    cluster.runCommand("export", export).assertMatches(0);
+    grid.update(RiskModel.SET_HALTED, 1, new HaltArguments(true));
+
+    cluster.runCommand("import", export).assertMatches(1, "--ignore-column");
+    cluster
+        .runCommand(
+            "import",
+            export,
+            "--ignore-column=halted",
+            "--ignore-column=reserved",
+            "--ignore-column=max_mark_age_seconds")
+        .assertMatches(0);
+    assertTrue(grid.get(BookLimit.TABLE, 1, BookLimit.KEY).getValueOrThrow().halted());
   }
 
   @Test

@@ -343,6 +343,13 @@ public final class LogFollower {
     }
     if (chunkTransferId != transferId && isFirst) {
       abortSnapshot();
+      if (sink.getLastEpoch() == epoch
+          && sink.getLastIndex() > SnapshotChunk.getStartIndex(buffer, offset)) {
+        // Late pushes have overtaken this snapshot, which would undo acknowledged entries.
+        finishRequest();
+        fetch();
+        return;
+      }
       bufferedRanges.clear();
       transferId = chunkTransferId;
       snapshotEndIndex = Long.MAX_VALUE;

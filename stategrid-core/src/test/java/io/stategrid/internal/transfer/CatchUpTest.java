@@ -132,6 +132,25 @@ class CatchUpTest {
   }
 
   @Test
+  void lateSnapshotDoesNotUndoEntriesThatHaveArrivedSince() {
+    CountingSink sink = addFollower();
+    sink.lastIndex = -1;
+    appendEntries(10);
+    followers.getFirst().fetch();
+    runStep();
+    runStep();
+    appendEntries(5);
+    // While the chunk is in transit, late pushes close the gap.
+    sink.lastEpoch = EPOCH;
+    sink.lastIndex = 15;
+
+    deliverMessages();
+
+    assertEquals(15, sink.lastIndex);
+    assertEquals(0, sink.snapshotCount);
+  }
+
+  @Test
   void followersWithGapsShareOneBudgetOfDirectMemory() {
     IntStream.range(0, PARTITION_COUNT).forEach(_ -> addFollower());
     appendEntries(1);

@@ -6,5 +6,7 @@
   the primary. Answered reads left their queue only in that loop.
 - **Fix:** an answered read leaves its queue at once. The loop continues where the last one stopped, and charges only the
   rows and bytes that it reads. An oversized read no longer keeps its share of the reads that a partition may send.
+- **What remains:** one reproduction saturates four cores with four cold JVMs. In its first 10 s, updates and reads of all members still time
+  out, as they do in the release. With a tenth of its update rate, no read was refused.
 - **Cost:** one hash set entry for each waiting read.
 - **Test:** `ForwardedReadTest.readsThatAwaitOnePrimaryDelayNoRetryOfOtherPartitions`.

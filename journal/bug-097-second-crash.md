@@ -5,7 +5,7 @@
 - **Cause:** one replica is left, and it may commit only with a backup. The new backups have loaded less than a tenth, from the primary that
   has just crashed, and must start again. In a trace, the 97 MB took 4.0 s to transfer, and 1.4 s to save as a checkpoint.
 - **Tried:** a snapshot that a takeover awaits gets responses of four times the size, and a snapshot survives a new epoch of the
-  same source. The outage stays above the 2 s of the reproduction.
+  same source. One run then gave 3.7 s, against 4.3 to 5.7 s in three runs before, and 7.2 s on cores that tests shared. The reproduction allows 2 s.
 - **Why it stays:** it is proportional to the partition's size. Committing earlier would acknowledge updates whose rows exist on one host
   only, against `required_backups`. A third backup would prevent it, and is a new feature.
 - **Test:** `SecondCrashTest`, which is expected to fail. `CatchUpTest` covers the two changes.

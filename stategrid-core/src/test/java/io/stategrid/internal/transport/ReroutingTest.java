@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tick is 1 ms of virtual time. */
 class ReroutingTest {
@@ -86,6 +87,26 @@ class ReroutingTest {
     for (TestProcess target : network.processes) {
       assertEquals(2 * network.processes.size(), target.messages.size(), "no duplicates remain");
     }
+  }
+
+  @Test
+  @ExpectedToFail("Open bug: a forwarder counts as working while some of its heartbeats pass")
+  void routesAroundForwarderWithLossyLink() {
+    TestNetwork network = TestNetwork.createCluster(4, 1, FanOut.TWO_HOP);
+    TestProcess source = network.processes.getFirst();
+    TestProcess forwarder = network.processes.get(1);
+    TestProcess target = network.processes.getLast();
+    network.isCut =
+        (from, to) ->
+            (from.equals(forwarder) || to.equals(forwarder)) && network.random.nextDouble() < 0.3;
+    network.runTicks(5000, process -> process.broadcastValue(1));
+
+    for (int count = 0; count < 200; count++) {
+      source.sendValue(target, 2);
+      network.runTicks(4);
+    }
+
+    assertEquals(200, target.countMessages(source, 2), 10);
   }
 
   @Test

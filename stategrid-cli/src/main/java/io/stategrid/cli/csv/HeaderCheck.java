@@ -18,6 +18,8 @@ final class HeaderCheck {
               + "|(?:"
               + SYMBOL
               + "|\\b(?<code>[A-Z]{3}))\\h?(?i:k|m|mm|mn|mio|bn)\\b|\\bGB[pX]\\b"
+              + "|(?i:\\bin\\h+(?:['\\u2019]0{3}|k|m|mm|mn|bn)(?![\\w&/-])|\\((?:k|m|mm|mn|bn)\\))"
+              + "|\\b(?:x|(?i:per))\\h?10+\\b"
               + "|\\b[TkKmM](?<prefixedCode>[A-Z]{3})\\b|\\b[TkKmM]"
               + SYMBOL);
   private static final Pattern CURRENCY =

@@ -82,6 +82,13 @@ class ColumnMeaningTest {
           All amounts in thousands;@;1,7,15,2.5|line 1: the text above the header gives the unit
           ,,,,USD m;@,limit;1,7,15,2.5,9|gives the unit "USD m"
           Positions ($000);@;1,7,15,2.5|gives the unit "$000"
+          Amounts in '000;@;1,7,15,2.5|gives the unit "in '000"
+          Limits in k USD;@;1,7,15,2.5|gives the unit "in k"
+          Limits in M;@;1,7,15,2.5|gives the unit "in M"
+          Limits in bn;@;1,7,15,2.5|gives the unit "in bn"
+          Limits (mm);@;1,7,15,2.5|gives the unit "(mm)"
+          Quantities x100;@;1,7,15,2.5|gives the unit "x100"
+          Prices per 100;@;1,7,15,2.5|gives the unit "per 100"
           Short positions;@;1,7,15,2.5|says that the positions are short
           1,6,15,2.5;@;1,7,15,2.5|line 1: a row of figures is above the header
           @,limit;1,7,15,¥2.5,$9|currency="¥" differs from currency="$" on line 2

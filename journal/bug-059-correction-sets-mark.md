@@ -6,8 +6,12 @@
 
 **Cause.** A correction was booked like a new trade.
 
-**Fix.** It replaces the mark only if its trade was the position's last change and set that mark. It renews no age.
+**Fix.** The position stores the update that set its mark, and a correction replaces only the mark of its own trade. It renews no age.
 
-**Cost.** Each report row has a price and a sequence.
+**Failed attempt.** The first fix compared the position's `sequence`, which every write advances. After the bust of another trade,
+a correction from 2 to 9 left the exposure at 200 for 900. The comparison model had been narrowed to that code, so it agreed; an
+independent reading of the changed tests found both.
 
-**Test.** `ReportProcessorTest.correctionReplacesOnlyMarkOfItsOwnTrade`.
+**Cost.** Each report row has a sequence, and each position 8 more bytes.
+
+**Test.** `ReportProcessorTest.correctionReplacesOnlyMarkOfItsOwnTrade`, `correctionReplacesMarkOfItsTradeAfterBustOfAnother`.

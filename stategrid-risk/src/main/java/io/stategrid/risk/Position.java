@@ -23,6 +23,8 @@ import io.stategrid.Table;
  * @param ticked whether {@code markPrice} is the price of a tick
  * @param markOnly whether a tick created the row, and nothing has set its quantity since
  * @param fillChecksum changes with every fill, trade and bust, and with nothing else
+ * @param markSequence the book's update counter at the trade that set {@code markPrice}; 0 if an
+ *     import or a tick has set it since
  */
 @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
 public record Position(
@@ -35,7 +37,8 @@ public record Position(
     int markWriteSeconds,
     boolean ticked,
     boolean markOnly,
-    int fillChecksum) {
+    int fillChecksum,
+    long markSequence) {
   public static final Table<Position> TABLE = Table.of("risk.positions", Position.class);
   public static final Schema<Position> SCHEMA = TABLE.getSchema();
   public static final LongField<Position> QUANTITY = SCHEMA.getLongField("quantity");
@@ -48,6 +51,7 @@ public record Position(
   static final BooleanField<Position> TICKED = SCHEMA.getBooleanField("ticked");
   static final BooleanField<Position> MARK_ONLY = SCHEMA.getBooleanField("markOnly");
   static final IntField<Position> FILL_CHECKSUM = SCHEMA.getIntField("fillChecksum");
+  static final LongField<Position> MARK_SEQUENCE = SCHEMA.getLongField("markSequence");
 
   /** Creates a position that has had no fill. */
   public Position(
@@ -70,6 +74,7 @@ public record Position(
         markWriteSeconds,
         ticked,
         markOnly,
+        0,
         0);
   }
 }

@@ -21,6 +21,7 @@ final class PositionRows {
       position.setBoolean(Position.MARK_ONLY, true);
     }
     writePosition(position, exposure, position.getLong(Position.QUANTITY), price, sequence);
+    position.setLong(Position.MARK_SEQUENCE, 0);
     Marks.resetAge(context, position, true);
     OpenAmounts.revalueOrders(context, position, limit, sequence);
     migrateOrders(context, limit, sequence);
@@ -37,10 +38,13 @@ final class PositionRows {
       ProcessorContext context, Row<Position> position, long quantity, long price, long sequence) {
     if (price == 0 || Marks.hasValidTick(context, position, BookRows.getLimitRow(context))) {
       addQuantity(context, position, quantity, sequence);
-      return;
+    } else {
+      Marks.resetAge(context, position, false);
+      addQuantity(context, position, quantity, price, sequence);
     }
-    Marks.resetAge(context, position, false);
-    addQuantity(context, position, quantity, price, sequence);
+    if (position.getLong(Position.MARK_PRICE) == price && !position.getBoolean(Position.TICKED)) {
+      position.setLong(Position.MARK_SEQUENCE, sequence);
+    }
   }
 
   /** Subtracts a busted trade. Its price values a position that has none, but is no valid mark. */
@@ -62,21 +66,18 @@ final class PositionRows {
    * Changes the quantity of a trade. Its new price replaces only a mark that the trade itself has
    * set, and renews no age.
    *
-   * @param tradeSequence the update that last booked or corrected the trade, at {@code oldPrice}
+   * @param tradeSequence the update that booked the trade
    */
   static void correctTrade(
       ProcessorContext context,
       Row<Position> position,
       long quantityChange,
-      long oldPrice,
       long price,
       long tradeSequence,
       long sequence) {
     if (price != 0
         && tradeSequence != 0
-        && position.getLong(Position.SEQUENCE) == tradeSequence
-        && position.getLong(Position.MARK_PRICE) == oldPrice
-        && !position.getBoolean(Position.TICKED)) {
+        && position.getLong(Position.MARK_SEQUENCE) == tradeSequence) {
       addQuantity(context, position, quantityChange, price, sequence);
     } else {
       subtractTrade(context, position, Math.negateExact(quantityChange), price, sequence);
@@ -94,6 +95,7 @@ final class PositionRows {
     }
     position.setBoolean(Position.MARK_ONLY, false);
     position.setLong(Position.MARK_TIME, 0);
+    position.setLong(Position.MARK_SEQUENCE, 0);
     Marks.resetAge(context, position, isTick);
     OpenAmounts.revalueOrders(context, position, limit, sequence);
   }

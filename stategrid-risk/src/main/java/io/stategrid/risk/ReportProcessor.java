@@ -2,7 +2,6 @@ package io.stategrid.risk;
 
 import io.stategrid.BooleanField;
 import io.stategrid.BytesField;
-import io.stategrid.DecimalPlaces;
 import io.stategrid.IntField;
 import io.stategrid.LongField;
 import io.stategrid.ProcessorContext;
@@ -29,8 +28,7 @@ final class ReportProcessor {
    *     that a copy of an earlier report may have another
    * @param hasQuantity false for a correction that format version 2 stored without its quantity
    * @param counted whether the order's booked quantity includes this trade before its arrival
-   * @param price the trade's price after its corrections
-   * @param sequence the book's update counter at the trade's last change, or 0 if it sets no mark
+   * @param sequence the book's update counter at the trade
    * @param executionId the trade's {@link ReportArguments#executionId}
    */
   record Report(
@@ -43,7 +41,6 @@ final class ReportProcessor {
       boolean rewritten,
       boolean hasQuantity,
       boolean counted,
-      @DecimalPlaces(RiskModel.DECIMAL_PLACES) long price,
       long sequence,
       String executionId) {}
 
@@ -57,7 +54,6 @@ final class ReportProcessor {
   private static final BooleanField<Report> REWRITTEN = SCHEMA.getBooleanField("rewritten");
   private static final BooleanField<Report> HAS_QUANTITY = SCHEMA.getBooleanField("hasQuantity");
   private static final BooleanField<Report> COUNTED = SCHEMA.getBooleanField("counted");
-  private static final LongField<Report> PRICE = SCHEMA.getLongField("price");
   private static final LongField<Report> SEQUENCE = SCHEMA.getLongField("sequence");
   private static final BytesField<Report> EXECUTION_ID = SCHEMA.getBytesField("executionId");
 
@@ -433,28 +429,16 @@ final class ReportProcessor {
     Row<Position> position =
         context.getRow(Position.TABLE, report.getLong(ReportArguments.INSTRUMENT));
     long price = report.getLong(ReportArguments.TRADE_PRICE);
-    long positionSequence = position.getLong(Position.SEQUENCE);
     if (report.getEnum(ReportArguments.TYPE) == ReportType.BUST) {
       PositionRows.subtractTrade(
           context, position, Math.negateExact(quantityChange), price, sequence);
     } else if (report.getEnum(ReportArguments.TYPE) == ReportType.CORRECTION) {
       PositionRows.correctTrade(
-          context,
-          position,
-          quantityChange,
-          trade.getLong(PRICE),
-          price,
-          trade.getLong(SEQUENCE),
-          sequence);
+          context, position, quantityChange, price, trade.getLong(SEQUENCE), sequence);
     } else {
       PositionRows.addTrade(context, position, quantityChange, price, sequence);
+      trade.setLong(SEQUENCE, sequence);
     }
-    // After a newer trade, a correction is no longer the source of the mark.
-    boolean isMarkSource =
-        report.getEnum(ReportArguments.TYPE) == ReportType.TRADE
-            || positionSequence == trade.getLong(SEQUENCE);
-    trade.setLong(PRICE, price);
-    trade.setLong(SEQUENCE, isMarkSource ? sequence : 0);
     return true;
   }
 

@@ -223,6 +223,21 @@ class ReportProcessorTest extends BookFixture {
   }
 
   @Test
+  void correctionReplacesMarkOfItsTradeAfterBustOfAnother() {
+    tradePrice = 10;
+    applyReport(ReportType.TRADE, "1", "", 10, 10, 0);
+    tradePrice = 2;
+    applyReport(ReportType.TRADE, "2", "", 100, 110, 0);
+    applyReport(ReportType.BUST, "3", "1", 10, 100, 0);
+    tradePrice = 9;
+    applyReport(ReportType.CORRECTION, "4", "2", 100, 100, 0);
+    assertEquals(900, getExposure());
+    tradePrice = 8;
+    applyReport(ReportType.CORRECTION, "5", "4", 100, 100, 0);
+    assertEquals(800, getExposure());
+  }
+
+  @Test
   void correctionReplacesOnlyMarkOfItsOwnTrade() {
     tradePrice = 10;
     applyReport(ReportType.TRADE, "1", "", 10, 10, 0);

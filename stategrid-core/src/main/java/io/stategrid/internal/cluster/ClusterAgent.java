@@ -245,6 +245,12 @@ public final class ClusterAgent {
     return hasLeft;
   }
 
+  /** Returns whether this member's accepted proposal lists it. It is not thread-safe. */
+  public boolean isVoter() {
+    Proposal accepted = register.getAccepted();
+    return accepted != null && accepted.hasNode(self.nodeId());
+  }
+
   /** Asks the coordinator to stop every member cleanly. The request expires after 5 s. */
   public void requestClusterStop() {
     operatorRequests.addStop();
@@ -381,9 +387,7 @@ public final class ClusterAgent {
     }
     // The rest of this duty cycle runs, so that a pending join fails with this error.
     expulsion = view.wasAdmitted() && view.isRefused() ? view.getJoinError() : null;
-    Proposal accepted = register.getAccepted();
-    String refusal =
-        admission.pollRefusal(accepted != null && accepted.hasNode(self.nodeId()), activeNs);
+    String refusal = admission.pollRefusal(isVoter(), activeNs);
     if (refusal != null) {
       view.refuseJoin(refusal);
     }

@@ -416,7 +416,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     }
     String error = "";
     try {
-      directory.saveAndClose();
+      directory.saveAndClose(cluster.isVoter());
     } catch (GridException e) {
       failure = e;
       error = String.valueOf(e.getMessage());

@@ -151,12 +151,13 @@ public final class DataDirectory implements AutoCloseable {
    * Closes the directory of a member whose replicas are intact. If files were lost, it saves the
    * replicas and the register anew.
    *
+   * @param isVoter whether a restart needs the register even if there is no replica
    * @throws GridException unless a start after a power-off would find every replica
    */
-  public void saveAndClose() {
+  public void saveAndClose(boolean isVoter) {
     try {
       List<IOException> failures = closeFiles();
-      if (failures.isEmpty() || log == null || !log.hasReplicas()) {
+      if (failures.isEmpty() || log == null || !(isVoter || log.hasReplicas())) {
         return;
       }
       if (failures.stream().noneMatch(FileLostException.class::isInstance)) {

@@ -111,7 +111,7 @@ class LostFilesTest {
       IoUtil.delete(root.resolve("data").resolve(name).toFile(), true);
     }
 
-    process.directory.saveAndClose();
+    process.directory.saveAndClose(false);
 
     try (StorageProcess restarted = startProcess("data", PROCESS_CRASH)) {
       assertEquals(process.directory.getNodeId(), restarted.directory.getNodeId());
@@ -123,6 +123,20 @@ class LostFilesTest {
   }
 
   @Test
+  void closeSavesAnewRegisterOfVoterWithoutReplicas() {
+    StorageProcess process = startProcess("data", FSYNC);
+    process.saveRegister((byte) 7);
+    IoUtil.delete(root.resolve("data").toFile(), false);
+
+    process.directory.saveAndClose(true);
+
+    try (StorageProcess restarted = startProcess("data", FSYNC)) {
+      assertEquals(process.directory.getNodeId(), restarted.directory.getNodeId());
+      assertArrayEquals(new byte[] {7}, restarted.directory.getClusterRegister().load());
+    }
+  }
+
+  @Test
   void closeSavesBesideDirectoryThatHasTakenThePath() throws IOException {
     StorageProcess process = startWithEntries(FSYNC);
     Files.move(root.resolve("data"), root.resolve("original"));
@@ -130,7 +144,7 @@ class LostFilesTest {
     Map<String, ByteBuffer> expectedFiles = readFiles("data");
 
     String message =
-        assertThrows(GridException.class, process.directory::saveAndClose).getMessage();
+        assertThrows(GridException.class, () -> process.directory.saveAndClose(false)).getMessage();
 
     assertEquals(expectedFiles, readFiles("data"));
     try (StorageProcess saved =

@@ -174,7 +174,7 @@ class SyncFaultTest {
     process.appendEntries(0, 10, 150);
 
     String message =
-        assertThrows(GridException.class, process.directory::saveAndClose).getMessage();
+        assertThrows(GridException.class, () -> process.directory.saveAndClose(false)).getMessage();
 
     assertTrue(message.contains("No space left") && message.contains("Do not power off"), message);
     assertEquals(10, machine.startProcess(PROCESS_CRASH).getReplica(0).getLastIndex());

@@ -5,10 +5,9 @@
   failing, the host kept its roles.
 - **Cause:** The storage reported a stall only after 2 s without any progress, and one heartbeat without the report reset the
   coordinator's timer.
-- **Fix:** `DiskHealth` reports a primary that has not saved for 300 ms what its backups have saved, which does not blame one disk
-  for an overload of all. It adds up the time of a stall over recoveries of less than 1 s. For a minute after a stall, any failure
+- **Fix:** `DiskHealth` reports a primary that has not saved for 300 ms what its backups have saved, which moves [only its primary roles](bug-new-slow-disks-block-failover.md). It adds up the time of a stall over recoveries of less than 1 s. For a minute after a stall, any failure
   or save that takes 300 ms counts at once, so the roles do not return to a disk that is still bad. The member reports the
   duration, so a new coordinator does not start from zero. A stall of more than 5 s no longer makes another one count as shared,
   and voters that own no partitions report stalls too.
-- **Cost:** A single sync of over 300 ms now moves a member's roles for at least 6 s, as the manual has always said.
+- **Cost:** A single sync of over 300 ms now moves a member's primary roles for at least 6 s, as the manual has always said.
 - **Test:** `DegradedHostTest.slowDiskDelaysUpdatesOnlyUntilItsRolesHaveMoved` and `nothingMovesWhenEveryDiskIsSlow`.

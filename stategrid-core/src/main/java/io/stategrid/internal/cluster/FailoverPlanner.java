@@ -184,7 +184,10 @@ final class FailoverPlanner {
 
   private boolean isPrimaryUnusable(int partitionId, ReplicaSet set) {
     Member primary = state.findMember(set.primary().memberId());
-    if (primary == null || !primary.hasCallerId() || detector.isImpaired(primary.memberId())) {
+    if (primary == null
+        || !primary.hasCallerId()
+        || detector.isImpaired(primary.memberId())
+        || detector.hasSlowDisk(primary.memberId())) {
       return true;
     }
     // A primary that only the coordinator misses keeps its role while a backup grants its lease.

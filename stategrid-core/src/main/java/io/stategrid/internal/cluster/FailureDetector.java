@@ -37,6 +37,8 @@ final class FailureDetector {
     long leaveStartNs = -1;
     long stallDurationNs;
     long stalledUntilNs;
+    boolean hasLateSaves;
+    long slowUntilNs;
     long degradedSinceNs = -1;
     long degradedUntilNs;
     long suspectedNs;
@@ -134,6 +136,7 @@ final class FailureDetector {
     nowNs = newNowNs;
     accusationDelay.update(elapsedNs, getFreshHeartbeats());
     detectStalledStorage();
+    detectSlowDisk();
     detectDegradedLinks(state);
     intervalNs = Heartbeat.getIntervalNs(state.members().size());
     for (Member member : state.members()) {
@@ -258,10 +261,18 @@ final class FailureDetector {
     return heartbeat != null && !heartbeat.hasFlag(Heartbeat.JOINING);
   }
 
-  /** Returns whether the member was suspected too recently to be chosen as a primary. */
+  /**
+   * Returns whether the member is too slow, or was suspected too recently, to be chosen as a
+   * primary.
+   */
   boolean isQuarantined(long memberId) {
     History history = getHistory(memberId);
-    return nowNs < history.suspectedNs + history.quarantineNs;
+    return nowNs < history.suspectedNs + history.quarantineNs || hasSlowDisk(memberId);
+  }
+
+  /** Returns whether the member should be no primary. It stays a backup and a voter. */
+  boolean hasSlowDisk(long memberId) {
+    return nowNs < getHistory(memberId).slowUntilNs;
   }
 
   /** Returns whether the member was suspected too recently to be promoted to a backup. */
@@ -296,6 +307,7 @@ final class FailureDetector {
     boolean hasNewReport =
         !hasSameKeys(history.reports, reports) && realignReports(history, heartbeat, receiveNs);
     history.stallDurationNs = 0;
+    history.hasLateSaves = false;
     for (int i = 0; i < reports.size(); i++) {
       Report report = reports.get(i);
       TimedReport timed = history.reports.get(i);
@@ -303,6 +315,7 @@ final class FailureDetector {
         history.reports.set(
             i, new TimedReport(timed.reporterId(), report, timed.firstSeenNs(), receiveNs));
       }
+      history.hasLateSaves |= report.kind() == ReportKind.SAVES_LATE;
       if (report.kind() == ReportKind.STORAGE_STALLED) {
         history.stallDurationNs = report.value();
       }
@@ -347,6 +360,20 @@ final class FailureDetector {
         && hostNames.size()
             <= Math.max(1, Availability.countOwnerHosts(state) / HOSTS_PER_DEGRADED_HOST)) {
       confirmed.forEach(history -> history.degradedUntilNs = nowNs + DEGRADED_MEMORY_NS);
+    }
+  }
+
+  /**
+   * Blames a disk only while no other is slow, so that the primaries never gather on a few hosts.
+   */
+  private void detectSlowDisk() {
+    List<History> slow =
+        histories.values().stream()
+            .filter(history ->
+                (history.hasLateSaves && isFresh(history)) || nowNs < history.slowUntilNs)
+            .toList();
+    if (slow.size() == 1 && slow.getFirst().hasLateSaves && isFresh(slow.getFirst())) {
+      slow.getFirst().slowUntilNs = nowNs + STALL_MEMORY_NS;
     }
   }
 

@@ -42,5 +42,8 @@ public enum ReportKind {
    * By a replica that waits for a new epoch; the epoch is that of its log's last entry, and subject
    * = 1 if that is a seal.
    */
-  LOG_END
+  LOG_END,
+
+  /** By any member, for partition 0 and epoch 0: its disk works, but delays a primary. */
+  SAVES_LATE
 }

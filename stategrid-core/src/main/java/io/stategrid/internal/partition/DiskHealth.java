@@ -8,9 +8,9 @@ import io.stategrid.internal.replication.Replica;
  * Measures for how long this member's disk has been full, failing or slow. Short recoveries do not
  * reset that time, so a disk that fails most of its syncs loses its roles too.
  *
- * <p>A disk is slow if a primary has not saved what its backups have. That comparison does not
- * blame one disk for an overload of all. A member that has lost its roles has no such evidence, so
- * for a while after a stall any late save counts.
+ * <p>Saves are late if a primary has not saved what its backups have. Disks that are all slow also
+ * take turns in that, so it is reported apart from a stall, and moves only primary roles. A member
+ * that has lost those has no such evidence, so for a while any late save counts.
  */
 final class DiskHealth {
   private static final long STALL_DURATION_NS = 300_000_000;
@@ -25,6 +25,8 @@ final class DiskHealth {
   private long stallDurationNs;
   private long recoveryEndNs;
   private long probationEndNs;
+  private long lateEndNs;
+  private long lateProbationEndNs;
   private boolean hasLateSave;
 
   DiskHealth(int partitionCount) {
@@ -42,7 +44,7 @@ final class DiskHealth {
     long savedIndex = replica.getSavedIndex();
     // A loaded snapshot is saved only by its checkpoint, which takes long on any disk.
     long dueIndex = savedIndex == 0 ? 0 : replica.getState().getLastIndex();
-    if (nowNs >= probationEndNs) {
+    if (nowNs >= lateProbationEndNs) {
       dueIndex =
           primary != null && primary.getSet().requiredAcks() > 0
               ? primary.getFollowers().getReplicatedIndex()
@@ -59,8 +61,15 @@ final class DiskHealth {
 
   /** Follows the observation of every assigned partition. */
   void collectReports(boolean isImpaired, long nowNs, ReportSink sink) {
-    if (isImpaired || hasLateSave) {
-      long minDurationNs = hasLateSave || nowNs < probationEndNs ? STALL_DURATION_NS : 1;
+    if (hasLateSave) {
+      lateEndNs = nowNs + RECOVERY_DURATION_NS;
+      lateProbationEndNs = nowNs + PROBATION_DURATION_NS;
+    }
+    if (nowNs < lateEndNs) {
+      sink.addReport(ReportKind.SAVES_LATE, 0, 0, 0, 0);
+    }
+    if (isImpaired) {
+      long minDurationNs = nowNs < probationEndNs ? STALL_DURATION_NS : 1;
       stallDurationNs = Math.max(minDurationNs, stallDurationNs + nowNs - lastUpdateNs);
       recoveryEndNs = nowNs + RECOVERY_DURATION_NS;
       if (stallDurationNs >= STALL_DURATION_NS) {

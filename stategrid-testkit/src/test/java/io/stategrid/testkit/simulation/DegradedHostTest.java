@@ -99,6 +99,29 @@ class DegradedHostTest {
     }
   }
 
+  @Test
+  void disksThatAreSlowInTurnKeepTheirVotesAndSurviveCrash() {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      RandomGenerator random = grid.cluster.splitRandom();
+      int value = 1;
+      for (; value < 25; value++) {
+        for (SimulatedProcess process : grid.cluster.getProcesses()) {
+          long latencyNs = random.nextLong(200_000_000, 700_000_000);
+          process.getDisk().setLatency(latencyNs, latencyNs + 1);
+        }
+        grid.assertIncrementReturns(grid.getPrimary(), value);
+        assertEquals(3, grid.getVoters().size());
+      }
+      SimulatedProcess survivor = grid.getReplicas().getLast();
+
+      grid.getPrimary().kill();
+      grid.cluster.runFor(Duration.ofSeconds(20));
+
+      grid.assertIncrementReturns(survivor, value);
+    }
+  }
+
   private static void assertIncrementWithin(
       CounterCluster grid, SimulatedProcess caller, long expected, Duration timeout) {
     long startNs = grid.cluster.getScheduler().getNowNs();

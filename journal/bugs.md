@@ -1,0 +1,207 @@
+# Bugs of 1d28820
+
+Independent model-run testing of `1d28820` found the bugs 1 to 158. The K numbers are limits that its manual admitted. The N numbers
+were found while these were fixed, some of them in the fixes; their files are named `bug-new-*`. A partly fixed or open bug is in
+the README's [known issues](../README.md#known-issues). The journal of the rewrite that was not shipped names no bug of `1d28820`
+beyond 92, 122 and K56.
+
+| Bug | State | What happened, or still happens | Test |
+| --- | --- | --- | --- |
+| [1](bug-001-late-frame-corrupts-copy.md) | fixed | A frame after its retransmission left another row's value in a copy. The seeded simulation now has the fault and compares copies with primaries; without the fix 8 of seeds 1-400 fail. | `LateFrameTest`; `SeededSimulationTest` |
+| [2](bug-002-failed-sync-hole.md) | fixed | A restart after failed syncs left a hole in the log; a later power loss dropped what followed. | `SyncFaultTest.bytesOfFailedSyncLeaveNoHoleBeforeLaterEntries`; simulation: `StorageFaultCasesTest.powerLossAfterRestartWithFailedSyncsLosesNothing`, `CrashRecoveryTest.recoversEverySavedEntryAlthoughSyncsFail` (both fail on the old code) |
+| [3](bug-003-process-without-host-name.md) | fixed | A process without `host_name` counted as another host than its machine's named one. | `HostNamesTest`, `ContainerHostTest` |
+| [4](bug-004-replicas-on-one-host.md) | fixed | After a change of `host_name`, replicas of a partition shared a host. | `MembershipCasesTest.replicasStayOnDistinctHostsAfterTwoDirectoriesExchangeTheirHostNames`, `backupThatRestartsWithTheNameOfAnotherHostIsNotRequiredBackup` |
+| [5](bug-005-reused-row-put.md) | fixed | A put of a reused `Row` overwrote appended components. | `MixedBuildsTest.oldPutOfReusedRowKeepsAppendedComponentsOfItsTarget` |
+| [6](bug-006-stop-on-full-disk.md) | fixed | `stop` and members reported success after a failed last sync. | `FailedClusterCommandsTest.stopAndMemberReportThatTheLastSaveHasFailed`, `SyncFaultTest.closeOnFullDiskFailsAndKeepsTheRing` |
+| [7](bug-007-all-files-lost.md) | fixed | `stop` and `close` discarded the only copy after all files were lost. A kill still does. | `FailedClusterCommandsTest.stopRefusesToDiscardTheOnlyCopyAndCloseSavesIt`, `LostFilesTest.closeSavesAnewWhatWasLost` |
+| [8](bug-008-unsynced-window.md) | fixed | Slow or hung syncs, or a blocked log handler, made the `process_crash` loss unbounded. | `SyncFaultTest.savesAtMost100MsOfEntriesWhileSyncHangsAndReportsIt`, `NativeDiskTest.blockedLogHandlerDoesNotBlockDiskTask` |
+| [9](bug-009-lost-cache-without-ring.md) | fixed | Without ring files, a lost page cache rolled back every replica. | `SyncFaultTest.lostPageCacheTakesNoSavedEntryOfMemberWithoutRingFile` |
+| [10](bug-010-deleted-ring-slow-sync.md) | fixed | With slow syncs, a kill after the deletion of the rings counted as a power loss. | `SyncFaultTest.killAfterDeletionOfRingLosesNothingAlthoughSyncHangs` |
+| [11](bug-011-copied-directory-clock.md) | fixed | Copied directories shared a clock identity, and a failover expired young rows. | `PartitionTimeTest.comparesHostWithItselfWhenCopiedDirectoriesShareNodeId` |
+| [12](bug-012-late-clock-sample.md) | fixed | Rows expired early after a clock step, although one host had not rebooted. | `PartitionTimeTest.ignoresWallClocksWhileHostWithoutRebootIsAbsent` |
+| [13](bug-013-expired-row-read.md) | fixed | The first forwarded reads after an outage returned expired rows. | `ForwardedReadTest.firstReadAfterPauseFindsNoExpiredRow` |
+| [14](bug-014-suspended-clock.md) | fixed | A resumed host served replaced values. Remains an assumption: a hypervisor that freezes every clock of its guest. | `RawMonotonicClockTest` |
+| [15](bug-015-retained-row.md) | partly fixed | A `Completion` that a handler keeps, and first uses exactly 31 completions later, shows that update instead of throwing. | `SharedObjectTest.keptCompletionThrowsAfterAnyNumberOfHandlerCalls` |
+| [16](bug-016-shared-value-guard.md) | fixed | The guard of a shared `Value` missed a race. | `AccessGuardTest` |
+| [17](bug-017-version-of-absent-row.md) | fixed | The version of a refused or absent row ordered nothing. | `SimulatedListenerTest.tokenOfAbsentRowWaitsUntilCopyWithoutTheDeleteIsStale` |
+| [18](bug-018-refused-setter.md) | fixed | A setter that threw created its row. | `ValueBufferTest.setterThatThrowsChangesNothing` |
+| [19](bug-019-close-stops-cluster.md) | fixed | A `close` during a short silence stopped every member. | `MembershipCasesTest.memberThatIsPausedWhileTheOthersCloseKeepsRunning` |
+| [20](bug-020-proposals-outgrow-state.md) | fixed | Retried joins in an outage grew the state beyond what can be sent. | `OutageCasesTest.repeatedJoinsDuringOutageDoNotGrowTheState` |
+| [21](bug-021-compaction-starvation.md) | fixed | Overload starved compaction until the disks were full. | `CompactionTest.overloadNeverFillsDisk`, `compactsLogWithWhichEarlierReleaseHasFilledDiskAlthoughStartIsKilled` |
+| [22](bug-022-sync-stall-fills-disk.md) | fixed | A sync stall left the disks full. | `CompactionTest.resumesAfterSyncerHasHungUnderLoad` |
+| [23](bug-023-unreachable-joiner-takes-vote.md) | fixed | Processes that other hosts cannot reach took the votes. | `MembershipCasesTest.processesThatOtherHostsCannotReachGetNoVote` |
+| [24](bug-024-failed-join-takes-vote.md) | fixed | A failed join exited with a vote. | `MembershipCasesTest.processesWhoseJoinsFailDuringOutageTakeNoVote` |
+| [25](bug-025-votes-return-to-lost-directories.md) | fixed | Votes returned to members without a directory. | `MembershipCasesTest.votesStayAwayFromMembersWithoutDirectories` |
+| [26](bug-026-one-way-isolation-of-host.md) | fixed | A host with several processes that received nothing kept its roles. | `MembershipCasesTest.hostWithTwoProcessesThatReceivesNothingLosesItsRoles` |
+| [27](bug-027-upgrade-after-seeds-closed.md) | fixed | After the upgrade, seeds that had closed never joined. | `RestartTest.seedsThatHadLeftBeforeUpgradeFromFormatVersionOneJoin` |
+| [28](bug-028-results-exhaust-heap.md) | fixed | Large results exhausted the owners' heap. | `LargeEntryTest`; `SendWindowTest` |
+| [29](bug-029-forwarded-reads-starve.md) | fixed | Forwarded reads starved partitions and filled the heap. | `ForwardedReadTest.readsThatAwaitOnePrimaryDelayNoRetryOfOtherPartitions` |
+| [30](bug-030-overwrite-after-refused-import.md) | fixed | After a refused import, a completed `--overwrite` undid fills. | `RepeatedImportTest.completedOverwriteKeepsFillAfterRefusedImport` |
+| [31](bug-031-overlapping-imports.md) | partly fixed | Overlapping imports undid fills, or completed a half-loaded name. Loads that an overtaken run has in flight can still set its marks and limits (no test). | `RepeatedImportTest.overtakenOverwriteKeepsFillsAfterTheOthersCompletion` |
+| [32](bug-032-correction-undoes-fill.md) | fixed | A repeated or racing correction undid a fill. | `ValuationTest.repeatedCorrectionKeepsFillThatRestoredExpectedQuantity` |
+| [33](bug-033-export-into-traded-cluster.md) | fixed | An export with open orders loaded into any cluster that had traded. | `RepeatedImportTest.exportHaltsBookOfStandbyThatHasTraded` |
+| [34](bug-034-file-of-flat-books.md) | fixed | A file of flat books kept yesterday's positions. | `RepeatedImportTest.fileOfFlatBooksOmitsTheirPositions` |
+| [35](bug-035-misread-files.md) | partly fixed | Scale notes were ignored, and a file cut within a row was loaded. A cut within the last field still passes (no test). | `PositionReaderTest.refusesScaleAboveHeader` |
+| [36](bug-036-resumed-import-reverts-tick.md) | fixed | A repeated import replaced a newer tick. | `ValuationTest.resumedImportKeepsTickThatFollowedItsFirstRun` |
+| [37](bug-037-restored-book-ignores-exposure.md) | fixed | In a restored book, `RESERVE` ignored the exposure. | `RepeatedImportTest.restoredBookCountsItsExposureAgainstReservation` |
+| [38](bug-038-accept-loss-reports-no-loss.md) | fixed | `accept-loss` said that nothing was lost although logs were unsynced. | `OutageCasesTest.recoveryOfMovedDirectoriesNamesLogsThatWereNotSynced` |
+| [39](bug-039-upgrade-execution-ids.md) | fixed | After the upgrade, a fill or a bust was dropped, and a correction doubled. | `GatewayIdentityTest.detectsFillWithExecIdThatVersionOneStored`, `GatewayIdentityTest.detectsAmendmentOfTradeThatVersionOneCorrected` |
+| [40](bug-040-orders-before-upgrade.md) | partly fixed | Stored open orders were not revalued. Still, `RESERVE` ignores the exposure in a book of `f4c13b4` whose orders were all canceled unfilled. | `OrderMigrationTest.tickRevaluesOrderOfVersion1`; `amountCountsExposureInStoredBookWhoseOnlyOrderWasCanceled` (expected to fail) |
+| [41](bug-041-upgrade-halts-no-book.md) | partly fixed | After the upgrade, a halt of all books halted none. Remains: books that f4c13b4 traded only before the last reset of its store, or only through foreign orders, until their next order or report (no test). | `GatewayUpgradeTest.haltsBooksOfStoreWithoutSessionRow` |
+| [42](bug-042-garbled-report-before-reset.md) | fixed | A garbled report before a connection reset was consumed. | `GatewayGapTest.requestsGarbledReportThatFollowsDisconnection` |
+| [43](bug-043-gap-never-closes.md) | partly fixed | A sequence gap stopped all booking while orders flowed. Other processes can still reserve for 15 s (no test). | `GatewayGapTest.refusesOrdersDuringGapAndRequestsRestOfIt`, `GatewayGapTest.haltsAndBooksLaterFillsAfterWrongBodyLength` |
+| [44](bug-044-gateway-after-cluster-stop.md) | fixed | After a cluster stop, the gateway stayed logged on and booked nothing. | `GatewayGapTest.logsOutOnceGridHasTerminated` |
+| [45](bug-045-tag-in-header.md) | fixed | A user-defined header tag caused a logout loop. | `GatewayGapTest.booksFillWithUnknownTagInHeader` |
+| [46](bug-046-closed-order-in-other-book.md) | fixed | An execution of a closed order went to the book of its `Account`. | `GatewayIdentityTest.bustOfClosedOrderWithOtherAccountGoesToOrdersBook` |
+| [47](bug-047-correction-with-reused-id.md) | fixed | A correction with the `ExecID` of an earlier trade was dropped. | `GatewayIdentityTest.booksCorrectionWithExecIdOfEarlierTrade`, `GatewayRandomTest.bookEqualsVenueOrRefusesOrders` |
+| [48](bug-048-replaced-order.md) | fixed | A replaced order became two orders. | `GatewayIdentityTest.replacedOrderStaysOneOrder` |
+| [49](bug-049-spread-leg-ids.md) | fixed | Spread legs were dropped or booked twice. | `GatewayIdentityTest.booksLegsThatRepeatExecIdButNotTheirCopies` |
+| [50](bug-050-sequence-reset-by-one.md) | fixed | A `SequenceReset` that skipped one number halted nothing. | `GatewayGapTest.haltsForSequenceResetThatSkipsOneRequestedNumber` |
+| [51](bug-051-kill-during-logon.md) | fixed | After a kill during the logon, the next reset halted nothing. | `GatewayResetTest.haltsAfterResetThatFollowsUnrecordedLogon`, `GatewayResetTest.unansweredLogonsBeforeResetHaltNothing` |
+| [52](bug-052-gap-fill-covers-reply.md) | fixed | A gap fill that covered a status reply hid a fill. | `GatewayGapTest.statusRevealsFillAfterGapFillThatCoversReply` |
+| [53](bug-053-order-without-client-id.md) | fixed | The status of an order without a `ClOrdID` was never requested. | `GatewayGapTest.statusRevealsFillAfterGapFillThatCoversReply` |
+| [54](bug-054-rejection-disables-halt.md) | fixed | One rejection disabled the halt for a denied order. | `GatewayIdentityTest.haltsBookForDeniedOrderWhoseCopyWasRejected` |
+| [55](bug-055-drop-copy.md) | fixed | A drop copy on a second session was booked again. | `GatewayIdentityTest.booksDropCopyOnSecondSessionOnce` |
+| [56](bug-056-bust-of-cross.md) | fixed | The bust processor confused the sides of a cross. | `ExecutionIdTest.bustReversesOnlyItsOwnSideOfCross` |
+| [57](bug-057-two-processors.md) | fixed | Two processors booked one execution id. | `ReportProcessorTest.booksExecutionOnceThroughAnyProcessors` |
+| [58](bug-058-mark-effect-not-reserved.md) | fixed | Without a tick, an order's effect on the mark was checked on one side and not reserved. | `MarkEffectTest.reservesRevaluationOfPosition`, `checksSellThatRaisesMarkOnBuySide`; `LimitPropertyTest.exposureStaysWithinLimitWhileFillsSetMarks` |
+| [59](bug-059-correction-sets-mark.md) | fixed | The correction of an old trade restored its price as the mark. | `ReportProcessorTest.correctionReplacesOnlyMarkOfItsOwnTrade` |
+| [60](bug-060-bust-sets-valid-mark.md) | fixed | After a tick at 0, a bust's price became a valid tick. | `MarkEffectTest.bustAfterTickAtZeroSetsNoValidMark` |
+| [61](bug-061-max-mark-age.md) | fixed | SET_MAX_MARK_AGE revalued no open order. | `MarkEffectTest.changeOfMaxMarkAgeRevaluesOrders` |
+| [62](bug-062-old-order-resent.md) | fixed | An old order was sent again under a new reservation. | `GatewayResetTest.resendsOnlyNewestOrderWithClientId` |
+| [63](bug-063-session-name-prefix.md) | fixed | A gateway released another session's orders. | `GatewayIdentityTest.leavesOrdersOfSessionWithLongerName` |
+| [64](bug-064-rejected-copy-after-restart.md) | fixed | After a restart, the rejection of a copy released a pending order. | `GatewayGapTest.rejectionAfterRestartKeepsPendingOrderReserved` |
+| [65](bug-065-daily-restatement.md) | fixed | A good-till-cancel order was unreserved from its second restatement on. | `GatewayIdentityTest.reservesOrderAfterEachRenewal` |
+| [66](bug-066-foreign-id-next-day.md) | fixed | A foreign order with yesterday's id was not reserved. | `GatewayIdentityTest.reservesForeignOrderWithIdOfPreviousDay` |
+| [67](bug-067-replaced-price.md) | fixed | A replaced price was ignored. | `GatewayIdentityTest.reservesReplacedPrice` |
+| [68](bug-068-legs-in-parts.md) | fixed | Legs that filled in parts released a spread early. | `GatewayIdentityTest.spreadStaysReservedAfterLegsInParts` |
+| [69](bug-069-late-report-reopens.md) | fixed | A late status reply or a resent correction reopened a canceled order. | `GatewayIdentityTest.lateReportLeavesCanceledOrderClosed` |
+| [70](bug-070-calculated-report.md) | fixed | A Calculated report reopened a finished order. | `GatewayIdentityTest.calculatedReportReopensNothing` |
+| [71](bug-071-full-message-store.md) | fixed | With a full message store, orders were `APPLIED` but never sent. | `GatewayGapTest.releasesOrderThatMessageStoreRefuses` |
+| [72](bug-072-bust-before-trade.md) | fixed | A bust before its trade left a correct book unreconciled. | `GatewayIdentityTest.bustBeforeTradeOfForeignOrderLeavesBookReconciled` |
+| [73](bug-073-orders-at-mixed-prices.md) | fixed | Open orders at different prices counted less than the rule. | `MarkEffectTest.valuesEachOrderAtGreaterOfItsPriceAndMark` |
+| [74](bug-074-old-directories.md) | partly fixed | Several old directories rolled the cluster back. It still goes undetected while only old directories run, or if the cluster state has not changed since the backup. | `SplitBrainTest.memberWithNewerStateStopsClusterOnOldDirectoriesUntilLossIsAccepted`; expected failure: `clusterWhoseDirectoriesAreAllOldServesNoOldValue` |
+| [75](bug-075-outdated-voter-majority.md) | partly fixed | `accept-loss` with outdated voters left two clusters. The old one now joins or ends within 0.2 s of being reachable; during a network split both can still serve. | `SplitBrainTest.absentVotersJoinClusterThatWasRecoveredFromOutdatedVoters` |
+| [76](bug-076-minority-accepts-loss.md) | partly fixed | The same after `accept-loss` by a minority, with the same limit. | `SplitBrainTest.majorityEndsOnceItReachesMinorityThatHasAcceptedItsLoss` |
+| [77](bug-077-second-init.md) | partly fixed | The cluster of a second `init` served beside the first. It now ends once the first reaches it; until then it serves. | `SplitBrainTest.clusterOfSecondInitEndsOnceTheFirstReachesIt` |
+| [78](bug-078-foreign-log.md) | fixed | Another member's log counted as complete. | `DamagedLogTest.longerLogOfAnotherDirectoryIsNotComplete` |
+| [79](bug-079-ring-header.md) | fixed | A lowered ring tail dropped updates. | `DamagedLogTest.loweredTailPositionOfRingDropsNoEntry` |
+| [80](bug-080-damaged-synced-end.md) | partly fixed | Damage to synced records passed for a torn end. It still does for the very last batches before a power loss, after whose sync no record was added: those bytes equal a torn write. It loses data only if it hits every holder of the update. | `DamagedLogTest.defectInSyncedEndAfterPowerLossMakesReplicasIncomplete`; the rest: `defectInLastSyncedBatchAfterPowerLossMakesReplicasIncomplete` (expected to fail) |
+| [81](bug-081-missing-node-files.md) | fixed | No command recovered a log without node files. (Not for a directory that loses them before its first start with this version.). | `StorageFaultCasesTest.logsWithoutAnyNodeFileAreRecovered` |
+| [82](bug-082-clocks-ahead.md) | fixed | After a reboot with all clocks ahead, a resent fill was booked twice. | `ElapsedTimeTest.countsOnlyUptimeWhenEveryHostBootsWithItsClockAhead` |
+| [83](bug-083-clocks-behind.md) | fixed | After a reboot with all clocks behind, an expired mark was valid. | `ElapsedTimeTest.datesRebootOfEveryHostAfterAllEarlierTimes` |
+| [84](bug-084-repeated-release.md) | fixed | A release that ended as `UNKNOWN` could not be repeated safely. | `ReservationTest.repeatedReleaseWithIdFreesNoOtherReservation` |
+| [85](bug-085-foreign-staging-ring.md) | fixed | A member adopted another user's file as its ring. | `NativeDiskTest.ignoresForeignEntryWithTheNameOfItsRing` (the other-owner case is skipped without root) |
+| [86](bug-086-stalled-metrics-clients.md) | fixed | Stalled clients of the metrics port stopped updates. | `EnvironmentTest.metricsEndpointClosesStalledConnectionsAndServesAgain` |
+| [87](bug-087-secret-in-posix-locale.md) | fixed | Under `LC_ALL=C`, different non-ASCII secrets were equal. | `GridConfigTest.refusesSecretThatLocaleCouldNotDecode` |
+| [88](bug-088-run-directory.md) | fixed | `stategrid run` sent the secret to another local user. | `RunCommandTest.refusesRunDirectoryThatOtherUsersCanEnter` |
+| [89](bug-089-secret-in-scenario.md) | fixed | A secret in a scenario was printed and reported. | `RunCommandTest.refusesSecretInScenarioWithoutPrintingIt` |
+| [90](bug-090-slow-primary-never-replaced.md) | fixed | A primary with a round trip above its lease was never replaced. | `DegradedHostTest.rolesLeaveHostWithDegradedLinkAndReturnAfterItsRepair` |
+| [91](bug-091-degraded-link.md) | fixed | A host with a lossy or narrow link, or a wrong MTU, kept its roles. | As for 90, and `nothingMovesWhenEveryLinkDropsLongPackets` |
+| [92](bug-092-ip-fragments.md) | fixed | Congestion filled the kernel's fragment memory. No datagram exceeds the path MTU now. | `SegmentingEndpointTest` |
+| [93](bug-093-slow-disk-keeps-roles.md) | fixed | A slow, failing or hung disk kept its roles. | `DegradedHostTest.slowDiskDelaysUpdatesOnlyUntilItsRolesHaveMoved` |
+| [94](bug-094-cut-link-stops-copies.md) | fixed | With one link cut, copies were not repaired, joins hung and subscriptions missed changes silently. | `CutLinkTest` |
+| [95](bug-095-catch-up-never-ends.md) | fixed | A follower never caught up with a hot partition. | `CatchUpTest` |
+| [96](bug-096-takeover-restarts.md) | fixed | Takeovers by snapshot restarted without end. | `CatchUpTest.sourceIsSilentOnlyIfRequestsHaveBeenSent` |
+| [97](bug-097-second-crash.md) | open | If a large book's next primary crashes while its new backups still load, it stops until one has loaded and saved it: about 4 s for 1,000,000 rows. Nothing is lost. Tried: faster transfers for takeovers; committing earlier would break required_backups. | `SecondCrashTest` (expected to fail) |
+| [98](bug-098-gap-buffers-exhaust-direct-memory.md) | fixed | Gap buffers exhausted direct memory. | `CatchUpTest.followersWithGapsShareOneBudgetOfDirectMemory` |
+| [99](bug-099-subscription-exhausts-heap.md) | fixed | A subscription buffered other tables' writes until the heap was full. | `SubscriptionMemoryTest` |
+| [100](bug-100-descriptor-burst.md) | fixed | A second without free descriptors ended every member. | `LogHandlerTest.errorOfHandlerDoesNotReachThreadThatLogs` |
+| [101](bug-101-failover-at-thread-limit.md) | fixed | At the thread limit, the coordinator's crash ended every member. | `SystemResolverTest` |
+| [102](bug-102-failed-join-leaks.md) | fixed | A failed join leaked its port or directory lock. | `DescriptorLimitTest` |
+| [103](bug-103-locked-memory.md) | partly fixed | `mlockall(MCL_CURRENT)` after a join, without `MCL_ONFAULT`, faults in the 64 GiB reservation. | `AnonymousMappingTest.lockOfUnusedPageDoesNotFaultItIn` |
+| [104](bug-104-new-process-halves-row-limit.md) | fixed | A process without rows halved its neighbor's row limit. | `RowMemoryTest.processWithoutRowsLeavesNeighborWhatItUses` |
+| [105](bug-105-container-row-limits.md) | fixed | Each container of a machine took half of its memory as its row limit. | `ContainerHostTest` |
+| [106](bug-106-reload-rejects-inserts.md) | fixed | A reloading replica counted twice towards max_row_memory. | `RowMemoryTest.replicaThatReloadsCountsOnce` |
+| [107](bug-107-restart-loads-expired-rows.md) | fixed | A restart loaded expired rows, and inserts were rejected. | `RowMemoryTest.restartLoadsNoExpiredRows` |
+| [108](bug-108-empty-tables-fill-memory.md) | fixed | Empty tables kept a member at max_row_memory. | `ReplicaRowsTest.emptyTableKeepsNoSlots` |
+| [109](bug-109-unopened-set-blocks-restart.md) | fixed | A set that could never open blocked its partition. | `OutageCasesTest.partitionOpensWithAllItsReplicasAfterProcessWithoutReplicaHasCrashed` |
+| [110](bug-110-sealed-log-does-not-open.md) | fixed | A backup's sealed log did not open its partition. | `OutageCasesTest.anyOneSealedLogOpensItsPartition` |
+| [111](bug-111-restart-wait-never-ends.md) | fixed | Repeated joins kept a restarted cluster closed. | `MembershipCasesTest.repeatedJoinsOfClientDoNotKeepRestartedClusterClosed` |
+| [112](bug-112-leave-without-handover.md) | fixed | A leave with many partitions timed out. (Reporting the timeout is part of bug 7's fix.). | `RestartTest.halfOfTheHostsHandOverManyPartitionsAsFastAsFew` |
+| [113](bug-113-staggered-close.md) | fixed | After staggered closes, one moved host needed an operator. | `DirectoryCasesTest.hostsThatClosedOneByOneNeedNoOperatorAfterOneHasMoved` |
+| [114](bug-114-status-during-voter-change.md) | fixed | The status dropped a voter that a restart needed. | `StorageFaultCasesTest.clusterWithoutDirectoriesAcknowledgesNothingAndHandsItsRowsToNewMembers` |
+| [115](bug-115-moved-container-merges-hosts.md) | fixed | A moved container merged two machines into one host. | `HostNamesTest.machineGivesUpTheNameOfContainerThatHasMoved` |
+| [116](bug-116-container-ring-leak.md) | fixed | Each container crash leaked shared memory. | `NativeDiskTest.deletesItsRingAfterNewMountButNotOneOfUnknownDirectory`, `FileHostRingsTest.removesRingOfDeadProcessWithAnotherHostName` |
+| [117](bug-117-large-catalog-stops-cluster.md) | fixed | A large catalog or join request did not fit the default socket buffers. | `LargeCatalogTest` |
+| [118](bug-118-large-read-blocks-agent.md) | fixed | Large reads ran on the agent and caused failovers. | `ForwardedReadTest.agentLeavesOversizedReadToExecutor` |
+| [119](bug-119-safe-to-stop-full-disk.md) | fixed | `safe-to-stop` counted an idle member with a full disk. | `ClusterSurveyTest.idleMemberWithoutDiskSpaceIsNoSurvivor` |
+| [120](bug-120-lagging-backup.md) | fixed | `safe-to-stop` counted a backup that saved nothing. | `ClusterSurveyTest.laggingBackupIsNoSurvivorButMayBeStopped` |
+| [121](bug-121-processor-exit.md) | fixed | `System.exit` in a processor ended the next primary too. | `ProcessorExitTest` |
+| [122](bug-122-interrupted-scan.md) | fixed | An interrupted scan leaked a copy of its table. | `AgentThreadTest` |
+| [123](bug-123-old-agrona.md) | fixed | With Agrona 2.6.0, an owner failed under overload. | `PlatformsTest.agronaWithOverflowingRingIsRefused` |
+| [124](bug-124-sparse-broadcast-ring.md) | fixed | Full shared memory without `fallocate` ended the member. | none (needs a shim; fallocate is no longer used) |
+| [125](bug-125-closed-subscriptions-keep-memory.md) | fixed | Closed subscriptions kept their direct memory. | `SubscriptionMemoryTest.closeFreesBufferOfSubscriptionThatIsStillReachable` |
+| [126](bug-126-returned-call-rejected.md) | partly fixed | A call that returns only after its member has failed, at 8 s, stays rejected until its processor is retired and reinstated. | `LongCallTest.runsIdenticalCallOnceFirstOneHasReturnedAfterItsMemberFailed` |
+| [127](bug-127-closed-member-reported-failed.md) | fixed | A closed member was recorded as failed. | `MembershipCasesTest.memberWithoutReplicasThatClosesIsNotRecordedAsFailed` |
+| [128](bug-128-stop-with-silent-member.md) | fixed | `stop` exited with 0 while a member kept running. | `FailedClusterCommandsTest.namesFailedNonOwnerOnlyWhileItMayStillRun` |
+| [129](bug-129-many-processors-fail-status.md) | fixed | With hundreds of processors, `status` reported a healthy cluster as failing. | `ManyProcessorsTest` |
+| [130](bug-130-lowest-seed-without-route.md) | fixed | Commands failed if the lowest seed had no route. | `SeedConnectionTest.skipsLowestSeedIfItHasNoRoute` |
+| [131](bug-131-init-denies-own-cluster.md) | fixed | `init` exited with 1 for the cluster that it had created. | `LostCreationReplyTest` |
+| [132](bug-132-lost-command-output.md) | fixed | Commands exited with 0 although their output was not written. | `EnvironmentTest.commandFailsIfItsOutputIsNotWritten` |
+| [133](bug-133-low-priority-call-blocks.md) | fixed | A low-priority call blocked for a whole outage. | `BackPressureTest` |
+| [134](bug-134-queued-updates-outlive-timeout.md) | fixed | Queued session updates were applied after update_timeout. | `BackPressureTest.everyAcceptedUpdateEndsAtItsTimeout` |
+| [135](bug-135-short-scan-never-finishes.md) | fixed | A short scan or snapshot never finished at a high write rate. | `BusySnapshotTest` (subscriptions only) |
+| [136](bug-136-subscription-overflows-forever.md) | fixed | A subscription to a hot key in a large partition overflowed after every snapshot. | `SubscriptionMemoryTest.scanEmptiesRingWhileItSkipsRowsOfOtherRoutingKeys` |
+| [137](bug-137-concurrent-copy-string.md) | fixed | Two threads that called `copyString` broke a `Row`. | `ValueBufferTest.copyStringIsReadThatOtherThreadsMayOverlap` |
+| [138](bug-138-readmission-reverts-retention.md) | fixed | A readmission reverted `set-retention`. | `CatalogAdmissionTest.restartDoesNotLengthenRetentionAgainstOwnersThatAreReadmitted` |
+| [139](bug-139-shortened-retention.md) | open | After `set-retention`, stored rows can outlive the new retention by a sixteenth of the old one. | `ElapsedTimeTest.shortenedRetentionAppliesToStoredRowsAtOnce` |
+| [140](bug-140-order-during-logon.md) | fixed | An order that was submitted during the logon waited 30 s. | `GatewayGapTest.sendsOrderThatWasStoredDuringLogon` |
+| [141](bug-141-stale-session-halt.md) | fixed | A resolved halt of all books halted a new book later. | `GatewayGapTest.resolvedHaltOfAllBooksHaltsNoFurtherBook` |
+| [142](bug-142-relative-data-directory.md) | fixed | A relative `data_directory` failed with `user.dir`. | `NativeDiskTest.resolvesRelativeDirectoryAgainstUserDir` |
+| [143](bug-143-getting-started-init.md) | fixed | The `init` line of the getting-started page failed on one machine. | `EnvironmentTest.emptySecretVariableCountsAsUnset` |
+| [144](bug-144-hot-key-missed.md) | fixed | The hot-key meter missed the busiest key. | `HotKeySamplerTest.findsBusiestKeyWithOnePercentOfTheLoadInEveryWindow` |
+| [145](bug-145-replaced-segment.md) | fixed | A replaced segment of equal length was not reported. | `LostFilesTest.stopsSavingWhenFullSegmentGetsOtherContentOfSameLength` |
+| [146](bug-146-report-discarded-in-reset.md) | partly fixed | A report that a reset discarded was never booked. Remains: a report on an order that the venue has also forgotten, that closed before the previous reset, or that the gateway never saw. | `GatewayResetTest.detectsBustThatResetDiscards`, `GatewayResetTest.dailyResetHaltsNothing`, `GatewayResetTest.detectsBustThatResetDiscardsWithItsOrder` (expected to fail) |
+| [147](bug-147-overwrite-after-upgrade.md) | fixed | After the upgrade, an overwrite that `f4c13b4` had completed undid fills. | `RepeatedImportTest.overwriteThatFormatVersionOneCompletedKeepsFill` |
+| [148](bug-148-upgrade-spread-leg.md) | fixed | After the upgrade, a spread's leg was dropped. | `GatewayIdentityTest.detectsFillWithExecIdThatVersionOneStored` |
+| [149](bug-149-renewal-after-done-for-day.md) | fixed | A renewal with `ExecType=0` reserved nothing. | `GatewayIdentityTest.reservesOrderAfterEachRenewal` |
+| [150](bug-150-acknowledged-without-directory.md) | fixed | `process_crash` acknowledged updates after the directory was gone. | `SyncFaultTest.savesNoEntryThatFollowsDeletionOfDirectory` |
+| [151](bug-151-syntax-error-prints-secret.md) | fixed | A syntax error in a settings file printed the secret. | `RunCommandTest.syntaxErrorOfSettingsFileDoesNotPrintItsText` |
+| [152](bug-152-upgrade-with-new-ip-addresses.md) | open | In the upgrade from `f4c13b4`, directories with stable DNS names and new IP addresses count as moved, and need `accept-loss`. | `UpgradedAddressTest` |
+| [153](bug-153-retention-of-closed-orders.md) | fixed | After `set-retention` of `risk.closed_orders`, every member was refused. | `CatalogCommandTest.memberJoinsOnlyWithTheRetentionInForce` |
+| [154](bug-154-newer-non-owner-waits.md) | fixed | After a restore of the owners, a newer non-owner waited without a cause. It is now refused with the cause. | As for 74 |
+| [155](bug-155-large-writes-overrun-backups.md) | fixed | Large writes overran the backups. | `LargeEntryTest.longWritesStayWithinSendWindow` |
+| [156](bug-156-large-declarations-do-not-join.md) | fixed | A large catalog or join request did not fit the default socket buffers. | `LargeCatalogTest` |
+| [157](bug-157-seed-names.md) | partly fixed | If members bind IPv6 and their names also have IPv4 addresses, a command without an IPv6 `bind_address` gets no answer. | `SeedConnectionTest.asksBothAddressesOfDualStackName` |
+| [158](bug-158-small-faults.md) | partly fixed | The JDK's log records name `LogQueue` as their source. A loopback `advertised_address` with remote seeds only times out. | `LogHandlerTest.recordNamesClassThatLogged` |
+| [K12](bug-k12-old-primary-without-required-backup.md) | partly fixed | With `required_backups=0`, an old primary directory won over a running backup. Without a running backup, no member can know. | `StorageFaultCasesTest.oldDirectoryOfPrimaryWithoutRequiredBackupsYieldsToItsBackups` |
+| [K50](bug-k50-abandoned-call-unmapped.md) | fixed | An abandoned call could read unmapped rows. | `AbandonedCallTest` |
+| [K61](bug-k61-epochs-after-many-recoveries.md) | open | The 1,024th recovery of the voters makes the coordinator fail. | See its file (expected to fail) |
+| K83 | fixed | Two tests needed fixed ports and depended on the date. | `UpgradeTest`, `FirstCatalogTest` |
+| N1 | fixed | A crash during `accept-loss` erased partitions whose last disk was intact. | `OutageCasesTest.acceptedLossWaitsForLastReplicaThatCrashes` |
+| N2 | fixed | A crash during `accept-loss` erased partitions whose last disk was intact. | `OutageCasesTest.acceptedLossWaitsForLastReplicaThatCrashes` |
+| N3 | fixed | A paused seed's `stop` request stopped the next start. | `OutageCasesTest.stopRequestOfPausedMemberDoesNotStopTheNextStart` |
+| N4 | fixed | A completed `--overwrite` with `--ignore-column` undid fills. | `RepeatedImportTest.completedOverwriteKeepsFillWithOtherRowOrderOrIgnoredColumn` |
+| N5 | fixed | A copy of an f4c13b4 directory deleted the original's ring. | `NativeDiskTest.deletesItsRingAfterNewMountButNotOneOfUnknownDirectory` |
+| N6 | fixed | `accept-loss` said "the latest updates" where all rows were at stake. | `OutageCasesTest.lossIsDescribedAsAllRowsIfOnlyEmptyReplicasRun` |
+| N7 | fixed | An old `accept-loss` applied to a later outage. | `OutageCasesTest.acceptedLossDoesNotCoverNextOutage` |
+| N8 | fixed | `--drop-orders-and-executions` could not halt an existing book. | `RepeatedImportTest.exportHaltsBookOfStandbyThatHasTraded` |
+| N9 | fixed | A foreign order with the same `ClOrdID` released the gateway's order. | `GatewayIdentityTest.foreignOrderWithOwnClientIdReleasesNothing` |
+| N10 | partly fixed | A reset was missed if the new numbers had passed the old ones. Remains: a venue that resets only its own numbers (no test). | `GatewayResetTest.haltsAfterResetWhoseNumbersHavePassedOldOnes` |
+| N11 | fixed | A gap fill discarded a report that had arrived. | `GatewayGapTest.booksReceivedReportThatGapFillCovers` |
+| N12 | fixed | Three kinds of working foreign order reserved nothing. | `GatewayIdentityTest.reservesPendingForeignOrder`, `GatewayIdentityTest.haltsBookForWorkingOrderWithoutValue`, `ReportProcessorTest.valuesForeignOrderWithoutPriceAtExpiredMark` |
+| N13 | fixed | A trade that repeated a busted one was dropped. | `GatewayIdentityTest.detectsTradeThatRepeatsBustedOne` |
+| N14 | fixed | A daily reset halted a book whose order an operator had closed. | `GatewayResetTest.resetHaltsNothingForOrderThatOperatorClosed` |
+| N15 | fixed | Reports after a Logon were lost if the venue reset at each logon. | `GatewayResetTest.booksFillAfterLogonOfVenueThatResetsAtEachOne` |
+| N16 | fixed | With a long retention, the fill of a reused `ClOrdID` was dropped. | `GatewayIdentityTest.detectsFillWithIdsThatOutliveTheirClosedOrder` |
+| N17 | open | With two-hop fan-out (default above 16 hosts), a host whose link loses many or all long packets keeps forwarding, and updates between healthy hosts fail for as long as that lasts. Stop its members. No fix tried. | `ReroutingTest.routesAroundForwarderWithLossyLink` (expected to fail) |
+| N18 | fixed | `--overwrite` could not load a corrected limit under a completed name (caused by the fix of 30). | `RepeatedImportTest.overwriteLoadsCorrectedLimitUnderCompletedName` |
+| N19 | fixed | The advice to ignore an export's state columns led to the same refusal (caused by the fix of 33). | `RepeatedImportTest.ignoredStateColumnsKeepValuesOfCluster` |
+| N20 | fixed | Ten more scale notes were accepted. | `ColumnMeaningTest` |
+| N22 | fixed | `chmod` or a hard link of the log stopped updates for seconds (caused by the fix of 145). | `NativeDiskTest.fileVersionIgnoresModeAndHardLinks` |
+| N23 | fixed | After lost files, `close` saved nothing for a voter without replicas. | `LostFilesTest.closeSavesAnewRegisterOfVoterWithoutReplicas` |
+| N24 | fixed | After another trade's bust, a correction kept its trade's old price as the mark (caused by the fix of 59). | `ReportProcessorTest.correctionReplacesMarkOfItsTradeAfterBustOfAnother` |
+| N25 | fixed | An original that started while its copy read the ring treated it as lost. | `LostFilesTest.originalWaitsWhileCopyReadsItsRing` |
+| N26 | partly fixed | A stored order was sent before the venue's queued reports were booked. Remains: an order stored before a restart of the gateway is resent without that check (no test). | `GatewayGapTest.sendsStoredOrderOnlyIfItFitsAfterQueuedReports` |
+| N27 | fixed | A trade booked without its order was booked again by its report. | `ReportProcessorTest.countsTradeThatWasBookedWithoutItsOrder` |
+| N28 | fixed | The status of a newer order with both ids reopened a closed one (an order without ClOrdID in the same book still ends unreconciled). | `GatewayResetTest.statusOfNewerOrderWithSameIdsLeavesClosedOrder` |
+| N29 | fixed for SIGTERM | A stop during an unanswered Logon made the next reset halt all books; SIGKILL still does (documented; it is the fix of 51). | `GatewayKillTest.endsLogonAttemptAtSigterm` |
+| N30 | fixed | A temporary reject (reason 4 or 8) ended the check of a closed order; other reasons still count as "unknown order". | `GatewayResetTest.asksAgainForClosedOrderAfterTemporaryReject` |
+| N35 | fixed | A large unsaved replica starved behind small ones. | `CompactionTest.largeReplicaIsSavedWhileSmallOnesKeepArriving` |
+| N36 | fixed | The only seed did not rejoin after losing its node files (found by the simulator). | `StorageFaultCasesTest.onlySeedRejoinsAfterLossOfItsNodeFiles` |
+| N37 | fixed | A shared setting was adopted without absent owners (D2). | `CatalogAdmissionTest.settingDoesNotChangeWhileOwnerIsAbsent` |
+| N38 | fixed | A delayed snapshot could replace a backup's content with less than it had acknowledged. Shown only by a unit test. | `CatchUpTest.lateSnapshotDoesNotUndoEntriesThatHaveArrivedSince` |
+| N39 | fixed | Each new epoch discarded a snapshot in progress, and a response larger than the socket buffer never arrived. | `CatchUpTest.snapshotContinuesThroughNewEpochsOfItsSource` (not run without the fix), `snapshotCompletesAlthoughNoResponseFitsSocketBuffer` |
+
+The other K numbers that were examined have no fix. Their own files, and [this table](bug-k-without-fix.md), say why.

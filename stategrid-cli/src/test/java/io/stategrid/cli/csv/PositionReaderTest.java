@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @SuppressWarnings("StringConcatToTextBlock") // The line endings are under test.
 class PositionReaderTest {
@@ -97,6 +98,12 @@ class PositionReaderTest {
     String text = HEADER + "1,7,100,10.0000,5000.0000\n2,7,100,12";
     assertError(text, "line 3: the file ends within this row");
     assertEquals(2, readText(text + "\n", null).getPositionCount());
+  }
+
+  @Test
+  @ExpectedToFail("Bug 35: a cut within the last field equals a complete file without a line end")
+  void refusesFileThatEndsWithinLastField() {
+    assertError(HEADER + "1,7,100,10.0000,5000.0000\n2,7,100,10.0000,50", "the file ends");
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A second history of one cluster stops serving as soon as the first one can be reached. */
 class SplitBrainTest {
@@ -104,6 +105,28 @@ class SplitBrainTest {
         grid.cluster.runFor(Duration.ofMillis(50));
       }
       assertTrue(minority.stream().allMatch(SimulatedProcess::isReady));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bugs 75 to 77: during a split, the majority cannot learn that it has been replaced",
+      withExceptions = AssertionFailedError.class)
+  void onlyOneSideOfSplitServesAfterMinorityHasAcceptedItsLoss() {
+    try (CounterCluster grid = new CounterCluster(5)) {
+      List<SimulatedProcess> all = List.copyOf(grid.cluster.getProcesses());
+      all.forEach(process -> process.setRefusalExpected(true));
+      List<SimulatedProcess> minority = all.subList(0, 2);
+      splitNetwork(grid, minority);
+      for (int step = 0; step < 5; step++) {
+        grid.cluster.runFor(Duration.ofSeconds(2));
+        SimulatedOperator.continueLossAcceptance(minority);
+      }
+
+      assertTrue(
+          readCounter(all.getFirst()) == ReadStatus.STALE
+              || readCounter(all.getLast()) == ReadStatus.STALE,
+          "both sides serve");
     }
   }
 

@@ -1,6 +1,7 @@
 package io.stategrid.testkit.simulation;
 
 import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -8,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.stategrid.Durability;
 import io.stategrid.MemberProblem;
 import io.stategrid.Outcome;
+import io.stategrid.ReadStatus;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Clusters whose disks fail, or lose files, while the members run. */
 class StorageFaultCasesTest {
@@ -235,6 +239,29 @@ class StorageFaultCasesTest {
       grid.cluster.startAll();
 
       grid.assertEveryCopyHolds(50);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K12: without a running backup, no member knows that the directory is old",
+      withExceptions = AssertionFailedError.class)
+  void oldDirectoryOfOnlyMemberServesNoOldValue() {
+    try (CounterCluster grid = new CounterCluster(1, 1, config -> config.setRequiredBackups(0))) {
+      SimulatedProcess primary = grid.getPrimary();
+      grid.assertIncrementReturns(primary, 1);
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      SimulatedDisk oldDisk = primary.getDisk().copy();
+      grid.assertIncrementReturns(primary, 2);
+
+      primary.kill();
+      primary.replaceDisk(oldDisk);
+      primary.start();
+      grid.cluster.runFor(Duration.ofSeconds(5));
+
+      assertEquals(
+          ReadStatus.STALE,
+          primary.getClient().tryRead(CounterCluster.KEY, CounterCluster.newRow()));
     }
   }
 

@@ -9,7 +9,7 @@
 **Fix.** A correction is a duplicate only of one with the same trade and quantity. Any dropped report whose totals could be the order's
 next ones is `uncertain`, as is an amendment that may be out of order. The gateway then asks for the status, and grants no order in
 that book until the reply. Making the book unreconciled instead was rejected: an ordinary duplicate would then stop every process's
-orders.
+orders. An independent model-run retest found that a kill forgot the request for a closed order, so `ClosedOrderLog` now keeps it due.
 
 **Cost.** A status request after some duplicates. Other processes can grant orders during that round trip. `ReportResult` and the
 report rows have further components.

@@ -8,9 +8,9 @@
 
 **Fix.** `ClosedOrderLog` lists the orders that close in a sequence. After a reset the gateway asks for each one's status, and grants
 nothing until the replies. **Partly open:** if the venue has forgotten the order too, or the gateway never saw it, or it closed in an
-earlier sequence, the session shows exactly what it shows on an ordinary morning. Only halting at every reset would cover that. A
-temporary reject of a request is retried, as an independent model-run retest required. Asking for all 7 days' orders would multiply the
-morning's wait.
+earlier sequence, the session shows exactly what it shows on an ordinary morning. Only halting at every reset would cover that. An
+independent model-run retest found that a reply for an order that 1d28820 had seen replaced went to its first id; it now goes to the id
+in the reply. A temporary reject of a request is retried. Asking for all 7 days' orders would multiply the morning's wait.
 
 **Cost.** One status request and one update for each order of the previous sequence, before the first new order: 50 s for 10,000 orders
 at 5 ms. A further file in the store.

@@ -24,14 +24,15 @@ import java.util.regex.Pattern;
 /**
  * A file of the orders that have closed in a sequence. A reset of the sequence numbers may discard
  * a report on one of them, which only its status then reveals. Each line is {@code EPOCH_DAY BOOK
- * KEY;}, or {@code reset} after the orders whose status is due.
+ * KEY;}, or {@code reset} after the orders whose status is due. An entry that starts with {@code !}
+ * is due without a reset.
  */
 final class ClosedOrderLog {
   record Entry(long book, OrderKey key) {}
 
   private static final System.Logger LOGGER = System.getLogger(ClosedOrderLog.class.getName());
   private static final String RESET_LINE = "reset";
-  private static final Pattern ENTRY_LINE = Pattern.compile("([0-9]+) (-?[0-9]+) ([/#])([^ ]+);");
+  private static final Pattern ENTRY_LINE = Pattern.compile("!?([0-9]+) (-?[0-9]+) ([/#])([^ ]+);");
 
   private final Path file;
 
@@ -58,6 +59,14 @@ final class ClosedOrderLog {
             + ";");
   }
 
+  /** Keeps a required status due across a restart. */
+  synchronized void addDueEntry(LocalDate day, long book, OrderKey key) {
+    int markIndex = unwrittenText.length() + 1;
+    addEntry(day, book, key);
+    unwrittenText.insert(markIndex, '!');
+    writeEntries();
+  }
+
   /** A full disk delays the entries until a later call, and does not stop the booking. */
   synchronized void writeEntries() {
     try {
@@ -80,9 +89,13 @@ final class ClosedOrderLog {
         LocalDate.now(ZoneOffset.UTC).toEpochDay() - OrderState.CLOSED_RETENTION.toDays() - 1;
     List<String> lines = readLines();
     Set<Entry> entries = new LinkedHashSet<>();
-    for (String line : lines.subList(0, lines.lastIndexOf(RESET_LINE) + 1)) {
+    int resetIndex = lines.lastIndexOf(RESET_LINE);
+    for (int index = 0; index < lines.size(); index++) {
+      String line = lines.get(index);
       Matcher entry = ENTRY_LINE.matcher(line);
-      if (entry.matches() && Long.parseLong(entry.group(1)) >= firstDay) {
+      if ((index < resetIndex || line.startsWith("!"))
+          && entry.matches()
+          && Long.parseLong(entry.group(1)) >= firstDay) {
         String id = URLDecoder.decode(entry.group(4), UTF_8);
         entries.add(
             new Entry(
@@ -97,7 +110,12 @@ final class ClosedOrderLog {
     List<String> lines = readLines();
     Path newFile = file.resolveSibling(file.getFileName() + ".new");
     try {
-      Files.write(newFile, lines.subList(lines.lastIndexOf(RESET_LINE) + 1, lines.size()));
+      Files.write(
+          newFile,
+          lines.stream()
+              .skip(lines.lastIndexOf(RESET_LINE) + 1L)
+              .filter(line -> !line.startsWith("!"))
+              .toList());
       Files.move(newFile, file, ATOMIC_MOVE);
       unwrittenText.setLength(0);
     } catch (IOException exception) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import quickfix.field.ClOrdID;
 import quickfix.field.OrigClOrdID;
 
 /**
@@ -38,7 +39,7 @@ final class OrderResolver {
         && (report.isOrderDenied() || requestedOrder.isOwn || !report.hasOtherTerms(requestedOrder))
         && (report.isOrderDenied()
             || requestedOrder.clientOrderId == null
-            || hasOrderId(report, requestedOrder.venueOrderId))) {
+            || isReplyFor(report, requestedOrder))) {
       TrackedOrder order = orders.findOrder(requestedOrder.key, requestedOrder.book);
       order = order == null ? requestedOrder : order;
       return report.isOrderDenied() || order.clientOrderId == null
@@ -217,6 +218,14 @@ final class OrderResolver {
     OrderKey qualifiedKey = report.qualifyKey(key);
     List<OrderKey> keys = qualifiedKey.equals(key) ? List.of(key) : List.of(qualifiedKey, key);
     return risk.retryCall(() -> risk.findStates(searchedBooks, keys));
+  }
+
+  /** Without a stored OrderID, a reply with another ClOrdID may have a state of its own. */
+  private static boolean isReplyFor(VenueReport reply, TrackedOrder order) {
+    String clientOrderId = reply.fields().findValue(ClOrdID.FIELD);
+    return order.venueOrderId != 0
+        ? hasOrderId(reply, order.venueOrderId)
+        : clientOrderId == null || clientOrderId.equals(order.clientOrderId);
   }
 
   private static boolean isOrderOf(VenueReport report, TrackedOrder order) {

@@ -232,6 +232,10 @@ final class ReportHandler {
     if (result.reopened() || (result.uncertain() && report.isOrderEnded())) {
       order.isEndReported = true;
     }
+    if ((result.uncertain() || isAmbiguous) && !result.open()) {
+      // Each logon asks for the open orders anyway.
+      closedOrders.addDueEntry(LocalDate.now(ZoneOffset.UTC), order.book, order.key);
+    }
     if (result.uncertain() && report.isStatusReply()) {
       requests.requireStatusLater(order);
     } else if (result.uncertain() || isAmbiguous) {

@@ -1,7 +1,6 @@
 package io.stategrid.fix;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -36,7 +35,7 @@ class GatewayGapTest extends VenueModelFixture {
         number -> session.resendMessages(number, requestCount.incrementAndGet() == 1 ? 1 : 0);
     session.isAccepting = true;
     waitUntil(() -> getQuantity(INSTRUMENT) == 10);
-    assertNotEquals(RiskStatus.APPLIED, submitOrder("b", 1));
+    assertEquals(RiskStatus.UNRECONCILED, submitOrder("b", 1));
     session.resendHandler = number -> session.resendMessages(number, Integer.MAX_VALUE);
     session.awaitProcessing();
     assertEquals(30, getQuantity(INSTRUMENT));

@@ -86,6 +86,21 @@ class GatewayIdentityTest extends VenueModelFixture {
   }
 
   @Test
+  void asksForDoubtfulClosedOrderAgainAfterRestart() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    session.requestHandler = _ -> {};
+    model.fillOrder(order, 100, "17=x");
+    model.bustTrade(order, "x", 100, "39=4|151=0");
+    model.fillOrder(order, 100, "17=x");
+    session.awaitProcessing();
+    gateway.close();
+    session.requestHandler = model::handleRequest;
+    startGateway();
+    assertRefusingOrders();
+  }
+
+  @Test
   void reservesReplacedPrice() throws Exception {
     startGateway();
     model.replaceOrder(model.acceptOrder("m1", book, 100), "m2", "44=3|48=7");
@@ -221,10 +236,11 @@ class GatewayIdentityTest extends VenueModelFixture {
         var _ = createGateway(grid, copySession, "TargetCompID=COPY" + book)) {
       ModelOrder order = placeOrder("a", 100);
       order.filledQuantity = 100;
-      String trade = model.createReport(order, "F", "32=100|31=1");
+      String trade = model.createReport(order, "F", "32=100|31=1|60=20270107-23:00:00");
+      String nextDay = "20270108";
       for (SocketVenue target :
           isCopyFirst ? List.of(copySession, session) : List.of(session, copySession)) {
-        target.sendMessage("8", trade + (target.equals(copySession) ? "|797=Y" : ""));
+        target.sendMessage("8", trade + (target.equals(copySession) ? "|797=Y|75=" + nextDay : ""));
         target.awaitProcessing();
       }
       assertTrading(100, 0);

@@ -78,6 +78,22 @@ class GatewayResetTest extends VenueModelFixture {
     assertEquals(5 * PRICE, getLimit(otherBook).openSellAmount());
   }
 
+  /** Format version 2 booked a replaced order under its new ClOrdID, and stored no OrderID. */
+  @Test
+  void statusOfReplacedOrderGoesToStateOfItsNewClientId() throws Exception {
+    startGateway();
+    session.requestHandler = _ -> {};
+    placeOrder("a", 100);
+    ModelOrder order = model.createOrder("a", book, 100);
+    model.sendReport(order, "4", "37=|39=4|151=0");
+    order.clientId = "b";
+    model.fillOrder(order, 100, "37=");
+    endDay();
+    session.requestHandler = request -> model.sendReport(order, "I", "790=" + request.get(790));
+    beginDay();
+    assertTrading(100, 0);
+  }
+
   @Test
   void resetHaltsNothingForOrderThatOperatorClosed() throws Exception {
     startGateway();

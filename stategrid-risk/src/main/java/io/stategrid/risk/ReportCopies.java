@@ -48,7 +48,8 @@ final class ReportCopies {
         && first.getLong(SESSION_ID) != sessionId
         && !(isReserved && first.getBoolean(RESERVED))) {
       int firstDay = first.getInt(TRADE_DAY);
-      boolean isSameDay = firstDay == 0 || tradeDay == 0 || firstDay == tradeDay;
+      // One session may give the trading day, and the other only the calendar day.
+      boolean isSameDay = firstDay == 0 || tradeDay == 0 || Math.abs(firstDay - tradeDay) <= 1;
       return isSameDay && (isDropCopy || first.getBoolean(DROP_COPY))
           ? RiskStatus.DUPLICATE
           : RiskStatus.EXECUTION_ID_REUSED;

@@ -12,5 +12,6 @@
   and the simulated callers' updates ended as `UNKNOWN`. Charging whole entries cut a hot key with rows of 3,000 bytes
   from 30,000 to 4,400 updates/s at a tick of 4.8 ms.
 - **Cost:** two bytes for each result. The first round trip of a processor carries about 60 calls for each primary.
-  Calls with long results or writes have a shorter pipeline.
+  Calls with long results or writes have a shorter pipeline: one caller's hot key with rows of 3,000 bytes, at a tick of 4.8 ms,
+  reached 22,300 and 22,600 of 30,000 updates/s. The release had reached 29,800 in an earlier run.
 - **Test:** `LargeEntryTest` and `SendWindowTest`.

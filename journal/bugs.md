@@ -26,7 +26,7 @@ beyond 92, 122 and K56.
 | [17](bug-017-version-of-absent-row.md) | fixed | The version of a refused or absent row ordered nothing. | `SimulatedListenerTest.tokenOfAbsentRowWaitsUntilCopyWithoutTheDeleteIsStale` |
 | [18](bug-018-refused-setter.md) | fixed | A setter that threw created its row. | `ValueBufferTest.setterThatThrowsChangesNothing` |
 | [19](bug-019-close-stops-cluster.md) | fixed | A `close` during a short silence stopped every member. | `MembershipCasesTest.memberThatIsPausedWhileTheOthersCloseKeepsRunning` |
-| [20](bug-020-proposals-outgrow-state.md) | fixed | Retried joins in an outage grew the state beyond what can be sent. | `OutageCasesTest.repeatedJoinsDuringOutageDoNotGrowTheState` |
+| [20](bug-020-proposals-outgrow-state.md) | fixed | Retried joins in an outage grew the state beyond what can be sent. | `OutageCasesTest.repeatedJoinsDuringOutageDoNotGrowTheState`, `AssignmentTest` |
 | [21](bug-021-compaction-starvation.md) | fixed | Overload starved compaction until the disks were full. | `CompactionTest.overloadNeverFillsDisk`, `compactsLogWithWhichEarlierReleaseHasFilledDiskAlthoughStartIsKilled` |
 | [22](bug-022-sync-stall-fills-disk.md) | fixed | A sync stall left the disks full. | `CompactionTest.resumesAfterSyncerHasHungUnderLoad` |
 | [23](bug-023-unreachable-joiner-takes-vote.md) | fixed | Processes that other hosts cannot reach took the votes. | `MembershipCasesTest.processesThatOtherHostsCannotReachGetNoVote` |
@@ -41,7 +41,7 @@ beyond 92, 122 and K56.
 | [32](bug-032-correction-undoes-fill.md) | fixed | A repeated or racing correction undid a fill. | `ValuationTest.repeatedCorrectionKeepsFillThatRestoredExpectedQuantity` |
 | [33](bug-033-export-into-traded-cluster.md) | fixed | An export with open orders loaded into any cluster that had traded. | `RepeatedImportTest.exportHaltsBookOfStandbyThatHasTraded` |
 | [34](bug-034-file-of-flat-books.md) | fixed | A file of flat books kept yesterday's positions. | `RepeatedImportTest.fileOfFlatBooksOmitsTheirPositions` |
-| [35](bug-035-misread-files.md) | partly fixed | Scale notes were ignored, and a file cut within a row was loaded. A cut within the last field still passes (no test). | `PositionReaderTest.refusesScaleAboveHeader` |
+| [35](bug-035-misread-files.md) | partly fixed | Scale notes were ignored, and a file cut within a row was loaded. A cut within the last field still passes. | `PositionReaderTest.refusesScaleAboveHeader`; `refusesFileThatEndsWithinLastField` (expected to fail) |
 | [36](bug-036-resumed-import-reverts-tick.md) | fixed | A repeated import replaced a newer tick. | `ValuationTest.resumedImportKeepsTickThatFollowedItsFirstRun` |
 | [37](bug-037-restored-book-ignores-exposure.md) | fixed | In a restored book, `RESERVE` ignored the exposure. | `RepeatedImportTest.restoredBookCountsItsExposureAgainstReservation` |
 | [38](bug-038-accept-loss-reports-no-loss.md) | fixed | `accept-loss` said that nothing was lost although logs were unsynced. | `OutageCasesTest.recoveryOfMovedDirectoriesNamesLogsThatWereNotSynced` |
@@ -82,7 +82,7 @@ beyond 92, 122 and K56.
 | [73](bug-073-orders-at-mixed-prices.md) | fixed | Open orders at different prices counted less than the rule. | `MarkEffectTest.valuesEachOrderAtGreaterOfItsPriceAndMark` |
 | [74](bug-074-old-directories.md) | partly fixed | Several old directories rolled the cluster back. It still goes undetected while only old directories run, or if the cluster state has not changed since the backup. | `SplitBrainTest.memberWithNewerStateStopsClusterOnOldDirectoriesUntilLossIsAccepted`; expected failure: `clusterWhoseDirectoriesAreAllOldServesNoOldValue` |
 | [75](bug-075-outdated-voter-majority.md) | partly fixed | `accept-loss` with outdated voters left two clusters. The old one now joins or ends within 0.2 s of being reachable; during a network split both can still serve. | `SplitBrainTest.absentVotersJoinClusterThatWasRecoveredFromOutdatedVoters` |
-| [76](bug-076-minority-accepts-loss.md) | partly fixed | The same after `accept-loss` by a minority, with the same limit. | `SplitBrainTest.majorityEndsOnceItReachesMinorityThatHasAcceptedItsLoss` |
+| [76](bug-076-minority-accepts-loss.md) | partly fixed | The same after `accept-loss` by a minority, with the same limit. | `SplitBrainTest.majorityEndsOnceItReachesMinorityThatHasAcceptedItsLoss`; `onlyOneSideOfSplitServesAfterMinorityHasAcceptedItsLoss` (expected to fail) |
 | [77](bug-077-second-init.md) | partly fixed | The cluster of a second `init` served beside the first. It now ends once the first reaches it; until then it serves. | `SplitBrainTest.clusterOfSecondInitEndsOnceTheFirstReachesIt` |
 | [78](bug-078-foreign-log.md) | fixed | Another member's log counted as complete. | `DamagedLogTest.longerLogOfAnotherDirectoryIsNotComplete` |
 | [79](bug-079-ring-header.md) | fixed | A lowered ring tail dropped updates. | `DamagedLogTest.loweredTailPositionOfRingDropsNoEntry` |
@@ -118,7 +118,7 @@ beyond 92, 122 and K56.
 | [109](bug-109-unopened-set-blocks-restart.md) | fixed | A set that could never open blocked its partition. | `OutageCasesTest.partitionOpensWithAllItsReplicasAfterProcessWithoutReplicaHasCrashed` |
 | [110](bug-110-sealed-log-does-not-open.md) | fixed | A backup's sealed log did not open its partition. | `OutageCasesTest.anyOneSealedLogOpensItsPartition` |
 | [111](bug-111-restart-wait-never-ends.md) | fixed | Repeated joins kept a restarted cluster closed. | `MembershipCasesTest.repeatedJoinsOfClientDoNotKeepRestartedClusterClosed` |
-| [112](bug-112-leave-without-handover.md) | fixed | A leave with many partitions timed out. (Reporting the timeout is part of bug 7's fix.). | `RestartTest.halfOfTheHostsHandOverManyPartitionsAsFastAsFew` |
+| [112](bug-112-leave-without-handover.md) | fixed | A leave with many partitions timed out. (Reporting the timeout is part of bug 6's fix.). | `RestartTest.halfOfTheHostsHandOverManyPartitionsAsFastAsFew` |
 | [113](bug-113-staggered-close.md) | fixed | After staggered closes, one moved host needed an operator. | `DirectoryCasesTest.hostsThatClosedOneByOneNeedNoOperatorAfterOneHasMoved` |
 | [114](bug-114-status-during-voter-change.md) | fixed | The status dropped a voter that a restart needed. | `StorageFaultCasesTest.clusterWithoutDirectoriesAcknowledgesNothingAndHandsItsRowsToNewMembers` |
 | [115](bug-115-moved-container-merges-hosts.md) | fixed | A moved container merged two machines into one host. | `HostNamesTest.machineGivesUpTheNameOfContainerThatHasMoved` |
@@ -165,7 +165,7 @@ beyond 92, 122 and K56.
 | [156](bug-156-large-declarations-do-not-join.md) | fixed | A large catalog or join request did not fit the default socket buffers. | `LargeCatalogTest` |
 | [157](bug-157-seed-names.md) | partly fixed | If members bind IPv6 and their names also have IPv4 addresses, a command without an IPv6 `bind_address` gets no answer. | `SeedConnectionTest.asksBothAddressesOfDualStackName` |
 | [158](bug-158-small-faults.md) | partly fixed | The JDK's log records name `LogQueue` as their source. A loopback `advertised_address` with remote seeds only times out. | `LogHandlerTest.recordNamesClassThatLogged` |
-| [K12](bug-k12-old-primary-without-required-backup.md) | partly fixed | With `required_backups=0`, an old primary directory won over a running backup. Without a running backup, no member can know. | `StorageFaultCasesTest.oldDirectoryOfPrimaryWithoutRequiredBackupsYieldsToItsBackups` |
+| [K12](bug-k12-old-primary-without-required-backup.md) | partly fixed | With `required_backups=0`, an old primary directory won over a running backup. Without a running backup, no member can know. | `StorageFaultCasesTest.oldDirectoryOfPrimaryWithoutRequiredBackupsYieldsToItsBackups`; `oldDirectoryOfOnlyMemberServesNoOldValue` (expected to fail) |
 | [K50](bug-k50-abandoned-call-unmapped.md) | fixed | An abandoned call could read unmapped rows. | `AbandonedCallTest` |
 | [K61](bug-k61-epochs-after-many-recoveries.md) | open | The 1,024th recovery of the voters makes the coordinator fail. | See its file (expected to fail) |
 | K83 | fixed | Two tests needed fixed ports and depended on the date. | `UpgradeTest`, `FirstCatalogTest` |
@@ -189,19 +189,25 @@ beyond 92, 122 and K56.
 | N18 | fixed | `--overwrite` could not load a corrected limit under a completed name (caused by the fix of 30). | `RepeatedImportTest.overwriteLoadsCorrectedLimitUnderCompletedName` |
 | N19 | fixed | The advice to ignore an export's state columns led to the same refusal (caused by the fix of 33). | `RepeatedImportTest.ignoredStateColumnsKeepValuesOfCluster` |
 | N20 | fixed | Ten more scale notes were accepted. | `ColumnMeaningTest` |
+| N21 | fixed | A regression of my first fix of 93: disks that were all slow lost replicas and votes in turn, and a crash then stopped the cluster. | `DegradedHostTest.disksThatAreSlowInTurnKeepTheirVotesAndSurviveCrash` |
 | N22 | fixed | `chmod` or a hard link of the log stopped updates for seconds (caused by the fix of 145). | `NativeDiskTest.fileVersionIgnoresModeAndHardLinks` |
 | N23 | fixed | After lost files, `close` saved nothing for a voter without replicas. | `LostFilesTest.closeSavesAnewRegisterOfVoterWithoutReplicas` |
 | N24 | fixed | After another trade's bust, a correction kept its trade's old price as the mark (caused by the fix of 59). | `ReportProcessorTest.correctionReplacesMarkOfItsTradeAfterBustOfAnother` |
 | N25 | fixed | An original that started while its copy read the ring treated it as lost. | `LostFilesTest.originalWaitsWhileCopyReadsItsRing` |
 | N26 | partly fixed | A stored order was sent before the venue's queued reports were booked. Remains: an order stored before a restart of the gateway is resent without that check (no test). | `GatewayGapTest.sendsStoredOrderOnlyIfItFitsAfterQueuedReports` |
 | N27 | fixed | A trade booked without its order was booked again by its report. | `ReportProcessorTest.countsTradeThatWasBookedWithoutItsOrder` |
-| N28 | fixed | The status of a newer order with both ids reopened a closed one (an order without ClOrdID in the same book still ends unreconciled). | `GatewayResetTest.statusOfNewerOrderWithSameIdsLeavesClosedOrder` |
-| N29 | fixed for SIGTERM | A stop during an unanswered Logon made the next reset halt all books; SIGKILL still does (documented; it is the fix of 51). | `GatewayKillTest.endsLogonAttemptAtSigterm` |
+| N28 | partly fixed | The status of a newer order with both ids reopened a closed one. An order without a `ClOrdID` in the same book still ends unreconciled (no test). | `GatewayResetTest.statusOfNewerOrderWithSameIdsLeavesClosedOrder` |
+| N29 | partly fixed | A stop during an unanswered Logon made the next reset halt all books. A kill still does, since it cannot be told from bug 51. | `GatewayKillTest.endsLogonAttemptAtSigterm` |
 | N30 | fixed | A temporary reject (reason 4 or 8) ended the check of a closed order; other reasons still count as "unknown order". | `GatewayResetTest.asksAgainForClosedOrderAfterTemporaryReject` |
+| N31 | fixed | A stored order was sent ahead of the check after a reset. | none of its own (same path as `GatewayGapTest.sendsStoredOrderOnlyIfItFitsAfterQueuedReports`) |
+| N32 | fixed | The first reset after the upgrade reopened an order that 1d28820 had seen replaced. | `GatewayResetTest.statusOfReplacedOrderGoesToStateOfItsNewClientId` |
+| N33 | fixed | A flagged drop copy with the next TradeDate halted its book. | `GatewayIdentityTest.booksDropCopyOnSecondSessionOnce` |
+| N34 | fixed | A kill forgot a required status of a closed order. | `GatewayIdentityTest.asksForDoubtfulClosedOrderAgainAfterRestart` |
 | N35 | fixed | A large unsaved replica starved behind small ones. | `CompactionTest.largeReplicaIsSavedWhileSmallOnesKeepArriving` |
 | N36 | fixed | The only seed did not rejoin after losing its node files (found by the simulator). | `StorageFaultCasesTest.onlySeedRejoinsAfterLossOfItsNodeFiles` |
 | N37 | fixed | A shared setting was adopted without absent owners (D2). | `CatalogAdmissionTest.settingDoesNotChangeWhileOwnerIsAbsent` |
 | N38 | fixed | A delayed snapshot could replace a backup's content with less than it had acknowledged. Shown only by a unit test. | `CatchUpTest.lateSnapshotDoesNotUndoEntriesThatHaveArrivedSince` |
-| N39 | fixed | Each new epoch discarded a snapshot in progress, and a response larger than the socket buffer never arrived. | `CatchUpTest.snapshotContinuesThroughNewEpochsOfItsSource` (not run without the fix), `snapshotCompletesAlthoughNoResponseFitsSocketBuffer` |
+| N39 | fixed | Each new epoch discarded a snapshot in progress, and a response larger than the socket buffer never arrived. | `CatchUpTest.snapshotContinuesThroughNewEpochsOfItsSource`, `snapshotCompletesAlthoughNoResponseFitsSocketBuffer` |
+| N40 | open | One of three runs of `medium.yaml` had 8 failovers without a fault, with 31 of 32 cores busy. The cause is unknown; see [the costs](bug-fix-costs.md). | None |
 
 The other K numbers that were examined have no fix. Their own files, and [this table](bug-k-without-fix.md), say why.

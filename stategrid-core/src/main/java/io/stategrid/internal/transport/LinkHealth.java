@@ -21,6 +21,7 @@ final class LinkHealth {
   private static final long MAX_TIMEOUT_NS = 350_000_000;
 
   private static final long SLOW_HOST_MEMORY_NS = 3_000_000_000L;
+  private static final long LOSS_MEMORY_NS = 5_000_000_000L;
 
   final StallMeter stallMeter = new StallMeter();
 
@@ -28,6 +29,9 @@ final class LinkHealth {
       new AdaptiveTimeout(MIN_TIMEOUT_NS, MAX_TIMEOUT_NS);
   private long[] unreachableHostIds = new long[0];
   private int unreachableCount;
+  private int lossyCount;
+  private long inboundLossEndNs = Long.MIN_VALUE;
+  private boolean isLossy;
   private long lastHeardNs;
   private long probeIntervalNs = PROBE_INTERVAL_NS;
   private long slowUntilNs = Long.MIN_VALUE;
@@ -51,7 +55,31 @@ final class LinkHealth {
 
   /** Returns whether the other host has reported that it cannot reach {@code hostInstanceId}. */
   boolean reportsUnreachable(long hostInstanceId) {
-    for (int index = 0; index < unreachableCount; index++) {
+    return containsHostId(hostInstanceId, unreachableCount - lossyCount);
+  }
+
+  /**
+   * Returns whether the other host has reported its link to {@code hostInstanceId} as lossy or cut.
+   */
+  boolean reportsLoss(long hostInstanceId) {
+    return containsHostId(hostInstanceId, unreachableCount);
+  }
+
+  /** Returns whether many packets were recently lost, in either direction. */
+  boolean isLossy() {
+    return isLossy;
+  }
+
+  boolean hasInboundLoss() {
+    return lastHeardNs < inboundLossEndNs;
+  }
+
+  void recordInboundLoss(long nowNs) {
+    inboundLossEndNs = nowNs + LOSS_MEMORY_NS;
+  }
+
+  private boolean containsHostId(long hostInstanceId, int endIndex) {
+    for (int index = 0; index < endIndex; index++) {
       if (unreachableHostIds[index] == hostInstanceId) {
         return true;
       }
@@ -93,8 +121,16 @@ final class LinkHealth {
     boolean wasSlow = isSlow;
     isSlow = nowNs < slowUntilNs;
     int count = packet.getChar(PacketFormat.UNREACHABLE_COUNT_OFFSET);
+    boolean wasLossy = isLossy;
+    isLossy = hasInboundLoss() || (flags & PacketFormat.INBOUND_LOSS) != 0;
+    int previousLossyCount = lossyCount;
+    lossyCount = Math.clamp(packet.getInt(PacketFormat.LOSSY_COUNT_OFFSET), 0, count);
     boolean isChanged =
-        wasReachable != isReachable() || wasSlow != isSlow || count != unreachableCount;
+        wasReachable != isReachable()
+            || wasSlow != isSlow
+            || wasLossy != isLossy
+            || count != unreachableCount
+            || lossyCount != previousLossyCount;
     if (count > unreachableHostIds.length) {
       unreachableHostIds = Arrays.copyOf(unreachableHostIds, count);
     }

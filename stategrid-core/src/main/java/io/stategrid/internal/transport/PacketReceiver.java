@@ -95,7 +95,13 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
     }
     Link link = peers.findLink(source);
     RemoteHost host = link == null ? null : link.host;
-    if (host != null && host.hostInstanceId == packet.getLong(PacketFormat.SOURCE_HOST_OFFSET)) {
+    if (link != null
+        && host != null
+        && host.hostInstanceId == packet.getLong(PacketFormat.SOURCE_HOST_OFFSET)) {
+      if ((flags & PacketFormat.HAS_PACKET_COUNTS) != 0
+          && link.lossMeter.observePacket(packet, length)) {
+        host.health.recordInboundLoss(nowNs);
+      }
       observeHead(host, packet, flags, nowNs);
     }
     if ((flags & PacketFormat.REPLY_REQUESTED) != 0) {

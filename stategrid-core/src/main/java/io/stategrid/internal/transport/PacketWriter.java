@@ -52,7 +52,14 @@ final class PacketWriter {
     FrameBuffer frames = hasRoom ? link.frames : noFrames;
     writeEcho(link.host);
     long sendTimeNs =
-        transmit(link.peer.address(), link.peer.memberId(), flags, link.host, frames, body);
+        transmit(
+            link.peer.address(),
+            link.peer.memberId(),
+            flags,
+            link.host,
+            link.lossMeter,
+            frames,
+            body);
     if (link.host != null && link.host.getRelay().peer.memberId() == link.peer.memberId()) {
       link.host.lastSendNs = sendTimeNs;
     }
@@ -66,7 +73,7 @@ final class PacketWriter {
   /** Sends frames to a process that need not be a peer; {@code memberId} is 0 if it is unknown. */
   void sendToAddress(InetSocketAddress address, long addressId, long memberId, FrameBuffer frames) {
     writeAddressId(addressId);
-    transmit(address, memberId, PacketFormat.BY_ADDRESS, null, frames, noFrames);
+    transmit(address, memberId, PacketFormat.BY_ADDRESS, null, null, frames, noFrames);
   }
 
   /**
@@ -74,7 +81,7 @@ final class PacketWriter {
    */
   void sendIdentity(InetSocketAddress address, long addressId, long memberId) {
     writeAddressId(addressId);
-    transmit(address, memberId, PacketFormat.IDENTITY, null, noFrames, noFrames);
+    transmit(address, memberId, PacketFormat.IDENTITY, null, null, noFrames, noFrames);
   }
 
   /** Answers {@code request} with an empty packet that echoes it, whether or not from a peer. */
@@ -88,7 +95,7 @@ final class PacketWriter {
         request.getLong(PacketFormat.SOURCE_HOST_OFFSET),
         request.getLong(PacketFormat.SEND_TIME_OFFSET),
         receiveTimeNs);
-    transmit(address, memberId, 0, host, noFrames, noFrames);
+    transmit(address, memberId, 0, host, null, noFrames, noFrames);
   }
 
   private void writeAddressId(long addressId) {
@@ -117,30 +124,36 @@ final class PacketWriter {
       long targetMemberId,
       int flags,
       @Nullable RemoteHost host,
+      @Nullable LossMeter lossMeter,
       FrameBuffer frames,
       FrameBuffer body) {
-    List<RemoteHost> unreachableNeighbours = router.unreachableNeighbours;
     int allFlags = flags;
     int unreachableCount = 0;
+    int lossyCount = 0;
     if (host != null && election.isRelay() && election.isConnected()) {
       allFlags |= PacketFormat.FROM_RELAY | (host.health.isHeard() ? PacketFormat.HEARS_TARGET : 0);
       allFlags |= router.needsDetour() ? PacketFormat.SLOW_HOST : 0;
-      unreachableCount = Math.min(unreachableNeighbours.size(), PacketFormat.MAX_UNREACHABLE_COUNT);
+      allFlags |= host.health.hasInboundLoss() ? PacketFormat.INBOUND_LOSS : 0;
+      unreachableCount = writeHostIds(router.unreachableNeighbours, 0);
+      lossyCount = writeHostIds(router.lossyNeighbours, unreachableCount);
+      unreachableCount += lossyCount;
     }
-    int offset = PacketFormat.UNREACHABLE_OFFSET;
-    for (int index = 0; index < unreachableCount; index++, offset += Long.BYTES) {
-      head.putLong(offset, unreachableNeighbours.get(index).hostInstanceId);
-    }
+    int offset = PacketFormat.UNREACHABLE_OFFSET + unreachableCount * Long.BYTES;
     System.arraycopy(frames.getBytes(), 0, headBytes, offset, frames.getLength());
     int tagOffset = offset + frames.getLength();
     frames.clear();
     int headEnd = tagOffset + guard.getTagLength();
     int bodyLength = body.isEmpty() ? 0 : body.getLength() + guard.getTagLength();
+    if (lossMeter != null) {
+      allFlags |= PacketFormat.HAS_PACKET_COUNTS;
+      lossMeter.writeCounts(head, headEnd + bodyLength);
+    }
     long sendTimeNs = clock.getTimeNs();
     head.putLong(PacketFormat.SEQUENCE_OFFSET, ++lastSequence);
     head.putInt(PacketFormat.HEAD_END_OFFSET, headEnd);
     head.putChar(PacketFormat.FLAGS_OFFSET, (char) allFlags);
     head.putChar(PacketFormat.UNREACHABLE_COUNT_OFFSET, (char) unreachableCount);
+    head.putInt(PacketFormat.LOSSY_COUNT_OFFSET, lossyCount);
     head.putLong(PacketFormat.TARGET_OFFSET, targetMemberId);
     head.putLong(PacketFormat.SOURCE_HOST_OFFSET, hostInstanceId);
     head.putLong(PacketFormat.RELAY_OFFSET, election.getAnnouncedRelayId());
@@ -151,5 +164,18 @@ final class PacketWriter {
     counters.increment(Counter.PACKETS_SENT);
     counters.add(Counter.BYTES_SENT, headEnd + bodyLength);
     return sendTimeNs;
+  }
+
+  /**
+   * Writes as many ids as fit in the head's list from {@code startIndex}, and returns their count.
+   */
+  private int writeHostIds(List<RemoteHost> hosts, int startIndex) {
+    int count = Math.min(hosts.size(), PacketFormat.MAX_UNREACHABLE_COUNT - startIndex);
+    for (int index = 0; index < count; index++) {
+      head.putLong(
+          PacketFormat.UNREACHABLE_OFFSET + (startIndex + index) * Long.BYTES,
+          hosts.get(index).hostInstanceId);
+    }
+    return count;
   }
 }

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the first hop to each host: that of the {@link HostLayout} while both its links work,
- * otherwise another common neighbour, otherwise the host itself. A slow host forwards only if no
- * other can.
+ * otherwise another common neighbour, otherwise the host itself. A host that is slow, or has a
+ * lossy link on the route, forwards only if no other can.
  */
 final class Router {
   /** The overdue share from which a detour around this host pays; see {@link StallMeter}. */
@@ -18,6 +18,8 @@ final class Router {
 
   /** The same for moving its primaries, which interrupts their partitions. */
   private static final double HANDOFF_SHARE = 0.06;
+
+  private static final int NEIGHBOURS_PER_LOSSY_LINK = 4;
 
   /** The neighbours in the local column, which get local and forwarded broadcasts. */
   final List<RemoteHost> columnHosts = new ArrayList<>();
@@ -27,6 +29,7 @@ final class Router {
 
   final List<RemoteHost> neighbours = new ArrayList<>();
   final List<RemoteHost> unreachableNeighbours = new ArrayList<>();
+  final List<RemoteHost> lossyNeighbours = new ArrayList<>();
 
   /** The hosts whose next hop is not the default; each needs its own copy of local broadcasts. */
   final List<RemoteHost> reroutedHosts = new ArrayList<>();
@@ -129,12 +132,18 @@ final class Router {
     isOutdated = false;
     unreachableNeighbours.clear();
     reroutedHosts.clear();
+    lossyNeighbours.clear();
+    for (int index = 0; index < neighbours.size(); index++) {
+      RemoteHost host = neighbours.get(index);
+      if (!host.health.isReachable()) {
+        unreachableNeighbours.add(host);
+      } else if (host.health.isLossy()) {
+        lossyNeighbours.add(host);
+      }
+    }
     List<RemoteHost> hosts = peers.getHosts();
     for (int index = 0; index < hosts.size(); index++) {
       RemoteHost host = hosts.get(index);
-      if (host.isNeighbour && !host.health.isReachable()) {
-        unreachableNeighbours.add(host);
-      }
       host.nextHop = selectNextHop(host);
       if (host.nextHop.layoutIndex != host.defaultHop.layoutIndex) {
         reroutedHosts.add(host);
@@ -172,9 +181,16 @@ final class Router {
     return null;
   }
 
-  private static boolean canReach(RemoteHost hop, RemoteHost target, boolean allowsSlowHop) {
+  private boolean canReach(RemoteHost hop, RemoteHost target, boolean allowsSlowHop) {
     return hop.health.isReachable()
-        && (allowsSlowHop || !hop.health.isSlow() || hop.layoutIndex == target.layoutIndex)
+        && (allowsSlowHop || hop.layoutIndex == target.layoutIndex || !isDegradedHop(hop, target))
         && !hop.health.reportsUnreachable(target.hostInstanceId);
+  }
+
+  /** If many links are lossy, the cause is this host or an overload, which detours would worsen. */
+  private boolean isDegradedHop(RemoteHost hop, RemoteHost target) {
+    return hop.health.isSlow()
+        || (lossyNeighbours.size() <= Math.max(1, neighbours.size() / NEIGHBOURS_PER_LOSSY_LINK)
+            && (hop.health.isLossy() || hop.health.reportsLoss(target.hostInstanceId)));
   }
 }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tick is 1 ms of virtual time. */
 class ReroutingTest {
@@ -90,7 +89,6 @@ class ReroutingTest {
   }
 
   @Test
-  @ExpectedToFail("Open bug: a forwarder counts as working while some of its heartbeats pass")
   void routesAroundForwarderWithLossyLink() {
     TestNetwork network = TestNetwork.createCluster(4, 1, FanOut.TWO_HOP);
     TestProcess source = network.processes.getFirst();
@@ -106,7 +104,15 @@ class ReroutingTest {
       network.runTicks(4);
     }
 
-    assertEquals(200, target.countMessages(source, 2), 10);
+    assertEquals(200, (double) target.countMessages(source, 2), 10);
+  }
+
+  @Test
+  void reorderedPacketsCauseNoDetour() {
+    TestNetwork network = TestNetwork.createCluster(9, 1, FanOut.TWO_HOP);
+    network.maxExtraDelayNs = 3 * TestNetwork.TICK_NS;
+    network.runTicks(2000, process -> process.broadcastValue(1));
+    network.processes.forEach(process -> assertEquals(0, process.getCounter("messages_rerouted")));
   }
 
   @Test

@@ -4,7 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.FanOut;
 import io.stategrid.MemberProblem;
+import io.stategrid.Outcome;
+import io.stategrid.Row;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -45,6 +48,31 @@ class DegradedHostTest {
           caller.getClusterStatus().partitions().stream()
               .anyMatch(
                   partition -> partition.primaryMemberId() == degraded.getNode().getMemberId()));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOSS_OF_FRAGMENTS", "SMALL_MTU"})
+  void longUpdatesBypassForwarderWithDegradedLink(LinkFault fault) {
+    try (CounterCluster grid =
+        new CounterCluster(1, 9, builder -> builder.setFanOut(FanOut.TWO_HOP))) {
+      SimulatedProcess degraded = grid.getNonReplicas().getFirst();
+      List<SimulatedProcess> callers =
+          grid.cluster.getProcesses().stream()
+              .filter(process -> !process.equals(degraded))
+              .toList();
+      degradeLinks(grid, fault, packet -> packet.crossesBoundaryOf(degraded.getHost()));
+      grid.cluster.runFor(Duration.ofSeconds(4));
+
+      Row<CounterCluster.Counter> row = CounterCluster.newRow();
+      row.set(new CounterCluster.Counter(1, "x".repeat(3_000)));
+      for (int routingKey = 0; routingKey < 30; routingKey++) {
+        for (SimulatedProcess caller : callers) {
+          var future = caller.getClient().writeAsync(routingKey, row);
+          grid.cluster.runUntil(future::isDone, Duration.ofSeconds(1));
+          assertEquals(Outcome.APPLIED, future.join().outcome());
+        }
+      }
     }
   }
 

@@ -21,24 +21,21 @@ final class ImportProcessor {
       return;
     }
     boolean hasClaim = state.runId() == step.runId();
-    if (!hasClaim) {
-      // A run that has been loading may have written over the other file's values.
-      if (step.kind().compareTo(ImportStep.Kind.CONTINUE) >= 0 && !isSameFile(state, step)) {
-        row.set(new ImportState(false, state.positionCount(), 0));
-      }
-    } else if (step.kind() == ImportStep.Kind.COMPLETE) {
+    if (hasClaim && step.kind() == ImportStep.Kind.COMPLETE) {
       row.set(createState(true, step, step.fileDigest(), state.loadStartTimeMs()));
       getCompletion(context, step.name(), step.positionDigest()).set(row.get());
       getUnknownCompletion(context, step.name()).delete();
-    } else if (step.kind() == ImportStep.Kind.CONFIRM_FILE && state.fileDigest() == 0) {
+    } else if (hasClaim && step.kind() == ImportStep.Kind.CONFIRM_FILE && state.fileDigest() == 0) {
       row.set(createState(state.complete(), step, step.fileDigest(), context.getPartitionTimeMs()));
     }
-    result.set(new ImportStep.Result(hasClaim, false, false, row.get().complete(), false, 0));
+    result.set(
+        new ImportStep.Result(hasClaim, false, false, row.get().complete(), false, 0, false));
   }
 
   private static ImportStep.Result claimName(
       ProcessorContext context, ImportStep step, Row<ImportState> row) {
     ImportState state = row.get();
+    boolean hadEarlierRun = row.exists();
     if (state.complete() && state.positionDigest() == 0) {
       // Earlier versions kept only the last completion, and the first of them no digest.
       (state.fileDigest() == 0
@@ -66,7 +63,8 @@ final class ImportProcessor {
         hasNewLimits,
         isComplete,
         isResumed,
-        Math.clamp(elapsedMs / 1000, 0, Integer.MAX_VALUE));
+        Math.clamp(elapsedMs / 1000, 0, Integer.MAX_VALUE),
+        hadEarlierRun);
   }
 
   private static boolean isSameFile(ImportState state, ImportStep step) {

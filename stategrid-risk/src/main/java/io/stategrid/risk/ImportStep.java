@@ -40,6 +40,7 @@ public record ImportStep(
    * @param isComplete whether the name is complete
    * @param isResumed whether an earlier run has confirmed this file, and not completed it
    * @param elapsedSeconds the time since then
+   * @param hadEarlierRun whether another run has had the name, and may still have loads in flight
    */
   public record Result(
       boolean hasClaim,
@@ -47,7 +48,8 @@ public record ImportStep(
       boolean hasNewLimits,
       boolean isComplete,
       boolean isResumed,
-      int elapsedSeconds) {}
+      int elapsedSeconds,
+      boolean hadEarlierRun) {}
 
   ImportStep withLimitDigest(long digest) {
     return new ImportStep(kind, name, runId, positionCount, fileDigest, positionDigest, digest);

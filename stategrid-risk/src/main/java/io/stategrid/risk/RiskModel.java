@@ -165,6 +165,20 @@ public final class RiskModel {
           ImportStep.Result.class,
           ImportProcessor::advanceImport);
 
+  /**
+   * Gives a book to a run of an import, before that run compares it with its file. Safe to repeat.
+   */
+  public static final Processor<BookClaim, BookClaim.Result> CLAIM_BOOK =
+      Processor.of(
+          "risk.claim_book", 1, BookClaim.class, BookClaim.Result.class, ImportFence::claimBook);
+
+  /**
+   * Applies one load of a run. It is rejected if a later run has claimed the book under the same
+   * name, or with a file that describes the same values.
+   */
+  public static final Processor<BookLoad, LoadResult> LOAD_BOOK =
+      Processor.of("risk.load_book", 1, BookLoad.class, LoadResult.class, ImportFence::loadBook);
+
   private final Processor<FillArguments, RiskResult> fillProcessor;
   private final Processor<TradeArguments, RiskResult> tradeProcessor;
   private final Processor<TradeArguments, RiskResult> bustProcessor;
@@ -206,6 +220,7 @@ public final class RiskModel {
             VenueSession.TABLE,
             VenueSession.Book.TABLE,
             ImportState.TABLE,
+            ImportFence.TABLE,
             LimitProcessors.AMOUNT_TABLE,
             positions.getExecutionTable(),
             trades.getTradeTable(),
@@ -263,6 +278,8 @@ public final class RiskModel {
             RELOAD_POSITIONS,
             CORRECT_QUANTITY,
             ADVANCE_IMPORT,
+            CLAIM_BOOK,
+            LOAD_BOOK,
             fillProcessor,
             tradeProcessor,
             bustProcessor,

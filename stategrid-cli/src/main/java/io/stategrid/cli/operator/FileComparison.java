@@ -49,11 +49,11 @@ final class FileComparison {
   private final List<QuantityCorrection> quantityCorrections = new ArrayList<>();
   private final Map<Long, Long> correctedLimitsByBook = new HashMap<>();
   private final List<Long> booksToHalt = new ArrayList<>();
+  private final List<Book> unlistedBooks = new ArrayList<>();
   private long missingPositionCount;
   private long differenceCount;
   private long stateDifferenceCount;
   private long unlistedPositionCount;
-  private long unlistedBookCount;
   private long missingLimitCount;
 
   private FileComparison(Options options) {
@@ -70,7 +70,7 @@ final class FileComparison {
         stored -> {
           Book book = remainingBooks.remove(stored.id);
           if (book == null) {
-            comparison.unlistedBookCount++;
+            comparison.unlistedBooks.add(new Book(stored.id));
           } else {
             comparison.compareBook(book, stored);
           }
@@ -103,6 +103,11 @@ final class FileComparison {
   /** Returns the existing books that lose open orders, and are not halted yet. */
   List<Long> getBooksToHalt() {
     return booksToHalt;
+  }
+
+  /** Returns an empty book for each one of the cluster that the file omits. */
+  List<Book> getUnlistedBooks() {
+    return unlistedBooks;
   }
 
   /** Returns how many of the file's positions the load must create. */
@@ -144,7 +149,7 @@ final class FileComparison {
     if (!hasObstacles()) {
       printCount(
           missingLimitCount, "%d books have no limit, and reject every reservation.%n", output);
-      printCount(unlistedBookCount, "%d books in the cluster are not in the file.%n", output);
+      printCount(unlistedBooks.size(), "%d books in the cluster are not in the file.%n", output);
     }
   }
 

@@ -101,6 +101,7 @@ public final class ImportCommand extends ClusterCommand {
     Grid grid = connection.joinCluster(StoredBooks.TABLES);
     ImportRun run = new ImportRun(file, importName);
     ImportStep.Result claim = run.takeStep(grid, ImportStep.Kind.CLAIM);
+    run.claimBooks(grid, file.books(), isPartial);
     // Since its completion, the differences are the day's fills and ticks.
     boolean wasComplete = claim.hasCompletedBefore();
     boolean overwrites = isOverwriteRequested && !wasComplete;
@@ -134,6 +135,9 @@ public final class ImportCommand extends ClusterCommand {
                 + " 'stategrid export', and import that file under this name.");
       }
       return EXIT_NEGATIVE;
+    }
+    if (claim.hadEarlierRun()) {
+      run.claimBooks(grid, comparison.getUnlistedBooks(), true); // Its file may have had them.
     }
     // The digest says that no mark is older than the file, which an overwrite has yet to ensure.
     run.takeStep(grid, overwrites ? ImportStep.Kind.CHECK : ImportStep.Kind.CONFIRM_FILE);

@@ -4,16 +4,29 @@ import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.UpdateResult;
+import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.PositionFile;
+import io.stategrid.cli.workload.LoadWindow;
+import io.stategrid.risk.BookClaim;
+import io.stategrid.risk.BookLoad;
 import io.stategrid.risk.ImportState;
 import io.stategrid.risk.ImportStep;
 import io.stategrid.risk.RiskModel;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** One run's claim of an import name. A later run of that name ends this one at its next step. */
+/** One run's claims of an import name and of books. A later run that takes one ends this run. */
 final class ImportRun {
   /** A longer time between two loads may have been a pause, in which another run has completed. */
   private static final long CHECK_INTERVAL_NS = 200_000_000;
+
+  /** Batches of 128 positions. See journal/position-files.md for other values. */
+  private static final int MAX_IN_FLIGHT = 256;
+
+  private static final int MAX_ATTEMPTS = 3;
 
   private final ImportStep claim;
   private long lastStepNs;
@@ -50,10 +63,54 @@ final class ImportRun {
     return result.getValueOrThrow();
   }
 
-  /** Checks the claim, unless the last step is recent. */
-  void checkClaim(Grid grid) {
+  /**
+   * Fences the loads of earlier runs in {@code books}, so that none follows this run's comparison.
+   */
+  void claimBooks(Grid grid, List<Book> books, boolean isPartial) {
+    Map<Long, BookClaim> pendingClaims = new HashMap<>();
+    for (Book book : books) {
+      long limit = Objects.requireNonNullElse(book.getLimit(), BookClaim.NO_LIMIT);
+      pendingClaims.put(
+          book.getId(),
+          new BookClaim(
+              claim.name(), claim.runId(), 0, limit, book.getPositionCount() > 0, isPartial));
+    }
+    submitClaims(grid, pendingClaims);
+    while (!pendingClaims.isEmpty()) {
+      // This proves that the runs which have those books are earlier ones.
+      takeStep(grid, ImportStep.Kind.CHECK);
+      submitClaims(grid, pendingClaims);
+    }
+  }
+
+  /** Returns {@code load} as this run's. Checks the claim first, unless the last step is recent. */
+  BookLoad prepareLoad(Grid grid, BookLoad load) {
     if (System.nanoTime() - lastStepNs > CHECK_INTERVAL_NS) {
       takeStep(grid, ImportStep.Kind.CONTINUE);
     }
+    return load.withRun(claim.name(), claim.runId());
+  }
+
+  static LoadWindow createWindow(Grid grid) {
+    return new LoadWindow(grid, MAX_IN_FLIGHT, MAX_ATTEMPTS);
+  }
+
+  /** Removes the claims that succeed. Each other one then expects the run that has its book. */
+  private void submitClaims(Grid grid, Map<Long, BookClaim> pendingClaims) {
+    LoadWindow window = createWindow(grid);
+    new HashMap<>(pendingClaims)
+        .forEach((book, bookClaim) ->
+            window.submitLoad(
+                RiskModel.CLAIM_BOOK,
+                book,
+                bookClaim,
+                result -> {
+                  if (result.runId() == claim.runId()) {
+                    pendingClaims.remove(book);
+                  } else {
+                    pendingClaims.put(book, bookClaim.withExpectedRunId(result.runId()));
+                  }
+                }));
+    window.awaitLoads();
   }
 }

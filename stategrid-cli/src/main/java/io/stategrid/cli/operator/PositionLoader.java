@@ -1,27 +1,20 @@
 package io.stategrid.cli.operator;
 
 import io.stategrid.Grid;
-import io.stategrid.Processor;
 import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.BookState;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.workload.LoadWindow;
-import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookArguments;
-import io.stategrid.risk.HaltArguments;
+import io.stategrid.risk.BookLoad;
 import io.stategrid.risk.LoadArguments;
 import io.stategrid.risk.LoadResult;
 import io.stategrid.risk.PositionBatch;
 import io.stategrid.risk.RiskModel;
-import io.stategrid.risk.RiskResult;
 import java.io.PrintWriter;
 
 /** Writes the books and positions of a file. Loads are idempotent. */
 final class PositionLoader {
-  /** Batches of 128 positions. See journal/position-files.md for other values. */
-  private static final int MAX_IN_FLIGHT = 256;
-
-  private static final int MAX_ATTEMPTS = 3;
   private static final long PROGRESS_INTERVAL_NS = 1_000_000_000;
 
   /** The results of one kind of load. */
@@ -47,7 +40,7 @@ final class PositionLoader {
     this.grid = grid;
     this.run = run;
     this.comparison = comparison;
-    window = new LoadWindow(grid, MAX_IN_FLIGHT, MAX_ATTEMPTS);
+    window = ImportRun.createWindow(grid);
     this.file = file;
     this.output = output;
   }
@@ -61,12 +54,10 @@ final class PositionLoader {
    */
   boolean loadBooks(boolean overwrites, int elapsedSeconds) {
     for (long book : comparison.getBooksToHalt()) {
-      submitChange(RiskModel.SET_HALTED, book, new HaltArguments(true));
+      submitLoad(book, BookLoad.haltBook(), limits);
     }
     long uncorrectedCount =
         overwrites || !comparison.getCorrectedLimitsByBook().isEmpty() ? correctValues() : 0;
-    Processor<LoadArguments, LoadResult> processor =
-        overwrites ? RiskModel.RELOAD_POSITIONS : RiskModel.LOAD_POSITIONS;
     PositionBatch batch = new PositionBatch(0);
     for (Book book : file.books()) {
       Long limit = book.getLimit();
@@ -79,7 +70,7 @@ final class PositionLoader {
         if (batch.isFull() || index == book.getPositionCount() - 1) {
           LoadArguments arguments =
               new LoadArguments(0, batch.takeArguments().positions(), elapsedSeconds);
-          submitLoad(processor, book.getId(), arguments, positions);
+          submitLoad(book.getId(), BookLoad.loadPositions(arguments, overwrites), positions);
         }
       }
     }
@@ -101,11 +92,9 @@ final class PositionLoader {
     Totals corrections = new Totals();
     comparison
         .getCorrectedLimitsByBook()
-        .forEach(
-            (book, limit) -> submitChange(RiskModel.SET_LIMIT, book, new AmountArguments(limit)));
+        .forEach((book, limit) -> submitLoad(book, BookLoad.setLimit(limit), limits));
     for (FileComparison.QuantityCorrection correction : comparison.getQuantityCorrections()) {
-      submitLoad(
-          RiskModel.CORRECT_QUANTITY, correction.book(), correction.arguments(), corrections);
+      submitLoad(correction.book(), BookLoad.correctQuantity(correction.arguments()), corrections);
     }
     window.awaitLoads();
     output.printf(
@@ -118,27 +107,28 @@ final class PositionLoader {
   private void submitBook(Book book, long limit) {
     BookState state = book.getState();
     if (state == null) {
-      submitLoad(RiskModel.CREATE_BOOK, book.getId(), new AmountArguments(limit), limits);
+      submitLoad(book.getId(), BookLoad.createBook(limit), limits);
     } else {
       boolean isHalted = state.halted() || comparison.losesOrders(book.getId());
       submitLoad(
-          RiskModel.RESTORE_BOOK,
           book.getId(),
-          new BookArguments(
-              limit, state.reserved(), isHalted, state.maxMarkAgeSeconds(), state.hasHadOrders()),
+          BookLoad.restoreBook(
+              new BookArguments(
+                  limit,
+                  state.reserved(),
+                  isHalted,
+                  state.maxMarkAgeSeconds(),
+                  state.hasHadOrders())),
           limits);
     }
   }
 
-  private <A> void submitLoad(
-      Processor<A, LoadResult> processor, long book, A arguments, Totals totals) {
-    run.checkClaim(grid);
-    window.submitLoad(processor, book, arguments, result -> recordResult(totals, result));
-  }
-
-  private <A> void submitChange(Processor<A, RiskResult> processor, long book, A arguments) {
-    run.checkClaim(grid);
-    window.submitLoad(processor, book, arguments, _ -> {});
+  private void submitLoad(long book, BookLoad load, Totals totals) {
+    window.submitLoad(
+        RiskModel.LOAD_BOOK,
+        book,
+        run.prepareLoad(grid, load),
+        result -> recordResult(totals, result));
   }
 
   private void recordResult(Totals totals, LoadResult result) {

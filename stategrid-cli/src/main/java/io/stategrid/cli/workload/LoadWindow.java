@@ -67,6 +67,10 @@ public final class LoadWindow {
       attempt.load().resultHandler().accept(result.getValueOrThrow());
     } else if (result.outcome() != Outcome.REJECTED && attempt.number() < maxAttemptCount) {
       startAttempt(attempt.load(), attempt.number() + 1);
+    } else if (result.outcome() == Outcome.REJECTED && result.error() == null) {
+      throw new GridException(
+          "another import has claimed book=%d, so this one has ended"
+              .formatted(attempt.load().book()));
     } else {
       throw new GridException(
           "cannot load book=%d: outcome=%s, error=%s. The import is incomplete; repeating it is safe"

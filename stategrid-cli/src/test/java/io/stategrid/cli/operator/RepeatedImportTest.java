@@ -22,11 +22,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Imports that are repeated, overlap, or meet another history than their file's. */
 @Timeout(120)
@@ -149,6 +152,41 @@ final class RepeatedImportTest {
     assertEquals(90, getQuantity());
   }
 
+  @ParameterizedTest
+  @CsvSource({"D,Overwritten:", "E,Overwritten:", "E,values in the cluster differ"})
+  void overtakenOverwriteChangesNothingAfterCompletionOfOtherFile(String name, String cue)
+      throws Exception {
+    cluster.runCommand("import", writeFile("1,7,100,10,5000"), "--name=earlier").assertMatches(0);
+    Path corrected = writeFile("1,7,100,12,6000");
+    int exitCode =
+        runImport(
+            cue,
+            () ->
+                cluster
+                    .runCommand("import", corrected, "--name=" + name, "--overwrite")
+                    .assertMatches(0),
+            writeFile("1,7,100,1,9000"));
+
+    cluster.runCommand("get", 1, 7).assertMatches(0, "limit: 6000.0000", "mark_price=12.0000");
+    assertEquals(Main.EXIT_FAILURE, exitCode);
+    assertTrue(ImportState.awaitCompletion(grid, name, Duration.ofSeconds(10)));
+  }
+
+  @Test
+  void partialFilesOfOneBookMayOverlapUnderDifferentNames() throws IOException {
+    cluster.runCommand("import", writeFile("1,7,100,10,5000"), "--name=earlier").assertMatches(0);
+    Path other = writeFile("1,8,5,2,6000");
+    int exitCode =
+        runImport(
+            "values in the cluster differ",
+            () -> cluster.runCommand("import", other, "--partial", "--overwrite").assertMatches(0),
+            writeFile("1,7,100,11,6000"),
+            "--partial");
+
+    assertEquals(0, exitCode);
+    cluster.runCommand("get", 1).assertMatches(0, "limit: 6000.0000", "exposure: 1110.0000");
+  }
+
   @Test
   void fillThatReachesQuantityOfFileFailsImport() throws IOException {
     cluster.runCommand("import", writeFile("1,7,100,10,5000"), "--name=earlier").assertMatches(0);
@@ -232,7 +270,7 @@ final class RepeatedImportTest {
   }
 
   /** Overwrites under the name D, and runs {@code action} when the command prints {@code cue}. */
-  private int runImport(String cue, Runnable action, Path file) {
+  private int runImport(String cue, Runnable action, Path file, String... options) {
     StringWriter text =
         new StringWriter() {
           private boolean hasRun;
@@ -253,17 +291,19 @@ final class RepeatedImportTest {
             flush();
           }
         };
+    Stream<String> arguments =
+        Stream.of(
+            "import",
+            file.toString(),
+            "--name=D",
+            "--overwrite",
+            "--settings=" + directory.resolve("settings.yaml"),
+            "--secret-file=" + cluster.secretFile);
     int exitCode =
         Main.createCommandLine()
             .setOut(writer)
             .setErr(writer)
-            .execute(
-                "import",
-                file.toString(),
-                "--name=D",
-                "--overwrite",
-                "--settings=" + directory.resolve("settings.yaml"),
-                "--secret-file=" + cluster.secretFile);
+            .execute(Stream.concat(arguments, Stream.of(options)).toArray(String[]::new));
     assertTrue(text.toString().contains(cue), text::toString);
     return exitCode;
   }

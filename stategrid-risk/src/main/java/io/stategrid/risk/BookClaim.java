@@ -1,0 +1,35 @@
+package io.stategrid.risk;
+
+import io.stategrid.DecimalPlaces;
+
+/**
+ * The arguments of {@link RiskModel#CLAIM_BOOK}.
+ *
+ * @param name the name of the import
+ * @param runId the {@link ImportStep#runId} of the run that takes the book
+ * @param expectedRunId the run of that name from which it takes the book, or 0. Check the claim of
+ *     the name after reading it, so that no run takes a book from a later one.
+ * @param limit the book's limit in the file, or {@link #NO_LIMIT}
+ * @param hasPositions whether the file lists a position of the book
+ * @param isPartial whether the book may have positions that the file does not list
+ */
+public record BookClaim(
+    String name,
+    long runId,
+    long expectedRunId,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long limit,
+    boolean hasPositions,
+    boolean isPartial) {
+  public static final long NO_LIMIT = -1;
+
+  /**
+   * The state after a claim.
+   *
+   * @param runId the run of the name that has the book
+   */
+  public record Result(long runId) {}
+
+  public BookClaim withExpectedRunId(long newExpectedRunId) {
+    return new BookClaim(name, runId, newExpectedRunId, limit, hasPositions, isPartial);
+  }
+}

@@ -1,0 +1,111 @@
+package io.stategrid.risk;
+
+import io.stategrid.DecimalPlaces;
+import io.stategrid.Processor;
+import io.stategrid.ProcessorContext;
+import io.stategrid.Row;
+import io.stategrid.Table;
+import io.stategrid.Value;
+import java.time.Duration;
+
+/** Rejects the loads of an import in a book that a later, conflicting import has claimed. */
+final class ImportFence {
+  /**
+   * A run's claim of a book. The row key is the import's name. Rows with long keys are copies.
+   *
+   * @param epoch orders the claims of one book
+   */
+  record Claim(
+      long runId,
+      long epoch,
+      @DecimalPlaces(RiskModel.DECIMAL_PLACES) long limit,
+      boolean isPartial) {}
+
+  static final Table<Claim> TABLE =
+      Table.ofReplicasOnly("risk.book_claims", Claim.class, Duration.ofDays(7));
+
+  private static final long LATEST_KEY = 0;
+  private static final long LATEST_WITH_LIMIT_KEY = 1;
+  private static final long LATEST_WITH_POSITIONS_KEY = 2;
+  private static final long LATEST_WITH_ALL_POSITIONS_KEY = 3;
+
+  private ImportFence() {}
+
+  static void claimBook(
+      ProcessorContext context, Value<BookClaim> arguments, Value<BookClaim.Result> result) {
+    BookClaim request = arguments.get();
+    Row<Claim> row = context.getRow(TABLE, request.name());
+    if (!row.exists() || row.get().runId() == request.expectedRunId()) {
+      long epoch = getClaim(context, LATEST_KEY).epoch() + 1;
+      Claim claim = new Claim(request.runId(), epoch, request.limit(), request.isPartial());
+      row.set(claim);
+      context.getRow(TABLE, LATEST_KEY).set(claim);
+      if (request.limit() != BookClaim.NO_LIMIT) {
+        context.getRow(TABLE, LATEST_WITH_LIMIT_KEY).set(claim);
+      }
+      if (request.hasPositions() || !request.isPartial()) {
+        context.getRow(TABLE, LATEST_WITH_POSITIONS_KEY).set(claim);
+      }
+      if (!request.isPartial()) {
+        context.getRow(TABLE, LATEST_WITH_ALL_POSITIONS_KEY).set(claim);
+      }
+    }
+    result.set(new BookClaim.Result(row.get().runId()));
+  }
+
+  static void loadBook(
+      ProcessorContext context, Value<BookLoad> arguments, Value<LoadResult> result) {
+    BookLoad load = arguments.get();
+    if (isFenced(context, load)) {
+      context.reject();
+      return;
+    }
+    switch (load.kind()) {
+      case CREATE_BOOK ->
+          result.set(callProcessor(context, RiskModel.CREATE_BOOK, load.decodeLimit()));
+      case RESTORE_BOOK ->
+          result.set(callProcessor(context, RiskModel.RESTORE_BOOK, load.decodeBook()));
+      case SET_LIMIT -> callProcessor(context, RiskModel.SET_LIMIT, load.decodeLimit());
+      case SET_HALTED -> callProcessor(context, RiskModel.SET_HALTED, new HaltArguments(true));
+      case CORRECT_QUANTITY ->
+          result.set(callProcessor(context, RiskModel.CORRECT_QUANTITY, load.decodeCorrection()));
+      case LOAD_POSITIONS ->
+          result.set(callProcessor(context, RiskModel.LOAD_POSITIONS, load.decodeBatch()));
+      case RELOAD_POSITIONS ->
+          result.set(callProcessor(context, RiskModel.RELOAD_POSITIONS, load.decodeBatch()));
+    }
+  }
+
+  /** Imports of other names conflict only if their files describe the same values. */
+  private static boolean isFenced(ProcessorContext context, BookLoad load) {
+    Row<Claim> row = context.getRow(TABLE, load.name());
+    Claim claim = row.get();
+    if (!row.exists() || claim.runId() != load.runId()) {
+      return true;
+    }
+    return switch (load.kind()) {
+      case CREATE_BOOK, RESTORE_BOOK, SET_HALTED -> false;
+      case SET_LIMIT -> {
+        Claim latest = getClaim(context, LATEST_WITH_LIMIT_KEY);
+        yield latest.epoch() > claim.epoch() && latest.limit() != claim.limit();
+      }
+      case CORRECT_QUANTITY, LOAD_POSITIONS, RELOAD_POSITIONS -> {
+        long key = claim.isPartial() ? LATEST_WITH_ALL_POSITIONS_KEY : LATEST_WITH_POSITIONS_KEY;
+        yield getClaim(context, key).epoch() > claim.epoch();
+      }
+    };
+  }
+
+  private static Claim getClaim(ProcessorContext context, long key) {
+    return context.getRow(TABLE, key).get();
+  }
+
+  private static <A, R> R callProcessor(
+      ProcessorContext context, Processor<A, R> processor, A arguments) {
+    Value<A> argumentValue = processor.getArgumentSchema().newValue();
+    argumentValue.set(arguments);
+    Value<R> result = processor.getResultSchema().newValue();
+    processor.getFunction().process(context, argumentValue, result);
+    return result.get();
+  }
+}

@@ -3,6 +3,7 @@ package io.stategrid.internal.time;
 import io.stategrid.internal.store.RowData;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -53,7 +54,7 @@ record ClockRecord(long timeMs, List<ClockSample> samples) {
 
   /** Returns whether a host of {@code current} has kept its monotonic clock since this record. */
   boolean hasSameBoot(List<ClockSample> current) {
-    return current.stream().anyMatch(sample -> samples.stream().anyMatch(sample::hasSameBoot));
+    return hasMatchingPair(current, ClockSample::hasSameBoot);
   }
 
   /**
@@ -61,11 +62,14 @@ record ClockRecord(long timeMs, List<ClockSample> samples) {
    * rebooted. Wall clocks prove nothing, because all of them can be ahead.
    */
   long getMinElapsedMs(List<ClockSample> current) {
+    BiPredicate<ClockSample, ClockSample> isSameClock = selectClockMatcher(current);
     return Math.max(
         0,
         current.stream()
             .flatMapToLong(sample ->
-                samples.stream().filter(sample::hasSameBoot).mapToLong(sample::getMinElapsedMs))
+                samples.stream()
+                    .filter(earlier -> isSameClock.test(sample, earlier))
+                    .mapToLong(sample::getMinElapsedMs))
             .min()
             .orElse(0));
   }
@@ -75,18 +79,34 @@ record ClockRecord(long timeMs, List<ClockSample> samples) {
    * hosts are compared only if none is in both.
    */
   long getMaxElapsedMs(List<ClockSample> current) {
-    boolean hasSameNode =
-        current.stream()
-            .anyMatch(sample ->
-                samples.stream().anyMatch(earlier -> earlier.nodeId() == sample.nodeId()));
+    boolean hasSameNode = hasMatchingPair(current, ClockSample::hasSameNode);
+    BiPredicate<ClockSample, ClockSample> isSameClock = selectClockMatcher(current);
     long elapsedMs = 0;
     for (ClockSample sample : current) {
       for (ClockSample earlier : samples) {
-        if (!hasSameNode || earlier.nodeId() == sample.nodeId()) {
+        if (!hasSameNode || sample.hasSameNode(earlier) || isSameClock.test(sample, earlier)) {
           elapsedMs = Math.max(elapsedMs, sample.getMaxElapsedMs(earlier));
         }
       }
     }
     return elapsedMs;
+  }
+
+  /**
+   * Returns the test for two samples of one monotonic clock. The boot id alone decides only if no
+   * node id matches too, as after an upgrade or a change of addresses.
+   */
+  private BiPredicate<ClockSample, ClockSample> selectClockMatcher(List<ClockSample> current) {
+    BiPredicate<ClockSample, ClockSample> isSameNodeAndBoot =
+        (sample, earlier) -> sample.hasSameNode(earlier) && sample.hasSameBoot(earlier);
+    return hasMatchingPair(current, isSameNodeAndBoot)
+        ? isSameNodeAndBoot
+        : ClockSample::hasSameBoot;
+  }
+
+  private boolean hasMatchingPair(
+      List<ClockSample> current, BiPredicate<ClockSample, ClockSample> matcher) {
+    return current.stream()
+        .anyMatch(sample -> samples.stream().anyMatch(earlier -> matcher.test(sample, earlier)));
   }
 }

@@ -4,18 +4,27 @@ package io.stategrid.internal.time;
  * The two clocks of one replica's host at one instant. Each was at least at its value, and at most
  * {@code uncertaintyMs} beyond it.
  *
- * @param bootId samples with the same node and boot have comparable monotonic times
+ * @param bootId samples with the same boot have comparable monotonic times, unless they are from
+ *     clones of one running virtual machine
  */
 record ClockSample(long nodeId, long bootId, long monotonicMs, long wallMs, long uncertaintyMs) {
 
-  /** Returns whether the monotonic times of the two samples are comparable. */
   boolean hasSameBoot(ClockSample other) {
-    return nodeId == other.nodeId && bootId == other.bootId;
+    return bootId == other.bootId;
   }
 
-  /** Returns the least time since {@code earlier}, which has the same boot. */
+  boolean hasSameNode(ClockSample other) {
+    return nodeId == other.nodeId;
+  }
+
+  /**
+   * Returns the least time since {@code earlier}, which has the same boot. Another node id may be
+   * on a cloned machine, so its wall clock must confirm that time.
+   */
   long getMinElapsedMs(ClockSample earlier) {
-    return monotonicMs - earlier.monotonicMs - earlier.uncertaintyMs;
+    long elapsedMs = monotonicMs - earlier.monotonicMs;
+    return (hasSameNode(earlier) ? elapsedMs : Math.min(elapsedMs, wallMs - earlier.wallMs))
+        - earlier.uncertaintyMs;
   }
 
   /**

@@ -35,6 +35,7 @@ class PartitionTimeTest {
   private long monotonicNs = 1;
   private long wallMs = 1_800_000_000_000L;
   private long bootId = 1;
+  private long nodeId = 1;
 
   @AfterEach
   void closePool() {
@@ -132,6 +133,33 @@ class PartitionTimeTest {
     assertEquals(0, countExpiredVersions(time));
   }
 
+  /** Release 1d28820 stored samples under another node id, and so has a moved directory. */
+  @Test
+  void newNodeIdInSameBootIsNoReboot() {
+    setRetention(RETENTION);
+    runFor(openEpoch(), Duration.ofSeconds(1));
+    nodeId++;
+    monotonicNs += RETENTION.multipliedBy(2).toNanos();
+    wallMs += RETENTION.multipliedBy(2).toMillis();
+
+    PartitionTime time = openEpoch();
+    runFor(time, Duration.ofSeconds(1));
+    assertEquals(Long.MIN_VALUE, time.getLastRebootTimeMs());
+    assertEquals(LAST_INDEX, countExpiredVersions(time));
+  }
+
+  @Test
+  void clonedMachineWithSameBootIdAndLongerUptimeExpiresNoRow() {
+    setRetention(RETENTION);
+    runFor(openEpoch(), Duration.ofSeconds(1));
+    nodeId++;
+    monotonicNs += RETENTION.multipliedBy(2).toNanos();
+
+    PartitionTime time = openEpoch();
+    runFor(time, Duration.ofHours(1));
+    assertEquals(0, countExpiredVersions(time));
+  }
+
   private ClockSample createSample(long nodeId) {
     return new ClockSample(nodeId, bootId, 1000, wallMs, 0);
   }
@@ -186,7 +214,7 @@ class PartitionTimeTest {
             return bootId;
           }
         };
-    HostClocks host = new HostClocks(1, () -> monotonicNs, wallClock);
+    HostClocks host = new HostClocks(nodeId, () -> monotonicNs, wallClock);
     return new PartitionTime(host, retentions, rows);
   }
 

@@ -105,6 +105,7 @@ final class LoadProcessors {
     }
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     long sequence = BookRows.getSequence(exposure, BookRows.getLimitRow(context));
+    OrderMigration.migrateOrderFlag(context, BookRows.getLimitRow(context));
     int createdCount = 0;
     int differingCount = 0;
     int tickedCount = 0;

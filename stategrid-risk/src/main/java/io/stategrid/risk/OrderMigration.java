@@ -69,10 +69,12 @@ final class OrderMigration {
 
   /**
    * Sets {@link BookLimit#hasOrders}, which version 1 lacked, for a book whose limit row has
-   * changed and that has booked a venue's trade.
+   * changed and that has booked a venue's trade. Trades expire, so ticks and imports call this too.
    */
   static void migrateOrderFlag(ProcessorContext context, Row<BookLimit> limit) {
-    if (limit.getBoolean(BookLimit.HAS_ORDERS) || BookValuation.getRow(context).exists()) {
+    if (!limit.exists()
+        || limit.getBoolean(BookLimit.HAS_ORDERS)
+        || BookValuation.getRow(context).exists()) {
       return;
     }
     if (OpenAmounts.hasOpenAmount(limit)) {

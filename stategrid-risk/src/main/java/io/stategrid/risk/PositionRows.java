@@ -25,6 +25,7 @@ final class PositionRows {
     Marks.resetAge(context, position, true);
     OpenAmounts.revalueOrders(context, position, limit, sequence);
     migrateOrders(context, limit, sequence);
+    OrderMigration.migrateOrderFlag(context, limit);
   }
 
   /** Adds a traded {@code quantity} to a position at its mark price. */

@@ -5,7 +5,10 @@ import static io.stategrid.risk.RiskStatus.LIMIT_EXCEEDED;
 import static io.stategrid.risk.RiskStatus.UNRECONCILED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderMigrationTest extends BookFixture {
@@ -63,16 +66,33 @@ class OrderMigrationTest extends BookFixture {
     assertEquals(LIMIT_EXCEEDED, reserveAmount(101));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void storedBookKeepsCountingExposureAfterItsTradesExpire(boolean isTicked) {
+    applyTrade("x", "", 90, 10);
+    storeLimit(0, 1);
+    if (isTicked) {
+      applyMark(10, 1);
+    } else {
+      importPosition(90, 10);
+    }
+    book.advanceTime(Duration.ofDays(8));
+    assertEquals(LIMIT_EXCEEDED, reserveAmount(101));
+  }
+
   @Test
   void storedCounterBesideFillsIgnoresExposure() {
     importPosition(90, 10);
     updateBook(MODEL.getFillProcessor(), new FillArguments(INSTRUMENT, 1, 1));
     storeLimit(0, 2);
+    applyMark(10, 1);
     assertEquals(APPLIED, reserveAmount(LIMIT));
   }
 
   @Test
-  @ExpectedToFail("Bug 40: format version 1 keeps no trace of an order that was canceled unfilled")
+  @ExpectedToFail(
+      value = "Bug 40: format version 1 keeps no trace of an order that was canceled unfilled",
+      withExceptions = AssertionError.class)
   void amountCountsExposureInStoredBookWhoseOnlyOrderWasCanceled() {
     importPosition(90, 10);
     storeLimit(0, 2); // The order and its close have each incremented the counter.

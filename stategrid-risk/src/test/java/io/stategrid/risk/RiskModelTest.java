@@ -179,12 +179,12 @@ class RiskModelTest {
             .build();
     Duration week = Duration.ofDays(7);
     assertEquals(
-        List.of(week, week, week, week, retention, retention, retention),
+        List.of(week, week, week, week, week, retention, retention, retention),
         config.getTables().stream()
             .map(table -> table.getRetention())
             .filter(Objects::nonNull)
             .toList());
-    assertEquals(19, config.getProcessors().size());
+    assertEquals(21, config.getProcessors().size());
   }
 
   @Property(tries = 50, seed = "1")

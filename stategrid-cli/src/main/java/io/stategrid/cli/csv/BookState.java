@@ -51,7 +51,7 @@ public record BookState(
         limit.maxMarkAgeSeconds(),
         hasOpenOrders,
         hasExecutions,
-        limit.hasOrders(),
+        limit.hasOrders() || hasOpenOrders, // Format version 1 lacks the flag.
         hasOpenOrders ? toChecksum(orderDigest + limit.unreconciledOrderCount()) : 0,
         executionsChecksum);
   }

@@ -22,6 +22,41 @@ final class HeaderCheck {
               + "|\\b(?:x|(?i:per))\\h?10+\\b"
               + "|\\b[TkKmM](?<prefixedCode>[A-Z]{3})\\b|\\b[TkKmM]"
               + SYMBOL);
+
+  /** A multiplication or a division in any notation, and abbreviated or foreign powers of ten. */
+  private static final Pattern FACTOR =
+      Pattern.compile(
+          """
+          (?ix) \\b(?:scaled?|scaling|multipl(?:y|ied)|divided?)\\b (?=\\h*(?:by\\b|down\\b|factor\\b|[:=]))
+          | (?<![\\w*]) [x*\\u00d7\\u00f7] \\h? 1(?:[,.'\\h]?0)+\\b
+          | (?<=\\p{L}) \\h?/\\h? 1(?:[,.'\\h]?0){2,}\\b
+          | \\b10 \\h? (?:(?:\\^|\\*\\*)\\h?-?\\d|[\\u00b2\\u00b3\\u2074-\\u2079]) | \\b1e[-+]?\\d\\d?\\b
+          | \\b(?:0{3}|zeroe?s) \\h+ (?:omitted|dropped)
+          | (?<!business\\h) \\b(?:units?|factor|multiplier) \\h*(?:[:=]|of)?\\h* 1(?:[,.'\\h]?0)+\\b
+          | \\b(?:mill?s?|bil|bln|mns|ths|thsd|thous?|tsd|mrd|mld|tausend|millionen|milliarden
+              |milliers|milliards?|miles\\hde|millones|migliaia|milioni|duizend|miljoen|trillions?|lacs)\\b
+          | [\\u5343\\u4e07\\u842c\\u5104\\u4ebf] [\\u5186\\u5143\\u682a\\u80a1]
+          """);
+
+  /** Says what the figures are stated in. Like a column, that is understood or refused. */
+  private static final Pattern UNIT_STATEMENT =
+      Pattern.compile(
+          """
+          (?ix) (?<!positions\\hand\\h)
+          \\b(?:amounts?|figures|numbers|values?|limits?|prices?|marks?|quantity|quantities|qty)
+          (?:\\h+(?:is|are|stated|quoted|shown|given|expressed|reported|below)){0,3}
+          [\\h:(]+ (?:in|per) \\h+ (?:(?:whole|full|actual|the|us|u\\.s\\.|swiss|british|japanese)\\h+)?
+          (?<unit>\\p{Sc}|[^\\h,.;:)]+)
+          """);
+
+  private static final Pattern NEUTRAL_UNIT =
+      Pattern.compile(
+          """
+          (?ix) units?|shares?|dollars|euros?|pounds|sterling|francs|yen|base|reporting|\\uFFFD
+          |books?|desk|account|portfolio|trader|instrument|position|force|effect|use|this|\\d\\d?/.*
+          |20\\d\\d(?:-.*)?
+          """);
+
   private static final Pattern CURRENCY =
       Pattern.compile("(?:\\b(?i:in|currency:?)\\h+|\\()([A-Z]{3})\\b");
   private static final Pattern SHORTS_ONLY =
@@ -45,9 +80,18 @@ final class HeaderCheck {
     for (Matcher scale = SCALE.matcher(text); scale.find(); ) {
       String code = scale.group(scale.group("code") == null ? "prefixedCode" : "code");
       if (code == null || CurrencyCheck.isCurrency(code)) {
-        throw new IllegalArgumentException(
-            "the text above the header gives the unit %s; convert the figures to whole units, and remove it"
-                .formatted(FieldReader.quoteText(scale.group())));
+        throw createUnitError(scale.group());
+      }
+    }
+    Matcher factor = FACTOR.matcher(text);
+    if (factor.find()) {
+      throw createUnitError(factor.group());
+    }
+    for (Matcher statement = UNIT_STATEMENT.matcher(text); statement.find(); ) {
+      String unit = statement.group("unit");
+      if (CurrencyCheck.isMinorUnit(unit)
+          || !(CurrencyCheck.isCurrency(unit) || NEUTRAL_UNIT.matcher(unit).matches())) {
+        throw createUnitError(statement.group());
       }
     }
     if (SHORTS_ONLY.matcher(text).matches() && !layout.hasColumn(Column.SIDE)) {
@@ -78,6 +122,12 @@ final class HeaderCheck {
         .currencies()
         .forEach(
             currency -> currencies.addCurrency(currency, layout.header().getStartingLineNumber()));
+  }
+
+  private static IllegalArgumentException createUnitError(String unit) {
+    return new IllegalArgumentException(
+        "the text above the header gives the unit %s; convert the figures to whole units, and remove it"
+            .formatted(FieldReader.quoteText(unit)));
   }
 
   private static boolean isNumber(String text) {

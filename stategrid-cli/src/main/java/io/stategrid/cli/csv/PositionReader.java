@@ -41,7 +41,6 @@ public final class PositionReader {
   private final List<String> errors = new ArrayList<>();
   private @Nullable CsvRecord firstRecord;
   private @Nullable CsvRecord lastRecord;
-  private int previousFieldCount;
   private long errorCount;
 
   private PositionReader(CsvLayout layout, @Nullable DecimalSeparator decimalSeparator)
@@ -89,8 +88,10 @@ public final class PositionReader {
       records.forEachOrdered(record -> runCheck(record, () -> readRecord(record)));
     }
     CsvRecord last = lastRecord;
-    if (last != null && !layout.endsWithLineEnd()) {
-      runCheck(last, () -> checkLastRecord(last));
+    if (last != null && errorCount == 0 && TruncationCheck.isTruncated(layout, fields, last)) {
+      addError(
+          last,
+          "the file ends within this row; copy it again, or add a line end if it is complete");
     }
     if (errorCount > 0) {
       throw new IllegalArgumentException(
@@ -113,23 +114,17 @@ public final class PositionReader {
     try {
       check.run();
     } catch (IllegalArgumentException e) {
-      if (++errorCount <= MAX_LISTED_ERROR_COUNT) {
-        errors.add("line " + record.getStartingLineNumber() + ": " + e.getMessage());
-      }
+      addError(record, e.getMessage());
     }
   }
 
-  /** An interrupted copy ends within a row, whose last value may have lost digits. */
-  private void checkLastRecord(CsvRecord record) {
-    if (record.getFieldCount() < Math.min(previousFieldCount, layout.titles().size())) {
-      throw new IllegalArgumentException(
-          "the file ends within this row, after %d fields; copy it again, or add a line end if it is complete"
-              .formatted(record.getFieldCount()));
+  private void addError(CsvRecord record, @Nullable String message) {
+    if (++errorCount <= MAX_LISTED_ERROR_COUNT) {
+      errors.add("line " + record.getStartingLineNumber() + ": " + message);
     }
   }
 
   private void readRecord(CsvRecord record) {
-    previousFieldCount = (lastRecord == null ? layout.header() : lastRecord).getFieldCount();
     lastRecord = record;
     if (layout.hasExtraFields(record)) {
       throw new IllegalArgumentException(

@@ -100,10 +100,109 @@ class PositionReaderTest {
     assertEquals(2, readText(text + "\n", null).getPositionCount());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "5", "5000", "5000.", "5000.000"})
+  void refusesFileThatEndsWithinLastField(String limit) {
+    assertError(HEADER + "1,7,100,10.0000,5000.0000\n2,7,100,10.0000," + limit, "the file ends");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        HEADER + "1,7,1,10.50,900\n1,8,1,11.25\n1,9,1,1",
+        HEADER + "1,7,1,10,900\n1,8,1,11,\n2,9,1,1,",
+        "book,instrument,qty,mark,limit,has_executions\n1,7,1,10,900,1\n2,7,1,10,900,",
+        "book;instrument;qty;mark\n1;7;1;1.234,50\n1;8;1;1.234"
+      })
+  void refusesLastFieldThatIsShorterThanFormatOfItsColumn(String text) throws IOException {
+    assertError(text, "the file ends");
+    assertTrue(readText(text + "\n", null).getPositionCount() > 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,7,1,10.0000,900.0000\n2,7,1,10.0000,50.0000",
+        "1,7,1,101.25\n1,8,1,99.5",
+        "1,7,1,10.50,900.00\n1,8,1,11.25,",
+        "1,7,1,10,\n2,7,1,10,"
+      })
+  void readsCompleteFileWithoutLineEnd(String rows) throws IOException {
+    assertEquals(2, readText(HEADER + rows, null).getPositionCount());
+  }
+
   @Test
-  @ExpectedToFail("Bug 35: a cut within the last field equals a complete file without a line end")
-  void refusesFileThatEndsWithinLastField() {
-    assertError(HEADER + "1,7,100,10.0000,5000.0000\n2,7,100,10.0000,50", "the file ends");
+  @ExpectedToFail(
+      value = "Bug 35: a cut within a whole number equals a complete file without a line end",
+      withExceptions = AssertionError.class)
+  void refusesFileThatEndsWithinWholeNumber() {
+    assertError(HEADER + "1,7,100,10,5000\n2,7,100,10,50", "the file ends");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Limits in grand",
+        "Amounts in USD mil",
+        "All figures are stated in ths. EUR",
+        "Limits in 10^6",
+        "Prices quoted in 32nds",
+        "Quantities in dozens",
+        "Limits (EUR mill.)",
+        "Qty per board lot",
+        "Limits \u00d7 1000",
+        "Limits * 1e6",
+        "Prices / 100",
+        "Unit: 1000",
+        "Scale: 3",
+        "000 omitted",
+        "Divide by 100",
+        "Limits in Tsd. EUR",
+        "Montants en milliers d'euros",
+        "Importes en miles de euros",
+        "\u5358\u4f4d:\u5343\u5186",
+        "USD MM",
+        "EUR mil",
+        "Limits in 1 000 EUR",
+        "Werte in Mrd. EUR"
+      })
+  void refusesScaleInAnyWordingThatNamesFiguresOrFactor(String title) {
+    assertError(title + "\n" + HEADER + "1,7,100,98.5,50\n", "gives the unit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Rasmore Capital - Positions and limits as of 08/01/2027",
+        "All amounts in USD",
+        "Amounts in US dollars, quantities in shares",
+        "Positions and limits (final)",
+        "Limits (2027-01-08)",
+        "Closing prices (8 Jan 2027)",
+        "Limits per book",
+        "Business unit: Equities",
+        "Positions in London books",
+        "Prices in EUR as of 8 January",
+        "Positions / Limits / Marks",
+        "Exported by Miles Smith, page 1/1",
+        "Values in whole units",
+        "Limits (EUR)",
+        "USD book 12",
+        "Positions and limits (London desk)",
+        "Limits / 2027-01-08",
+        "Business unit: 4100",
+        "Prices as per Bloomberg"
+      })
+  void readsFileBelowTitleWithoutScale(String title) throws IOException {
+    assertEquals(1, readText(title + "\n" + HEADER + "1,7,100,98.5,50\n", null).getPositionCount());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 35: free text can state a scale in any words",
+      withExceptions = AssertionError.class)
+  void refusesScaleThatNamesNeitherFiguresNorFactor() {
+    assertError("Same convention as the annual report\n" + HEADER + "1,7,100,98.5,50\n", "unit");
   }
 
   @Test

@@ -36,6 +36,13 @@ final class Coordinator {
   /** Every member decodes each state, so changes that can wait are batched by cluster size. */
   private static final long BATCH_INTERVAL_PER_MEMBER_NS = 200_000;
 
+  /**
+   * An unchanged state is committed again after this long. Two such versions reveal the restore of
+   * an earlier backup; see {@link Lineage}. A year uses {@link
+   * ReplicatedRegister#MAX_LOST_VERSION_COUNT}.
+   */
+  private static final long MAX_VERSION_AGE_NS = 30_000_000_000L;
+
   private final ReplicatedRegister register;
   private final ControlChannel channel;
   private final long term;
@@ -45,6 +52,7 @@ final class Coordinator {
   private final ClusterPlanner planner;
   private @Nullable Heartbeat divergedHeartbeat;
   private long plannedVersion;
+  private long versionExpiryNs;
   private long lastPlanNs = -MIN_PLAN_GAP_NS;
   private long nextPlanNs;
   private long nextBatchNs;
@@ -122,6 +130,9 @@ final class Coordinator {
     }
     Proposal committed = Objects.requireNonNull(register.getCommitted());
     ClusterPlanner.Plan plan = planner.createPlan(record, committed.voters(), nowNs);
+    if (state.version() != plannedVersion) {
+      versionExpiryNs = nowNs + MAX_VERSION_AGE_NS;
+    }
     plannedVersion = state.version();
     lastPlanNs = nowNs;
     nextPlanNs = nowNs + (plan.isAwaitingTimeout() ? BUSY_PLAN_INTERVAL_NS : IDLE_PLAN_INTERVAL_NS);
@@ -135,6 +146,11 @@ final class Coordinator {
         && next.lineage().rollbackCount() == record.lineage().rollbackCount()
         && next.partitionWeights().equals(record.partitionWeights())
         && voters.equals(committed.voters())) {
+      if (nowNs >= versionExpiryNs) {
+        versionExpiryNs = nowNs + MAX_VERSION_AGE_NS;
+        plannedVersion++; // The next version needs no plan of its own.
+        register.propose(next.encode(), voters);
+      }
       return 0;
     }
     if (!plan.isUrgent() && nowNs < nextBatchNs) {

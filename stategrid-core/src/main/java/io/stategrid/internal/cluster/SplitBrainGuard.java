@@ -5,6 +5,7 @@ import io.stategrid.internal.cluster.ControlChannel.MessageType;
 import io.stategrid.internal.consensus.WireReader;
 import io.stategrid.internal.consensus.WireWriter;
 import java.net.InetSocketAddress;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ends a second cluster that serves in place of this one, as soon as the two can reach each other:
- * the cluster from before a {@link VoterRecovery}, or one that was created later at the same seeds.
+ * the cluster from before a {@link VoterRecovery}, another recovery of that one, or one that was
+ * created later at the same seeds.
  *
- * <p>The coordinator sends CLUSTER_CHECK to each seed and former address at which no member runs. A
- * process of another cluster answers with a {@link Answer}, which leads to its fellow members, and
- * may get a {@link Verdict}. Nothing is saved, so an operator can still choose either cluster.
+ * <p>The coordinator sends CLUSTER_CHECK to each seed and former address at which no member runs.
+ * Without a coordinator the cluster still serves, so each holder of a replica does that. A process
+ * of another cluster answers with a {@link Answer}, which leads to its fellow members, and may get
+ * a {@link Verdict}. Nothing is saved, so an operator can still choose either cluster.
  */
 final class SplitBrainGuard {
   /** The answer of a process of another cluster, encoded in the order of its components. */
@@ -27,11 +30,13 @@ final class SplitBrainGuard {
       boolean isAdmitted,
       boolean isServing,
       List<InetSocketAddress> seeds,
-      List<InetSocketAddress> contacts) {
+      List<InetSocketAddress> contacts,
+      List<Long> replacedClusterIds) {
     void write(WireWriter writer) {
       writer.writeLong(nodeId).writeBoolean(isAdmitted).writeBoolean(isServing);
       writer.writeList(seeds, writer::writeAddress);
       writer.writeList(contacts, writer::writeAddress);
+      writer.writeList(replacedClusterIds, writer::writeLong);
     }
 
     static Answer read(WireReader reader) {
@@ -40,7 +45,8 @@ final class SplitBrainGuard {
           reader.readBoolean(),
           reader.readBoolean(),
           reader.readList(reader::readAddress),
-          reader.readList(reader::readAddress));
+          reader.readList(reader::readAddress),
+          reader.readList(reader::readLong));
     }
   }
 
@@ -86,12 +92,20 @@ final class SplitBrainGuard {
 
   void doWork(boolean isCoordinator, long nowNs) {
     ClusterRecord record = view.getRecord();
-    if (nowNs < nextCheckNs || record == null || (!isCoordinator && reportedAddresses.isEmpty())) {
+    if (nowNs < nextCheckNs || record == null) {
+      return;
+    }
+    boolean lacksCoordinator = view.wasAdmitted() && heartbeats.isCoordinatorSilent(nowNs);
+    if (!isCoordinator && !lacksCoordinator && reportedAddresses.isEmpty()) {
       return;
     }
     nextCheckNs = nowNs + CHECK_INTERVAL_NS;
+    long nodeId = heartbeats.getSender().nodeId();
+    boolean isSubstitute =
+        lacksCoordinator
+            && record.state().assignments().stream().anyMatch(row -> row.hasNode(nodeId));
     Set<InetSocketAddress> addresses = new LinkedHashSet<>(reportedAddresses);
-    if (isCoordinator) {
+    if (isCoordinator || isSubstitute) {
       addresses.addAll(seeds.getAddresses());
       record.formerClusters().forEach(former -> addresses.addAll(former.addresses()));
     }
@@ -99,6 +113,9 @@ final class SplitBrainGuard {
         .filter(Member::isRunning)
         .map(Member::address)
         .forEach(addresses::remove);
+    if (isSubstitute) {
+      addresses.addAll(seeds.getAddresses()); // The state still lists lost seeds as running.
+    }
     addresses.forEach(this::sendCheck);
   }
 
@@ -123,13 +140,18 @@ final class SplitBrainGuard {
       sendCheck(source);
       return;
     }
+    ClusterRecord record = view.getRecord();
+    if (record != null && record.clusterId() != channel.getClusterId()) {
+      return; // It is joining a recovered cluster, whose former ids it does not know yet.
+    }
     Answer answer =
         new Answer(
             heartbeats.getSender().nodeId(),
             view.wasAdmitted(),
             isServing,
             seeds.getAddresses(),
-            heartbeats.getContacts());
+            heartbeats.getContacts(),
+            listReplacedClusterIds());
     channel.send(source, MessageType.CLUSTER_REPORT, answer::write);
   }
 
@@ -167,6 +189,10 @@ final class SplitBrainGuard {
           : "'stategrid accept-loss' has replaced this member's cluster (clusterId=%x) by %s. Updates that this member's cluster has acknowledged since are not in that one"
               .formatted(otherId, own);
     }
+    if (!Collections.disjoint(answer.replacedClusterIds(), listReplacedClusterIds())) {
+      return "'stategrid accept-loss' has continued one cluster twice: as this member's (clusterId=%x) and as %s. Empty the directories of the cluster that should not exist"
+          .formatted(otherId, own);
+    }
     if (hasSameSeeds
         && answer.isAdmitted()
         && view.wasAdmitted()
@@ -194,6 +220,14 @@ final class SplitBrainGuard {
   private List<FormerCluster> listFormerClusters() {
     ClusterRecord record = view.getRecord();
     return record == null ? List.of() : record.formerClusters();
+  }
+
+  /** Returns the former ids, without those whose directories this cluster may only have copied. */
+  private List<Long> listReplacedClusterIds() {
+    return listFormerClusters().stream()
+        .filter(former -> !former.addresses().isEmpty())
+        .map(FormerCluster::clusterId)
+        .toList();
   }
 
   private void addAddress(InetSocketAddress address) {

@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -134,25 +135,7 @@ class SplitBrainTest {
   void absentVotersJoinClusterThatWasRecoveredFromOutdatedVoters() {
     List<InetSocketAddress> seeds = new ArrayList<>();
     try (CounterCluster grid = createWithSeeds(3, seeds)) {
-      List<SimulatedProcess> recovered = List.copyOf(grid.cluster.getProcesses().subList(0, 2));
-      grid.cluster.runFor(Duration.ofSeconds(1));
-      List<SimulatedDisk> backups = recovered.stream().map(each -> each.getDisk().copy()).toList();
-      for (SimulatedProcess replaced : recovered) {
-        grid.cluster.addHost(1);
-        setSeeds(seeds, grid.cluster.getRunningProcesses());
-        grid.cluster.getProcesses().getLast().start();
-        grid.cluster.awaitHealth();
-        replaced.leave();
-        grid.cluster.runUntil(() -> !replaced.isRunning(), TIMEOUT);
-      }
-      List<SimulatedProcess> absent = grid.cluster.getRunningProcesses();
-      grid.stopCluster();
-      setSeeds(seeds, recovered);
-      restoreDirectories(recovered, backups);
-      grid.acceptLoss(recovered);
-      grid.assertIncrementReturns(recovered.getFirst(), 1);
-
-      setSeeds(seeds, absent);
+      recoverFromOutdatedVoters(grid, seeds);
       grid.cluster.startAll();
 
       grid.assertEveryCopyHolds(1);
@@ -160,35 +143,191 @@ class SplitBrainTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value =
+          "Bug 75: during a split, the current voters cannot learn that they have been replaced",
+      withExceptions = AssertionFailedError.class)
+  void onlyOneSideOfSplitServesAfterRecoveryFromOutdatedVoters() {
+    List<InetSocketAddress> seeds = new ArrayList<>();
+    try (CounterCluster grid = createWithSeeds(3, seeds)) {
+      List<SimulatedProcess> absent = recoverFromOutdatedVoters(grid, seeds);
+      splitNetwork(grid, absent);
+      absent.forEach(SimulatedProcess::start);
+      grid.cluster.runFor(Duration.ofSeconds(6));
+
+      assertAtMostOneSideServes(grid, absent);
+    }
+  }
+
+  @Test
   void clusterOfSecondInitEndsOnceTheFirstReachesIt() {
     List<InetSocketAddress> seeds = new ArrayList<>();
     try (CounterCluster grid = createWithSeeds(3, seeds)) {
-      List<SimulatedProcess> seedProcesses = List.copyOf(grid.cluster.getProcesses());
-      setSeeds(seeds, seedProcesses);
-      List.of(1, 1, 1).forEach(grid.cluster::addHost);
-      grid.cluster.startAll();
-      List<SimulatedProcess> others = listOthers(grid, seedProcesses);
-      grid.assertIncrementReturns(others.getFirst(), 1);
-      for (SimulatedProcess seed : seedProcesses) {
-        seed.kill();
-        seed.replaceDisk(grid.cluster.createDisk());
-        grid.cluster.runFor(Duration.ofSeconds(6));
-      }
-      var split = splitNetwork(grid, others);
-      for (SimulatedProcess seed : seedProcesses) {
-        seed.setRefusalExpected(true);
-        seed.start();
-        seed.getNode().getClusterAgent().requestCreation();
-      }
-      grid.cluster.runUntil(
-          () -> seedProcesses.stream().allMatch(SimulatedProcess::isReady), TIMEOUT);
+      List<SimulatedProcess> others = addNonSeeds(grid, seeds);
+      eraseSeeds(grid, others, Duration.ofSeconds(6));
 
-      split.remove();
+      createSecondCluster(grid, others).remove();
       grid.cluster.runFor(Duration.ofMillis(500));
 
       assertEquals(others, grid.cluster.getRunningProcesses());
       grid.assertIncrementReturns(others.getFirst(), 2);
     }
+  }
+
+  @Test
+  void clusterOfSecondInitEndsEvenIfTheFirstHasNoCoordinator() {
+    List<InetSocketAddress> seeds = new ArrayList<>();
+    try (CounterCluster grid = createWithSeeds(3, 12, seeds)) {
+      List<SimulatedProcess> others = addNonSeeds(grid, seeds);
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      eraseSeeds(grid, others, Duration.ZERO);
+
+      createSecondCluster(grid, others).remove();
+      grid.cluster.runFor(Duration.ofSeconds(2));
+
+      assertEquals(0, others.getFirst().getClusterStatus().coordinatorMemberId());
+      assertTrue(isServing(others));
+      assertEquals(others, grid.cluster.getRunningProcesses());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 77: during a split, erased seeds cannot be told from new ones",
+      withExceptions = AssertionFailedError.class)
+  void onlyOneSideOfSplitServesAfterSecondInit() {
+    List<InetSocketAddress> seeds = new ArrayList<>();
+    try (CounterCluster grid = createWithSeeds(3, seeds)) {
+      List<SimulatedProcess> others = addNonSeeds(grid, seeds);
+      eraseSeeds(grid, others, Duration.ofSeconds(6));
+      createSecondCluster(grid, others);
+      grid.cluster.runFor(Duration.ofSeconds(2));
+
+      assertAtMostOneSideServes(grid, others);
+    }
+  }
+
+  @Test
+  void atMostOneOfTwoRecoveriesServesOnceTheyReachEachOther() {
+    List<InetSocketAddress> seeds = new ArrayList<>();
+    try (CounterCluster grid = createWithSeeds(4, seeds)) {
+      List<SimulatedProcess> all = List.copyOf(grid.cluster.getProcesses());
+      all.forEach(process -> process.setRefusalExpected(true));
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      all.forEach(SimulatedProcess::kill);
+      var split = splitNetwork(grid, all.subList(0, 2));
+      for (List<SimulatedProcess> side : List.of(all.subList(0, 2), all.subList(2, 4))) {
+        setSeeds(seeds, side);
+        side.forEach(SimulatedProcess::start);
+        for (int step = 0; step < 5; step++) {
+          grid.cluster.runFor(Duration.ofSeconds(2));
+          SimulatedOperator.continueLossAcceptance(side);
+        }
+        assertTrue(isServing(side));
+      }
+
+      split.remove();
+      grid.cluster.runFor(Duration.ofSeconds(1));
+
+      assertAtMostOneSideServes(grid, all.subList(0, 2));
+    }
+  }
+
+  @Test
+  void memberRevealsRestoreOfBackupsAfterWhichOnlyRowsChanged() {
+    try (CounterCluster grid = new CounterCluster(4)) {
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      List<SimulatedProcess> voters = grid.getVoters();
+      List<SimulatedDisk> backups = voters.stream().map(each -> each.getDisk().copy()).toList();
+      grid.assertIncrementReturns(grid.getPrimary(), 1);
+      grid.cluster.runFor(Duration.ofSeconds(66));
+      grid.cluster.getProcesses().forEach(SimulatedProcess::kill);
+
+      restoreDirectories(voters, backups);
+      SimulatedProcess newer = listOthers(grid, voters).getFirst();
+      newer.setRefusalExpected(true);
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      newer.start();
+      grid.cluster.runFor(Duration.ofSeconds(3));
+
+      assertFalse(isServing(voters));
+    }
+  }
+
+  /** Replaces two voters, and recovers from their old directories. Returns the stopped members. */
+  private static List<SimulatedProcess> recoverFromOutdatedVoters(
+      CounterCluster grid, List<InetSocketAddress> seeds) {
+    List<SimulatedProcess> recovered = List.copyOf(grid.cluster.getProcesses().subList(0, 2));
+    grid.cluster.runFor(Duration.ofSeconds(1));
+    List<SimulatedDisk> backups = recovered.stream().map(each -> each.getDisk().copy()).toList();
+    for (SimulatedProcess replaced : recovered) {
+      grid.cluster.addHost(1);
+      setSeeds(seeds, grid.cluster.getRunningProcesses());
+      grid.cluster.getProcesses().getLast().start();
+      grid.cluster.awaitHealth();
+      replaced.leave();
+      grid.cluster.runUntil(() -> !replaced.isRunning(), TIMEOUT);
+    }
+    List<SimulatedProcess> absent = grid.cluster.getRunningProcesses();
+    grid.stopCluster();
+    setSeeds(seeds, recovered);
+    restoreDirectories(recovered, backups);
+    grid.acceptLoss(recovered);
+    grid.assertIncrementReturns(recovered.getFirst(), 1);
+
+    setSeeds(seeds, absent);
+    return absent;
+  }
+
+  /** Makes the present processes the seeds, and returns those of three new hosts. */
+  private static List<SimulatedProcess> addNonSeeds(
+      CounterCluster grid, List<InetSocketAddress> seeds) {
+    List<SimulatedProcess> seedProcesses = List.copyOf(grid.cluster.getProcesses());
+    setSeeds(seeds, seedProcesses);
+    List.of(1, 1, 1).forEach(grid.cluster::addHost);
+    grid.cluster.startAll();
+    List<SimulatedProcess> others = listOthers(grid, seedProcesses);
+    grid.assertIncrementReturns(others.getFirst(), 1);
+    return others;
+  }
+
+  private static void eraseSeeds(
+      CounterCluster grid, List<SimulatedProcess> others, Duration interval) {
+    for (SimulatedProcess seed : listOthers(grid, others)) {
+      seed.kill();
+      seed.replaceDisk(grid.cluster.createDisk());
+      grid.cluster.runFor(interval);
+    }
+  }
+
+  /** Creates a cluster on all processes but {@code others}, behind the split that it returns. */
+  private static SimulatedNetwork.Rule createSecondCluster(
+      CounterCluster grid, List<SimulatedProcess> others) {
+    List<SimulatedProcess> seedProcesses = listOthers(grid, others);
+    var split = splitNetwork(grid, others);
+    for (SimulatedProcess seed : seedProcesses) {
+      seed.setRefusalExpected(true);
+      seed.start();
+      seed.getNode().getClusterAgent().requestCreation();
+    }
+    grid.cluster.runUntil(
+        () -> seedProcesses.stream().allMatch(SimulatedProcess::isReady), TIMEOUT);
+
+    return split;
+  }
+
+  private static void assertAtMostOneSideServes(CounterCluster grid, List<SimulatedProcess> side) {
+    assertFalse(isServing(side) && isServing(listOthers(grid, side)), "both sides serve");
+  }
+
+  /** Returns whether one of {@code processes} can read any of the first 100 routing keys. */
+  private static boolean isServing(List<SimulatedProcess> processes) {
+    return processes.stream()
+        .filter(SimulatedProcess::isRunning)
+        .anyMatch(process ->
+            LongStream.range(0, 100)
+                .anyMatch(key ->
+                    process.getClient().tryRead(key, CounterCluster.newRow()) != ReadStatus.STALE));
   }
 
   /** Copies the directories after a stop, restarts the cluster and updates the counter to 2. */
@@ -221,11 +360,16 @@ class SplitBrainTest {
 
   /** Later starts use {@code seeds}, once it is not empty. */
   private static CounterCluster createWithSeeds(int hostCount, List<InetSocketAddress> seeds) {
+    return createWithSeeds(hostCount, 4, seeds);
+  }
+
+  private static CounterCluster createWithSeeds(
+      int hostCount, int partitionCount, List<InetSocketAddress> seeds) {
     return new CounterCluster(
         1,
         hostCount,
         config -> {
-          config.setInitialHostCount(hostCount);
+          config.setInitialHostCount(hostCount).setPartitionCount(partitionCount);
           if (!seeds.isEmpty()) {
             config.setSeeds(seeds);
           }

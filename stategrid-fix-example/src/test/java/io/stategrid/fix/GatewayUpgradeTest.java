@@ -12,10 +12,12 @@ import io.stategrid.risk.RiskStatus;
 import io.stategrid.risk.TradeArguments;
 import io.stategrid.risk.VenueSession;
 import io.stategrid.risk.VenueSession.Connection;
+import io.stategrid.testkit.upgrade.ReleasedDirectories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
@@ -83,17 +85,51 @@ class GatewayUpgradeTest extends VenueModelFixture {
         book,
         SESSION_NAME + "/a",
         new ReleasedState(7, (byte) 1, PRICE, 0, 30, 30, true, true, true, false, false, 0, 0, 0));
-    ModelOrder order = model.createOrder("a", book, 100);
-    order.filledQuantity = 30;
-    order.finalStatus = "4";
+    ModelOrder order = restoreCanceledOrder();
     startGateway("TargetCompID=VENUE");
 
-    model.sendReport(order, "F", "17=t|32=40|31=1|14=40|151=60|39=1");
-    model.sendReport(order, "G", "17=c|19=t|32=30|31=1|151=70|39=1");
+    resendExecutions(order);
     assertTrading(30, 0);
     assertEquals(RiskStatus.ORDER_CLOSED, submitOrder("a", 1));
     model.bustTrade(order, "c", 30, "");
     assertTrading(0, 0);
+  }
+
+  /**
+   * The archives of 1aea36e also hold the cluster's directories. {@code ReleasedGateway.java} in
+   * the test resources wrote them. It added order "b", which sells 50 and had the trade "u" of 10.
+   */
+  @ParameterizedTest
+  @CsvSource({"1aea36e/stop.zip, 16, 12", "1aea36e/kill.zip, 14, 10"})
+  void continuesOpenAndClosedOrdersOnReleasedDirectories(
+      String archiveName, int nextNumber, int expectedNumber) throws Exception {
+    try (ReleasedDirectories released = new ReleasedDirectories(archiveName, directory)) {
+      grid =
+          released
+              .restartMembers(builder -> MODEL.registerWith(builder).setPartitionCount(2))
+              .getFirst();
+      book = STORED_BOOK;
+      restoreVenue(nextNumber, expectedNumber);
+      model.setDay(LocalDate.of(2027, 1, 9));
+      ModelOrder closedOrder = restoreCanceledOrder();
+      ModelOrder openOrder = model.createOrder("b", book, -50);
+      openOrder.filledQuantity = 10;
+      model.fillOrder(openOrder, 5, "17=during-upgrade");
+      startGateway("TargetCompID=VENUE");
+      assertTrading(15, 35);
+
+      resendExecutions(closedOrder);
+      model.sendReport(openOrder, "F", "17=u|32=10|31=1|14=10|151=40");
+      assertTrading(15, 35);
+      assertEquals(RiskStatus.ORDER_CLOSED, submitOrder("a", 1));
+      model.bustTrade(closedOrder, "c", 30, "17=bust");
+      model.fillOrder(openOrder, 35, "17=last");
+      assertTrading(-50, 0);
+      assertEquals(RiskStatus.LIMIT_EXCEEDED, submitOrder("over-limit", -951));
+      placeOrder("at-limit", -950);
+      assertTrading(-50, 950);
+      gateway.close();
+    }
   }
 
   /** The gateway of f4c13b4 wrote the same store, but no session row. */
@@ -110,11 +146,27 @@ class GatewayUpgradeTest extends VenueModelFixture {
     assertRefusingOrders();
   }
 
-  private void restoreStore(String name, int nextNumber, int expectedNumber) throws IOException {
+  private ModelOrder restoreCanceledOrder() {
+    ModelOrder order = model.createOrder("a", book, 100);
+    order.filledQuantity = 30;
+    order.finalStatus = "4";
+    return order;
+  }
+
+  private void resendExecutions(ModelOrder canceledOrder) {
+    model.sendReport(canceledOrder, "F", "17=t|32=40|31=1|14=40|151=60|39=1");
+    model.sendReport(canceledOrder, "G", "17=c|19=t|32=30|31=1|151=70|39=1");
+  }
+
+  private void restoreVenue(int nextNumber, int expectedNumber) throws IOException {
     session.close();
     session = new SocketVenue("VENUE");
     session.setNumbers(nextNumber, expectedNumber);
     model = new VenueModel(session);
+  }
+
+  private void restoreStore(String name, int nextNumber, int expectedNumber) throws IOException {
+    restoreVenue(nextNumber, expectedNumber);
     Path storeDirectory = Files.createDirectories(directory.resolve("fix/store"));
     try (ZipInputStream archive =
         new ZipInputStream(getClass().getResourceAsStream("/upgrade/1d28820/" + name + ".zip"))) {

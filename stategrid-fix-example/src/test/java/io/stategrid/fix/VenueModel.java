@@ -48,6 +48,12 @@ final class VenueModel {
         .collect(joining("|"));
   }
 
+  void setDay(LocalDate newDay) {
+    synchronized (session) {
+      day = newDay;
+    }
+  }
+
   /** Restarts the ExecIDs. */
   void advanceDay() {
     synchronized (session) {

@@ -37,7 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Opens data directories that the released commits f4c13b4 and 1d28820 stored. {@code
+ * Opens data directories that the released commits f4c13b4, 1d28820 and 1aea36e stored. {@code
  * ReleasedCluster.java} in the test resources wrote their rows. Never regenerate the archives with
  * a later commit.
  */
@@ -71,7 +71,12 @@ class UpgradeTest {
     "1d28820/process_crash-close, fsync",
     "1d28820/process_crash-kill, fsync",
     "1d28820/fsync-stop, fsync",
-    "1d28820/fsync-kill, process_crash"
+    "1d28820/fsync-kill, process_crash",
+    "1aea36e/process_crash-stop, fsync",
+    "1aea36e/process_crash-close, fsync",
+    "1aea36e/process_crash-kill, fsync",
+    "1aea36e/fsync-stop, fsync",
+    "1aea36e/fsync-kill, process_crash"
   })
   void findsEveryRowOrderAndExecutionIdAndContinuesToTrade(String archiveName, String durability)
       throws Exception {

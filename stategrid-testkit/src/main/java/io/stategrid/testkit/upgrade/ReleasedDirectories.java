@@ -31,7 +31,7 @@ import java.util.zip.ZipInputStream;
  * The three hosts of an archive in {@code src/test/resources/upgrade}, run by this build. They see
  * the addresses, the boot id and the date that the archive records, and bind only free ports.
  */
-final class ReleasedDirectories implements AutoCloseable {
+public final class ReleasedDirectories implements AutoCloseable {
   static final List<InetSocketAddress> RECORDED_ADDRESSES =
       Stream.of("127.83.71.1", "127.83.71.2", "127.83.71.3")
           .map(host -> new InetSocketAddress(host, 27400))
@@ -58,7 +58,8 @@ final class ReleasedDirectories implements AutoCloseable {
       new ConcurrentHashMap<>();
   private final List<EmbeddedGrid> members = new ArrayList<>();
 
-  ReleasedDirectories(String archiveName, Path directory) throws IOException {
+  /** Extracts the class path resource {@code /upgrade/archiveName} into {@code directory}. */
+  public ReleasedDirectories(String archiveName, Path directory) throws IOException {
     this.directory = directory;
     Instant startTime = extractArchive(archiveName, directory).plusSeconds(10);
     wallClock = new ArchiveClock(startTime.toEpochMilli() - System.currentTimeMillis());
@@ -75,7 +76,8 @@ final class ReleasedDirectories implements AutoCloseable {
   }
 
   /** Kills the running members, starts all three, and returns them once they can read. */
-  List<Grid> restartMembers(UnaryOperator<GridConfig.Builder> configurer) throws IOException {
+  public List<Grid> restartMembers(UnaryOperator<GridConfig.Builder> configurer)
+      throws IOException {
     startMembers(Collections.nCopies(RECORDED_ADDRESSES.size(), configurer))
         .forEach(EmbeddedGrid::awaitReady);
     return List.copyOf(members);

@@ -145,6 +145,7 @@ final class RequestServer {
         }
         primary.recordTime(runner.getLastClockReadNs());
         primary.appendEntry(entry);
+        primary.getTime().onUpdateAppended(runner.getLastClockReadNs());
         expected++;
       }
     }

@@ -93,6 +93,13 @@ final class ExpiryMarks {
     return true;
   }
 
+  /** Expires the rows that {@code history} shows to be too old. Returns whether there were any. */
+  boolean expireRows(AppendHistory history, long nowMs, long retentionMs) {
+    long previousVersion = expiredVersion;
+    expiredVersion = Math.max(expiredVersion, history.findLastIndex(nowMs - addDrift(retentionMs)));
+    return expiredVersion > previousVersion;
+  }
+
   /** Withdraws the deadline, because the time is unknown. Returns whether there was one. */
   boolean removeDeadline(long lastIndex) {
     if (deadlineMs == NO_DEADLINE) {

@@ -38,6 +38,10 @@ public final class PartitionTime {
   private final FollowerClocks followers = new FollowerClocks();
   private final List<ExpiryMarks> marks = new ArrayList<>();
   private final RowData row = new RowData();
+  private final AppendHistory history;
+
+  /** When the history must get a point for the entries since its last one. */
+  private long historyDueTimeNs = Long.MAX_VALUE;
 
   /** From an earlier epoch. After a reboot of every host, a later sample can show more downtime. */
   private @Nullable ClockRecord upperRecord;
@@ -67,6 +71,18 @@ public final class PartitionTime {
     ClockRecord reboot = readRecord(SystemRows.LAST_REBOOT_KEY);
     earlierRebootTimeMs = reboot == null ? Long.MIN_VALUE : reboot.timeMs();
     lastRebootTimeMs = earlierRebootTimeMs;
+    history = new AppendHistory(rows, row);
+    if (lowerRecord != null && retentions.getTableCount() > 0) {
+      historyDueTimeNs = 0; // The last updates of the earlier epoch may have no point.
+    }
+  }
+
+  /** Schedules a point of the history for an update that was appended at {@code nowNs}. */
+  public void onUpdateAppended(long nowNs) {
+    if (historyDueTimeNs == Long.MAX_VALUE && retentions.getTableCount() > 0) {
+      historyDueTimeNs = nowNs + MILLISECONDS.toNanos(AppendHistory.RESOLUTION_MS);
+      dueTimeNs = Math.min(dueTimeNs, historyDueTimeNs);
+    }
   }
 
   /** Takes a follower's sample, which it took after the local time {@code requestNs}. */
@@ -104,6 +120,11 @@ public final class PartitionTime {
     if (tryContinueLowerClock(nowMs, samples)) {
       writeRecord(SystemRows.LOWER_CLOCK_KEY, nowMs + lowerOffsetMs, samples, writer);
       scheduleWrite(nowMs + MAX_LOWER_CLOCK_DELAY_MS);
+      if (nowNs >= historyDueTimeNs) {
+        historyDueTimeNs = Long.MAX_VALUE;
+        writer.accept(history.addPoint(lastIndex, nowMs + lowerOffsetMs + 1, row));
+      }
+      dueTimeNs = Math.min(dueTimeNs, historyDueTimeNs);
     }
     for (int tableIndex = 0; tableIndex < retentions.getTableCount(); tableIndex++) {
       writeMarks(tableIndex, lastIndex, nowMs, writer);
@@ -195,6 +216,7 @@ public final class PartitionTime {
       hasChanged = tableMarks.removeDeadline(lastIndex);
     } else {
       hasChanged = tableMarks.advanceTime(lastIndex, nowMs + lowerOffsetMs, retentionMs);
+      hasChanged |= tableMarks.expireRows(history, nowMs + lowerOffsetMs, retentionMs);
       scheduleWrite(tableMarks.getDeadlineMs() - lowerOffsetMs);
     }
     if (hasChanged) {

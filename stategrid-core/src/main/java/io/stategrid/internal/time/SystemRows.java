@@ -17,6 +17,9 @@ public final class SystemRows {
   /** The key of a record without samples: the upper clock after the last reboot of every host. */
   static final long LAST_REBOOT_KEY = 2;
 
+  /** The key of the first point of the {@link AppendHistory}. It exceeds every table id. */
+  static final long FIRST_HISTORY_KEY = 1L << Integer.SIZE;
+
   private static final int TABLE_ID = 1;
 
   private SystemRows() {}

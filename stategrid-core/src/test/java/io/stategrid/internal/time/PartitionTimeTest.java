@@ -1,6 +1,8 @@
 package io.stategrid.internal.time;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Table;
 import io.stategrid.internal.clock.WallClock;
@@ -20,6 +22,8 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One partition's expiry on a single host whose clocks the test sets. */
 class PartitionTimeTest {
@@ -82,6 +86,28 @@ class PartitionTimeTest {
     setRetention(RETENTION);
     runFor(time, RETENTION.dividedBy(8));
     assertEquals(LAST_INDEX, countExpiredVersions(time));
+  }
+
+  /** Entry n is appended in second n. A new epoch starts every 10,000 s. */
+  @ParameterizedTest
+  @ValueSource(longs = {16, 100, 3600, 50_000})
+  void shortenedRetentionExpiresStoredRowsWithinItsOwnBounds(long retentionSeconds) {
+    setRetention(Duration.ofDays(365));
+    long lastIndex = 80_000;
+    PartitionTime time = openEpoch();
+    for (long index = 1; index <= lastIndex; index++) {
+      time = index % 10_000 == 0 ? openEpoch() : time;
+      time.onUpdateAppended(monotonicNs);
+      runFor(time, Duration.ofSeconds(1), index);
+    }
+
+    setRetention(Duration.ofSeconds(retentionSeconds));
+    for (long second = lastIndex + 1; second <= lastIndex + retentionSeconds; second++) {
+      runFor(time, Duration.ofSeconds(1), lastIndex);
+      assertFalse(isExpired(time, second - retentionSeconds + 1), "second=" + second);
+      assertTrue(isExpired(time, second - retentionSeconds * 9 / 8 - 1), "second=" + second);
+    }
+    assertTrue(pool.getRowBytes() < 32 << 10, "rowBytes=" + pool.getRowBytes());
   }
 
   @Test
@@ -219,9 +245,13 @@ class PartitionTimeTest {
   }
 
   private void runFor(PartitionTime time, Duration duration) {
+    runFor(time, duration, LAST_INDEX);
+  }
+
+  private void runFor(PartitionTime time, Duration duration, long lastIndex) {
     for (long second = 0; second < duration.toSeconds(); second++) {
       if (time.isWriteDue(monotonicNs)) {
-        time.writeRows(LAST_INDEX, this::writeRow);
+        time.writeRows(lastIndex, this::writeRow);
       }
       monotonicNs += 1_000_000_000;
       wallMs += 1000;
@@ -235,13 +265,15 @@ class PartitionTimeTest {
   }
 
   private static long countExpiredVersions(PartitionTime time) {
+    return LongStream.rangeClosed(1, LAST_INDEX)
+        .filter(version -> isExpired(time, version))
+        .count();
+  }
+
+  private static boolean isExpired(PartitionTime time, long version) {
     RowData row = new RowData();
     row.setTableId(IDS.getId());
-    return LongStream.rangeClosed(1, LAST_INDEX)
-        .filter(version -> {
-          row.setVersion(version);
-          return time.isExpired(row);
-        })
-        .count();
+    row.setVersion(version);
+    return time.isExpired(row);
   }
 }

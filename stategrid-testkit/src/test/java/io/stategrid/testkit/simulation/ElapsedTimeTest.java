@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Retention and the processors' clock across stops, reboots and steps of the wall clocks. */
 @SuppressWarnings("LongDoubleConversion") // The values compared with a delta are below 2^53.
@@ -159,6 +160,18 @@ class ElapsedTimeTest {
     assertEquals(ReadStatus.ABSENT, readRow(BRIEF_IDS));
   }
 
+  /** The members have the same inputs as in the previous test, in which the row must stay. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 82: a downtime of every host equals a reboot with all wall clocks ahead",
+      withExceptions = AssertionFailedError.class)
+  void countsDowntimeOfEveryHostTowardsRetention() {
+    writeRow(BRIEF_IDS);
+    stopCluster(Outage.POWER_LOSS);
+    restartAfter(Duration.ofMillis(MONTH_MS));
+    assertEquals(ReadStatus.ABSENT, readRow(BRIEF_IDS));
+  }
+
   @Test
   void datesRebootOfEveryHostAfterAllEarlierTimes() {
     Stamp before = readTime();
@@ -178,12 +191,26 @@ class ElapsedTimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "Bug 139: the write times of stored rows are only as exact as the old retention needed")
   void shortenedRetentionAppliesToStoredRowsAtOnce() {
     writeRow(IDS);
     cluster.runFor(Duration.ofSeconds(3));
     setRetention(Duration.ofSeconds(2));
+    cluster.runFor(Duration.ofMillis(500));
+    assertEquals(ReadStatus.ABSENT, readRow(IDS));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STOP", "KILL"})
+  void shortenedRetentionAppliesToRowsFromBeforeRestart(Outage outage) {
+    writeRow(IDS);
+    cluster.runFor(Duration.ofSeconds(2));
+    stopCluster(outage);
+    restartAfter(Duration.ofMinutes(10));
+    setRetention(Duration.ofMinutes(11));
+    cluster.runFor(Duration.ofMillis(500));
+    assertEquals(ReadStatus.PRESENT, readRow(IDS));
+
+    setRetention(Duration.ofMinutes(9));
     cluster.runFor(Duration.ofMillis(500));
     assertEquals(ReadStatus.ABSENT, readRow(IDS));
   }

@@ -9,7 +9,11 @@
 - **Stored data:** a member that starts on a host that has been suspended uses another boot id for its clock records.
   Readings of earlier releases lack the term, and the difference would otherwise count as elapsed time.
 - **What remains:** a hypervisor that freezes all of a guest's clocks leaves no trace before the next packet arrives.
-  No local read can detect that, so it stays an assumption.
+  It stays an assumption, because no fix keeps local reads. Take a read that is answered from the local copy, and insert such a
+  freeze just before it, during which another host updates the row. The guest's memory and clocks are the same in both runs, so
+  the read gives the same answer, which is now stale. Only two designs avoid that. A read could wait for a round trip that it has
+  started itself, and would then never be local. Or an update could wait for every copy's acknowledgement without a timeout, and
+  one crashed reader would then stop all updates.
 - **Cost:** a second vDSO call in each clock reading, which was not measured. After a suspension, the processes of a host agree
   only to within one clock reading, some tens of nanoseconds.
-- **Test:** `RawMonotonicClockTest`.
+- **Test:** `RawMonotonicClockTest`; `FrozenClockTest.refusesReadIfClockStoppedDuringPause` is expected to fail.

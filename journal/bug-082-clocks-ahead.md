@@ -13,6 +13,13 @@ wall clocks, and for their correction. The clock is now recorded at least every 
 processors never read the time was recorded only every sixteenth of its retention, 10.5 hours for 7 days, and a cluster that runs
 8 hours between reboots would never have expired a row.
 
+**What remains, and why no fix exists.** A retention promises two bounds: no row expires early, and each has expired after 1.125
+retentions. The second no longer holds across a reboot of all of a partition's hosts. Take a time D above 1.125 retentions, and two
+runs with a row written just before a power loss. In one, the hosts are off for D and boot with correct clocks. In the other, they
+boot at once with all clocks D ahead. Disks, boot ids, monotonic clocks, wall clocks and messages can be the same in both, so any
+program gives both the same answer. But the row must be absent in the first run and present in the second. The grid keeps it: an
+early expiry books a fill twice, and a late one costs memory and refuses an id that is used again.
+
 **Other options.** The time since the new boot is also a lower bound, but not in a container that virtualizes its boot id and
 keeps the host's clock.
 
@@ -21,4 +28,5 @@ the memory, if all are powered off for 16 hours a day. A stop without a reboot s
 counts. They now require that it does not, and that the row expires after a stop of its whole retention.
 
 **Test.** `ElapsedTimeTest.countsOnlyUptimeWhenEveryHostBootsWithItsClockAhead`,
-`PartitionTimeTest.countsUptimeButNoDowntimeAcrossReboots`.
+`PartitionTimeTest.countsUptimeButNoDowntimeAcrossReboots`. `ElapsedTimeTest.countsDowntimeOfEveryHostTowardsRetention` is the
+other run of the proof, and is expected to fail.

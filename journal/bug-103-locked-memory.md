@@ -6,12 +6,13 @@
 
 **Cause.** `MCL_FUTURE` populates every new accessible mapping, also with `MAP_NORESERVE`.
 
-**Fix.** The range is reserved without access, unlocked, and then made accessible. **`mlockall(MCL_CURRENT)` after the join still
-faults it in**, unless it has `MCL_ONFAULT`.
+**Fix.** The range is reserved without access, unlocked, and then made readable. It becomes writable in steps of 32 MiB as the pool
+grows, because `mlockall(MCL_CURRENT)` after the join gives memory to every writable page. It maps the others to the zero page.
 
-**Other options.** Granting access as the pool grows would cover both. Readers follow unvalidated offsets and rely on the whole
-range being readable, so that needs its own proof. Not built.
+**Wrong guess.** Growing the access was first rejected, because readers follow unvalidated offsets. But they only load.
 
-**Cost.** Rows are not locked in memory.
+**Cost.** Two system calls for each 32 MiB. Only the row memory that exists at the call is locked. In one run, `mlockall` with one
+pool took 209 ms and 129 MiB of page tables, and left 391 MiB resident; before the fix, that process was killed at 2.4 GiB.
 
-**Test.** `AnonymousMappingTest.mappingAfterMlockallIsNotFaultedIn`; `lockOfUnusedPageDoesNotFaultItIn` is expected to fail.
+**Test.** `AnonymousMappingTest.mappingAfterMlockallIsNotFaultedIn` and `lockOfUnusedPageDoesNotFaultItIn`. The latter now reads
+the resident size, because `mincore` also counts the shared zero page.

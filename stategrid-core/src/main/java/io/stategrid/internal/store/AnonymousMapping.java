@@ -15,12 +15,19 @@ import org.agrona.BitUtil;
 /**
  * A range of zero-filled virtual memory whose pages become resident on first use. It is unmapped
  * only when this object is unreachable, so a thread that holds it can never fault.
+ *
+ * <p>The whole range is readable, but only its used part is writable: {@code mlockall} gives memory
+ * to every writable page, and maps the others to the kernel's zero page.
  */
 final class AnonymousMapping {
   static final long HUGE_PAGE_LENGTH = 2L << 20;
 
+  /** The writable part grows by multiples of this, so that few allocations cost a system call. */
+  private static final long GROWTH_LENGTH = 32L << 20;
+
   // Linux values, equal on x86-64 and AArch64.
   private static final int PROT_NONE = 0;
+  private static final int PROT_READ = 0x1;
   private static final int PROT_READ_WRITE = 0x3;
   private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x4022;
   private static final long MAP_FAILED = -1;
@@ -45,6 +52,7 @@ final class AnonymousMapping {
 
   private final long address;
   private final long length;
+  private volatile long writableLength;
 
   AnonymousMapping(long length, boolean useHugePages) {
     long mappedLength = length + HUGE_PAGE_LENGTH;
@@ -57,7 +65,9 @@ final class AnonymousMapping {
     }
     // After mlockall(MCL_FUTURE), the kernel would fault in every accessible page of the range.
     invokeFunction(MUNLOCK, start, mappedLength);
-    if ((int) invokeFunction(MPROTECT, start, mappedLength, PROT_READ_WRITE) != 0) {
+    // A limit of writable memory must refuse the start, and not a later allocation.
+    if ((int) invokeFunction(MPROTECT, start, mappedLength, PROT_READ_WRITE) != 0
+        || (int) invokeFunction(MPROTECT, start, mappedLength, PROT_READ) != 0) {
       invokeFunction(MUNMAP, start, mappedLength);
       throw createReservationError(mappedLength);
     }
@@ -75,14 +85,47 @@ final class AnonymousMapping {
     return address;
   }
 
+  /**
+   * Makes at least the first {@code minLength} bytes writable. Returns false if that is refused.
+   */
+  boolean tryMakeWritable(long minLength) {
+    return minLength <= writableLength || tryGrowWritablePart(minLength);
+  }
+
   /** Makes the huge page at {@code offset} resident and keeps its content (Linux 5.14 or later). */
   void populateHugePage(long offset) {
-    adviseRange(address + offset, HUGE_PAGE_LENGTH, MADV_POPULATE_WRITE);
+    if (tryMakeWritable(offset + HUGE_PAGE_LENGTH)) {
+      adviseRange(address + offset, HUGE_PAGE_LENGTH, MADV_POPULATE_WRITE);
+    }
   }
 
   /** Returns all pages to the operating system. Later loads return zeros. */
   void releasePages() {
+    invokeFunction(MUNLOCK, address, length); // The kernel refuses to release locked pages.
     adviseRange(address, length, MADV_DONTNEED);
+  }
+
+  /**
+   * The writer and the populator may both be here. Either stores a length that is writable, so a
+   * lost store only repeats a system call.
+   */
+  private boolean tryGrowWritablePart(long minLength) {
+    long newLength = Math.min(BitUtil.align(minLength, GROWTH_LENGTH), length);
+    long oldLength = Math.min(writableLength, newLength);
+    try {
+      // The kernel would fault in a locked range within the next call.
+      var _ = (int) MUNLOCK.invokeExact(address + oldLength, newLength - oldLength);
+      if ((int) MPROTECT.invokeExact(address + oldLength, newLength - oldLength, PROT_READ_WRITE)
+          != 0) {
+        return false;
+      }
+    } catch (Throwable e) {
+      throw new IllegalStateException("libc call munlock or mprotect failed", e);
+    } finally {
+      Reference.reachabilityFence(segment);
+    }
+    writableLength = newLength;
+    return true;
   }
 
   /**

@@ -183,6 +183,13 @@ public final class MemoryPool implements AutoCloseable {
   /** Returns the offset of {@code length} bytes with unspecified content. */
   long allocate(long length) {
     requireOpen();
+    // The slack covers the block's header and padding.
+    long writableLength = allocator.getUsedLength() + length + AnonymousMapping.HUGE_PAGE_LENGTH;
+    if (!getMapping().tryMakeWritable(writableLength)) {
+      throw new IllegalStateException(
+          "mprotect could not make length=%d bytes of row memory writable; check ulimit -d and vm.max_map_count"
+              .formatted(writableLength));
+    }
     long address = allocator.allocate(length);
     if (populator != null) {
       populator.onUsedLength(allocator.getUsedLength());

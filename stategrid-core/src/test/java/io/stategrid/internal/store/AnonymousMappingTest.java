@@ -5,19 +5,19 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AnonymousMappingTest {
   @Test
@@ -38,8 +38,6 @@ final class AnonymousMappingTest {
 
   /** Locks one page, as {@code mlockall(MCL_CURRENT)} locks every page of every mapping. */
   @Test
-  @ExpectedToFail(
-      "Bug 103: the unused part of the reservation is accessible, so a lock faults it in")
   void lockOfUnusedPageDoesNotFaultItIn() throws Throwable {
     Linker linker = Linker.nativeLinker();
     MethodHandle lock =
@@ -50,7 +48,21 @@ final class AnonymousMappingTest {
     assumeTrue(
         (int) lock.invokeExact(mapping.getAddress(), LockedProcess.LENGTH) == 0,
         "mlock is refused");
-    assertFalse(LockedProcess.isResident(mapping));
+    try {
+      assertEquals("Rss: 0 kB", readResidentSize(mapping.getAddress()));
+    } finally {
+      Reference.reachabilityFence(mapping);
+    }
+  }
+
+  /** Unlike {@code mincore}, this does not count the kernel's shared zero page. */
+  private static String readResidentSize(long startAddress) throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/smaps")).stream()
+        .dropWhile(line -> !line.startsWith(Long.toHexString(startAddress) + "-"))
+        .filter(line -> line.startsWith("Rss:"))
+        .findFirst()
+        .orElseThrow()
+        .replaceAll(" +", " ");
   }
 
   /** Maps little enough for the limit of locked memory that an unprivileged process has. */

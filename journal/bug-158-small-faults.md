@@ -10,11 +10,10 @@ outlived `close`. (e) Log records name `LogQueue` as their source.
 cipher had its own `Cleaner`. (e) The JDK takes the source from the stack of the thread that publishes.
 
 **Fix.** (a) The manual says 41 MiB. (b) The algorithms are fetched first, and the JDK's are used otherwise. (c) Port 0 is
-refused. (d) An automatic arena frees the context. **The loopback address of (c), and (e), are open.** The logger's name is right.
-
-**Other options.** Setting a record's source needs `java.util.logging`, on which the library does not depend.
+refused. (d) An automatic arena frees the context. (e) If `java.util.logging` is the backend, each record gets its logger's name as
+its source. The dependency on that module is optional. **The loopback address of (c) is open.**
 
 **Cost.** None.
 
 **Test.** `EnvironmentTest.secretWorksIfOpenSslOffersNoCipher` and `memberWithPortZeroIsRefused`, `UnloadingTest`;
-`LogHandlerTest.recordNamesClassThatLogged` is expected to fail.
+`LogHandlerTest.recordNamesClassThatLogged`.

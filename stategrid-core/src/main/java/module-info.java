@@ -3,6 +3,7 @@
  * java.base/jdk.internal.misc=org.agrona --enable-native-access=io.stategrid}.
  */
 module io.stategrid {
+  requires static java.logging;
   requires jdk.management;
   requires org.agrona;
   requires transitive org.jspecify;

@@ -13,7 +13,11 @@ public final class MemberLogger implements Logger {
   }
 
   public static Logger of(Class<?> type) {
-    return new MemberLogger(System.getLogger(type.getName()));
+    Module backend = System.LoggerFinder.getLoggerFinder().getClass().getModule();
+    return new MemberLogger(
+        "java.logging".equals(backend.getName())
+            ? new JdkLogger(type.getName())
+            : System.getLogger(type.getName()));
   }
 
   @Override

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The application's log handler blocks, as on a full pipe, or throws. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -116,7 +115,6 @@ final class LogHandlerTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 158: the JDK takes a record's source from the stack of the logging thread")
   void recordNamesClassThatLogged() {
     handlerDefect = () -> records.forEach(LogRecord::getSourceClassName); // Infers it now.
     MemberLogger.of(LogHandlerTest.class).log(System.Logger.Level.WARNING, "a source");

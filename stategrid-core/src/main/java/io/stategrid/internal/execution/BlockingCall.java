@@ -1,6 +1,7 @@
 package io.stategrid.internal.execution;
 
 import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.MessageWriter;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
@@ -54,6 +55,11 @@ record BlockingCall(
         .putInt(argumentsChecksum)
         .putLong(durationNs)
         .putBoolean(isMemberReplaced);
+  }
+
+  void broadcastReport(MessageWriter writer) {
+    write(writer.begin(MessageType.BLOCKING_CALLS));
+    writer.broadcast();
   }
 
   boolean hasReturned() {

@@ -28,6 +28,7 @@ public final class CallQuarantine implements ProblemSource {
   private static final int MAX_BLOCKED_MEMBER_COUNT = 2;
 
   private static final int CAPACITY = 64;
+  private static final long ANNOUNCEMENT_INTERVAL_NS = 250_000_000;
 
   /** What a primary does with a request. */
   public enum Decision {
@@ -63,15 +64,27 @@ public final class CallQuarantine implements ProblemSource {
 
   private @Nullable ClusterState state;
   private int maxCallerId;
+  private long nextAnnouncementRunTimeNs;
 
   public CallQuarantine(MemberContext context) {
     this.context = context;
   }
 
   /** Handles BLOCKING_CALLS. */
-  public void onBlockingCalls(MessageReader reader) {
+  public void onBlockingCalls(long sourceId, MessageReader reader) {
     while (reader.getRemainingLength() > 0) {
-      recordCall(BlockingCall.read(reader));
+      BlockingCall call = BlockingCall.read(reader);
+      // An announcement of a running member's call may have been sent before its readmission.
+      if (call.hasReturned() || sourceId == call.memberId() || !isRunning(call.memberId())) {
+        recordCall(call);
+      }
+    }
+  }
+
+  /** Repeats the announcement of the calls that have ended members, which nothing acknowledges. */
+  public void doWork() {
+    if (context.getRunTimeNs() >= nextAnnouncementRunTimeNs) {
+      announceLostMembers();
     }
   }
 
@@ -87,9 +100,7 @@ public final class CallQuarantine implements ProblemSource {
     newState.members().forEach(member -> maxCallerId = Math.max(maxCallerId, member.callerId()));
     state = newState;
     reports.removeIf(report -> report.call().isPermanent() && isRetired(report.call()));
-    if (!reports.isEmpty() && isOldestOwner(newState)) {
-      announceLostMembers();
-    }
+    announceLostMembers();
   }
 
   /** Decides about a request whose arguments are in {@code buffer}. */
@@ -171,6 +182,10 @@ public final class CallQuarantine implements ProblemSource {
           return;
         }
         reports.remove(i);
+        if (known.isPermanent() && call.hasReturned()) {
+          // A failed member does not know the owners that have joined since.
+          call.broadcastReport(context.getWriter());
+        }
         break;
       }
     }
@@ -204,8 +219,11 @@ public final class CallQuarantine implements ProblemSource {
     }
   }
 
-  /** A new owner becomes a primary only after several states, so one lost message is harmless. */
   private void announceLostMembers() {
+    nextAnnouncementRunTimeNs = context.getRunTimeNs() + ANNOUNCEMENT_INTERVAL_NS;
+    if (reports.isEmpty() || state == null || !isOldestOwner(state)) {
+      return;
+    }
     List<BlockingCall> calls =
         reports.stream()
             .map(Report::call)

@@ -10,10 +10,13 @@ import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.protocol.Partitioner;
+import io.stategrid.internal.transport.Transport;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -82,8 +85,9 @@ public final class CallWatchdog {
   private volatile @Nullable CountDownLatch exitReports;
 
   // The agent uses these outside its calls, and the watchdog while it has locked one.
-  private long[] ownerMemberIds = {};
+  private List<Member> owners = List.of();
   private boolean hasNotifiedOwners;
+  private boolean hasReportedPermanentCall;
 
   CallWatchdog(MemberContext context, ProcessorRunner runner, RunningCall call) {
     this.context = context;
@@ -167,23 +171,39 @@ public final class CallWatchdog {
     return isAbandoned;
   }
 
+  /** Returns whether the owners have been told of a call that may never return. Agent only. */
+  public boolean hasReportedPermanentCall() {
+    return hasReportedPermanentCall;
+  }
+
+  /**
+   * Tells the last known owners and {@code seeds} that no call blocks this member, whose own
+   * transport is closed. Agent only.
+   */
+  public void sendLateReturn(Transport transport, List<InetSocketAddress> seeds) {
+    MessageWriter message = new MessageWriter(transport).begin(MessageType.BLOCKING_CALLS);
+    BlockingCall.createReturned(context.getMemberId()).write(message);
+    Stream.concat(seeds.stream(), owners.stream().map(Member::address))
+        .distinct()
+        .forEach(address ->
+            transport.sendToAddress(address, message.getBuffer(), 0, message.getPosition()));
+    transport.flush();
+  }
+
   /** Agent only. */
   void setMembers(List<Member> members) {
-    ownerMemberIds =
+    owners =
         members.stream()
             .filter(Member::ownPartitions)
-            .mapToLong(Member::memberId)
-            .filter(memberId -> memberId != context.getMemberId())
-            .toArray();
+            .filter(member -> member.memberId() != context.getMemberId())
+            .toList();
   }
 
   /** Tells the owners that the call has returned, if they know of it. Agent only. */
   void reportReturn() {
     if (hasNotifiedOwners) {
       hasNotifiedOwners = false;
-      MessageWriter agentWriter = context.getWriter().begin(MessageType.BLOCKING_CALLS);
-      BlockingCall.createReturned(context.getMemberId()).write(agentWriter);
-      agentWriter.broadcast();
+      BlockingCall.createReturned(context.getMemberId()).broadcastReport(context.getWriter());
     }
   }
 
@@ -205,10 +225,11 @@ public final class CallWatchdog {
 
   private void notifyOwners() {
     hasNotifiedOwners = true;
+    hasReportedPermanentCall |= durationNs >= UNINTERRUPTIBLE_DURATION_NS;
     runner.describeRunningCall(durationNs).write(writer.begin(MessageType.BLOCKING_CALLS));
-    for (int i = 0; i < Math.min(ownerMemberIds.length, MAX_OWNERS_PER_POLL); i++) {
-      nextOwnerIndex = (nextOwnerIndex + 1) % ownerMemberIds.length;
-      sendMessage(ownerMemberIds[nextOwnerIndex]);
+    for (int i = 0; i < Math.min(owners.size(), MAX_OWNERS_PER_POLL); i++) {
+      nextOwnerIndex = (nextOwnerIndex + 1) % owners.size();
+      sendMessage(owners.get(nextOwnerIndex).memberId());
     }
   }
 

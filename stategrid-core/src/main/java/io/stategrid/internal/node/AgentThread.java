@@ -191,6 +191,9 @@ final class AgentThread implements CallWatchdog.AgentControl {
     }
     hasEnded = true;
     LockSupport.unpark(watchdog);
+    if (failureLatch.getFailure() != null && node.getCallWatchdog().hasReportedPermanentCall()) {
+      LateReturnReporter.reportReturn(node.getContext().getConfig(), node.getCallWatchdog());
+    }
   }
 
   private void runDutyCycle() {

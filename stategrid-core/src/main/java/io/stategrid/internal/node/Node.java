@@ -179,6 +179,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       partitions.allowDiscards();
     }
     rowMemoryMonitor.doWork();
+    runner.getQuarantine().doWork();
     partitions.doWork();
     transport.flush();
     listeners.doWork();
@@ -460,7 +461,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       case MessageType.EVERY_CHANGE -> conflation.onAnnouncement();
       case MessageType.ROW_MEMORY -> partitions.onRowMemory(sourceId, reader);
       case MessageType.ROW_USAGE -> rowMemoryMonitor.onNeighborUsage(sourceId, reader);
-      case MessageType.BLOCKING_CALLS -> runner.getQuarantine().onBlockingCalls(reader);
+      case MessageType.BLOCKING_CALLS -> runner.getQuarantine().onBlockingCalls(sourceId, reader);
       case MessageType.RESULTS -> updates.onResults(sourceId, reader);
       case MessageType.REQUEST_GAP -> updates.onGap(reader.getPartitionId(), reader);
       case MessageType.CALL_RUNNING -> updates.onCallRunning(reader.getPartitionId(), reader);

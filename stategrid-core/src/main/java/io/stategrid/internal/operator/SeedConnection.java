@@ -109,6 +109,11 @@ public final class SeedConnection implements AutoCloseable {
     }
   }
 
+  /** Returns the addresses of the seeds that have been resolved so far. */
+  public List<InetSocketAddress> getSeedAddresses() {
+    return seeds.getAddresses();
+  }
+
   /** Opens a transport on {@code localAddress}, which the caller must close. */
   public Transport openTransport(InetSocketAddress localAddress) {
     if (config.getClusterSecret() == null) {

@@ -50,6 +50,7 @@ class FaultyProcessorTest {
       Processor.of("increment", 1, Request.class, Count.class, this::incrementCount);
   private final AtomicInteger blockedCallCount = new AtomicInteger();
   private final Semaphore testEnd = new Semaphore(0);
+  private volatile boolean blocksNewCalls = true;
   private TestCluster cluster;
 
   @BeforeEach
@@ -106,18 +107,14 @@ class FaultyProcessorTest {
 
   @Test
   void callThatNeverReturnsEndsOnlyItsMember() throws Exception {
-    int primaryIndex = cluster.findPrimaryIndex(ROUTING_KEY);
-    var termination = cluster.getMember(primaryIndex).getTermination();
-    assertCallIsCancelledOnce(
-        cluster.getMember((primaryIndex + 1) % 4), Defect.BLOCK_UNINTERRUPTIBLY);
-    assertEquals(TerminationCause.FAILED, termination.get(60, TimeUnit.SECONDS));
+    int primaryIndex = blockPrimaryUntilFailure();
     try (Grid successor = Grid.join(cluster.getConfig(primaryIndex))) {
       assertEquals(new Count(2), successor.get(COUNTS, ROUTING_KEY, 0).value());
       UpdateResult<Count> repeat = submit(successor, Defect.BLOCK_UNINTERRUPTIBLY).join();
       assertEquals(Outcome.REJECTED, repeat.outcome(), repeat.error());
       assertEquals(1, blockedCallCount.get());
 
-      testEnd.release(2);
+      blocksNewCalls = false;
       List<Grid> members =
           IntStream.range(0, 4)
               .mapToObj(index -> index == primaryIndex ? successor : cluster.getMember(index))
@@ -130,6 +127,28 @@ class FaultyProcessorTest {
       TestCluster.waitUntil("the reinstatement", () -> successor.isCallable(increment));
       assertEquals(new Count(3), submit(successor, Defect.BLOCK_UNINTERRUPTIBLY).join().value());
     }
+  }
+
+  @Test
+  void runsIdenticalCallOnceFirstOneHasReturnedAfterItsMemberFailed() throws Exception {
+    try (Grid successor = Grid.join(cluster.getConfig(blockPrimaryUntilFailure()))) {
+      testEnd.release(2);
+      TestCluster.waitUntil(
+          "an identical call to be applied",
+          () ->
+              submit(successor, Defect.BLOCK_UNINTERRUPTIBLY).join().outcome() == Outcome.APPLIED);
+      assertEquals(2, blockedCallCount.get());
+    }
+  }
+
+  /** Returns the index of the failed member, whose call is still blocked. */
+  private int blockPrimaryUntilFailure() throws Exception {
+    int primaryIndex = cluster.findPrimaryIndex(ROUTING_KEY);
+    var termination = cluster.getMember(primaryIndex).getTermination();
+    assertCallIsCancelledOnce(
+        cluster.getMember((primaryIndex + 1) % 4), Defect.BLOCK_UNINTERRUPTIBLY);
+    assertEquals(TerminationCause.FAILED, termination.get(60, TimeUnit.SECONDS));
+    return primaryIndex;
   }
 
   private void assertCallIsCancelledOnce(Grid caller, Defect defect) throws Exception {
@@ -165,7 +184,9 @@ class FaultyProcessorTest {
       case BLOCK -> blockUntilInterrupt();
       case BLOCK_UNINTERRUPTIBLY -> {
         blockedCallCount.incrementAndGet();
-        testEnd.acquireUninterruptibly();
+        if (blocksNewCalls) {
+          testEnd.acquireUninterruptibly();
+        }
       }
     }
   }

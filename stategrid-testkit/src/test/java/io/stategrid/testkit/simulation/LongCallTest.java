@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A processor call that takes long on every primary, between increments of the same caller. */
 class LongCallTest {
@@ -150,15 +149,22 @@ class LongCallTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 126: no member is left to announce that the call has returned")
-  void runsIdenticalCallOnceFirstOneHasReturnedAfterItsMemberFailed() {
-    SimulatedProcess caller = grid.getNonReplicas().getFirst();
-    cluster.awaitResult(submitBlock(caller, 9500, false));
-    cluster.runFor(Duration.ofSeconds(10));
+  void rejectsIdenticalCallOnOwnersThatMissedAnnouncementsAtTheirJoin() {
+    assertCancelled(
+        cluster.awaitResult(submitBlock(grid.getNonReplicas().getFirst(), ENDLESS_MS, false)));
     cluster.startAll();
-
-    cluster.awaitResult(submitBlock(caller, 9500, false));
-    assertEquals(2, blockedProcesses.size());
+    for (SimulatedProcess process : cluster.getProcesses()) {
+      process.kill();
+      process.start();
+      CounterCluster.dropMessages(process, MessageType.BLOCKING_CALLS);
+      cluster.startAll();
+      cluster.runFor(Duration.ofSeconds(2));
+      CounterCluster.dropMessages(process);
+      cluster.runFor(Duration.ofSeconds(2));
+      assertRejected(
+          cluster.awaitResult(submitBlock(process, ENDLESS_MS, false)),
+          "has not returned on another member");
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.stategrid;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** An {@link EntryProcessor}'s access to the rows under its routing key. */
@@ -22,6 +23,13 @@ public interface ProcessorContext {
    */
   default <T> void forEachRow(Table<T> table, Consumer<Row<T>> action) {
     throw new UnsupportedOperationException(getClass().getName() + " does not list rows");
+  }
+
+  /** Returns whether {@link #forEachRow} would pass a row. The grid stops at the first one. */
+  default boolean hasRows(Table<?> table) {
+    AtomicBoolean hasRows = new AtomicBoolean();
+    forEachRow(table, _ -> hasRows.set(true));
+    return hasRows.get();
   }
 
   /**

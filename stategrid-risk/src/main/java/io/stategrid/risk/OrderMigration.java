@@ -5,10 +5,12 @@ import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /**
  * Builds the {@link PriceLevels} of orders that were stored in format version 1 or 2, from their
@@ -21,11 +23,16 @@ final class OrderMigration {
   /** An upper bound for what an instrument writes besides its levels. */
   private static final int INSTRUMENT_LENGTH = 160;
 
+  private static final int MAX_LEVEL_COUNT =
+      (MAX_WRITE_LENGTH - INSTRUMENT_LENGTH) / PriceLevels.LEVEL_LENGTH;
+
+  private record LevelKey(boolean isBuy, long price) {}
+
   private OrderMigration() {}
 
   /**
-   * Migrates as many instruments as fit one update, and returns whether none is left. The caller
-   * writes the sequence of the limit row.
+   * Migrates as many orders as fit one update, and returns whether none is left. The caller writes
+   * the sequence of the limit row.
    */
   static boolean migrateOrders(ProcessorContext context, Row<BookLimit> limit) {
     if (!isPending(context, limit)) {
@@ -35,7 +42,7 @@ final class OrderMigration {
     context.forEachRow(
         OrderTotals.TABLE,
         totals -> {
-          if (totals.getInt(OrderTotals.LEVEL_COUNT) > 0) {
+          if (isMigrated(totals)) {
             migratedInstruments.add(totals.getLongKey());
           }
         });
@@ -48,21 +55,26 @@ final class OrderMigration {
         return false;
       }
       writeLength += length;
-      storeLevels(context, limit, orders);
+      if (!storeLevels(context, limit, orders, MAX_LEVEL_COUNT, _ -> false)) {
+        return false;
+      }
     }
     BookValuation.resetRow(context, true);
     return true;
   }
 
-  /** Must precede a change of an order's reservation in {@code instrument}. */
-  static void migrateInstrument(ProcessorContext context, Row<BookLimit> limit, long instrument) {
+  /** Must precede a change of an order's reservation at {@code price} in {@code instrument}. */
+  static void migrateInstrument(
+      ProcessorContext context, Row<BookLimit> limit, long instrument, long price) {
     if (!OpenAmounts.hasOpenAmount(limit) && !BookValuation.getRow(context).exists()) {
       BookValuation.resetRow(context, false);
-    } else if (isPending(context, limit)
-        && context.getRow(OrderTotals.TABLE, instrument).getInt(OrderTotals.LEVEL_COUNT) == 0) {
-      List<OpenOrder> orders = readOrders(context).get(instrument);
+    } else if (isPending(context, limit)) {
+      Row<OrderTotals> totals = context.getRow(OrderTotals.TABLE, instrument);
+      List<OpenOrder> orders = isMigrated(totals) ? null : readOrders(context).get(instrument);
       if (orders != null) {
-        storeLevels(context, limit, orders);
+        // One update can change several reservations, so only the first stores other prices.
+        int levelCount = totals.getInt(OrderTotals.LEVEL_COUNT) == 0 ? MAX_LEVEL_COUNT : 0;
+        storeLevels(context, limit, orders, levelCount, levelPrice -> levelPrice == price);
       }
     }
   }
@@ -83,9 +95,9 @@ final class OrderMigration {
     }
     BookValuation.resetRow(context, false);
     if (limit.getLong(BookLimit.SEQUENCE) > 0
-        && !BookRows.getExposureRow(context).getBoolean(BookExposure.UNTRADED)) {
-      context.forEachRow(
-          TradeProcessors.READ_ONLY_TABLE, _ -> limit.setBoolean(BookLimit.HAS_ORDERS, true));
+        && !BookRows.getExposureRow(context).getBoolean(BookExposure.UNTRADED)
+        && context.hasRows(TradeProcessors.READ_ONLY_TABLE)) {
+      limit.setBoolean(BookLimit.HAS_ORDERS, true);
     }
   }
 
@@ -108,24 +120,65 @@ final class OrderMigration {
     return ordersByInstrument;
   }
 
-  /** {@code orders} are all those of one instrument. */
-  private static void storeLevels(
-      ProcessorContext context, Row<BookLimit> limit, List<OpenOrder> orders) {
+  private static boolean isMigrated(Row<OrderTotals> totals) {
+    return totals.getInt(OrderTotals.LEVEL_COUNT) > 0
+        && !totals.getBoolean(OrderTotals.PARTLY_MIGRATED);
+  }
+
+  /**
+   * Stores {@code maxLevelCount} missing levels and those at a required price, and returns whether
+   * none is left. {@code orders} are all those of one instrument.
+   */
+  private static boolean storeLevels(
+      ProcessorContext context,
+      Row<BookLimit> limit,
+      List<OpenOrder> orders,
+      int maxLevelCount,
+      LongPredicate isRequiredPrice) {
     long instrument = orders.getFirst().instrument();
     Row<OrderTotals> totals = context.getRow(OrderTotals.TABLE, instrument);
-    // Of the orders' amounts, this leaves those of version 1 subtracted from the limit row.
-    OpenAmounts.addValue(limit, BookLimit.OPEN_BUY_AMOUNT, totals.getLong(OrderTotals.BUY_AMOUNT));
-    OpenAmounts.addValue(
-        limit, BookLimit.OPEN_SELL_AMOUNT, totals.getLong(OrderTotals.SELL_AMOUNT));
     PriceLevels levels = OpenAmounts.loadLevels(context, instrument);
-    for (OpenOrder order : orders) {
+    if (levels.getLevelCount() == 0) {
+      // From here on, the limit row counts each order without a level as version 1 did.
       OpenAmounts.addValue(
-          limit,
-          OpenAmounts.getOpenAmountField(Long.signum(order.quantity())),
-          -Math.abs(order.quantity()) * order.price());
-      levels.addOrder(context, order.quantity(), order.price(), 0);
+          limit, BookLimit.OPEN_BUY_AMOUNT, totals.getLong(OrderTotals.BUY_AMOUNT));
+      OpenAmounts.addValue(
+          limit, BookLimit.OPEN_SELL_AMOUNT, totals.getLong(OrderTotals.SELL_AMOUNT));
     }
+    int storedCount = 0;
+    Map<LevelKey, Long> missingLevels = findMissingLevels(orders, levels);
+    for (Map.Entry<LevelKey, Long> level : missingLevels.entrySet()) {
+      long price = level.getKey().price();
+      long quantity = level.getValue();
+      if (storedCount < maxLevelCount || isRequiredPrice.test(price)) {
+        OpenAmounts.addValue(
+            limit,
+            OpenAmounts.getOpenAmountField(Long.signum(quantity)),
+            -Math.abs(quantity) * price);
+        levels.addOrder(context, quantity, price, 0);
+        storedCount++;
+      }
+    }
+    boolean isComplete = storedCount == missingLevels.size();
+    totals.setBoolean(OrderTotals.PARTLY_MIGRATED, !isComplete);
     OpenAmounts.storeTotals(context, instrument, levels);
     limit.setBoolean(BookLimit.HAS_ORDERS, true);
+    return isComplete;
+  }
+
+  /** Returns the signed quantities of {@code orders} that {@code levels} lack. */
+  private static Map<LevelKey, Long> findMissingLevels(List<OpenOrder> orders, PriceLevels levels) {
+    Map<LevelKey, Long> quantities = new LinkedHashMap<>();
+    for (OpenOrder order : orders) {
+      quantities.merge(
+          new LevelKey(order.quantity() > 0, order.price()), order.quantity(), Math::addExact);
+    }
+    for (int index = 0; index < levels.getLevelCount(); index++) {
+      long quantity = levels.getQuantity(index);
+      quantities.merge(
+          new LevelKey(quantity > 0, levels.getPrice(index)), -quantity, Math::addExact);
+    }
+    quantities.values().removeIf(quantity -> quantity == 0);
+    return quantities;
   }
 }

@@ -133,13 +133,16 @@ final class OrderRows {
     long instrument = order.getLong(INSTRUMENT);
     long oldInstrument =
         reservation.exists() ? reservation.getLong(OpenOrder.INSTRUMENT) : instrument;
-    OrderMigration.migrateInstrument(context, limit, oldInstrument);
-    OrderMigration.migrateInstrument(context, limit, instrument);
+    long oldPrice = reservation.getLong(OpenOrder.PRICE);
+    OrderMigration.migrateInstrument(context, limit, oldInstrument, oldPrice);
+    if (instrument != oldInstrument) {
+      OrderMigration.migrateInstrument(context, limit, instrument, oldPrice);
+    }
     OpenAmounts.removeReservation(
         context,
         oldInstrument,
         reservation.getLong(OpenOrder.QUANTITY),
-        reservation.getLong(OpenOrder.PRICE),
+        oldPrice,
         order.getLong(OrderState.RESERVED_LIMIT_PRICE));
     long limitPrice = order.getLong(OrderState.LIMIT_PRICE);
     order.setLong(OrderState.RESERVED_LIMIT_PRICE, limitPrice);

@@ -1,5 +1,6 @@
 package io.stategrid.risk;
 
+import io.stategrid.BooleanField;
 import io.stategrid.DecimalPlaces;
 import io.stategrid.IntField;
 import io.stategrid.LongField;
@@ -23,6 +24,7 @@ import io.stategrid.Table;
  * @param validDecreaseAmount the {@code decreaseAmount} while it is
  * @param expiredIncreaseAmount the {@code increaseAmount} afterwards
  * @param expiredDecreaseAmount the {@code decreaseAmount} afterwards
+ * @param partlyMigrated whether {@link OrderMigration} has stored only some of the levels
  */
 record OrderTotals(
     long buyQuantity,
@@ -38,7 +40,8 @@ record OrderTotals(
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long validIncreaseAmount,
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long validDecreaseAmount,
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long expiredIncreaseAmount,
-    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long expiredDecreaseAmount) {
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long expiredDecreaseAmount,
+    boolean partlyMigrated) {
   static final Table<OrderTotals> TABLE =
       Table.ofReplicasOnly("risk.order_totals", OrderTotals.class);
 
@@ -56,4 +59,5 @@ record OrderTotals(
       SCHEMA.getLongField("expiredIncreaseAmount");
   static final LongField<OrderTotals> EXPIRED_DECREASE =
       SCHEMA.getLongField("expiredDecreaseAmount");
+  static final BooleanField<OrderTotals> PARTLY_MIGRATED = SCHEMA.getBooleanField("partlyMigrated");
 }

@@ -27,7 +27,7 @@ final class PriceLevels {
 
   private static final BytesField<Chunk> LEVELS = TABLE.getSchema().getBytesField("levels");
   private static final int LEVELS_PER_CHUNK = 32;
-  private static final int CHUNK_LENGTH = LEVELS_PER_CHUNK * LEVEL_LENGTH;
+  static final int CHUNK_LENGTH = LEVELS_PER_CHUNK * LEVEL_LENGTH;
   private static final ThreadLocal<PriceLevels> INSTANCE =
       ThreadLocal.withInitial(PriceLevels::new);
 

@@ -23,6 +23,7 @@ final class InMemoryBook implements ProcessorContext {
   private final Map<RowKey, Row<?>> writtenRows = new HashMap<>();
   private final Map<RowKey, Long> writeTimesMs = new HashMap<>();
   private boolean isRejected;
+  private int listedRowCount;
   private long lastRebootTimeMs = Long.MIN_VALUE;
   private long timeMs = 1_800_000_000_000L;
 
@@ -33,6 +34,7 @@ final class InMemoryBook implements ProcessorContext {
     openRows.clear();
     writtenRows.clear();
     isRejected = false;
+    listedRowCount = 0;
     processor.getFunction().process(this, argumentValue, result);
     if (!isRejected) {
       writtenRows.forEach((key, row) -> storeRecord(key, row.exists() ? row.get() : null));
@@ -79,10 +81,31 @@ final class InMemoryBook implements ProcessorContext {
         Object record =
             openRow == null ? records.get(key) : openRow.exists() ? openRow.get() : null;
         if (record != null) {
+          listedRowCount++;
           action.accept(createRow(table, key.key(), record));
         }
       }
     }
+  }
+
+  @Override
+  public boolean hasRows(Table<?> table) {
+    int previousCount = listedRowCount;
+    boolean hasRows = ProcessorContext.super.hasRows(table);
+    listedRowCount = previousCount;
+    return hasRows;
+  }
+
+  /** Returns how many rows the last update received from {@link #forEachRow}. */
+  int getListedRowCount() {
+    return listedRowCount;
+  }
+
+  /** Returns how many rows of {@code table} the last update wrote. */
+  long countWrittenRows(Table<?> table) {
+    return writtenRows.keySet().stream()
+        .filter(key -> key.table().getId() == table.getId())
+        .count();
   }
 
   /** Also removes the rows whose retention has ended. */

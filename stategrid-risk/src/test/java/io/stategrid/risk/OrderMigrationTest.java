@@ -4,7 +4,9 @@ import static io.stategrid.risk.RiskStatus.APPLIED;
 import static io.stategrid.risk.RiskStatus.LIMIT_EXCEEDED;
 import static io.stategrid.risk.RiskStatus.UNRECONCILED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.Limits;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,7 +36,7 @@ class OrderMigrationTest extends BookFixture {
     book.putRecord(
         OrderTotals.TABLE,
         INSTRUMENT,
-        new OrderTotals(20, 400, 0, 0, 400, 0, 0, 20, 0, 0, 0, 0, 0, 0));
+        new OrderTotals(20, 400, 0, 0, 400, 0, 0, 20, 0, 0, 0, 0, 0, 0, false));
     storeLimit(420, 1);
     closeOrder("low");
     assertOpenAmounts(5 * 20 + 10 * 30, 0);
@@ -57,6 +59,57 @@ class OrderMigrationTest extends BookFixture {
     assertEquals(APPLIED, reserveAmount(1));
     updateBook(RiskModel.MARK, new MarkArguments(299, 5, 1));
     assertOpenAmounts(403, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void migratesLongLadderInUpdatesOfLegalLength(int formatVersion) {
+    applyMark(1, 1);
+    int orderCount = 2100;
+    long amount = 0;
+    for (int price = 1; price <= orderCount; price++) {
+      book.putRecord(OpenOrder.TABLE, "order" + price, new OpenOrder(INSTRUMENT, 2, price));
+      amount += 2L * price;
+    }
+    if (formatVersion == 2) {
+      book.putRecord(
+          OrderTotals.TABLE,
+          INSTRUMENT,
+          new OrderTotals(2L * orderCount, amount, 0, 0, amount, 0, 0, 0, 0, 0, 0, 0, 0, 0, false));
+    }
+    storeLimit(amount, 1);
+
+    for (int price : new int[] {orderCount, 1, 1500}) {
+      closeOrder("order" + price);
+      assertLevelsFitUpdate();
+      amount -= 2L * price;
+      assertOpenAmounts(amount, 0);
+    }
+    assertEquals(UNRECONCILED, reserveAmount(1));
+    for (int markTime = 1; markTime <= 4; markTime++) {
+      applyMark(1, 1 + markTime);
+      assertLevelsFitUpdate();
+      assertEquals(APPLIED, applyTrade("x" + markTime, "order" + (2000 + markTime), 1, 1));
+      amount -= 2000 + markTime;
+      assertOpenAmounts(amount, 0);
+    }
+    assertEquals(LIMIT_EXCEEDED, reserveAmount(1));
+    applyMark(3000, 6);
+    assertOpenAmounts(3000L * (2 * (orderCount - 3) - 4), 0);
+    for (int price = 1; price <= orderCount; price++) {
+      closeOrder("order" + price);
+    }
+    assertOpenAmounts(0, 0);
+  }
+
+  @Test
+  void storedBookDoesNotListItsTrades() {
+    for (int index = 0; index < 10; index++) {
+      applyTrade("x" + index, "", 9, 10);
+    }
+    storeLimit(0, 1);
+    assertEquals(LIMIT_EXCEEDED, reserveAmount(101));
+    assertEquals(0, book.getListedRowCount());
   }
 
   @Test
@@ -97,6 +150,11 @@ class OrderMigrationTest extends BookFixture {
     importPosition(90, 10);
     storeLimit(0, 2); // The order and its close have each incremented the counter.
     assertEquals(LIMIT_EXCEEDED, reserveAmount(101));
+  }
+
+  private void assertLevelsFitUpdate() {
+    long length = book.countWrittenRows(PriceLevels.TABLE) * PriceLevels.CHUNK_LENGTH;
+    assertTrue(length < Limits.MAX_UPDATE_LENGTH / 2, "length=" + length);
   }
 
   private void storeLimit(long openBuyAmount, long sequence) {

@@ -55,6 +55,11 @@ final class ContextHandle extends AccessGuard implements ProcessorContext {
   }
 
   @Override
+  public boolean hasRows(Table<?> table) {
+    return getInvocation().hasRows(table);
+  }
+
+  @Override
   public void reject() {
     getInvocation().reject();
   }

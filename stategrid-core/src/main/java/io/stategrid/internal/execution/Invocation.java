@@ -14,9 +14,11 @@ import io.stategrid.internal.time.PartitionTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.MutableBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,6 +177,31 @@ final class Invocation implements ProcessorContext {
 
   @Override
   public <T> void forEachRow(Table<T> table, Consumer<Row<T>> action) {
+    visitRows(
+        table,
+        data -> {
+          RowBuffer<T> copy = new RowBuffer<>(table);
+          copy.getData().copyKey(data);
+          copy.getData().copyContent(data);
+          action.accept(copy);
+          return true;
+        });
+  }
+
+  @Override
+  public boolean hasRows(Table<?> table) {
+    MutableBoolean hasRows = new MutableBoolean();
+    visitRows(
+        table,
+        _ -> {
+          hasRows.set(true);
+          return false;
+        });
+    return hasRows.get();
+  }
+
+  /** Passes each present row under the routing key to {@code visitor}, until it returns false. */
+  private void visitRows(Table<?> table, Predicate<RowData> visitor) {
     declarations.requireRetained(table);
     List<RowData> accessedRows = new ArrayList<>();
     for (Slot slot : accessed) {
@@ -186,25 +213,21 @@ final class Invocation implements ProcessorContext {
         accessedRows.add(copy);
       }
     }
-    Consumer<RowData> visitor =
-        data -> {
-          if (data.isPresent()) {
-            RowBuffer<T> copy = new RowBuffer<>(table);
-            copy.getData().copyKey(data);
-            copy.getData().copyContent(data);
-            action.accept(copy);
-          }
-        };
-    accessedRows.forEach(visitor);
+    for (RowData data : accessedRows) {
+      if (data.isPresent() && !visitor.test(data)) {
+        return;
+      }
+    }
     getSource()
         .forEachKey(
             routingKey,
             table.getId(),
             data -> {
-              if (accessedRows.stream().noneMatch(data::hasSameKey)) {
-                getSource().readRow(routingKey, data);
-                visitor.accept(data);
+              if (accessedRows.stream().anyMatch(data::hasSameKey)) {
+                return true;
               }
+              getSource().readRow(routingKey, data);
+              return !data.isPresent() || visitor.test(data);
             });
   }
 

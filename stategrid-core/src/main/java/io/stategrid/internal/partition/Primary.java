@@ -13,7 +13,7 @@ import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.time.PartitionTime;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -140,7 +140,7 @@ final class Primary implements RowSource {
   }
 
   @Override
-  public void forEachKey(long routingKey, int tableId, Consumer<RowData> action) {
+  public void forEachKey(long routingKey, int tableId, Predicate<RowData> action) {
     replica.getState().getRows().forEachKey(routingKey, tableId, action);
   }
 

@@ -1,8 +1,8 @@
 package io.stategrid.internal.store;
 
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -74,9 +74,10 @@ public final class ReplicaRows extends PartitionRows {
   }
 
   /**
-   * Passes each key of a table under {@code routingKey} to {@code action}, in one reused object.
+   * Passes each key of a table under {@code routingKey} to {@code action}, in one reused object,
+   * until it returns false.
    */
-  public void forEachKey(long routingKey, int tableId, Consumer<RowData> action) {
+  public void forEachKey(long routingKey, int tableId, Predicate<RowData> action) {
     tables.requireOpen();
     flushWrites();
     RowTable table = tables.findTable(tableId);
@@ -90,7 +91,9 @@ public final class ReplicaRows extends PartitionRows {
       if (scanner.hasKey()) {
         scanner.getKey(key);
         scanner.skipKey();
-        action.accept(key);
+        if (!action.test(key)) {
+          return;
+        }
       } else {
         scanner.tryLoadSegment();
       }

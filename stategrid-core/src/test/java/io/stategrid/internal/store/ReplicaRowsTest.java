@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -43,6 +44,19 @@ class ReplicaRowsTest {
   @AfterEach
   void closePool() {
     pool.close();
+  }
+
+  @Test
+  void keyScanStopsOnRequest() {
+    RowKey first = RowKey.ofAnyKind(0);
+    IntStream.range(0, 1000).forEach(index -> writeRow(RowKey.ofAnyKind(index), 8));
+    AtomicInteger visitCount = new AtomicInteger();
+
+    rows.forEachKey(first.routingKey(), TABLE_ID, _ -> visitCount.incrementAndGet() < 2);
+
+    assertEquals(2, visitCount.getAndSet(0));
+    rows.forEachKey(first.routingKey(), TABLE_ID, _ -> visitCount.incrementAndGet() > 0);
+    assertTrue(visitCount.get() > 2);
   }
 
   @Test

@@ -14,11 +14,12 @@ A second round of testing found ten more spellings, such as "in '000", "(k)", "x
 so the default is now reversed where the text says what the figures are stated in: after "Limits in" or "Prices per", anything but a currency
 or a known neutral word is refused. So is a factor in any notation, such as `10^6` or "divide by".
 
-A file without a final line end is compared with its own format. Its last field is refused if it is empty where every earlier row or book
+A file without a final line end is compared with its own format. Its last field is refused if it is empty where every earlier row
 has a value, or has fewer decimal places than a column that pads all others with zeros. That covers the amounts of an export of two rows or more.
 
 **Other options.** Refusing every short row would refuse typed files that give the limit only on a book's first row. Comparing decimal places
-without the padding would refuse the complete prices `101.25` and `99.5`.
+without the padding would refuse the complete prices `101.25` and `99.5`. Requiring a limit wherever all earlier books have one refused
+the complete files of `ImportExportTest`.
 
 **Cost.** A title such as "Million Dollar Desk" or "Limits in London" is refused, with those words. So is a typed last price `3` below `2.50`
 without a line end. A file without a final line end is parsed once more.

@@ -8,6 +8,9 @@
 
 **Fix.** The column `has_had_orders` restores it. An older export with open orders or executions counts as having had orders.
 
-**Cost.** One more column.
+Further testing found `has_had_orders=0` for a book of `f4c13b4` that [no update had migrated](bug-040-orders-before-upgrade.md) yet.
+The export now submits that update itself.
 
-**Test.** `RepeatedImportTest.restoredBookCountsItsExposureAgainstReservation`.
+**Cost.** One more column. An export makes one forwarded read for each traded book without orders, and fails if it cannot migrate a book.
+
+**Test.** `RepeatedImportTest.restoredBookCountsItsExposureAgainstReservation`, `exportDetectsOrdersInBookOfFormatVersionOne`.

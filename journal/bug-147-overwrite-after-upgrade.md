@@ -6,8 +6,9 @@
 
 **Cause.** That version stored no digest, so every file looked new.
 
-**Fix.** Such a completion counts for any file with the same number of positions, until another import completes that name.
+**Fix.** Such a completion counts for any file with the same number of positions. At first it ended when another import
+completed the name. Further testing showed that the advised export and import do just that, after which the overwrite undid the fills again.
 
-**Cost.** The first overwrite under a reused name can be refused; another name works.
+**Cost.** An overwrite under a name that `f4c13b4` completed is refused whenever it has that number of positions; another name works.
 
 **Test.** `RepeatedImportTest.overwriteThatFormatVersionOneCompletedKeepsFill`.

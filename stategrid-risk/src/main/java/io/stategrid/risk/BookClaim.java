@@ -21,13 +21,16 @@ public record BookClaim(
     boolean hasPositions,
     boolean isPartial) {
   public static final long NO_LIMIT = -1;
+  public static final long UNKNOWN_LIMIT = -2;
 
   /**
    * The state after a claim.
    *
    * @param runId the run of the name that has the book
+   * @param loadedLimit the last limit that a file has loaded or confirmed under the name; {@link
+   *     #UNKNOWN_LIMIT} if no load is recorded
    */
-  public record Result(long runId) {}
+  public record Result(long runId, @DecimalPlaces(RiskModel.DECIMAL_PLACES) long loadedLimit) {}
 
   public BookClaim withExpectedRunId(long newExpectedRunId) {
     return new BookClaim(name, runId, newExpectedRunId, limit, hasPositions, isPartial);

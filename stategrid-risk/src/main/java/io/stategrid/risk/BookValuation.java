@@ -20,7 +20,7 @@ record BookValuation(int oldestMarkSeconds, boolean outdated) {
       TABLE.getSchema().getIntField("oldestMarkSeconds");
   static final BooleanField<BookValuation> OUTDATED = TABLE.getSchema().getBooleanField("outdated");
 
-  private static final long KEY = 0;
+  static final long KEY = 0;
 
   static Row<BookValuation> getRow(ProcessorContext context) {
     return context.getRow(TABLE, KEY);

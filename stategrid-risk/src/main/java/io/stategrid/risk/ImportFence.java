@@ -14,12 +14,14 @@ final class ImportFence {
    * A run's claim of a book. The row key is the import's name. Rows with long keys are copies.
    *
    * @param epoch orders the claims of one book
+   * @param loadedLimit see {@link BookClaim.Result#loadedLimit}
    */
   record Claim(
       long runId,
       long epoch,
       @DecimalPlaces(RiskModel.DECIMAL_PLACES) long limit,
-      boolean isPartial) {}
+      boolean isPartial,
+      @DecimalPlaces(RiskModel.DECIMAL_PLACES) long loadedLimit) {}
 
   static final Table<Claim> TABLE =
       Table.ofReplicasOnly("risk.book_claims", Claim.class, Duration.ofDays(7));
@@ -37,7 +39,9 @@ final class ImportFence {
     Row<Claim> row = context.getRow(TABLE, request.name());
     if (!row.exists() || row.get().runId() == request.expectedRunId()) {
       long epoch = getClaim(context, LATEST_KEY).epoch() + 1;
-      Claim claim = new Claim(request.runId(), epoch, request.limit(), request.isPartial());
+      long loadedLimit = row.exists() ? row.get().loadedLimit() : BookClaim.UNKNOWN_LIMIT;
+      Claim claim =
+          new Claim(request.runId(), epoch, request.limit(), request.isPartial(), loadedLimit);
       row.set(claim);
       context.getRow(TABLE, LATEST_KEY).set(claim);
       if (request.limit() != BookClaim.NO_LIMIT) {
@@ -50,7 +54,7 @@ final class ImportFence {
         context.getRow(TABLE, LATEST_WITH_ALL_POSITIONS_KEY).set(claim);
       }
     }
-    result.set(new BookClaim.Result(row.get().runId()));
+    result.set(new BookClaim.Result(row.get().runId(), row.get().loadedLimit()));
   }
 
   static void loadBook(
@@ -60,6 +64,7 @@ final class ImportFence {
       context.reject();
       return;
     }
+    recordLimit(context, load);
     switch (load.kind()) {
       case CREATE_BOOK ->
           result.set(callProcessor(context, RiskModel.CREATE_BOOK, load.decodeLimit()));
@@ -73,6 +78,19 @@ final class ImportFence {
           result.set(callProcessor(context, RiskModel.LOAD_POSITIONS, load.decodeBatch()));
       case RELOAD_POSITIONS ->
           result.set(callProcessor(context, RiskModel.RELOAD_POSITIONS, load.decodeBatch()));
+    }
+  }
+
+  /** A file's limit is in force from the load that creates or confirms its book. */
+  private static void recordLimit(ProcessorContext context, BookLoad load) {
+    Row<Claim> row = context.getRow(TABLE, load.name());
+    Claim claim = row.get();
+    if (load.kind() == BookLoad.Kind.CREATE_BOOK
+        || load.kind() == BookLoad.Kind.RESTORE_BOOK
+        || (claim.limit() == BookClaim.NO_LIMIT
+            && claim.loadedLimit() == BookClaim.UNKNOWN_LIMIT)) {
+      row.set(
+          new Claim(claim.runId(), claim.epoch(), claim.limit(), claim.isPartial(), claim.limit()));
     }
   }
 

@@ -21,10 +21,16 @@ final class ImportProcessor {
       return;
     }
     boolean hasClaim = state.runId() == step.runId();
+    Row<ImportState> lastCompletion = getLastCompletion(context, step.name());
+    if (hasClaim
+        && step.kind() != ImportStep.Kind.CONTINUE
+        && lastCompletion.exists()
+        && lastCompletion.get().positionDigest() != step.positionDigest()) {
+      lastCompletion.delete();
+    }
     if (hasClaim && step.kind() == ImportStep.Kind.COMPLETE) {
       row.set(createState(true, step, step.fileDigest(), state.loadStartTimeMs()));
       getCompletion(context, step.name(), step.positionDigest()).set(row.get());
-      getUnknownCompletion(context, step.name()).delete();
     } else if (hasClaim && step.kind() == ImportStep.Kind.CONFIRM_FILE && state.fileDigest() == 0) {
       row.set(createState(state.complete(), step, step.fileDigest(), context.getPartitionTimeMs()));
     }
@@ -48,8 +54,13 @@ final class ImportProcessor {
         getCompletion(context, step.name(), step.positionDigest()).exists()
             || getCompletion(context, step.name(), step.fileDigest()).exists()
             || (unknown.exists() && unknown.get().positionCount() == step.positionCount());
-    Row<ImportState> completion = getCompletion(context, step.name(), step.positionDigest());
-    boolean hasNewLimits = completion.exists() && !isSameFile(completion.get(), step);
+    Row<ImportState> lastCompletion = getLastCompletion(context, step.name());
+    if (state.complete()) {
+      lastCompletion.set(state);
+    }
+    boolean hasNewLimits =
+        lastCompletion.get().positionDigest() == step.positionDigest()
+            && !isSameFile(lastCompletion.get(), step);
     boolean isComplete = state.complete() && isSameFile(state, step);
     boolean isResumed = !state.complete() && state.fileDigest() == step.fileDigest();
     long startTimeMs = isResumed ? state.loadStartTimeMs() : 0;
@@ -88,6 +99,11 @@ final class ImportProcessor {
   /** Returns the row of a completion whose file is known only by its number of positions. */
   private static Row<ImportState> getUnknownCompletion(ProcessorContext context, String name) {
     return getCompletion(context, name, 0);
+  }
+
+  /** Returns the row of the last completion, which ends when other positions begin to load. */
+  private static Row<ImportState> getLastCompletion(ProcessorContext context, String name) {
+    return getCompletion(context, name, 2); // Digests are odd.
   }
 
   private static Row<ImportState> getCompletion(

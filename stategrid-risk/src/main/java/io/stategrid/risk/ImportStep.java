@@ -21,11 +21,11 @@ public record ImportStep(
   public enum Kind {
     /** Takes the name from any other run, and makes it incomplete unless this file completed it. */
     CLAIM,
-    /** Only checks the claim, before the first load. */
+    /** Checks the claim before the first load. */
     CHECK,
     /** Checks it too, and records that no stored value differs from the file. */
     CONFIRM_FILE,
-    /** Checks the claim between loads. */
+    /** Only checks the claim. */
     CONTINUE,
     COMPLETE
   }
@@ -36,7 +36,8 @@ public record ImportStep(
    * @param hasClaim false if another run has claimed the name since, so that this one must end
    * @param hasCompletedBefore whether these positions have ever completed the name. Every
    *     difference since then is a fill or a tick.
-   * @param hasNewLimits whether they last did that with other limits
+   * @param hasNewLimits whether they last did that with other limits, and no other positions have
+   *     been loaded under the name since
    * @param isComplete whether the name is complete
    * @param isResumed whether an earlier run has confirmed this file, and not completed it
    * @param elapsedSeconds the time since then

@@ -69,6 +69,19 @@ public record BookState(
         executionsChecksum);
   }
 
+  /** Returns this state for a book that has had an order. */
+  public BookState withPastOrders() {
+    return new BookState(
+        halted,
+        reserved,
+        maxMarkAgeSeconds,
+        hasOpenOrders,
+        hasExecutions,
+        true,
+        ordersChecksum,
+        executionsChecksum);
+  }
+
   /** Returns the text from which the stored digests of format version 2 were computed. */
   String formatForDigest() {
     return "BookState[halted="

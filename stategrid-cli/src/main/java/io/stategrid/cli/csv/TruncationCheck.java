@@ -51,7 +51,7 @@ final class TruncationCheck {
   private void addRecord(CsvRecord record) {
     previousFieldCount = record.getFieldCount();
     if (CsvLayout.getField(record, title).isEmpty()) {
-      hasMissingValue |= expectsValue(record);
+      hasMissingValue = true;
     } else {
       hasValue = true;
       if (isFigure()) {

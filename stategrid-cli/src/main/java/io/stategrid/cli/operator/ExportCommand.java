@@ -1,9 +1,11 @@
 package io.stategrid.cli.operator;
 
+import io.stategrid.Grid;
 import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionWriter;
 import io.stategrid.cli.operator.StoredBooks.StoredBook;
+import io.stategrid.risk.OrderHistory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -33,8 +35,8 @@ public final class ExportCommand extends ClusterCommand {
     }
     List<Book> books = new ArrayList<>();
     try (ClusterConnection connection = openConnection()) {
-      StoredBooks.scanBooks(
-          connection.joinCluster(StoredBooks.TABLES), stored -> books.add(copyBook(stored)));
+      Grid grid = connection.joinCluster(StoredBooks.TABLES);
+      StoredBooks.scanBooks(grid, stored -> books.add(copyBook(grid, stored)));
     }
     PositionFile file = new PositionFile(books, List.of());
     PositionWriter.writeFile(path, file.books());
@@ -53,12 +55,16 @@ public final class ExportCommand extends ClusterCommand {
     return 0;
   }
 
-  private static Book copyBook(StoredBook stored) {
+  private static Book copyBook(Grid grid, StoredBook stored) {
     Book book = new Book(stored.id);
     if (stored.limit != null) {
       book.setLimit(stored.limit.limit());
     }
-    book.setState(stored.getState());
+    boolean hasHadOrders =
+        stored.limit != null
+            && stored.exposure != null
+            && OrderHistory.hasHadOrders(grid, stored.id, stored.limit, stored.exposure);
+    book.setState(hasHadOrders ? stored.getState().withPastOrders() : stored.getState());
     stored.positionsByInstrument.forEach((instrument, position) ->
         book.addPosition(instrument, position.quantity(), position.markPrice()));
     return book;

@@ -7,6 +7,7 @@ import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.BookState;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.operator.StoredBooks.StoredBook;
+import io.stategrid.risk.BookClaim;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.QuantityArguments;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -77,6 +79,20 @@ final class FileComparison {
         });
     remainingBooks.forEach((id, book) -> comparison.compareBook(book, new StoredBook(id)));
     return comparison;
+  }
+
+  /**
+   * Restricts the corrections to the limits that differ from the name's earlier file. Returns
+   * false, and corrects none, if that is unknown for a limit which differs from the cluster's.
+   */
+  boolean restrictLimitCorrections(Map<Long, Long> loadedLimitsByBook) {
+    if (correctedLimitsByBook.keySet().stream()
+        .anyMatch(book -> Objects.equals(loadedLimitsByBook.get(book), BookClaim.UNKNOWN_LIMIT))) {
+      correctedLimitsByBook.clear();
+      return false;
+    }
+    loadedLimitsByBook.forEach(correctedLimitsByBook::remove);
+    return true;
   }
 
   /** Returns whether the import must not proceed. */

@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -101,7 +102,7 @@ public final class ImportCommand extends ClusterCommand {
     Grid grid = connection.joinCluster(StoredBooks.TABLES);
     ImportRun run = new ImportRun(file, importName);
     ImportStep.Result claim = run.takeStep(grid, ImportStep.Kind.CLAIM);
-    run.claimBooks(grid, file.books(), isPartial);
+    Map<Long, Long> loadedLimits = run.claimBooks(grid, file.books(), isPartial);
     // Since its completion, the differences are the day's fills and ticks.
     boolean wasComplete = claim.hasCompletedBefore();
     boolean overwrites = isOverwriteRequested && !wasComplete;
@@ -117,7 +118,16 @@ public final class ImportCommand extends ClusterCommand {
                 overwrites,
                 overwritesLimits,
                 wasComplete));
+    boolean correctsLimits =
+        isOverwriteRequested
+            && claim.hasNewLimits()
+            && comparison.restrictLimitCorrections(loadedLimits);
     comparison.printResult(output);
+    if (correctsLimits && comparison.hasObstacles()) {
+      new PositionLoader(grid, file, comparison, run, output).loadLimits();
+      output.println("The other values have changed since this name's completion, and are kept.");
+      return completeImport(connection, grid, run, importName, output);
+    }
     if (comparison.hasObstacles()) {
       output.printf(
           "The import \"%s\" has FAILED, and has loaded nothing.%s%n",
@@ -125,7 +135,16 @@ public final class ImportCommand extends ClusterCommand {
           claim.isComplete()
               ? " An earlier import of this file under this name stays complete."
               : "");
-      if (comparison.hasCorrectableValues() && !overwrites) {
+      if (claim.hasNewLimits()) {
+        output.println(
+            isOverwriteRequested
+                ? "The limits that completed this name are no longer known. Import only the"
+                    + " corrected limits under another --name, with --partial and --overwrite. To"
+                    + " complete this name again, run 'stategrid export', and import that file"
+                    + " under it."
+                : "These positions have completed this name with other limits. To set only the"
+                    + " changed limits, repeat the import with --overwrite.");
+      } else if (comparison.hasCorrectableValues() && !overwrites) {
         output.println(
             (wasComplete
                     ? "These positions have completed this name before. To load them again, pass"
@@ -156,6 +175,12 @@ public final class ImportCommand extends ClusterCommand {
           importName);
       return EXIT_NEGATIVE;
     }
+    return completeImport(connection, grid, run, importName, output);
+  }
+
+  private static int completeImport(
+      ClusterConnection connection, Grid grid, ImportRun run, String importName, PrintWriter output)
+      throws InterruptedException {
     // A process that sees the completion must not read an older state of another partition.
     Thread.sleep(connection.getMaxReadSkew());
     run.takeStep(grid, ImportStep.Kind.COMPLETE);

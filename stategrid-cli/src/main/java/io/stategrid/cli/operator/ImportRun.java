@@ -65,8 +65,9 @@ final class ImportRun {
 
   /**
    * Fences the loads of earlier runs in {@code books}, so that none follows this run's comparison.
+   * Returns the {@link BookClaim.Result#loadedLimit} of each book.
    */
-  void claimBooks(Grid grid, List<Book> books, boolean isPartial) {
+  Map<Long, Long> claimBooks(Grid grid, List<Book> books, boolean isPartial) {
     Map<Long, BookClaim> pendingClaims = new HashMap<>();
     for (Book book : books) {
       long limit = Objects.requireNonNullElse(book.getLimit(), BookClaim.NO_LIMIT);
@@ -75,12 +76,14 @@ final class ImportRun {
           new BookClaim(
               claim.name(), claim.runId(), 0, limit, book.getPositionCount() > 0, isPartial));
     }
-    submitClaims(grid, pendingClaims);
+    Map<Long, Long> loadedLimits = new HashMap<>();
+    submitClaims(grid, pendingClaims, loadedLimits);
     while (!pendingClaims.isEmpty()) {
       // This proves that the runs which have those books are earlier ones.
-      takeStep(grid, ImportStep.Kind.CHECK);
-      submitClaims(grid, pendingClaims);
+      takeStep(grid, ImportStep.Kind.CONTINUE);
+      submitClaims(grid, pendingClaims, loadedLimits);
     }
+    return loadedLimits;
   }
 
   /** Returns {@code load} as this run's. Checks the claim first, unless the last step is recent. */
@@ -96,7 +99,8 @@ final class ImportRun {
   }
 
   /** Removes the claims that succeed. Each other one then expects the run that has its book. */
-  private void submitClaims(Grid grid, Map<Long, BookClaim> pendingClaims) {
+  private void submitClaims(
+      Grid grid, Map<Long, BookClaim> pendingClaims, Map<Long, Long> loadedLimits) {
     LoadWindow window = createWindow(grid);
     new HashMap<>(pendingClaims)
         .forEach((book, bookClaim) ->
@@ -107,6 +111,7 @@ final class ImportRun {
                 result -> {
                   if (result.runId() == claim.runId()) {
                     pendingClaims.remove(book);
+                    loadedLimits.put(book, result.loadedLimit());
                   } else {
                     pendingClaims.put(book, bookClaim.withExpectedRunId(result.runId()));
                   }

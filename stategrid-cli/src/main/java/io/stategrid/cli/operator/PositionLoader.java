@@ -60,10 +60,7 @@ final class PositionLoader {
         overwrites || !comparison.getCorrectedLimitsByBook().isEmpty() ? correctValues() : 0;
     PositionBatch batch = new PositionBatch(0);
     for (Book book : file.books()) {
-      Long limit = book.getLimit();
-      if (limit != null) {
-        submitBook(book, limit);
-      }
+      submitBook(book);
       for (int index = 0; index < book.getPositionCount(); index++) {
         batch.addPosition(
             book.getInstrument(index), book.getQuantity(index), book.getMarkPrice(index));
@@ -87,6 +84,15 @@ final class PositionLoader {
         && positions.createdCount >= comparison.getMissingPositionCount();
   }
 
+  /** Corrects and creates limits, and changes no position. */
+  void loadLimits() {
+    correctValues();
+    for (Book book : file.books()) {
+      submitBook(book);
+    }
+    window.awaitLoads();
+  }
+
   /** Returns the number of quantities that have changed since the comparison, and are kept. */
   private long correctValues() {
     Totals corrections = new Totals();
@@ -98,13 +104,17 @@ final class PositionLoader {
     }
     window.awaitLoads();
     output.printf(
-        "Overwritten: %d limits and %d quantities. Mark prices follow.%n",
+        "Overwritten: %d limits and %d quantities.%n",
         comparison.getCorrectedLimitsByBook().size(),
         comparison.getQuantityCorrections().size() - corrections.differingCount);
     return corrections.differingCount;
   }
 
-  private void submitBook(Book book, long limit) {
+  private void submitBook(Book book) {
+    Long limit = book.getLimit();
+    if (limit == null) {
+      return;
+    }
     BookState state = book.getState();
     if (state == null) {
       submitLoad(book.getId(), BookLoad.createBook(limit), limits);

@@ -110,7 +110,7 @@ class PositionReaderTest {
   @ValueSource(
       strings = {
         HEADER + "1,7,1,10.50,900\n1,8,1,11.25\n1,9,1,1",
-        HEADER + "1,7,1,10,900\n1,8,1,11,\n2,9,1,1,",
+        HEADER + "1,7,1,10,900\n1,8,1,11,900\n2,9,1,1,",
         "book,instrument,qty,mark,limit,has_executions\n1,7,1,10,900,1\n2,7,1,10,900,",
         "book;instrument;qty;mark\n1;7;1;1.234,50\n1;8;1;1.234"
       })

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.stategrid.Grid;
 import io.stategrid.Outcome;
 import io.stategrid.cli.Main;
+import io.stategrid.cli.csv.PositionReader;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.HaltArguments;
@@ -21,6 +22,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -92,6 +94,47 @@ final class RepeatedImportTest {
   }
 
   @Test
+  void correctedLimitKeepsLimitOfOtherBook() throws IOException {
+    cluster
+        .runCommand("import", writeFile("1,7,100,10,5000", "2,7,1,10,50000"), "--name=D")
+        .assertMatches(0);
+    grid.update(RiskModel.SET_LIMIT, 2, new AmountArguments(2000_0000));
+
+    cluster
+        .runCommand(
+            "import", writeFile("1,7,100,10,6000", "2,7,1,10,50000"), "--name=D", "--overwrite")
+        .assertMatches(0);
+    cluster.runCommand("get", 1).assertMatches(0, "limit: 6000.0000");
+    cluster.runCommand("get", 2).assertMatches(0, "limit: 2000.0000");
+  }
+
+  @Test
+  void correctedLimitCompletesNameAndKeepsFill() throws Exception {
+    cluster.runCommand("import", writeFile("1,7,100,10,5000"), "--name=D").assertMatches(0);
+    bookTrade(grid, 400);
+    Path corrected = writeFile("1,7,100,10,6000", "2,,,,70");
+    cluster.runCommand("import", corrected, "--name=D").assertMatches(1);
+
+    cluster.runCommand("import", corrected, "--name=D", "--overwrite").assertMatches(0);
+    cluster.runCommand("get", 1, 7).assertMatches(0, "limit: 6000.0000", "quantity=500");
+    cluster.runCommand("get", 2).assertMatches(0, "limit: 70.0000");
+    assertTrue(ImportState.awaitCompletion(grid, "D", Duration.ofSeconds(10)));
+  }
+
+  @Test
+  void correctedLimitDoesNotCompleteNameOverPositionsOfOtherFile() throws IOException {
+    cluster.runCommand("import", writeFile("1,7,100,10,5000"), "--name=D").assertMatches(0);
+    cluster
+        .runCommand("import", writeFile("1,7,1,10,5000"), "--name=D", "--overwrite")
+        .assertMatches(0);
+    for (int count = 0; count < 2; count++) {
+      cluster
+          .runCommand("import", writeFile("1,7,100,10,6000"), "--name=D", "--overwrite")
+          .assertMatches(1);
+    }
+  }
+
+  @Test
   void ignoredStateColumnsKeepValuesOfCluster() throws IOException {
     cluster.runCommand("import", writeFile("1,7,0,10,10000")).assertMatches(0);
     bookTrade(grid, 1);
@@ -121,6 +164,8 @@ final class RepeatedImportTest {
     for (int count = 0; count < 2; count++) {
       cluster.runCommand("import", file, "--name=D", "--overwrite").assertMatches(1);
     }
+    cluster.runCommand("import", writeFile("1,7,500,10,5000"), "--name=D").assertMatches(0);
+    cluster.runCommand("import", file, "--name=D", "--overwrite").assertMatches(1);
     assertEquals(500, getQuantity());
   }
 
@@ -267,6 +312,24 @@ final class RepeatedImportTest {
               .update(RiskModel.RESERVE, 1, new AmountArguments(9000_0000))
               .outcome());
     }
+  }
+
+  @Test
+  void exportDetectsOrdersInBookOfFormatVersionOne() throws IOException {
+    bookTrade(grid, 900);
+    grid.put(
+        BookLimit.TABLE,
+        1,
+        BookLimit.KEY,
+        new BookLimit(10000_0000, 0, 1, 0, 0, 0, false, false, 0, 0, 0, 0));
+    Path export = directory.resolve("export.csv");
+    cluster.runCommand("export", export).assertMatches(0);
+    assertTrue(
+        PositionReader.readFile(export, null, List.of())
+            .books()
+            .getFirst()
+            .getState()
+            .hasHadOrders());
   }
 
   /** Overwrites under the name D, and runs {@code action} when the command prints {@code cue}. */

@@ -6,7 +6,9 @@
   the primary. Answered reads left their queue only in that loop.
 - **Fix:** an answered read leaves its queue at once. The loop continues where the last one stopped, and charges only the
   rows and bytes that it reads. An oversized read no longer keeps its share of the reads that a partition may send.
-- **What remains:** one reproduction saturates four cores with four cold JVMs. In its first 10 s, updates and reads of all members still time
-  out, as they do in the release. With a tenth of its update rate, no read was refused.
+- **Saturation:** one reproduction runs four cold JVMs on few cores. Right after the fix, updates and reads of all members timed out
+  in its first 10 s, as they did in the release; with a tenth of its update rate, no read was refused. Three later runs on three
+  cores, without a change to the reads, refused no read and kept the heap at 8 to 9 MiB. Between 847 and 5,431 of the owners' updates
+  failed in each, which was not traced.
 - **Cost:** one hash set entry for each waiting read.
 - **Test:** `ForwardedReadTest.readsThatAwaitOnePrimaryDelayNoRetryOfOtherPartitions`.

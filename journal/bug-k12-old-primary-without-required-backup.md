@@ -10,6 +10,11 @@ lost, although its backup ran and had them.
 **Fix.** It first waits for the replies of the replicas that run. What remains follows from the setting: without a running backup,
 or with a single voter, no member has the information.
 
+**Why the rest has no fix.** With this setting, an update is acknowledged while only the primary's directory holds it. A restart on
+a copy from before that update has the same inputs as a restart after a crash at the time of the copy, which must serve its rows.
+A restart could wait for absent backups, which often have the update. But they need not have it, and that wait is what
+`required_backups=1` provides.
+
 **Cost.** One round trip in such a takeover, or the detection time of a backup that fails just then.
 
 **Test.** `StorageFaultCasesTest.oldDirectoryOfPrimaryWithoutRequiredBackupsYieldsToItsBackups`.

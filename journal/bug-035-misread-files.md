@@ -10,7 +10,7 @@ a mark of 12 for 1234.5.
 **Fix.** Scale words count anywhere above the header, as do a currency with the prefix T, k or M. A last row that is shorter than
 the one before it needs a line end.
 
-A second round of testing found ten more spellings, such as "in '000", "(k)", "x100" and "per 100". A list of words can never be complete,
+[N20](bug-new-further-scale-notes.md) had ten more spellings. A list of words can never be complete,
 so the default is now reversed where the text says what the figures are stated in: after "Limits in" or "Prices per", anything but a currency
 or a known neutral word is refused. So is a factor in any notation, such as `10^6` or "divide by".
 

@@ -6,10 +6,16 @@
 
 **Cause.** f4c13b4 recorded no books for a session.
 
-**Fix.** At its first start on a store, the gateway adds the books of the stored orders. A book that the old gateway traded only before
-the store's last reset, or only through foreign orders, joins at its next report or order: the gateway cannot scan the trades, which it
-does not copy.
+**Fix.** At its first start on a store, the gateway adds the books of the stored orders. That missed books that were traded only before
+the store's last reset, or only through foreign orders. So it also adds each `Account` in QuickFIX/J's message log, which f4c13b4
+always wrote and a reset does not clear. This also repairs sessions that 1d28820 or 1aea36e have run.
 
-**Cost.** One read of the whole message store.
+**Still open** if that log has been deleted or rotated. The only other link is the session's name in a trade's key, which f4c13b4 kept
+for 24 hours; after that, the book equals one that another session has traded. Scanning for the younger trades was rejected: a
+processor that reads millions of rows blocks its primary. Adding every book of the grid was rejected, because each fault of one session
+would halt the whole firm from then on. The book joins at its next order or report.
 
-**Test.** `GatewayUpgradeTest.haltsBooksOfStoreWithoutSessionRow`.
+**Cost.** One read of the whole message store, and of the message log.
+
+**Test.** `GatewayUpgradeTest.haltsBooksOfStoreWithoutSessionRow`, `haltsBookThatOnlyMessageLogLinksToSession`;
+`haltsBookOfExpiredTradeWithoutMessageLog` (expected to fail).

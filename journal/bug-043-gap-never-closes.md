@@ -12,6 +12,18 @@ gap every 5 s, and halts the books after 15 s, because other processes grant ord
 what follows. It counts polls, and none while a callback waits for the grid, so neither a pause nor a failover halts anything.
 `SendRedundantResendRequests` was rejected: it sends a request for every queued message.
 
-**Cost.** An order waits for the reports that arrived before it, and is refused after 5 s.
+That first fix let other processes reserve for those 15 s, and while a doubtful report awaited its status. Now the gateway suspends the
+books in the grid, before it sends its `ResendRequest` or counts the doubtful report. Using the halt flag was rejected, because its
+automatic end could undo an operator's halt. A lease was rejected, because a killed gateway's reports are still missing when it
+expires. A suspension counts in `unreconciledOrderCount`, so `BookLimit` keeps its layout and every existing check sees it. Another
+gateway's order waits up to 5 s for its end; otherwise two gateways that reconnect together would release each other's stored orders.
 
-**Test.** `GatewayGapTest.refusesOrdersDuringGapAndRequestsRestOfIt`, `GatewayGapTest.haltsAndBooksLaterFillsAfterWrongBodyLength`.
+Nothing is suspended without evidence of a missing report: not during a disconnection, and not for the check after a daily reset. That
+would refuse other processes every night and morning.
+
+**Cost.** An order waits for the reports that arrived before it, and is refused after 5 s. Two updates for each of the session's books
+at each gap, during which `RESERVE` and `RESERVE_ORDER` are rejected. A gateway that dies then leaves its books suspended until it
+returns. A further table and processor.
+
+**Test.** `GatewayGapTest.refusesOrdersDuringGapAndRequestsRestOfIt`, `GatewayGapTest.haltsAndBooksLaterFillsAfterWrongBodyLength`,
+`GatewaySuspensionTest`.

@@ -8,10 +8,9 @@
 
 **Fix.** A correction is a duplicate only of one with the same trade and quantity. Any dropped report whose totals could be the order's
 next ones is `uncertain`, as is an amendment that may be out of order. The gateway then asks for the status, and grants no order in
-that book until the reply. Making the book unreconciled instead was rejected: an ordinary duplicate would then stop every process's
-orders. An independent model-run retest found that a kill forgot the request for a closed order, so `ClosedOrderLog` now keeps it due.
+that book until the reply. Other processes are refused too; see [bug 43](bug-043-gap-never-closes.md) and
+[N34](bug-new-kill-forgets-required-status.md).
 
-**Cost.** A status request after some duplicates. Other processes can grant orders during that round trip. `ReportResult` and the
-report rows have further components.
+**Cost.** A status request after some duplicates. `ReportResult` and the report rows have further components.
 
 **Test.** `GatewayIdentityTest.booksCorrectionWithExecIdOfEarlierTrade`, `GatewayRandomTest.bookEqualsVenueOrRefusesOrders`.

@@ -7,9 +7,8 @@
 **Cause.** The grid learned of a logon only after the venue had answered it.
 
 **Fix.** `LogonMarker` writes a file before each Logon, and the next logon records what it finds. Writing to the grid first was
-rejected: each unanswered attempt of a night would count as a logon, and the morning's reset would halt every book. An independent
-model-run retest showed that a `SIGTERM` during such an attempt did just that, so `GatewayMain` now closes the gateway then. After a
-`SIGKILL` the halt remains.
+rejected: each unanswered attempt of a night would count as a logon, and the morning's reset would halt every book. See also
+[N29](bug-new-stop-during-unanswered-logon.md).
 
 **Cost.** One synced write for each logon attempt, and a further file in the store.
 

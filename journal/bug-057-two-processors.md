@@ -7,9 +7,8 @@
 **Cause.** The report processor wrote no row that the others read, and missed their later busts.
 
 **Fix.** `TradeMirror` keeps the row of `risk.trades` in step with the report's. The row names its report, because a venue may use the
-id again. The first version still booked a trade twice after its bust had come first; the test's case `BtT` showed that. An independent
-model-run retest found the same for a trade that had named no order. Its report now only counts it for the order, or halts the book if
-the id has no date.
+id again. The first version still booked a trade twice after its bust had come first; the test's case `BtT` showed that. See also
+[N27](bug-new-trade-without-order-booked-again.md).
 
 **Cost.** One more row for each trade.
 

@@ -8,9 +8,7 @@
 
 **Fix.** The position stores the update that set its mark, and a correction replaces only the mark of its own trade. It renews no age.
 
-**Failed attempt.** The first fix compared the position's `sequence`, which every write advances. After the bust of another trade,
-a correction from 2 to 9 left the exposure at 200 for 900. The comparison model had been narrowed to that code, so it agreed; an
-independent reading of the changed tests found both.
+**Failed attempt.** The first fix caused [N24](bug-new-bust-hides-source-of-mark.md).
 
 **Cost.** Each report row has a sequence, and each position 8 more bytes.
 

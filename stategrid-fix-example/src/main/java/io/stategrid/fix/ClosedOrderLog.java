@@ -25,13 +25,15 @@ import java.util.regex.Pattern;
  * A file of the orders that have closed in a sequence. A reset of the sequence numbers may discard
  * a report on one of them, which only its status then reveals. Each line is {@code EPOCH_DAY BOOK
  * KEY;}, or {@code reset} after the orders whose status is due. An entry that starts with {@code !}
- * is due without a reset.
+ * is due without a reset. A line {@code gap} makes the orders before it due too, but they stay
+ * listed.
  */
 final class ClosedOrderLog {
   record Entry(long book, OrderKey key) {}
 
   private static final System.Logger LOGGER = System.getLogger(ClosedOrderLog.class.getName());
   private static final String RESET_LINE = "reset";
+  private static final String GAP_LINE = "gap";
   private static final Pattern ENTRY_LINE = Pattern.compile("!?([0-9]+) (-?[0-9]+) ([/#])([^ ]+);");
 
   private final Path file;
@@ -83,17 +85,23 @@ final class ClosedOrderLog {
     writeEntries();
   }
 
+  /** Works as {@link #addReset}, but {@link #removeDueEntries} keeps the entries. */
+  synchronized void addGap() {
+    unwrittenText.append("\n" + GAP_LINE);
+    writeEntries();
+  }
+
   /** Returns the entries whose status is due, except those that the grid has forgotten. */
   synchronized Set<Entry> readDueEntries() {
     long firstDay =
         LocalDate.now(ZoneOffset.UTC).toEpochDay() - OrderState.CLOSED_RETENTION.toDays() - 1;
     List<String> lines = readLines();
     Set<Entry> entries = new LinkedHashSet<>();
-    int resetIndex = lines.lastIndexOf(RESET_LINE);
+    int dueEndIndex = Math.max(lines.lastIndexOf(RESET_LINE), lines.lastIndexOf(GAP_LINE));
     for (int index = 0; index < lines.size(); index++) {
       String line = lines.get(index);
       Matcher entry = ENTRY_LINE.matcher(line);
-      if ((index < resetIndex || line.startsWith("!"))
+      if ((index < dueEndIndex || line.startsWith("!"))
           && entry.matches()
           && Long.parseLong(entry.group(1)) >= firstDay) {
         String id = URLDecoder.decode(entry.group(4), UTF_8);
@@ -114,7 +122,7 @@ final class ClosedOrderLog {
           newFile,
           lines.stream()
               .skip(lines.lastIndexOf(RESET_LINE) + 1L)
-              .filter(line -> !line.startsWith("!"))
+              .filter(line -> !line.startsWith("!") && !line.equals(GAP_LINE))
               .toList());
       Files.move(newFile, file, ATOMIC_MOVE);
       unwrittenText.setLength(0);

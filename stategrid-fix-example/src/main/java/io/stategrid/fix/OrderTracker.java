@@ -21,6 +21,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.ClOrdID;
 
@@ -39,6 +41,7 @@ final class OrderTracker implements AutoCloseable {
   private final FixSession session;
   private final ReceivedNumbers received;
   private final StatusRequests requests;
+  private final LongPredicate isAwaitingVenue;
   private final Map<OrderKey, TrackedOrder> orders = new ConcurrentHashMap<>();
 
   private final Queue<DeferredOrder> deferredOrders = new ConcurrentLinkedQueue<>();
@@ -50,18 +53,24 @@ final class OrderTracker implements AutoCloseable {
   private final ExecutorService releaseExecutor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("fix-release").daemon().factory());
 
-  /** Adopts the orders that an earlier process left reserved. */
+  /**
+   * Adopts the orders that an earlier process left reserved.
+   *
+   * @param isAwaitingVenue whether a book's orders must wait for a reply of the venue
+   */
   OrderTracker(
       RiskClient risk,
       SessionBooks books,
       FixSession session,
       ReceivedNumbers received,
-      StatusRequests requests) {
+      StatusRequests requests,
+      LongPredicate isAwaitingVenue) {
     this.risk = risk;
     this.books = books;
     this.session = session;
     this.received = received;
     this.requests = requests;
+    this.isAwaitingVenue = isAwaitingVenue;
     Map<OrderKey, TrackedOrder> ambiguousOrders = new HashMap<>();
     for (TrackedOrder order : risk.findOpenOrders()) {
       if (risk.isKeyAmbiguous(order)) {
@@ -116,6 +125,9 @@ final class OrderTracker implements AutoCloseable {
         books.clearResolvedHalt();
         // The acknowledgement may have taken long enough for a halt to follow the reservation.
         status = checkBook(order.book());
+        if (status == RiskStatus.UNRECONCILED) {
+          status = checkOrder(tracked);
+        }
       }
       if (status == RiskStatus.APPLIED && session.sendMessage(FixMessages.createNewOrder(order))) {
         tracked.stage = Stage.SENT;
@@ -150,7 +162,7 @@ final class OrderTracker implements AutoCloseable {
 
   /**
    * Returns whether a stored order may be resent: it is the newest with its ClOrdID, all of it is
-   * still reserved, and its book accepts orders.
+   * still reserved, and it could still be granted. If that is not known yet, it is sent anew later.
    */
   boolean approveResend(Order stored, int sequenceNumber) {
     TrackedOrder order = findOrder(OrderKey.ofClientId(stored.clientOrderId()), stored.book());
@@ -163,14 +175,16 @@ final class OrderTracker implements AutoCloseable {
     if (order.sequenceNumber != sequenceNumber || order.stage == Stage.DEFERRED) {
       return false;
     }
-    // The ResendRequest itself is not counted yet.
-    int lastNumber = received.getLastNumber();
-    if (order.stage == Stage.STORED
-        && (lastNumber > session.getExpectedNumber()
-            || requests.isAwaitingStatus(order.book)
-            || !deferredOrders.isEmpty())) {
-      order.stage = Stage.DEFERRED;
-      deferredOrders.add(new DeferredOrder(order, stored, lastNumber));
+    if (!received.hasOnlyAdminMessages(received.getLastNumber() + 1)
+        || isAwaitingVenue.test(order.book)
+        || !deferredOrders.isEmpty()) {
+      if (order.stage == Stage.STORED) {
+        deferOrder(order, stored, received.getLastNumber());
+      } else {
+        order.isResent = true;
+        order.withheldOrder = stored;
+        requests.requireStatus(order);
+      }
       return false;
     }
     RiskStatus status =
@@ -205,7 +219,12 @@ final class OrderTracker implements AutoCloseable {
           || !isCurrent(order.book, deferred.lastNumber())) {
         return;
       }
+      if (order.stage != Stage.DEFERRED) {
+        continue;
+      }
       RiskStatus status = risk.retryCall(() -> checkOrder(order));
+      order.staleReplyCount.set(order.requestCount.get());
+      order.withheldOrder = null;
       if (status == RiskStatus.APPLIED) {
         session.sendMessage(FixMessages.createNewOrder(deferred.order()));
       }
@@ -213,6 +232,40 @@ final class OrderTracker implements AutoCloseable {
         LOGGER.log(Level.WARNING, "not sending ClOrdID=" + order.key.id() + ": status=" + status);
         releaseOrder(order);
       }
+    }
+  }
+
+  /**
+   * Returns whether the venue's denial of an order ends nothing: the order was withheld and is now
+   * due to be sent anew, or the denial may be older than that transmission.
+   */
+  boolean consumeDenial(TrackedOrder order) {
+    Order withheld = order.withheldOrder;
+    if (withheld == null) {
+      boolean mayBeStale = order.staleReplyCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
+      if (mayBeStale) {
+        requests.requestStatus(order);
+      }
+      return mayBeStale;
+    }
+    if (order.stage == Stage.DEFERRED) {
+      return true;
+    }
+    if (order.isEndReported
+        || risk.retryCall(() ->
+            risk.isAcknowledged(order) || !isCovered(withheld, risk.findReservation(order)))) {
+      markDelivered(order);
+      return false;
+    }
+    deferOrder(order, withheld, session.getExpectedNumber());
+    return true;
+  }
+
+  /** Notes that the venue has reported on an order, which therefore must not be sent anew. */
+  void markDelivered(TrackedOrder order) {
+    if (order.withheldOrder != null) {
+      order.withheldOrder = null;
+      order.stage = Stage.SENT;
     }
   }
 
@@ -284,9 +337,20 @@ final class OrderTracker implements AutoCloseable {
   /** Follows the loss of messages below {@code newNumber}, which may include status replies. */
   void requestAllStatuses(int newNumber) {
     requests.repeatRequests(newNumber);
-    orders.values().stream()
-        .filter(order -> order.stage == Stage.SENT)
-        .forEach(requests::requestStatus);
+    streamSentOrders().forEach(requests::requestStatus);
+  }
+
+  /** Follows the loss of a message that may have been a report on any open or closed order. */
+  void requireAllStatuses() {
+    streamSentOrders().forEach(requests::requireStatus);
+    requests.recheckClosedOrders();
+  }
+
+  /** An earlier process may have required the status of any open order in a suspended book. */
+  void requireStatusesAtLogon(LongPredicate isSuspended) {
+    streamSentOrders()
+        .filter(order -> isSuspended.test(order.book))
+        .forEach(requests::requireStatusLater);
   }
 
   /**
@@ -330,15 +394,21 @@ final class OrderTracker implements AutoCloseable {
   private boolean isCurrent(long book, int lastNumber) {
     // A reset lowers the last number.
     return session.getExpectedNumber() > Math.min(lastNumber, received.getLastNumber())
-        && !requests.isAwaitingStatus(book);
+        && !isAwaitingVenue.test(book);
   }
 
-  /** An order that the venue may have stays reserved in any case, so its limit is not checked. */
+  private Stream<TrackedOrder> streamSentOrders() {
+    return orders.values().stream().filter(order -> order.stage == Stage.SENT);
+  }
+
+  private void deferOrder(TrackedOrder tracked, Order order, int lastNumber) {
+    tracked.stage = Stage.DEFERRED;
+    deferredOrders.add(new DeferredOrder(tracked, order, lastNumber));
+  }
+
   private RiskStatus checkOrder(TrackedOrder order) {
-    RiskStatus status = checkBook(order.book);
-    return status == RiskStatus.APPLIED && order.stage != Stage.SENT
-        ? risk.checkOrder(order)
-        : status;
+    RiskStatus status = risk.checkOrder(order);
+    return books.isHalting() ? RiskStatus.HALTED : status;
   }
 
   private void adoptOrder(TrackedOrder order) {

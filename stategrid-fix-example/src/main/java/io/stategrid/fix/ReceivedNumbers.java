@@ -2,9 +2,13 @@ package io.stategrid.fix;
 
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.mina.core.filterchain.IoFilterAdapter;
 import org.apache.mina.core.session.IoSession;
 import quickfix.MessageUtils;
@@ -21,22 +25,34 @@ import quickfix.field.PossDupFlag;
 final class ReceivedNumbers extends IoFilterAdapter {
   private final IntSupplier expectedNumber;
   private final IntConsumer logonListener;
+  private final Predicate<String> interceptor;
 
   /** The application messages that are not processed yet, by MsgSeqNum. */
   private final NavigableMap<Integer, String> messages = new TreeMap<>();
+
+  /** The numbers of the other messages that are not processed yet, except SequenceResets. */
+  private final NavigableSet<Integer> adminNumbers = new TreeSet<>();
 
   private int lastNumber;
   private int firstResentNumber;
   private int logonCount;
 
-  ReceivedNumbers(IntSupplier expectedNumber, IntConsumer logonListener) {
+  /**
+   * @param interceptor returns true for a message that it has consumed
+   */
+  ReceivedNumbers(
+      IntSupplier expectedNumber, IntConsumer logonListener, Predicate<String> interceptor) {
     this.expectedNumber = expectedNumber;
     this.logonListener = logonListener;
+    this.interceptor = interceptor;
   }
 
   @Override
   public void messageReceived(NextFilter next, IoSession session, Object message) {
     if (message instanceof String text) {
+      if (interceptor.test(text)) {
+        return;
+      }
       addMessage(text);
     }
     next.messageReceived(session, message);
@@ -49,10 +65,15 @@ final class ReceivedNumbers extends IoFilterAdapter {
       messages.put(number, text);
     }
     messages.headMap(expectedNumber.getAsInt()).clear();
+    adminNumbers.headSet(expectedNumber.getAsInt()).clear();
     if (MsgType.LOGON.equals(type)) {
+      adminNumbers.tailSet(number).clear();
       messages.tailMap(number).clear();
       logonCount++;
       logonListener.accept(number);
+    }
+    if (type != null && MessageUtils.isAdminMessage(type) && !MsgType.SEQUENCE_RESET.equals(type)) {
+      adminNumbers.add(number);
     }
     if (MsgType.SEQUENCE_RESET.equals(type) && !isFlagSet(text, GapFillFlag.FIELD)) {
       lastNumber = Math.max(lastNumber, parseNumber(text, NewSeqNo.FIELD) - 1);
@@ -77,6 +98,17 @@ final class ReceivedNumbers extends IoFilterAdapter {
     return List.copyOf(messages.subMap(firstNumber, Math.max(firstNumber, endNumber)).values());
   }
 
+  /** Returns whether an unprocessed number below {@code endNumber} has never arrived. */
+  synchronized boolean hasMissingNumber(int endNumber) {
+    return IntStream.range(expectedNumber.getAsInt(), endNumber)
+        .anyMatch(number -> !messages.containsKey(number) && !adminNumbers.contains(number));
+  }
+
+  /** Returns whether no unprocessed number below {@code endNumber} can be that of a report. */
+  synchronized boolean hasOnlyAdminMessages(int endNumber) {
+    return IntStream.range(expectedNumber.getAsInt(), endNumber).allMatch(adminNumbers::contains);
+  }
+
   synchronized int getLogonCount() {
     return logonCount;
   }
@@ -96,12 +128,12 @@ final class ReceivedNumbers extends IoFilterAdapter {
     firstResentNumber = 0;
   }
 
-  private static boolean isFlagSet(String text, int tag) {
+  static boolean isFlagSet(String text, int tag) {
     return "Y".equals(MessageUtils.getStringField(text, tag));
   }
 
   /** Returns 0 unless the field is a number. */
-  private static int parseNumber(String text, int tag) {
+  static int parseNumber(String text, int tag) {
     try {
       return Integer.parseInt(MessageUtils.getStringField(text, tag));
     } catch (NumberFormatException _) {

@@ -38,6 +38,7 @@ final class ReportHandler {
   private final FixSession session;
   private final StatusRequests requests;
   private final ClosedOrderLog closedOrders;
+  private final SuspendedBooks suspensions;
   private final OrderResolver resolver;
 
   ReportHandler(
@@ -46,13 +47,15 @@ final class ReportHandler {
       OrderTracker orders,
       FixSession session,
       StatusRequests requests,
-      ClosedOrderLog closedOrders) {
+      ClosedOrderLog closedOrders,
+      SuspendedBooks suspensions) {
     this.risk = risk;
     this.books = books;
     this.orders = orders;
     this.session = session;
     this.requests = requests;
     this.closedOrders = closedOrders;
+    this.suspensions = suspensions;
     resolver = new OrderResolver(risk, books, orders);
   }
 
@@ -135,14 +138,18 @@ final class ReportHandler {
     }
   }
 
-  /** A venue need not know an order that has ended, so a lasting reject counts as its answer. */
+  /**
+   * A venue need not know an order that has ended or was withheld, so a lasting reject counts as
+   * its answer.
+   */
   private void applyRequestReject(FixFields reject, @Nullable TrackedOrder order) {
     if (order == null) {
       return;
     }
     String reason = reject.findValue(BusinessRejectReason.FIELD);
-    if (orders.findOrder(order.key, order.book) != null
-        || (reason != null && TEMPORARY_REJECT_REASONS.contains(reason))) {
+    if ((reason != null && TEMPORARY_REJECT_REASONS.contains(reason))
+        || (orders.findOrder(order.key, order.book) != null
+            && (order.withheldOrder == null || !orders.consumeDenial(order)))) {
       requests.markRejected(order);
     } else {
       requests.removeRequest(order);
@@ -153,6 +160,11 @@ final class ReportHandler {
   private void applyReport(VenueReport report, TrackedOrder order, Resolution resolution) {
     boolean isNewOrder = resolution.order() == null;
     boolean wasOpen = orders.findOrder(order.key, order.book) != null;
+    if (!report.isOrderDenied() || report.hasFills()) {
+      orders.markDelivered(order);
+    } else if (wasOpen && orders.consumeDenial(order)) {
+      return;
+    }
     if ((report.isPendingNew() && !isNewOrder)
         || (report.isLeg() && !report.isExecution())
         || (report.isOrderDenied() && !report.hasFills() && !wasOpen)) {
@@ -243,6 +255,9 @@ final class ReportHandler {
     } else if (result.reopened()) {
       requests.requestStatus(order);
     }
+    if (result.uncertain() || isAmbiguous) {
+      suspensions.suspendBook(order.book);
+    }
     if (result.unreconciled()) {
       LOGGER.log(
           Level.WARNING,
@@ -257,6 +272,7 @@ final class ReportHandler {
   }
 
   private void applyRejection(VenueReport rejection, TrackedOrder order) {
+    orders.markDelivered(order);
     if (!rejection.isDuplicateRejection()) {
       order.isEndReported = true;
       if (!order.isResent) {

@@ -2,12 +2,14 @@ package io.stategrid.fix;
 
 import io.stategrid.Grid;
 import io.stategrid.GridException;
+import io.stategrid.Processor;
 import io.stategrid.ReadResult;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.TerminationCause;
 import io.stategrid.UpdateResult;
 import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.BookSuspension;
 import io.stategrid.risk.HaltArguments;
 import io.stategrid.risk.IdArguments;
 import io.stategrid.risk.OpenOrder;
@@ -19,14 +21,17 @@ import io.stategrid.risk.ReportType;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskResult;
 import io.stategrid.risk.RiskStatus;
+import io.stategrid.risk.SuspensionArguments;
 import io.stategrid.risk.VenueSession;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -39,12 +44,18 @@ import org.jspecify.annotations.Nullable;
 final class RiskClient {
   private static final System.Logger LOGGER = System.getLogger(RiskClient.class.getName());
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+  private static final Duration SUSPENSION_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SUSPENSION_POLL_INTERVAL = Duration.ofMillis(5);
   private static final int MAX_CONCURRENT_READ_COUNT = 64;
 
   private final Grid grid;
   private final RiskModel model;
   private final String sessionName;
   private final CompletableFuture<TerminationCause> termination;
+
+  /** When the wait for each suspended book began. All its orders share one timeout. */
+  private final Map<Long, Long> waitStartTimesNs = new ConcurrentHashMap<>();
+
   private volatile boolean isStopped;
 
   RiskClient(Grid grid, RiskModel model, String sessionName) {
@@ -90,7 +101,7 @@ final class RiskClient {
 
   UpdateResult<RiskResult> reserveOrder(Order order) {
     String orderId = OrderKey.ofClientId(order.clientOrderId()).formatRowKey(sessionName);
-    return grid.update(
+    return updateAfterSuspension(
         RiskModel.RESERVE_ORDER,
         order.book(),
         new OrderArguments(order.instrument(), order.quantity(), order.price(), orderId));
@@ -99,7 +110,7 @@ final class RiskClient {
   /** Returns {@code APPLIED} if a reserved order could still be granted. */
   RiskStatus checkOrder(TrackedOrder order) {
     IdArguments orderId = new IdArguments(order.key.formatRowKey(sessionName));
-    return getValue(grid.update(RiskModel.CHECK_ORDER, order.book, orderId)).status();
+    return getValue(updateAfterSuspension(RiskModel.CHECK_ORDER, order.book, orderId)).status();
   }
 
   ReportResult applyReport(long book, ReportArguments report) {
@@ -138,6 +149,46 @@ final class RiskClient {
         .map(book -> grid.updateAsync(RiskModel.SET_HALTED, book, new HaltArguments(true)))
         .toList()
         .forEach(future -> getValue(future.join()));
+  }
+
+  /** The result is whether the grid has acknowledged the change. It never fails. */
+  CompletableFuture<Boolean> setSuspended(long book, boolean isSuspended) {
+    return CompletableFuture.completedFuture(new SuspensionArguments(sessionName, isSuspended))
+        .thenCompose(arguments -> grid.updateAsync(RiskModel.SET_SUSPENDED, book, arguments))
+        .thenApply(RiskClient::getValue)
+        .handle((_, exception) -> {
+          if (exception != null) {
+            LOGGER.log(
+                Level.WARNING,
+                "cannot set suspended="
+                    + isSuspended
+                    + " for book="
+                    + book
+                    + ": "
+                    + exception.getMessage());
+          }
+          return exception == null;
+        });
+  }
+
+  List<String> findSuspendingSessions(long book) {
+    BookSuspension suspension =
+        checkBook(book) == RiskStatus.APPLIED
+            ? null
+            : findValue(grid.get(BookSuspension.TABLE, book, BookSuspension.KEY));
+    return suspension == null ? List.of() : suspension.listSessions();
+  }
+
+  /** Gives the next suspension of each resumed book a full timeout. */
+  void clearEndedWaits() {
+    waitStartTimesNs.keySet().removeIf(book -> findSuspendingSessions(book).isEmpty());
+  }
+
+  /** Returns whether the venue has accepted an open order. */
+  boolean isAcknowledged(TrackedOrder order) {
+    OrderState state =
+        findValue(grid.get(OrderState.OPEN_TABLE, order.book, order.key.formatRowKey(sessionName)));
+    return state != null && state.acknowledged();
   }
 
   /** Returns {@code APPLIED} if the book accepts orders, and otherwise why it does not. */
@@ -221,6 +272,37 @@ final class RiskClient {
       }
     }
     return false;
+  }
+
+  /** Another session's gap usually closes within milliseconds, and must then refuse no order. */
+  private <A> UpdateResult<RiskResult> updateAfterSuspension(
+      Processor<A, RiskResult> processor, long book, A arguments) {
+    for (boolean isLastAttempt = false; ; isLastAttempt = !awaitResumption(book)) {
+      UpdateResult<RiskResult> result = grid.update(processor, book, arguments);
+      RiskResult value = result.value();
+      if (value == null || value.status() != RiskStatus.UNRECONCILED) {
+        waitStartTimesNs.remove(book);
+        return result;
+      }
+      if (isLastAttempt) {
+        return result;
+      }
+    }
+  }
+
+  /** Returns whether the book was suspended, and has been resumed within the timeout. */
+  private boolean awaitResumption(long book) {
+    boolean wasSuspended = false;
+    while (!findSuspendingSessions(book).isEmpty()) {
+      wasSuspended = true;
+      long startNs = waitStartTimesNs.computeIfAbsent(book, _ -> System.nanoTime());
+      if (System.nanoTime() - startNs >= SUSPENSION_TIMEOUT.toNanos()
+          || Thread.currentThread().isInterrupted()) {
+        return false;
+      }
+      LockSupport.parkNanos(SUSPENSION_POLL_INTERVAL.toNanos());
+    }
+    return wasSuspended;
   }
 
   private CompletableFuture<List<StoredState>> readStates(long book, List<OrderKey> keys) {

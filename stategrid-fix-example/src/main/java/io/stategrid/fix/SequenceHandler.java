@@ -19,6 +19,7 @@ final class SequenceHandler {
   private final OrderTracker orders;
   private final LogonMarker logonMarker;
   private final ClosedOrderLog closedOrders;
+  private final SequenceProbe probe;
 
   /** The numbers up to this one have been used by the venue, and may have been requested again. */
   private volatile int lastUsedNumber;
@@ -31,12 +32,14 @@ final class SequenceHandler {
       SessionBooks books,
       OrderTracker orders,
       LogonMarker logonMarker,
-      ClosedOrderLog closedOrders) {
+      ClosedOrderLog closedOrders,
+      SequenceProbe probe) {
     this.session = session;
     this.books = books;
     this.orders = orders;
     this.logonMarker = logonMarker;
     this.closedOrders = closedOrders;
+    this.probe = probe;
   }
 
   void handleLogon(int sequenceNumber) {
@@ -56,6 +59,7 @@ final class SequenceHandler {
     }
     logonMarker.clearMarker();
     lastUsedNumber = sequenceNumber;
+    probe.beginProbe(sequenceNumber);
   }
 
   void handleLogout(int sequenceNumber) {
@@ -76,18 +80,21 @@ final class SequenceHandler {
       endSequence();
     } else {
       books.haltAllBooks("the venue's sequence numbers fell: " + tooLow.group());
+      probe.clearMessage();
     }
     books.setConnection(Connection.LOGGED_ON, session.getSequenceStartMs());
     logonMarker.clearMarker();
     session.setExpectedNumber(sequenceNumber);
   }
 
-  /** This is the only sign of a reset after which the venue's numbers have passed the old ones. */
+  /** A venue that has reset both sides' numbers requests the gateway's first message again. */
   void handleResendRequest(int firstNumber) {
     if (firstNumber == 1 && isSequenceContinued) {
       books.haltAllBooks("the venue has reset its sequence numbers: it requests MsgSeqNum=1 again");
       isSequenceContinued = false;
+      probe.clearMessage();
     }
+    probe.repeatRequest();
   }
 
   void handleOwnResendRequest(int lastReceivedNumber) {
@@ -121,6 +128,7 @@ final class SequenceHandler {
   /** What the venue has not delivered of the previous sequence can no longer be requested. */
   private void endSequence() {
     closedOrders.addReset();
+    probe.clearMessage();
     switch (books.getState().connection()) {
       case NEW -> {}
       case LOGGED_ON -> books.haltAllBooks("the sequence numbers were reset without a logout");

@@ -5,13 +5,13 @@ import io.stategrid.risk.VenueSession;
 import io.stategrid.risk.VenueSession.Connection;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.Set;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
 import quickfix.DoNotSend;
 import quickfix.FieldNotFound;
+import quickfix.FileLogFactory;
 import quickfix.FileStoreFactory;
 import quickfix.FileUtil;
 import quickfix.Message;
@@ -37,8 +37,16 @@ import quickfix.field.Text;
  * after the grid's acknowledgement. If the process dies first, the venue resends the message.
  */
 final class SessionHandler extends ApplicationAdapter implements SequenceGuard.Listener {
+  private enum LogonStage {
+    NONE,
+    /** The venue's Logon may be counted, but its gap and the due statuses are not requested yet. */
+    PENDING,
+    COMPLETE
+  }
+
   private static final System.Logger LOGGER = System.getLogger(SessionHandler.class.getName());
 
+  private final RiskClient risk;
   private final SequenceGuard store;
   private final FixSession session;
   private final LogonMarker logonMarker;
@@ -49,18 +57,22 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
   private final ReportHandler reports;
   private final SequenceHandler sequence;
   private final GapMonitor gapMonitor;
+  private final SequenceProbe probe;
+  private final SuspendedBooks suspensions;
+
+  /** The last number that had arrived when the newest gap was detected. */
+  private volatile int lastGapNumber;
+
+  private volatile LogonStage logonStage = LogonStage.NONE;
 
   SessionHandler(Grid grid, RiskClient risk, SessionSettings settings, SessionID sessionId)
       throws ConfigError, IOException {
+    this.risk = risk;
     String pathPrefix =
-        Path.of(
-                settings.getString(sessionId, FileStoreFactory.SETTING_FILE_STORE_PATH),
-                FileUtil.sessionIdFileName(sessionId))
-            .toString();
+        getPathPrefix(settings, sessionId, FileStoreFactory.SETTING_FILE_STORE_PATH);
     store = new SequenceGuard(new FileStoreFactory(settings).create(sessionId), this);
     session = new FixSession(store);
     logonMarker = new LogonMarker(Path.of(pathPrefix + ".logon"));
-    received = new ReceivedNumbers(store::getExpectedNumber, this::handleArrivedLogon);
     // A store without a session row is from a version that wrote none.
     Connection connection =
         session.getExpectedNumber() > 1 ? Connection.LOGGED_OUT : Connection.NEW;
@@ -69,12 +81,22 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
             grid, risk, new VenueSession(connection, session.getSequenceStartMs(), false, 0));
     ClosedOrderLog closedOrders = new ClosedOrderLog(Path.of(pathPrefix + ".closed"));
     if (!closedOrders.hasFile()) {
-      migrateStoredOrders(session, books, closedOrders);
+      StoreMigration.migrateStoredOrders(session, books, closedOrders);
     }
+    Path probeFile = Path.of(pathPrefix + ".received");
+    if (!Files.exists(probeFile)) {
+      String logPrefix = getPathPrefix(settings, sessionId, FileLogFactory.SETTING_FILE_LOG_PATH);
+      StoreMigration.migrateLoggedBooks(Path.of(logPrefix + ".messages.log"), books);
+    }
+    probe = new SequenceProbe(probeFile, session, books);
+    received =
+        new ReceivedNumbers(store::getExpectedNumber, this::handleArrivedLogon, probe::takeReply);
+    suspensions = new SuspendedBooks(risk, books.getBooks());
     requests = new StatusRequests(risk, session, received, closedOrders);
-    orders = new OrderTracker(risk, books, session, received, requests);
-    reports = new ReportHandler(risk, books, orders, session, requests, closedOrders);
-    sequence = new SequenceHandler(session, books, orders, logonMarker, closedOrders);
+    orders = new OrderTracker(risk, books, session, received, requests, this::isAwaitingVenue);
+    orders.requireStatusesAtLogon(suspensions::isSuspended);
+    reports = new ReportHandler(risk, books, orders, session, requests, closedOrders, suspensions);
+    sequence = new SequenceHandler(session, books, orders, logonMarker, closedOrders, probe);
     gapMonitor = new GapMonitor(session, received, books, orders);
   }
 
@@ -94,7 +116,13 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
   void pollSession() {
     gapMonitor.pollGap();
     requests.pollRequests();
+    suspensions.retryUpdates();
+    probe.countPoll();
+    if (!gapMonitor.isInCallback()) {
+      resumeTrading();
+    }
     books.clearResolvedHalt();
+    risk.clearEndedWaits();
   }
 
   @Override
@@ -108,6 +136,8 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
     try {
       orders.reconcileOrders();
       requests.checkClosedOrders();
+      logonStage = LogonStage.COMPLETE;
+      handleProgress();
     } finally {
       gapMonitor.endCallback();
     }
@@ -115,6 +145,8 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
 
   @Override
   public void onLogout(SessionID sessionId) {
+    logonStage = LogonStage.NONE;
+    probe.cancelProbe();
     store.setRestartPending(false);
     logonMarker.endAttempt();
   }
@@ -124,7 +156,7 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
     gapMonitor.beginCallback();
     try {
       handleApplicationMessage(message.toRawString());
-      store.markProcessed(message.getHeader().getInt(MsgSeqNum.FIELD));
+      markProcessed(message);
     } finally {
       gapMonitor.endCallback();
     }
@@ -136,8 +168,17 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
     try {
       int sequenceNumber = message.getHeader().getInt(MsgSeqNum.FIELD);
       switch (message.getHeader().getString(MsgType.FIELD)) {
-        case MsgType.LOGON -> sequence.handleLogon(sequenceNumber);
-        case MsgType.LOGOUT -> sequence.handleLogout(sequenceNumber);
+        case MsgType.LOGON -> {
+          logonStage = LogonStage.PENDING;
+          sequence.handleLogon(sequenceNumber);
+        }
+        case MsgType.LOGOUT -> {
+          // QuickFIX/J requests the gap before a Logout only at the next logon.
+          if (session.isLoggedOn() && received.hasMissingNumber(sequenceNumber)) {
+            handleGap();
+          }
+          sequence.handleLogout(sequenceNumber);
+        }
         case MsgType.RESEND_REQUEST ->
             sequence.handleResendRequest(message.getInt(BeginSeqNo.FIELD));
         case MsgType.REJECT -> reports.handleReject(session.parseFields(message.toRawString()));
@@ -148,7 +189,7 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
         }
         default -> {}
       }
-      store.markProcessed(sequenceNumber);
+      markProcessed(message);
     } finally {
       gapMonitor.endCallback();
     }
@@ -159,7 +200,15 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
     switch (message.getHeader().getOptionalString(MsgType.FIELD).orElse("")) {
       case MsgType.LOGOUT ->
           sequence.handleOwnLogout(message.getOptionalString(Text.FIELD).orElse(""));
-      case MsgType.RESEND_REQUEST -> sequence.handleOwnResendRequest(received.getLastNumber());
+      case MsgType.RESEND_REQUEST -> {
+        int firstNumber =
+            Integer.parseInt(message.getOptionalString(BeginSeqNo.FIELD).orElseThrow());
+        // The probe requests a processed number.
+        if (firstNumber >= session.getExpectedNumber()) {
+          sequence.handleOwnResendRequest(received.getLastNumber());
+          handleGap();
+        }
+      }
       default -> {}
     }
   }
@@ -207,7 +256,7 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
   public void handleProgress() {
     gapMonitor.beginCallback();
     try {
-      orders.sendDeferredOrders();
+      resumeTrading();
     } finally {
       gapMonitor.endCallback();
     }
@@ -218,20 +267,52 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
     received.clearNumbers();
   }
 
-  /** Earlier versions left the session's books and closed orders only in its message store. */
-  private static void migrateStoredOrders(
-      FixSession session, SessionBooks books, ClosedOrderLog closedOrders) {
-    Set<Long> storedBooks = new HashSet<>();
-    session.forEachStoredOrder(
-        1,
-        stored -> {
-          Order order = stored.order();
-          storedBooks.add(order.book());
-          closedOrders.addEntry(
-              stored.day(), order.book(), OrderKey.ofClientId(order.clientOrderId()));
-        });
-    storedBooks.forEach(books::addExistingBook);
-    closedOrders.writeEntries();
+  private static String getPathPrefix(
+      SessionSettings settings, SessionID sessionId, String directorySetting) throws ConfigError {
+    return Path.of(
+            settings.getString(sessionId, directorySetting), FileUtil.sessionIdFileName(sessionId))
+        .toString();
+  }
+
+  private void markProcessed(Message message) throws FieldNotFound {
+    int sequenceNumber = message.getHeader().getInt(MsgSeqNum.FIELD);
+    probe.recordMessage(sequenceNumber, message.toRawString());
+    store.markProcessed(sequenceNumber);
+  }
+
+  /** Ends each wait whose messages have been processed. */
+  private void resumeTrading() {
+    probe.advanceProbe();
+    suspensions.resumeBooks(this::canResumeBook);
+    orders.sendDeferredOrders();
+  }
+
+  /** A missing message may be a report for any of the session's books. */
+  private void handleGap() {
+    lastGapNumber = received.getLastNumber();
+    gapMonitor.beginCallback();
+    try {
+      suspensions.suspendBooks(books.getBooks());
+    } finally {
+      gapMonitor.endCallback();
+    }
+  }
+
+  /** A gap fill requires its statuses before it is counted, so the gap is checked first. */
+  private boolean canResumeBook(long book) {
+    int lastNumber = received.getLastNumber();
+    return logonStage == LogonStage.COMPLETE
+        && received.hasOnlyAdminMessages(Math.min(lastGapNumber, lastNumber) + 1)
+        && !received.hasMissingNumber(lastNumber + 1)
+        && !probe.isPending()
+        && !requests.isAwaitingStatus(book);
+  }
+
+  private boolean isAwaitingVenue(long book) {
+    return logonStage == LogonStage.PENDING
+        || probe.isPending()
+        || requests.isAwaitingStatus(book)
+        || suspensions.isSuspended(book);
   }
 
   /**
@@ -263,7 +344,7 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
               FixMessages.parseNewOrder(session.parseFields(message.toRawString())),
               message.getHeader().getInt(MsgSeqNum.FIELD));
       case MsgType.ORDER_STATUS_REQUEST ->
-          requests.hasRequest(message.getOptionalString(OrdStatusReqID.FIELD).orElse(""));
+          requests.approveResend(message.getOptionalString(OrdStatusReqID.FIELD).orElse(""));
       default -> true;
     };
   }
@@ -282,6 +363,10 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
     if (reset.isSetField(GapFillFlag.FIELD) && reset.getBoolean(GapFillFlag.FIELD)) {
       // It normally replaces only heartbeats and logons. The orders' totals show a skipped fill.
       orders.requestAllStatuses(newNumber);
+      if (received.hasMissingNumber(newNumber)) {
+        orders.requireAllStatuses();
+        handleGap();
+      }
     } else {
       sequence.handleReset(
           sequenceNumber, newNumber, reset.getHeader().isSetField(PossDupFlag.FIELD));

@@ -82,8 +82,13 @@ final class StatusRequests {
         || requiredRequests.values().stream().anyMatch(request -> request.order.book == book);
   }
 
-  boolean hasRequest(String requestId) {
-    return requests.containsKey(requestId);
+  /** Returns whether a stored request is still unanswered, and then counts its transmission. */
+  boolean approveResend(String requestId) {
+    Request request = requests.get(requestId);
+    if (request != null) {
+      request.order.requestCount.incrementAndGet();
+    }
+    return request != null;
   }
 
   /** Returns the order of the request that a reply or a reject names, or null. */
@@ -132,7 +137,7 @@ final class StatusRequests {
     }
   }
 
-  /** Starts or resumes asking for the orders that were closed before a sequence reset. */
+  /** Starts or resumes asking for the orders that were closed before a reset or a gap fill. */
   void checkClosedOrders() {
     Collection<ClosedOrderLog.Entry> entries = closedOrders.readDueEntries();
     dueEntries.clear();
@@ -140,6 +145,12 @@ final class StatusRequests {
     isCheckingReset = !entries.isEmpty();
     hasDueEntries = isCheckingReset;
     requestDueEntries();
+  }
+
+  /** Asks for every order that has closed in this sequence. */
+  void recheckClosedOrders() {
+    closedOrders.addGap();
+    checkClosedOrders();
   }
 
   /** Repeats the requests that were rejected or not stored, and unanswered required ones. */
@@ -179,6 +190,7 @@ final class StatusRequests {
 
   private void sendRequest(Request request) {
     request.pollCount = 0;
+    request.order.requestCount.incrementAndGet();
     request.lastReceivedNumber = received.getLastNumber();
     request.isSent = session.sendMessage(FixMessages.createStatusRequest(request.order));
   }

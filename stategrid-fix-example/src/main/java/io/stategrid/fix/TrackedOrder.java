@@ -1,6 +1,7 @@
 package io.stategrid.fix;
 
 import io.stategrid.risk.OrderState;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** An order that the gateway knows, and how far it has been sent. */
@@ -46,6 +47,15 @@ final class TrackedOrder {
 
   /** Whether the venue may have two copies, so that it can reject one while the other works. */
   volatile boolean isResent;
+
+  /** The order, if the venue has requested it again and received a gap fill in its place. */
+  volatile @Nullable Order withheldOrder;
+
+  /** How many status requests this process has transmitted for the order. */
+  final AtomicInteger requestCount = new AtomicInteger();
+
+  /** An upper bound for the outstanding replies to requests from before the order was sent anew. */
+  final AtomicInteger staleReplyCount = new AtomicInteger();
 
   /** Whether the booked quantity differed from the CumQty after the previous report. */
   volatile boolean isUnreconciled;

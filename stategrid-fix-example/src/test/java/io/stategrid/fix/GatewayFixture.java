@@ -3,6 +3,8 @@ package io.stategrid.fix;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.Grid;
+import io.stategrid.ReadStatus;
+import io.stategrid.risk.BookSuspension;
 import io.stategrid.risk.HaltArguments;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
@@ -76,7 +78,11 @@ abstract class GatewayFixture extends TradingFixture {
   }
 
   /** Asserts the book's quantities, and that it accepts orders. */
-  void assertTrading(long expectedQuantity, long expectedReservedQuantity) {
+  void assertTrading(long expectedQuantity, long expectedReservedQuantity)
+      throws InterruptedException {
+    // A gap's last number is counted before its suspension ends.
+    waitUntil(() ->
+        grid.get(BookSuspension.TABLE, book, BookSuspension.KEY).status() == ReadStatus.ABSENT);
     assertEquals(
         List.of(expectedQuantity, expectedReservedQuantity, false, 0),
         List.of(

@@ -156,12 +156,70 @@ class GatewayGapTest extends VenueModelFixture {
       throws Exception {
     startGateway();
     breakConnection();
-    waitUntil(() -> !Session.lookupSession(venue.getGatewaySessionId()).isLoggedOn());
+    awaitDisconnection();
     model.fillOrder(model.createOrder("m", book, filledQuantity), filledQuantity, "");
     assertEquals(RiskStatus.APPLIED, submitOrder("a", 100));
     restoreConnection();
     assertTrading(filledQuantity, expectedQuantity);
     assertEquals(expectedQuantity > 0, model.findOrder("a") != null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"900, 100, true", "901, 0, true", "900, 100, false", "901, 0, false"})
+  void resendsUndeliveredOrderOnlyIfItFitsAfterQueuedReports(
+      long filledQuantity, long expectedQuantity, boolean isStoredBeforeRestart) throws Exception {
+    startGateway();
+    if (isStoredBeforeRestart) {
+      breakConnection();
+      awaitDisconnection();
+      assertEquals(RiskStatus.APPLIED, submitOrder("a", 100));
+      restartGateway();
+    } else {
+      // The order is transmitted, but the venue closes the connection before it processes it.
+      synchronized (session) {
+        assertEquals(RiskStatus.APPLIED, submitOrder("a", 100));
+        breakConnection();
+      }
+    }
+    model.fillOrder(model.createOrder("m", book, filledQuantity), filledQuantity, "");
+    restoreConnection();
+    assertTrading(filledQuantity, expectedQuantity);
+    assertEquals(expectedQuantity > 0 ? 2 : 1, model.getOrders().size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsBustOfClosedOrderThatGapFillReplaces(boolean isRestarted) throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    model.fillOrder(order, 100, "17=t");
+    // The check after a lost heartbeat must keep the order for later checks.
+    session.sendMessage("0", "", _ -> "");
+    assertTrading(100, 0);
+    breakConnection();
+    order.finalStatus = "4";
+    model.bustTrade(order, "t", 100, "");
+    session.clearStore();
+    if (isRestarted) {
+      session.requestHandler = _ -> {};
+      restoreConnection();
+      gateway.close();
+      session.requestHandler = model::handleRequest;
+      startGateway();
+    }
+    restoreConnection();
+    assertRefusingOrders();
+  }
+
+  @Test
+  void gapFillOfArrivedMessagesRequestsNoClosedOrder() throws Exception {
+    startGateway();
+    model.fillOrder(placeOrder("a", 100), 100, "");
+    session.awaitProcessing();
+    breakConnection();
+    session.sendMessage("B", "148=news");
+    restoreConnection();
+    assertTrue(session.receivedMessages.stream().noneMatch(message -> message.get(35).equals("H")));
   }
 
   @Test

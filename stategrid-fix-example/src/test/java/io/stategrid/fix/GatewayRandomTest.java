@@ -37,6 +37,9 @@ class GatewayRandomTest extends VenueModelFixture {
   private boolean hasFaults;
   private boolean isFaultInjected;
 
+  /** The order of the last trade since the reset, or null. */
+  private ModelOrder dailyTradeOrder;
+
   static LongStream getSeeds() {
     long firstSeed = Long.getLong("gateway.firstSeed", 1);
     // The last two reuse a replaced order's ClOrdID, and then restart or reset.
@@ -48,12 +51,23 @@ class GatewayRandomTest extends VenueModelFixture {
   @ParameterizedTest
   @MethodSource("getSeeds")
   void bookEqualsVenueOrRefusesOrders(long seed) throws Exception {
+    runSteps(seed, STEP_COUNT, 100);
+  }
+
+  /** The actions from 100 on are outages. */
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void bookEqualsVenueOrRefusesOrdersAfterOutages(long seed) throws Exception {
+    runSteps(seed, 50, 120);
+  }
+
+  private void runSteps(long seed, int stepCount, int actionCount) throws Exception {
     random = new Random(seed);
     hasFaults = seed % 2 == 0;
     startGateway();
     model.endOrder(placeOrder("first", 1), "4", "");
-    for (int step = 0; step < STEP_COUNT; step++) {
-      int action = random.nextInt(100);
+    for (int step = 0; step < stepCount; step++) {
+      int action = random.nextInt(actionCount);
       runAction(action);
       session.awaitProcessing();
       String context = "seed=" + seed + " step=" + step + " action=" + action;
@@ -74,7 +88,9 @@ class GatewayRandomTest extends VenueModelFixture {
     ModelOrder order =
         workingOrders.isEmpty() ? null : workingOrders.get(random.nextInt(workingOrders.size()));
     long quantity = random.nextLong(1, 4) * 100 * (random.nextBoolean() ? 1 : -1);
-    if (action < 12) {
+    if (action >= 100) {
+      runOutage(quantity);
+    } else if (action < 12) {
       submitCheckedOrder(quantity);
     } else if (action < 22 || order == null) {
       model.acceptOrder(random.nextInt(4) == 0 ? null : takeClientId(), book, quantity);
@@ -107,6 +123,40 @@ class GatewayRandomTest extends VenueModelFixture {
     }
   }
 
+  /** An order is stored, while the venue queues a fill that may use up its limit. */
+  private void runOutage(long quantity) throws Exception {
+    breakConnection();
+    awaitDisconnection();
+    String id = "own" + idCount;
+    boolean isGranted = isWithinLimit(quantity);
+    submitCheckedOrder(quantity);
+    if (random.nextBoolean()) {
+      restartGateway();
+    }
+    if (random.nextBoolean()) {
+      session.sendMessage("0", "");
+    }
+    int faultKind = hasFaults ? random.nextInt(8) : -1;
+    if (faultKind == 0) {
+      isFaultInjected = true;
+      int nextNumber = session.getNextNumber();
+      session.resetOwnSequence();
+      fillOrder(model.createOrder(takeClientId(), book, quantity));
+      while (session.getNextNumber() < nextNumber) {
+        session.sendMessage("B", "148=news");
+      }
+    } else if (faultKind == 1 && dailyTradeOrder != null) {
+      isFaultInjected = true;
+      dailyTradeOrder.quantity++;
+      model.fillOrder(dailyTradeOrder, 1, "");
+      session.clearStore();
+    }
+    fillOrder(model.createOrder(takeClientId(), book, quantity));
+    boolean isExpected = isGranted && isWithinLimit(quantity);
+    restoreConnection();
+    assertEquals(isExpected && !isRefusingOrders(), model.findOrder(id) != null, "order=" + id);
+  }
+
   private void injectFault(ModelOrder order, List<ModelOrder> workingOrders) throws Exception {
     switch (random.nextInt(4)) {
       case 0 -> {
@@ -136,15 +186,19 @@ class GatewayRandomTest extends VenueModelFixture {
   }
 
   private void submitCheckedOrder(long quantity) {
+    assertEquals(
+        isWithinLimit(quantity) ? RiskStatus.APPLIED : RiskStatus.LIMIT_EXCEEDED,
+        submitOrder("own" + idCount++, quantity));
+  }
+
+  private boolean isWithinLimit(long quantity) {
     int side = Long.signum(quantity);
     long worstQuantity =
         Math.abs(quantity)
             + sumOrders(order ->
                 side * order.side * order.filledQuantity
                     + (order.side == side ? order.getLeaves() : 0));
-    assertEquals(
-        worstQuantity <= LIMIT ? RiskStatus.APPLIED : RiskStatus.LIMIT_EXCEEDED,
-        submitOrder("own" + idCount++, quantity));
+    return worstQuantity <= LIMIT;
   }
 
   private void fillOrder(ModelOrder order) {
@@ -152,6 +206,7 @@ class GatewayRandomTest extends VenueModelFixture {
     String report = model.fillOrder(order, quantity, "");
     String id = SocketVenue.parseFields(report).get(17);
     trades.add(new Trade(order, id, quantity));
+    dailyTradeOrder = order;
     reports.add(report);
   }
 
@@ -176,6 +231,7 @@ class GatewayRandomTest extends VenueModelFixture {
     session.resetSequence();
     model.advanceDay();
     usedClientIds.clear();
+    dailyTradeOrder = null;
     restoreConnection();
   }
 

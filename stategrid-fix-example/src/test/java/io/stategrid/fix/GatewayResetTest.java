@@ -1,6 +1,7 @@
 package io.stategrid.fix;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
@@ -11,12 +12,16 @@ import io.stategrid.risk.OrderState;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Resets of the sequence numbers. */
 class GatewayResetTest extends VenueModelFixture {
@@ -57,7 +62,9 @@ class GatewayResetTest extends VenueModelFixture {
   }
 
   @Test
-  @ExpectedToFail("Bug 146: a venue that discards both a report and its order leaves no evidence")
+  @ExpectedToFail(
+      value = "Bug 146: a venue that discards both a report and its order leaves no evidence",
+      withExceptions = AssertionFailedError.class)
   void detectsBustThatResetDiscardsWithItsOrder() throws Exception {
     discardBust();
     model.forgetOrders();
@@ -116,6 +123,113 @@ class GatewayResetTest extends VenueModelFixture {
     }
     restoreConnection();
     assertTrue(getLimit().halted());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true, false", "3, true, true", "0, false, true", "3, false, false"})
+  void haltsAfterVenueResetsOnlyItsOwnNumbers(
+      int furtherCount, boolean isLoggedOut, boolean isRestarted) throws Exception {
+    startGateway();
+    model.fillOrder(placeOrder("a", 100), 100, "");
+    if (isLoggedOut) {
+      endDay();
+    } else {
+      waitUntil(() -> getQuantity(INSTRUMENT) == 100);
+      breakConnection();
+    }
+    if (isRestarted) {
+      restartGateway();
+    }
+    int messageCount = session.getNextNumber() - 1 + furtherCount;
+    session.resetOwnSequence();
+    for (int index = 0; index < messageCount; index++) {
+      model.acceptOrder("m" + index, book, 1);
+    }
+    restoreConnection();
+    assertTrue(getLimit().halted());
+    setHalted(book, false);
+    breakConnection();
+    restoreConnection();
+    assertTrading(100, furtherCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug N10: a venue that has not reset may answer with the same gap fill",
+      withExceptions = AssertionFailedError.class)
+  void haltsAfterOneSidedResetWhoseMessagesAreGapFilled() throws Exception {
+    startGateway();
+    model.fillOrder(placeOrder("a", 100), 100, "");
+    endDay();
+    int nextNumber = session.getNextNumber();
+    session.resetOwnSequence();
+    while (session.getNextNumber() < nextNumber) {
+      model.fillOrder(model.createOrder("m" + session.getNextNumber(), book, 1), 1, "");
+    }
+    session.clearStore();
+    restoreConnection();
+    assertRefusingOrders();
+  }
+
+  @Test
+  void storedOrderWaitsForCheckAfterReset() throws Exception {
+    discardBust();
+    awaitDisconnection();
+    assertEquals(RiskStatus.APPLIED, submitOrder("b", -1100));
+    beginDay();
+    assertRefusingOrders();
+    assertNull(model.findOrder("b"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug N28: a discarded bust of the closed order gives the same status reply",
+      withExceptions = AssertionFailedError.class)
+  void statusOfNewerOrderWithSameOrderIdLeavesBookReconciled() throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder(null, book, 100);
+    model.fillOrder(order, 100, "");
+    endDay();
+    model.createOrder(null, book, 100).orderId = order.orderId;
+    beginDay();
+    assertTrading(100, 100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug N29: a kill with unread reports in the socket leaves the same files",
+      withExceptions = AssertionFailedError.class)
+  void killDuringUnansweredLogonHaltsNothing() throws Exception {
+    startGateway();
+    model.fillOrder(placeOrder("a", 100), 100, "");
+    endDay();
+    gateway.close();
+    session.isAnsweringLogon = false;
+    session.isAccepting = true;
+    gateway = createGateway(grid, session, "LogonTimeout=600");
+    waitUntil(() -> session.logonRequestCount > 1);
+    // Unlike close, a kill leaves this file.
+    Path marker = directory.resolve("fix/store/FIX.4.4-GATEWAY-VENUE" + book + ".logon");
+    byte[] content = Files.readAllBytes(marker);
+    gateway.close();
+    Files.write(marker, content);
+    session.isAnsweringLogon = true;
+    startGateway("ResetOnLogon=Y");
+    assertTrading(100, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 146: a gap fill of an unknown order's reports equals one of heartbeats",
+      withExceptions = AssertionFailedError.class)
+  void detectsFillOfUnknownOrderThatGapFillReplaces() throws Exception {
+    startGateway();
+    placeOrder("a", 1);
+    breakConnection();
+    model.fillOrder(model.createOrder("m", book, 50), 50, "");
+    session.clearStore();
+    restoreConnection();
+    assertRefusingOrders();
   }
 
   @Test

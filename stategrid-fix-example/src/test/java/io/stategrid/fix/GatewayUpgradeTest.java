@@ -25,6 +25,8 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /**
  * Opens the message stores that GatewayMain of 1d28820 left after the end of its input and after
@@ -141,6 +143,32 @@ class GatewayUpgradeTest extends VenueModelFixture {
     restoreStore("stop", 16, 13);
     grid.delete(VenueSession.TABLE, 0, SESSION_NAME);
     startGateway("TargetCompID=VENUE");
+    assertTrading(0, 0);
+    session.sendMessage("AE", "32=1");
+    assertRefusingOrders();
+  }
+
+  /** The store of f4c13b4 has no order of the book: it was reset, or the order was foreign. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 41: without the message log, nothing links the book to the session",
+      withExceptions = AssertionFailedError.class)
+  void haltsBookOfExpiredTradeWithoutMessageLog() throws Exception {
+    grid.update(
+        MODEL.getTradeProcessor(), book, new TradeArguments(INSTRUMENT, 30, PRICE, "expired", ""));
+    startGateway();
+    session.sendMessage("AE", "32=1");
+    assertRefusingOrders();
+  }
+
+  @Test
+  void haltsBookThatOnlyMessageLogLinksToSession() throws Exception {
+    Files.writeString(
+        Files.createDirectories(directory.resolve("fix/log"))
+            .resolve("FIX.4.4-GATEWAY-VENUE" + book + ".messages.log"),
+        SocketVenue.frameMessage(session.formatFields("8", 2, false, "1=" + book + "|150=F"))
+            + "\n");
+    startGateway();
     assertTrading(0, 0);
     session.sendMessage("AE", "32=1");
     assertRefusingOrders();

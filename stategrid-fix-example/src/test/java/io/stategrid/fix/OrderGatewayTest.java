@@ -78,6 +78,11 @@ class OrderGatewayTest extends GatewayFixture {
     Message sameIdCorrection = order.createCorrection("2", 220, 210);
     sameIdCorrection.setField(new ExecID("2"));
     deliverMessages(bust, correction, sameIdCorrection, bust, correction, sameIdCorrection);
+    assertEquals(210, getQuantity(INSTRUMENT));
+    assertEquals(690, getReservedQuantity());
+    // The second copy of a correction may be a new one, until the status shows otherwise.
+    venue.takeStatusRequest("a");
+    deliverMessages(order.createReport(ExecType.ORDER_STATUS));
     assertTrading(210, 690);
     deliverMessages(order.createCancellation(), order.createBust("2-to-220", 210));
     assertTrading(0, 0);

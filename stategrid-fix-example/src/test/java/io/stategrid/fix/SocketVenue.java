@@ -142,8 +142,13 @@ final class SocketVenue implements AutoCloseable {
   }
 
   synchronized void resetSequence() {
-    nextNumber = 1;
     expectedNumber = 1;
+    resetOwnSequence();
+  }
+
+  /** The gateway's numbers continue. */
+  synchronized void resetOwnSequence() {
+    nextNumber = 1;
     store.clear();
   }
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
 import io.stategrid.fix.VenueModel.ModelOrder;
+import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.HaltArguments;
 import io.stategrid.risk.RiskModel;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import quickfix.Session;
 import quickfix.SessionSettings;
 
 /** Adds a {@link VenueModel}, and a gateway in this JVM that each test starts itself. */
@@ -63,6 +65,24 @@ abstract class VenueModelFixture extends TradingFixture {
   void breakConnection() {
     session.isAccepting = false;
     session.closeConnection();
+  }
+
+  void awaitDisconnection() throws InterruptedException {
+    waitUntil(() -> !Session.lookupSession(venue.getGatewaySessionId()).isLoggedOn());
+  }
+
+  /** Does not wait for a logon. */
+  void restartGateway() throws Exception {
+    gateway.close();
+    gateway = createGateway(grid, session);
+  }
+
+  /** Reserves the smallest amount without the gateway, and releases it if it is granted. */
+  RiskStatus reserveInOtherProcess() {
+    RiskStatus status =
+        grid.update(RiskModel.RESERVE, book, new AmountArguments(1)).value().status();
+    grid.update(RiskModel.RESERVE, book, new AmountArguments(-1));
+    return status;
   }
 
   void restoreConnection() throws InterruptedException {

@@ -21,7 +21,7 @@ import io.stategrid.Table;
  * @param halted whether new reservations are rejected
  * @param hasOrders whether the book has had an order, so that its limit covers its exposure
  * @param unreconciledOrderCount the number of orders whose booked quantity differs from their
- *     venue's; new reservations are rejected unless it is 0
+ *     venue's, plus 1 during a {@link BookSuspension}; new reservations are rejected unless it is 0
  * @param maxMarkAgeSeconds the age at which a mark becomes invalid; 0 for {@link
  *     RiskModel#DEFAULT_MAX_MARK_AGE}
  * @param negativeMarkBuyAmount unused; a stored component cannot be removed

@@ -57,6 +57,18 @@ public final class RiskModel {
       Processor.of(
           "risk.set_halted", 1, HaltArguments.class, RiskResult.class, LimitProcessors::setHalted);
 
+  /**
+   * Makes a book reject reservations as {@link RiskStatus#UNRECONCILED}, until each session that
+   * has suspended it has resumed it. It changes no halt. Safe to repeat.
+   */
+  public static final Processor<SuspensionArguments, RiskResult> SET_SUSPENDED =
+      Processor.of(
+          "risk.set_suspended",
+          1,
+          SuspensionArguments.class,
+          RiskResult.class,
+          BookSuspension::setSuspended);
+
   /** Sets the age at which the marks of a book become invalid. */
   public static final Processor<MarkAgeArguments, RiskResult> SET_MAX_MARK_AGE =
       Processor.of(
@@ -209,6 +221,7 @@ public final class RiskModel {
             Position.TABLE,
             BookExposure.TABLE,
             BookLimit.TABLE,
+            BookSuspension.TABLE,
             OpenOrder.TABLE,
             OrderState.OPEN_TABLE,
             OrderState.CLOSED_TABLE,
@@ -267,6 +280,7 @@ public final class RiskModel {
             RESERVE,
             SET_LIMIT,
             SET_HALTED,
+            SET_SUSPENDED,
             SET_MAX_MARK_AGE,
             RESERVE_ORDER,
             CHECK_ORDER,

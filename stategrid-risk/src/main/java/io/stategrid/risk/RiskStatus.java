@@ -23,7 +23,10 @@ public enum RiskStatus {
   UNKNOWN_TRADE,
   /** The mark is missing, 0 or too old, and the order is not a buy at a positive price. */
   NO_VALID_MARK,
-  /** The booked quantity of one of the book's orders differs from its venue's. */
+  /**
+   * The booked quantity of one of the book's orders differs from its venue's, or the book has a
+   * {@link BookSuspension}.
+   */
   UNRECONCILED,
   /** A release is greater than the limit counter, so it has been applied before. */
   EXCESS_RELEASE,

@@ -93,7 +93,8 @@ public final class GetCommand extends ClusterCommand {
     }
     if (limit.unreconciledOrderCount() != 0) {
       return "rejected, because %d orders have another booked quantity than their venue reports"
-          .formatted(limit.unreconciledOrderCount());
+              .formatted(limit.unreconciledOrderCount())
+          + ", or a gateway awaits reports";
     }
     long exposure = exposureRow.getLong(BookExposure.EXPOSURE);
     long unused = limit.limit() - Math.max(0, limit.used());

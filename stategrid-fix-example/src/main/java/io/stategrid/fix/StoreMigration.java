@@ -1,0 +1,60 @@
+package io.stategrid.fix;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quickfix.MessageUtils;
+import quickfix.field.Account;
+
+/** Recovers what earlier versions left only in QuickFIX/J's files. */
+final class StoreMigration {
+  private StoreMigration() {}
+
+  /** Adds the books and the closed orders of the current sequence. */
+  static void migrateStoredOrders(
+      FixSession session, SessionBooks books, ClosedOrderLog closedOrders) {
+    Set<Long> storedBooks = new HashSet<>();
+    session.forEachStoredOrder(
+        1,
+        stored -> {
+          Order order = stored.order();
+          storedBooks.add(order.book());
+          closedOrders.addEntry(
+              stored.day(), order.book(), OrderKey.ofClientId(order.clientOrderId()));
+        });
+    storedBooks.forEach(books::addExistingBook);
+    closedOrders.writeEntries();
+  }
+
+  /** Unlike the store, the message log has the venue's messages, and outlasts a reset. */
+  static void migrateLoggedBooks(Path messageLog, SessionBooks books) throws IOException {
+    if (!Files.exists(messageLog)) {
+      return;
+    }
+    try (Stream<String> lines = Files.lines(messageLog, ISO_8859_1)) {
+      lines
+          .map(StoreMigration::findBook)
+          .filter(Objects::nonNull)
+          .distinct()
+          .forEach(books::addExistingBook);
+    }
+  }
+
+  /** A crash may have truncated the line's last field. */
+  private static @Nullable Long findBook(String line) {
+    String fields = line.substring(0, line.lastIndexOf('\u0001') + 1);
+    String account = MessageUtils.getStringField(fields, Account.FIELD);
+    try {
+      return account == null ? null : Long.valueOf(account);
+    } catch (NumberFormatException _) {
+      return null;
+    }
+  }
+}

@@ -151,9 +151,11 @@ final class MembershipPlanner {
 
   private boolean isCopy(Member moved) {
     Member original = membersByNodeId.get(moved.formerNodeId());
+    long startNs = detector.getTimeNs() - detector.getContactDurationNs(moved.memberId());
+    // In an overloaded cluster, a dead member counts as responsive for longer than that delay.
     return original != null
         && detector.isResponsive(original.memberId())
-        && detector.getContactDurationNs(moved.memberId()) >= COPY_DETECTION_DELAY_NS;
+        && detector.hasAnsweredSince(original.memberId(), startNs + COPY_DETECTION_DELAY_NS);
   }
 
   private LongHashSet getReplicaNodeIds() {

@@ -50,10 +50,14 @@ record OwnerLayout(
     List<List<Member>> hosts = new ArrayList<>(membersByHost.values());
     for (List<Member> members : hosts) {
       members.sort(Comparator.comparingLong(member -> -scores.get(member.nodeId())));
+      members.subList(Math.min(ownersPerHost, members.size()), members.size()).clear();
     }
-    hosts.sort(Comparator.comparingLong(members -> members.getFirst().hostInstanceId()));
+    // A host's owners may have different instance ids, and a move must not reorder the ring.
+    hosts.sort(
+        Comparator.comparingLong(
+            members -> members.stream().mapToLong(Member::hostInstanceId).min().orElseThrow()));
     return hosts.stream()
-        .map(members -> members.stream().limit(ownersPerHost).map(Member::nodeId).sorted().toList())
+        .map(members -> members.stream().map(Member::nodeId).sorted().toList())
         .toList();
   }
 

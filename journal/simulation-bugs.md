@@ -170,3 +170,20 @@ doubles up, so that two hosts survive a process crash, and the loss of both disk
   planner made it a voter, and one restart then ended the quorum. No answer was wrong. A vote now needs a heartbeat that confirms
   the admission. The departed member can still be listed for up to 5 s.
   Test: `delayedHeartbeatOfMemberThatLeftDoesNotMakeItVoter`.
+
+## Do the seeds find the bugs that independent testing found?
+
+Each fix was reverted alone, and seeds 1 to 200 were run. Those are the seeds of `mvn verify`.
+
+| Bug | Failing seeds at 1aea36e | With the two faults below | Check that fails |
+| --- | --- | --- | --- |
+| [1](bug-001-late-frame-corrupts-copy.md), a late frame | 3 | Not run | A copy differs from its primary |
+| [2](bug-002-failed-sync-hole.md), a failed sync (only the rewrite at a start was reverted) | 0 | 6 | Recovery |
+| [4](bug-004-replicas-on-one-host.md), renamed hosts | 0 | 1 | Placement |
+| [19](bug-019-close-stops-cluster.md), a close during a pause | 1 | Not run | A stop without a request |
+| [26](bug-026-one-way-isolation-of-host.md), one-way isolation | 4 | Not run | The host is shown as up |
+
+Bug 2 needs failed syncs, a restart and a power loss on every replica, which independent faults did not combine. One fault now does
+all three. For bug 4, renaming whole hosts was not enough, so two directories now exchange their names. The first 1,000 seeds
+with these faults found [a flapping placement](bug-new-ring-order-flaps.md) and
+[a needless `accept-loss`](bug-new-moved-directory-counts-as-copy.md).

@@ -56,7 +56,7 @@ public final class SimulatedProcess {
 
   /** Sets {@code host_name} for the next start. The process stays on its simulated host. */
   public void setHostName(String hostName) {
-    this.hostName = hostName;
+    this.hostName = hostName.equals(host.getName()) ? null : hostName;
   }
 
   public SimulatedMemory getMemory() {

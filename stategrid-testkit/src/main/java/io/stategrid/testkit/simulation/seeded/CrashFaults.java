@@ -1,5 +1,7 @@
 package io.stategrid.testkit.simulation.seeded;
 
+import static io.stategrid.testkit.simulation.seeded.RandomSource.MILLISECOND_NS;
+
 import io.stategrid.Durability;
 import io.stategrid.PartitionInfo;
 import io.stategrid.testkit.simulation.SimulatedDisk;
@@ -103,6 +105,37 @@ final class CrashFaults {
     }
   }
 
+  /**
+   * Restarts every process without its ring while its syncs fail, and later cuts all power. The
+   * pages of the failed syncs are readable until then, so a start must write them again.
+   */
+  void cutAllPowerAfterFailedSyncs() {
+    if (getUnsyncedDamage() != Damage.NONE) {
+      return;
+    }
+    context.recordFault("power_loss_after_failed_syncs", "");
+    long restartDelayNs = random.drawLogUniform(10 * MILLISECOND_NS, 100 * MILLISECOND_NS);
+    for (SimulatedProcess process : context.cluster.getRunningProcesses()) {
+      if (model.tryAddFailure(process.getHost(), Damage.NONE)) {
+        SimulatedDisk disk = process.getDisk();
+        disk.setFailedPagesReadable(true);
+        disk.setSyncFailing(true);
+        context.scheduleRepair(
+            restartDelayNs,
+            () -> {
+              disk.setSyncFailing(false);
+              if (tryKillProcess("restart_after_failed_sync", process, Damage.NONE)) {
+                disk.deleteStagingMemory();
+                restarter.accept(process);
+              }
+            });
+      }
+    }
+    context.scheduleRepair(
+        restartDelayNs + random.drawLogUniform(300 * MILLISECOND_NS, 1000 * MILLISECOND_NS),
+        this::cutAllPower);
+  }
+
   void cutPower(SimulatedProcess target) {
     cutHostPower(target.getHost());
   }
@@ -155,7 +188,7 @@ final class CrashFaults {
 
   void slowDownDisk(SimulatedProcess target) {
     SimulatedDisk disk = target.getDisk();
-    long latencyNs = random.drawLogUniform(2, 200) * RandomSource.MILLISECOND_NS;
+    long latencyNs = random.drawLogUniform(2, 200) * MILLISECOND_NS;
     disk.setLatency(latencyNs / 2, latencyNs);
     context.beginFault(
         "slow_disk",

@@ -169,6 +169,7 @@ final class FaultGenerator implements ProcessListener {
         _ -> files.restartInNewContainers(),
         files::failNodeFileWrites,
         crashes::failSyncs,
+        _ -> crashes.cutAllPowerAfterFailedSyncs(),
         crashes::slowDownDisk,
         declarations::deployConflictingBuild,
         declarations::deployBuildWithoutProcessor,
@@ -218,6 +219,20 @@ final class FaultGenerator implements ProcessListener {
    */
   @Nullable SimulatedHost drawIsolatedHost() {
     return random.drawBoolean(0.05) ? random.drawElement(cluster.getHosts()) : null;
+  }
+
+  /** Sometimes returns two owners on different hosts, and otherwise an empty list. */
+  List<SimulatedProcess> drawOwnerPair() {
+    List<SimulatedProcess> candidates =
+        cluster.getProcesses().stream().filter(Parameters::isOwner).toList();
+    SimulatedProcess first = random.drawElement(candidates);
+    SimulatedProcess second = random.drawElement(candidates);
+    return context.parameters.ownersPerHost() > 1
+            && first.getHost().getProcesses().size() > 1
+            && !first.getHost().equals(second.getHost())
+            && random.drawBoolean(0.7)
+        ? List.of(first, second)
+        : List.of();
   }
 
   /**

@@ -12,6 +12,7 @@ import io.stategrid.testkit.simulation.SimulatedNetwork;
 import io.stategrid.testkit.simulation.SimulatedOperator;
 import io.stategrid.testkit.simulation.SimulatedProcess;
 import io.stategrid.testkit.simulation.oracle.Oracle;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -128,6 +129,7 @@ public final class SeededSimulation {
       measureSteadyState();
     } else {
       checkOneWayIsolation();
+      checkHostNameExchange();
     }
     faults.startFaults();
     lateFrames.startFaults(parameters.faultPhaseNs());
@@ -180,6 +182,25 @@ public final class SeededSimulation {
                 : null);
     rule.remove();
     waitUntilResolved("end of the isolation", faults::findRedundancyProblem);
+  }
+
+  /** Precedes the other faults, because the failure of a host with two names counts as two. */
+  private void checkHostNameExchange() {
+    List<SimulatedProcess> pair = faults.drawOwnerPair();
+    if (!pair.isEmpty()) {
+      counters.put("fault.exchanged_host_names", 1L);
+      restartWithExchangedHostNames(pair.getFirst(), pair.getLast());
+      restartWithExchangedHostNames(pair.getFirst(), pair.getLast());
+    }
+  }
+
+  private void restartWithExchangedHostNames(SimulatedProcess first, SimulatedProcess second) {
+    scheduler.trace(first + " and " + second + " exchange their host names");
+    cluster.getProcesses().forEach(SimulatedProcess::kill);
+    String firstName = first.getHostName();
+    first.setHostName(second.getHostName());
+    second.setHostName(firstName);
+    waitUntilResolved("exchanged host names", faults::findRedundancyProblem);
   }
 
   /** Returns true if the cluster stays unavailable where the fault model allows that. */

@@ -16,7 +16,14 @@ class SeededSimulationTest {
 
   private static final List<String> RARE_PATH_COUNTERS =
       List.of(
+          "fault.close_during_pause",
+          "fault.exchanged_host_names",
+          "fault.failed_join",
+          "fault.lasting_one_way_isolation",
           "fault.late_frame",
+          "fault.renamed_host",
+          "fault.repeated_joins",
+          "fault.restart_after_failed_sync",
           "node.callers_expired",
           "node.cancelled_processor_calls",
           "node.cold_starts",

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 import io.stategrid.Outcome;
 import io.stategrid.acceptance.checker.Findings;
 import io.stategrid.acceptance.checker.Guarantee;
+import io.stategrid.acceptance.checker.PartialHistory;
 import io.stategrid.acceptance.checker.PromiseChecker;
 import io.stategrid.acceptance.checker.ReadBounds;
 import io.stategrid.acceptance.harness.AcceptanceRun;
@@ -20,9 +21,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
@@ -76,6 +81,48 @@ class AcceptanceTest {
     Findings findings = PromiseChecker.checkHistory(history, ReadBounds.DEFAULT);
     assertEquals(Set.of(), findings.getViolatedGuarantees(), findings::toString);
     assertEquals(EnumSet.allOf(Guarantee.class), findings.getCheckedGuarantees());
+  }
+
+  /** The checker lacks this bound, because it does not hold in runs that reboot machines. */
+  @Test
+  void noRowOutlivesItsRetentionByMoreThanAnEighth() {
+    long maxAgeNs = Rules.RETENTION.multipliedBy(9).dividedBy(8).plusSeconds(1).toNanos();
+    List<Event> lateReads =
+        history.stream()
+            .filter(event -> event.kind() == Kind.RETAINED_READ && event.sequence() > maxAgeNs)
+            .toList();
+
+    assertEquals(List.of(), lateReads.stream().filter(event -> event.detail() == 1).toList());
+  }
+
+  @Test
+  void unknownDeleteExplainsOnlyOneAbsence() {
+    List<Event> events = new ArrayList<>();
+    Map<Boolean, List<Long>> idsByIsDelete =
+        IntStream.range(1, 200)
+            .mapToObj(counter -> Rules.createOperationId(NEW_CLIENT_ID, 0, counter))
+            .collect(Collectors.partitioningBy(Rules::isRegisterDelete));
+    events.add(createRegisterEvent(Kind.SUBMIT, idsByIsDelete.get(true).getFirst(), 0, 0));
+    List<Boolean> violations = new ArrayList<>();
+    for (int version = 10; version <= 20; version += 10) {
+      long putId = idsByIsDelete.get(false).get(version);
+      long timeNs = version;
+      events.add(createRegisterEvent(Kind.SUBMIT, putId, timeNs, 0));
+      events.add(createRegisterEvent(Kind.REGISTER_READ, putId, timeNs + 1, version));
+      events.add(createRegisterEvent(Kind.REGISTER_READ, 0, timeNs + 2, 0));
+      events.add(createRegisterEvent(Kind.REGISTER_READ, 0, timeNs + 3, 0));
+      violations.add(
+          PromiseChecker.checkHistory(events, ReadBounds.DEFAULT)
+              .getViolatedGuarantees()
+              .contains(Guarantee.MONOTONIC_READ));
+    }
+
+    assertEquals(List.of(false, true), violations);
+    assertEquals(
+        Set.of(),
+        PromiseChecker.checkHistory(
+                PartialHistory.addOtherMachines(events, _ -> true), ReadBounds.DEFAULT)
+            .getViolatedGuarantees());
   }
 
   @TestFactory
@@ -207,6 +254,8 @@ class AcceptanceTest {
   @TestFactory
   Stream<DynamicTest> reportsPlantedEventOutsideItsBounds() {
     Event scan = findEvent(event -> event.kind() == Kind.WINDOW_SCAN && event.sequence() > 0);
+    long lowPriorityId =
+        LongStream.iterate(1, id -> id + 1).filter(Rules::isLowPriority).findFirst().orElseThrow();
     long incompleteFingerprint = scan.fingerprint() - Rules.computeHash(0, 0);
     return Stream.of(
         plantEvent("lost increment", Guarantee.OVERLOAD, createEvent(Kind.COUNTER_READ, 4, 5, 6)),
@@ -221,6 +270,10 @@ class AcceptanceTest {
         plantEvent(
             "two replicas on a host", Guarantee.PLACEMENT, createEvent(Kind.REPLICA_SET, 3, 1, 2)),
         plantEvent(
+            "refusal of a low-priority update for another cause",
+            Guarantee.RETRY,
+            new Event(Kind.REFUSAL, NEW_CLIENT_ID, 0, lowPriorityId, 0, 999, 0, 0, 0, 1000)),
+        plantEvent(
             "refusal of a put before its timeout",
             Guarantee.RETRY,
             new Event(Kind.REFUSAL, NEW_CLIENT_ID, Rules.ACCOUNT_COUNT, 1, 0, 999, 0, 0, 0, 1000)));
@@ -228,6 +281,11 @@ class AcceptanceTest {
 
   private static DynamicTest plantEvent(String name, Guarantee expected, Event event) {
     return plantViolation(name, expected, events -> events.add(event));
+  }
+
+  private static Event createRegisterEvent(Kind kind, long operationId, long timeNs, long version) {
+    return new Event(
+        kind, NEW_CLIENT_ID, Rules.ACCOUNT_COUNT, operationId, timeNs, timeNs, 0, version, 0, 0);
   }
 
   private static Event createEvent(Kind kind, long sequence, long version, long detail) {

@@ -31,7 +31,9 @@ final class EventChecker {
       case REFUSAL -> {
         boolean isAllowed =
             durationNs >= event.detail()
-                || (event.key() < Rules.ACCOUNT_COUNT && Rules.isLowPriority(event.operationId()))
+                || (event.key() < Rules.ACCOUNT_COUNT
+                    && Rules.isLowPriority(event.operationId())
+                    && event.sequence() == 1)
                 || event.endNs() >= closeTimesNs.getOrDefault(event.clientId(), Long.MAX_VALUE);
         findings.addCheck(Guarantee.RETRY, isAllowed, event, "retries until update_timeout");
       }

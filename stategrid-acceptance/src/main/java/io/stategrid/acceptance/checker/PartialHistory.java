@@ -11,6 +11,9 @@ import java.util.stream.LongStream;
 
 /** Prepares one machine's history for the checker, which expects that of every client. */
 public final class PartialHistory {
+  /** One delete of this client stands for all deletes of its register by other machines. */
+  static final int UNKNOWN_CLIENT_ID = 0;
+
   private PartialHistory() {}
 
   /**

@@ -4,6 +4,7 @@ import io.stategrid.Outcome;
 import io.stategrid.acceptance.history.Event;
 import io.stategrid.acceptance.history.Event.Kind;
 import io.stategrid.acceptance.history.Rules;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,17 @@ final class RegisterChecker {
   private final ObservedPositions observed;
   private final Map<Long, Long> versionsByOperationId = new HashMap<>();
   private final TreeMap<Long, Event> deletesByVersion = new TreeMap<>();
-  private long firstUnknownDeleteNs = Long.MAX_VALUE;
+  private final Map<Long, Event> putsByVersion = new HashMap<>();
+  private final List<Long> unknownDeleteTimesNs = new ArrayList<>();
+
+  /** The deletes with an unknown outcome that the reads so far need. Each applies at most once. */
+  private int usedDeleteCount;
+
+  /** The last of them had applied by this time. */
+  private long usedDeleteEndNs = Long.MIN_VALUE;
+
+  /** Whether the history is partial, so that any number of deletes may be missing from it. */
+  private boolean hasUnrecordedDeletes;
 
   RegisterChecker(Operations operations, Findings findings, ReadBounds bounds) {
     this.operations = operations;
@@ -47,7 +58,10 @@ final class RegisterChecker {
     if (Rules.isRegisterDelete(id) && outcome == Outcome.APPLIED) {
       deletesByVersion.put(operations.getVersion(id), submission);
     } else if (Rules.isRegisterDelete(id) && outcome == Outcome.UNKNOWN) {
-      firstUnknownDeleteNs = Math.min(firstUnknownDeleteNs, submission.startNs());
+      unknownDeleteTimesNs.add(submission.startNs());
+      hasUnrecordedDeletes |= submission.clientId() == PartialHistory.UNKNOWN_CLIENT_ID;
+    } else if (outcome == Outcome.APPLIED) {
+      putsByVersion.put(operations.getVersion(id), submission);
     }
   }
 
@@ -69,16 +83,35 @@ final class RegisterChecker {
         Guarantee.OUTCOME, operations.getOutcome(id) != Outcome.NOT_APPLIED, read, "no effect");
     long version = versionsByOperationId.computeIfAbsent(id, _ -> read.version());
     findings.addCheck(Guarantee.EXACTLY_ONCE, version == read.version(), read, version);
+    if (put != null) {
+      putsByVersion.put(version, put);
+    }
     observed.checkRead(read, read.version());
   }
 
   /** Returns the lowest allowed version at which the register may be absent, or else 0. */
   private long findDeleteVersion(Event read) {
     long minimum = observed.getReadMinimum(read);
-    if (minimum == 0 || firstUnknownDeleteNs <= read.endNs()) {
+    if (minimum == 0 || hasUnrecordedDeletes) {
       return minimum;
     }
     Map.Entry<Long, Event> delete = deletesByVersion.ceilingEntry(minimum);
-    return delete != null && delete.getValue().startNs() <= read.endNs() ? delete.getKey() : 0;
+    if (delete != null && delete.getValue().startNs() <= read.endNs()) {
+      return hasUnknownDelete(0, read) ? minimum : delete.getKey();
+    }
+    Event put = putsByVersion.get(minimum);
+    if (usedDeleteCount == 0 || (put != null && put.startNs() > usedDeleteEndNs)) {
+      if (!hasUnknownDelete(usedDeleteCount, read)) {
+        return 0;
+      }
+      usedDeleteCount++;
+      usedDeleteEndNs = read.endNs();
+    }
+    return minimum;
+  }
+
+  /** Returns whether the unknown delete at {@code index} started before {@code read} ended. */
+  private boolean hasUnknownDelete(int index, Event read) {
+    return index < unknownDeleteTimesNs.size() && unknownDeleteTimesNs.get(index) <= read.endNs();
   }
 }

@@ -84,7 +84,7 @@ public final class Client {
         new Client(grid, recorder, Long.parseLong(arguments[2]), Long.parseLong(arguments[3]));
     client.workload.startThreads(!settings.contains("copied_tables="));
     try {
-      client.runCommands(commands, outputDirectory);
+      client.runCommands(commands, outputDirectory, config.getHostName());
     } catch (GridException exception) {
       client.workload.rethrowUnlessTerminated(exception);
     }
@@ -129,9 +129,9 @@ public final class Client {
   }
 
   /** Also reports the status, until the member closes. */
-  private void runCommands(BlockingQueue<Command> commands, Path outputDirectory)
+  private void runCommands(BlockingQueue<Command> commands, Path outputDirectory, String hostName)
       throws IOException, InterruptedException {
-    StatusMonitor monitor = new StatusMonitor(grid, recorder);
+    StatusMonitor monitor = new StatusMonitor(grid, recorder, hostName);
     for (long count = 0; !grid.getTermination().isDone() && !isClosing; count++) {
       if (count % STATUS_REPORTS_PER_STATISTIC == 0) {
         monitor.recordStatistics();

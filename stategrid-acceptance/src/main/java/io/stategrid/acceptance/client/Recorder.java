@@ -26,7 +26,8 @@ record Recorder(int clientId, HistoryFile file, SharedStatus status, Duration up
       long startNs,
       Outcome outcome,
       long version,
-      Ledger.@Nullable Receipt receipt) {
+      Ledger.@Nullable Receipt receipt,
+      @Nullable String error) {
     long sequence = receipt == null ? Event.NO_SEQUENCE : receipt.sequence();
     long chain = receipt == null ? 0 : receipt.chain();
     recordEvent(
@@ -34,7 +35,8 @@ record Recorder(int clientId, HistoryFile file, SharedStatus status, Duration up
     if (outcome == Outcome.APPLIED) {
       status.setTokenVersion(key, version);
     } else if (outcome == Outcome.NOT_APPLIED) {
-      recordEvent(Kind.REFUSAL, key, operationId, startNs, 0, 0, 0, updateTimeout.toNanos());
+      long cause = error != null && error.contains("low priority") ? 1 : 0;
+      recordEvent(Kind.REFUSAL, key, operationId, startNs, cause, 0, 0, updateTimeout.toNanos());
     }
     if (receipt != null && !Arrays.equals(receipt.padding(), Rules.createPadding(chain))) {
       recordError("the result of operationId=" + operationId + " has a wrong padding", null);

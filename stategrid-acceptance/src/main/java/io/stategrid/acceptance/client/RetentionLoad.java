@@ -22,6 +22,9 @@ final class RetentionLoad {
   /** The start of the last applied put, by routing key. The row key is the client id. */
   private final Map<Integer, Long> writeTimesNs = new HashMap<>();
 
+  /** The end of that put. A later put with an unknown outcome removes it. */
+  private final Map<Integer, Long> writeEndTimesNs = new HashMap<>();
+
   RetentionLoad(Grid grid, Recorder recorder, RandomGenerator random) {
     this.grid = grid;
     this.recorder = recorder;
@@ -33,15 +36,20 @@ final class RetentionLoad {
     Long writeTimeNs = writeTimesNs.get(key);
     if (random.nextInt(12) == 0) {
       long startNs = System.nanoTime();
-      if (grid.put(RETAINED, key, recorder.clientId(), new Ledger.Id(0)).outcome()
-          == Outcome.APPLIED) {
+      Outcome outcome = grid.put(RETAINED, key, recorder.clientId(), new Ledger.Id(0)).outcome();
+      if (outcome == Outcome.APPLIED) {
         writeTimesNs.put(key, startNs);
+        writeEndTimesNs.put(key, System.nanoTime());
+      } else if (outcome == Outcome.UNKNOWN) {
+        writeEndTimesNs.remove(key);
       }
     } else if (writeTimeNs != null) {
+      long nowNs = System.nanoTime();
+      long minAgeNs = nowNs - writeEndTimesNs.getOrDefault(key, nowNs);
       ReadStatus status = grid.get(RETAINED, key, recorder.clientId()).status();
       if (ReadLoad.isAnswer(status)) {
         long rowCount = status == ReadStatus.PRESENT ? 1 : 0;
-        recorder.recordEvent(Kind.RETAINED_READ, key, 0, writeTimeNs, 0, 0, 0, rowCount);
+        recorder.recordEvent(Kind.RETAINED_READ, key, 0, writeTimeNs, minAgeNs, 0, 0, rowCount);
       }
     }
   }

@@ -16,13 +16,15 @@ final class StatusMonitor {
 
   private final Grid grid;
   private final Recorder recorder;
+  private final String hostName;
   private final Map<Integer, Integer> epochsByPartitionId = new HashMap<>();
   private Map<String, Long> lastCounters = Map.of();
   private String lastUnavailablePartitions = "[]";
 
-  StatusMonitor(Grid grid, Recorder recorder) {
+  StatusMonitor(Grid grid, Recorder recorder, String hostName) {
     this.grid = grid;
     this.recorder = recorder;
+    this.hostName = hostName;
   }
 
   void reportStatus() {
@@ -40,6 +42,7 @@ final class StatusMonitor {
       System.getLogger(StatusMonitor.class.getName())
           .log(System.Logger.Level.INFO, status.toString());
     }
+    checkOwnHostName(status);
     status.partitions().forEach(partition -> recordReplicaSet(partition, status.members(), nowNs));
   }
 
@@ -60,6 +63,16 @@ final class StatusMonitor {
     int replicaCount = 1 + status.partitions().getFirst().backupMemberIds().size();
     return voters.size() >= Math.min(replicaCount, MIN_VOTER_COUNT)
         && voters.stream().allMatch(MemberInfo::isUp);
+  }
+
+  /** Replica sets are checked by the reported names, so each member compares its true one. */
+  private void checkOwnHostName(ClusterStatus status) {
+    for (MemberInfo member : status.members()) {
+      if (member.memberId() == status.localMemberId() && !member.hostName().equals(hostName)) {
+        recorder.recordError(
+            "the member with hostName=" + hostName + " is shown as " + member, null);
+      }
+    }
   }
 
   private void recordReplicaSet(PartitionInfo partition, List<MemberInfo> members, long nowNs) {

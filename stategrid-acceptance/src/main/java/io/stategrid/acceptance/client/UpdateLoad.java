@@ -133,13 +133,25 @@ final class UpdateLoad {
       receipt = result.get();
     }
     recorder.recordCompletion(
-        key, id, submission.startNs(), completion.getOutcome(), completion.getVersion(), receipt);
+        key,
+        id,
+        submission.startNs(),
+        completion.getOutcome(),
+        completion.getVersion(),
+        receipt,
+        completion.getError());
     reads.tryReadKey(key);
   }
 
   private void recordResult(int key, long id, long startNs, UpdateResult<?> result) {
     recorder.recordCompletion(
-        key, id, startNs, result.outcome(), result.version(), (Receipt) result.value());
+        key,
+        id,
+        startNs,
+        result.outcome(),
+        result.version(),
+        (Receipt) result.value(),
+        result.error());
   }
 
   private int chooseBatchSize() {

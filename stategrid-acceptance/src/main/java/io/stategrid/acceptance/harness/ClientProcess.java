@@ -27,7 +27,7 @@ final class ClientProcess {
     process =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
-            .redirectOutput(outputDirectory.resolve(clientId + ".log").toFile())
+            .redirectOutput(getLogFile().toFile())
             .start();
   }
 
@@ -67,6 +67,14 @@ final class ClientProcess {
   void sendCommand(Client.Command command) throws IOException {
     process.getOutputStream().write((command + "\n").getBytes(StandardCharsets.UTF_8));
     process.getOutputStream().flush();
+  }
+
+  String readLog() throws IOException {
+    return Files.readString(getLogFile());
+  }
+
+  private Path getLogFile() {
+    return outputDirectory.resolve(clientId + ".log");
   }
 
   boolean hasCompleted(Client.Command command) {

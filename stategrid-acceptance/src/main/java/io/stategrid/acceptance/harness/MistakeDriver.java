@@ -171,7 +171,7 @@ final class MistakeDriver {
             FIRST_FOREIGN_CLIENT_ID,
             secondAddresses::getSettings)) {
       secondProcesses.startProcesses();
-      secondProcesses.awaitExit(secondProcesses.getAllIndexes());
+      secondProcesses.awaitRefusal("is locked by another member");
     }
     cluster.awaitHealth();
     endCluster();

@@ -260,6 +260,19 @@ final class ProcessCluster implements AutoCloseable {
     return arguments;
   }
 
+  /** Waits until all processes have exited, and requires {@code expectedError} in each log. */
+  void awaitRefusal(String expectedError)
+      throws IOException, InterruptedException, TimeoutException {
+    List<ClientProcess> processes = List.copyOf(running.values());
+    awaitExit(getRunningIndexes());
+    for (ClientProcess process : processes) {
+      String log = process.readLog();
+      if (!log.contains(expectedError)) {
+        throw new IllegalStateException("expectedError=" + expectedError + " is not in: " + log);
+      }
+    }
+  }
+
   void awaitExit(List<Integer> indexes) throws InterruptedException, TimeoutException {
     waitUntil(
         "the exit of processes " + indexes,

@@ -69,7 +69,10 @@ public record Event(
     ISOLATED,
     /** The client is about to close its member. */
     CLOSING,
-    /** The grid ended an update as {@code NOT_APPLIED}. {@code detail} is the update timeout. */
+    /**
+     * The grid ended an update as {@code NOT_APPLIED}. {@code detail} is the update timeout, and
+     * {@code sequence} is 1 if the error names a low priority.
+     */
     REFUSAL,
     /** The subscription in {@code detail} ends. A local read had returned {@code sequence}. */
     UNSUBSCRIBE,
@@ -77,7 +80,10 @@ public record Event(
     COUNTER_READ,
     /** A window after {@code sequence} updates. The client had seen {@code version} updates. */
     WINDOW_SCAN,
-    /** {@code detail} is 1 if the row exists. {@code startNs} precedes its last applied put. */
+    /**
+     * {@code detail} is 1 if the row exists. {@code startNs} precedes its last applied put. {@code
+     * sequence} is a lower bound of the row's age in nanoseconds.
+     */
     RETAINED_READ,
     /** Epoch {@code version} has {@code sequence} replicas on {@code detail} hosts. */
     REPLICA_SET,

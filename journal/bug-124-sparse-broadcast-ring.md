@@ -10,5 +10,5 @@
 
 **Cost.** A write of 8 MiB at each start.
 
-**Test.** None in the project: every file system here has `fallocate`, and the code no longer depends on it. A shim that makes the
-call fail showed the bug.
+**Test.** `RingAllocationTest`. A seccomp filter makes `fallocate` fail on the test's thread, and the ring must still have all its
+blocks. It fails if the ring is allocated with `fallocate`.

@@ -1,4 +1,4 @@
-# A late snapshot could undo entries that a backup had acknowledged
+# N38: a late snapshot could undo entries that a backup had acknowledged
 
 - **Found by:** independent model-run testing of the core, as a lead from reading the code. It was not shown on real processes.
 - **Symptom:** a backup asks for a snapshot, and late pushes then take it beyond that snapshot while its request is still open. The snapshot

@@ -1,4 +1,4 @@
-# The only seed did not rejoin after the loss of its node files
+# N36: the only seed did not rejoin after the loss of its node files
 
 - **Found by:** the seeded simulation, after the fix of [bug 81](bug-081-missing-node-files.md).
 - **Symptom:** The member waited with "moved or copied", although the cluster ran.

@@ -1,4 +1,4 @@
-# A shared setting changed without the owners that had not started yet
+# N37: a shared setting changed without the owners that had not started yet
 
 - **Found by:** a model-run review of the design.
 - **Symptom:** Hosts that started with a wrong `durability` more than 3 s before the others made it the cluster's, and the correct

@@ -9,6 +9,7 @@ import io.stategrid.risk.TradeArguments;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each report finds its own order, and is a duplicate only of itself. */
@@ -229,18 +230,19 @@ class GatewayIdentityTest extends VenueModelFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void booksDropCopyOnSecondSessionOnce(boolean isCopyFirst) throws Exception {
+  @CsvSource({"false, ''", "true, ''", "false, |75=20270108", "true, |75=20270108"})
+  void booksDropCopyOnSecondSessionOnce(boolean isCopyFirst, String tradeDateField)
+      throws Exception {
     startGateway();
     try (SocketVenue copySession = new SocketVenue("COPY" + book);
         var _ = createGateway(grid, copySession, "TargetCompID=COPY" + book)) {
       ModelOrder order = placeOrder("a", 100);
       order.filledQuantity = 100;
       String trade = model.createReport(order, "F", "32=100|31=1|60=20270107-23:00:00");
-      String nextDay = "20270108";
       for (SocketVenue target :
           isCopyFirst ? List.of(copySession, session) : List.of(session, copySession)) {
-        target.sendMessage("8", trade + (target.equals(copySession) ? "|797=Y|75=" + nextDay : ""));
+        target.sendMessage(
+            "8", trade + (target.equals(copySession) ? "|797=Y" + tradeDateField : ""));
         target.awaitProcessing();
       }
       assertTrading(100, 0);

@@ -44,7 +44,7 @@ class GatewayRandomTest extends VenueModelFixture {
     long firstSeed = Long.getLong("gateway.firstSeed", 1);
     // The last two reuse a replaced order's ClOrdID, and then restart or reset.
     return LongStream.concat(
-        LongStream.range(firstSeed, firstSeed + Long.getLong("gateway.seedCount", 14)),
+        LongStream.range(firstSeed, firstSeed + Long.getLong("gateway.seedCount", 16)),
         LongStream.of(116, 125));
   }
 

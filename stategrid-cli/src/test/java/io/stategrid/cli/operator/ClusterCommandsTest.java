@@ -22,9 +22,7 @@ import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
-import java.net.InetAddress;
 import java.net.Proxy;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -135,10 +133,7 @@ class ClusterCommandsTest {
   @Test
   void runsMemberUntilClusterStops() throws InterruptedException, IOException {
     int port = TestProcesses.findFreeAddresses(1).getFirst().getPort();
-    int metricsPort;
-    try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-      metricsPort = socket.getLocalPort();
-    }
+    int metricsPort = TestProcesses.findFreeAddresses(1).getFirst().getPort();
     CompletableFuture<Result> member =
         CompletableFuture.supplyAsync(
             () ->

@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -46,9 +47,18 @@ class InitCommandTest {
 
     startMember(1, seeds, 1);
     var concurrent = CompletableFuture.supplyAsync(() -> runCommand(seeds, "init"));
-    runCommand(seeds, "init").assertMatches(0, "Created cluster stategrid with clusterId=");
+    List<Result> results =
+        Stream.of(runCommand(seeds, "init"), concurrent.join())
+            .sorted(Comparator.comparingInt(Result::exitCode))
+            .toList();
+    results.getFirst().assertMatches(0, "Created cluster stategrid with clusterId=");
     // On a slow machine, the cluster may have opened before the second request arrived.
-    assertTrue(concurrent.join().exitCode() <= 1, concurrent.join().text());
+    if (results.getLast().exitCode() == 0) {
+      String clusterId = results.getFirst().text().replaceAll("(?s).*(clusterId=-?\\w+).*", "$1");
+      results.getLast().assertMatches(0, clusterId);
+    } else {
+      results.getLast().assertMatches(1, "a cluster exists already");
+    }
     members.forEach(EmbeddedGrid::awaitReady);
     assertEquals(2, members.getFirst().getClusterStatus().members().size());
     runCommand(seeds, "init").assertMatches(1, "a cluster exists already");

@@ -2,6 +2,7 @@ package io.stategrid.cli.operator;
 
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.stategrid.GridConfig;
 import io.stategrid.TerminationCause;
@@ -10,7 +11,6 @@ import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.testkit.cluster.TestProcesses;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +41,7 @@ class WildcardAddressTest {
   }
 
   @Test
-  void initJoinStatusAndStopReachMembersThatAnswerFromAnotherAddress() throws IOException {
+  void initJoinStatusAndStopReachMembersThatAnswerFromAnotherAddress() throws Exception {
     Files.writeString(directory.resolve("secret"), secret);
     startMember(0);
     startMember(1);
@@ -51,9 +51,13 @@ class WildcardAddressTest {
 
     // Replicas may still be moving to the new member, which is exit code 1.
     Result status = runCommand("status");
+    while (status.exitCode() == 1) {
+      assertFalse(status.text().contains("UPDATES ARE FAILING"), status.text());
+      Thread.sleep(100);
+      status = runCommand("status");
+    }
     status.assertMatches(
-        Math.min(status.exitCode(), 1),
-        addresses.stream().map(SettingParser::formatAddress).toArray(String[]::new));
+        0, addresses.stream().map(SettingParser::formatAddress).toArray(String[]::new));
 
     runCommand("stop").assertMatches(0);
     for (EmbeddedGrid member : members) {

@@ -140,6 +140,7 @@ final class FakeCluster {
   int nowMs;
   private final Map<Long, Node> runningByMemberId = new HashMap<>();
   private final TreeMap<Long, ClusterState> states = new TreeMap<>();
+  private final Map<Long, String> lastHostNames = new HashMap<>();
 
   /** Creates the processes without starting them. The first ones of up to 3 hosts are the seeds. */
   FakeCluster(long seed, int hostCount, int processesPerHost) {
@@ -337,6 +338,7 @@ final class FakeCluster {
       assertEquals(known, state);
       return;
     }
+    state.members().forEach(member -> lastHostNames.put(member.nodeId(), member.hostName()));
     Map.Entry<Long, ClusterState> previous = states.lowerEntry(state.version());
     for (int partitionId = 0; partitionId < state.assignments().size(); partitionId++) {
       Assignment assignment = state.assignments().get(partitionId);
@@ -345,10 +347,7 @@ final class FakeCluster {
         long hostCount =
             set.getReplicas().stream()
                 // A new cluster id drops the absent members, but not the sets that name them.
-                .map(replica ->
-                    state.findMemberByNodeId(replica.nodeId()) == null
-                        ? replica
-                        : state.getMemberByNodeId(replica.nodeId()).hostName())
+                .map(replica -> lastHostNames.get(replica.nodeId()))
                 .distinct()
                 .count();
         assertEquals(set.backups().size() + 1, hostCount, set::toString);

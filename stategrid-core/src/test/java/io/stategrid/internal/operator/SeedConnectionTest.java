@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The choice of a command's address, with routes that the test defines. It opens no socket. */
 final class SeedConnectionTest {
@@ -45,7 +46,9 @@ final class SeedConnectionTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 157: a command without an IPv6 bind_address asks only the IPv4 addresses")
+  @ExpectedToFail(
+      value = "Bug 157: a command without an IPv6 bind_address asks only the IPv4 addresses",
+      withExceptions = AssertionFailedError.class)
   void asksBothAddressesOfDualStackName() {
     InetSocketAddress ipv6Address = createAddress("2001:db8::2");
     AddressResolver resolver =

@@ -141,7 +141,6 @@ class CatchUpTest {
     runStep();
     appendEntries(5);
     // While the chunk is in transit, late pushes close the gap.
-    sink.lastEpoch = EPOCH;
     sink.lastIndex = 15;
 
     deliverMessages();
@@ -309,13 +308,12 @@ class CatchUpTest {
   }
 
   private static final class CountingSink implements LogSink {
-    int lastEpoch;
     long lastIndex;
     int snapshotCount;
 
     @Override
     public int getLastEpoch() {
-      return lastEpoch;
+      return lastIndex > 0 ? EPOCH : 0;
     }
 
     @Override
@@ -326,13 +324,11 @@ class CatchUpTest {
     @Override
     public void applyEntries(LogRange entries) {
       assertEquals(lastIndex, entries.getPreviousIndex());
-      lastEpoch = EPOCH;
       lastIndex = entries.getLastIndex();
     }
 
     @Override
     public void beginSnapshot(int startEpoch, long startIndex) {
-      lastEpoch = startEpoch;
       lastIndex = startIndex;
     }
 

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Starts on a log of three replicas in which some records cannot be read. */
 class DamagedLogTest {
@@ -228,7 +229,9 @@ class DamagedLogTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 80: damage to the last batch before a power loss equals a torn write")
+  @ExpectedToFail(
+      value = "Bug 80: damage to the last batch before a power loss equals a torn write",
+      withExceptions = AssertionFailedError.class)
   void defectInLastSyncedBatchAfterPowerLossMakesReplicasIncomplete() {
     assertFalse(isCompleteAfterDefectInLastBatches(1));
   }

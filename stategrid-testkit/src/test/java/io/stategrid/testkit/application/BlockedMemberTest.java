@@ -248,7 +248,12 @@ final class BlockedMemberTest {
   /** Returns the future of the blocking call, once the local copy is stale. */
   private CompletableFuture<UpdateResult<Count>> blockAgent() {
     CompletableFuture<UpdateResult<Count>> future = grid.updateAsync(block, 0, new Count(0));
-    waitUntil(entered::tryAcquire);
+    waitUntil(() ->
+        entered.availablePermits() > 0
+            || (future.isDone() && future.join().outcome() == Outcome.NOT_APPLIED));
+    if (!entered.tryAcquire()) {
+      return blockAgent(); // On a busy machine, the update can time out before it runs.
+    }
     waitUntil(() -> grid.tryRead(1, COUNTS.newRow()) == ReadStatus.STALE);
     return future;
   }

@@ -450,7 +450,10 @@ final class SharedObjectTest {
             while (remainingCount.decrementAndGet() >= 0) {
               call.accept(threadIndex);
             }
-          } catch (IllegalStateException | CompletionException | IndexOutOfBoundsException _) {
+          } catch (IllegalStateException | CompletionException exception) {
+            assertInstanceOf(
+                IllegalStateException.class,
+                exception instanceof CompletionException ? exception.getCause() : exception);
             remainingCount.accumulateAndGet(3, Math::min); // A wrong result is an AssertionError.
           }
         });

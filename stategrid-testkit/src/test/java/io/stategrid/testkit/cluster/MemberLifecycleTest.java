@@ -1,10 +1,11 @@
 package io.stategrid.testkit.cluster;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.stategrid.ClusterStatus;
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
@@ -119,12 +120,22 @@ class MemberLifecycleTest {
   }
 
   @Test
-  void concurrentCloseDoesNotAbortTheHandover() {
-    Grid grid = cluster.getMember(0);
+  void concurrentCloseDoesNotAbortTheHandover(@TempDir Path directory) {
+    cluster.close();
+    cluster =
+        TestCluster.start(directory, 3, builder -> builder.setLeaveTimeout(Duration.ofSeconds(60)));
+    Grid grid = cluster.getMember(cluster.findPrimaryIndex(1));
     Executor threadPerTask = Thread.ofPlatform()::start;
     CompletableFuture<Void> firstClose = CompletableFuture.runAsync(grid::close, threadPerTask);
     CompletableFuture<Void> secondClose = CompletableFuture.runAsync(grid::close, threadPerTask);
-    assertDoesNotThrow(() -> CompletableFuture.allOf(firstClose, secondClose).join());
+    CompletableFuture.allOf(firstClose, secondClose).join();
+
+    assertEquals(TerminationCause.CLOSED, grid.getTermination().join());
+    ClusterStatus lastStatus = grid.getClusterStatus();
+    lastStatus
+        .partitions()
+        .forEach(
+            partition -> assertNotEquals(lastStatus.localMemberId(), partition.primaryMemberId()));
   }
 
   @Test

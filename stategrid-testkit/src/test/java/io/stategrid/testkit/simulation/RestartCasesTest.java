@@ -14,6 +14,8 @@ import io.stategrid.ReadStatus;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Restarts with damaged or outdated data directories. */
 class RestartCasesTest {
@@ -49,9 +51,10 @@ class RestartCasesTest {
     }
   }
 
-  @Test
-  void cleanStopLosesNothingAlthoughEveryHostIsPoweredOff() {
-    try (CounterCluster grid = createWithoutFsync(3)) {
+  @ParameterizedTest
+  @EnumSource
+  void cleanStopLosesNothingAlthoughEveryHostIsPoweredOff(Durability durability) {
+    try (CounterCluster grid = createCluster(3, durability)) {
       grid.assertAppliedInOrder(grid.submitIncrements(grid.getPrimary(), 50), 1);
       grid.getPrimary().stopCluster();
       grid.cluster.runUntil(() -> grid.cluster.getRunningProcesses().isEmpty(), TIMEOUT);
@@ -84,9 +87,10 @@ class RestartCasesTest {
     }
   }
 
-  @Test
-  void earlierPowerLossOfNewBackupDoesNotBlockColdStart() {
-    try (CounterCluster grid = createWithoutFsync(4)) {
+  @ParameterizedTest
+  @EnumSource
+  void earlierPowerLossOfNewBackupDoesNotBlockColdStart(Durability durability) {
+    try (CounterCluster grid = createCluster(4, durability)) {
       SimulatedProcess newBackup = grid.getNonReplicas().getFirst();
       grid.assertIncrementReturns(newBackup, 1);
       newBackup.getHost().losePower();
@@ -102,9 +106,10 @@ class RestartCasesTest {
     }
   }
 
-  @Test
-  void earlierPowerLossOfBackupWithoutCheckpointDoesNotBlockColdStart() {
-    try (CounterCluster grid = createWithoutFsync(7)) {
+  @ParameterizedTest
+  @EnumSource
+  void earlierPowerLossOfBackupWithoutCheckpointDoesNotBlockColdStart(Durability durability) {
+    try (CounterCluster grid = createCluster(7, durability)) {
       List<SimulatedProcess> replicas = grid.getReplicas();
       grid.assertIncrementReturns(replicas.getFirst(), 1);
       for (SimulatedProcess spare : grid.getNonReplicas()) {
@@ -151,9 +156,10 @@ class RestartCasesTest {
     }
   }
 
-  @Test
-  void failedSyncIsRepairedWithoutRestart() {
-    try (CounterCluster grid = createWithoutFsync(3)) {
+  @ParameterizedTest
+  @EnumSource
+  void failedSyncIsRepairedWithoutRestart(Durability durability) {
+    try (CounterCluster grid = createCluster(3, durability)) {
       SimulatedProcess caller = grid.getPrimary();
       SimulatedDisk disk = grid.getReplicas().getLast().getDisk();
       disk.setSyncFailing(true);
@@ -238,7 +244,10 @@ class RestartCasesTest {
   }
 
   private static CounterCluster createWithoutFsync(int hostCount) {
-    return new CounterCluster(
-        1, hostCount, config -> config.setDurability(Durability.PROCESS_CRASH));
+    return createCluster(hostCount, Durability.PROCESS_CRASH);
+  }
+
+  private static CounterCluster createCluster(int hostCount, Durability durability) {
+    return new CounterCluster(1, hostCount, config -> config.setDurability(durability));
   }
 }

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Scripted failures around updates that are known to break other data grids. */
 class UpdateCasesTest {
   /** One in each millisecond, until after the end of the move. */
-  private static final int MOVE_UPDATE_COUNT = 400;
+  private static final int MOVE_UPDATE_COUNT = 600;
 
   @Test
   void retriesAfterTimeoutAndAfterFailoverHaveOneEffectAndTheFirstResult() {

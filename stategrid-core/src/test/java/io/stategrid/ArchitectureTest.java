@@ -37,6 +37,7 @@ class ArchitectureTest {
           "node.CallTracker",
           "node.ExitHook",
           "node.ForwardedReads",
+          "node.LateReturnReporter",
           "node.MemberCloser",
           "node.ReadFuture",
           "node.StatisticsReader",

@@ -57,6 +57,13 @@ class SegmentingEndpointTest {
       network.forEach(datagram -> datagram[random.nextInt(12)] = (byte) random.nextInt());
       receiveDatagrams();
     }
+    // A damaged id can equal a later datagram's, which then fails the transport's checksum. These
+    // incomplete datagrams evict every such segment.
+    for (int count = 0; count < 300; count++) {
+      sendDatagram(100, 5000);
+      network.removeLast();
+      receiveDatagrams();
+    }
 
     assertArrayEquals(new byte[][] {sendDatagram(100, 5000)}, receiveDatagrams());
   }

@@ -10,6 +10,6 @@
 checkpoint of each replica, a manifest and its register anew. It leaves a directory that has taken its path untouched, saves
 beside it, and ends as `FAILED`. After an internal error it saves nothing anew, because the replicas may be inconsistent.
 
-**Cost.** Such a close writes all replicas once, within `leave_timeout`.
+**Cost.** Such a close writes all replicas once, [however long that takes](bug-new-timeout-ends-final-save.md).
 
 **Test.** `FailedClusterCommandsTest.stopRefusesToDiscardTheOnlyCopyAndCloseSavesIt`, `LostFilesTest.closeSavesAnewWhatWasLost`.

@@ -409,6 +409,11 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     }
   }
 
+  /** Any thread: returns a count that rises while {@link #close} saves the replicas anew. */
+  long getRewrittenBatchCount() {
+    return directory.getRewrittenBatchCount();
+  }
+
   /** After an internal error the replicas may be inconsistent, and so are not saved anew. */
   private void saveAfterDeparture() {
     GridException failure = handoverFailure;

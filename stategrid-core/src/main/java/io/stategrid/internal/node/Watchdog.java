@@ -37,6 +37,7 @@ final class Watchdog {
   private long lastCycleCount = -1;
   private long tickCount;
   private long stoppingNs;
+  private long lastRewrittenBatchCount;
   private boolean isFailureLogged;
   private boolean hasTerminated;
 
@@ -89,10 +90,17 @@ final class Watchdog {
     return stallNs >= BLOCKED_THRESHOLD_NS;
   }
 
-  /** Stops the member, and waits until it has terminated, which it does within a timeout. */
+  /**
+   * Stops the member, and waits until it has terminated, which it does within a timeout after the
+   * last progress of its final save.
+   */
   void stopMember() {
     agent.requestStop();
-    termination.awaitUninterruptibly(stopTimeoutNs + BLOCKED_THRESHOLD_NS);
+    long batchCount;
+    do {
+      batchCount = node.getRewrittenBatchCount();
+      termination.awaitUninterruptibly(stopTimeoutNs + BLOCKED_THRESHOLD_NS);
+    } while (batchCount != node.getRewrittenBatchCount());
   }
 
   private void run() {
@@ -145,6 +153,12 @@ final class Watchdog {
     boolean hasAgentEnded = agent.hasEnded();
     if (agent.isStopRequested() || agent.isClosing()) {
       stoppingNs += TICK_NS;
+    }
+    long batchCount = node.getRewrittenBatchCount();
+    if (batchCount != lastRewrittenBatchCount) {
+      // The process may exit at the termination, and this save may hold the only copy of its rows.
+      lastRewrittenBatchCount = batchCount;
+      stoppingNs = 0;
     }
     boolean isOverdue = stoppingNs > stopTimeoutNs;
     if (isOverdue && !hasAgentEnded && failureLatch.getFailure() == null) {

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -25,6 +26,7 @@ public final class DataDirectory implements AutoCloseable {
   private static final System.Logger LOGGER = MemberLogger.of(DataDirectory.class);
 
   private final GridConfig config;
+  private final AtomicLong rewrittenBatchCount = new AtomicLong();
   private final Disk disk;
   private final RandomGenerator random;
   private final LogSettings settings;
@@ -176,6 +178,11 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
+  /** Any thread: returns a count that rises while {@link #saveAndClose} saves the replicas anew. */
+  public long getRewrittenBatchCount() {
+    return rewrittenBatchCount.get();
+  }
+
   private <S extends StoredReplica> LogRecovery<S> createRecovery(@Nullable Manifest manifest)
       throws IOException {
     return new LogRecovery<>(
@@ -200,7 +207,9 @@ public final class DataDirectory implements AutoCloseable {
   private void saveToReplacement(MemberLog closedLog) throws IOException {
     Disk target = disk.openReplacement();
     Manifest manifest =
-        closedLog.createRewriter(target, settings, getNodeId()).writeToSegments(random.nextLong());
+        closedLog
+            .createRewriter(target, settings, getNodeId())
+            .writeToSegments(random.nextLong(), rewrittenBatchCount::incrementAndGet);
     replaceValue(target, Manifest.FILE_NAME, manifest.encode());
     replaceValue(target, NodeRegister.FILE_NAME, register.encodeContent());
     if (!target.getName().equals(disk.getName())) {

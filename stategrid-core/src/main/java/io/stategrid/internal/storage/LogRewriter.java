@@ -44,8 +44,12 @@ final class LogRewriter {
     startPosition = segments.getSegmentEnd(segments.getEndPosition());
   }
 
-  /** Writes and syncs the new log, and returns its manifest. */
-  Manifest writeToSegments(long stagingId) throws IOException {
+  /**
+   * Writes and syncs the new log, and returns its manifest.
+   *
+   * @param progressListener runs after each synced batch
+   */
+  Manifest writeToSegments(long stagingId, Runnable progressListener) throws IOException {
     StagingRing ring = StagingRing.createPrivate(BUFFER_CAPACITY, startPosition);
     try (SegmentWriter writer =
         new SegmentWriter(disk, segments, settings, () -> null, startPosition)) {
@@ -53,8 +57,10 @@ final class LogRewriter {
           ring,
           () -> {
             writer.writeBatch(ring);
-            // Only the manifest relies on a sync, and no record is written twice.
+            // One sync of the whole log would show no progress for too long.
+            segments.syncRange(ring.getSyncedPosition(), ring.getWrittenPosition());
             ring.setSyncedPosition(ring.getWrittenPosition());
+            progressListener.run();
           });
       writer.writeBatch(ring);
     }

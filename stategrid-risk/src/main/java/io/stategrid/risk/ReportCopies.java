@@ -16,8 +16,10 @@ final class ReportCopies {
    * The report that booked an execution. The row key is {@link ReportArguments#sharedId}.
    *
    * @param reserved whether its session placed the order
+   * @param sequence the book's update counter at that report
    */
-  record FirstReport(long sessionId, int tradeDay, boolean dropCopy, boolean reserved) {}
+  record FirstReport(
+      long sessionId, int tradeDay, boolean dropCopy, boolean reserved, long sequence) {}
 
   static final Table<FirstReport> TABLE =
       Table.ofReplicasOnly("risk.report_copies", FirstReport.class, OrderState.CLOSED_RETENTION);
@@ -27,15 +29,24 @@ final class ReportCopies {
   private static final IntField<FirstReport> TRADE_DAY = SCHEMA.getIntField("tradeDay");
   private static final BooleanField<FirstReport> DROP_COPY = SCHEMA.getBooleanField("dropCopy");
   private static final BooleanField<FirstReport> RESERVED = SCHEMA.getBooleanField("reserved");
+  private static final LongField<FirstReport> SEQUENCE = SCHEMA.getLongField("sequence");
 
   private ReportCopies() {}
+
+  /** Returns the update in which another session's report booked this execution. */
+  static long getSequence(ProcessorContext context, Value<ReportArguments> report) {
+    return StringKeys.getRow(context, TABLE, report, ReportArguments.SHARED_ID).getLong(SEQUENCE);
+  }
 
   /**
    * Returns {@code APPLIED} if this report must change the position, {@code DUPLICATE} if another
    * session's has, and {@code EXECUTION_ID_REUSED} if that cannot be decided.
    */
   static RiskStatus claimExecution(
-      ProcessorContext context, Value<ReportArguments> report, @Nullable Row<OrderState> order) {
+      ProcessorContext context,
+      Value<ReportArguments> report,
+      @Nullable Row<OrderState> order,
+      long sequence) {
     if (report.getLength(ReportArguments.SHARED_ID) == 0) {
       return RiskStatus.APPLIED;
     }
@@ -58,6 +69,7 @@ final class ReportCopies {
     first.setInt(TRADE_DAY, tradeDay);
     first.setBoolean(DROP_COPY, isDropCopy);
     first.setBoolean(RESERVED, isReserved);
+    first.setLong(SEQUENCE, sequence);
     return RiskStatus.APPLIED;
   }
 }

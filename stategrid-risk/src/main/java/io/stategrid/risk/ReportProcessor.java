@@ -30,6 +30,7 @@ final class ReportProcessor {
    * @param counted whether the order's booked quantity includes this trade before its arrival
    * @param sequence the book's update counter at the trade
    * @param executionId the trade's {@link ReportArguments#executionId}
+   * @param price a correction's price; 0 if it has none, or an earlier version stored it
    */
   record Report(
       boolean applied,
@@ -42,7 +43,8 @@ final class ReportProcessor {
       boolean hasQuantity,
       boolean counted,
       long sequence,
-      String executionId) {}
+      String executionId,
+      long price) {}
 
   private static final Schema<Report> SCHEMA = Schema.of(Report.class);
   private static final BooleanField<Report> APPLIED = SCHEMA.getBooleanField("applied");
@@ -56,6 +58,7 @@ final class ReportProcessor {
   private static final BooleanField<Report> COUNTED = SCHEMA.getBooleanField("counted");
   private static final LongField<Report> SEQUENCE = SCHEMA.getLongField("sequence");
   private static final BytesField<Report> EXECUTION_ID = SCHEMA.getBytesField("executionId");
+  private static final LongField<Report> PRICE = SCHEMA.getLongField("price");
 
   private final Table<Report> reportTable;
   private final TradeMirror mirror;
@@ -174,13 +177,19 @@ final class ReportProcessor {
       }
       ReportedOrders.applyReport(order, report, 0);
       return RiskStatus.APPLIED;
+    } else if (order != null && isBookedForOrder(context, report, quantity)) {
+      // Earlier reports have taken the total back. Another trade leaves the order unreconciled.
+      ReportedOrders.applyReport(order, report, 0);
+      return RiskStatus.APPLIED;
     }
+    Row<Trade> bookedTrade = findBookedTrade(context, report, quantity);
     // The total of an order without a state is derived from its reservation.
     boolean isBooked =
         order != null
             && !isApplied
             && !order.getBoolean(OrderState.FIXED_VALUE)
-            && isBookedWithoutOrder(context, report, quantity);
+            && bookedTrade != null
+            && bookedTrade.getBoolean(TradeProcessors.UNCOUNTED);
     if (isBooked && report.getBoolean(ReportArguments.EXECUTION_ID_REUSABLE)) {
       return RiskStatus.EXECUTION_ID_REUSED;
     }
@@ -193,7 +202,9 @@ final class ReportProcessor {
     trade.setLong(QUANTITY, quantity);
     trade.setLong(CUMULATIVE, cumulativeQuantity);
     trade.setInt(TRADE_DAY, tradeDay);
-    if (!isBooked && !changePosition(context, report, namedOrder, trade, quantity, sequence)) {
+    if (isBooked && bookedTrade != null) {
+      trade.setLong(SEQUENCE, bookedTrade.getLong(TradeProcessors.SEQUENCE));
+    } else if (!changePosition(context, report, namedOrder, trade, quantity, sequence)) {
       return RiskStatus.EXECUTION_ID_REUSED;
     }
     String executionId = report.getString(ReportArguments.EXECUTION_ID);
@@ -266,6 +277,12 @@ final class ReportProcessor {
       amendmentId.append('\0').append(tradeId.hashCode()).append('\0').append(newQuantity);
       amendment = context.getRow(reportTable, amendmentId);
     }
+    long price = report.getLong(ReportArguments.TRADE_PRICE);
+    long storedPrice = amendment.getLong(PRICE);
+    if (!isBust && price != 0 && storedPrice != 0 && price != storedPrice) {
+      amendment =
+          context.getRow(reportTable, amendmentId.append('\0').append(Long.hashCode(price)));
+    }
     if (amendment.getBoolean(APPLIED)) {
       return RiskStatus.DUPLICATE;
     }
@@ -273,6 +290,7 @@ final class ReportProcessor {
       amendment.setString(TRADE_ID, tradeId);
       amendment.setLong(QUANTITY, newQuantity);
       amendment.setBoolean(HAS_QUANTITY, true);
+      amendment.setLong(PRICE, price);
     }
     amendment.setBoolean(APPLIED, true);
     Row<OrderState> order = getFilledOrder(namedOrder, report);
@@ -357,6 +375,7 @@ final class ReportProcessor {
         && (isBusted || (hasQuantity && quantity != getSignedQuantity(report)))) {
       return RiskStatus.UNKNOWN_TRADE;
     }
+    trade.setLong(SEQUENCE, bookedTrade.getLong(TradeProcessors.SEQUENCE));
     trade.setBoolean(APPLIED, bookedTrade.getBoolean(TradeProcessors.BOOKED));
     trade.setBoolean(BUSTED, isBusted);
     trade.setLong(QUANTITY, quantity);
@@ -390,10 +409,12 @@ final class ReportProcessor {
     return findBookedTrade(context, report, quantity) != null;
   }
 
-  private boolean isBookedWithoutOrder(
+  private boolean isBookedForOrder(
       ProcessorContext context, Value<ReportArguments> report, long quantity) {
     Row<Trade> trade = findBookedTrade(context, report, quantity);
-    return trade != null && trade.getBoolean(TradeProcessors.UNCOUNTED);
+    return trade != null
+        && trade.getInt(TradeProcessors.ORDER_HASH)
+            == TradeMirror.computeHash(StringKeys.copyKey(report, ReportArguments.ORDER_ID));
   }
 
   private @Nullable Row<Trade> findBookedTrade(
@@ -422,7 +443,10 @@ final class ReportProcessor {
     if (report.getBoolean(ReportArguments.SUMMARY)) {
       return true;
     }
-    RiskStatus claim = ReportCopies.claimExecution(context, report, order);
+    RiskStatus claim = ReportCopies.claimExecution(context, report, order, sequence);
+    if (claim == RiskStatus.DUPLICATE && report.getEnum(ReportArguments.TYPE) == ReportType.TRADE) {
+      trade.setLong(SEQUENCE, ReportCopies.getSequence(context, report));
+    }
     if (claim != RiskStatus.APPLIED) {
       return claim == RiskStatus.DUPLICATE;
     }

@@ -66,6 +66,7 @@ final class TradeMirror {
       row.setBoolean(BOOKED, isBooked);
       row.setBoolean(BUSTED, isBusted);
       row.setBoolean(TradeProcessors.UNCOUNTED, false);
+      row.setInt(TradeProcessors.ORDER_HASH, 0);
       row.setInt(REPORT_HASH, computeHash(tradeId));
     }
   }
@@ -80,8 +81,12 @@ final class TradeMirror {
         report.getBoolean(ReportArguments.BUY) ? 1 : -1);
   }
 
-  private static int computeHash(String tradeId) {
-    int hash = tradeId.hashCode();
+  /** Returns {@link String#hashCode}, or 1 in place of 0, without allocating. */
+  static int computeHash(CharSequence id) {
+    int hash = 0;
+    for (int index = 0; index < id.length(); index++) {
+      hash = 31 * hash + id.charAt(index);
+    }
     return hash == 0 ? 1 : hash;
   }
 }

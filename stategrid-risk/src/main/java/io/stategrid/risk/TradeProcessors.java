@@ -20,6 +20,8 @@ final class TradeProcessors {
    * @param hasLegs whether further legs share the execution id
    * @param reportHash identifies the report processor's row of this trade; 0 if it has none
    * @param uncounted whether the trade processor booked it without an order
+   * @param orderHash identifies the order for which the trade processor booked it, or is 0
+   * @param sequence the book's update counter when the trade processor booked it, or 0
    */
   record Trade(
       long instrument,
@@ -28,7 +30,9 @@ final class TradeProcessors {
       boolean busted,
       boolean hasLegs,
       int reportHash,
-      boolean uncounted) {}
+      boolean uncounted,
+      int orderHash,
+      long sequence) {}
 
   private static final Schema<Trade> SCHEMA = Schema.of(Trade.class);
   static final LongField<Trade> INSTRUMENT = SCHEMA.getLongField("instrument");
@@ -37,6 +41,8 @@ final class TradeProcessors {
   static final BooleanField<Trade> BUSTED = SCHEMA.getBooleanField("busted");
   static final BooleanField<Trade> UNCOUNTED = SCHEMA.getBooleanField("uncounted");
   static final IntField<Trade> REPORT_HASH = SCHEMA.getIntField("reportHash");
+  static final IntField<Trade> ORDER_HASH = SCHEMA.getIntField("orderHash");
+  static final LongField<Trade> SEQUENCE = SCHEMA.getLongField("sequence");
   private static final BooleanField<Trade> HAS_LEGS = SCHEMA.getBooleanField("hasLegs");
 
   /** For a processor that does not know the retention: any declared one is at least this long. */
@@ -79,6 +85,12 @@ final class TradeProcessors {
       trade.setLong(QUANTITY, quantity);
       trade.setBoolean(BOOKED, true);
       trade.setBoolean(UNCOUNTED, arguments.getLength(TradeArguments.ORDER_ID) == 0);
+      trade.setInt(
+          ORDER_HASH,
+          trade.getBoolean(UNCOUNTED)
+              ? 0
+              : TradeMirror.computeHash(StringKeys.copyKey(arguments, TradeArguments.ORDER_ID)));
+      trade.setLong(SEQUENCE, sequence);
     }
     BookRows.reportPosition(position, result);
     BookRows.finishUpdate(context, status, exposure, limit, result);

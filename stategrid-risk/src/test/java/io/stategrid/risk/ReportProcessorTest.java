@@ -14,6 +14,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each report is for order "a", a buy of 1000 at price 1. */
 class ReportProcessorTest extends BookFixture {
@@ -220,6 +221,51 @@ class ReportProcessorTest extends BookFixture {
     applyReport(ReportType.TRADE, "1", "", 40, 40, 60);
     assertReconciled(40);
     assertOpenAmounts(60, 0);
+  }
+
+  @Test
+  void laggingReportsDoNotBookTradeOfTheirOrderAgain() {
+    reserveOrder("a", 100, 1);
+    applyTrade("stored/2", "a", 30, 1);
+    applyReport(ReportType.TRADE, "1", "", 40, 40, 60);
+    applyReport(ReportType.TRADE, "2", "", 30, 70, 30);
+    assertReconciled(70);
+    assertOpenAmounts(30, 0);
+  }
+
+  @Test
+  void laggingReportsDoNotRepeatTradesAndBust() {
+    reserveOrder("a", 100, 1);
+    applyTrade("stored/1", "a", 40, 1);
+    updateBook(MODEL.getBustProcessor(), new TradeArguments(INSTRUMENT, 40, 1, "stored/1", "a"));
+    applyTrade("stored/2", "a", 30, 1);
+    applyReport(ReportType.TRADE, "1", "", 40, 40, 60);
+    applyReport(ReportType.BUST, "3", "1", 40, 0, 100);
+    applyReport(ReportType.TRADE, "2", "", 30, 30, 70);
+    assertReconciled(30);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "a"})
+  void correctionReplacesMarkThatTradeProcessorHasSet(String orderId) {
+    reserveOrder("a", 100, 2);
+    tradePrice = 2;
+    applyTrade("stored/1", orderId, 100, 2);
+    applyReport(ReportType.TRADE, "1", "", 100, 100, 0);
+    tradePrice = 9;
+    applyReport(ReportType.CORRECTION, "2", "1", 100, 100, 0);
+    assertEquals(900, getExposure());
+  }
+
+  @Test
+  void secondCorrectionWithSameIdReplacesPriceOnce() {
+    tradePrice = 1;
+    applyReport(ReportType.TRADE, "1", "", 100, 100, 0);
+    for (long price : new long[] {2, 9, 2}) {
+      tradePrice = price;
+      applyReport(ReportType.CORRECTION, "2", "1", 100, 100, 0);
+    }
+    assertEquals(900, getExposure());
   }
 
   @Test

@@ -26,6 +26,7 @@ import org.agrona.collections.Long2LongHashMap;
  * lineage | rollbackSource (both absent before format version 4)
  * nextCallerId | isStopping u8 | isStopped u8 | falseSuspicionScore | count | weight*
  * partitionCount | assignment*
+ * lostState of the lineage (absent if it has none)
  *
  * assignment: hasActive u8 | set? | count | set* | count | replica* | isUnproven u8 | (epoch | index)?
  * set:        epoch | replica | count | replica* | requiredAcks | acceptLoss u8
@@ -72,7 +73,15 @@ record ClusterRecord(
 
   /** Returns whether the sender's committed state may have led to this one. */
   boolean descendsFrom(Heartbeat heartbeat) {
-    return lineage.includes(heartbeat.lineageHead(), heartbeat.version(), state.version());
+    return lineage.includes(heartbeat.lineageHead().termId(), heartbeat.version(), state.version());
+  }
+
+  /** Returns whether the sender's state is from a rollback that this history has undone. */
+  boolean hasUndoneRollbackOf(Heartbeat heartbeat) {
+    Lineage.StateId lostState = heartbeat.lineageHead().lostState();
+    return lostState != null
+        && !descendsFrom(heartbeat)
+        && lineage.includes(lostState.termId(), lostState.version(), state.version());
   }
 
   byte[] encode() {
@@ -100,6 +109,9 @@ record ClusterRecord(
     writer.writeBoolean(isStopped).writeVarint(falseSuspicionScore);
     writer.writeList(partitionWeights, weight -> writer.writeVarint(weight));
     writer.writeList(state.assignments(), row -> writeAssignment(writer, row, references));
+    if (lineage.lostState() != null) {
+      lineage.lostState().write(writer);
+    }
     return writer.toByteArray();
   }
 
@@ -139,6 +151,9 @@ record ClusterRecord(
     List<Integer> partitionWeights = reader.readList(reader::readInt);
     List<Assignment> assignments =
         reader.readList(() -> readAssignment(reader, formatVersion, members));
+    if (!rollbackSource.isEmpty() && reader.hasRemaining()) {
+      lineage = lineage.withLostState(Lineage.StateId.read(reader));
+    }
     if (partitionWeights.contains(0)
         || !(partitionWeights.isEmpty() || partitionWeights.size() == assignments.size())) {
       throw new WireFormatException(

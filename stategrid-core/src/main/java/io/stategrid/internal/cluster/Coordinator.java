@@ -93,7 +93,8 @@ final class Coordinator {
    * the voters were rolled back, or this coordinator is deposed and can commit nothing about it.
    */
   void onDivergedHeartbeat(Heartbeat heartbeat, ClusterRecord accepted, long nowNs) {
-    if (heartbeat.lineageHead().rollbackCount() >= accepted.lineage().rollbackCount()) {
+    if (heartbeat.lineageHead().rollbackCount() >= accepted.lineage().rollbackCount()
+        && !accepted.hasUndoneRollbackOf(heartbeat)) {
       divergedHeartbeat = heartbeat;
       schedulePlan(nowNs);
     }
@@ -178,10 +179,14 @@ final class Coordinator {
     if (diverged == null
         || diverged.lineageHead().rollbackCount() < lineage.rollbackCount()
         || state.isStopping()) {
-      return planned.withLineage(lineage, state);
+      return planned.withLineage(
+          state.isRolledBack() ? lineage : lineage.withLostState(null), state);
     }
     return planned.withLineage(
-        new Lineage(lineage.terms(), diverged.lineageHead().rollbackCount() + 1),
+        new Lineage(
+            lineage.terms(),
+            diverged.lineageHead().rollbackCount() + 1,
+            new Lineage.StateId(diverged.lineageHead().termId(), diverged.version())),
         state.withRollbackSource(diverged.sender().formatName()));
   }
 

@@ -155,20 +155,30 @@ final class Discovery {
   /** Ends the sender, and returns true, if it belongs to a history that a rollback has dropped. */
   private boolean expelIfDiverged(Heartbeat heartbeat) {
     ClusterRecord record = view.getRecord();
+    if (record != null && record.hasUndoneRollbackOf(heartbeat)) {
+      sendVerdict(
+          heartbeat,
+          "this member last ran while the cluster was on old copies of its directories, and the"
+              + " cluster has returned to its current ones. Empty this member's data directory");
+      return true;
+    }
     if (record == null
         || heartbeat.lineageHead().rollbackCount() >= record.lineage().rollbackCount()
         || record.descendsFrom(heartbeat)) {
       return false;
     }
-    Verdict verdict =
-        new Verdict(
-            record.clusterId(),
-            "the cluster was restarted on old copies of its directories, and this member's data"
-                + " directory is newer. To keep the later updates, restart the cluster on its"
-                + " current directories. To give them up, run 'stategrid accept-loss' and empty"
-                + " this directory");
-    channel.send(heartbeat.sender().address(), MessageType.CLUSTER_VERDICT, verdict::write);
+    sendVerdict(
+        heartbeat,
+        "the cluster was restarted on old copies of its directories, and this member's data"
+            + " directory is newer. To keep the later updates, restart the cluster on its"
+            + " current directories. To give them up, run 'stategrid accept-loss' and empty"
+            + " this directory");
     return true;
+  }
+
+  private void sendVerdict(Heartbeat heartbeat, String reason) {
+    Verdict verdict = new Verdict(channel.getClusterId(), reason);
+    channel.send(heartbeat.sender().address(), MessageType.CLUSTER_VERDICT, verdict::write);
   }
 
   /**

@@ -117,7 +117,9 @@ final class HeartbeatSender {
 
   /** Returns whether this member's committed state may have led to {@code record}. */
   boolean isAncestorOf(ClusterRecord record) {
-    return record.lineage().includes(lineageHead, committedVersion, record.state().version());
+    return record
+        .lineage()
+        .includes(lineageHead.termId(), committedVersion, record.state().version());
   }
 
   long getCoordinatorTerm() {

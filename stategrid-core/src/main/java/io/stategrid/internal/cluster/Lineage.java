@@ -4,36 +4,53 @@ import io.stategrid.internal.consensus.WireReader;
 import io.stategrid.internal.consensus.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last coordinators that have led to a state. Voters that restart together on old directories
  * use versions and epochs a second time, and a member that knows one of the lost states reveals
- * that. It is encoded in the order of its components.
+ * that. Its first two components are encoded in their order.
  *
  * @param terms oldest first
  * @param rollbackCount how many such rollbacks have been detected
+ * @param lostState the state that revealed a rollback whose loss has not been accepted, or null
  */
-record Lineage(List<Term> terms, int rollbackCount) {
+record Lineage(List<Term> terms, int rollbackCount, @Nullable StateId lostState) {
   /** The states of one coordinator, from {@code firstVersion} until those of the next. */
   record Term(long id, long firstVersion) {}
 
-  /** What a member says about its committed state, apart from its version. */
-  record Head(long termId, int rollbackCount) {
+  /** Identifies one committed state among all histories of a cluster. */
+  record StateId(long termId, long version) {
     void write(WireWriter writer) {
-      writer.writeLong(termId).writeVarint(rollbackCount);
+      writer.writeLong(termId).writeVarint(version);
     }
 
-    static Head read(WireReader reader) {
-      return new Head(reader.readLong(), reader.readInt());
+    static StateId read(WireReader reader) {
+      return new StateId(reader.readLong(), reader.readVarint());
     }
   }
 
-  static final Lineage EMPTY = new Lineage(List.of(), 0);
+  /** What a member says about its committed state, apart from its version. */
+  record Head(long termId, int rollbackCount, @Nullable StateId lostState) {
+    void write(WireWriter writer) {
+      writer.writeLong(termId).writeVarint(rollbackCount).writeBoolean(lostState != null);
+      if (lostState != null) {
+        lostState.write(writer);
+      }
+    }
+
+    static Head read(WireReader reader) {
+      return new Head(
+          reader.readLong(), reader.readInt(), reader.readBoolean() ? StateId.read(reader) : null);
+    }
+  }
+
+  static final Lineage EMPTY = new Lineage(List.of(), 0, null);
 
   private static final int MAX_TERM_COUNT = 32;
 
   Head getHead() {
-    return new Head(terms.isEmpty() ? 0 : terms.getLast().id(), rollbackCount);
+    return new Head(terms.isEmpty() ? 0 : terms.getLast().id(), rollbackCount, lostState);
   }
 
   /** Returns this lineage with {@code id} as its last term, which may begin at {@code version}. */
@@ -45,19 +62,23 @@ record Lineage(List<Term> terms, int rollbackCount) {
         new ArrayList<>(
             terms.subList(Math.max(0, terms.size() + 1 - MAX_TERM_COUNT), terms.size()));
     extended.add(new Term(id, version));
-    return new Lineage(List.copyOf(extended), rollbackCount);
+    return new Lineage(List.copyOf(extended), rollbackCount, lostState);
+  }
+
+  Lineage withLostState(@Nullable StateId state) {
+    return new Lineage(terms, rollbackCount, state);
   }
 
   /**
-   * Returns false if the state of {@code head} and {@code version} is known not to have led to the
-   * state of this lineage, which has {@code ownVersion}.
+   * Returns false if the state of {@code termId} and {@code version} is known not to have led to
+   * the state of this lineage, which has {@code ownVersion}.
    */
-  boolean includes(Head head, long version, long ownVersion) {
+  boolean includes(long termId, long version, long ownVersion) {
     long endVersion = ownVersion + 1;
     for (int i = terms.size() - 1; i >= 0; i--) {
       Term term = terms.get(i);
       if (version >= term.firstVersion()) {
-        return term.id() == head.termId() && version < endVersion;
+        return term.id() == termId && version < endVersion;
       }
       endVersion = term.firstVersion();
     }
@@ -71,6 +92,8 @@ record Lineage(List<Term> terms, int rollbackCount) {
 
   static Lineage read(WireReader reader) {
     return new Lineage(
-        reader.readList(() -> new Term(reader.readLong(), reader.readVarint())), reader.readInt());
+        reader.readList(() -> new Term(reader.readLong(), reader.readVarint())),
+        reader.readInt(),
+        null);
   }
 }

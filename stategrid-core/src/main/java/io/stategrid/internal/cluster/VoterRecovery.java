@@ -103,7 +103,7 @@ public final class VoterRecovery {
             record.isStopped(),
             0,
             record.partitionWeights(),
-            new Lineage(List.of(), record.lineage().rollbackCount())
+            new Lineage(List.of(), record.lineage().rollbackCount(), record.lineage().lostState())
                 .withTerm(seed, ballot.version()));
     List<Voter> voters = newVoters.stream().map(Member::toVoter).toList();
     return new RecoveryOrder(

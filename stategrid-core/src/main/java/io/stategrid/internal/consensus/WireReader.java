@@ -35,6 +35,11 @@ public final class WireReader {
     return this;
   }
 
+  /** Returns whether unread bytes remain. */
+  public boolean hasRemaining() {
+    return buffer.hasRemaining();
+  }
+
   /** Reads an unsigned byte. */
   public int readByte() {
     requireRemaining(1);

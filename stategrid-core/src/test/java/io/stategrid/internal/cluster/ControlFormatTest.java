@@ -135,6 +135,6 @@ final class ControlFormatTest {
         true,
         3,
         Collections.nCopies(assignments.size(), 40_000),
-        new Lineage(List.of(), 2).withTerm(-3, 70));
+        new Lineage(List.of(), 2, null).withTerm(-3, 70));
   }
 }

@@ -60,6 +60,35 @@ class SplitBrainTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void memberFromMistakenRestoreStopsClusterOnlyIfRestoreIsRepeated(boolean isUndone) {
+    try (CounterCluster grid = new CounterCluster(4)) {
+      List<SimulatedProcess> voters = grid.getVoters();
+      SimulatedProcess newer = listOthers(grid, voters).getFirst();
+      List<SimulatedDisk> backups = backUpAndUpdate(grid, voters);
+      grid.stopCluster();
+      List<SimulatedDisk> current = voters.stream().map(each -> each.getDisk().copy()).toList();
+      restoreDirectories(voters, backups.stream().map(SimulatedDisk::copy).toList());
+      SimulatedProcess late = voters.getFirst().getHost().addProcess();
+      late.start();
+      grid.cluster.runUntil(late::isReady, TIMEOUT);
+      newer.setRefusalExpected(true);
+      newer.start();
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      late.kill();
+      restoreDirectories(voters, isUndone ? current : backups);
+      grid.cluster.runUntil(voters.getFirst()::isReady, TIMEOUT);
+
+      late.setRefusalExpected(true);
+      late.start();
+      grid.cluster.runFor(Duration.ofSeconds(3));
+
+      assertFalse(late.isRunning());
+      assertEquals(isUndone, isServing(voters));
+    }
+  }
+
   @Test
   @ExpectedToFail("Bug 74: if only old directories run, no member knows that later updates exist")
   void clusterWhoseDirectoriesAreAllOldServesNoOldValue() {

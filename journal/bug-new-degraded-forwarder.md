@@ -7,6 +7,8 @@
 - **Fix:** each packet carries how many short and how many long packets its source has sent to its target. From the gaps, `LossMeter` finds a
   link that loses more than about 6% of either kind. Both ends announce it to their neighbours, which take another forwarder until 5 s after
   the last loss. A host with many lossy links takes no detours, because an overload looks like that, and each detour duplicates broadcasts.
+- **The same mistake elsewhere:** with direct fan-out, one link that dropped long packets failed the long updates between its two hosts, in
+  the simulator. A host's only lossy link now gets a detour too (`DegradedHostTest.longUpdatesBypassSingleLinkWithSmallMtu`).
 - **Rejected:** the probes of [bug 91](bug-091-degraded-link.md). Only owners send them, and they cannot blame a single link. Sending retries
   directly would not repair the frames.
 - **Cost:** 8 bytes in each packet, which changes the wire format. The first eight long packets over a link with a wrong MTU are still lost and retried.

@@ -70,6 +70,11 @@ final class LinkHealth {
     return isLossy;
   }
 
+  /** Returns whether this is the other host's only lossy link, so that a detour would help. */
+  boolean isOnlyLossyLink() {
+    return isLossy && lossyCount <= 1;
+  }
+
   boolean hasInboundLoss() {
     return lastHeardNs < inboundLossEndNs;
   }

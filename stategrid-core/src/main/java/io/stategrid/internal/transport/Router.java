@@ -166,7 +166,7 @@ final class Router {
     if (canReach(target.defaultHop, target, allowsSlowHop)) {
       return target.defaultHop;
     }
-    if (target.isNeighbour && target.health.isReachable()) {
+    if (target.isNeighbour && canReach(target, target, allowsSlowHop)) {
       return target;
     }
     for (int step = 0; step < neighbours.size(); step++) {
@@ -183,14 +183,18 @@ final class Router {
 
   private boolean canReach(RemoteHost hop, RemoteHost target, boolean allowsSlowHop) {
     return hop.health.isReachable()
-        && (allowsSlowHop || hop.layoutIndex == target.layoutIndex || !isDegradedHop(hop, target))
+        && (allowsSlowHop || !isDegradedHop(hop, target))
         && !hop.health.reportsUnreachable(target.hostInstanceId);
   }
 
   /** If many links are lossy, the cause is this host or an overload, which detours would worsen. */
   private boolean isDegradedHop(RemoteHost hop, RemoteHost target) {
+    boolean isLossRare =
+        lossyNeighbours.size() <= Math.max(1, neighbours.size() / NEIGHBOURS_PER_LOSSY_LINK);
+    if (hop.layoutIndex == target.layoutIndex) {
+      return isLossRare && hop.health.isOnlyLossyLink();
+    }
     return hop.health.isSlow()
-        || (lossyNeighbours.size() <= Math.max(1, neighbours.size() / NEIGHBOURS_PER_LOSSY_LINK)
-            && (hop.health.isLossy() || hop.health.reportsLoss(target.hostInstanceId)));
+        || (isLossRare && (hop.health.isLossy() || hop.health.reportsLoss(target.hostInstanceId)));
   }
 }

@@ -64,15 +64,31 @@ class DegradedHostTest {
       degradeLinks(grid, fault, packet -> packet.crossesBoundaryOf(degraded.getHost()));
       grid.cluster.runFor(Duration.ofSeconds(4));
 
-      Row<CounterCluster.Counter> row = CounterCluster.newRow();
-      row.set(new CounterCluster.Counter(1, "x".repeat(3_000)));
       for (int routingKey = 0; routingKey < 30; routingKey++) {
         for (SimulatedProcess caller : callers) {
-          var future = caller.getClient().writeAsync(routingKey, row);
-          grid.cluster.runUntil(future::isDone, Duration.ofSeconds(1));
-          assertEquals(Outcome.APPLIED, future.join().outcome());
+          assertLongWriteApplies(grid, caller, routingKey);
         }
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void longUpdatesBypassSingleLinkWithSmallMtu(boolean isCallerBackup) {
+    try (CounterCluster grid = new CounterCluster(5)) {
+      SimulatedProcess caller =
+          (isCallerBackup ? grid.getReplicas() : grid.getNonReplicas()).getLast();
+      List<SimulatedProcess> ends = List.of(grid.getPrimary(), caller);
+      degradeLinks(
+          grid,
+          LinkFault.SMALL_MTU,
+          packet -> ends.containsAll(List.of(packet.source(), packet.target())));
+
+      for (int count = 0; count < 30; count++) {
+        assertLongWriteApplies(grid, caller, CounterCluster.KEY);
+        grid.cluster.runFor(Duration.ofMillis(250));
+      }
+      grid.assertEveryCopyHolds(1);
     }
   }
 
@@ -148,6 +164,15 @@ class DegradedHostTest {
 
       grid.assertIncrementReturns(survivor, value);
     }
+  }
+
+  private static void assertLongWriteApplies(
+      CounterCluster grid, SimulatedProcess caller, long routingKey) {
+    Row<CounterCluster.Counter> row = CounterCluster.newRow();
+    row.set(new CounterCluster.Counter(1, "x".repeat(3_000)));
+    var future = caller.getClient().writeAsync(routingKey, row);
+    grid.cluster.runUntil(future::isDone, Duration.ofSeconds(1));
+    assertEquals(Outcome.APPLIED, future.join().outcome());
   }
 
   private static void assertIncrementWithin(

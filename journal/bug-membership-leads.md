@@ -1,0 +1,14 @@
+# Leads in membership that have no fix
+
+Independent model-run review and testing listed these. Simulated runs have no CPU contention and few rows.
+
+| Lead | Check | Result |
+| --- | --- | --- |
+| An owner that only its own host reaches is proposed repeatedly | 8 simulated layouts of `required_backups` + 1 hosts | No update failed; the longest took 318 ms. |
+| A process fails after each admission | 150 simulated restarts on 2 hosts | The cluster became healthy afterwards. |
+| K35, K36, K39 | 30 simulated hosts: a leave, two crashes, three restarts, and a split of 4 s | No update failed, and the longest took 56 ms; none was sent during the split. This says nothing about full load. |
+| A new owner misses `BLOCKING_CALLS` | Reading | It is repeated with each state, and a handoff takes several. If all are lost, the call ends one more member. |
+| A member answers a stop request, and then exits | Reading | `stop` waits for each member's report, and otherwise exits with 1. |
+| All receipts of an idle caller are lost | Reading | Its results stay in memory until its next request. No answer changes. |
+| A rolling restart forgets removed members | Reading | True: `status` then no longer lists the failed host. A fix must store them in the cluster state. |
+| A restarted non-owner becomes a backup again | Reading | `FailoverPlanner` now skips it. |

@@ -287,8 +287,8 @@ public final class GridConfig {
     }
 
     /**
-     * Declares a table, which is required before any call or processor uses it. Registering the
-     * same object again has no effect.
+     * Declares a table, which some member must do before any call or processor uses it. Registering
+     * the same object again has no effect.
      */
     public Builder addTable(Table<?> table) {
       for (Table<?> other : tables.values()) {

@@ -27,7 +27,10 @@ public final class Table<T> {
     this.retention = retention;
   }
 
-  /** Declares a table that is copied to every process, which reads it from its own memory. */
+  /**
+   * Declares a table that each process reads from its own copy, unless {@code copied_tables}
+   * excludes it.
+   */
   public static <T extends Record> Table<T> of(String name, Class<T> rowType) {
     return new Table<>(name, Schema.of(rowType), true, null);
   }
@@ -60,7 +63,7 @@ public final class Table<T> {
     return schema;
   }
 
-  /** Returns whether every process keeps a local copy. */
+  /** Returns whether processes may keep a local copy. */
   public boolean isCopied() {
     return (id & 1) == 0;
   }

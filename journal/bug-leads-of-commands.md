@@ -1,0 +1,14 @@
+# Leads about the commands, position files and the risk model
+
+Independent model-run testing listed these without trying them. The verdicts come from reading the code and the named tests.
+
+| Lead | Verdict |
+| --- | --- |
+| A repeated `CORRECT_QUANTITY` undoes a fill; a fill that reaches the file's quantity counts as no difference | Fixed as [bug 32](bug-032-correction-undoes-fill.md). `RepeatedImportTest.fillThatReachesQuantityOfFileFailsImport` |
+| Two files under one name | Fixed as [bug 31](bug-031-overlapping-imports.md). |
+| An export omits `hasOrders` | Fixed as [bug 37](bug-037-restored-book-ignores-exposure.md). |
+| `run` follows a link under its predictable directory name | Fixed as [bug 88](bug-088-run-directory.md). |
+| A fill's effect on the mark is checked on one side; price and mark have opposite signs | Fixed as [bug 58](bug-058-mark-effect-not-reserved.md). `MarkEffectTest.checksSellThatRaisesMarkOnBuySide`, `checksPriceWithOtherSignThanMark` |
+| The correction of an old trade replaces a newer mark | Fixed as [bug 59](bug-059-correction-sets-mark.md). |
+| After a rolling restart, no member lists a failed host | The manual says so. `status` still counts missing backups from the partition table. |
+| Import reads `-` in the side column as short | Intended: it pairs with `+`, and a position without a side is refused. |

@@ -138,7 +138,8 @@ class RowMemoryTest {
       shared.runFor(Duration.ofSeconds(1));
 
       assertEquals(Outcome.APPLIED, owner.getClient().write(key, row.setKey(key)).outcome());
-      shared.runFor(Duration.ofSeconds(1));
+      // An expiry mark follows that write within 1 s, and both members must have sampled it.
+      shared.runFor(Duration.ofSeconds(3));
       long limitSum =
           getStatistic(owner, "row_memory_limit_bytes")
               + getStatistic(newcomer, "row_memory_limit_bytes");

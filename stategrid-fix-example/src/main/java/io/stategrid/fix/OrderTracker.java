@@ -354,8 +354,8 @@ final class OrderTracker implements AutoCloseable {
   }
 
   /**
-   * Returns the books of the open orders that the venue may have. Forgets the orders that another
-   * process has closed.
+   * Returns the books of the open orders that the venue may have. The orders that another process
+   * has closed join the check after the reset.
    */
   Set<Long> getBooksWithSentOrders() {
     Set<Long> workingBooks = new HashSet<>();
@@ -365,6 +365,7 @@ final class OrderTracker implements AutoCloseable {
       }
       if (risk.retryCall(() -> risk.findReservation(order)) == null) {
         removeOrder(order);
+        requests.requireStatusAfterReset(order);
       } else {
         workingBooks.add(order.book);
       }

@@ -1,6 +1,8 @@
 package io.stategrid.fix;
 
 import java.lang.System.Logger.Level;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -75,6 +77,12 @@ final class StatusRequests {
   void requireStatusLater(TrackedOrder order) {
     requiredRequests.put(
         order.key.id(), requests.computeIfAbsent(order.key.id(), _ -> new Request(order)));
+  }
+
+  /** Adds an order that no report has closed to the check after a reset. */
+  void requireStatusAfterReset(TrackedOrder order) {
+    closedOrders.addDueEntry(LocalDate.now(ZoneOffset.UTC), order.book, order.key);
+    requireStatusLater(order);
   }
 
   boolean isAwaitingStatus(long book) {

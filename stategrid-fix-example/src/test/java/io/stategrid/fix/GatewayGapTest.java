@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.stategrid.Grid;
 import io.stategrid.TerminationCause;
 import io.stategrid.fix.VenueModel.ModelOrder;
+import io.stategrid.risk.MarkArguments;
+import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
 import java.io.Closeable;
 import java.io.UncheckedIOException;
@@ -220,6 +222,19 @@ class GatewayGapTest extends VenueModelFixture {
     session.sendMessage("B", "148=news");
     restoreConnection();
     assertTrue(session.receivedMessages.stream().noneMatch(message -> message.get(35).equals("H")));
+  }
+
+  @Test
+  void releasesStoredSellWithoutValidMark() throws Exception {
+    startGateway();
+    breakConnection();
+    awaitDisconnection();
+    assertEquals(RiskStatus.APPLIED, submitOrder("sell", -100));
+    assertEquals(RiskStatus.APPLIED, submitOrder("buy", 5));
+    grid.update(RiskModel.MARK, book, new MarkArguments(INSTRUMENT, 0, 1));
+    restoreConnection();
+    assertTrading(0, 5);
+    assertEquals(1, model.getOrders().size());
   }
 
   @Test

@@ -172,6 +172,17 @@ class GatewayResetTest extends VenueModelFixture {
   }
 
   @Test
+  void detectsDiscardedFillOfOrderThatOperatorClosed() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    grid.update(RiskModel.CLOSE_ORDER, book, new IdArguments(venue.getGatewaySessionId() + "/a"));
+    endDay();
+    model.fillOrder(order, 100, "");
+    beginDay();
+    assertRefusingOrders();
+  }
+
+  @Test
   void storedOrderWaitsForCheckAfterReset() throws Exception {
     discardBust();
     awaitDisconnection();

@@ -40,10 +40,11 @@ final class OrderProcessors {
             : RiskStatus.UNKNOWN_ORDER;
     if (status == RiskStatus.APPLIED) {
       Row<Position> position = context.getRow(Position.TABLE, order.getLong(OrderState.INSTRUMENT));
-      int direction =
-          getDirection(
-              order.getInt(OrderState.SIDE), Marks.getValidPrice(context, position, limit));
-      if (!LimitProcessors.isWithinLimit(context, limit, direction)) {
+      long markPrice = Marks.getValidPrice(context, position, limit);
+      int side = order.getInt(OrderState.SIDE);
+      if (!hasBoundedValue(side, order.getLong(OrderState.LIMIT_PRICE), markPrice)) {
+        status = RiskStatus.NO_VALID_MARK;
+      } else if (!LimitProcessors.isWithinLimit(context, limit, getDirection(side, markPrice))) {
         status = RiskStatus.LIMIT_EXCEEDED;
       }
     }
@@ -76,6 +77,11 @@ final class OrderProcessors {
     finishOrderUpdate(context, orderId, order, result);
   }
 
+  /** Without a valid mark, only a buy's positive limit price bounds the value of its fills. */
+  private static boolean hasBoundedValue(long quantity, long price, long markPrice) {
+    return markPrice != 0 || (quantity > 0 && price > 0);
+  }
+
   /** Returns 1 if an order's fill increases the exposure, and otherwise -1. */
   private static int getDirection(long quantity, long markPrice) {
     return (quantity > 0) == (markPrice >= 0) ? 1 : -1;
@@ -106,8 +112,7 @@ final class OrderProcessors {
     long price = arguments.getLong(OrderArguments.PRICE);
     Row<Position> position = context.getRow(Position.TABLE, instrument);
     long markPrice = Marks.getValidPrice(context, position, limit);
-    if (markPrice == 0 && (quantity < 0 || price <= 0)) {
-      // Only a buy's positive limit price bounds the value of its fills.
+    if (!hasBoundedValue(quantity, price, markPrice)) {
       return RiskStatus.NO_VALID_MARK;
     }
     int direction = getDirection(quantity, markPrice);

@@ -20,7 +20,7 @@ beyond 92, 122 and K56.
 | [11](bug-011-copied-directory-clock.md) | fixed | Copied directories shared a clock identity, and a failover expired young rows. | `PartitionTimeTest.comparesHostWithItselfWhenCopiedDirectoriesShareNodeId` |
 | [12](bug-012-late-clock-sample.md) | fixed | Rows expired early after a clock step, although one host had not rebooted. | `PartitionTimeTest.ignoresWallClocksWhileHostWithoutRebootIsAbsent` |
 | [13](bug-013-expired-row-read.md) | fixed | The first forwarded reads after an outage returned expired rows. | `ForwardedReadTest.firstReadAfterPauseFindsNoExpiredRow` |
-| [14](bug-014-suspended-clock.md) | fixed | A resumed host served replaced values. Remains an assumption: a hypervisor that freezes every clock of its guest. | `RawMonotonicClockTest` |
+| [14](bug-014-suspended-clock.md) | partly fixed | A resumed host served replaced values. It still does if a hypervisor freezes every clock of its guest. | `RawMonotonicClockTest`; `FrozenClockTest` (expected to fail) |
 | [15](bug-015-retained-row.md) | partly fixed | A `Completion` that a handler keeps, and first uses exactly 31 completions later, shows that update instead of throwing. | `SharedObjectTest.keptCompletionThrowsAfterAnyNumberOfHandlerCalls` |
 | [16](bug-016-shared-value-guard.md) | fixed | The guard of a shared `Value` missed a race. | `AccessGuardTest` |
 | [17](bug-017-version-of-absent-row.md) | fixed | The version of a refused or absent row ordered nothing. | `SimulatedListenerTest.tokenOfAbsentRowWaitsUntilCopyWithoutTheDeleteIsStale` |
@@ -37,19 +37,19 @@ beyond 92, 122 and K56.
 | [28](bug-028-results-exhaust-heap.md) | fixed | Large results exhausted the owners' heap. | `LargeEntryTest`; `SendWindowTest` |
 | [29](bug-029-forwarded-reads-starve.md) | fixed | Forwarded reads starved partitions and filled the heap. | `ForwardedReadTest.readsThatAwaitOnePrimaryDelayNoRetryOfOtherPartitions` |
 | [30](bug-030-overwrite-after-refused-import.md) | fixed | After a refused import, a completed `--overwrite` undid fills. | `RepeatedImportTest.completedOverwriteKeepsFillAfterRefusedImport` |
-| [31](bug-031-overlapping-imports.md) | partly fixed | Overlapping imports undid fills, or completed a half-loaded name. Loads that an overtaken run has in flight can still set its marks and limits (no test). | `RepeatedImportTest.overtakenOverwriteKeepsFillsAfterTheOthersCompletion` |
+| [31](bug-031-overlapping-imports.md) | fixed | Overlapping imports undid fills, marks and limits, or completed a half-loaded name. | `ImportFenceTest`, `RepeatedImportTest` |
 | [32](bug-032-correction-undoes-fill.md) | fixed | A repeated or racing correction undid a fill. | `ValuationTest.repeatedCorrectionKeepsFillThatRestoredExpectedQuantity` |
 | [33](bug-033-export-into-traded-cluster.md) | fixed | An export with open orders loaded into any cluster that had traded. | `RepeatedImportTest.exportHaltsBookOfStandbyThatHasTraded` |
 | [34](bug-034-file-of-flat-books.md) | fixed | A file of flat books kept yesterday's positions. | `RepeatedImportTest.fileOfFlatBooksOmitsTheirPositions` |
-| [35](bug-035-misread-files.md) | partly fixed | Scale notes were ignored, and a file cut within a row was loaded. A cut within the last field still passes. | `PositionReaderTest.refusesScaleAboveHeader`; `refusesFileThatEndsWithinLastField` (expected to fail) |
+| [35](bug-035-misread-files.md) | partly fixed | Scale notes were ignored, and cut files were loaded. A cut that leaves a well-formed file, or a scale in free text, still passes. | `PositionReaderTest`; `refusesFileThatEndsWithinWholeNumber`, `refusesScaleThatNamesNeitherFiguresNorFactor` (expected to fail) |
 | [36](bug-036-resumed-import-reverts-tick.md) | fixed | A repeated import replaced a newer tick. | `ValuationTest.resumedImportKeepsTickThatFollowedItsFirstRun` |
 | [37](bug-037-restored-book-ignores-exposure.md) | fixed | In a restored book, `RESERVE` ignored the exposure. | `RepeatedImportTest.restoredBookCountsItsExposureAgainstReservation` |
 | [38](bug-038-accept-loss-reports-no-loss.md) | fixed | `accept-loss` said that nothing was lost although logs were unsynced. | `OutageCasesTest.recoveryOfMovedDirectoriesNamesLogsThatWereNotSynced` |
 | [39](bug-039-upgrade-execution-ids.md) | fixed | After the upgrade, a fill or a bust was dropped, and a correction doubled. | `GatewayIdentityTest.detectsFillWithExecIdThatVersionOneStored`, `GatewayIdentityTest.detectsAmendmentOfTradeThatVersionOneCorrected` |
 | [40](bug-040-orders-before-upgrade.md) | partly fixed | Stored open orders were not revalued. Still, `RESERVE` ignores the exposure in a book of `f4c13b4` whose orders were all canceled unfilled. | `OrderMigrationTest.tickRevaluesOrderOfVersion1`; `amountCountsExposureInStoredBookWhoseOnlyOrderWasCanceled` (expected to fail) |
-| [41](bug-041-upgrade-halts-no-book.md) | partly fixed | After the upgrade, a halt of all books halted none. Remains: books that f4c13b4 traded only before the last reset of its store, or only through foreign orders, until their next order or report (no test). | `GatewayUpgradeTest.haltsBooksOfStoreWithoutSessionRow` |
+| [41](bug-041-upgrade-halts-no-book.md) | partly fixed | After the upgrade, a halt of all books halted none. It still misses a book that only a deleted message log linked to the session. | `GatewayUpgradeTest.haltsBookThatOnlyMessageLogLinksToSession`; `haltsBookOfExpiredTradeWithoutMessageLog` (expected to fail) |
 | [42](bug-042-garbled-report-before-reset.md) | fixed | A garbled report before a connection reset was consumed. | `GatewayGapTest.requestsGarbledReportThatFollowsDisconnection` |
-| [43](bug-043-gap-never-closes.md) | partly fixed | A sequence gap stopped all booking while orders flowed. Other processes can still reserve for 15 s (no test). | `GatewayGapTest.refusesOrdersDuringGapAndRequestsRestOfIt`, `GatewayGapTest.haltsAndBooksLaterFillsAfterWrongBodyLength` |
+| [43](bug-043-gap-never-closes.md) | fixed | A sequence gap stopped all booking while orders flowed. | `GatewayGapTest`, `GatewaySuspensionTest` |
 | [44](bug-044-gateway-after-cluster-stop.md) | fixed | After a cluster stop, the gateway stayed logged on and booked nothing. | `GatewayGapTest.logsOutOnceGridHasTerminated` |
 | [45](bug-045-tag-in-header.md) | fixed | A user-defined header tag caused a logout loop. | `GatewayGapTest.booksFillWithUnknownTagInHeader` |
 | [46](bug-046-closed-order-in-other-book.md) | fixed | An execution of a closed order went to the book of its `Account`. | `GatewayIdentityTest.bustOfClosedOrderWithOtherAccountGoesToOrdersBook` |
@@ -80,7 +80,7 @@ beyond 92, 122 and K56.
 | [71](bug-071-full-message-store.md) | fixed | With a full message store, orders were `APPLIED` but never sent. | `GatewayGapTest.releasesOrderThatMessageStoreRefuses` |
 | [72](bug-072-bust-before-trade.md) | fixed | A bust before its trade left a correct book unreconciled. | `GatewayIdentityTest.bustBeforeTradeOfForeignOrderLeavesBookReconciled` |
 | [73](bug-073-orders-at-mixed-prices.md) | fixed | Open orders at different prices counted less than the rule. | `MarkEffectTest.valuesEachOrderAtGreaterOfItsPriceAndMark` |
-| [74](bug-074-old-directories.md) | partly fixed | Several old directories rolled the cluster back. It still goes undetected while only old directories run, or if the cluster state has not changed since the backup. | `SplitBrainTest.memberWithNewerStateStopsClusterOnOldDirectoriesUntilLossIsAccepted`; expected failure: `clusterWhoseDirectoriesAreAllOldServesNoOldValue` |
+| [74](bug-074-old-directories.md) | partly fixed | Several old directories rolled the cluster back. It still goes undetected while only old directories run, or with a backup from the last 70 s. | `SplitBrainTest.memberWithNewerStateStopsClusterOnOldDirectoriesUntilLossIsAccepted`; expected failure: `clusterWhoseDirectoriesAreAllOldServesNoOldValue` |
 | [75](bug-075-outdated-voter-majority.md) | partly fixed | `accept-loss` with outdated voters left two clusters. The old one now joins or ends within 0.2 s of being reachable; during a network split both can still serve. | `SplitBrainTest.absentVotersJoinClusterThatWasRecoveredFromOutdatedVoters` |
 | [76](bug-076-minority-accepts-loss.md) | partly fixed | The same after `accept-loss` by a minority, with the same limit. | `SplitBrainTest.majorityEndsOnceItReachesMinorityThatHasAcceptedItsLoss`; `onlyOneSideOfSplitServesAfterMinorityHasAcceptedItsLoss` (expected to fail) |
 | [77](bug-077-second-init.md) | partly fixed | The cluster of a second `init` served beside the first. It now ends once the first reaches it; until then it serves. | `SplitBrainTest.clusterOfSecondInitEndsOnceTheFirstReachesIt` |
@@ -88,7 +88,7 @@ beyond 92, 122 and K56.
 | [79](bug-079-ring-header.md) | fixed | A lowered ring tail dropped updates. | `DamagedLogTest.loweredTailPositionOfRingDropsNoEntry` |
 | [80](bug-080-damaged-synced-end.md) | partly fixed | Damage to synced records passed for a torn end. It still does for the very last batches before a power loss, after whose sync no record was added: those bytes equal a torn write. It loses data only if it hits every holder of the update. | `DamagedLogTest.defectInSyncedEndAfterPowerLossMakesReplicasIncomplete`; the rest: `defectInLastSyncedBatchAfterPowerLossMakesReplicasIncomplete` (expected to fail) |
 | [81](bug-081-missing-node-files.md) | fixed | No command recovered a log without node files. (Not for a directory that loses them before its first start with this version.). | `StorageFaultCasesTest.logsWithoutAnyNodeFileAreRecovered` |
-| [82](bug-082-clocks-ahead.md) | fixed | After a reboot with all clocks ahead, a resent fill was booked twice. | `ElapsedTimeTest.countsOnlyUptimeWhenEveryHostBootsWithItsClockAhead` |
+| [82](bug-082-clocks-ahead.md) | partly fixed | After a reboot with all clocks ahead, a resent fill was booked twice. Rows now outlive their retention by such a downtime. | `ElapsedTimeTest.countsOnlyUptimeWhenEveryHostBootsWithItsClockAhead`; `countsDowntimeOfEveryHostTowardsRetention` (expected to fail) |
 | [83](bug-083-clocks-behind.md) | fixed | After a reboot with all clocks behind, an expired mark was valid. | `ElapsedTimeTest.datesRebootOfEveryHostAfterAllEarlierTimes` |
 | [84](bug-084-repeated-release.md) | fixed | A release that ended as `UNKNOWN` could not be repeated safely. | `ReservationTest.repeatedReleaseWithIdFreesNoOtherReservation` |
 | [85](bug-085-foreign-staging-ring.md) | fixed | A member adopted another user's file as its ring. | `NativeDiskTest.ignoresForeignEntryWithTheNameOfItsRing` (the other-owner case is skipped without root) |
@@ -109,7 +109,7 @@ beyond 92, 122 and K56.
 | [100](bug-100-descriptor-burst.md) | fixed | A second without free descriptors ended every member. | `LogHandlerTest.errorOfHandlerDoesNotReachThreadThatLogs` |
 | [101](bug-101-failover-at-thread-limit.md) | fixed | At the thread limit, the coordinator's crash ended every member. | `SystemResolverTest` |
 | [102](bug-102-failed-join-leaks.md) | fixed | A failed join leaked its port or directory lock. | `DescriptorLimitTest` |
-| [103](bug-103-locked-memory.md) | partly fixed | `mlockall(MCL_CURRENT)` after a join, without `MCL_ONFAULT`, faults in the 64 GiB reservation. | `AnonymousMappingTest.lockOfUnusedPageDoesNotFaultItIn` |
+| [103](bug-103-locked-memory.md) | fixed | `mlockall` faulted in the 64 GiB reservation. | `AnonymousMappingTest.lockOfUnusedPageDoesNotFaultItIn` |
 | [104](bug-104-new-process-halves-row-limit.md) | fixed | A process without rows halved its neighbor's row limit. | `RowMemoryTest.processWithoutRowsLeavesNeighborWhatItUses` |
 | [105](bug-105-container-row-limits.md) | fixed | Each container of a machine took half of its memory as its row limit. | `ContainerHostTest` |
 | [106](bug-106-reload-rejects-inserts.md) | fixed | A reloading replica counted twice towards max_row_memory. | `RowMemoryTest.replicaThatReloadsCountsOnce` |
@@ -130,9 +130,9 @@ beyond 92, 122 and K56.
 | [121](bug-121-processor-exit.md) | fixed | `System.exit` in a processor ended the next primary too. | `ProcessorExitTest` |
 | [122](bug-122-interrupted-scan.md) | fixed | An interrupted scan leaked a copy of its table. | `AgentThreadTest` |
 | [123](bug-123-old-agrona.md) | fixed | With Agrona 2.6.0, an owner failed under overload. | `PlatformsTest.agronaWithOverflowingRingIsRefused` |
-| [124](bug-124-sparse-broadcast-ring.md) | fixed | Full shared memory without `fallocate` ended the member. | none (needs a shim; fallocate is no longer used) |
+| [124](bug-124-sparse-broadcast-ring.md) | fixed | Full shared memory without `fallocate` ended the member. | `RingAllocationTest` |
 | [125](bug-125-closed-subscriptions-keep-memory.md) | fixed | Closed subscriptions kept their direct memory. | `SubscriptionMemoryTest.closeFreesBufferOfSubscriptionThatIsStillReachable` |
-| [126](bug-126-returned-call-rejected.md) | partly fixed | A call that returns only after its member has failed, at 8 s, stays rejected until its processor is retired and reinstated. | `LongCallTest.runsIdenticalCallOnceFirstOneHasReturnedAfterItsMemberFailed` |
+| [126](bug-126-returned-call-rejected.md) | fixed | A call that had returned stayed rejected. | `FaultyProcessorTest.runsIdenticalCallOnceFirstOneHasReturnedAfterItsMemberFailed` |
 | [127](bug-127-closed-member-reported-failed.md) | fixed | A closed member was recorded as failed. | `MembershipCasesTest.memberWithoutReplicasThatClosesIsNotRecordedAsFailed` |
 | [128](bug-128-stop-with-silent-member.md) | fixed | `stop` exited with 0 while a member kept running. | `FailedClusterCommandsTest.namesFailedNonOwnerOnlyWhileItMayStillRun` |
 | [129](bug-129-many-processors-fail-status.md) | fixed | With hundreds of processors, `status` reported a healthy cluster as failing. | `ManyProcessorsTest` |
@@ -145,7 +145,7 @@ beyond 92, 122 and K56.
 | [136](bug-136-subscription-overflows-forever.md) | fixed | A subscription to a hot key in a large partition overflowed after every snapshot. | `SubscriptionMemoryTest.scanEmptiesRingWhileItSkipsRowsOfOtherRoutingKeys` |
 | [137](bug-137-concurrent-copy-string.md) | fixed | Two threads that called `copyString` broke a `Row`. | `ValueBufferTest.copyStringIsReadThatOtherThreadsMayOverlap` |
 | [138](bug-138-readmission-reverts-retention.md) | fixed | A readmission reverted `set-retention`. | `CatalogAdmissionTest.restartDoesNotLengthenRetentionAgainstOwnersThatAreReadmitted` |
-| [139](bug-139-shortened-retention.md) | open | After `set-retention`, stored rows can outlive the new retention by a sixteenth of the old one. | `ElapsedTimeTest.shortenedRetentionAppliesToStoredRowsAtOnce` |
+| [139](bug-139-shortened-retention.md) | fixed | After `set-retention`, stored rows outlived the new retention by a sixteenth of the old one. | `ElapsedTimeTest.shortenedRetentionAppliesToStoredRowsAtOnce` |
 | [140](bug-140-order-during-logon.md) | fixed | An order that was submitted during the logon waited 30 s. | `GatewayGapTest.sendsOrderThatWasStoredDuringLogon` |
 | [141](bug-141-stale-session-halt.md) | fixed | A resolved halt of all books halted a new book later. | `GatewayGapTest.resolvedHaltOfAllBooksHaltsNoFurtherBook` |
 | [142](bug-142-relative-data-directory.md) | fixed | A relative `data_directory` failed with `user.dir`. | `NativeDiskTest.resolvesRelativeDirectoryAgainstUserDir` |
@@ -164,7 +164,7 @@ beyond 92, 122 and K56.
 | [155](bug-155-large-writes-overrun-backups.md) | fixed | Large writes overran the backups. | `LargeEntryTest.longWritesStayWithinSendWindow` |
 | [156](bug-156-large-declarations-do-not-join.md) | fixed | A large catalog or join request did not fit the default socket buffers. | `LargeCatalogTest` |
 | [157](bug-157-seed-names.md) | partly fixed | If members bind IPv6 and their names also have IPv4 addresses, a command without an IPv6 `bind_address` gets no answer. | `SeedConnectionTest.asksBothAddressesOfDualStackName` |
-| [158](bug-158-small-faults.md) | partly fixed | The JDK's log records name `LogQueue` as their source. A loopback `advertised_address` with remote seeds only times out. | `LogHandlerTest.recordNamesClassThatLogged` |
+| [158](bug-158-small-faults.md) | partly fixed | Five small faults. A loopback `advertised_address` with remote seeds still only times out (no test). | `LogHandlerTest.recordNamesClassThatLogged` |
 | [K12](bug-k12-old-primary-without-required-backup.md) | partly fixed | With `required_backups=0`, an old primary directory won over a running backup. Without a running backup, no member can know. | `StorageFaultCasesTest.oldDirectoryOfPrimaryWithoutRequiredBackupsYieldsToItsBackups`; `oldDirectoryOfOnlyMemberServesNoOldValue` (expected to fail) |
 | [K50](bug-k50-abandoned-call-unmapped.md) | fixed | An abandoned call could read unmapped rows. | `AbandonedCallTest` |
 | [K61](bug-k61-epochs-after-many-recoveries.md) | open | The 1,024th recovery of the voters makes the coordinator fail. | See its file (expected to fail) |
@@ -178,14 +178,14 @@ beyond 92, 122 and K56.
 | N7 | fixed | An old `accept-loss` applied to a later outage. | `OutageCasesTest.acceptedLossDoesNotCoverNextOutage` |
 | N8 | fixed | `--drop-orders-and-executions` could not halt an existing book. | `RepeatedImportTest.exportHaltsBookOfStandbyThatHasTraded` |
 | N9 | fixed | A foreign order with the same `ClOrdID` released the gateway's order. | `GatewayIdentityTest.foreignOrderWithOwnClientIdReleasesNothing` |
-| N10 | partly fixed | A reset was missed if the new numbers had passed the old ones. Remains: a venue that resets only its own numbers (no test). | `GatewayResetTest.haltsAfterResetWhoseNumbersHavePassedOldOnes` |
+| N10 | partly fixed | A reset was missed if the new numbers had passed the old ones. Remains: a one-sided reset whose messages the venue does not resend. | `GatewayResetTest.haltsAfterVenueResetsOnlyItsOwnNumbers`; `haltsAfterOneSidedResetWhoseMessagesAreGapFilled` (expected to fail) |
 | N11 | fixed | A gap fill discarded a report that had arrived. | `GatewayGapTest.booksReceivedReportThatGapFillCovers` |
 | N12 | fixed | Three kinds of working foreign order reserved nothing. | `GatewayIdentityTest.reservesPendingForeignOrder`, `GatewayIdentityTest.haltsBookForWorkingOrderWithoutValue`, `ReportProcessorTest.valuesForeignOrderWithoutPriceAtExpiredMark` |
 | N13 | fixed | A trade that repeated a busted one was dropped. | `GatewayIdentityTest.detectsTradeThatRepeatsBustedOne` |
 | N14 | fixed | A daily reset halted a book whose order an operator had closed. | `GatewayResetTest.resetHaltsNothingForOrderThatOperatorClosed` |
 | N15 | fixed | Reports after a Logon were lost if the venue reset at each logon. | `GatewayResetTest.booksFillAfterLogonOfVenueThatResetsAtEachOne` |
 | N16 | fixed | With a long retention, the fill of a reused `ClOrdID` was dropped. | `GatewayIdentityTest.detectsFillWithIdsThatOutliveTheirClosedOrder` |
-| N17 | open | With two-hop fan-out (default above 16 hosts), a host whose link loses many or all long packets keeps forwarding, and updates between healthy hosts fail for as long as that lasts. Stop its members. No fix tried. | `ReroutingTest.routesAroundForwarderWithLossyLink` (expected to fail) |
+| N17 | fixed | With two-hop fan-out, a host whose link lost long packets kept forwarding. | `ReroutingTest.routesAroundForwarderWithLossyLink` |
 | N18 | fixed | `--overwrite` could not load a corrected limit under a completed name (caused by the fix of 30). | `RepeatedImportTest.overwriteLoadsCorrectedLimitUnderCompletedName` |
 | N19 | fixed | The advice to ignore an export's state columns led to the same refusal (caused by the fix of 33). | `RepeatedImportTest.ignoredStateColumnsKeepValuesOfCluster` |
 | N20 | fixed | Ten more scale notes were accepted. | `ColumnMeaningTest` |
@@ -194,12 +194,12 @@ beyond 92, 122 and K56.
 | N23 | fixed | After lost files, `close` saved nothing for a voter without replicas. | `LostFilesTest.closeSavesAnewRegisterOfVoterWithoutReplicas` |
 | N24 | fixed | After another trade's bust, a correction kept its trade's old price as the mark (caused by the fix of 59). | `ReportProcessorTest.correctionReplacesMarkOfItsTradeAfterBustOfAnother` |
 | N25 | fixed | An original that started while its copy read the ring treated it as lost. | `LostFilesTest.originalWaitsWhileCopyReadsItsRing` |
-| N26 | partly fixed | A stored order was sent before the venue's queued reports were booked. Remains: an order stored before a restart of the gateway is resent without that check (no test). | `GatewayGapTest.sendsStoredOrderOnlyIfItFitsAfterQueuedReports` |
+| N26 | fixed | A stored order was sent before the venue's queued reports were booked. | `GatewayGapTest.sendsStoredOrderOnlyIfItFitsAfterQueuedReports`, `resendsUndeliveredOrderOnlyIfItFitsAfterQueuedReports` |
 | N27 | fixed | A trade booked without its order was booked again by its report. | `ReportProcessorTest.countsTradeThatWasBookedWithoutItsOrder` |
-| N28 | partly fixed | The status of a newer order with both ids reopened a closed one. An order without a `ClOrdID` in the same book still ends unreconciled (no test). | `GatewayResetTest.statusOfNewerOrderWithSameIdsLeavesClosedOrder` |
-| N29 | partly fixed | A stop during an unanswered Logon made the next reset halt all books. A kill still does, since it cannot be told from bug 51. | `GatewayKillTest.endsLogonAttemptAtSigterm` |
+| N28 | partly fixed | The status of a newer order with both ids reopened a closed one. An order without a `ClOrdID` in the same book still ends unreconciled. | `GatewayResetTest.statusOfNewerOrderWithSameIdsLeavesClosedOrder`; `statusOfNewerOrderWithSameOrderIdLeavesBookReconciled` (expected to fail) |
+| N29 | partly fixed | A stop during an unanswered Logon made the next reset halt all books. A kill still does, since it cannot be told from bug 51. | `GatewayKillTest.endsLogonAttemptAtSigterm`; `GatewayResetTest.killDuringUnansweredLogonHaltsNothing` (expected to fail) |
 | N30 | fixed | A temporary reject (reason 4 or 8) ended the check of a closed order; other reasons still count as "unknown order". | `GatewayResetTest.asksAgainForClosedOrderAfterTemporaryReject` |
-| N31 | fixed | A stored order was sent ahead of the check after a reset. | none of its own (same path as `GatewayGapTest.sendsStoredOrderOnlyIfItFitsAfterQueuedReports`) |
+| N31 | fixed | A stored order was sent ahead of the check after a reset. | `GatewayResetTest.storedOrderWaitsForCheckAfterReset` |
 | N32 | fixed | The first reset after the upgrade reopened an order that 1d28820 had seen replaced. | `GatewayResetTest.statusOfReplacedOrderGoesToStateOfItsNewClientId` |
 | N33 | fixed | A flagged drop copy with the next TradeDate halted its book. | `GatewayIdentityTest.booksDropCopyOnSecondSessionOnce` |
 | N34 | fixed | A kill forgot a required status of a closed order. | `GatewayIdentityTest.asksForDoubtfulClosedOrderAgainAfterRestart` |
@@ -209,5 +209,23 @@ beyond 92, 122 and K56.
 | N38 | fixed | A delayed snapshot could replace a backup's content with less than it had acknowledged. Shown only by a unit test. | `CatchUpTest.lateSnapshotDoesNotUndoEntriesThatHaveArrivedSince` |
 | N39 | fixed | Each new epoch discarded a snapshot in progress, and a response larger than the socket buffer never arrived. | `CatchUpTest.snapshotContinuesThroughNewEpochsOfItsSource`, `snapshotCompletesAlthoughNoResponseFitsSocketBuffer` |
 | N40 | open | One of three runs of `medium.yaml` had 8 failovers without a fault, with 31 of 32 cores busy. The cause is unknown; see [the costs](bug-fix-costs.md). | None |
+| [N41](bug-new-upgrade-counts-as-reboot.md) | fixed | The upgrade from `1d28820` invalidated every mark. | `PartitionTimeTest.newNodeIdInSameBootIsNoReboot` |
+| [N42](bug-new-corrected-limit-undoes-others.md) | fixed | A corrected limit undid other limits, or failed after a tick. | `RepeatedImportTest.correctedLimitKeepsLimitOfOtherBook` |
+| [N43](bug-new-undone-restore-stops-cluster.md) | partly fixed | A client of an undone restore stopped the correct cluster. One that exited before the restore was revealed still does (no test). | `SplitBrainTest.memberFromMistakenRestoreStopsClusterOnlyIfRestoreIsRepeated` |
+| [N44](bug-new-migration-lists-all-trades.md) | fixed | After an upgrade, a book with millions of trades blocked each primary. | `OrderMigrationTest.storedBookDoesNotListItsTrades` |
+| [N45](bug-new-migration-exceeds-update-length.md) | fixed | After an upgrade, 2,000 order prices in one instrument stopped their book. | `OrderMigrationTest.migratesLongLadderInUpdatesOfLegalLength` |
+| [N46](bug-147-overwrite-after-upgrade.md) | fixed | Bugs 147 and 37 still showed through an export after the upgrade. | `RepeatedImportTest.exportDetectsOrdersInBookOfFormatVersionOne` |
+| [N47](bug-new-reset-skips-order-closed-elsewhere.md) | fixed | A reset lost the fill of an order that no report had closed. | `GatewayResetTest.detectsDiscardedFillOfOrderThatOperatorClosed` |
+| [N48](bug-new-lagging-report-books-again.md) | fixed | Reports that lagged the trade processor booked an execution twice. | `ReportProcessorTest.laggingReportsDoNotBookTradeOfTheirOrderAgain` |
+| [N49](bug-new-correction-keeps-wrong-mark.md) | fixed | A price correction left its trade's wrong price as the mark. | `ReportProcessorTest.correctionReplacesMarkThatTradeProcessorHasSet` |
+| [N50](bug-new-order-overtakes-reset-check.md) | open | An order during the Logon overtakes the check after a reset. | None |
+| [N51](bug-new-stored-sell-without-mark.md) | fixed | A stored sell was sent after its mark had expired. | `GatewayGapTest.releasesStoredSellWithoutValidMark` |
+| [N52](bug-077-second-init.md) | fixed | A first cluster without a coordinator never ended that of a second `init`. | `SplitBrainTest.clusterOfSecondInitEndsEvenIfTheFirstHasNoCoordinator` |
+| [N53](bug-new-uniform-loss-moves-roles.md) | open | Equal packet loss on all links takes roles from hosts in turn. | None |
+| [N54](bug-new-missed-call-announcement.md) | fixed | An owner that missed an announcement ran a call that had ended a member. | `LongCallTest.rejectsIdenticalCallOnOwnersThatMissedAnnouncementsAtTheirJoin` |
+| [N55](bug-new-timeout-ends-final-save.md) | fixed | `leave_timeout` ended the save of the only copy. | `SlowFinalSaveTest` |
+| [N56](bug-new-ring-order-flaps.md) | fixed | A partition never got its backup, because each move reordered the hosts. | `MemberPlanningTest.ringOfHostsDoesNotDependOnWhichOwnerHoldsMoreReplicas` |
+| [N57](bug-new-moved-directory-counts-as-copy.md) | fixed | Under overload, a moved directory counted as a copy. | `MemberPlanningTest.movedDirectoryInOverloadedClusterIsCopyOnlyIfItsOriginalIsHeard` |
+| [N58](bug-new-degraded-forwarder.md) | fixed | One link that dropped long packets failed the updates between its hosts. | `DegradedHostTest.longUpdatesBypassSingleLinkWithSmallMtu` |
 
 The other K numbers that were examined have no fix. Their own files, and [this table](bug-k-without-fix.md), say why.

@@ -6,7 +6,7 @@ import io.stategrid.ProcessorContext;
 import io.stategrid.Value;
 import io.stategrid.testkit.simulation.HostClock;
 import io.stategrid.testkit.simulation.Scheduler;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
 /**
@@ -18,14 +18,14 @@ final class ModelProcessor implements EntryProcessor<Command, Cell> {
   private final Scheduler scheduler;
   private final ExecutionTree executions;
   private final LongFunction<Operation> operations;
-  private final BooleanSupplier callBlocker;
+  private final Consumer<Operation> callBlocker;
   private final HostClock clock;
 
   ModelProcessor(
       Scheduler scheduler,
       ExecutionTree executions,
       LongFunction<Operation> operations,
-      BooleanSupplier callBlocker,
+      Consumer<Operation> callBlocker,
       HostClock clock) {
     this.callBlocker = callBlocker;
     this.scheduler = scheduler;
@@ -45,9 +45,7 @@ final class ModelProcessor implements EntryProcessor<Command, Cell> {
               .formatted(operation, context.getRoutingKey(), command.padding().length),
           null);
     }
-    boolean wasBlocked = operation.wasBlocked;
-    operation.wasBlocked = true; // The operation may complete while this call is blocked.
-    operation.wasBlocked = callBlocker.getAsBoolean() || wasBlocked;
+    callBlocker.accept(operation);
     Execution state = checkState(context, operation.history);
     result.set(state.createCell(Slot.HEAD));
     switch (operation.behavior.kind()) {

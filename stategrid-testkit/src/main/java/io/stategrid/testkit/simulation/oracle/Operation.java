@@ -15,9 +15,6 @@ final class Operation {
   /** The depth of the committed chain at submission: the operation cannot precede those updates. */
   final int minimumDepth;
 
-  /** Whether a fault has kept one of its processor calls from returning. */
-  boolean wasBlocked;
-
   /** Whether the grid has reported that it has no effect, although its processor may have run. */
   boolean isRefused;
 

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 
@@ -37,16 +36,17 @@ public final class Oracle {
   private final List<Operation> operations = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
   private final Value<Cell> result = Tables.HEADS.getSchema().newValue();
+  private final BlockedCalls blockedCalls;
 
-  private BooleanSupplier callBlocker = () -> false;
+  private Runnable callBlocker = () -> {};
   private boolean mayRejectGrowth;
-  private boolean maySuspendProcessor;
 
   /** Creates an oracle for members with the default {@code max_staleness} and this lead. */
   public Oracle(Scheduler scheduler, Duration maxReadLead) {
     this.maxReadLeadNs = maxReadLead.toNanos();
     this.scheduler = scheduler;
     this.executions = new ExecutionTree(scheduler);
+    this.blockedCalls = new BlockedCalls(scheduler);
   }
 
   /** Returns the model's processor for a process on a host that has {@code clock}. */
@@ -56,7 +56,7 @@ public final class Oracle {
             scheduler,
             executions,
             id -> operations.get((int) id),
-            () -> callBlocker.getAsBoolean(),
+            operation -> blockedCalls.runBlocker(operation, callBlocker),
             clock);
     return Processor.of("model", 1, Command.class, Cell.class, function);
   }
@@ -67,21 +67,14 @@ public final class Oracle {
     builder.addProcessor(createProcessor(clock)).setMaxReadLead(Duration.ofNanos(maxReadLeadNs));
   }
 
-  /**
-   * Runs {@code callBlocker} in each processor call. It returns whether it has blocked the call.
-   */
-  public void setCallBlocker(BooleanSupplier callBlocker) {
+  /** Runs {@code callBlocker} in each processor call, which it may block. */
+  public void setCallBlocker(Runnable callBlocker) {
     this.callBlocker = callBlocker;
   }
 
   /** Accepts that writing updates are rejected, because a member's row memory has been full. */
   public void allowGrowthRejections() {
     mayRejectGrowth = true;
-  }
-
-  /** Accepts that the processor is suspended, because several of its calls have been blocked. */
-  public void allowProcessorSuspension() {
-    maySuspendProcessor = true;
   }
 
   public void addRoutingKey(long routingKey, int partitionId) {
@@ -151,8 +144,8 @@ public final class Oracle {
     String error = completion.getError();
     return completion.getOutcome() == Outcome.REJECTED
         && error != null
-        && ((operation.wasBlocked && error.contains("was cancelled"))
-            || (maySuspendProcessor && error.contains("it is suspended"))
+        && ((error.contains("was cancelled") && blockedCalls.isCancellationAllowed(operation))
+            || (error.contains("it is suspended") && blockedCalls.isSuspensionAllowed())
             || (mayRejectGrowth
                 && operation.behavior.kind() == Kind.WRITE
                 && error.contains("max_row_memory")));

@@ -267,6 +267,17 @@ final class FaultGenerator implements ProcessListener {
     checkHealth();
   }
 
+  /** Exceeds the fault model: erases the disks of all hosts but the first. */
+  void eraseOtherHosts() {
+    List<SimulatedHost> hosts = cluster.getHosts().stream().skip(1).toList();
+    context.recordFault("erased_hosts", hosts);
+    context.model.addLosses(hosts);
+    for (SimulatedHost host : hosts) {
+      host.getProcesses().forEach(SimulatedProcess::kill);
+      host.getProcesses().forEach(crashes::eraseDisk);
+    }
+  }
+
   /** Repairs every fault and restarts every process that has not left for good. */
   void stopFaults() {
     context.stopFaults();

@@ -3,6 +3,7 @@ package io.stategrid.testkit.simulation.seeded;
 import io.stategrid.testkit.simulation.SimulatedHost;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -88,6 +89,12 @@ final class FaultModel {
   /** Records that an operator recovers the cluster, which must then serve again. */
   void requireService() {
     isServiceGuaranteed = true;
+  }
+
+  /** Records that {@code hosts}, which are several, have lost their data. */
+  void addLosses(List<SimulatedHost> hosts) {
+    hosts.forEach(host -> damageByHost.merge(host, Damage.LOSS, Damage::combineWith));
+    isServiceGuaranteed &= isSurvivable(damageByHost);
   }
 
   /** Records a crash that has already happened. */

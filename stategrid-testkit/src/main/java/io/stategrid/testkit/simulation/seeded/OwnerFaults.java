@@ -16,7 +16,6 @@ final class OwnerFaults {
   private final Oracle oracle;
   private @Nullable SimulatedHost forwardSteppingHost;
   private @Nullable SimulatedProcess blockTarget;
-  private int blockedCallCount;
 
   OwnerFaults(FaultContext context, Oracle oracle) {
     this.context = context;
@@ -55,15 +54,12 @@ final class OwnerFaults {
     context.beginFault("row_memory_full", target, () -> target.getMemory().setExhausted(false));
   }
 
-  private boolean blockCallIfTargeted() {
+  private void blockCallIfTargeted() {
     SimulatedProcess target = blockTarget;
     if (target == null || !target.isAgentRunning() || context.isStopped()) {
-      return false;
+      return;
     }
     blockTarget = null;
-    if (++blockedCallCount > 1) {
-      oracle.allowProcessorSuspension();
-    }
     long durationNs =
         random.drawBoolean(0.5)
             ? context.drawDurationNs()
@@ -72,6 +68,5 @@ final class OwnerFaults {
         "blocked_processor_call", target + " for " + Scheduler.formatTime(durationNs));
     context.scheduleRepair(durationNs, () -> {});
     target.blockProcessorCall(durationNs, true);
-    return true;
   }
 }

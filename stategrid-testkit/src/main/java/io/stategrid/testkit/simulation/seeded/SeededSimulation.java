@@ -46,6 +46,7 @@ public final class SeededSimulation {
   private final TrafficMeter trafficMeter;
   private final UnprovableLogCheck unprovableLogCheck;
   private final NavigableMap<String, Long> counters = new TreeMap<>();
+  private Runnable faultStarter = this::startRandomFaults;
 
   private SeededSimulation(long seed, SimulationOptions options) {
     this.seed = seed;
@@ -79,6 +80,20 @@ public final class SeededSimulation {
   /** Runs the simulation of {@code seed} on the calling thread. */
   public static SeedResult runSeed(long seed, SimulationOptions options) {
     return new SeededSimulation(seed, options).runToEnd();
+  }
+
+  /**
+   * Runs {@code seed} with one fault in place of the random ones: only one host keeps its disks.
+   */
+  static SeedResult runSeedWithErasedHosts(long seed) {
+    SeededSimulation simulation = new SeededSimulation(seed, SimulationOptions.DEFAULT);
+    simulation.faultStarter =
+        () ->
+            simulation.scheduler.schedule(
+                simulation.parameters.faultPhaseNs() / 2, simulation.faults::eraseOtherHosts);
+    try (LogRedirection _ = new LogRedirection(_ -> {})) {
+      return simulation.runToEnd();
+    }
   }
 
   /** Runs {@code seed} as {@link #runSeed} does, and passes its event log to {@code traceSink}. */
@@ -131,8 +146,7 @@ public final class SeededSimulation {
       checkOneWayIsolation();
       checkHostNameExchange();
     }
-    faults.startFaults();
-    lateFrames.startFaults(parameters.faultPhaseNs());
+    faultStarter.run();
     copyCheck.startChecks();
     // An event, because a pause within a step keeps the run method from returning.
     scheduler.schedule(parameters.faultPhaseNs(), this::stopFaults);
@@ -158,6 +172,11 @@ public final class SeededSimulation {
     if (!hasRecovered && faults.hasClusterState()) {
       acceptLoss();
     }
+  }
+
+  private void startRandomFaults() {
+    faults.startFaults();
+    lateFrames.startFaults(parameters.faultPhaseNs());
   }
 
   /** The other faults end by themselves, and so cannot show that this one goes undetected. */

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SeededSimulationTest {
   private static final int SEED_COUNT = 200;
@@ -48,8 +50,7 @@ class SeededSimulationTest {
           "oracle.forwarded_reads",
           "oracle.local_reads",
           "oracle.outcome_not_applied",
-          "oracle.outcome_unknown",
-          "run.unavailable_beyond_fault_model");
+          "oracle.outcome_unknown");
 
   @Test
   void keepsEveryPromiseAndReachesRarePathsInFixedSeeds() {
@@ -66,6 +67,17 @@ class SeededSimulationTest {
             .filter(name -> summary.counterTotals().getOrDefault(name, 0L) == 0)
             .toList(),
         "counters that stayed at zero");
+  }
+
+  /** About one random seed in a hundred stays unavailable, which is too few to rely on. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void givesNoWrongAnswerBeyondFaultModelAndServesAfterAcceptedLoss(long seed) {
+    SeedResult result = SeededSimulation.runSeedWithErasedHosts(seed);
+
+    assertNull(result.failure());
+    assertEquals(1, result.counters().get("run.unavailable_beyond_fault_model"));
+    assertEquals(1, result.counters().get("run.loss_accepted"));
   }
 
   @Test

@@ -10,5 +10,7 @@ Independent model-run testing listed these without trying them. The verdicts com
 | `run` follows a link under its predictable directory name | Fixed as [bug 88](bug-088-run-directory.md). |
 | A fill's effect on the mark is checked on one side; price and mark have opposite signs | Fixed as [bug 58](bug-058-mark-effect-not-reserved.md). `MarkEffectTest.checksSellThatRaisesMarkOnBuySide`, `checksPriceWithOtherSignThanMark` |
 | The correction of an old trade replaces a newer mark | Fixed as [bug 59](bug-059-correction-sets-mark.md). |
+| A leave that reaches `leave_timeout` ends as `CLOSED` | Fixed as [bug 112](bug-112-leave-without-handover.md). |
+| After the upgrade, a halt of all books omits those that the previous release traded | [Bug 41](bug-041-upgrade-halts-no-book.md). |
 | After a rolling restart, no member lists a failed host | The manual says so. `status` still counts missing backups from the partition table. |
 | Import reads `-` in the side column as short | Intended: it pairs with `+`, and a position without a side is refused. |

@@ -31,6 +31,9 @@ final class ImportFence {
   private static final long LATEST_WITH_POSITIONS_KEY = 2;
   private static final long LATEST_WITH_ALL_POSITIONS_KEY = 3;
 
+  /** The latest claim whose limit differs from that of {@link #LATEST_WITH_LIMIT_KEY}. */
+  private static final long LATEST_WITH_OTHER_LIMIT_KEY = 4;
+
   private ImportFence() {}
 
   static void claimBook(
@@ -45,6 +48,10 @@ final class ImportFence {
       row.set(claim);
       context.getRow(TABLE, LATEST_KEY).set(claim);
       if (request.limit() != BookClaim.NO_LIMIT) {
+        Claim previous = getClaim(context, LATEST_WITH_LIMIT_KEY);
+        if (previous.limit() != claim.limit()) {
+          context.getRow(TABLE, LATEST_WITH_OTHER_LIMIT_KEY).set(previous);
+        }
         context.getRow(TABLE, LATEST_WITH_LIMIT_KEY).set(claim);
       }
       if (request.hasPositions() || !request.isPartial()) {
@@ -81,12 +88,13 @@ final class ImportFence {
     }
   }
 
-  /** A file's limit is in force from the load that creates or confirms its book. */
+  /** A file's limit is in force from the load that sets it, or creates or confirms its book. */
   private static void recordLimit(ProcessorContext context, BookLoad load) {
     Row<Claim> row = context.getRow(TABLE, load.name());
     Claim claim = row.get();
     if (load.kind() == BookLoad.Kind.CREATE_BOOK
         || load.kind() == BookLoad.Kind.RESTORE_BOOK
+        || load.kind() == BookLoad.Kind.SET_LIMIT
         || (claim.limit() == BookClaim.NO_LIMIT
             && claim.loadedLimit() == BookClaim.UNKNOWN_LIMIT)) {
       row.set(
@@ -105,7 +113,11 @@ final class ImportFence {
       case CREATE_BOOK, RESTORE_BOOK, SET_HALTED -> false;
       case SET_LIMIT -> {
         Claim latest = getClaim(context, LATEST_WITH_LIMIT_KEY);
-        yield latest.epoch() > claim.epoch() && latest.limit() != claim.limit();
+        Claim conflicting =
+            latest.limit() != claim.limit()
+                ? latest
+                : getClaim(context, LATEST_WITH_OTHER_LIMIT_KEY);
+        yield conflicting.epoch() > claim.epoch();
       }
       case CORRECT_QUANTITY, LOAD_POSITIONS, RELOAD_POSITIONS -> {
         long key = claim.isPartial() ? LATEST_WITH_ALL_POSITIONS_KEY : LATEST_WITH_POSITIONS_KEY;

@@ -18,6 +18,9 @@ final class LimitProcessors {
   private static final LongField<AppliedAmount> APPLIED_AMOUNT =
       AMOUNT_TABLE.getSchema().getLongField("amount");
 
+  /** No update has this id. Its row's amount is the digest of the book's applied ids. */
+  static final long ID_DIGEST_KEY = 0;
+
   private LimitProcessors() {}
 
   static void reserveAmount(
@@ -34,6 +37,10 @@ final class LimitProcessors {
         return;
       }
       applied.setLong(APPLIED_AMOUNT, amount); // A rejection discards it.
+      Row<AppliedAmount> digest = context.getRow(AMOUNT_TABLE, ID_DIGEST_KEY);
+      digest.setLong(
+          APPLIED_AMOUNT,
+          digest.getLong(APPLIED_AMOUNT) + RiskModel.computeChecksum(amount, 0, updateId));
     }
     long storedUsed = limit.getLong(BookLimit.USED);
     long used = Math.addExact(getUsedAmount(limit), amount);

@@ -61,6 +61,16 @@ class ImportFenceTest extends BookFixture {
     assertEquals(isMarkApplied, applyLoad("D", 1, createMarkLoad(1)));
   }
 
+  @Test
+  void claimWithEqualLimitDoesNotRemoveFenceOfOtherLimit() {
+    book.update(RiskModel.CLAIM_BOOK, new BookClaim("D", 1, 0, 9000, false, true));
+    book.update(RiskModel.CLAIM_BOOK, new BookClaim("E", 2, 0, LIMIT, false, true));
+    book.update(RiskModel.CLAIM_BOOK, new BookClaim("F", 3, 0, 9000, false, true));
+
+    assertFalse(applyLoad("D", 1, BookLoad.setLimit(9000)));
+    assertTrue(applyLoad("F", 3, BookLoad.setLimit(9000)));
+  }
+
   private long claimBook(long runId, long expectedRunId) {
     return book.update(
             RiskModel.CLAIM_BOOK, new BookClaim("D", runId, expectedRunId, LIMIT, true, false))

@@ -28,15 +28,21 @@ public record BookState(
   /** A spreadsheet shows at most 11 digits without an exponent. */
   private static final long MAX_CHECKSUM = 99_999_999_999L;
 
-  /** Returns the state of a book with these rows, each null if absent. */
+  /**
+   * Returns the state of a book with these rows, each null if absent. The update ids of its
+   * reserved amounts, whose digest is {@code updateIdDigest}, count as execution ids.
+   */
   public static BookState fromRows(
       @Nullable BookLimit limit,
       @Nullable BookExposure exposure,
       long orderDigest,
-      long fillDigest) {
+      long fillDigest,
+      long updateIdDigest) {
     // A row stored before the untraded flag existed has had no trade if it has had no update.
-    boolean hasExecutions = exposure != null && !exposure.untraded() && exposure.sequence() > 0;
-    long executionsChecksum = hasExecutions ? toChecksum(fillDigest) : 0;
+    boolean hasExecutions =
+        updateIdDigest != 0
+            || (exposure != null && !exposure.untraded() && exposure.sequence() > 0);
+    long executionsChecksum = hasExecutions ? toChecksum(fillDigest + updateIdDigest) : 0;
     if (limit == null) {
       return new BookState(false, 0, 0, false, hasExecutions, false, 0, executionsChecksum);
     }

@@ -25,6 +25,10 @@ final class FieldReader {
   private static final Pattern TOTAL = Pattern.compile("(?i).*\\b(?:(?:sub)?totals?|sum)\\b.*");
   private static final Pattern DASH = Pattern.compile("\\p{Sc}?\\h*[-\\u2013\\u2014\\u2212]+");
 
+  private static final Pattern ZERO_FRACTION = Pattern.compile("(?<=^[01])[.,]0+$");
+  private static final String MISSING_BOOK_REMEDY =
+      "; give every row its book, and remove a row of units or totals";
+
   private final CsvLayout layout;
   private final @Nullable DecimalSeparator decimalSeparator;
   private final CurrencyCheck currencies;
@@ -82,7 +86,8 @@ final class FieldReader {
 
   /** Returns false for an empty field. */
   boolean readFlag(CsvRecord record, Column column) {
-    return switch (layout.getField(record, column).toLowerCase(Locale.ROOT)) {
+    String text = layout.getField(record, column).toLowerCase(Locale.ROOT);
+    return switch (ZERO_FRACTION.matcher(text).replaceFirst("")) {
       case "1", "true", "yes", "y" -> true;
       case "0", "false", "no", "n", "" -> false;
       default -> throw createError(record, column, "must be 0 or 1");
@@ -93,7 +98,10 @@ final class FieldReader {
   BigDecimal readDecimal(CsvRecord record, ColumnTitle title) {
     String text = CsvLayout.getField(record, title);
     if (text.isEmpty()) {
-      throw new IllegalArgumentException(getName(title) + " is empty");
+      throw new IllegalArgumentException(
+          getName(title)
+              + " is empty"
+              + (title.column() == Column.BOOK ? MISSING_BOOK_REMEDY : ""));
     }
     if (text.length() > MAX_FIELD_LENGTH) {
       throw createError(record, title, "is longer than " + MAX_FIELD_LENGTH + " characters");
@@ -155,7 +163,12 @@ final class FieldReader {
       return "marks a total row; remove the line";
     }
     if (DASH.matcher(text).matches()) {
-      return "is a dash, which may mean zero or no value; write 0, or leave the field empty";
+      return title.column() == Column.BOOK
+          ? "is no id" + MISSING_BOOK_REMEDY
+          : "is a dash, which may mean zero or no value; write 0, or leave the field empty";
+    }
+    if (text.chars().anyMatch(character -> character > '9' && Character.isDigit(character))) {
+      return "has digits other than 0 to 9, such as full-width ones";
     }
     String notationError = separator.describeNotationError(text);
     if (notationError != null) {

@@ -7,6 +7,8 @@ import java.util.regex.Pattern;
 /** Refuses a header, or a line above it, that changes the meaning of the figures below. */
 final class HeaderCheck {
   private static final String SYMBOL = "[\\p{Sc}\\uFFFD]";
+  private static final String CURRENCY_NAME = "(?i:dollars?|euros?|pounds?|sterling|francs?|yen)";
+  private static final String ABBREVIATION = "(?i:k|m|mm|mn|mio|b|bn|tn|trn)";
   private static final Pattern SCALE =
       Pattern.compile(
           "(?i:\\b(?:(?:thousand|million|billion|lakh|crore)s?|hundreds|mio|mln|pence|cents|per"
@@ -17,7 +19,11 @@ final class HeaderCheck {
               + "|\\b[A-Z]{3})\\h?(?:['\\u2019]0{3}|1,?0{3}\\)|0{3})(?![\\d.,])"
               + "|(?:"
               + SYMBOL
-              + "|\\b(?<code>[A-Z]{3}))\\h?(?i:k|m|mm|mn|mio|bn)\\b|\\bGB[pX]\\b"
+              + "|(?<![^\\W_])(?:(?<code>[A-Z]{3}|[a-z]{3})|"
+              + CURRENCY_NAME
+              + "))[\\h_,(-]*"
+              + ABBREVIATION
+              + "\\b(?!&)|\\bGB[pX]\\b"
               + "|(?i:\\bin\\h+(?:['\\u2019]0{3}|k|m|mm|mn|bn)(?![\\w&/-])|\\((?:k|m|mm|mn|bn)\\))"
               + "|\\b(?:x|(?i:per))\\h?10+\\b"
               + "|\\b[TkKmM](?<prefixedCode>[A-Z]{3})\\b|\\b[TkKmM]"
@@ -57,6 +63,19 @@ final class HeaderCheck {
           |20\\d\\d(?:-.*)?
           """);
 
+  /** A word after a statement's unit scales it, unless it begins another phrase or a date. */
+  private static final Pattern UNIT_SUFFIX =
+      Pattern.compile(
+          """
+          (?ix) (?:\\h+sterling)?+ \\h*+ (?:per\\h+)?+
+          (?!(?:and|as|at|by|for|from|on|with|only|unless|except|equivalent|currency|dated|valid)\\b
+              | \\d\\d?(?:[./-]\\d\\d?[./-] | \\w*[\\h-](?:jan|feb|mar|apr|may|ju[nl]|aug|sep|oct|nov|dec)))
+          (?<suffix>[\\p{L}\\d][^\\h,.;:)]*)
+          """);
+
+  private static final Pattern SCALABLE_UNIT =
+      Pattern.compile(CURRENCY_NAME + "|(?i:units|shares)");
+
   private static final Pattern CURRENCY =
       Pattern.compile("(?:\\b(?i:in|currency:?)\\h+|\\()([A-Z]{3})\\b");
   private static final Pattern SHORTS_ONLY =
@@ -77,7 +96,9 @@ final class HeaderCheck {
           "a row of figures is above the header; move the header to the top");
     }
     String text = String.join(" ", record.getFields());
-    for (Matcher scale = SCALE.matcher(text); scale.find(); ) {
+    Matcher scale = SCALE.matcher(text);
+    // A match whose code is no currency may overlap the next one.
+    for (int index = 0; scale.find(index); index = scale.start() + 1) {
       String code = scale.group(scale.group("code") == null ? "prefixedCode" : "code");
       if (code == null || CurrencyCheck.isCurrency(code)) {
         throw createUnitError(scale.group());
@@ -94,6 +115,7 @@ final class HeaderCheck {
         throw createUnitError(statement.group());
       }
     }
+    record.getFields().forEach(HeaderCheck::checkUnitSuffixes);
     if (SHORTS_ONLY.matcher(text).matches() && !layout.hasColumn(Column.SIDE)) {
       throw new IllegalArgumentException(
           "the text above the header says that the positions are short; make their quantities"
@@ -122,6 +144,18 @@ final class HeaderCheck {
         .currencies()
         .forEach(
             currency -> currencies.addCurrency(currency, layout.header().getStartingLineNumber()));
+  }
+
+  private static void checkUnitSuffixes(String text) {
+    for (Matcher statement = UNIT_STATEMENT.matcher(text); statement.find(); ) {
+      String unit = statement.group("unit");
+      Matcher suffix = UNIT_SUFFIX.matcher(text).region(statement.end(), text.length());
+      if ((CurrencyCheck.isCurrency(unit) || SCALABLE_UNIT.matcher(unit).matches())
+          && suffix.lookingAt()
+          && !NEUTRAL_UNIT.matcher(suffix.group("suffix")).matches()) {
+        throw createUnitError(statement.group() + suffix.group());
+      }
+    }
   }
 
   private static IllegalArgumentException createUnitError(String unit) {

@@ -141,11 +141,13 @@ public final class PositionReader {
     if (!stateColumns.isEmpty()) {
       readState(record, entry);
     }
-    if (!hasLimit
-        || !fields.isEmpty(record, Column.INSTRUMENT)
+    if (!fields.isEmpty(record, Column.INSTRUMENT)
         || !fields.isEmpty(record, Column.QUANTITY)
         || !fields.isEmpty(record, Column.MARK_PRICE)) {
       readPosition(record, entry);
+    } else if (!hasLimit) {
+      throw new IllegalArgumentException(
+          "book=%d has neither a position nor a limit on this line".formatted(entry.book.getId()));
     }
   }
 

@@ -23,6 +23,7 @@ final class TruncationCheck {
   private boolean hasValue;
   private boolean hasMissingValue;
   private boolean hasTrailingZero;
+  private boolean hasTrailingSign;
 
   private TruncationCheck(CsvLayout layout, FieldReader fields, ColumnTitle title) {
     this.fields = fields;
@@ -58,6 +59,7 @@ final class TruncationCheck {
         BigDecimal number = fields.readDecimal(record, title);
         scales.add(number.scale());
         hasTrailingZero |= number.stripTrailingZeros().scale() < number.scale();
+        hasTrailingSign |= endsWithSign(record);
       }
     }
     books.add(fields.readNumber(record, Column.BOOK));
@@ -67,10 +69,18 @@ final class TruncationCheck {
     if (CsvLayout.getField(record, title).isEmpty()) {
       return hasValue && !hasMissingValue && expectsValue(record);
     }
+    if (hasTrailingSign && !endsWithSign(record)) {
+      return true;
+    }
     // Only a writer with a fixed number of decimal places pads them with zeros.
     return hasTrailingZero
         && scales.size() == 1
         && fields.readDecimal(record, title).scale() < scales.iterator().next();
+  }
+
+  private boolean endsWithSign(CsvRecord record) {
+    String text = CsvLayout.getField(record, title);
+    return text.endsWith("-") || text.endsWith("\u2212");
   }
 
   /** A book's own values may be only on its first row. */

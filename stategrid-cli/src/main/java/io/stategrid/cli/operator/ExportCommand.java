@@ -56,6 +56,7 @@ public final class ExportCommand extends ClusterCommand {
   }
 
   private static Book copyBook(Grid grid, StoredBook stored) {
+    stored.readUpdateIds(grid);
     Book book = new Book(stored.id);
     if (stored.limit != null) {
       book.setLimit(stored.limit.limit());

@@ -74,6 +74,9 @@ final class FileComparison {
           if (book == null) {
             comparison.unlistedBooks.add(new Book(stored.id));
           } else {
+            if (book.getState() != null && book.getState().hasExecutions()) {
+              stored.readUpdateIds(grid);
+            }
             comparison.compareBook(book, stored);
           }
         });
@@ -155,7 +158,9 @@ final class FileComparison {
     }
     printLoss(booksLosingOrders, "open orders, whose reservations would be missing", output);
     printLoss(
-        booksLosingExecutions, "execution ids, so a resent fill would be booked twice", output);
+        booksLosingExecutions,
+        "execution ids, so a resent fill or RESERVE would be booked twice",
+        output);
     if (isLossRefused()) {
       output.println(
           "If this cluster has traded since its export, export it again. Otherwise start the"

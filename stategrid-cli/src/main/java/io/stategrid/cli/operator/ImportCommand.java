@@ -102,26 +102,21 @@ public final class ImportCommand extends ClusterCommand {
     Grid grid = connection.joinCluster(StoredBooks.TABLES);
     ImportRun run = new ImportRun(file, importName);
     ImportStep.Result claim = run.takeStep(grid, ImportStep.Kind.CLAIM);
-    Map<Long, Long> loadedLimits = run.claimBooks(grid, file.books(), isPartial);
     // Since its completion, the differences are the day's fills and ticks.
     boolean wasComplete = claim.hasCompletedBefore();
     boolean overwrites = isOverwriteRequested && !wasComplete;
     boolean overwritesLimits = overwrites || (isOverwriteRequested && claim.hasNewLimits());
-    FileComparison comparison =
-        FileComparison.compareFile(
-            grid,
-            file,
-            new FileComparison.Options(
-                isPartial,
-                claim.isResumed(),
-                dropsHistory,
-                overwrites,
-                overwritesLimits,
-                wasComplete));
-    boolean correctsLimits =
-        isOverwriteRequested
-            && claim.hasNewLimits()
-            && comparison.restrictLimitCorrections(loadedLimits);
+    FileComparison.Options options =
+        new FileComparison.Options(
+            isPartial, claim.isResumed(), dropsHistory, overwrites, overwritesLimits, wasComplete);
+    boolean correctsLimits = isOverwriteRequested && claim.hasNewLimits();
+    // A claim ends other imports, so a refused file makes none. Their loads may precede the claims.
+    FileComparison comparison = FileComparison.compareFile(grid, file, options);
+    if (correctsLimits || !comparison.hasObstacles()) {
+      Map<Long, Long> loadedLimits = run.claimBooks(grid, file.books(), isPartial);
+      comparison = FileComparison.compareFile(grid, file, options);
+      correctsLimits = correctsLimits && comparison.restrictLimitCorrections(loadedLimits);
+    }
     comparison.printResult(output);
     if (correctsLimits && comparison.hasObstacles()) {
       new PositionLoader(grid, file, comparison, run, output).loadLimits();

@@ -8,6 +8,7 @@ import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.Position;
+import io.stategrid.risk.ReservationHistory;
 import io.stategrid.risk.RiskModel;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,13 +31,21 @@ final class StoredBooks {
     @Nullable BookExposure exposure;
     private long orderDigest;
     private long fillDigest;
+    private long updateIdDigest;
 
     StoredBook(long id) {
       this.id = id;
     }
 
     BookState getState() {
-      return BookState.fromRows(limit, exposure, orderDigest, fillDigest);
+      return BookState.fromRows(limit, exposure, orderDigest, fillDigest, updateIdDigest);
+    }
+
+    /**
+     * Adds the ids of reserved amounts, which no scan has, at the scan's version or a later one.
+     */
+    void readUpdateIds(Grid grid) {
+      updateIdDigest = limit == null ? 0 : ReservationHistory.readIdDigest(grid, id);
     }
 
     private void addPosition(long instrument, Position position) {

@@ -110,6 +110,11 @@ class ColumnMeaningTest {
           @;EQ-LDN,7,15,2.5|book="EQ-LDN" is not a number; names
           @;1,VOD.L,15,2.5|tickers and ISINs are not supported
           @;="1",7,15,2.5|is a spreadsheet formula
+          @;-,-,shares,USD;1,7,15,2.5|line 2: book="-" is no id; give every row its book, and remove a row of units
+          @;,,shares,USD;1,7,15,2.5|line 2: book is empty; give every row its book, and remove a row of units
+          @,limit;4,,,,|line 2: book=4 has neither a position nor a limit
+          @;1,7,15,２.５|has digits other than 0 to 9
+          @,limit,halted;1,7,15,2.5,9,2|halted="2" must be 0 or 1
           @;1,7,-,2.5|quantity="-" is a dash
           @;1,7,15,2.5;@|book="book" repeats the header
           @,halted;1,7,15,2.5,1|book=1 needs a limit
@@ -147,6 +152,15 @@ class ColumnMeaningTest {
         readText("@,limit," + title + ";1,7,15,2.50,900,A;1,8,-20,1.25,,3", StandardCharsets.UTF_8);
     assertBook(file);
     assertEquals(List.of(title), file.ignoredTitles());
+  }
+
+  @Test
+  void readsFlagWithDecimalPoint() throws IOException {
+    List<Book> books =
+        readText("@,limit,halted;1,7,15,2.5,9,1.0;2,7,15,2.5,9,0.0", StandardCharsets.UTF_8)
+            .books();
+    assertEquals(
+        List.of(true, false), books.stream().map(book -> book.getState().halted()).toList());
   }
 
   @Test

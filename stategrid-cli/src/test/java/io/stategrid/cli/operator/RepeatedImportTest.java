@@ -109,6 +109,55 @@ final class RepeatedImportTest {
   }
 
   @Test
+  void correctedLimitReplacesLimitOfInterruptedCorrection() throws IOException {
+    cluster
+        .runCommand("import", writeFile("1,7,100,10,5000", "2,7,1,10,70"), "--name=D")
+        .assertMatches(0);
+    Runnable interruption =
+        () -> {
+          throw new IllegalStateException("the import is interrupted");
+        };
+    assertEquals(
+        Main.EXIT_FAILURE,
+        runImport("Overwritten:", interruption, writeFile("1,7,100,10,500000", "2,7,1,10,80")));
+
+    cluster
+        .runCommand(
+            "import", writeFile("1,7,100,10,5000", "2,7,1,10,80"), "--name=D", "--overwrite")
+        .assertMatches(0);
+    cluster.runCommand("get", 1).assertMatches(0, "limit: 5000.0000");
+  }
+
+  @Test
+  void refusedImportDoesNotEndImportOfOtherName() throws IOException {
+    cluster.runCommand("import", writeFile("1,7,100,10,5000"), "--name=earlier").assertMatches(0);
+    Path refused = writeFile("1,7,1,10,9000");
+    int exitCode =
+        runImport(
+            "values in the cluster differ",
+            () -> cluster.runCommand("import", refused, "--name=E").assertMatches(1),
+            writeFile("1,7,100,12,6000"));
+
+    assertEquals(0, exitCode);
+    cluster.runCommand("get", 1, 7).assertMatches(0, "limit: 6000.0000", "mark_price=12.0000");
+  }
+
+  @Test
+  void otherClusterRefusesExportWithoutUpdateIdsOfReservations() throws IOException {
+    cluster.runCommand("import", writeFile("1,7,0,10,10000")).assertMatches(0);
+    grid.update(RiskModel.RESERVE, 1, new AmountArguments(900_0000, 1));
+    grid.update(RiskModel.RESERVE, 1, new AmountArguments(-400_0000, 2));
+    Path export = directory.resolve("export.csv");
+    cluster.runCommand("export", export).assertMatches(0);
+    cluster.runCommand("import", export).assertMatches(0);
+    try (OperatedCluster restored =
+        new OperatedCluster(Files.createDirectory(directory.resolve("restored")))) {
+      restored.runCommand("import", export).assertMatches(1, "booked twice: [1]");
+      restored.runCommand("import", export, "--drop-orders-and-executions").assertMatches(0);
+    }
+  }
+
+  @Test
   void correctedLimitCompletesNameAndKeepsFill() throws Exception {
     cluster.runCommand("import", writeFile("1,7,100,10,5000"), "--name=D").assertMatches(0);
     bookTrade(grid, 400);

@@ -1,0 +1,12 @@
+# An export restored `reserved` without the ids of `RESERVE`
+
+- **Found by:** review of the export.
+- **Symptom:** Another cluster imported the export without objection. A release that was repeated there with its `updateId` would apply a
+  second time, and grant headroom that does not exist.
+- **Cause:** The ids are in a replicas-only table, which no scan has, and the export did not mention them.
+- **Fix:** `RESERVE` adds each id to a digest, which expires with the last of them. The export counts them as execution ids, so only a
+  cluster with the same digest takes the file without `--drop-orders-and-executions`.
+- **Rejected:** Refusing every book with a reserved amount, which would also refuse books that use no ids.
+- **Cost:** One more row write for each `RESERVE` with an id, and one forwarded read for each exported book. Ids that `4c25034` stored are
+  in no digest, so for the 7 days after the upgrade an export misses a book that has applied none since.
+- **Test:** `RepeatedImportTest.otherClusterRefusesExportWithoutUpdateIdsOfReservations`.

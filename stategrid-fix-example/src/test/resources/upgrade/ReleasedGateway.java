@@ -8,7 +8,7 @@ import java.util.concurrent.*;
 import java.util.stream.IntStream;
 
 /**
- * Runs three hosts and GatewayMain of commit 1aea36e, trades as GatewayUpgradeTest expects, and
+ * Runs three hosts and GatewayMain of a released commit, trades as GatewayUpgradeTest expects, and
  * ends them. It compiles against that commit's test classes. Arguments: DIRECTORY stop|kill.
  */
 public class ReleasedGateway {

@@ -98,11 +98,17 @@ class GatewayUpgradeTest extends VenueModelFixture {
   }
 
   /**
-   * The archives of 1aea36e also hold the cluster's directories. {@code ReleasedGateway.java} in
-   * the test resources wrote them. It added order "b", which sells 50 and had the trade "u" of 10.
+   * The archives of 1aea36e and 4c25034 also hold the cluster's directories. {@code
+   * ReleasedGateway.java} in the test resources wrote them. It added order "b", which sells 50 and
+   * had the trade "u" of 10.
    */
   @ParameterizedTest
-  @CsvSource({"1aea36e/stop.zip, 16, 12", "1aea36e/kill.zip, 14, 10"})
+  @CsvSource({
+    "1aea36e/stop.zip, 16, 12",
+    "1aea36e/kill.zip, 14, 10",
+    "4c25034/stop.zip, 15, 11",
+    "4c25034/kill.zip, 14, 10"
+  })
   void continuesOpenAndClosedOrdersOnReleasedDirectories(
       String archiveName, int nextNumber, int expectedNumber) throws Exception {
     try (ReleasedDirectories released = new ReleasedDirectories(archiveName, directory)) {

@@ -16,5 +16,5 @@ the upgrade would apply them again.
 **Cost.** 8 bytes in each of the three rows. A correction that returns to an earlier one's id, quantity and price equals a resend,
 and is ignored.
 
-**Test.** `ReportProcessorTest.correctionReplacesMarkThatTradeProcessorHasSet`, `secondCorrectionWithSameIdReplacesPriceOnce`. The
-case of two sessions has no test in the project.
+**Test.** `ReportProcessorTest.correctionReplacesMarkThatTradeProcessorHasSet`, `secondCorrectionWithSameIdReplacesPriceOnce`;
+`GatewayIdentityTest.correctionReplacesMarkThatOtherSessionHasSet`.

@@ -3,7 +3,10 @@ package io.stategrid.fix;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.fix.VenueModel.ModelOrder;
+import io.stategrid.risk.BookExposure;
+import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.OrderState;
+import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
 import io.stategrid.risk.TradeArguments;
 import java.util.List;
@@ -247,6 +250,48 @@ class GatewayIdentityTest extends VenueModelFixture {
       }
       assertTrading(100, 0);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void correctionReplacesMarkThatOtherSessionHasSet(boolean isCopyFirst) throws Exception {
+    grid.update(RiskModel.MARK, book, new MarkArguments(INSTRUMENT, 0, 1));
+    startGateway();
+    try (SocketVenue copySession = new SocketVenue("COPY" + book);
+        var _ = createGateway(grid, copySession, "TargetCompID=COPY" + book)) {
+      copySession.awaitProcessing();
+      ModelOrder order = placeOrder("a", 100);
+      order.filledQuantity = 100;
+      List<SocketVenue> targets =
+          isCopyFirst ? List.of(copySession, session) : List.of(session, copySession);
+      String trade = model.createReport(order, "F", "17=t|32=100|31=1");
+      String correction = model.createReport(order, "G", "17=c|19=t|32=100|31=9");
+      for (String report : List.of(trade, correction)) {
+        for (SocketVenue target : report.equals(trade) ? targets : targets.reversed()) {
+          target.sendMessage("8", report + (target.equals(copySession) ? "|797=Y" : ""));
+          target.awaitProcessing();
+        }
+      }
+      assertTrading(100, 0);
+      assertEquals(
+          900 * PRICE,
+          grid.get(BookExposure.TABLE, book, BookExposure.KEY).getValueOrThrow().exposure());
+    }
+  }
+
+  /** The venue has either accepted a second order, or given the first one a new OrderID. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reservesSecondAcknowledgementWithNewOrderId(boolean isSecondOrder) throws Exception {
+    startGateway();
+    ModelOrder first = placeOrder("a", 100);
+    ModelOrder second = model.acceptOrder("a", book, 100);
+    assertTrading(0, 200);
+    model.fillOrder(second, 100, "17=t");
+    if (isSecondOrder) {
+      model.fillOrder(first, 100, "17=t");
+    }
+    assertTrading(isSecondOrder ? 200 : 100, isSecondOrder ? 0 : 100);
   }
 
   @Test

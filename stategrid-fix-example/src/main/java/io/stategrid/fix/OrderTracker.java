@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -48,6 +49,11 @@ final class OrderTracker implements AutoCloseable {
 
   /** The open orders whose current ClOrdID is not their key, by that ClOrdID. */
   private final Map<String, TrackedOrder> renamedOrders = new ConcurrentHashMap<>();
+
+  /** Keeps the session from logging on between the check of {@link #logonCount} and a send. */
+  private final Object logonLock = new Object();
+
+  private final AtomicInteger logonCount = new AtomicInteger();
 
   /** Waits for the grid in place of a caller whose order has failed. */
   private final ExecutorService releaseExecutor =
@@ -101,7 +107,9 @@ final class OrderTracker implements AutoCloseable {
     if (releaseExecutor.isShutdown()) {
       throw new IllegalStateException("the gateway is closed");
     }
-    boolean isCurrent = awaitReports(order.book(), reportTimeout);
+    long deadlineNs = System.nanoTime() + reportTimeout.toNanos();
+    int checkedLogonCount = logonCount.get();
+    boolean isCurrent = awaitReports(order.book(), deadlineNs);
     if (books.isHalting() || (!isCurrent && risk.checkBook(order.book()) == RiskStatus.HALTED)) {
       return RiskStatus.HALTED;
     }
@@ -129,9 +137,12 @@ final class OrderTracker implements AutoCloseable {
           status = checkOrder(tracked);
         }
       }
-      if (status == RiskStatus.APPLIED && session.sendMessage(FixMessages.createNewOrder(order))) {
-        tracked.stage = Stage.SENT;
-      } else if (status == RiskStatus.APPLIED && tracked.stage == Stage.RESERVING) {
+      while (status == RiskStatus.APPLIED && !trySendOrder(tracked, order, checkedLogonCount)) {
+        checkedLogonCount = logonCount.get();
+        status =
+            awaitReports(order.book(), deadlineNs) ? checkOrder(tracked) : RiskStatus.UNRECONCILED;
+      }
+      if (status == RiskStatus.APPLIED && tracked.stage == Stage.RESERVING) {
         throw new UncheckedIOException(
             new IOException(
                 "cannot write ClOrdID="
@@ -145,6 +156,16 @@ final class OrderTracker implements AutoCloseable {
       } else if (tracked.stage == Stage.RESERVING) {
         releaseExecutor.execute(() -> releaseOrder(tracked));
       }
+    }
+  }
+
+  /**
+   * Invalidates the checks of the orders that are not sent yet, because a logon can reveal missing
+   * reports. It must precede the logon, and {@code isAwaitingVenue} must already be true.
+   */
+  void beginLogon() {
+    synchronized (logonLock) {
+      logonCount.incrementAndGet();
     }
   }
 
@@ -214,6 +235,7 @@ final class OrderTracker implements AutoCloseable {
         (deferred = deferredOrders.peek()) != null;
         deferredOrders.remove()) {
       TrackedOrder order = deferred.tracked();
+      int checkedLogonCount = logonCount.get();
       if (!session.isLoggedOn()
           || session.isLoggingOut()
           || !isCurrent(order.book, deferred.lastNumber())) {
@@ -225,8 +247,9 @@ final class OrderTracker implements AutoCloseable {
       RiskStatus status = risk.retryCall(() -> checkOrder(order));
       order.staleReplyCount.set(order.requestCount.get());
       order.withheldOrder = null;
-      if (status == RiskStatus.APPLIED) {
-        session.sendMessage(FixMessages.createNewOrder(deferred.order()));
+      if (status == RiskStatus.APPLIED
+          && !trySendOrder(order, deferred.order(), checkedLogonCount)) {
+        return;
       }
       if (order.stage == Stage.DEFERRED) {
         LOGGER.log(Level.WARNING, "not sending ClOrdID=" + order.key.id() + ": status=" + status);
@@ -379,9 +402,23 @@ final class OrderTracker implements AutoCloseable {
     releaseExecutor.shutdown();
   }
 
+  /**
+   * Returns false, and neither stores nor sends the order, if a logon has begun since its check.
+   */
+  private boolean trySendOrder(TrackedOrder tracked, Order order, int checkedLogonCount) {
+    synchronized (logonLock) {
+      if (logonCount.get() != checkedLogonCount) {
+        return false;
+      }
+      if (session.sendMessage(FixMessages.createNewOrder(order))) {
+        tracked.stage = Stage.SENT;
+      }
+      return true;
+    }
+  }
+
   /** Waits until each message so far is processed, and each required status has arrived. */
-  private boolean awaitReports(long book, Duration timeout) {
-    long deadlineNs = System.nanoTime() + timeout.toNanos();
+  private boolean awaitReports(long book, long deadlineNs) {
     int lastNumber = received.getLastNumber();
     while (!isCurrent(book, lastNumber) || (session.isLoggedOn() && !deferredOrders.isEmpty())) {
       if (System.nanoTime() - deadlineNs >= 0 || Thread.currentThread().isInterrupted()) {

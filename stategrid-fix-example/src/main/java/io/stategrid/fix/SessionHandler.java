@@ -170,6 +170,7 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
       switch (message.getHeader().getString(MsgType.FIELD)) {
         case MsgType.LOGON -> {
           logonStage = LogonStage.PENDING;
+          orders.beginLogon();
           sequence.handleLogon(sequenceNumber);
         }
         case MsgType.LOGOUT -> {

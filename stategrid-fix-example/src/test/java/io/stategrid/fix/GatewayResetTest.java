@@ -15,6 +15,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -182,6 +183,52 @@ class GatewayResetTest extends VenueModelFixture {
     assertRefusingOrders();
   }
 
+  /** The release of the order that the reset has discarded precedes the check of closed orders. */
+  @Test
+  void orderDuringLogonWaitsForCheckAfterReset() throws Exception {
+    UpdateBarrier barrier = new UpdateBarrier(grid, MODEL.getReportProcessor());
+    gateway = createGateway(barrier.createMember(), session, "ResetOnLogon=Y");
+    discardBustOfStartedGateway();
+    awaitDisconnection();
+    assertEquals(RiskStatus.APPLIED, submitOrder("discarded", 1));
+    barrier.blockNextUpdate();
+    session.isAccepting = true;
+    barrier.awaitBlockedUpdate();
+    RiskStatus status = submitOrder("b", -1100);
+    barrier.releaseUpdate();
+    assertRefusingOrders();
+    assertEquals(RiskStatus.UNRECONCILED, status);
+    assertNull(model.findOrder("b"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orderThatIsReservedBeforeLogonWaitsForCheckAfterReset(boolean isStatusAnswered)
+      throws Exception {
+    UpdateBarrier barrier = new UpdateBarrier(grid, RiskModel.RESERVE_ORDER);
+    gateway = createGateway(barrier.createMember(), session, "ResetOnLogon=Y");
+    session.awaitProcessing();
+    model.fillOrder(placeOrder("a", 100), 100, "");
+    endDay();
+    awaitDisconnection();
+    session.requestHandler =
+        request -> {
+          if (isStatusAnswered || request.get(35).equals("D")) {
+            model.handleRequest(request);
+          }
+        };
+    barrier.blockNextUpdate();
+    CompletableFuture<RiskStatus> status =
+        CompletableFuture.supplyAsync(() -> submitOrder("b", -1100), Thread.ofPlatform()::start);
+    barrier.awaitBlockedUpdate();
+    restoreConnection();
+    barrier.releaseUpdate();
+    assertEquals(isStatusAnswered ? RiskStatus.APPLIED : RiskStatus.UNRECONCILED, status.get());
+    waitUntil(() -> isStatusAnswered || getReservedQuantity() == 0);
+    assertTrading(100, isStatusAnswered ? 1100 : 0);
+    assertEquals(isStatusAnswered, model.findOrder("b") != null);
+  }
+
   @Test
   void storedOrderWaitsForCheckAfterReset() throws Exception {
     discardBust();
@@ -324,7 +371,12 @@ class GatewayResetTest extends VenueModelFixture {
   }
 
   private void discardBust() throws Exception {
-    startGateway();
+    gateway = createGateway(grid, session);
+    discardBustOfStartedGateway();
+  }
+
+  private void discardBustOfStartedGateway() throws Exception {
+    session.awaitProcessing();
     ModelOrder order = placeOrder("a", 100);
     model.fillOrder(order, 100, "17=t");
     endDay();

@@ -25,7 +25,7 @@ final class ImportProcessor {
     if (hasClaim
         && step.kind() != ImportStep.Kind.CONTINUE
         && lastCompletion.exists()
-        && lastCompletion.get().positionDigest() != step.positionDigest()) {
+        && !hasSamePositions(lastCompletion.get(), step)) {
       lastCompletion.delete();
     }
     if (hasClaim && step.kind() == ImportStep.Kind.COMPLETE) {
@@ -35,7 +35,8 @@ final class ImportProcessor {
       row.set(createState(state.complete(), step, step.fileDigest(), context.getPartitionTimeMs()));
     }
     result.set(
-        new ImportStep.Result(hasClaim, false, false, row.get().complete(), false, 0, false));
+        new ImportStep.Result(
+            hasClaim, false, false, row.get().complete(), false, 0, false, false));
   }
 
   private static ImportStep.Result claimName(
@@ -43,24 +44,27 @@ final class ImportProcessor {
     ImportState state = row.get();
     boolean hadEarlierRun = row.exists();
     if (state.complete() && state.positionDigest() == 0) {
-      // Earlier versions kept only the last completion, and the first of them no digest.
-      (state.fileDigest() == 0
-              ? getUnknownCompletion(context, step.name())
-              : getCompletion(context, step.name(), state.fileDigest()))
-          .set(state);
+      // Earlier versions kept only the last completion, and no digest of its positions alone.
+      getUnknownCompletion(context, step.name()).set(state);
+    }
+    Row<ImportState> emptyCompletion = getEmptyCompletion(context, step.name());
+    if (state.complete() && state.positionCount() == 0) {
+      emptyCompletion.set(state);
     }
     Row<ImportState> unknown = getUnknownCompletion(context, step.name());
     boolean hasCompletedBefore =
         getCompletion(context, step.name(), step.positionDigest()).exists()
             || getCompletion(context, step.name(), step.fileDigest()).exists()
+            || (emptyCompletion.exists() && step.positionCount() == 0)
             || (unknown.exists() && unknown.get().positionCount() == step.positionCount());
     Row<ImportState> lastCompletion = getLastCompletion(context, step.name());
     if (state.complete()) {
       lastCompletion.set(state);
     }
     boolean hasNewLimits =
-        lastCompletion.get().positionDigest() == step.positionDigest()
-            && !isSameFile(lastCompletion.get(), step);
+        hasSamePositions(lastCompletion.get(), step) && !isSameFile(lastCompletion.get(), step);
+    boolean hasOtherBooks =
+        hasNewLimits && lastCompletion.get().positionDigest() != step.positionDigest();
     boolean isComplete = state.complete() && isSameFile(state, step);
     boolean isResumed = !state.complete() && state.fileDigest() == step.fileDigest();
     long startTimeMs = isResumed ? state.loadStartTimeMs() : 0;
@@ -75,7 +79,14 @@ final class ImportProcessor {
         isComplete,
         isResumed,
         Math.clamp(elapsedMs / 1000, 0, Integer.MAX_VALUE),
-        hadEarlierRun);
+        hadEarlierRun,
+        hasOtherBooks);
+  }
+
+  /** Two files without positions have the same ones, although their digests cover their books. */
+  private static boolean hasSamePositions(ImportState state, ImportStep step) {
+    return state.positionDigest() == step.positionDigest()
+        || (state.positionDigest() != 0 && state.positionCount() == 0 && step.positionCount() == 0);
   }
 
   private static boolean isSameFile(ImportState state, ImportStep step) {
@@ -104,6 +115,11 @@ final class ImportProcessor {
   /** Returns the row of the last completion, which ends when other positions begin to load. */
   private static Row<ImportState> getLastCompletion(ProcessorContext context, String name) {
     return getCompletion(context, name, 2); // Digests are odd.
+  }
+
+  /** Returns the row of a completion by any file without positions. */
+  private static Row<ImportState> getEmptyCompletion(ProcessorContext context, String name) {
+    return getCompletion(context, name, 4);
   }
 
   private static Row<ImportState> getCompletion(

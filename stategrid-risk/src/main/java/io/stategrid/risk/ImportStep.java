@@ -42,6 +42,8 @@ public record ImportStep(
    * @param isResumed whether an earlier run has confirmed this file, and not completed it
    * @param elapsedSeconds the time since then
    * @param hadEarlierRun whether another run has had the name, and may still have loads in flight
+   * @param hasOtherBooks whether the new limits are in a file without positions that lists other
+   *     books
    */
   public record Result(
       boolean hasClaim,
@@ -50,7 +52,8 @@ public record ImportStep(
       boolean isComplete,
       boolean isResumed,
       int elapsedSeconds,
-      boolean hadEarlierRun) {}
+      boolean hadEarlierRun,
+      boolean hasOtherBooks) {}
 
   ImportStep withLimitDigest(long digest) {
     return new ImportStep(kind, name, runId, positionCount, fileDigest, positionDigest, digest);

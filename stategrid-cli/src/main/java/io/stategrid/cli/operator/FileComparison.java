@@ -87,10 +87,14 @@ final class FileComparison {
   /**
    * Restricts the corrections to the limits that differ from the name's earlier file. Returns
    * false, and corrects none, if that is unknown for a limit which differs from the cluster's.
+   *
+   * @param hasOtherBooks whether a book whose earlier limit is unknown counts as new in this file
    */
-  boolean restrictLimitCorrections(Map<Long, Long> loadedLimitsByBook) {
-    if (correctedLimitsByBook.keySet().stream()
-        .anyMatch(book -> Objects.equals(loadedLimitsByBook.get(book), BookClaim.UNKNOWN_LIMIT))) {
+  boolean restrictLimitCorrections(Map<Long, Long> loadedLimitsByBook, boolean hasOtherBooks) {
+    if (!hasOtherBooks
+        && correctedLimitsByBook.keySet().stream()
+            .anyMatch(
+                book -> Objects.equals(loadedLimitsByBook.get(book), BookClaim.UNKNOWN_LIMIT))) {
       correctedLimitsByBook.clear();
       return false;
     }

@@ -115,7 +115,9 @@ public final class ImportCommand extends ClusterCommand {
     if (correctsLimits || !comparison.hasObstacles()) {
       Map<Long, Long> loadedLimits = run.claimBooks(grid, file.books(), isPartial);
       comparison = FileComparison.compareFile(grid, file, options);
-      correctsLimits = correctsLimits && comparison.restrictLimitCorrections(loadedLimits);
+      correctsLimits =
+          correctsLimits
+              && comparison.restrictLimitCorrections(loadedLimits, claim.hasOtherBooks());
     }
     comparison.printResult(output);
     if (correctsLimits && comparison.hasObstacles()) {

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports that are repeated, overlap, or meet another history than their file's. */
 @Timeout(120)
@@ -216,6 +217,37 @@ final class RepeatedImportTest {
     cluster.runCommand("import", writeFile("1,7,500,10,5000"), "--name=D").assertMatches(0);
     cluster.runCommand("import", file, "--name=D", "--overwrite").assertMatches(1);
     assertEquals(500, getQuantity());
+  }
+
+  @Test
+  void overwriteThatFormatVersionTwoCompletedKeepsFillWithOtherLimit() throws IOException {
+    Path file = writeFile("1,7,100,10,5000");
+    cluster.runCommand("import", file, "--name=earlier").assertMatches(0);
+    long digest = PositionReader.readFile(file, null, List.of()).computeDigest();
+    grid.put(ImportState.TABLE, ImportState.ROUTING_KEY, "D", new ImportState(true, 1, digest));
+    bookTrade(grid, 400);
+
+    cluster
+        .runCommand("import", writeFile("1,7,100,10,6000"), "--name=D", "--overwrite")
+        .assertMatches(1, "have completed this name before");
+    assertEquals(500, getQuantity());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--overwrite", "--overwrite --partial"})
+  void bookAddedToFileWithoutPositionsKeepsFillAndOtherLimit(String options) throws IOException {
+    cluster.runCommand("import", writeFile("3,,,,70"), "--name=earlier").assertMatches(0);
+    cluster.runCommand("import", writeFile("1,,,,10000"), "--name=D").assertMatches(0);
+    bookTrade(grid, 900);
+    grid.update(RiskModel.SET_LIMIT, 1, new AmountArguments(2000_0000));
+
+    Stream<Object> arguments =
+        Stream.of("import", writeFile("1,,,,10000", "3,,,,5000"), "--name=D");
+    cluster
+        .runCommand(Stream.concat(arguments, Stream.of(options.split(" "))).toArray())
+        .assertMatches(0);
+    cluster.runCommand("get", 1, 7).assertMatches(0, "limit: 2000.0000", "quantity=900");
+    cluster.runCommand("get", 3).assertMatches(0, "limit: 5000.0000");
   }
 
   @Test

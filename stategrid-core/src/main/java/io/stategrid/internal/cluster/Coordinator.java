@@ -45,6 +45,7 @@ final class Coordinator {
 
   private final ReplicatedRegister register;
   private final ControlChannel channel;
+  private final long memberId;
   private final long term;
   private final long lineageTermId;
   private final FailureDetector detector;
@@ -71,6 +72,7 @@ final class Coordinator {
     this.catalogPlanner = catalogPlanner;
     this.register = register;
     this.channel = channel;
+    this.memberId = memberId;
     term = register.getTerm();
     lineageTermId = memberId + term;
     planner =
@@ -139,6 +141,13 @@ final class Coordinator {
     nextPlanNs = nowNs + (plan.isAwaitingTimeout() ? BUSY_PLAN_INTERVAL_NS : IDLE_PLAN_INTERVAL_NS);
     for (Member member : plan.membersToProbe()) {
       channel.send(member.address(), MessageType.PROBE, _ -> {});
+    }
+    // A voter that no host can replace keeps its vote, but need not coordinate.
+    if (detector.hasDegradedLink(memberId)
+        && !plan.isUrgent()
+        && plan.voters().equals(committed.voters())) {
+      register.transferLeadership();
+      return 0;
     }
     ClusterRecord next = addLineage(plan.record());
     List<Voter> voters = plan.voters();

@@ -187,7 +187,7 @@ final class FailoverPlanner {
     if (primary == null
         || !primary.hasCallerId()
         || detector.isImpaired(primary.memberId())
-        || detector.hasSlowDisk(primary.memberId())) {
+        || (detector.isSlow(primary.memberId()) && hasFasterBackup(set))) {
       return true;
     }
     // A primary that only the coordinator misses keeps its role while a backup grants its lease.
@@ -195,6 +195,11 @@ final class FailoverPlanner {
         && set.backups().stream()
             .noneMatch(backup ->
                 isMemberResponsive(backup) && reports.findExpiry(partitionId, set, backup) == null);
+  }
+
+  private boolean hasFasterBackup(ReplicaSet set) {
+    return set.backups().stream()
+        .anyMatch(backup -> isMemberResponsive(backup) && !detector.isSlow(backup.memberId()));
   }
 
   private boolean isStalled(int partitionId, Assignment assignment, ReplicaSet newest, long ageNs) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ final class FailureDetector {
     boolean hasLateSaves;
     long slowUntilNs;
     long degradedSinceNs = -1;
+    long degradedReportExpiryNs;
     long degradedUntilNs;
     long suspectedNs;
     long quarantineNs;
@@ -66,6 +68,9 @@ final class FailureDetector {
   /** An overload reaches the other hosts' probes within this time. */
   private static final long MIN_DEGRADED_DURATION_NS = 750_000_000;
 
+  /** A link that is degraded for this long is worse than those that were degraded in turn. */
+  private static final long MIN_SHARED_DEGRADED_DURATION_NS = 5_000_000_000L;
+
   private static final long DEGRADED_MEMORY_NS = 10_000_000_000L;
   private static final int HOSTS_PER_DEGRADED_HOST = 4;
   private static final long FALSE_SUSPICION_WINDOW_NS = 1_000_000_000;
@@ -73,6 +78,8 @@ final class FailureDetector {
   private final Map<Long, History> histories = new LinkedHashMap<>();
   private final AccusationDelay accusationDelay;
   private long nowNs;
+  private boolean canOthersCommit;
+  private boolean canOthersTolerateCrash;
   private long intervalNs = Heartbeat.getIntervalNs(0);
 
   /** Continues from the previous coordinator's score, which was committed at {@code timeNs}. */
@@ -110,8 +117,9 @@ final class FailureDetector {
     }
     if (!heartbeat.hasFlag(Heartbeat.DEGRADED_LINK)) {
       history.degradedSinceNs = -1;
-    } else if (history.degradedSinceNs < 0) {
-      history.degradedSinceNs = receiveNs;
+    } else {
+      history.degradedSinceNs = history.degradedSinceNs < 0 ? receiveNs : history.degradedSinceNs;
+      history.degradedReportExpiryNs = receiveNs + DEGRADED_MEMORY_NS;
     }
     if (history.isSuspicionOpen && history.contactNs > history.suspectedNs) {
       history.isSuspicionOpen = false;
@@ -136,8 +144,12 @@ final class FailureDetector {
     nowNs = newNowNs;
     accusationDelay.update(elapsedNs, getFreshHeartbeats());
     detectStalledStorage();
-    detectSlowDisk();
+    detectSlowDisk(state);
     detectDegradedLinks(state);
+    long hostCount = countUnblamedOwnerHosts(state);
+    canOthersCommit = hostCount > state.requiredBackups();
+    canOthersTolerateCrash =
+        hostCount >= Math.max(VoterPlanner.SMALL_GROUP_SIZE, state.requiredBackups() + 2);
     intervalNs = Heartbeat.getIntervalNs(state.members().size());
     for (Member member : state.members()) {
       if (!histories.containsKey(member.memberId())) {
@@ -244,10 +256,17 @@ final class FailureDetector {
     return leaveStartNs < 0 ? -1 : nowNs - leaveStartNs;
   }
 
-  /** Returns whether the member answers, but must have no role because of its disk or its link. */
+  /**
+   * Returns whether the member answers, but must have no role because of its disk or its link. If
+   * the other hosts would not tolerate a crash, that holds only while it reports the fault. If they
+   * cannot even commit, any link is better than none.
+   */
   boolean isImpaired(long memberId) {
     History history = getHistory(memberId);
-    return nowNs < Math.max(history.stalledUntilNs, history.degradedUntilNs);
+    return canOthersTolerateCrash
+        ? isBlamed(history)
+        : (nowNs < history.stalledUntilNs && history.stallDurationNs > 0)
+            || (canOthersCommit && hasDegradedLink(memberId) && history.degradedSinceNs >= 0);
   }
 
   /** Returns whether the member's last heartbeat reports a stalled disk, for however long. */
@@ -267,12 +286,18 @@ final class FailureDetector {
    */
   boolean isQuarantined(long memberId) {
     History history = getHistory(memberId);
-    return nowNs < history.suspectedNs + history.quarantineNs || hasSlowDisk(memberId);
+    return nowNs < history.suspectedNs + history.quarantineNs || isSlow(memberId);
   }
 
-  /** Returns whether the member should be no primary. It stays a backup and a voter. */
-  boolean hasSlowDisk(long memberId) {
-    return nowNs < getHistory(memberId).slowUntilNs;
+  /** Returns whether the member should be no primary. Unless impaired, it keeps its other roles. */
+  boolean isSlow(long memberId) {
+    History history = getHistory(memberId);
+    return nowNs < history.slowUntilNs || isBlamed(history);
+  }
+
+  /** Returns whether the member is blamed for its link, and so should not coordinate. */
+  boolean hasDegradedLink(long memberId) {
+    return nowNs < getHistory(memberId).degradedUntilNs;
   }
 
   /** Returns whether the member was suspected too recently to be promoted to a backup. */
@@ -342,39 +367,73 @@ final class FailureDetector {
 
   /**
    * If many hosts have degraded links, the network or the cluster is overloaded, and none is
-   * blamed.
+   * blamed. Under equal loss they are degraded in turn and briefly, so the recent ones count too,
+   * unless a link stays degraded for long. Never more hosts are blamed than may be degraded.
    */
   private void detectDegradedLinks(ClusterState state) {
-    Set<String> hostNames = new HashSet<>();
-    List<History> confirmed = new ArrayList<>();
+    int maxHostCount = Math.max(1, Availability.countOwnerHosts(state) / HOSTS_PER_DEGRADED_HOST);
+    int hostCount = countHosts(state, history -> history.degradedSinceNs >= 0);
+    if (hostCount == 0 || hostCount > maxHostCount) {
+      return;
+    }
+    long minDurationNs =
+        countHosts(state, history -> nowNs < history.degradedReportExpiryNs) > maxHostCount
+            ? MIN_SHARED_DEGRADED_DURATION_NS
+            : MIN_DEGRADED_DURATION_NS;
     for (Member member : state.members()) {
       History history = getHistory(member.memberId());
-      if (history.degradedSinceNs >= 0 && member.isRunning()) {
-        hostNames.add(member.hostName());
-        if (history.receiveNs - history.degradedSinceNs >= MIN_DEGRADED_DURATION_NS) {
-          confirmed.add(history);
-        }
+      if (member.isRunning()
+          && history.degradedSinceNs >= 0
+          && (nowNs < history.degradedUntilNs
+              || history.receiveNs - history.degradedSinceNs >= minDurationNs)) {
+        history.degradedUntilNs = nowNs + DEGRADED_MEMORY_NS;
       }
     }
-    if (!confirmed.isEmpty()
-        && hostNames.size()
-            <= Math.max(1, Availability.countOwnerHosts(state) / HOSTS_PER_DEGRADED_HOST)) {
-      confirmed.forEach(history -> history.degradedUntilNs = nowNs + DEGRADED_MEMORY_NS);
+    if (countHosts(state, history -> nowNs < history.degradedUntilNs) > maxHostCount) {
+      histories.values().stream()
+          .filter(history -> history.degradedSinceNs < 0)
+          .forEach(history -> history.degradedUntilNs = 0);
     }
   }
 
   /**
-   * Blames a disk only while no other is slow, so that the primaries never gather on a few hosts.
+   * Blames a host's disks only while no other host's are slow, so that the primaries never gather
+   * on a few hosts.
    */
-  private void detectSlowDisk() {
-    List<History> slow =
-        histories.values().stream()
-            .filter(history ->
-                (history.hasLateSaves && isFresh(history)) || nowNs < history.slowUntilNs)
-            .toList();
-    if (slow.size() == 1 && slow.getFirst().hasLateSaves && isFresh(slow.getFirst())) {
-      slow.getFirst().slowUntilNs = nowNs + STALL_MEMORY_NS;
+  private void detectSlowDisk(ClusterState state) {
+    Predicate<History> isLate = history -> history.hasLateSaves && isFresh(history);
+    if (countHosts(state, isLate.or(history -> nowNs < history.slowUntilNs)) == 1) {
+      histories.values().stream()
+          .filter(isLate)
+          .forEach(history -> history.slowUntilNs = nowNs + STALL_MEMORY_NS);
     }
+  }
+
+  private long countUnblamedOwnerHosts(ClusterState state) {
+    return state.members().stream()
+        .filter(member ->
+            member.state() == MemberState.UP
+                && member.ownPartitions()
+                && hasJoined(member.memberId())
+                && !isBlamed(getHistory(member.memberId())))
+        .map(Member::hostName)
+        .distinct()
+        .count();
+  }
+
+  /** Returns the number of hosts with a running member whose history passes {@code filter}. */
+  private int countHosts(ClusterState state, Predicate<History> filter) {
+    Set<String> hostNames = new HashSet<>();
+    for (Member member : state.members()) {
+      if (member.isRunning() && filter.test(getHistory(member.memberId()))) {
+        hostNames.add(member.hostName());
+      }
+    }
+    return hostNames.size();
+  }
+
+  private boolean isBlamed(History history) {
+    return nowNs < Math.max(history.stalledUntilNs, history.degradedUntilNs);
   }
 
   private boolean hasStallReport(History history) {

@@ -88,7 +88,14 @@ final class VoterPlanner {
                 detector.isResponsive(member.memberId()) && !impairedVoters.contains(member))
             .count();
 
-    int minSize = Math.min(voters.size(), isAwaitingRestarts ? SMALL_GROUP_SIZE : MIN_GROUP_SIZE);
+    // A group of 2 tolerates no crash. It is better only if the third voter alone cannot vote.
+    boolean keepsThirdVoter =
+        isAwaitingRestarts
+            || impairedVoters.stream()
+                .map(Member::memberId)
+                .anyMatch(id -> !detector.isReplaceable(id) && !detector.hasStallReport(id))
+            || healthyVoters.stream().anyMatch(voter -> detector.hasStallReport(voter.memberId()));
+    int minSize = Math.min(voters.size(), keepsThirdVoter ? SMALL_GROUP_SIZE : MIN_GROUP_SIZE);
     return isSameGroup(chosen, voters)
             || planned.size() < minSize
             || responsiveCount <= planned.size() / 2

@@ -366,14 +366,16 @@ public final class ReplicatedRegister {
     return reply.hasSynced(storage.getAccepted());
   }
 
-  private void transferLeadership() {
+  /** Resigns in favor of another voter. Only the leader may call it. */
+  public void transferLeadership() {
     for (Voter voter : storage.getAccepted().voters()) {
       Reply reply = quorum.findReply(voter.nodeId());
-      if (reply != null && hasSynced(reply)) {
+      if (reply != null && hasSynced(reply) && voter.nodeId() != self.nodeId()) {
         sender.sendReply(reply.message().sender(), MessageKind.TIMEOUT_NOW, true);
         break;
       }
     }
+    timer.setLastLeaderNodeId(self.nodeId()); // If that message is lost, this voter ranks last.
     becomeFollower();
   }
 

@@ -2,20 +2,27 @@ package io.stategrid.testkit.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.ClusterStatus;
 import io.stategrid.FanOut;
+import io.stategrid.MemberInfo;
 import io.stategrid.MemberProblem;
 import io.stategrid.Outcome;
+import io.stategrid.PartitionInfo;
 import io.stategrid.Row;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** A host that still answers heartbeats, but whose link or disk cannot do an owner's work. */
 class DegradedHostTest {
@@ -109,6 +116,132 @@ class DegradedHostTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5})
+  void equalLossOnAllLinksLeavesClusterThatSurvivesCrash(int hostCount) {
+    try (CounterCluster grid = new CounterCluster(hostCount)) {
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      dropSegments(grid, 0.03, Packet::isRemote);
+
+      for (int second = 1; second <= 90; second++) {
+        grid.cluster.runFor(Duration.ofSeconds(1));
+        assertTrue(grid.getVoters().size() >= 3, "second=" + second);
+        assertTrue(countReplicaHolders(grid) >= hostCount - 1, "second=" + second);
+      }
+      SimulatedProcess survivor = grid.getReplicas().getLast();
+      grid.getPrimary().kill();
+
+      grid.assertIncrementReturns(survivor, 1);
+    }
+  }
+
+  @Test
+  void hostsWhoseLinksAreDegradedInTurnLoseTheirRolesOnlyOneAtATime() {
+    try (CounterCluster grid = new CounterCluster(5)) {
+      for (SimulatedProcess degraded : grid.cluster.getProcesses()) {
+        var rule = dropSegments(grid, 0.2, packet -> packet.crossesBoundaryOf(degraded.getHost()));
+        grid.cluster.runFor(Duration.ofSeconds(3));
+        rule.remove();
+        grid.cluster.runFor(Duration.ofSeconds(1));
+
+        assertTrue(countReplicaHolders(grid) >= 4);
+      }
+    }
+  }
+
+  @Test
+  void rolesLeaveDegradedHostAlthoughOtherLinksLoseSomePackets() {
+    try (CounterCluster grid = new CounterCluster(5)) {
+      dropSegments(grid, 0.025, Packet::isRemote);
+      grid.cluster.runFor(Duration.ofSeconds(20));
+      SimulatedProcess degraded = grid.getPrimary();
+
+      dropSegments(grid, 0.2, packet -> packet.crossesBoundaryOf(degraded.getHost()));
+
+      grid.cluster.runUntil(() -> !grid.getReplicas().contains(degraded), CounterCluster.TIMEOUT);
+    }
+  }
+
+  @CartesianTest
+  void degradedHostOfThreeKeepsOnlyItsVote(
+      @CartesianTest.Enum LinkFault fault, @CartesianTest.Values(ints = {0, 1, 2}) int hostIndex) {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      List<SimulatedProcess> others = new ArrayList<>(grid.cluster.getProcesses());
+      SimulatedProcess degraded = others.remove(hostIndex);
+      degradeLinks(grid, fault, packet -> packet.crossesBoundaryOf(degraded.getHost()));
+      grid.cluster.runFor(Duration.ofSeconds(6));
+
+      for (int routingKey = 0; routingKey < 100; routingKey++) {
+        assertLongWriteApplies(grid, others.get(routingKey % 2), routingKey);
+        grid.cluster.runFor(Duration.ofMillis(150));
+      }
+      ClusterStatus status = others.getFirst().getClusterStatus();
+      assertEquals(3, status.members().stream().filter(MemberInfo::isVoter).count());
+      assertNotEquals(degraded.getNode().getMemberId(), status.coordinatorMemberId());
+      assertEquals(2, countReplicaHolders(grid));
+    }
+  }
+
+  @Test
+  void clusterOfThreeSurvivesCrashJustAfterAnotherLinkWasRepaired() {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      List<SimulatedProcess> replicas = grid.getReplicas();
+      var rule =
+          dropSegments(grid, 0.2, packet -> packet.crossesBoundaryOf(replicas.get(0).getHost()));
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      rule.remove();
+      grid.cluster.runFor(Duration.ofSeconds(1));
+
+      replicas.get(1).kill();
+
+      assertIncrementWithin(grid, replicas.get(2), 1, Duration.ofSeconds(1));
+    }
+  }
+
+  @Test
+  void clusterOfThreeSurvivesCrashJustAfterAnotherDiskHasResumed() {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      List<SimulatedProcess> replicas = grid.getReplicas();
+      replicas.get(1).getDisk().setLatency(3_000_000_000L, 3_000_000_001L);
+      grid.assertIncrementReturns(replicas.get(0), 1);
+      grid.cluster.runFor(Duration.ofMillis(100));
+      replicas.get(1).getDisk().setLatency(100_000, 100_001);
+      grid.cluster.runFor(Duration.ofSeconds(5));
+
+      replicas.get(0).kill();
+
+      assertIncrementWithin(grid, replicas.get(2), 2, Duration.ofSeconds(1));
+    }
+  }
+
+  @Test
+  void primaryRolesLeaveSlowDiskThatTwoOwnersOfOneHostShare() {
+    try (CounterCluster grid =
+        new CounterCluster(1, 4, builder -> builder.setOwnersPerHost(2).setPartitionCount(16))) {
+      grid.addVoterProcesses();
+      grid.cluster.runFor(Duration.ofSeconds(10));
+      SimulatedHost slowHost = grid.getPrimary().getHost();
+      SimulatedProcess caller = grid.getReplicas().getLast();
+      slowHost.getProcesses().forEach(each -> each.getDisk().setLatency(400_000_000, 400_000_001));
+
+      for (int round = 0; round < 40; round++) {
+        for (int routingKey = 0; routingKey < 100; routingKey++) {
+          Row<CounterCluster.Counter> row = CounterCluster.newRow();
+          row.set(new CounterCluster.Counter(round, ""));
+          var _ = caller.getClient().writeAsync(routingKey, row);
+        }
+        grid.cluster.runFor(Duration.ofMillis(100));
+      }
+
+      for (PartitionInfo partition : caller.getClusterStatus().partitions()) {
+        assertNotEquals(slowHost, grid.cluster.findProcess(partition.primaryMemberId()).getHost());
+      }
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {400, 60_000})
   void slowDiskDelaysUpdatesOnlyUntilItsRolesHaveMoved(int latencyMs) {
     try (CounterCluster grid = new CounterCluster(4)) {
@@ -183,10 +316,30 @@ class DegradedHostTest {
     assertTrue(latencyNs < timeout.toNanos(), "value=" + expected + ", latencyNs=" + latencyNs);
   }
 
+  private static long countReplicaHolders(CounterCluster grid) {
+    return grid.getPrimary().getClusterStatus().partitions().stream()
+        .flatMap(partition ->
+            Stream.concat(
+                Stream.of(partition.primaryMemberId()), partition.backupMemberIds().stream()))
+        .distinct()
+        .count();
+  }
+
+  /** Drops each segment of 1,500 bytes with {@code probability}, and with it its packet. */
+  private static SimulatedNetwork.Rule dropSegments(
+      CounterCluster grid, double probability, Predicate<Packet> isAffected) {
+    RandomGenerator random = grid.cluster.splitRandom();
+    return grid.cluster
+        .getNetwork()
+        .dropPackets(
+            isAffected.and(packet ->
+                random.nextDouble()
+                    > Math.pow(1 - probability, Math.ceilDiv(packet.length(), 1_500))));
+  }
+
   private static void degradeLinks(
       CounterCluster grid, LinkFault fault, Predicate<Packet> isAffected) {
     SimulatedNetwork network = grid.cluster.getNetwork();
-    RandomGenerator random = grid.cluster.splitRandom();
     switch (fault) {
       case RISING_DELAY -> {
         for (int step = 0; step < 110; step++) {
@@ -194,10 +347,7 @@ class DegradedHostTest {
           grid.cluster.runFor(Duration.ofMillis(10));
         }
       }
-      case LOSS_OF_FRAGMENTS ->
-          network.dropPackets(
-              isAffected.and(packet ->
-                  random.nextDouble() > Math.pow(0.8, Math.ceilDiv(packet.length(), 1_500))));
+      case LOSS_OF_FRAGMENTS -> dropSegments(grid, 0.2, isAffected);
       case SMALL_MTU -> network.dropPackets(isAffected.and(packet -> packet.length() > 1_500));
     }
   }

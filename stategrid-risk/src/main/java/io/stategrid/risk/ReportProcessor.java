@@ -161,14 +161,31 @@ final class ReportProcessor {
     int tradeDay = ReportedOrders.getTradeDay(namedOrder, report);
     // A correction's id can be used again for a trade.
     boolean isApplied = trade.getBoolean(APPLIED) && trade.getLength(TRADE_ID) == 0;
+    String executionId = report.getString(ReportArguments.EXECUTION_ID);
+    String tradeId = report.getString(ReportArguments.REPORT_ID);
+    // The total of an order without a state is derived from its reservation.
+    Row<Trade> directTrade =
+        isApplied || (order != null && order.getBoolean(OrderState.FIXED_VALUE))
+            ? null
+            : mirror.findDirectTrade(context, report, executionId, tradeId);
+    boolean isReusable = report.getBoolean(ReportArguments.EXECUTION_ID_REUSABLE);
+    long orderChange = quantity;
     if (isApplied) {
       RiskStatus status = compareTrade(trade, report, tradeDay, isRaisingTotal);
       if (status != RiskStatus.APPLIED) {
         return status;
       }
+    } else if (directTrade != null) {
+      boolean isInOrder =
+          TradeMirror.isBookedForOrder(directTrade, report) || (isKnownOrder && !isRaisingTotal);
+      if (directTrade.getLong(TradeProcessors.QUANTITY) != quantity || (isReusable && !isInOrder)) {
+        return RiskStatus.EXECUTION_ID_REUSED;
+      }
+      // If the report is another trade after all, it leaves the order unreconciled.
+      orderChange = isInOrder ? 0 : quantity;
     } else if ((!isRaisingTotal || trade.getBoolean(BUSTED))
         && isBookedAsTrade(context, report, quantity)) {
-      if (isKnownOrder || !report.getBoolean(ReportArguments.EXECUTION_ID_REUSABLE)) {
+      if (isKnownOrder || !isReusable) {
         return RiskStatus.DUPLICATE;
       }
       // The stored trade has neither an order nor a day, so it may be another one.
@@ -182,17 +199,6 @@ final class ReportProcessor {
       ReportedOrders.applyReport(order, report, 0);
       return RiskStatus.APPLIED;
     }
-    Row<Trade> bookedTrade = findBookedTrade(context, report, quantity);
-    // The total of an order without a state is derived from its reservation.
-    boolean isBooked =
-        order != null
-            && !isApplied
-            && !order.getBoolean(OrderState.FIXED_VALUE)
-            && bookedTrade != null
-            && bookedTrade.getBoolean(TradeProcessors.UNCOUNTED);
-    if (isBooked && report.getBoolean(ReportArguments.EXECUTION_ID_REUSABLE)) {
-      return RiskStatus.EXECUTION_ID_REUSED;
-    }
     boolean isBusted = trade.getBoolean(BUSTED) && !isApplied;
     boolean isCounted = trade.getBoolean(COUNTED);
     trade.clear();
@@ -202,23 +208,27 @@ final class ReportProcessor {
     trade.setLong(QUANTITY, quantity);
     trade.setLong(CUMULATIVE, cumulativeQuantity);
     trade.setInt(TRADE_DAY, tradeDay);
-    if (isBooked && bookedTrade != null) {
-      trade.setLong(SEQUENCE, bookedTrade.getLong(TradeProcessors.SEQUENCE));
+    if (directTrade != null) {
+      trade.setLong(SEQUENCE, directTrade.getLong(TradeProcessors.SEQUENCE));
+      if (ReportCopies.claimExecution(context, report, namedOrder, trade.getLong(SEQUENCE))
+          != RiskStatus.APPLIED) {
+        return RiskStatus.EXECUTION_ID_REUSED; // Another session's report may have booked it too.
+      }
     } else if (!changePosition(context, report, namedOrder, trade, quantity, sequence)) {
       return RiskStatus.EXECUTION_ID_REUSED;
     }
-    String executionId = report.getString(ReportArguments.EXECUTION_ID);
-    String tradeId = report.getString(ReportArguments.REPORT_ID);
     boolean isReversed =
-        !isApplied && mirror.isBusted(context, report, executionId, tradeId, quantity);
+        directTrade != null
+            ? directTrade.getBoolean(TradeProcessors.BUSTED)
+            : !isApplied && mirror.isBusted(context, report, executionId, tradeId, quantity);
     trade.setString(EXECUTION_ID, executionId);
     mirror.storeTrade(
         context, report, executionId, tradeId, quantity, true, isBusted || isReversed);
     if (order != null && !isBusted) {
-      ReportedOrders.applyReport(order, report, quantity);
+      ReportedOrders.applyReport(order, report, orderChange);
     } else if (order != null && !isCounted) {
       // The bust has reported the newer totals.
-      ReportedOrders.addBookedQuantity(order, report, quantity);
+      ReportedOrders.addBookedQuantity(order, report, orderChange);
     }
     return RiskStatus.APPLIED;
   }
@@ -412,9 +422,7 @@ final class ReportProcessor {
   private boolean isBookedForOrder(
       ProcessorContext context, Value<ReportArguments> report, long quantity) {
     Row<Trade> trade = findBookedTrade(context, report, quantity);
-    return trade != null
-        && trade.getInt(TradeProcessors.ORDER_HASH)
-            == TradeMirror.computeHash(StringKeys.copyKey(report, ReportArguments.ORDER_ID));
+    return trade != null && TradeMirror.isBookedForOrder(trade, report);
   }
 
   private @Nullable Row<Trade> findBookedTrade(

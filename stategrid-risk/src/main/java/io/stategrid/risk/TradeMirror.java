@@ -36,6 +36,26 @@ final class TradeMirror {
     return row.exists() && (hash == 0 || hash == computeHash(tradeId)) ? row : null;
   }
 
+  /**
+   * Returns the row if the trade processor has booked it and no report has matched it yet. A row of
+   * format version 1 or 2 does not say who booked it.
+   */
+  @Nullable Row<Trade> findDirectTrade(
+      ProcessorContext context, Value<ReportArguments> report, String executionId, String tradeId) {
+    Row<Trade> row = findTrade(context, report, executionId, tradeId);
+    return row != null
+            && (row.getBoolean(TradeProcessors.UNCOUNTED)
+                || row.getInt(TradeProcessors.ORDER_HASH) != 0)
+        ? row
+        : null;
+  }
+
+  /** Returns whether the trade processor has counted {@code row} in the report's order. */
+  static boolean isBookedForOrder(Row<Trade> row, Value<ReportArguments> report) {
+    return row.getInt(TradeProcessors.ORDER_HASH)
+        == computeHash(StringKeys.copyKey(report, ReportArguments.ORDER_ID));
+  }
+
   /** Returns whether the bust processor has reversed a trade that a report has booked. */
   boolean isBusted(
       ProcessorContext context,

@@ -49,6 +49,11 @@ public final class PartitionTime {
   /** From an earlier epoch, until the lower clock has been continued from it. */
   private @Nullable ClockRecord lowerRecord;
 
+  /** From an earlier epoch: for how long {@link #lowerRecord} had waited for a sample. */
+  private final ClockRecord waitRecord;
+
+  private boolean hasStoredWait;
+
   /** What {@link #getLastRebootTimeMs} was in the earlier epochs. */
   private final long earlierRebootTimeMs;
 
@@ -68,6 +73,9 @@ public final class PartitionTime {
     this.rows = rows;
     upperRecord = readRecord(SystemRows.UPPER_CLOCK_KEY);
     lowerRecord = readRecord(SystemRows.LOWER_CLOCK_KEY);
+    ClockRecord storedWait = readRecord(SystemRows.SAMPLE_WAIT_KEY);
+    waitRecord = storedWait == null ? new ClockRecord(0, List.of()) : storedWait;
+    hasStoredWait = !waitRecord.samples().isEmpty();
     ClockRecord reboot = readRecord(SystemRows.LAST_REBOOT_KEY);
     earlierRebootTimeMs = reboot == null ? Long.MIN_VALUE : reboot.timeMs();
     lastRebootTimeMs = earlierRebootTimeMs;
@@ -117,7 +125,7 @@ public final class PartitionTime {
       upperRecord = null;
       writeLastRebootTime(earlierRebootTimeMs, writer);
     }
-    if (tryContinueLowerClock(nowMs, samples)) {
+    if (tryContinueLowerClock(nowMs, samples, writer)) {
       writeRecord(SystemRows.LOWER_CLOCK_KEY, nowMs + lowerOffsetMs, samples, writer);
       scheduleWrite(nowMs + MAX_LOWER_CLOCK_DELAY_MS);
       if (nowNs >= historyDueTimeNs) {
@@ -180,17 +188,28 @@ public final class PartitionTime {
     return record.timeMs() + Math.max(minElapsedMs, elapsedMs + elapsedMs / DRIFT_DIVISOR + 1);
   }
 
-  /** Returns whether the lower clock runs. After a reboot of every host, that takes a while. */
-  private boolean tryContinueLowerClock(long nowMs, List<ClockSample> samples) {
+  /**
+   * Returns whether the lower clock runs. After a reboot of every host, it first waits for a sample
+   * of an earlier boot. That wait is recorded, so that a new epoch continues it.
+   */
+  private boolean tryContinueLowerClock(
+      long nowMs, List<ClockSample> samples, Consumer<RowData> writer) {
     if (lowerRecord == null) {
       return true;
     }
-    long waitEndMs = startMs + getSampleTimeoutMs();
-    if (nowMs < waitEndMs && !lowerRecord.hasSameBoot(samples)) {
-      scheduleWrite(waitEndMs);
+    long waitedMs =
+        waitRecord.timeMs() + Math.max(nowMs - startMs, waitRecord.getMinElapsedMs(samples));
+    long remainingMs = getSampleTimeoutMs() - waitedMs;
+    if (remainingMs > 0 && !lowerRecord.hasSameBoot(samples)) {
+      writeRecord(SystemRows.SAMPLE_WAIT_KEY, waitedMs, samples, writer);
+      hasStoredWait = true;
+      scheduleWrite(nowMs + remainingMs);
       return false;
     }
-    long elapsedMs = Math.max(nowMs - startMs, lowerRecord.getMinElapsedMs(samples));
+    if (hasStoredWait) { // Before the new lower record, which includes the wait.
+      writeRecord(SystemRows.SAMPLE_WAIT_KEY, 0, List.of(), writer);
+    }
+    long elapsedMs = Math.max(waitedMs, lowerRecord.getMinElapsedMs(samples));
     lowerOffsetMs = lowerRecord.timeMs() + elapsedMs - nowMs;
     lowerRecord = null;
     return true;

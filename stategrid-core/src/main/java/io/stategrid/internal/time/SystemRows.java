@@ -17,6 +17,12 @@ public final class SystemRows {
   /** The key of a record without samples: the upper clock after the last reboot of every host. */
   static final long LAST_REBOOT_KEY = 2;
 
+  /**
+   * The key of a record of the time that has passed since the lower clock's record, while that
+   * waits for a sample of one of its boots. Otherwise it is absent, or 0 without samples.
+   */
+  static final long SAMPLE_WAIT_KEY = 3;
+
   /** The key of the first point of the {@link AppendHistory}. It exceeds every table id. */
   static final long FIRST_HISTORY_KEY = 1L << Integer.SIZE;
 

@@ -124,6 +124,26 @@ class PartitionTimeTest {
     assertEquals(LAST_INDEX, countExpiredVersions(time));
   }
 
+  /** Each epoch is shorter than the 10 minutes for which a start waits for an earlier boot. */
+  @Test
+  void expiresRowsAfterRebootAlthoughEpochChangesEveryMinute() {
+    setRetention(RETENTION);
+    runFor(openEpoch(), Duration.ofSeconds(1));
+    rebootAfter(Duration.ofHours(16));
+
+    assertEquals(0, countExpiredVersions(runShortEpochs(RETENTION)));
+    assertEquals(LAST_INDEX, countExpiredVersions(runShortEpochs(RETENTION.dividedBy(8))));
+  }
+
+  @Test
+  void doesNotCountSampleWaitOfEarlierRebootAgain() {
+    setRetention(Duration.ofHours(1));
+    for (int rebootCount = 0; rebootCount < 6; rebootCount++) {
+      assertEquals(0, countExpiredVersions(runShortEpochs(Duration.ofMinutes(10))));
+      rebootAfter(Duration.ofHours(1));
+    }
+  }
+
   @Test
   void ignoresWallClocksWhileHostWithoutRebootIsAbsent() {
     setRetention(RETENTION);
@@ -242,6 +262,16 @@ class PartitionTimeTest {
         };
     HostClocks host = new HostClocks(nodeId, () -> monotonicNs, wallClock);
     return new PartitionTime(host, retentions, rows);
+  }
+
+  /** Runs epochs of one minute for {@code duration}, and returns the last one. */
+  private PartitionTime runShortEpochs(Duration duration) {
+    PartitionTime time = openEpoch();
+    for (long minute = 0; minute < duration.toMinutes(); minute++) {
+      time = openEpoch();
+      runFor(time, Duration.ofMinutes(1));
+    }
+    return time;
   }
 
   private void runFor(PartitionTime time, Duration duration) {

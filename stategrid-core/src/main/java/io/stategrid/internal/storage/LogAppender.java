@@ -39,15 +39,18 @@ final class LogAppender {
     return ring.getWrittenPosition();
   }
 
-  /** Returns the number of bytes that must stay in the ring, because they are not synced. */
+  /**
+   * Returns the number of bytes that must stay in the ring, because they are not synced or not
+   * reported as saved.
+   */
   long getBacklogLength() {
-    return tailPosition - ring.getSyncedPosition();
+    return tailPosition - Math.min(reportedPosition, ring.getSyncedPosition());
   }
 
   boolean hasRoom(int payloadLength) {
     long endPosition = tailPosition + LogRecord.HEADER_LENGTH + payloadLength;
     if (endPosition - releasedPosition > capacity) {
-      releasedPosition = Math.min(reportedPosition, ring.getSyncedPosition());
+      releasedPosition = tailPosition - getBacklogLength();
     }
     return endPosition - releasedPosition <= capacity;
   }

@@ -50,8 +50,17 @@ final class LogPipeline {
     this.syncer = syncer;
     this.register = register;
     this.isDiskLocal = disk.isLocal();
-    this.writerWorker = disk.startWorker("log-writer", writer);
     this.syncerWorker = disk.startWorker("log-syncer", syncer);
+    this.writerWorker = disk.startWorker("log-writer", this::runWriterStep);
+  }
+
+  /** Writer thread: in FSYNC mode, has each batch recorded in the manifest during the next one. */
+  private long runWriterStep(long timeNs) {
+    long delayNs = writer.runStep(timeNs);
+    if (settings.syncsBeforeSaving()) {
+      syncerWorker.wake();
+    }
+    return delayNs;
   }
 
   /** Starts to create the ring, which a member without replicas does not need. */
@@ -75,11 +84,18 @@ final class LogPipeline {
     }
   }
 
-  /** Returns the position up to which the records of {@code records} may be reported as saved. */
+  /**
+   * Returns the position up to which the records of {@code records} may be reported as saved. A
+   * record that is not saved in the ring waits for a manifest that covers it: without that, a start
+   * could not tell damage to the last synced batch from a torn write.
+   */
   long getSavedPosition(LogAppender records) {
     StagingRing ring = records.getRing();
-    savedPosition = Math.max(savedPosition, ring.getSyncedPosition());
+    savedPosition = Math.max(savedPosition, syncer.getRecordedPosition());
     long position = Math.min(records.getTailPosition(), syncer.getManifest().unsyncedLimit());
+    if (settings.savesInRing(ring)) {
+      savedPosition = Math.max(savedPosition, Math.min(position, ring.getSyncedPosition()));
+    }
     if (position > savedPosition
         && settings.savesInRing(ring)
         && unsyncedWindow.isOpen(ring.getSyncedPosition(), nowNs)) {
@@ -229,7 +245,7 @@ final class LogPipeline {
     long tailPosition = appender == null ? manifest.syncedPosition() : appender.getTailPosition();
     counters.accept("storage_appended_bytes", tailPosition);
     counters.accept("storage_log_bytes", tailPosition - manifest.startPosition());
-    counters.accept("storage_unsynced_bytes", tailPosition - manifest.syncedPosition());
+    counters.accept("storage_unsynced_bytes", tailPosition - syncer.getRecordedPosition());
     counters.accept(
         "storage_damaged_bytes", Math.max(0, getDamagedPosition() - manifest.startPosition()));
   }

@@ -3,6 +3,7 @@ package io.stategrid.internal.storage;
 import io.stategrid.internal.logging.MemberLogger;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
@@ -25,6 +26,7 @@ final class LogSyncer extends RetryingTask {
   private final long intactPosition;
   private final AtomicLongArray appliedPositions;
   private volatile Manifest manifest;
+  private volatile long recordedPosition;
   private volatile @Nullable StagingRing ring;
   private volatile boolean isRingRequested;
   private volatile boolean isUnsyncedEndRequested;
@@ -34,6 +36,7 @@ final class LogSyncer extends RetryingTask {
   private volatile long stepCount;
   private volatile boolean hasSetAsideFiles;
   private volatile boolean hasFreeSpace = true;
+  private ByteBuffer encodedManifest;
   private @Nullable StagingMemory memory;
   private @Nullable StagingRing preparedRing;
 
@@ -60,7 +63,7 @@ final class LogSyncer extends RetryingTask {
     this.monitor = new SegmentMonitor(disk, segments, manifest.nodeId());
     this.settings = settings;
     this.manifestFile = manifestFile;
-    this.manifest = manifest;
+    publishManifest(manifest);
     this.intactPosition = intactPosition;
 
     this.appliedPositions =
@@ -77,9 +80,14 @@ final class LogSyncer extends RetryingTask {
     return ring;
   }
 
-  /** Any thread: returns the last synced manifest. */
+  /** Any thread: returns a synced manifest, whose positions may lag by one sync interval. */
   Manifest getManifest() {
     return manifest;
+  }
+
+  /** Any thread: returns the {@link Manifest#syncedPosition} that the disk holds. */
+  long getRecordedPosition() {
+    return recordedPosition;
   }
 
   /** Any thread: returns the position before which the start found a gap, or the log's start. */
@@ -143,6 +151,12 @@ final class LogSyncer extends RetryingTask {
     stepCount++;
     manifestFile.verifyPaths();
     manifestFile.verifyContent();
+    long remainingNs = manifestTimeNs + settings.syncIntervalNs() - nowNs;
+    boolean isManifestDue = ring == null || remainingNs <= 0 || !manifestFile.isContentKnown();
+    if (!isManifestDue && areUpdatesWaiting() && getFailure() == null && !hasObsoleteSegments()) {
+      syncLog(false); // This runs for each batch. The other duties wait for the interval.
+      return remainingNs;
+    }
     long usableLength = Math.min(disk.getUsableLength(), UNKNOWN_USABLE_LENGTH);
     hasFreeSpace = usableLength >= LogRecord.MAX_LENGTH;
     if (nowNs - checkTimeNs >= settings.getCheckIntervalNs() || checkTimeNs == 0) {
@@ -159,7 +173,6 @@ final class LogSyncer extends RetryingTask {
         && manifest.unsyncedLimit() != Manifest.NO_LIMIT) {
       recordUnsyncedEnd();
     }
-    boolean isManifestDue = ring == null || nowNs - manifestTimeNs >= settings.syncIntervalNs();
     syncLog(isManifestDue);
     manifestTimeNs = isManifestDue ? nowNs : manifestTimeNs;
     if (!deleteObsoleteSegments()) {
@@ -216,7 +229,7 @@ final class LogSyncer extends RetryingTask {
     Manifest next = manifest.withStaging(true, Manifest.NO_LIMIT);
     manifestFile.write(next.encode());
     manifestFile.syncMirror();
-    manifest = next;
+    publishManifest(next);
   }
 
   private long getWrittenPosition() {
@@ -255,7 +268,12 @@ final class LogSyncer extends RetryingTask {
     if (ring != null && !settings.syncsBeforeSaving()) {
       syncSegments(ring, writtenPosition);
     }
-    if (!isManifestDue && manifestFile.isContentKnown()) {
+    if (!isManifestDue) {
+      if (areUpdatesWaiting() && writtenPosition > recordedPosition) {
+        Manifest.updateProgress(encodedManifest, writtenPosition, appliedPositions);
+        manifestFile.write(encodedManifest.rewind());
+        recordedPosition = writtenPosition;
+      }
       return;
     }
     // Read after the written position, so that they cover every record before it.
@@ -295,10 +313,19 @@ final class LogSyncer extends RetryingTask {
     source.setSyncedPosition(writtenPosition);
   }
 
+  /** Returns whether records count as saved only once the manifest covers them. */
+  private boolean areUpdatesWaiting() {
+    return ring != null && !settings.savesInRing(ring);
+  }
+
+  private boolean hasObsoleteSegments() {
+    return deletedPosition < segments.getSegmentStart(manifest.startPosition());
+  }
+
   /** Returns false if some remain. The next sync does not wait for many deletions. */
   private boolean deleteObsoleteSegments() throws IOException {
     long startPosition = manifest.startPosition();
-    if (deletedPosition < segments.getSegmentStart(startPosition)) {
+    if (hasObsoleteSegments()) {
       if (!segments.deleteBefore(startPosition, settings.ringCapacity())) {
         return false;
       }
@@ -309,6 +336,12 @@ final class LogSyncer extends RetryingTask {
 
   private void writeManifest(Manifest next) throws IOException {
     manifestFile.write(next.encode());
-    manifest = next;
+    publishManifest(next);
+  }
+
+  private void publishManifest(Manifest synced) {
+    manifest = synced;
+    encodedManifest = synced.encode();
+    recordedPosition = synced.syncedPosition();
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * What recovery must find in the log. Encoded as the components in order: the bit set in 128 bytes,
@@ -41,6 +42,9 @@ record Manifest(
 
   private static final int LEADING_FIELD_COUNT = 7;
   private static final int BIT_SET_LENGTH = Partitioner.MAX_PARTITION_COUNT / Byte.SIZE;
+  private static final int SYNCED_POSITION_OFFSET = 4 * Long.BYTES;
+  private static final int APPLIED_POSITIONS_OFFSET =
+      (LEADING_FIELD_COUNT + 1) * Long.BYTES + BIT_SET_LENGTH;
 
   static Manifest decode(ByteBuffer source) {
     int bitSetOffset = LEADING_FIELD_COUNT * Long.BYTES;
@@ -65,8 +69,7 @@ record Manifest(
 
   ByteBuffer encode() {
     ByteBuffer content =
-        MirroredFile.allocateBuffer(
-                (LEADING_FIELD_COUNT + 1 + appliedPositions.size()) * Long.BYTES + BIT_SET_LENGTH)
+        MirroredFile.allocateBuffer(APPLIED_POSITIONS_OFFSET + appliedPositions.size() * Long.BYTES)
             .putLong(bootId)
             .putLong(stagingId)
             .putLong(isStaged ? 1 : 0)
@@ -78,6 +81,15 @@ record Manifest(
             .putLong(nodeId);
     appliedPositions.forEach(content::putLong);
     return content.flip();
+  }
+
+  /** Replaces the two kinds of position in the result of {@link #encode}, without allocating. */
+  static void updateProgress(
+      ByteBuffer content, long syncedPosition, AtomicLongArray appliedPositions) {
+    content.putLong(SYNCED_POSITION_OFFSET, syncedPosition);
+    for (int index = 0; index < appliedPositions.length(); index++) {
+      content.putLong(APPLIED_POSITIONS_OFFSET + index * Long.BYTES, appliedPositions.get(index));
+    }
   }
 
   Manifest withStaging(boolean newIsStaged, long newUnsyncedLimit) {

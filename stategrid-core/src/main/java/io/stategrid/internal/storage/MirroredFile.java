@@ -144,7 +144,10 @@ final class MirroredFile implements Closeable {
     if (valueLength > MAX_FILE_LENGTH - HEADER_LENGTH) {
       throw new IOException("valueLength=%d is too long for file %s".formatted(valueLength, name));
     }
-    ByteBuffer content = allocateBuffer(HEADER_LENGTH + valueLength);
+    ByteBuffer content =
+        writtenContent != null && writtenContent.capacity() == HEADER_LENGTH + valueLength
+            ? writtenContent.clear()
+            : allocateBuffer(HEADER_LENGTH + valueLength);
     content.putInt(0).putInt(FORMAT_VERSION).putLong(++sequenceNumber).putInt(valueLength);
     content.put(value).putInt(0, computeChecksum(content, valueLength)).flip();
 

@@ -71,10 +71,10 @@ final class SegmentWriter extends RetryingTask implements Closeable {
   void writeBatch(StagingRing ring) throws IOException {
     long tailPosition = ring.getTailPosition();
     copyRecords(ring, ring.getWrittenPosition(), tailPosition);
-    ring.setWrittenPosition(tailPosition);
     if (settings.syncsBeforeSaving()) {
-      ring.setSyncedPosition(tailPosition);
+      ring.setSyncedPosition(tailPosition); // First: a ring behind the manifest counts as invalid.
     }
+    ring.setWrittenPosition(tailPosition);
   }
 
   /** Writes a part of the ring to the segments without changing the ring. */

@@ -1,6 +1,7 @@
 package io.stategrid.internal.storage;
 
 import static io.stategrid.Durability.FSYNC;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -21,8 +22,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Starts on a log of three replicas in which some records cannot be read. */
 class DamagedLogTest {
@@ -223,32 +222,57 @@ class DamagedLogTest {
     }
   }
 
+  /** Earlier releases reported such batches as saved before the manifest covered them. */
   @Test
   void defectInSyncedEndAfterPowerLossMakesReplicasIncomplete() {
-    assertFalse(isCompleteAfterDefectInLastBatches(3));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Bug 80: damage to the last batch before a power loss equals a torn write",
-      withExceptions = AssertionFailedError.class)
-  void defectInLastSyncedBatchAfterPowerLossMakesReplicasIncomplete() {
-    assertFalse(isCompleteAfterDefectInLastBatches(1));
-  }
-
-  /** Syncs batches that the manifest does not cover, cuts the power, and corrupts the first. */
-  private boolean isCompleteAfterDefectInLastBatches(int batchCount) {
     writeLog();
     int defectPosition = readLog().limit() + 40;
     StorageProcess process = machine.startProcess(FSYNC);
     machine.disk.suspendWorker("log-syncer", true);
-    for (int count = 0; count < batchCount; count++) {
+    for (int count = 0; count < 3; count++) {
       process.appendEntries(0, 1, 100);
-      process.waitUntilSaved();
+      waitUntilWritten(process, defectPosition + count * (LogRecord.HEADER_LENGTH + 100));
     }
     machine.disk.losePower();
     flipBit(defectPosition);
-    return machine.startProcess(FSYNC).storage.isComplete(0);
+
+    assertFalse(machine.startProcess(FSYNC).storage.isComplete(0));
+  }
+
+  /** The power fails in the cycle that reports the entry. PROCESS_CRASH mode has no ring file. */
+  @ParameterizedTest
+  @CsvSource({"FSYNC, false", "FSYNC, true", "PROCESS_CRASH, false", "PROCESS_CRASH, true"})
+  void defectInLastSyncedBatchAfterPowerLossMakesReplicasIncomplete(
+      Durability durability, boolean isTruncated) {
+    writeLog();
+    machine.disk.setStagingFull(durability != FSYNC);
+    StorageProcess process = machine.startProcess(durability);
+    // Takes the start's periodic write of the manifest, so that none covers the next entry.
+    process.appendEntries(1, 1, 100);
+    process.waitUntilSaved();
+    int batchPosition = (int) process.getCounter("storage_appended_bytes");
+    process.appendEntries(0, 1, 100);
+    process.waitUntilSaved();
+    machine.disk.losePower();
+    if (isTruncated) {
+      machine.editFile(
+          machine.listSegments().getLast(), file -> file.truncate(batchPosition % SEGMENT_LENGTH));
+    } else {
+      flipBit(batchPosition + 40);
+    }
+
+    assertEquals(List.of(0), getIncompleteIds(machine.startProcess(durability)));
+  }
+
+  @Test
+  void reportsNoEntryAsSavedBeforeManifestCoversIt() {
+    writeLog();
+    StorageProcess process = machine.startProcess(FSYNC);
+    machine.disk.suspendWorker("log-syncer", true);
+
+    process.appendEntries(0, 40, 100);
+
+    assertEquals(ENTRY_COUNT, process.storage.getSavedIndex(0));
   }
 
   /** The other directory has the same node id if {@code seed} is that of {@link #writeLog}. */
@@ -297,7 +321,7 @@ class DamagedLogTest {
   }
 
   /**
-   * Saves a batch of four entries beyond the manifest's synced position, kills, and corrupts the
+   * Writes a batch of four entries beyond the manifest's synced position, kills, and corrupts the
    * first.
    */
   private void damageEndOfKilledLog(Durability durability) {
@@ -313,11 +337,18 @@ class DamagedLogTest {
     for (int count = 0; count < 4; count++) {
       process.getReplica(0).appendEntry(process.storage, 100);
     }
-    process.waitUntil(
-        "the entries are saved", () -> process.storage.getSavedIndex(0) == ENTRY_COUNT + 5);
+    waitUntilWritten(process, defectPosition + 3 * (LogRecord.HEADER_LENGTH + 100));
     machine.disk.killProcess();
     manifestNames.forEach(name -> machine.disk.setUnwritable(name, false));
     flipBit(defectPosition);
+  }
+
+  /** Waits for the batch that holds {@code position}. In FSYNC mode, it is then synced too. */
+  private static void waitUntilWritten(StorageProcess process, int position) {
+    Segments segments = new Segments(process.disk, SEGMENT_LENGTH);
+    process.waitUntil(
+        "the segments hold position=" + position,
+        () -> assertDoesNotThrow(segments::getEndPosition) > position);
   }
 
   /** Stores a cleanly closed log on a new machine, and returns its records. */

@@ -335,8 +335,11 @@ public final class GridConfig {
       return setValue(Setting.CLUSTER_NAME, clusterName);
     }
 
+    /** Ignores leading and trailing white space, as the commands do. */
     public Builder setClusterSecret(@Nullable String clusterSecret) {
-      return setValue(Setting.CLUSTER_SECRET, clusterSecret);
+      return clusterSecret == null
+          ? setValue(Setting.CLUSTER_SECRET, null)
+          : setText(Setting.CLUSTER_SECRET, clusterSecret);
     }
 
     public Builder setHostName(String hostName) {

@@ -37,6 +37,12 @@ class GridConfigTest {
   }
 
   @Test
+  void stripsNewlineOfSecretAsCommandsDo() {
+    String secret = "x".repeat(16);
+    assertEquals(secret, builder.setClusterSecret(secret + "\n").build().getClusterSecret());
+  }
+
+  @Test
   void parsesTextAsUsersTypeIt() {
     GridConfig config =
         builder

@@ -32,6 +32,7 @@ and nothing was reproduced.
 | One stalled partition fills `LogMemory` | The send windows admit a few MiB for each primary, against a limit of 134 MB, whose effect is back pressure. |
 | Results stay after lost receipts, or below 32 KiB | They do not grow, and the next request or the caller's expiry frees them. |
 | `PeerTable` never drops a host | Readers may keep its bounds. It is one small object for each boot. |
+| A release with an `updateId` is rejected while the row memory is full | It inserts its id, so it is `REJECTED` as a whole, with the cause, and can be repeated. Until then the book has less headroom, never more. |
 | An unreachable backup does not hold up a seal | The seal must still be committed, and one sealed log opens the partition. |
 
 ## Not settled

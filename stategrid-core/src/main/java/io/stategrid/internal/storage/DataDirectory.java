@@ -114,6 +114,7 @@ public final class DataDirectory implements AutoCloseable {
         replaced.getReplicas().forEach(StoredReplica::close);
         recovery = createRecovery(moved);
         recovery.readLog(emptyReplicaFactory);
+        replaced.commitMove(moved); // After the load, which is slow and needs the most memory.
       }
       log = recovery.openLog(setAside);
     } catch (IOException | RuntimeException e) {

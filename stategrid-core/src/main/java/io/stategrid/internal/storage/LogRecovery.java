@@ -90,7 +90,7 @@ final class LogRecovery<S extends StoredReplica> {
 
   /**
    * Moves a log that has left no space for its own compaction into a staging ring, as checkpoints.
-   * Until the next recovery has written them, a power loss takes the replicas.
+   * The log stays valid until {@link #commitMove}.
    *
    * @return the new manifest, or null if the log is unchanged
    */
@@ -116,11 +116,9 @@ final class LogRecovery<S extends StoredReplica> {
     }
     BitSet incomplete = findDamagedPartitions(false);
     incomplete.or(scan.getIncompletePartitions());
-    Manifest moved;
     try {
-      moved =
-          new LogRewriter(disk, settings, register.getNodeId(), partitions, incomplete)
-              .writeToRing(nextStagingId, liveLength);
+      return new LogRewriter(disk, settings, register.getNodeId(), partitions, incomplete)
+          .writeToRing(nextStagingId, liveLength);
     } catch (IOException e) {
       LOGGER.log(
           Level.WARNING,
@@ -130,12 +128,18 @@ final class LogRecovery<S extends StoredReplica> {
           e);
       return null;
     }
+  }
+
+  /**
+   * Gives up this log for the result of {@link #moveFullLogToRing}. Until the next recovery has
+   * written that ring, its loss takes the replicas.
+   */
+  void commitMove(Manifest moved) throws IOException {
     manifestFile.write(moved.encode());
     manifestFile.syncMirror();
     if (recoveredRing != null) {
       recoveredRing.release();
     }
-    return moved;
   }
 
   /** Repairs the log, starts the register and then the log's workers. */

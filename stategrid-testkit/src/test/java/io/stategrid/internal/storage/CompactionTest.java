@@ -3,12 +3,16 @@ package io.stategrid.internal.storage;
 import static io.stategrid.Durability.FSYNC;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Durability;
 import io.stategrid.GridException;
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.testkit.simulation.SimulatedDisk;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,33 +88,14 @@ class CompactionTest {
   @CsvSource({"FSYNC, 100", "PROCESS_CRASH, 100", "FSYNC, 20000", "PROCESS_CRASH, 20000"})
   void compactsLogWithWhichEarlierReleaseHasFilledDiskAlthoughStartIsKilled(
       Durability durability, int rowCount) {
-    StorageProcess process = machine.startProcess(durability);
-    disk.setCapacity(Long.MAX_VALUE);
-    for (int partitionId = 0; partitionId < 2; partitionId++) {
-      process.attachReplica(new ModelReplica(partitionId, 2 * partitionId + 2, rowCount, 0));
-    }
-    process.waitUntilSaved();
-    process.appendEntries(1, 1000, 2000);
-    process.waitUntilSaved();
+    StorageProcess process = fillDiskAsEarlierRelease(durability, rowCount);
     long capacity = disk.getUsedLength();
-    disk.setCapacity(capacity);
-    process.appendEntries(1, 50, 2000);
-    disk.killProcess();
-    machine.setFormatVersion(2, "node-0", "node-1");
 
     boolean isKilled = true;
     for (int operationCount = 0; isKilled; operationCount++) {
       SimulatedMachine host = machine.copyMachine();
       host.disk.setCapacity(capacity);
-      host.disk.killProcessAfter(operationCount);
-      try {
-        host.startProcess(durability);
-      } catch (GridException e) {
-        assertFalse(host.disk.isKillPending(), e::toString);
-      }
-      isKilled = !host.disk.isKillPending();
-      host.disk.killProcessAfter(-1);
-      host.disk.killProcess();
+      isKilled = killStartAfter(host, durability, operationCount);
 
       StorageProcess restarted = host.startProcess(durability);
 
@@ -121,6 +106,49 @@ class CompactionTest {
       restarted.appendEntries(0, 1, 1000);
       restarted.waitUntilSaved();
     }
+  }
+
+  /** A container's private shared memory ends with its process. */
+  @Test
+  void lostRingOfFullLogLeavesNoShortenedReplicaComplete() {
+    long savedIndex = fillDiskAsEarlierRelease(FSYNC, 100).storage.getSavedIndex(1);
+
+    boolean isKilled = true;
+    for (int operationCount = 0; isKilled; operationCount++) {
+      SimulatedMachine host = machine.copyMachine();
+      host.disk.setCapacity(disk.getUsedLength());
+      isKilled = killStartAfter(host, FSYNC, operationCount);
+      host.disk.deleteStagingMemory();
+
+      StorageProcess restarted = host.startProcess(FSYNC);
+
+      if (restarted.storage.isComplete(1)) {
+        assertTrue(restarted.getReplica(1).getLastIndex() >= savedIndex);
+      }
+    }
+  }
+
+  @Test
+  void ringThatIsLostWhileItIsLoadedLeavesFullLogValid() {
+    long savedIndex = fillDiskAsEarlierRelease(FSYNC, 100).storage.getSavedIndex(1);
+    Set<Integer> loadedIds = new HashSet<>();
+    IntFunction<ModelReplica> failingFactory =
+        partitionId -> {
+          if (!loadedIds.add(partitionId)) {
+            throw new IllegalStateException("second load of partitionId=" + partitionId);
+          }
+          return new ModelReplica(partitionId);
+        };
+    DataDirectory directory =
+        DataDirectory.open(
+            StorageProcess.createConfig(FSYNC), disk.open(), machine.random, machine.capacities);
+    assertThrows(GridException.class, () -> directory.openReplicaStorage(failingFactory, _ -> {}));
+    disk.deleteStagingMemory();
+
+    StorageProcess restarted = machine.startProcess(FSYNC);
+
+    assertTrue(restarted.storage.isComplete(1));
+    assertTrue(restarted.getReplica(1).getLastIndex() >= savedIndex);
   }
 
   @Test
@@ -134,6 +162,38 @@ class CompactionTest {
     }
 
     assertEquals(0, process.storage.getSavedIndex(0));
+  }
+
+  /** Starts and kills a process, and returns whether the kill interrupted its start. */
+  private static boolean killStartAfter(
+      SimulatedMachine host, Durability durability, int operationCount) {
+    host.disk.killProcessAfter(operationCount);
+    try {
+      host.startProcess(durability);
+    } catch (GridException e) {
+      assertFalse(host.disk.isKillPending(), e::toString);
+    }
+    boolean isInterrupted = !host.disk.isKillPending();
+    host.disk.killProcessAfter(-1);
+    host.disk.killProcess();
+    return isInterrupted;
+  }
+
+  /** Returns the killed process. The disk's capacity is its used length. */
+  private StorageProcess fillDiskAsEarlierRelease(Durability durability, int rowCount) {
+    StorageProcess process = machine.startProcess(durability);
+    disk.setCapacity(Long.MAX_VALUE);
+    for (int partitionId = 0; partitionId < 2; partitionId++) {
+      process.attachReplica(new ModelReplica(partitionId, 2 * partitionId + 2, rowCount, 0));
+    }
+    process.waitUntilSaved();
+    process.appendEntries(1, 1000, 2000);
+    process.waitUntilSaved();
+    disk.setCapacity(disk.getUsedLength());
+    process.appendEntries(1, 50, 2000);
+    disk.killProcess();
+    machine.setFormatVersion(2, "node-0", "node-1");
+    return process;
   }
 
   private StorageProcess startWithReplicas(Durability durability) {

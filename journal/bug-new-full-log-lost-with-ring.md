@@ -1,0 +1,19 @@
+# A kill during the upgrade of a full disk lost the replicas with a private `/dev/shm`
+
+**Found by** model-run code review of the fix of [bug 21](bug-021-compaction-starvation.md), and reproduced on the simulated disk.
+
+**How it showed.** A start ended while it loaded the temporary ring, and the ring ended with its container. The next start had empty,
+incomplete replicas, and deleted the old log, which was intact.
+
+**Cause.** The manifest named the ring before the ring was loaded. That load is the slowest step, and needs the most memory.
+
+**Fix.** The manifest is written after the load, directly before the old segments are deleted.
+
+**What remains, and why.** From that deletion until the ring is written, the rows are only in shared memory. A full disk whose every
+segment holds a live record has no room for a second copy, so the alternative is to refuse the start. The loss is detected at every
+step, and the replicas are rebuilt from the other members.
+
+**Cost.** A kill during the load leaves the ring's file, as one during its writing did.
+
+**Test.** `CompactionTest.ringThatIsLostWhileItIsLoadedLeavesFullLogValid`; `lostRingOfFullLogLeavesNoShortenedReplicaComplete`
+covers what remains.

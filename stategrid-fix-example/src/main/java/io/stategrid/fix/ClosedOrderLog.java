@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file of the orders that have closed in a sequence. A reset of the sequence numbers may discard
@@ -27,22 +29,40 @@ import java.util.regex.Pattern;
  * KEY;}, or {@code reset} after the orders whose status is due. An entry that starts with {@code !}
  * is due without a reset. A line {@code gap} makes the orders before it due too, but they stay
  * listed.
+ *
+ * <p>Another process can close an order while the gateway is stopped. So an entry that starts with
+ * {@code +} lists an order as open, until one that starts with {@code -}.
  */
 final class ClosedOrderLog {
   record Entry(long book, OrderKey key) {}
 
+  private record Line(String prefix, long epochDay, Entry entry) {}
+
   private static final System.Logger LOGGER = System.getLogger(ClosedOrderLog.class.getName());
   private static final String RESET_LINE = "reset";
   private static final String GAP_LINE = "gap";
-  private static final Pattern ENTRY_LINE = Pattern.compile("!?([0-9]+) (-?[0-9]+) ([/#])([^ ]+);");
+  private static final String DUE_PREFIX = "!";
+  private static final String OPEN_PREFIX = "+";
+  private static final String REMOVED_PREFIX = "-";
+  private static final Pattern ENTRY_LINE =
+      Pattern.compile("([!+-]?)([0-9]+) (-?[0-9]+) ([/#])([^ ]+);");
 
   private final Path file;
+  private final Set<Entry> openEntries = new LinkedHashSet<>();
 
   /** Each line starts with its separator, so that an incomplete write damages no later line. */
   private final StringBuilder unwrittenText = new StringBuilder();
 
   ClosedOrderLog(Path file) {
     this.file = file;
+    for (String text : readLines()) {
+      Line line = parseLine(text);
+      if (line != null && line.prefix().equals(OPEN_PREFIX)) {
+        openEntries.add(line.entry());
+      } else if (line != null && line.prefix().equals(REMOVED_PREFIX)) {
+        openEntries.remove(line.entry());
+      }
+    }
   }
 
   boolean hasFile() {
@@ -51,22 +71,33 @@ final class ClosedOrderLog {
 
   /** The entry is stored by the next {@link #writeEntries}. */
   synchronized void addEntry(LocalDate day, long book, OrderKey key) {
-    unwrittenText.append(
-        "\n"
-            + day.toEpochDay()
-            + " "
-            + book
-            + (key.isClientId() ? " /" : " #")
-            + URLEncoder.encode(key.id(), UTF_8)
-            + ";");
+    unwrittenText.append("\n" + formatLine("", day, new Entry(book, key)));
   }
 
   /** Keeps a required status due across a restart. */
   synchronized void addDueEntry(LocalDate day, long book, OrderKey key) {
-    int markIndex = unwrittenText.length() + 1;
-    addEntry(day, book, key);
-    unwrittenText.insert(markIndex, '!');
+    unwrittenText.append("\n" + formatLine(DUE_PREFIX, day, new Entry(book, key)));
     writeEntries();
+  }
+
+  synchronized void addOpenEntry(long book, OrderKey key) {
+    Entry entry = new Entry(book, key);
+    if (openEntries.add(entry)) {
+      unwrittenText.append("\n" + formatLine(OPEN_PREFIX, LocalDate.EPOCH, entry));
+      writeEntries();
+    }
+  }
+
+  /** The removal is stored by the next {@link #writeEntries}. */
+  synchronized void removeOpenEntry(long book, OrderKey key) {
+    Entry entry = new Entry(book, key);
+    if (openEntries.remove(entry)) {
+      unwrittenText.append("\n" + formatLine(REMOVED_PREFIX, LocalDate.EPOCH, entry));
+    }
+  }
+
+  synchronized List<Entry> getOpenEntries() {
+    return List.copyOf(openEntries);
   }
 
   /** A full disk delays the entries until a later call, and does not stop the booking. */
@@ -99,15 +130,11 @@ final class ClosedOrderLog {
     Set<Entry> entries = new LinkedHashSet<>();
     int dueEndIndex = Math.max(lines.lastIndexOf(RESET_LINE), lines.lastIndexOf(GAP_LINE));
     for (int index = 0; index < lines.size(); index++) {
-      String line = lines.get(index);
-      Matcher entry = ENTRY_LINE.matcher(line);
-      if ((index < dueEndIndex || line.startsWith("!"))
-          && entry.matches()
-          && Long.parseLong(entry.group(1)) >= firstDay) {
-        String id = URLDecoder.decode(entry.group(4), UTF_8);
-        entries.add(
-            new Entry(
-                Long.parseLong(entry.group(2)), new OrderKey(id, entry.group(3).equals("/"))));
+      Line line = parseLine(lines.get(index));
+      if (line != null
+          && (line.prefix().equals(DUE_PREFIX) || (line.prefix().isEmpty() && index < dueEndIndex))
+          && line.epochDay() >= firstDay) {
+        entries.add(line.entry());
       }
     }
     return entries;
@@ -116,19 +143,44 @@ final class ClosedOrderLog {
   /** After a failure, the entries are due again at the next logon. */
   synchronized void removeDueEntries() {
     List<String> lines = readLines();
+    Stream<String> closedLines =
+        lines.stream()
+            .skip(lines.lastIndexOf(RESET_LINE) + 1L)
+            .filter(text -> parseLine(text) instanceof Line line && line.prefix().isEmpty());
+    Stream<String> openLines =
+        openEntries.stream().map(entry -> formatLine(OPEN_PREFIX, LocalDate.EPOCH, entry));
     Path newFile = file.resolveSibling(file.getFileName() + ".new");
     try {
-      Files.write(
-          newFile,
-          lines.stream()
-              .skip(lines.lastIndexOf(RESET_LINE) + 1L)
-              .filter(line -> !line.startsWith("!") && !line.equals(GAP_LINE))
-              .toList());
+      Files.write(newFile, Stream.concat(closedLines, openLines).toList());
       Files.move(newFile, file, ATOMIC_MOVE);
       unwrittenText.setLength(0);
     } catch (IOException exception) {
       LOGGER.log(Level.WARNING, "cannot replace file=" + file + ": " + exception);
     }
+  }
+
+  private static String formatLine(String prefix, LocalDate day, Entry entry) {
+    return prefix
+        + day.toEpochDay()
+        + " "
+        + entry.book()
+        + (entry.key().isClientId() ? " /" : " #")
+        + URLEncoder.encode(entry.key().id(), UTF_8)
+        + ";";
+  }
+
+  /** Returns null unless {@code text} is a complete entry. */
+  private static @Nullable Line parseLine(String text) {
+    Matcher matcher = ENTRY_LINE.matcher(text);
+    if (!matcher.matches()) {
+      return null;
+    }
+    OrderKey key =
+        new OrderKey(URLDecoder.decode(matcher.group(5), UTF_8), matcher.group(4).equals("/"));
+    return new Line(
+        matcher.group(1),
+        Long.parseLong(matcher.group(2)),
+        new Entry(Long.parseLong(matcher.group(3)), key));
   }
 
   private List<String> readLines() {

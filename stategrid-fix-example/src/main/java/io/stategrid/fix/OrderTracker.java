@@ -42,6 +42,7 @@ final class OrderTracker implements AutoCloseable {
   private final FixSession session;
   private final ReceivedNumbers received;
   private final StatusRequests requests;
+  private final ClosedOrderLog closedOrders;
   private final LongPredicate isAwaitingVenue;
   private final Map<OrderKey, TrackedOrder> orders = new ConcurrentHashMap<>();
 
@@ -60,7 +61,8 @@ final class OrderTracker implements AutoCloseable {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("fix-release").daemon().factory());
 
   /**
-   * Adopts the orders that an earlier process left reserved.
+   * Adopts the orders that an earlier process left reserved, also those that another has closed
+   * since.
    *
    * @param isAwaitingVenue whether a book's orders must wait for a reply of the venue
    */
@@ -70,12 +72,14 @@ final class OrderTracker implements AutoCloseable {
       FixSession session,
       ReceivedNumbers received,
       StatusRequests requests,
+      ClosedOrderLog closedOrders,
       LongPredicate isAwaitingVenue) {
     this.risk = risk;
     this.books = books;
     this.session = session;
     this.received = received;
     this.requests = requests;
+    this.closedOrders = closedOrders;
     this.isAwaitingVenue = isAwaitingVenue;
     Map<OrderKey, TrackedOrder> ambiguousOrders = new HashMap<>();
     for (TrackedOrder order : risk.findOpenOrders()) {
@@ -95,6 +99,16 @@ final class OrderTracker implements AutoCloseable {
               adoptOrder(order);
             }
           });
+    }
+    for (ClosedOrderLog.Entry entry : closedOrders.getOpenEntries()) {
+      if (findOrder(entry.key(), entry.book()) == null) {
+        TrackedOrder order = risk.findClosedOrder(entry.key(), entry.book());
+        if (order != null) {
+          adoptOrder(order);
+        } else {
+          closedOrders.removeOpenEntry(entry.book(), entry.key());
+        }
+      }
     }
   }
 
@@ -176,6 +190,7 @@ final class OrderTracker implements AutoCloseable {
   void markStored(String clientOrderId, int sequenceNumber) {
     TrackedOrder order = orders.get(OrderKey.ofClientId(clientOrderId));
     if (order != null) {
+      closedOrders.addOpenEntry(order.book, order.key);
       order.sequenceNumber = sequenceNumber;
       order.stage = session.isLoggedOn() ? Stage.SENT : Stage.STORED;
     }
@@ -387,8 +402,8 @@ final class OrderTracker implements AutoCloseable {
         continue;
       }
       if (risk.retryCall(() -> risk.findReservation(order)) == null) {
-        removeOrder(order);
         requests.requireStatusAfterReset(order);
+        removeOrder(order);
       } else {
         workingBooks.add(order.book);
       }
@@ -457,6 +472,7 @@ final class OrderTracker implements AutoCloseable {
   }
 
   private void addOrder(TrackedOrder order) {
+    closedOrders.addOpenEntry(order.book, order.key);
     orders.putIfAbsent(order.key, order);
     if (!order.getRequestedId().equals(order.key.id())) {
       renamedOrders.put(order.getRequestedId(), order);
@@ -464,6 +480,7 @@ final class OrderTracker implements AutoCloseable {
   }
 
   private void removeOrder(TrackedOrder order) {
+    closedOrders.removeOpenEntry(order.book, order.key);
     orders.remove(order.key, order);
     renamedOrders.remove(order.getRequestedId(), order);
   }

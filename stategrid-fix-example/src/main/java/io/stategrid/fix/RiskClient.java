@@ -208,11 +208,11 @@ final class RiskClient {
     return findValue(grid.get(OpenOrder.TABLE, order.book, order.key.formatRowKey(sessionName)));
   }
 
-  /** Returns a closed order that the venue had accepted and the book still remembers, or null. */
+  /** Returns a closed order that the book still remembers, or null. */
   @Nullable TrackedOrder findClosedOrder(OrderKey key, long book) {
     OrderState state =
         findValue(grid.get(OrderState.CLOSED_TABLE, book, key.formatRowKey(sessionName)));
-    return state == null || !state.acknowledged() ? null : TrackedOrder.ofState(key, book, state);
+    return state == null || state.side() == 0 ? null : TrackedOrder.ofState(key, book, state);
   }
 
   /** Returns the orders and aliases that {@code books} have under {@code keys}, in that order. */

@@ -93,7 +93,9 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
         new ReceivedNumbers(store::getExpectedNumber, this::handleArrivedLogon, probe::takeReply);
     suspensions = new SuspendedBooks(risk, books.getBooks());
     requests = new StatusRequests(risk, session, received, closedOrders);
-    orders = new OrderTracker(risk, books, session, received, requests, this::isAwaitingVenue);
+    orders =
+        new OrderTracker(
+            risk, books, session, received, requests, closedOrders, this::isAwaitingVenue);
     orders.requireStatusesAtLogon(suspensions::isSuspended);
     reports = new ReportHandler(risk, books, orders, session, requests, closedOrders, suspensions);
     sequence = new SequenceHandler(session, books, orders, logonMarker, closedOrders, probe);

@@ -183,6 +183,49 @@ class GatewayResetTest extends VenueModelFixture {
     assertRefusingOrders();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true, true", "true, false, true", "false, true, true", "true, true, false"})
+  void detectsLostFillOfOrderThatWasClosedWhileGatewayWasStopped(
+      boolean isOwn, boolean isAcknowledged, boolean isReset) throws Exception {
+    startGateway();
+    if (!isAcknowledged) {
+      session.requestHandler = _ -> model.createOrder("a", book, 100);
+    }
+    ModelOrder order = isOwn ? placeOrder("a", 100) : model.acceptOrder("a", book, 100);
+    endDay();
+    session.requestHandler = model::handleRequest;
+    gateway.close();
+    grid.update(RiskModel.CLOSE_ORDER, book, new IdArguments(venue.getGatewaySessionId() + "/a"));
+    model.fillOrder(order, 100, "");
+    gateway = createGateway(grid, session);
+    restartGateway();
+    if (isReset) {
+      beginDay();
+    } else {
+      session.clearStore();
+      restoreConnection();
+    }
+    assertRefusingOrders();
+    assertEquals(100, getReservedQuantity());
+  }
+
+  @Test
+  void remembersOpenOrderAcrossCheckAfterReset() throws Exception {
+    startGateway();
+    model.endOrder(placeOrder("canceled", 1), "4", "");
+    ModelOrder order = placeOrder("a", 100);
+    endDay();
+    beginDay();
+    setHalted(book, false);
+    endDay();
+    gateway.close();
+    grid.update(RiskModel.CLOSE_ORDER, book, new IdArguments(venue.getGatewaySessionId() + "/a"));
+    model.fillOrder(order, 100, "");
+    gateway = createGateway(grid, session);
+    beginDay();
+    assertRefusingOrders();
+  }
+
   /** The release of the order that the reset has discarded precedes the check of closed orders. */
   @Test
   void orderDuringLogonWaitsForCheckAfterReset() throws Exception {

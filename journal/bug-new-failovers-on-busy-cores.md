@@ -1,11 +1,13 @@
-# N40: 8 failovers without a fault on saturated cores (open)
+# N40: failovers without an injected fault on saturated cores
 
-- **Found by:** the [measurement of the fixes' cost](bug-fix-costs.md), in one of three runs of `medium.yaml` on 32 cores.
-- **Not reproduced:** on 4 cores, `1d28820` and `1aea36e` or `cb546e4` each ran 11 times, with 4 to 10 processes and up to 220,000 updates/s.
-  Most runs saturated the cores, and one alternated between idle and full load. No report that was read had a failover.
-- **Cause:** unknown. No run supported the guess that late saves or failed link probes move the roles.
-- **Lead:** young collections took up to 42 ms, and the shortest lease is 40 ms plus the release delay. `1d28820` has equally long ones,
-  but one per process and run instead of four or five, because its agents allocate a sixth as much. `AccusationDelay` ignores a pause of
-  one host alone.
-- **Not changed:** a longer lease or delay would slow every real failover, and no run could show that it helps.
-- **Test:** none, since nothing shows the bug.
+- **Found by:** the [measurement of the fixes' cost](bug-fix-costs.md): one of three runs of `medium.yaml` on 32 cores had 8 failovers with `d4eddfc`, and none
+  with `1d28820`.
+- **Wrong guess:** that the fixes of bugs 90 to 93 had caused it, through late saves or failed link probes. On 4 cores, each version
+  ran 11 times, and no report that was read had a failover.
+- **What repeating it showed:** in three more alternating runs on 32 cores, `1d28820` had 0, 10 and 8 failovers, and `4c25034` 2, 0 and 1.
+  So the fixes did not add it. In every run of both, the longest garbage collection paused a process for 68 to 117 ms. The shortest
+  lease is 40 ms plus the release delay.
+- **Likely cause:** such a pause, or an equally long wait for a core. No single failover was traced to its pause.
+- **Why nothing changed:** other members cannot tell a paused primary from a crashed one, and replacing it is the design. No run had a
+  violation. A longer lease would slow every real failover; `lease_duration` sets it.
+- **Test:** none. It needs 32 saturated cores, and shows in about half of the runs.

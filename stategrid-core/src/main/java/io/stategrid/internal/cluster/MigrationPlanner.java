@@ -99,10 +99,11 @@ final class MigrationPlanner {
     List<Member> target = getMembers(targetNodeIds);
     List<ReplicaId> learners = new ArrayList<>();
     List<Member> readyLearners = new ArrayList<>();
+    List<Member> awaited = listAwaitedMembers(partitionId, active, target);
     boolean isTargetReady = true;
     for (Member member : target) {
       if (active.hasMember(member.memberId())) {
-        isTargetReady &= isReachable(partitionId, active, member);
+        isTargetReady &= isReachable(partitionId, active, member) || !awaited.contains(member);
         continue;
       }
       boolean isLearner =
@@ -114,11 +115,11 @@ final class MigrationPlanner {
           && isReady(partitionId, active, member)
           && !detector.isQuarantinedAsBackup(member.memberId())) {
         readyLearners.add(member);
-      } else {
+      } else if (awaited.contains(member)) {
         isTargetReady = false;
       }
     }
-    List<Member> next = isTargetReady ? orderTarget(partitionId, active, primary, target) : null;
+    List<Member> next = isTargetReady ? orderTarget(partitionId, active, primary, awaited) : null;
     if (next != null && !startHandoff(partitionId, active, next.getFirst())) {
       next = keepPrimary(primary, next);
     }
@@ -140,6 +141,22 @@ final class MigrationPlanner {
         ReplicaSet.create(
             state.skipLostIds(active.epoch() + 1), next, state.requiredBackups(), false);
     return assignment.withProposal(set, learners);
+  }
+
+  /**
+   * Returns the members of {@code target} that the next set must have. A leave does not wait for
+   * one that runs behind a cut link, if the others can commit.
+   */
+  private List<Member> listAwaitedMembers(int partitionId, ReplicaSet active, List<Member> target) {
+    if (!hasLeavingReplica(active)) {
+      return target;
+    }
+    List<Member> reachable =
+        target.stream()
+            .filter(
+                member -> !detector.isUsable(member) || isReachable(partitionId, active, member))
+            .toList();
+    return reachable.size() > state.requiredBackups() ? reachable : target;
   }
 
   /**

@@ -124,6 +124,7 @@ final class Partition implements LogSource {
   }
 
   void onFence(long memberId, int epoch) {
+    boolean isRepeated = epoch == promisedEpoch && memberId == promisedMemberId;
     // Only the first reply counts, and only the cluster state says for which ids it answers.
     if (assignment.getNewest() != null && acceptEpoch(epoch, memberId)) {
       if (replica.getState().getLastEpoch() < epoch) {
@@ -131,6 +132,9 @@ final class Partition implements LogSource {
       }
       MessageWriter writer = context.getWriter().begin(MessageType.FENCE_REPLY, partitionId);
       createFenceReply().encode(writer.putInt(epoch), context.getNowNs()).sendDirect(memberId);
+      if (isRepeated) {
+        writer.send(memberId); // The direct link may be cut.
+      }
     }
   }
 

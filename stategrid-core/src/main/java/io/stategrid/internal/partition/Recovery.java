@@ -98,6 +98,7 @@ final class Recovery {
     if (context.getNowNs() < nextFenceNs) {
       return;
     }
+    boolean isRepeated = nextFenceNs != 0;
     nextFenceNs = context.getNowNs() + context.getRetryTimeoutNs();
     MessageWriter fence =
         context.getWriter().begin(MessageType.FENCE, replica.getPartitionId()).putInt(set.epoch());
@@ -114,7 +115,12 @@ final class Recovery {
             .filter(memberId -> memberId != context.getMemberId())
             .distinct()
             .toArray();
-    Arrays.stream(receiverIds).forEach(fence::sendDirect);
+    for (long memberId : receiverIds) {
+      fence.sendDirect(memberId);
+      if (isRepeated && tally.findReply(memberId) == null) {
+        fence.send(memberId); // Only the route takes a detour around a cut link.
+      }
+    }
     runningHolders =
         Arrays.stream(receiverIds)
             .mapToObj(state::findMember)

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One link between two hosts is cut, and both still reach all others. */
 class CutLinkTest {
@@ -43,6 +44,45 @@ class CutLinkTest {
     assertEquals(LongStream.rangeClosed(1, 10).boxed().toList(), listener.changedValues);
     assertEquals(0, listener.overflowCount);
     grid.assertEveryCopyHolds(10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void failoverCompletesAlthoughLinkBetweenBackupsIsCut(
+      boolean dropsInbound, boolean dropsOutbound) {
+    grid.assertIncrementReturns(reader, 1);
+    List<SimulatedProcess> replicas = grid.getReplicas();
+    cutLink(replicas.get(1).getHost(), replicas.get(2).getHost(), dropsInbound, dropsOutbound);
+    grid.cluster.runFor(Duration.ofSeconds(2));
+
+    primary.kill();
+    grid.cluster.runFor(Duration.ofSeconds(1));
+
+    var future = grid.submit(reader, CounterCluster.Ending.RETURN);
+    grid.cluster.runUntil(future::isDone, Duration.ofSeconds(1));
+    grid.assertAppliedInOrder(List.of(future), 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void leaveCompletesAlthoughLinkBetweenTwoOfThreeOtherHostsIsCut(int leaverIndex) {
+    try (CounterCluster small =
+        new CounterCluster(1, 4, builder -> builder.setPartitionCount(12))) {
+      small.cluster.runFor(Duration.ofSeconds(1));
+      List<SimulatedProcess> all = small.cluster.getProcesses();
+      List<SimulatedProcess> ends = all.subList(0, 2);
+      small
+          .cluster
+          .getNetwork()
+          .dropPackets(packet ->
+              packet.isRemote() && ends.containsAll(List.of(packet.source(), packet.target())));
+      small.cluster.runFor(Duration.ofSeconds(5));
+
+      all.get(leaverIndex).leave();
+
+      small.cluster.runUntil(() -> !all.get(leaverIndex).isRunning(), Duration.ofSeconds(5));
+      small.assertIncrementReturns(all.getFirst(), 1);
+    }
   }
 
   @Test
@@ -83,10 +123,15 @@ class CutLinkTest {
   }
 
   private void cutLink(SimulatedHost host, boolean dropsInbound, boolean dropsOutbound) {
+    cutLink(primary.getHost(), host, dropsInbound, dropsOutbound);
+  }
+
+  private void cutLink(
+      SimulatedHost peer, SimulatedHost host, boolean dropsInbound, boolean dropsOutbound) {
     grid.cluster
         .getNetwork()
         .dropPackets(packet ->
-            (dropsInbound && packet.isBetween(primary.getHost(), host))
-                || (dropsOutbound && packet.isBetween(host, primary.getHost())));
+            (dropsInbound && packet.isBetween(peer, host))
+                || (dropsOutbound && packet.isBetween(host, peer)));
   }
 }

@@ -6,4 +6,7 @@ caller ids are 32-bit numbers that follow the version. The 1,024th such recovery
 cluster that needs an operator every week reaches the limit after 19 years, and can export its rows into a new cluster before
 that.
 
+A smaller skip is no fix. It must exceed the 2^20 versions that absent voters may have committed, which is a year of an idle cluster, so
+it could at most double the number of recoveries.
+
 `ClusterStateTest` is expected to fail.

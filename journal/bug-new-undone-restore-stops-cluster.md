@@ -7,6 +7,11 @@
 - **Fix:** A state that is marked as rolled back names the state that revealed it. A cluster that descends from that one refuses the
   client and keeps serving. A client that exited before the restore was revealed has no such mark. It still stops the cluster, since
   it proves that another history has served.
+- **Why the rest has no fix:** Take a restore that was deliberate. The cluster trades on it, a client joins and exits, and then the
+  directories from before the restore are started by mistake. The client must stop that cluster, because acknowledged updates are missing. The
+  directories, the client's files and all messages are the same as after a mistaken restore that was undone: only the operator's intent
+  differs. `accept-loss` states that intent, and changes no row of the running cluster.
 - **Rejected:** Ignoring every marked state. The client would no longer reveal a second start on the same backups.
 - **Cost:** Two optional fields at the end of the cluster record, and one byte in each heartbeat.
 - **Test:** `SplitBrainTest.memberFromMistakenRestoreStopsClusterOnlyIfRestoreIsRepeated`.
+  `memberThatExitedDuringMistakenRestoreDoesNotStopTheCorrectCluster` is expected to fail.

@@ -452,7 +452,8 @@ public final class ClusterAgent {
       case HEARTBEAT, FORWARDED_HEARTBEAT ->
           discovery.onHeartbeat(message, readHeartbeat(body), activeNs);
       case HEARTBEAT_REPLY ->
-          discovery.onHeartbeatReply(message.clusterId(), HeartbeatReply.read(body), activeNs);
+          discovery.onHeartbeatReply(
+              message.clusterId(), HeartbeatReply.read(body), isServing(), activeNs);
       case PROBE -> heartbeats.sendUrgently();
       case STATE -> {
         if (isOwnCluster) {
@@ -489,7 +490,7 @@ public final class ClusterAgent {
       case LINK_PROBE_REPLY -> linkProbe.onReply(body);
       case CLUSTER_CHECK, CLUSTER_REPORT, CLUSTER_VERDICT -> {
         if (!isIsolated) {
-          splitBrainGuard.onMessage(message, source, hasJoined, activeNs);
+          splitBrainGuard.onMessage(message, source, isServing(), activeNs);
         }
       }
       case RECOVERY_QUERY, RECOVERY_ORDER -> {
@@ -500,6 +501,15 @@ public final class ClusterAgent {
       }
       default -> malformedMessageCount++; // A reply to a command, or a nested fragment.
     }
+  }
+
+  /**
+   * Returns whether this member may have seen updates that a recovery of the voters does not know.
+   * It serves without a coordinator too, so only one that an operator is recovering has not.
+   */
+  private boolean isServing() {
+    return hasJoined
+        && (heartbeats.getCoordinator(activeNs) != null || !recovery.hasRecentReport(activeNs));
   }
 
   /** An applicant repeats its declarations, which are decoded only if they differ from the last. */
@@ -543,7 +553,31 @@ public final class ClusterAgent {
     ClusterState state = record.state();
     return !proposal.voters().isEmpty()
         && heartbeats.isAncestorOf(record)
+        && checkAncestryIsKnown(record)
         && view.checkSettings(state.assignments().size(), state.requiredBackups(), "the cluster");
+  }
+
+  /**
+   * Ends this member, and returns false, if it holds rows that may be from another history with the
+   * same epochs. A directory that a partition still names is needed, and was never replaced.
+   */
+  private boolean checkAncestryIsKnown(ClusterRecord record) {
+    long version = register.getCommittedVersion();
+    if (version == 0 || !record.lineage().hasDroppedTermOf(version)) {
+      return true;
+    }
+    boolean hasUnneededRows =
+        !admission.getRequest().storedTableIds().isEmpty()
+            && record.state().assignments().stream()
+                .noneMatch(row -> row.hasNode(self.nodeId()) || row.hasNode(self.formerNodeId()));
+    if (view.wasAdmitted() || hasUnneededRows) {
+      view.expelMember(
+          ("this member has missed at least %d coordinators, so its rows cannot be proven to be"
+                  + " from the cluster's history. Unless the cluster was restored from a backup by"
+                  + " mistake, empty dataDirectory=%s and restart the member")
+              .formatted(record.lineage().terms().size(), config.getDataDirectory()));
+    }
+    return !view.isRefused();
   }
 
   private void coordinateHeartbeat(Heartbeat heartbeat) {

@@ -110,13 +110,20 @@ final class Discovery {
     channel.send(sender.address(), MessageType.HEARTBEAT_REPLY, reply::write);
   }
 
-  void onHeartbeatReply(long clusterId, HeartbeatReply reply, long nowNs) {
+  /** With {@code isServing}, this member ends instead of joining a recovery of its cluster. */
+  void onHeartbeatReply(long clusterId, HeartbeatReply reply, boolean isServing, long nowNs) {
     if (reply.receiverMemberId() != self.memberId()) {
       return;
     }
     InetSocketAddress address = reply.sender().address();
     view.onAnswer();
     if (reply.formerClusterId() != 0 && reply.formerClusterId() == channel.getClusterId()) {
+      if (isServing) {
+        view.expelMember(
+            SplitBrainGuard.describeReplacement(
+                channel.getClusterId(), "clusterId=%x".formatted(clusterId)));
+        return;
+      }
       channel.setClusterId(clusterId);
     }
     if (clusterId != 0

@@ -47,7 +47,7 @@ record Lineage(List<Term> terms, int rollbackCount, @Nullable StateId lostState)
 
   static final Lineage EMPTY = new Lineage(List.of(), 0, null);
 
-  private static final int MAX_TERM_COUNT = 32;
+  private static final int MAX_TERM_COUNT = 256;
 
   Head getHead() {
     return new Head(terms.isEmpty() ? 0 : terms.getLast().id(), rollbackCount, lostState);
@@ -83,6 +83,11 @@ record Lineage(List<Term> terms, int rollbackCount, @Nullable StateId lostState)
       endVersion = term.firstVersion();
     }
     return version < endVersion;
+  }
+
+  /** Returns whether the term of {@code version} may have been dropped, so that any id passes. */
+  boolean hasDroppedTermOf(long version) {
+    return terms.size() >= MAX_TERM_COUNT && version < terms.getFirst().firstVersion();
   }
 
   void write(WireWriter writer) {

@@ -17,11 +17,15 @@ import java.util.Set;
 final class RecoveryAgent {
   private static final System.Logger LOGGER = MemberLogger.of(RecoveryAgent.class);
 
+  /** Exceeds the time from a report until the order that rests on it has taken effect. */
+  private static final long REPORT_MEMORY_NS = 10_000_000_000L;
+
   private final ControlChannel channel;
   private final ReplicatedRegister register;
   private final HeartbeatSender heartbeats;
   private final Sightings sightings;
   private final DataPlane dataPlane;
+  private long reportExpiryNs;
 
   RecoveryAgent(
       ControlChannel channel,
@@ -36,7 +40,13 @@ final class RecoveryAgent {
     this.sightings = sightings;
   }
 
+  /** Returns whether a recovery that takes effect now may list this member. */
+  boolean hasRecentReport(long nowNs) {
+    return nowNs < reportExpiryNs;
+  }
+
   RecoveryReport createReport(long nowNs) {
+    reportExpiryNs = nowNs + REPORT_MEMORY_NS;
     Set<InetSocketAddress> contacts = new LinkedHashSet<>(heartbeats.getContacts());
     sightings.listNodes(nowNs).forEach(node -> contacts.add(node.address()));
     return new RecoveryReport(

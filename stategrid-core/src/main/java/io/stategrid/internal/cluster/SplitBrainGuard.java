@@ -119,7 +119,7 @@ final class SplitBrainGuard {
     addresses.forEach(this::sendCheck);
   }
 
-  void onMessage(Message message, InetSocketAddress source, boolean hasJoined, long nowNs) {
+  void onMessage(Message message, InetSocketAddress source, boolean isServing, long nowNs) {
     long otherId = message.clusterId();
     if (otherId == 0
         || channel.getClusterId() == 0
@@ -127,11 +127,16 @@ final class SplitBrainGuard {
       return;
     }
     switch (message.type()) {
-      case CLUSTER_CHECK ->
-          onCheck(otherId, source, hasJoined && heartbeats.getCoordinator(nowNs) != null);
+      case CLUSTER_CHECK -> onCheck(otherId, source, isServing);
       case CLUSTER_REPORT -> onAnswer(otherId, Answer.read(message.body()), source, nowNs);
       default -> onVerdict(otherId, Verdict.read(message.body()), source);
     }
+  }
+
+  /** Returns why a member of {@code clusterId} ends, which {@code successor} has replaced. */
+  static String describeReplacement(long clusterId, String successor) {
+    return "'stategrid accept-loss' has replaced this member's cluster (clusterId=%x) by %s. Updates that this member's cluster has acknowledged since are not in that one"
+        .formatted(clusterId, successor);
   }
 
   private void onCheck(long otherId, InetSocketAddress source, boolean isServing) {
@@ -186,8 +191,7 @@ final class SplitBrainGuard {
     if (former != null) {
       return former.addresses().isEmpty() && !hasSameSeeds
           ? null
-          : "'stategrid accept-loss' has replaced this member's cluster (clusterId=%x) by %s. Updates that this member's cluster has acknowledged since are not in that one"
-              .formatted(otherId, own);
+          : describeReplacement(otherId, own);
     }
     if (!Collections.disjoint(answer.replacedClusterIds(), listReplacedClusterIds())) {
       return "'stategrid accept-loss' has continued one cluster twice: as this member's (clusterId=%x) and as %s. Empty the directories of the cluster that should not exist"

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Outcome;
 import io.stategrid.ReadStatus;
+import io.stategrid.internal.cluster.RecoveryOrder;
+import io.stategrid.internal.cluster.VoterRecovery;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
@@ -90,7 +93,126 @@ class SplitBrainTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 74: if only old directories run, no member knows that later updates exist")
+  @ExpectedToFail(
+      value = "N43: the member cannot tell an undone restore from a second, mistaken one",
+      withExceptions = AssertionFailedError.class)
+  void memberThatExitedDuringMistakenRestoreDoesNotStopTheCorrectCluster() {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      List<SimulatedProcess> voters = grid.getVoters();
+      List<SimulatedDisk> backups = backUpAndUpdate(grid, voters);
+      grid.stopCluster();
+      List<SimulatedDisk> current = voters.stream().map(each -> each.getDisk().copy()).toList();
+      restoreDirectories(voters, backups);
+      grid.cluster.runUntil(voters.getFirst()::isReady, TIMEOUT);
+      SimulatedProcess late = grid.cluster.addHost(1).getProcesses().getFirst();
+      late.start();
+      grid.cluster.runUntil(late::isReady, TIMEOUT);
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      late.kill();
+      restoreDirectories(voters, current);
+      grid.cluster.runUntil(voters.getFirst()::isReady, TIMEOUT);
+
+      late.setRefusalExpected(true);
+      late.start();
+      grid.cluster.runFor(Duration.ofSeconds(3));
+
+      assertTrue(isServing(voters));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, true", "40, false", "300, true", "300, false"})
+  void memberWithNewerStateEndsAfterAnyNumberOfElections(int electionCount, boolean isRunning) {
+    try (CounterCluster grid = createWithSeeds(3, List.of())) {
+      grid.addVoterProcesses();
+      List<SimulatedProcess> voters = List.copyOf(grid.cluster.getProcesses());
+      SimulatedProcess newer = grid.cluster.addHost(1).getProcesses().getFirst();
+      List<SimulatedDisk> backups = backUpAndUpdate(grid, voters);
+      grid.cluster.runFor(Duration.ofSeconds(3));
+      var split = splitNetwork(grid, List.of(newer));
+      if (!isRunning) {
+        newer.kill();
+      }
+      restoreDirectories(voters, backups);
+      grid.cluster.runUntil(() -> voters.stream().allMatch(SimulatedProcess::isReady), TIMEOUT);
+      grid.submitWrite(voters.getFirst(), CounterCluster.KEY, new CounterCluster.Counter(7, ""));
+      replaceCoordinators(grid, voters, electionCount);
+
+      newer.setRefusalExpected(true);
+      split.remove();
+      if (!isRunning) {
+        newer.start();
+      }
+      grid.cluster.runFor(Duration.ofSeconds(5));
+
+      assertFalse(newer.isRunning());
+    }
+  }
+
+  @Test
+  void memberThatHadClosedJoinsAfterAnyNumberOfElections() {
+    try (CounterCluster grid = new CounterCluster(4)) {
+      List<SimulatedProcess> voters = grid.getVoters();
+      SimulatedProcess absent = listOthers(grid, voters).getFirst();
+      grid.assertIncrementReturns(absent, 1);
+      absent.leave();
+      grid.cluster.runUntil(() -> !absent.isRunning(), TIMEOUT);
+      replaceCoordinators(grid, voters, 300);
+
+      grid.cluster.startAll();
+
+      grid.assertEveryCopyHolds(1);
+    }
+  }
+
+  @Test
+  void membersThatServeWithoutCoordinatorEndOnceTheyReachRecoveredMajority() {
+    try (CounterCluster grid = createWithSeeds(5, 20, List.of())) {
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      List<SimulatedProcess> minority = grid.getReplicas().subList(0, 2);
+      List<SimulatedProcess> majority = listOthers(grid, minority);
+      minority.forEach(process -> process.setRefusalExpected(true));
+      var split = splitNetwork(grid, minority);
+      majority.forEach(SimulatedProcess::kill);
+      majority.forEach(SimulatedProcess::start);
+      for (int step = 0; step < 5; step++) {
+        grid.cluster.runFor(Duration.ofSeconds(2));
+        SimulatedOperator.continueLossAcceptance(majority);
+      }
+      grid.assertIncrementReturns(minority.getFirst(), 1);
+
+      split.remove();
+      grid.cluster.runFor(Duration.ofSeconds(2));
+
+      assertEquals(majority, grid.cluster.getRunningProcesses());
+    }
+  }
+
+  @Test
+  void memberThatOperatorWasShownJoinsAlthoughItMissesTheRecoveryOrder() {
+    try (CounterCluster grid = new CounterCluster(5)) {
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      List<SimulatedProcess> all = List.copyOf(grid.cluster.getProcesses());
+      List<SimulatedProcess> survivors = all.subList(0, 3);
+      all.subList(2, 5).forEach(SimulatedProcess::kill);
+      all.get(2).start();
+      grid.cluster.runFor(Duration.ofSeconds(3));
+      RecoveryOrder order =
+          new VoterRecovery(SimulatedOperator.collectReports(survivors)).createOrder();
+      grid.cluster.runFor(Duration.ofSeconds(2));
+
+      all.subList(1, 3).forEach(each -> each.getNode().getClusterAgent().applyRecoveryOrder(order));
+      grid.cluster.runFor(Duration.ofSeconds(2));
+
+      assertEquals(survivors, grid.cluster.getRunningProcesses());
+      assertNotEquals(0, all.getFirst().getClusterStatus().coordinatorMemberId());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 74: if only old directories run, no member knows that later updates exist",
+      withExceptions = AssertionFailedError.class)
   void clusterWhoseDirectoriesAreAllOldServesNoOldValue() {
     try (CounterCluster grid = new CounterCluster(3)) {
       List<SimulatedProcess> all = grid.cluster.getProcesses();
@@ -280,6 +402,16 @@ class SplitBrainTest {
       grid.cluster.runFor(Duration.ofSeconds(3));
 
       assertFalse(isServing(voters));
+    }
+  }
+
+  /** Pauses {@code count} coordinators, each until its successor has committed that it is down. */
+  private static void replaceCoordinators(
+      CounterCluster grid, List<SimulatedProcess> voters, int count) {
+    for (int i = 0; i < count; i++) {
+      long memberId = voters.getFirst().getClusterStatus().coordinatorMemberId();
+      grid.cluster.findProcess(memberId).pause(Duration.ofMillis(500).toNanos());
+      grid.cluster.runFor(Duration.ofMillis(700));
     }
   }
 

@@ -21,6 +21,7 @@ and nothing was reproduced.
 | Small checkpoints starve a large one | `Checkpointer` orders them by arrival position plus length. |
 | A new epoch discards a snapshot in progress | `LogFollower.follow` keeps it if the source stays. |
 | A subscription allocates before its limit is checked | `ListenerAgent.subscribe` checks first. |
+| Pending updates are limited by count | [Long updates](bug-new-long-updates-exhaust-heap.md) |
 | Key changes and evicted sources | `CipherGuardTest` covers both. |
 
 ## No bug
@@ -33,6 +34,8 @@ and nothing was reproduced.
 | Results stay after lost receipts, or below 32 KiB | They do not grow, and the next request or the caller's expiry frees them. |
 | `PeerTable` never drops a host | Readers may keep its bounds. It is one small object for each boot. |
 | A release with an `updateId` is rejected while the row memory is full | It inserts its id, so it is `REJECTED` as a whole, with the cause, and can be repeated. Until then the book has less headroom, never more. |
+| A session's updates are limited by count | The application chooses `maxInFlight`, and knows the length of its arguments. |
+| A subscription's backlog during a scan may reach 512 MiB | It holds only the changes that arrive during one partition's scan, and docs/api.md counts them as heap. A lower limit would restart that scan for ever. |
 | An unreachable backup does not hold up a seal | The seal must still be committed, and one sealed log opens the partition. |
 
 ## Not settled
@@ -41,8 +44,6 @@ No wrong answer follows from these, but each could exhaust a heap or cause a fai
 
 | Lead | Present bound |
 | --- | --- |
-| Pending updates are limited by count | 16,384 futures, or a session's `maxInFlight`: 256 MiB or more with the longest arguments |
 | Transfers, their copies of the caller table, and `EarlyChunks` | One transfer for each peer and partition, until its timeout; 32 chunks for each follower |
-| A subscription's backlog during a scan | 512 MiB of heap each |
 | No byte budget for the results, frames and feeds of a duty cycle | The send windows limit what one cycle can commit. Lost messages are fetched again. |
 | Packets that await the address resolution of dead hosts fill the send buffer | Plausible with the kernel's default `wmem_max`, of which members warn. |

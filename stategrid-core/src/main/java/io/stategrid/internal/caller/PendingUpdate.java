@@ -115,7 +115,7 @@ public abstract class PendingUpdate implements Completion {
     return routingKey;
   }
 
-  final int getPayloadLength() {
+  public final int getPayloadLength() {
     return payloadLength;
   }
 

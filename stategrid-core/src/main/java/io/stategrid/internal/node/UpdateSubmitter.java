@@ -17,6 +17,14 @@ final class UpdateSubmitter {
   /** Above this, a submission waits. It leaves room in the agent's queue for sessions. */
   private static final int MAX_IN_FLIGHT = 16_384;
 
+  /**
+   * Longer updates also have a lower limit, which bounds their heap. Permits by length would let
+   * short updates starve long ones.
+   */
+  private static final int MAX_SHORT_LENGTH = 2048;
+
+  private static final int MAX_LONG_IN_FLIGHT = 2048;
+
   private static final long QUEUE_RETRY_NS = 100_000;
   private static final long PERMIT_RETRY_MS = 20;
 
@@ -26,6 +34,9 @@ final class UpdateSubmitter {
   private static final String TIMEOUT_ERROR = "no result arrived within update_timeout";
   private static final String IN_FLIGHT_ERROR =
       MAX_IN_FLIGHT + " updates stayed in flight until update_timeout";
+  private static final String LONG_IN_FLIGHT_ERROR =
+      "%d updates of over %d bytes stayed in flight until update_timeout"
+          .formatted(MAX_LONG_IN_FLIGHT, MAX_SHORT_LENGTH);
   private static final String CALLBACK_ERROR =
       "too many futures or their callbacks stayed unfinished until update_timeout";
 
@@ -33,6 +44,12 @@ final class UpdateSubmitter {
   private final long timeoutNs;
   private final Semaphore inFlightPermits = new Semaphore(MAX_IN_FLIGHT);
   private final Runnable permitReleaser = inFlightPermits::release;
+  private final Semaphore longPermits = new Semaphore(MAX_LONG_IN_FLIGHT);
+  private final Runnable longPermitReleaser =
+      () -> {
+        inFlightPermits.release();
+        longPermits.release();
+      };
 
   UpdateSubmitter(CallTracker calls, Duration timeout) {
     this.calls = calls;
@@ -71,12 +88,21 @@ final class UpdateSubmitter {
 
   /** Queues the update, or else aborts its call. */
   private void submit(Update<?> update, Call<?> call) {
-    if (abortIfStopped(call) || !acquirePermit(inFlightPermits, update, call, IN_FLIGHT_ERROR)) {
+    boolean isLong = update.getPayloadLength() > MAX_SHORT_LENGTH;
+    if (abortIfStopped(call)
+        || (isLong && !acquirePermit(longPermits, update, call, LONG_IN_FLIGHT_ERROR))) {
       return;
     }
-    while (!update.trySubmit(permitReleaser)) {
+    if (!acquirePermit(inFlightPermits, update, call, IN_FLIGHT_ERROR)) {
+      if (isLong) {
+        longPermits.release();
+      }
+      return;
+    }
+    Runnable releaser = isLong ? longPermitReleaser : permitReleaser;
+    while (!update.trySubmit(releaser)) {
       if (abortIfDue(update, call, TIMEOUT_ERROR)) {
-        inFlightPermits.release();
+        releaser.run();
         return;
       }
       LockSupport.parkNanos(QUEUE_RETRY_NS); // The agent empties its queue in each duty cycle.

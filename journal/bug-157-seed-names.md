@@ -8,11 +8,13 @@ IPv6 and names of both families, it got no answer.
 **Cause.** The first is [bug 130](bug-130-lowest-seed-without-route.md). In the second, a command takes the family of its
 `bind_address`, whose default is IPv4.
 
-**Fix.** That of bug 130. **The second case is open**: give the command a member's settings, or IPv6 literals as seeds.
+**Fix.** That of bug 130 for the first. For the second, a command with the default address asks over IPv4, and after 1 s also over
+IPv6, each with its own socket. It takes the family of the addresses that the members advertise. `--local-address` also selects the family.
 
-**Other options.** A command would have to try one family after the other, each with its own socket. Not built.
+**Other options.** Both families' addresses in one seed list would count every seed twice, and half of them as silent. The family that
+answers is not enough, since a member on `[::]` answers over both. Before `init` nothing else is known, so for such members that
+command still needs a member's settings; it names the two differing seed lists.
 
-**Cost.** None.
+**Cost.** With such names, one more round trip, and 1 s more if the members use IPv6.
 
-**Test.** `SeedConnectionTest.prefersInterfaceThatReachesOwnSeedAndOthers`; `asksBothAddressesOfDualStackName` is expected to
-fail.
+**Test.** `SeedConnectionTest.prefersInterfaceThatReachesOwnSeedAndOthers`, `DualStackSeedTest`.

@@ -11,9 +11,13 @@ cipher had its own `Cleaner`. (e) The JDK takes the source from the stack of the
 
 **Fix.** (a) The manual says 41 MiB. (b) The algorithms are fetched first, and the JDK's are used otherwise. (c) Port 0 is
 refused. (d) An automatic arena frees the context. (e) If `java.util.logging` is the backend, each record gets its logger's name as
-its source. The dependency on that module is optional. **The loopback address of (c) is open.**
+its source. The dependency on that module is optional.
 
-**Cost.** None.
+A loopback `advertised_address` is refused at the start if every seed other than the member itself is on another machine. One more seed
+on this machine, or a name that does not resolve within 1 s, prevents the refusal: such a cluster may work. Refusing any seed that is not
+loopback would refuse a machine's own address.
 
-**Test.** `EnvironmentTest.secretWorksIfOpenSslOffersNoCipher` and `memberWithPortZeroIsRefused`, `UnloadingTest`;
+**Cost.** A member on loopback waits up to 1 s for the names of its seeds. A second class of the library tests for loopback addresses.
+
+**Test.** `EnvironmentTest.secretWorksIfOpenSslOffersNoCipher` and `memberWithPortZeroIsRefused`, `UnloadingTest`, `LoopbackCheckTest`;
 `LogHandlerTest.recordNamesClassThatLogged`.

@@ -28,7 +28,7 @@ public final class GridAdmin {
    */
   public static void createCluster(GridConfig config) {
     try (SeedConnection seeds = new SeedConnection(config, config.getJoinTimeout());
-        Transport transport = seeds.openTransport(seeds.findLocalAddress())) {
+        Transport transport = seeds.openTransport(seeds.negotiateLocalAddress())) {
       CreationStatus status = seeds.createCluster(transport, _ -> {});
       if (status.kind() != CreationStatus.Kind.CREATED) {
         throw new GridException(
@@ -85,7 +85,7 @@ public final class GridAdmin {
 
   private static Catalog requestCatalog(GridConfig config, @Nullable CatalogChange change) {
     try (SeedConnection seeds = new SeedConnection(config, config.getJoinTimeout());
-        Transport transport = seeds.openTransport(seeds.findLocalAddress())) {
+        Transport transport = seeds.openTransport(seeds.negotiateLocalAddress())) {
       return seeds.requestCatalog(transport, change);
     }
   }

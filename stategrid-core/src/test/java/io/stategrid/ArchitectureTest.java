@@ -132,6 +132,9 @@ class ArchitectureTest {
     noClasses()
         .that()
         .doNotHaveFullyQualifiedName(GridConfig.class.getName())
+        // This one, too, can only refuse a configuration before its member starts.
+        .and()
+        .doNotHaveSimpleName("LoopbackCheck")
         .should()
         .accessTargetWhere(matchMembers(Pattern.compile(".*\\.isLoopback(Address)?")))
         .check(CLASSES);

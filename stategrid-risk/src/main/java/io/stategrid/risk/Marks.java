@@ -2,6 +2,7 @@ package io.stategrid.risk;
 
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
+import io.stategrid.Value;
 
 /** The age, validity and order of a position's mark prices. */
 final class Marks {
@@ -12,6 +13,17 @@ final class Marks {
   private static final int FEED_TIMEOUT_SECONDS = 60;
 
   private Marks() {}
+
+  static void checkMark(
+      ProcessorContext context, Value<InstrumentArguments> arguments, Value<RiskResult> result) {
+    Row<BookLimit> limit = BookRows.getLimitRow(context);
+    Row<Position> position = context.getRow(Position.TABLE, arguments.get().instrument());
+    RiskStatus status =
+        getValidPrice(context, position, limit) == 0
+            ? RiskStatus.NO_VALID_MARK
+            : RiskStatus.APPLIED;
+    BookRows.finishUpdate(context, status, BookRows.getExposureRow(context), limit, result);
+  }
 
   /** Returns the mark price, or 0 if it is missing or has reached the book's maximum age. */
   static long getValidPrice(

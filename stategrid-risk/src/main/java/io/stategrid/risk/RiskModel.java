@@ -100,6 +100,13 @@ public final class RiskModel {
       Processor.of(
           "risk.check_order", 1, IdArguments.class, RiskResult.class, OrderProcessors::checkOrder);
 
+  /**
+   * Changes nothing. It is rejected as {@link RiskStatus#NO_VALID_MARK} unless the mark is valid.
+   */
+  public static final Processor<InstrumentArguments, RiskResult> CHECK_MARK =
+      Processor.of(
+          "risk.check_mark", 1, InstrumentArguments.class, RiskResult.class, Marks::checkMark);
+
   /** Releases the rest of an order's reservation, and refuses a reservation that arrives later. */
   public static final Processor<IdArguments, RiskResult> CLOSE_ORDER =
       Processor.of(
@@ -284,6 +291,7 @@ public final class RiskModel {
             SET_MAX_MARK_AGE,
             RESERVE_ORDER,
             CHECK_ORDER,
+            CHECK_MARK,
             CLOSE_ORDER,
             ACCEPT_ORDER_QUANTITY,
             CREATE_BOOK,

@@ -184,7 +184,7 @@ class RiskModelTest {
             .map(table -> table.getRetention())
             .filter(Objects::nonNull)
             .toList());
-    assertEquals(22, config.getProcessors().size());
+    assertEquals(23, config.getProcessors().size());
   }
 
   @Property(tries = 50, seed = "1")

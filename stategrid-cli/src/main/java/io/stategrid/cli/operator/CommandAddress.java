@@ -15,12 +15,13 @@ record CommandAddress(InetSocketAddress bindAddress, InetSocketAddress advertise
    */
   static CommandAddress findDirectAddress(
       @Nullable InetSocketAddress localAddress, SeedConnection seeds) {
-    InetSocketAddress bound = localAddress != null ? localAddress : seeds.findLocalAddress();
-    return new CommandAddress(
-        bound,
-        bound.getAddress().isAnyLocalAddress()
-            ? new InetSocketAddress(seeds.findLocalAddress().getAddress(), bound.getPort())
-            : bound);
+    if (localAddress != null && !localAddress.getAddress().isAnyLocalAddress()) {
+      seeds.setAddressFamily(localAddress.getAddress());
+      return new CommandAddress(localAddress, localAddress);
+    }
+    InetSocketAddress routed = seeds.negotiateLocalAddress();
+    InetSocketAddress bound = Objects.requireNonNullElse(localAddress, routed);
+    return new CommandAddress(bound, new InetSocketAddress(routed.getAddress(), bound.getPort()));
   }
 
   /**

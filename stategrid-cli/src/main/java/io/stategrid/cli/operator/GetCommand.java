@@ -7,13 +7,15 @@ import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.InstrumentArguments;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -26,6 +28,12 @@ import picocli.CommandLine.Parameters;
         "Shows a book's limit, exposure, headroom and the given positions at one version. Exits"
             + " with 1 if one is absent.")
 public final class GetCommand extends ClusterCommand {
+  /** Reads can work while updates do not, as on a full disk. */
+  private static final long MARK_CHECK_TIMEOUT_SECONDS = 5;
+
+  private static final String UNCHECKED_MARK =
+      " (the mark's validity is unknown, because the partition ran no update)";
+
   @Parameters(index = "0", paramLabel = "BOOK")
   long book;
 
@@ -40,6 +48,7 @@ public final class GetCommand extends ClusterCommand {
         instruments.stream().map(instrument -> Position.TABLE.newRow().setKey(instrument)).toList();
     Row<?>[] rows =
         Stream.concat(Stream.of(limit, exposure), positions.stream()).toArray(Row<?>[]::new);
+    List<String> markNotes;
     try (ClusterConnection connection = openConnection()) {
       // It does not wait for the other partitions, which may be unavailable.
       Grid grid = connection.startMember();
@@ -50,6 +59,7 @@ public final class GetCommand extends ClusterCommand {
             id -> id == partitionId);
       }
       output.printf("book=%d partition=%d%n", book, partitionId);
+      markNotes = describeMarks(grid);
     }
     printRow(
         output,
@@ -66,18 +76,14 @@ public final class GetCommand extends ClusterCommand {
     printRow(output, "exposure", exposure, value -> formatAmount(value.exposure()));
     output.println("new orders: " + describeHeadroom(limit, exposure));
     for (int index = 0; index < positions.size(); index++) {
+      String markNote = markNotes.get(index);
       printRow(
           output,
           "instrument " + instruments.get(index),
           positions.get(index),
           value ->
               "quantity=%d mark_price=%s%s"
-                  .formatted(
-                      value.quantity(),
-                      formatAmount(value.markPrice()),
-                      hasInvalidMark(value, limit)
-                          ? " (no valid mark, so sells are rejected)"
-                          : ""));
+                  .formatted(value.quantity(), formatAmount(value.markPrice()), markNote));
     }
     return exposure.exists() && positions.stream().allMatch(Row::exists) ? 0 : EXIT_NEGATIVE;
   }
@@ -104,13 +110,22 @@ public final class GetCommand extends ClusterCommand {
             formatAmount(unused + exposure - limit.openSellAmount()));
   }
 
-  /** A partition's clock is never behind the Unix time, so this age is a lower bound. */
-  private static boolean hasInvalidMark(Position position, Row<BookLimit> limit) {
-    int maxAgeSeconds = limit.exists() ? limit.get().maxMarkAgeSeconds() : 0;
-    int ageSeconds = (int) Instant.now().getEpochSecond() - position.markWriteSeconds();
-    return position.markPrice() == 0
-        || ageSeconds
-            >= (maxAgeSeconds == 0 ? RiskModel.DEFAULT_MAX_MARK_AGE.toSeconds() : maxAgeSeconds);
+  /** Returns a suffix for each instrument. Only a processor knows a mark's age. */
+  private List<String> describeMarks(Grid grid) {
+    List<CompletableFuture<String>> notes =
+        instruments.stream()
+            .map(instrument ->
+                grid.updateAsync(RiskModel.CHECK_MARK, book, new InstrumentArguments(instrument))
+                    .thenApply(result ->
+                        switch (result.outcome()) {
+                          case APPLIED -> "";
+                          case REJECTED -> " (no valid mark, so sells are rejected)";
+                          default -> UNCHECKED_MARK;
+                        })
+                    .completeOnTimeout(
+                        UNCHECKED_MARK, MARK_CHECK_TIMEOUT_SECONDS, TimeUnit.SECONDS))
+            .toList();
+    return notes.stream().map(CompletableFuture::join).toList();
   }
 
   private static <T> void printRow(

@@ -17,6 +17,7 @@ import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.RiskStatus;
 import io.stategrid.risk.TradeArguments;
 import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -174,6 +176,25 @@ class ClusterCommandsTest {
         .assertMatches(0, "mark_price=1.0000 version", "mark_price=0.0000 (no valid mark");
     grid.update(RiskModel.SET_HALTED, BOOK, new HaltArguments(true));
     cluster.runCommand("get", BOOK).assertMatches(0, "rejected, because the book is halted");
+  }
+
+  @Test
+  void getShowsMarkWhoseAgeIsUnknownToItsPartition() {
+    Grid grid = cluster.members.getMember(0);
+    createBook();
+    int futureSeconds = (int) Instant.now().plusSeconds(3600).getEpochSecond();
+    grid.put(
+        Position.TABLE,
+        BOOK,
+        7,
+        new Position(0, 1_0000, 0, 0, 0, new byte[0], futureSeconds, true, true));
+
+    assertEquals(
+        RiskStatus.NO_VALID_MARK,
+        grid.update(RiskModel.RESERVE_ORDER, BOOK, new OrderArguments(7, -1, 1_0000, "sell"))
+            .value()
+            .status());
+    cluster.runCommand("get", BOOK, 7).assertMatches(0, "mark_price=1.0000 (no valid mark");
   }
 
   /** Returns an empty text while nothing listens at {@code uri}. */

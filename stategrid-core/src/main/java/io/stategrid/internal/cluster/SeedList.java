@@ -39,9 +39,14 @@ public final class SeedList {
   private List<InetSocketAddress> addresses;
 
   public SeedList(GridConfig config, AddressResolver resolver) {
+    this(config, resolver, config.getAdvertisedAddress().getAddress().getClass());
+  }
+
+  /** Creates a list in which a name stands for its addresses of {@code addressFamily}, if any. */
+  public SeedList(GridConfig config, AddressResolver resolver, Class<?> addressFamily) {
     this.resolver = resolver;
     InetSocketAddress ownAddress = config.getAdvertisedAddress();
-    addressFamily = ownAddress.getAddress().getClass();
+    this.addressFamily = addressFamily;
     hasNames = config.getSeeds().stream().anyMatch(SettingParser::hasHostName);
     List<InetSocketAddress> configured =
         config.getSeeds().isEmpty() ? List.of(ownAddress) : config.getSeeds();

@@ -18,11 +18,13 @@ import io.stategrid.internal.transport.HostTransport;
 import io.stategrid.internal.transport.Transport;
 import java.io.IOException;
 import java.net.DatagramSocket;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.UnsupportedAddressTypeException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +48,9 @@ public final class SeedConnection implements AutoCloseable {
   /** How long a refusal or a conflict between seeds may last before it ends the operation. */
   private static final long OBSTACLE_TIMEOUT_NS = 2_000_000_000;
 
+  /** How long the seeds may be silent over IPv4 before they are also asked over IPv6. */
+  private static final long FALLBACK_DELAY_NS = 1_000_000_000;
+
   /** Asks the routing table. */
   interface RouteFinder {
     /**
@@ -57,8 +62,8 @@ public final class SeedConnection implements AutoCloseable {
   private final SecureRandom random = new SecureRandom();
   private final SystemResolver resolver = new SystemResolver();
   private final GridConfig config;
-  private final SeedList seeds;
   private final Duration timeout;
+  private SeedList seeds;
   private List<InetSocketAddress> clusterAddresses = List.of();
   private long obstacleDeadlineNs;
 
@@ -71,10 +76,93 @@ public final class SeedConnection implements AutoCloseable {
 
   /** Returns a free port on the interface that leads to the seeds. It sends nothing to them. */
   public InetSocketAddress findLocalAddress() {
+    awaitSeedAddress();
+    InetSocketAddress local = selectLocalAddress(seeds.getAddresses(), SeedConnection::findRoute);
+    setAddressFamily(local.getAddress());
+    return local;
+  }
+
+  /** Makes each name stand for its addresses with the IP version of {@code localAddress}. */
+  public void setAddressFamily(InetAddress localAddress) {
+    seeds = new SeedList(config, resolver, localAddress.getClass());
+  }
+
+  /**
+   * Works as {@link #findLocalAddress}, but first asks the seeds for their IP version if their
+   * names have both. That is unnecessary if the configuration has another address than the default.
+   */
+  public InetSocketAddress negotiateLocalAddress() {
+    GridConfig defaults = GridConfig.builder().setDataDirectory(config.getDataDirectory()).build();
+    if (config.getAdvertisedAddress().equals(defaults.getAdvertisedAddress())) {
+      awaitSeedAddress();
+      SeedList otherSeeds = new SeedList(config, resolver, Inet6Address.class);
+      if (!otherSeeds.getAddresses().equals(seeds.getAddresses()) && isUsable(otherSeeds)) {
+        if (isUsable(seeds)) {
+          setAddressFamily(probeSeeds(List.of(seeds, otherSeeds)));
+        } else {
+          seeds = otherSeeds;
+        }
+      }
+    }
+    return findLocalAddress();
+  }
+
+  private void awaitSeedAddress() {
     if (!waitUntil(() -> !seeds.getAddresses().isEmpty())) {
       throw createTimeoutError("none of seeds=" + seeds + " resolves to an address");
     }
-    return selectLocalAddress(seeds.getAddresses(), SeedConnection::findRoute);
+  }
+
+  private boolean isUsable(SeedList candidates) {
+    return candidates.getAddresses().stream()
+        .map(seed -> findRoute(null, seed))
+        .anyMatch(local -> local != null && mayBind(local));
+  }
+
+  private boolean mayBind(InetSocketAddress localAddress) {
+    try {
+      checkBindAddress(localAddress);
+      return true;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
+
+  /** Repeats the check that only a loopback address may be bound without a secret. */
+  private void checkBindAddress(InetSocketAddress localAddress) {
+    if (config.getClusterSecret() == null) {
+      config.toBuilder().setBindAddress(localAddress).build();
+    }
+  }
+
+  /** Returns an address with the IP version of the first member that answers, or refuses. */
+  private InetAddress probeSeeds(List<SeedList> candidates) {
+    List<SeedProbe> probes = new ArrayList<>();
+    long startNs = getTimeNs();
+    try {
+      boolean hasAnswer =
+          waitUntil(() -> {
+            if (probes.size() < candidates.size()
+                && getTimeNs() - startNs >= probes.size() * FALLBACK_DELAY_NS) {
+              SeedList next = candidates.get(probes.size());
+              InetSocketAddress local =
+                  selectLocalAddress(next.getAddresses(), SeedConnection::findRoute);
+              probes.add(
+                  new SeedProbe(openTransport(local), local.getAddress(), next, random.nextLong()));
+            }
+            return probes.stream().anyMatch(probe -> probe.pollAddress(getTimeNs()) != null);
+          });
+      if (!hasAnswer) {
+        throw createSilenceError();
+      }
+      return probes.stream()
+          .map(probe -> probe.pollAddress(getTimeNs()))
+          .filter(Objects::nonNull)
+          .findFirst()
+          .orElseThrow();
+    } finally {
+      probes.forEach(SeedProbe::close);
+    }
   }
 
   /** A seed may have no route, or one from a loopback address, which reaches no other seed. */
@@ -116,10 +204,7 @@ public final class SeedConnection implements AutoCloseable {
 
   /** Opens a transport on {@code localAddress}, which the caller must close. */
   public Transport openTransport(InetSocketAddress localAddress) {
-    if (config.getClusterSecret() == null) {
-      // Repeats the check that only a loopback address may be bound without a secret.
-      config.toBuilder().setBindAddress(localAddress).build();
-    }
+    checkBindAddress(localAddress);
     return new HostTransport(
         config,
         random.nextLong(1, Long.MAX_VALUE),
@@ -145,11 +230,7 @@ public final class SeedConnection implements AutoCloseable {
         throw new GridException(client.describeProblem());
       }
       String refusal = transport.getLastRefusal();
-      throw new GridException(
-          refusal != null
-              ? refusal
-              : "no member at %s answered within timeout=%s"
-                  .formatted(seeds, SettingParser.formatDuration(timeout)));
+      throw refusal != null ? new GridException(refusal) : createSilenceError();
     }
     if (client.hasCluster()) {
       clusterAddresses = client.getAnsweringAddresses();
@@ -224,6 +305,12 @@ public final class SeedConnection implements AutoCloseable {
       LockSupport.parkNanos(POLL_INTERVAL_NS);
     }
     return true;
+  }
+
+  private GridException createSilenceError() {
+    return new GridException(
+        "no member at %s answered within timeout=%s"
+            .formatted(seeds, SettingParser.formatDuration(timeout)));
   }
 
   private GridException createTimeoutError(String cause) {

@@ -31,6 +31,7 @@ public final class Platforms {
       throw new GridException(
           "bind_address must have a fixed port, not 0, so that other members can reach it");
     }
+    LoopbackCheck.requireReachableAddress(config);
     DatagramEndpoint endpoint = SegmentingEndpoint.open(config.getBindAddress());
     HostRings rings = null;
     Disk disk = null;

@@ -1,18 +1,11 @@
 package io.stategrid.internal.operator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.stategrid.GridConfig;
-import io.stategrid.internal.cluster.SeedList;
-import io.stategrid.internal.platform.AddressResolver;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The choice of a command's address, with routes that the test defines. It opens no socket. */
 final class SeedConnectionTest {
@@ -43,27 +36,6 @@ final class SeedConnectionTest {
                   ? null
                   : new InetSocketAddress(source, 7400);
             }));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Bug 157: a command without an IPv6 bind_address asks only the IPv4 addresses",
-      withExceptions = AssertionFailedError.class)
-  void asksBothAddressesOfDualStackName() {
-    InetSocketAddress ipv6Address = createAddress("2001:db8::2");
-    AddressResolver resolver =
-        new AddressResolver() {
-          @Override
-          public List<InetSocketAddress> getAddresses(InetSocketAddress name) {
-            return List.of(REMOTE_SEED, ipv6Address);
-          }
-
-          @Override
-          public void close() {}
-        };
-    GridConfig config =
-        GridConfig.builder().setDataDirectory(Path.of("unused")).addSeed("seed.test:7400").build();
-    assertTrue(new SeedList(config, resolver).getAddresses().contains(ipv6Address));
   }
 
   private static InetSocketAddress createAddress(String literal) {

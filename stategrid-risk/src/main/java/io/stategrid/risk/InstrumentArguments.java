@@ -1,0 +1,4 @@
+package io.stategrid.risk;
+
+/** The arguments of {@link RiskModel#CHECK_MARK}. */
+public record InstrumentArguments(long instrument) {}

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -267,8 +268,22 @@ final class FaultGenerator implements ProcessListener {
     checkHealth();
   }
 
-  /** Exceeds the fault model: erases the disks of all hosts but the first. */
-  void eraseOtherHosts() {
+  /** Injects {@code fault} after 300 ms of load. */
+  void runScriptedFault(ScriptedFault fault) {
+    context.scheduler.runFor(300 * MILLISECOND_NS);
+    switch (fault) {
+      case ERASED_HOSTS -> eraseOtherHosts();
+      case SLOW_AGENT -> {
+        SimulatedProcess primary = Objects.requireNonNull(cluster.findPrimary(0));
+        primary.setCycleDelayNs(10 * MILLISECOND_NS);
+        context.scheduler.runFor(1_500 * MILLISECOND_NS);
+        primary.setCycleDelayNs(0);
+      }
+      case BLOCKED_CALL -> owners.blockNextCall(1_000 * MILLISECOND_NS);
+    }
+  }
+
+  private void eraseOtherHosts() {
     List<SimulatedHost> hosts = cluster.getHosts().stream().skip(1).toList();
     context.recordFault("erased_hosts", hosts);
     context.model.addLosses(hosts);

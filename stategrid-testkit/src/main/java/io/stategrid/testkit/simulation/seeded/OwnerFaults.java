@@ -48,6 +48,18 @@ final class OwnerFaults {
     blockTarget = target;
   }
 
+  /** Blocks the next processor call of any process, and no later one. */
+  void blockNextCall(long durationNs) {
+    oracle.setCallBlocker(() -> {
+      oracle.setCallBlocker(() -> {});
+      context.cluster.getRunningProcesses().stream()
+          .filter(SimulatedProcess::isAgentRunning)
+          .findFirst()
+          .orElseThrow()
+          .blockProcessorCall(durationNs, true);
+    });
+  }
+
   void fillRowMemory(SimulatedProcess target) {
     oracle.allowGrowthRejections();
     target.getMemory().setExhausted(true);

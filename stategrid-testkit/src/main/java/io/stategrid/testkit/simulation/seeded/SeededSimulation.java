@@ -82,15 +82,10 @@ public final class SeededSimulation {
     return new SeededSimulation(seed, options).runToEnd();
   }
 
-  /**
-   * Runs {@code seed} with one fault in place of the random ones: only one host keeps its disks.
-   */
-  static SeedResult runSeedWithErasedHosts(long seed) {
+  /** Runs {@code seed} with {@code fault} in place of the random faults. */
+  static SeedResult runSeedWithFault(long seed, ScriptedFault fault) {
     SeededSimulation simulation = new SeededSimulation(seed, SimulationOptions.DEFAULT);
-    simulation.faultStarter =
-        () ->
-            simulation.scheduler.schedule(
-                simulation.parameters.faultPhaseNs() / 2, simulation.faults::eraseOtherHosts);
+    simulation.faultStarter = () -> simulation.faults.runScriptedFault(fault);
     try (LogRedirection _ = new LogRedirection(_ -> {})) {
       return simulation.runToEnd();
     }
@@ -166,6 +161,15 @@ public final class SeededSimulation {
         workload.setPhase(phase);
         hasRecovered = waitUntilResolved(phase.name(), workload::findUnfinishedWork);
       }
+    }
+    if (hasRecovered) {
+      // A former node id keeps the fault model from being reset, so it must not last.
+      waitUntilResolved(
+          "end of the moves",
+          () ->
+              SimulatedOperator.hasMovedDirectory(cluster.getRunningProcesses())
+                  ? "a member still has a former node id"
+                  : null);
     }
     oracle.checkHistory(hasRecovered);
     counters.put(hasRecovered ? "run.recovered" : "run.unavailable_beyond_fault_model", 1L);
@@ -286,6 +290,8 @@ public final class SeededSimulation {
       SimulatedOperator.continueLossAcceptance(cluster.getRunningProcesses());
       scheduler.runFor(SECOND_NS);
     }
+    singleClusterCheck.restartCheck(cluster.getRunningProcesses());
+    cluster.addListener(singleClusterCheck);
   }
 
   /** The first second lets the voter roles and the adaptive timers settle. */

@@ -4,6 +4,7 @@ import io.stategrid.ClusterStatus;
 import io.stategrid.testkit.simulation.ProcessListener;
 import io.stategrid.testkit.simulation.Scheduler;
 import io.stategrid.testkit.simulation.SimulatedProcess;
+import java.util.List;
 
 /** Fails the run if its processes receive committed states of two clusters. */
 final class SingleClusterCheck implements ProcessListener {
@@ -16,6 +17,12 @@ final class SingleClusterCheck implements ProcessListener {
 
   boolean hasClusterOpened() {
     return clusterId != 0;
+  }
+
+  /** Adopts the id that an accepted loss has left, which all {@code processes} must share. */
+  void restartCheck(List<SimulatedProcess> processes) {
+    clusterId = 0;
+    processes.forEach(process -> onClusterStatus(process, process.getClusterStatus()));
   }
 
   @Override

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.SortedMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SeededSimulationTest {
   private static final int SEED_COUNT = 200;
@@ -27,7 +27,6 @@ class SeededSimulationTest {
           "fault.repeated_joins",
           "fault.restart_after_failed_sync",
           "node.callers_expired",
-          "node.cancelled_processor_calls",
           "node.cold_starts",
           "node.copy_repairs",
           "node.copy_snapshots",
@@ -40,7 +39,6 @@ class SeededSimulationTest {
           "node.replica_snapshots",
           "node.request_gaps",
           "node.row_memory_rejections",
-          "node.saturated_windows",
           "node.sealed_starts",
           "node.stale_epoch_appends",
           "node.tails_truncated",
@@ -69,15 +67,26 @@ class SeededSimulationTest {
         "counters that stayed at zero");
   }
 
-  /** About one random seed in a hundred stays unavailable, which is too few to rely on. */
+  /** So few random seeds reach these paths that a correct change can leave none. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-  void givesNoWrongAnswerBeyondFaultModelAndServesAfterAcceptedLoss(long seed) {
-    SeedResult result = SeededSimulation.runSeedWithErasedHosts(seed);
+  @CsvSource({
+    "ERASED_HOSTS, run.unavailable_beyond_fault_model, 8",
+    "SLOW_AGENT, node.saturated_windows, 8",
+    "BLOCKED_CALL, node.cancelled_processor_calls, 1" // A caller with a short timeout cancels
+                                                      // nothing.
+  })
+  void keepsEveryPromiseAndReachesRarePathUnderScriptedFault(
+      ScriptedFault fault, String counterName, int minSeedCount) {
+    int seedCount = 0;
+    for (long seed = 1; seed <= 8; seed++) {
+      SeedResult result = SeededSimulation.runSeedWithFault(seed, fault);
 
-    assertNull(result.failure());
-    assertEquals(1, result.counters().get("run.unavailable_beyond_fault_model"));
-    assertEquals(1, result.counters().get("run.loss_accepted"));
+      assertNull(result.failure(), "seed=" + seed);
+      assertEquals(
+          fault == ScriptedFault.ERASED_HOSTS, result.counters().containsKey("run.loss_accepted"));
+      seedCount += Long.signum(result.counters().getOrDefault(counterName, 0L));
+    }
+    assertTrue(seedCount >= minSeedCount, "seedCount=" + seedCount);
   }
 
   @Test

@@ -138,7 +138,10 @@ class GatewayLoadTest {
     auditor.scanTable(
         Position.TABLE,
         (book, row) -> {
-          if (!row.get().markOnly()) {
+          if (row.get().markOnly()) {
+            assertEquals(0, row.get().quantity());
+            assertTrue(row.getLongKey() >= 0 && row.getLongKey() < 8, "a row that no tick wrote");
+          } else {
             quantities.put(new PositionKey(book, row.getLongKey()), row.get().quantity());
           }
           exposures[(int) book] += row.get().quantity() * TradingFixture.PRICE;

@@ -92,8 +92,14 @@ final class Workload {
     recorder.recordMarker(Kind.DRAINED);
   }
 
-  /** Calls such as {@code Subscription.poll} throw once the member has begun to terminate. */
+  /**
+   * Calls such as {@code Subscription.poll} throw once the member has begun to terminate. No other
+   * cause is excused by a termination that follows.
+   */
   void rethrowUnlessTerminated(GridException exception) {
+    if (!String.valueOf(exception.getMessage()).matches("the member has (closed|failed)")) {
+      throw exception;
+    }
     boolean hasTerminated =
         grid.getTermination()
             .thenApply(_ -> true)

@@ -49,12 +49,18 @@ record OperatorCommands(ProcessCluster cluster, LoopbackAddresses addresses) {
     Result result = runCommand("accept-loss");
     while (result.exitCode() != 0 && System.nanoTime() < deadlineNs) {
       Matcher code = CONFIRMATION_CODE.matcher(result.output());
-      result =
-          code.find()
-              ? runCommand("accept-loss", "--confirm", code.group(1))
-              : runCommand("accept-loss");
+      result = code.find() ? confirmLoss(code.group(1)) : runCommand("accept-loss");
     }
     requireExitCode(result, 0);
+  }
+
+  /** A confirmation must succeed, unless the loss has changed and needs another code. */
+  private Result confirmLoss(String code) throws IOException, InterruptedException {
+    Result result = runCommand("accept-loss", "--confirm", code);
+    if (!CONFIRMATION_CODE.matcher(result.output()).find()) {
+      requireExitCode(result, 0);
+    }
+    return result;
   }
 
   private Result runCommand(String... arguments) throws IOException, InterruptedException {

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 class AcceptLossCommandTest {
   @TempDir Path directory;
 
-  /** Each admission extends the coordinator's wait for absent replicas, here to over 5 s. */
+  /** No admission of a member without replicas may extend the wait for the absent ones. */
   @Test
   void opensEveryPartitionAlthoughProcessesKeepJoining() throws IOException, InterruptedException {
     List<EmbeddedGrid> members = new ArrayList<>();
@@ -43,7 +43,7 @@ class AcceptLossCommandTest {
         Thread.sleep(10);
       }
 
-      for (int count = 0; count < 4; count++) {
+      for (int count = 0; !confirmation.isDone(); count++) {
         members.add(
             startMember(
                 cluster.members.getConfig(0).toBuilder()

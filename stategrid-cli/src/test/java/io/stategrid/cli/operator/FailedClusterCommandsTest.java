@@ -127,7 +127,7 @@ class FailedClusterCommandsTest {
   }
 
   @Test
-  void partlyStartedClusterIsNeverSafeToStop() throws IOException, InterruptedException {
+  void partlyStartedClusterIsNeverSafeToStop() throws IOException {
     List<EmbeddedGrid> restarted = new ArrayList<>();
     try (OperatedCluster cluster = new OperatedCluster(directory, 5)) {
       cluster.runCommand("safe-to-stop", "host-1", "--wait").assertMatches(0);
@@ -142,10 +142,13 @@ class FailedClusterCommandsTest {
       cluster
           .runCommand("safe-to-stop", "host-1", "--wait", "--timeout=3s")
           .assertMatches(1, "NOT safe");
-      OperatedCluster.Result status = cluster.waitForOutput("(2 down, 3 starting)", "status");
-      status.assertMatches(
-          1, "(2 down, 3 starting)", "NO COORDINATOR", "host-4", "the process has exited");
-      assertFalse(status.text().contains("Unavailable: none"), status.text());
+      OperatedCluster.Result status;
+      do {
+        status = cluster.runCommand("status");
+        status.assertMatches(1, "NO COORDINATOR");
+        assertFalse(status.text().contains("Unavailable: none"), status.text());
+      } while (!status.text().contains("(2 down, 3 starting)"));
+      status.assertMatches(1, "host-4", "the process has exited");
     } finally {
       restarted.forEach(EmbeddedGrid::halt);
     }

@@ -37,10 +37,7 @@ class ImportExportTest {
   @Test
   void importsThroughFailoverAndKeepsLiveFillsOfOtherBooks()
       throws IOException, InterruptedException {
-    List<String> lines = new ArrayList<>(List.of(HEADER));
-    for (int index = 0; index < 30_000; index++) {
-      lines.add("%d,%d,0,1.5000,100.0000".formatted(index / 100, index % 100));
-    }
+    List<String> lines = createLargeFileLines();
     Path file = Files.write(directory.resolve("positions.csv"), lines);
     Path prefix = Files.write(directory.resolve("prefix.csv"), lines.subList(0, 151));
     Path invalid =
@@ -72,6 +69,41 @@ class ImportExportTest {
           tradeCount * 10_000,
           grid.get(BookExposure.TABLE, 300, BookExposure.KEY).getValueOrThrow().exposure());
     }
+  }
+
+  @Test
+  void importThroughFailoverKeepsLiveFillsOfItsOwnBook() throws IOException, InterruptedException {
+    Path file = Files.write(directory.resolve("positions.csv"), createLargeFileLines());
+    try (OperatedCluster cluster = new OperatedCluster(directory)) {
+      Grid grid = cluster.members.getMember(0);
+      CompletableFuture<OperatedCluster.Result> result =
+          CompletableFuture.supplyAsync(
+              () -> cluster.runCommand("import", file, "--name=monday"),
+              Thread.ofPlatform()::start);
+      while (grid.get(Position.TABLE, 0, 99).value() == null) {
+        Thread.sleep(1);
+      }
+      cluster.startTrading(0);
+      while (grid.get(Position.TABLE, 0, 99).getValueOrThrow().quantity() == 0) {
+        Thread.sleep(1);
+      }
+      cluster.members.crash(2);
+
+      result.join().assertMatches(0, "is complete");
+      long tradeCount = cluster.stopTrading();
+      for (int instrument = 0; instrument < 100; instrument++) {
+        assertEquals(
+            tradeCount / 100, grid.get(Position.TABLE, 0, instrument).getValueOrThrow().quantity());
+      }
+    }
+  }
+
+  private static List<String> createLargeFileLines() {
+    List<String> lines = new ArrayList<>(List.of(HEADER));
+    for (int index = 0; index < 30_000; index++) {
+      lines.add("%d,%d,0,1.5000,100.0000".formatted(index / 100, index % 100));
+    }
+    return lines;
   }
 
   @Test

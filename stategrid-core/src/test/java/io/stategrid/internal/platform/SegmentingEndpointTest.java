@@ -12,8 +12,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,20 +54,23 @@ class SegmentingEndpointTest {
 
   @Test
   void segmentsWithDamagedHeadersDoNoHarm() {
+    Set<Integer> receivedIds = new HashSet<>();
     for (int count = 0; count < 2000; count++) {
       sendDatagram(100, 5000);
       network.forEach(datagram -> datagram[random.nextInt(12)] = (byte) random.nextInt());
-      receiveDatagrams();
-    }
-    // A damaged id can equal a later datagram's, which then fails the transport's checksum. These
-    // incomplete datagrams evict every such segment.
-    for (int count = 0; count < 300; count++) {
-      sendDatagram(100, 5000);
-      network.removeLast();
+      network.forEach(datagram -> receivedIds.add(getDatagramId(datagram)));
       receiveDatagrams();
     }
 
-    assertArrayEquals(new byte[][] {sendDatagram(100, 5000)}, receiveDatagrams());
+    for (int count = 0; count < 300; count++) {
+      byte[][] expected = {sendDatagram(100, 5000)};
+      // A datagram whose id a damaged segment had may fail the transport's checksum.
+      boolean hasUnusedId = receivedIds.add(getDatagramId(network.getFirst()));
+      byte[][] actual = receiveDatagrams();
+      if (hasUnusedId) {
+        assertArrayEquals(expected, actual);
+      }
+    }
   }
 
   @Test
@@ -75,6 +80,10 @@ class SegmentingEndpointTest {
     assertEquals(
         Math.min(mtu, 65_535) - 28,
         new PathMtuCache(RawMonotonicClock.INSTANCE).getMaxPayloadLength(ADDRESS));
+  }
+
+  private static int getDatagramId(byte[] segment) {
+    return new UnsafeBuffer(segment).getInt(4);
   }
 
   private byte[] sendDatagram(int headLength, int bodyLength) {

@@ -55,6 +55,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A reusable object that is shared between threads, or kept after its call, works or throws. */
 @Timeout(120)
@@ -410,7 +411,9 @@ final class SharedObjectTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 15: a session must not allocate, so it lends each Completion again")
+  @ExpectedToFail(
+      value = "Bug 15: a session must not allocate, so it lends each Completion again",
+      withExceptions = AssertionFailedError.class)
   void keptCompletionThrowsAfterAnyNumberOfHandlerCalls() {
     UpdateSession session = grid.openSession(1);
     List<Completion> completions = new ArrayList<>();

@@ -21,11 +21,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two named members and two without a name, one of which has a UTS namespace of its own. */
+/** Two named members and two without a name, one of which can have a UTS namespace of its own. */
 class ContainerHostTest {
   private static final List<String> CONTAINER_PREFIX =
       List.of(
@@ -49,10 +50,13 @@ class ContainerHostTest {
     }
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void containersOfOneMachineAreOneHost(@TempDir Path directory) throws Exception {
-    assumeTrue(canStartContainer(), "unprivileged user namespaces are unavailable");
+  void containersOfOneMachineAreOneHost(boolean hasOwnNamespace, @TempDir Path directory)
+      throws Exception {
+    assumeTrue(
+        !hasOwnNamespace || canStartContainer(), "unprivileged user namespaces are unavailable");
     List<String> addresses =
         TestProcesses.findFreeAddresses(4).stream().map(SettingParser::formatAddress).toList();
     String seeds = String.join(",", addresses);
@@ -63,7 +67,7 @@ class ContainerHostTest {
         createBuilder(directory, addresses.get(3), seeds).setHostName("other").build();
     ProcessBuilder builder =
         TestProcesses.createJvm(ContainerMember.class, directory, addresses.get(2), seeds);
-    builder.command().addAll(0, CONTAINER_PREFIX);
+    builder.command().addAll(0, hasOwnNamespace ? CONTAINER_PREFIX : List.of());
     Process container = builder.start();
     List<EmbeddedGrid> members = new ArrayList<>();
     try {
@@ -71,7 +75,9 @@ class ContainerHostTest {
         members.add(EmbeddedGrid.start(config, Platforms.openNative(config)));
       }
       GridAdmin.createCluster(defaultConfig);
-      assertEquals("container", container.inputReader().readLine());
+      assertEquals(
+          hasOwnNamespace ? "container" : defaultConfig.getHostName(),
+          container.inputReader().readLine());
       members.forEach(EmbeddedGrid::awaitReady);
       while (members.getFirst().getClusterStatus().members().size() < 4) {
         Thread.sleep(10);

@@ -1,6 +1,7 @@
 package io.stategrid.testkit.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridConfig;
 import io.stategrid.Limits;
@@ -14,6 +15,7 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.UpdateResult;
 import io.stategrid.Value;
+import io.stategrid.internal.cluster.RecoveryReport;
 import io.stategrid.internal.node.Node;
 import io.stategrid.internal.protocol.MessageType;
 import java.time.Duration;
@@ -150,10 +152,23 @@ final class CounterCluster implements AutoCloseable {
         .toList();
   }
 
-  /** Acts as an operator of {@code processes} until the cluster is healthy. */
+  /** Waits until {@code processes} have given up their coordinator, and confirms the loss. */
   void acceptLoss(List<SimulatedProcess> processes) {
     cluster.runFor(Duration.ofSeconds(2));
-    for (int attempt = 0; attempt < 10 && !cluster.isHealthy(); attempt++) {
+    confirmLoss(processes);
+  }
+
+  /**
+   * Runs one {@code accept-loss}, which must make the cluster healthy. Like the command, it
+   * replaces the voters at most once, and then repeats its request, which expires.
+   */
+  void confirmLoss(List<SimulatedProcess> processes) {
+    for (int second = 0; second < 10 && !cluster.isHealthy(); second++) {
+      assertTrue(
+          second == 0
+              || SimulatedOperator.collectReports(processes).stream()
+                  .anyMatch(RecoveryReport::hasCoordinator),
+          "no coordinator after the recovery of the voters");
       SimulatedOperator.continueLossAcceptance(processes);
       cluster.runFor(Duration.ofSeconds(1));
     }

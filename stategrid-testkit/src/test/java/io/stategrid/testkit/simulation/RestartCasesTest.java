@@ -193,7 +193,7 @@ class RestartCasesTest {
       replicas.forEach(SimulatedProcess::start);
       grid.cluster.runFor(Duration.ofSeconds(3));
       assertEquals(ReadStatus.UNAVAILABLE, caller.getClient().read(KEY, newRow()));
-      acceptLoss(grid);
+      grid.confirmLoss(grid.cluster.getRunningProcesses());
 
       grid.assertEveryCopyHolds(10);
       grid.assertAppliedInOrder(grid.submitIncrements(caller, 200), 11);
@@ -220,21 +220,13 @@ class RestartCasesTest {
       voters.forEach(voter -> voter.replaceDisk(grid.cluster.createDisk()));
       voters.getFirst().replaceDisk(oldDisk);
       grid.cluster.getProcesses().forEach(SimulatedProcess::start);
-      acceptLoss(grid);
+      grid.confirmLoss(grid.cluster.getRunningProcesses());
 
       for (SimulatedProcess caller : grid.cluster.getProcesses()) {
         grid.assertIncrementReturns(caller, ++value);
       }
       assertTrue(grid.getPartition().epoch() > lostEpoch);
     }
-  }
-
-  private static void acceptLoss(CounterCluster grid) {
-    for (int attempt = 0; attempt < 10 && !grid.cluster.isHealthy(); attempt++) {
-      SimulatedOperator.continueLossAcceptance(grid.cluster.getRunningProcesses());
-      grid.cluster.runFor(Duration.ofSeconds(1));
-    }
-    grid.cluster.awaitHealth();
   }
 
   static boolean isVoter(SimulatedProcess process) {

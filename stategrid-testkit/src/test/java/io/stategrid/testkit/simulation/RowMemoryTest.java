@@ -138,12 +138,17 @@ class RowMemoryTest {
       shared.runFor(Duration.ofSeconds(1));
 
       assertEquals(Outcome.APPLIED, owner.getClient().write(key, row.setKey(key)).outcome());
-      // An expiry mark follows that write within 1 s, and both members must have sampled it.
-      shared.runFor(Duration.ofSeconds(3));
-      long limitSum =
-          getStatistic(owner, "row_memory_limit_bytes")
-              + getStatistic(newcomer, "row_memory_limit_bytes");
-      assertEquals(MIB, limitSum, 2.0);
+      shared.runFor(Duration.ofMillis(500));
+      // An expiry mark follows that write. The limits lag by its size until both have sampled it.
+      for (int step = 0; step < 5; step++) {
+        long usedBytes = getStatistic(owner, "row_memory_bytes");
+        shared.runFor(Duration.ofMillis(500));
+        long growthBytes = getStatistic(owner, "row_memory_bytes") - usedBytes;
+        long limitSum =
+            getStatistic(owner, "row_memory_limit_bytes")
+                + getStatistic(newcomer, "row_memory_limit_bytes");
+        assertEquals(MIB, limitSum, 2.0 + growthBytes);
+      }
     }
   }
 

@@ -20,4 +20,4 @@ which overwrites a redundant one. Points in the primary's memory alone would be 
 a few hundred more system rows. No format changed; earlier releases ignore these rows.
 
 **Test.** `ElapsedTimeTest.shortenedRetentionAppliesToStoredRowsAtOnce` and `shortenedRetentionAppliesToRowsFromBeforeRestart`,
-`PartitionTimeTest.shortenedRetentionExpiresStoredRowsWithinItsOwnBounds`.
+`PartitionTimeTest.shortenedRetentionExpiresStoredRowsWithinItsOwnBounds`. All three fail with the fix reverted.

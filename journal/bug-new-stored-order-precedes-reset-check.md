@@ -11,4 +11,5 @@ and a new order could pass in between.
 
 **Cost.** Stored orders wait as long as new ones.
 
-**Test.** `GatewayResetTest.storedOrderWaitsForCheckAfterReset`.
+**Test.** `GatewayResetTest.storedOrderWaitsForCheckAfterReset`. It fails if a stored order does not wait for the statuses; no test
+forces the second way.

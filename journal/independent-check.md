@@ -314,3 +314,46 @@ These cases were run once with `stategrid member`, `import` and `export`. None l
 | `EarlyReadTest`, the history checker and the oracle | Stricter: the configured lead replaces an exemption by timing. |
 | `DataDirectoryTest`, `NativeDiskTest`, `CrashRecoveryTest` | Stricter: a refused start must change no file. The case of two damaged manifests moved to `DamagedLogTest`. |
 | `FaultModel` and the simulated operator | One exemption is new, and follows from the design: the loss of one of 2 voters may wait for an operator. In return, an operator must now lose nothing while at most one disk is damaged. |
+
+## Second reading of `d4eddfc..4c25034`
+
+A model that had written none of these changes compared each changed test with its predecessor.
+
+| Test | Judgement |
+| --- | --- |
+| `SegmentingEndpointTest` | Weaker: it evicted the damaged segments before its check. Now nothing is evicted, and each of the next 300 datagrams must arrive intact unless a damaged segment had its id. |
+| `RowMemoryTest` | Weaker: the wait of 3 s hid that the two limits exceed their total by 40 bytes for 100 ms after an expiry mark of 81 bytes. That is the lag of sampling. The sum is checked from 1 s on again, and may differ only by the growth since the last check. |
+| `FailedClusterCommandsTest` | Weaker: it discarded every status before the expected one. Each must now show the outage. |
+| `GatewayFixture.assertTrading` | Accepted. It also requires the end of a suspension, during which the book refuses orders. With its assertion before the wait too, only `appliesBustsAndCorrectionsOnce` of 194 tests failed: its order was still unreconciled. |
+| `OrderGatewayTest` | Accepted. The quantities are asserted where they were. The book now needs a status before it trades, which follows the design. |
+| `ArchitectureTest` | Accepted. `LateReturnReporter` opens a socket and sleeps on the thread of a failed member, so it belongs to the environment. The simulator cannot run it, so `FaultyProcessorTest` does. |
+| `LongCallTest`, `FaultyProcessorTest` | Stricter. The expected failure moved to real members and passes. The first call now stays blocked while the processor is retired. |
+| `AnonymousMappingTest` | Accepted. It was an expected failure. It measures the resident size, because `mincore` counts the shared zero page, which takes no memory. |
+| `RiskModelTest` | Accepted. The counts are still exact, with one more table and three more processors. |
+| `BlockedMemberTest`, `InitCommandTest` | Accepted. The first repeats only its setup. In the second, either `init` may win, and the other's result is now checked. |
+| `MemberLifecycleTest`, `WildcardAddressTest`, `SharedObjectTest`, `FakeCluster`, `RestartCasesTest`, `UpdateCasesTest`, `GatewayIdentityTest`, `GatewayRandomTest`, `UpgradeTest`, `ReroutingTest`, `LogHandlerTest`, `PositionReaderTest`, `ElapsedTimeTest`, the acceptance checks | Stricter: more cases or checks, or an expected failure that now passes. `noRowOutlivesItsRetentionByMoreThanAnEighth` checks nothing in a run without a late read. |
+| `CatchUpTest`, `ClusterCommandsTest`, `ControlFormatTest`, `PartitionTimeTest`, `RepeatedImportTest`, `OrderMigrationTest`, `SplitBrainTest`, `GatewayGapTest`, `GatewayResetTest`, `GatewayUpgradeTest` | The old cases assert the same. Helpers were extracted, and cases added. |
+
+### Restored checks
+
+None of them showed a bug.
+
+| What was loose | Now |
+| --- | --- |
+| `SeededSimulationTest` required three paths that only 2, 4 and 5 of its 200 seeds reached | A scripted fault reaches each in further seeds, with the same oracle. The rarest remaining path has 9 seeds. |
+| K91: any block excused a cancellation, and any two a suspension | The oracle times the calls. With a limit of 200 ms in the product, seed 48 fails. |
+| The check for one cluster ended at an accepted loss | It resumes with the new id. |
+| A former node id that never ends widened the fault model | It must end within the recovery. |
+| K89: the scripted operator could replace the voters ten times | Once, as the command does. Only the request that expires is repeated. |
+| K93: no test accepted a loss during a change of voters | `VoterChangeLossTest`: four kinds of change, with each host erased or absent |
+| K90: a termination excused any exception just before it | Only "the member has closed" or "failed" |
+| The acceptance test repeated a confirmed `accept-loss` that had failed | Only if it asks for another code |
+| `AcceptLossCommandTest` ended its joins after 4 | They continue until the command ends. |
+| No import ran through a failover while one of its books traded | `ImportExportTest.importThroughFailoverKeepsLiveFillsOfItsOwnBook` |
+| `GatewayLoadTest` ignored `markOnly` rows | They must be flat, and of a marked instrument. |
+| K86: `ContainerHostTest` was skipped without user namespaces | A case without a namespace always runs. |
+| K100: no test named the timing controllers | `AccusationDelayTest` and `StallMeterTest`. The other four, and a congested successor, still have no test of their own. |
+| `RunCommandTest` failed after a stall of 5 s, with a process of an earlier test, or with an equal process id in another container | It counts dropped updates, ignores earlier processes, and draws its address. These causes were found by reading. |
+
+These remain: K92, K95 to K99, one forward-stepping clock and at least 3 hosts in the seeds, acceptance faults that wait for all voters,
+and the timeouts of 60 s in `TestCluster`.

@@ -73,7 +73,7 @@ class SeededSimulationTest {
     "ERASED_HOSTS, run.unavailable_beyond_fault_model, 8",
     "SLOW_AGENT, node.saturated_windows, 8",
     "BLOCKED_CALL, node.cancelled_processor_calls, 1" // A caller with a short timeout cancels
-                                                      // nothing.
+    // nothing.
   })
   void keepsEveryPromiseAndReachesRarePathUnderScriptedFault(
       ScriptedFault fault, String counterName, int minSeedCount) {

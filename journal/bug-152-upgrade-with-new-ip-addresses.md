@@ -9,8 +9,11 @@
 
 **Fix.** None. Upgrade on the old IP addresses, or run `accept-loss`.
 
-**Other options.** Trusting any DNS name at the first start would fix it. But a copy in a test environment, which has DNS names
-too, has exactly the same files and would then take its original's node id and contact that cluster. An outage that one command
-ends is better than that.
+**Failed attempt.** Trusting a DNS name at the first start made the test pass. But a copy in a test environment, under a name of its own,
+then took the node id of its running original, whose addresses it also knows. The two cases have the same files and the same `host_name`,
+and differ only in a name that the files do not hold. So no rule can tell them apart.
 
-**Test.** `UpgradedAddressTest` is expected to fail.
+**Other options.** Silence at the old addresses proves nothing, since the original may be stopped or cut off. Accepting the loss
+automatically when every voter has moved would start a second history on any set of copies. An outage that one command ends is better.
+
+**Test.** In `UpgradedAddressTest`, `keepsNodeIdWhenItsNameHasNewIpAddress` is expected to fail, and `copyWithOwnNameTakesNewNodeId` refuted the attempt.

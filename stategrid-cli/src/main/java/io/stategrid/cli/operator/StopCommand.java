@@ -65,7 +65,14 @@ public final class StopCommand extends ClusterCommand {
         failures.forEach(failure -> output.println("  " + failure));
         return EXIT_NEGATIVE;
       }
-      output.println("Every member has saved its replicas: the cluster has stopped.");
+      output.println("Every running member has saved its replicas: the cluster has stopped.");
+      survey.members().stream()
+          .filter(member -> !hasReported(member))
+          .forEach(member ->
+              output.println(
+                  "  Seems to have exited earlier. If a firewall rejects its port, check that it"
+                      + " does not run: "
+                      + member.formatName()));
       return 0;
     }
   }

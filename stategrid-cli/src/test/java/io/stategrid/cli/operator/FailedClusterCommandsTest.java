@@ -56,6 +56,15 @@ class FailedClusterCommandsTest {
   }
 
   @Test
+  void stopNamesMemberOfWhichItKnowsOnlyTheClosedPort() throws IOException, InterruptedException {
+    try (OperatedCluster cluster = new OperatedCluster(directory, 4)) {
+      cluster.members.crash(3);
+      cluster.waitForOutput("Unavailable: none", "status");
+      cluster.runCommand("stop").assertMatches(0, "check that it does not run: host-3");
+    }
+  }
+
+  @Test
   void namesFailedNonOwnerOnlyWhileItMayStillRun() throws IOException, InterruptedException {
     try (OperatedCluster cluster = new OperatedCluster(directory)) {
       InetSocketAddress address = TestProcesses.findFreeAddresses(1).getFirst();

@@ -1,0 +1,9 @@
+# `stop` exits with 0 while a member runs behind a rejecting firewall (open)
+
+- **Found by:** independent model-run testing of the operator's tools. A variant of [bug 128](bug-128-stop-with-silent-member.md).
+- **Symptom:** A `reject` rule cut one member off. `status` said that it had exited, and `stop` that every member had saved its replicas.
+  It still ran. No data was lost: it can commit nothing without the others.
+- **Cause:** A closed port counts as an exit, and such a rule answers with the same ICMP message as a closed port.
+- **Fix:** None for the exit code. `stop` now names each member that has not confirmed, and says what to check.
+- **Rejected:** Exiting with 1 for every closed port. The command cannot tell the two apart, so each stop after a crash would fail.
+- **Test:** `FailedClusterCommandsTest.stopNamesMemberOfWhichItKnowsOnlyTheClosedPort`. A firewall rule needs root, and without one the case is a crash.

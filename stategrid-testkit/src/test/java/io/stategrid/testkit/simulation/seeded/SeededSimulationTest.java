@@ -72,8 +72,8 @@ class SeededSimulationTest {
   @CsvSource({
     "ERASED_HOSTS, run.unavailable_beyond_fault_model, 8",
     "SLOW_AGENT, node.saturated_windows, 8",
-    "BLOCKED_CALL, node.cancelled_processor_calls, 1" // A caller with a short timeout cancels
-    // nothing.
+    // Only 4 of these seeds cancel the call.
+    "BLOCKED_CALL, node.cancelled_processor_calls, 1"
   })
   void keepsEveryPromiseAndReachesRarePathUnderScriptedFault(
       ScriptedFault fault, String counterName, int minSeedCount) {

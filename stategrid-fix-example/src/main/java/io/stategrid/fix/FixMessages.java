@@ -54,7 +54,7 @@ final class FixMessages {
     if (order.clientOrderId == null) {
       message.setField(new OrderID(order.key.id()));
     }
-    message.setField(new OrdStatusReqID(order.key.id()));
+    message.setField(new OrdStatusReqID(order.getStatusRequestId()));
     return message;
   }
 

@@ -43,6 +43,11 @@ record OrderKey(String id, boolean isClientId) {
     return !isClientId && id.endsWith("/" + clientOrderId);
   }
 
+  /** Returns an OrdStatusReqID. Orders in different books may have equal keys. */
+  String formatRequestId(long book) {
+    return formatRowKey(Long.toString(book));
+  }
+
   /** Several sessions may trade one book, and FIX ids are unique only within a session. */
   String formatRowKey(String sessionName) {
     return sessionName + (isClientId ? "/" : "#") + id;

@@ -67,23 +67,22 @@ final class ReportHandler {
         requestedOrder =
             requests.findOrder(
                 report.fields().findValue(OrdStatusReqID.FIELD),
-                report.fields().findValue(ClOrdID.FIELD));
+                report.fields().findValue(ClOrdID.FIELD),
+                book);
       }
       Resolution resolution = resolver.resolveOrder(report, requestedOrder);
       TrackedOrder order = resolution.order();
       if (requestedOrder == null && report.isStatusReply()) {
         requestedOrder = order;
       }
-      if (requestedOrder != null) {
-        requests.removeRequest(requestedOrder);
-      }
+      boolean wasRequested = requestedOrder != null && requests.removeRequest(requestedOrder);
       if (order != null) {
         book = order.book;
       } else {
         order = adoptOrder(report, resolution.key(), book);
       }
       if (order != null) {
-        applyReport(report, order, resolution);
+        applyReport(report, order, resolution, wasRequested);
       }
     } catch (GridException exception) {
       throw exception;
@@ -119,8 +118,13 @@ final class ReportHandler {
     String storedId = message == null ? null : message.findValue(ClOrdID.FIELD);
     String rejectedType = type != null ? type : storedType;
     if (MsgType.ORDER_STATUS_REQUEST.equals(rejectedType)) {
+      String storedRequestId = message == null ? null : message.findValue(OrdStatusReqID.FIELD);
       applyRequestReject(
-          reject, requests.findOrder(referenceId, storedId != null ? storedId : referenceId));
+          reject,
+          requests.findOrder(
+              storedRequestId != null ? storedRequestId : referenceId,
+              storedId != null ? storedId : referenceId,
+              null));
       return;
     }
     if (rejectedType != null && !rejectedType.equals(MsgType.ORDER_SINGLE)) {
@@ -157,7 +161,8 @@ final class ReportHandler {
     }
   }
 
-  private void applyReport(VenueReport report, TrackedOrder order, Resolution resolution) {
+  private void applyReport(
+      VenueReport report, TrackedOrder order, Resolution resolution, boolean wasRequested) {
     boolean isNewOrder = resolution.order() == null;
     boolean wasOpen = orders.findOrder(order.key, order.book) != null;
     if (!report.isOrderDenied() || report.hasFills()) {
@@ -209,7 +214,8 @@ final class ReportHandler {
     if (result.open() && arguments.orderPrice() == 0 && !wasOpen && !order.isOwn) {
       checkReservedPrice(report, order);
     }
-    confirmResult(report, order, result, resolution.isAmbiguous() && !report.isStatusReply());
+    confirmResult(
+        report, order, result, resolution.isAmbiguous() && !report.isStatusReply(), wasRequested);
   }
 
   private void updateOrder(
@@ -240,7 +246,11 @@ final class ReportHandler {
 
   /** Asks for the order's status unless the result is known to agree with the venue. */
   private void confirmResult(
-      VenueReport report, TrackedOrder order, ReportResult result, boolean isAmbiguous) {
+      VenueReport report,
+      TrackedOrder order,
+      ReportResult result,
+      boolean isAmbiguous,
+      boolean wasRequested) {
     if (result.reopened() || (result.uncertain() && report.isOrderEnded())) {
       order.isEndReported = true;
     }
@@ -248,7 +258,7 @@ final class ReportHandler {
       // Each logon asks for the open orders anyway.
       closedOrders.addDueEntry(LocalDate.now(ZoneOffset.UTC), order.book, order.key);
     }
-    if (result.uncertain() && report.isStatusReply()) {
+    if (result.uncertain() && wasRequested) {
       requests.requireStatusLater(order);
     } else if (result.uncertain() || isAmbiguous) {
       requests.requireStatus(order);
@@ -261,7 +271,7 @@ final class ReportHandler {
     if (result.unreconciled()) {
       LOGGER.log(
           Level.WARNING,
-          "book=%d refuses orders: the booked quantity of order=%s differs from the CumQty after report=%s"
+          "book=%d refuses orders: the booked trades of order=%s differ from the CumQty, AvgPx or legs after report=%s"
               .formatted(order.book, order.key.formatRowKey(risk.getSessionName()), report));
       // A fill can overtake a status reply, so the first reply that differs is checked by another.
       if (!report.isStatusReply() || !order.isUnreconciled) {

@@ -37,7 +37,7 @@ final class StatusRequests {
   private final ReceivedNumbers received;
   private final ClosedOrderLog closedOrders;
 
-  /** By OrdStatusReqID, which is the id in the order's key. */
+  /** By OrdStatusReqID. */
   private final Map<String, Request> requests = new ConcurrentHashMap<>();
 
   /** Those of {@link #requests} without whose reply a position may be wrong. */
@@ -59,7 +59,7 @@ final class StatusRequests {
 
   void requestStatus(TrackedOrder order) {
     Request request = new Request(order);
-    if (requests.putIfAbsent(order.key.id(), request) == null) {
+    if (requests.putIfAbsent(order.getStatusRequestId(), request) == null) {
       sendRequest(request);
     }
   }
@@ -67,16 +67,17 @@ final class StatusRequests {
   /** The order's book gets no new order until the reply. */
   void requireStatus(TrackedOrder order) {
     requestStatus(order);
-    Request request = requests.get(order.key.id());
+    Request request = requests.get(order.getStatusRequestId());
     if (request != null) {
-      requiredRequests.put(order.key.id(), request);
+      requiredRequests.put(order.getStatusRequestId(), request);
     }
   }
 
   /** Works as {@link #requireStatus}, but leaves the request to {@link #pollRequests}. */
   void requireStatusLater(TrackedOrder order) {
     requiredRequests.put(
-        order.key.id(), requests.computeIfAbsent(order.key.id(), _ -> new Request(order)));
+        order.getStatusRequestId(),
+        requests.computeIfAbsent(order.getStatusRequestId(), _ -> new Request(order)));
   }
 
   /** Adds an order that no report has closed to the check after a reset. */
@@ -100,12 +101,16 @@ final class StatusRequests {
   }
 
   /** Returns the order of the request that a reply or a reject names, or null. */
-  @Nullable TrackedOrder findOrder(@Nullable String requestId, @Nullable String clientOrderId) {
+  @Nullable TrackedOrder findOrder(
+      @Nullable String requestId, @Nullable String clientOrderId, @Nullable Long book) {
     Request request = requestId == null ? null : requests.get(requestId);
     if (request != null || clientOrderId == null) {
       return request == null ? null : request.order;
     }
-    request = requests.get(clientOrderId);
+    request =
+        book == null
+            ? null
+            : requests.get(OrderKey.ofClientId(clientOrderId).formatRequestId(book));
     if (request != null && clientOrderId.equals(request.order.getRequestedId())) {
       return request.order;
     }
@@ -116,21 +121,24 @@ final class StatusRequests {
         .orElse(null);
   }
 
-  /** Allows a further request for the order. Its book waits until {@link #releaseBook}. */
-  void removeRequest(TrackedOrder order) {
-    requests.remove(order.key.id());
+  /**
+   * Allows a further request for the order. Its book waits until {@link #releaseBook}. Returns
+   * whether a request was unanswered.
+   */
+  boolean removeRequest(TrackedOrder order) {
+    return requests.remove(order.getStatusRequestId()) != null;
   }
 
   /** Ends the wait for a request that was removed, unless another is required in its place. */
   void releaseBook(TrackedOrder order) {
     requiredRequests.computeIfPresent(
-        order.key.id(), (id, request) -> requests.get(id) == request ? request : null);
+        order.getStatusRequestId(), (id, request) -> requests.get(id) == request ? request : null);
     requestDueEntries();
   }
 
   /** A rejected request is sent again by {@link #pollRequests}. */
   void markRejected(TrackedOrder order) {
-    Request request = requests.get(order.key.id());
+    Request request = requests.get(order.getStatusRequestId());
     if (request != null) {
       request.isSent = false;
     }

@@ -91,6 +91,11 @@ final class TrackedOrder {
     return order;
   }
 
+  /** Returns the OrdStatusReqID of a status request. */
+  String getStatusRequestId() {
+    return key.formatRequestId(book);
+  }
+
   /** Returns the ClOrdID of a status request. FIX requires one, so the OrderID may stand in. */
   String getRequestedId() {
     String id = clientOrderId;

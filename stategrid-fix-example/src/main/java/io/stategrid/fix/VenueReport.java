@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.Account;
+import quickfix.field.AvgPx;
 import quickfix.field.ClOrdID;
 import quickfix.field.CopyMsgIndicator;
 import quickfix.field.CumQty;
@@ -300,7 +301,8 @@ record VenueReport(FixFields fields) {
             ? computeSharedId(instrument, isBuy, cumulativeQuantity, tradeQuantity)
             : "",
         computeDigest(sessionName).getLeastSignificantBits(),
-        fields.isFlagSet(CopyMsgIndicator.FIELD));
+        fields.isFlagSet(CopyMsgIndicator.FIELD),
+        findAveragePrice());
   }
 
   @Override
@@ -466,6 +468,15 @@ record VenueReport(FixFields fields) {
             .movePointRight(RiskModel.DECIMAL_PLACES)
             .setScale(0, RoundingMode.HALF_EVEN)
             .longValueExact();
+  }
+
+  /** Returns 0 unless AvgPx is readable, because an execution is booked without it. */
+  private long findAveragePrice() {
+    try {
+      return findPrice(AvgPx.FIELD);
+    } catch (IllegalArgumentException | ArithmeticException _) {
+      return 0;
+    }
   }
 
   private boolean hasRejectReason(int reason) {

@@ -219,6 +219,36 @@ class GatewayIdentityTest extends VenueModelFixture {
   }
 
   @Test
+  void refusesOrdersWhileLegsThatGapFillReplacedAreMissing() throws Exception {
+    startGateway();
+    String summary = model.fillOrder(placeSpread(), 100, "442=3");
+    assertTrading(0, 100);
+    breakConnection();
+    sendLegs(summary, "");
+    session.clearStore();
+    restoreConnection();
+    assertRefusingOrders();
+    sendLegs(summary, "");
+    assertTrading(100, 0);
+  }
+
+  @Test
+  void haltsForSecondDropCopyThatMatchesOneExecution() throws Exception {
+    startGateway();
+    try (SocketVenue copySession = new SocketVenue("COPY" + book);
+        var _ = createGateway(grid, copySession, "TargetCompID=COPY" + book)) {
+      String trade = model.fillOrder(placeOrder("a", 100), 100, "75=20270107");
+      session.awaitProcessing();
+      copySession.sendMessage("8", trade + "|797=Y");
+      copySession.awaitProcessing();
+      assertTrading(100, 0);
+      copySession.sendMessage("8", VenueModel.editReport(trade, "11=m|75=20270108|797=Y"));
+      copySession.awaitProcessing();
+      assertRefusingOrders();
+    }
+  }
+
+  @Test
   void spreadStaysReservedAfterLegsInParts() throws Exception {
     startGateway();
     ModelOrder order = placeSpread();

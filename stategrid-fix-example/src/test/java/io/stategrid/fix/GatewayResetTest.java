@@ -8,6 +8,8 @@ import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.fix.VenueModel.ModelOrder;
 import io.stategrid.risk.IdArguments;
+import io.stategrid.risk.MarkArguments;
+import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.OrderState;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
@@ -47,6 +49,64 @@ class GatewayResetTest extends VenueModelFixture {
     discardBust();
     beginDay();
     assertRefusingOrders();
+  }
+
+  @Test
+  void resentStatusReplyWithLowerTotalDoesNotEndCheck() throws Exception {
+    discardBust();
+    session.requestHandler =
+        request -> {
+          session.requestHandler = model::handleRequest;
+          model.sendReport(model.findOrder("a"), "I", "97=Y|790=" + request.get(790));
+        };
+    beginDay();
+    assertRefusingOrders();
+    waitUntil(
+        () -> grid.get(OpenOrder.TABLE, book, venue.getGatewaySessionId() + "/a").value() != null);
+  }
+
+  /** The other order has the ClOrdID in another book, or the same text as its OrderID. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksEachOfTwoClosedOrdersWithEqualId(boolean hasClientId) throws Exception {
+    startGateway();
+    ModelOrder other =
+        hasClientId
+            ? model.createOrder("1001", createOtherBook(), 1)
+            : model.createOrder(null, book, 1);
+    other.orderId = "1001";
+    model.endOrder(other, "4", "");
+    session.awaitProcessing();
+    ModelOrder order = placeOrder("1001", 100);
+    model.fillOrder(order, 100, "17=t");
+    endDay();
+    order.finalStatus = "4";
+    model.bustTrade(order, "t", 100, "");
+    session.requestHandler =
+        request -> {
+          boolean isOwn = request.get(1).equals("" + book) && !request.containsKey(37);
+          model.sendReport(isOwn ? order : other, "I", "790=" + request.get(790));
+        };
+    beginDay();
+    assertRefusingOrders();
+  }
+
+  /** A tick at 0 is no valid mark, so the trade then sets the mark. */
+  @ParameterizedTest
+  @CsvSource({"0, 9, true", "0, 1, false", "0, 0, false", "10000, 9, false"})
+  void detectsPriceCorrectionThatResetDiscards(long tickPrice, long averagePrice, boolean isRefused)
+      throws Exception {
+    grid.update(RiskModel.MARK, book, new MarkArguments(INSTRUMENT, tickPrice, 1));
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    model.fillOrder(order, 100, "17=t|6=1");
+    endDay();
+    session.requestHandler =
+        request -> model.sendReport(order, "I", "6=" + averagePrice + "|790=" + request.get(790));
+    beginDay();
+    assertEquals(isRefused, isRefusingOrders());
+    model.correctTrade(order, "t", 100, 100, "17=c|31=9|6=9");
+    assertTrading(100, 0);
   }
 
   @Test

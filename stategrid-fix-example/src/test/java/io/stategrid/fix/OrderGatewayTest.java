@@ -155,6 +155,10 @@ class OrderGatewayTest extends GatewayFixture {
     assertTrading(50, 50);
     deliverMessages(order.createCancellation());
     deliverMessages(pendingNew, acknowledgement, restatement, resentStatus, firstFill, secondFill);
+    assertEquals(List.of(50L, 0L), List.of(getQuantity(INSTRUMENT), getReservedQuantity()));
+    // The resent status could also follow a lost bust.
+    venue.takeStatusRequest("a");
+    deliverMessages(order.createReport(ExecType.ORDER_STATUS));
     assertTrading(50, 0);
   }
 

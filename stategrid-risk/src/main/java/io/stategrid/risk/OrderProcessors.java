@@ -74,6 +74,7 @@ final class OrderProcessors {
     order.setLong(OrderState.BOOKED, order.getLong(OrderState.CUMULATIVE));
     order.setInt(OrderState.MISSING_LEG_COUNT, 0);
     order.setLong(OrderState.SUMMARY_QUANTITY, 0);
+    OrderRows.setAveragePrice(order, 0);
     finishOrderUpdate(context, orderId, order, result);
   }
 

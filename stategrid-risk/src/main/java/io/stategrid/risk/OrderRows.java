@@ -67,6 +67,12 @@ final class OrderRows {
     order.setLong(OrderState.LIMIT_PRICE, price);
   }
 
+  /** Records the average price of what is booked, or 0 if it is unknown. */
+  static void setAveragePrice(Row<OrderState> order, long price) {
+    order.setLong(OrderState.AVERAGE_PRICE, price);
+    order.setBoolean(OrderState.PRICE_MISMATCH, false);
+  }
+
   /**
    * Adds a change of the position, in {@code signedQuantity}, for which the venue gave no totals.
    * It first closes a difference to the reported quantity; the venue's totals follow the rest.
@@ -80,6 +86,7 @@ final class OrderRows {
     order.setLong(BOOKED, Math.addExact(order.getLong(BOOKED), quantity));
     order.setLong(CUMULATIVE, Math.addExact(cumulativeQuantity, remainder));
     order.setLong(LEAVES, Math.max(0, order.getLong(LEAVES) - Math.max(0, remainder)));
+    setAveragePrice(order, 0);
   }
 
   /**
@@ -98,10 +105,20 @@ final class OrderRows {
             order.getLong(LEAVES),
             Math.addExact(
                 Math.max(0, missingQuantity), order.getLong(OrderState.SUMMARY_QUANTITY)));
-    boolean isUnreconciled = missingQuantity != 0;
+    if (order.getInt(OrderState.MISSING_LEG_COUNT) <= 0) {
+      order.setBoolean(OrderState.LEGS_OVERDUE, false);
+    }
+    boolean isUnreconciled =
+        missingQuantity != 0
+            || order.getBoolean(OrderState.PRICE_MISMATCH)
+            || order.getBoolean(OrderState.LEGS_OVERDUE);
     boolean isOpen = reservedQuantity != 0 || isUnreconciled;
+    boolean isFirstOrder = order.getInt(SIDE) != 0 && !limit.getBoolean(BookLimit.HAS_ORDERS);
+    if (isFirstOrder) {
+      limit.setBoolean(BookLimit.HAS_ORDERS, true);
+    }
     if (!isOpen && !isOpen(order)) {
-      return false;
+      return isFirstOrder;
     }
     if (isUnreconciled != order.getBoolean(UNRECONCILED)) {
       order.setBoolean(UNRECONCILED, isUnreconciled);
@@ -109,7 +126,6 @@ final class OrderRows {
           BookLimit.UNRECONCILED_ORDER_COUNT,
           limit.getInt(BookLimit.UNRECONCILED_ORDER_COUNT) + (isUnreconciled ? 1 : -1));
     }
-    limit.setBoolean(BookLimit.HAS_ORDERS, true);
     Row<OpenOrder> reservation = context.getRow(OpenOrder.TABLE, orderId);
     replaceReservation(context, order, reservation, reservedQuantity * order.getInt(SIDE));
     if (isOpen) {
@@ -172,6 +188,10 @@ final class OrderRows {
     target.setInt(OrderState.REPORT_DAY, source.getInt(OrderState.REPORT_DAY));
     target.setBoolean(OrderState.DONE_FOR_DAY, source.getBoolean(OrderState.DONE_FOR_DAY));
     target.setBoolean(OrderState.RESTARTED, source.getBoolean(OrderState.RESTARTED));
+    target.setLong(OrderState.AVERAGE_PRICE, source.getLong(OrderState.AVERAGE_PRICE));
+    target.setLong(OrderState.TRADE_SEQUENCE, source.getLong(OrderState.TRADE_SEQUENCE));
+    target.setBoolean(OrderState.PRICE_MISMATCH, source.getBoolean(OrderState.PRICE_MISMATCH));
+    target.setBoolean(OrderState.LEGS_OVERDUE, source.getBoolean(OrderState.LEGS_OVERDUE));
     if (source.getLength(OrderState.CLIENT_ORDER_ID) > 0) {
       target.setString(OrderState.CLIENT_ORDER_ID, source.getString(OrderState.CLIENT_ORDER_ID));
     }

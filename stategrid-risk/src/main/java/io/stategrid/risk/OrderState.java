@@ -37,6 +37,11 @@ import java.time.Duration;
  * @param restarted whether the row has described an earlier order with the same ids
  * @param clientOrderId the id by which the venue knows the order, if it is not part of the row key
  * @param aliasedOrderId in a closed row whose {@code side} is 0, the order that this id also names
+ * @param averagePrice the {@link ReportArguments#averagePrice} of the newest execution, or 0
+ * @param tradeSequence the book's update counter at the order's newest reported trade, or 0
+ * @param priceMismatch whether a status reply had another {@code averagePrice}, while that trade
+ *     had set the position's mark
+ * @param legsOverdue whether a status reply has arrived before the missing legs
  */
 public record OrderState(
     long instrument,
@@ -60,7 +65,11 @@ public record OrderState(
     boolean doneForDay,
     boolean restarted,
     String clientOrderId,
-    String aliasedOrderId) {
+    String aliasedOrderId,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long averagePrice,
+    long tradeSequence,
+    boolean priceMismatch,
+    boolean legsOverdue) {
   /** How long a closed order is remembered. */
   public static final Duration CLOSED_RETENTION = Duration.ofDays(7);
 
@@ -96,4 +105,8 @@ public record OrderState(
   static final BooleanField<OrderState> RESTARTED = SCHEMA.getBooleanField("restarted");
   static final BytesField<OrderState> CLIENT_ORDER_ID = SCHEMA.getBytesField("clientOrderId");
   static final BytesField<OrderState> ALIASED_ORDER_ID = SCHEMA.getBytesField("aliasedOrderId");
+  static final LongField<OrderState> AVERAGE_PRICE = SCHEMA.getLongField("averagePrice");
+  static final LongField<OrderState> TRADE_SEQUENCE = SCHEMA.getLongField("tradeSequence");
+  static final BooleanField<OrderState> PRICE_MISMATCH = SCHEMA.getBooleanField("priceMismatch");
+  static final BooleanField<OrderState> LEGS_OVERDUE = SCHEMA.getBooleanField("legsOverdue");
 }

@@ -41,6 +41,7 @@ import io.stategrid.Schema;
  * @param sharedId the same in the reports of this execution on every session; may be empty
  * @param sessionId a digest of the name of the session that received the report
  * @param dropCopy whether the venue has marked the report as a copy of another session's
+ * @param averagePrice the fixed-point average price of the order's trades after this report, or 0
  */
 public record ReportArguments(
     ReportType type,
@@ -69,7 +70,8 @@ public record ReportArguments(
     String aliasId,
     String sharedId,
     long sessionId,
-    boolean dropCopy) {
+    boolean dropCopy,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long averagePrice) {
   /** Stands for a quantity that the report does not give. */
   public static final long UNREPORTED = -1;
 
@@ -104,6 +106,67 @@ public record ReportArguments(
   static final BytesField<ReportArguments> SHARED_ID = SCHEMA.getBytesField("sharedId");
   static final LongField<ReportArguments> SESSION_ID = SCHEMA.getLongField("sessionId");
   static final BooleanField<ReportArguments> DROP_COPY = SCHEMA.getBooleanField("dropCopy");
+  static final LongField<ReportArguments> AVERAGE_PRICE = SCHEMA.getLongField("averagePrice");
+
+  /** Leaves {@code averagePrice} 0. */
+  public ReportArguments(
+      ReportType type,
+      long instrument,
+      boolean buy,
+      boolean summary,
+      long tradeQuantity,
+      long tradePrice,
+      int tradeDay,
+      long orderPrice,
+      long orderQuantity,
+      long cumulativeQuantity,
+      long leavesQuantity,
+      String orderId,
+      String reportId,
+      String referenceId,
+      String executionId,
+      String referenceExecutionId,
+      boolean leg,
+      int legCount,
+      boolean resent,
+      boolean doneForDay,
+      boolean executionIdReusable,
+      long venueOrderId,
+      String clientOrderId,
+      String aliasId,
+      String sharedId,
+      long sessionId,
+      boolean dropCopy) {
+    this(
+        type,
+        instrument,
+        buy,
+        summary,
+        tradeQuantity,
+        tradePrice,
+        tradeDay,
+        orderPrice,
+        orderQuantity,
+        cumulativeQuantity,
+        leavesQuantity,
+        orderId,
+        reportId,
+        referenceId,
+        executionId,
+        referenceExecutionId,
+        leg,
+        legCount,
+        resent,
+        doneForDay,
+        executionIdReusable,
+        venueOrderId,
+        clientOrderId,
+        aliasId,
+        sharedId,
+        sessionId,
+        dropCopy,
+        0);
+  }
 
   /** Leaves the components after {@code legCount} false, 0 or empty. */
   public ReportArguments(

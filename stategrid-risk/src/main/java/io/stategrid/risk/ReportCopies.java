@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** Lets only the first of the sessions that receive an execution change the position. */
 final class ReportCopies {
   /**
-   * The report that booked an execution. The row key is {@link ReportArguments#sharedId}.
+   * The report that booked an execution. The row key is {@link ReportArguments#sharedId}. A row
+   * whose key also has a session id holds only the {@code sequence} of which that session has had a
+   * copy.
    *
    * @param reserved whether its session placed the order
    * @param sequence the book's update counter at that report
@@ -61,7 +63,9 @@ final class ReportCopies {
       int firstDay = first.getInt(TRADE_DAY);
       // One session may give the trading day, and the other only the calendar day.
       boolean isSameDay = firstDay == 0 || tradeDay == 0 || Math.abs(firstDay - tradeDay) <= 1;
-      return isSameDay && (isDropCopy || first.getBoolean(DROP_COPY))
+      return isSameDay
+              && (isDropCopy || first.getBoolean(DROP_COPY))
+              && claimCopy(context, report, first.getLong(SEQUENCE))
           ? RiskStatus.DUPLICATE
           : RiskStatus.EXECUTION_ID_REUSED;
     }
@@ -71,5 +75,19 @@ final class ReportCopies {
     first.setBoolean(RESERVED, isReserved);
     first.setLong(SEQUENCE, sequence);
     return RiskStatus.APPLIED;
+  }
+
+  /**
+   * Returns false if the report's session has already had its copy of the execution that was booked
+   * at {@code sequence}.
+   */
+  private static boolean claimCopy(
+      ProcessorContext context, Value<ReportArguments> report, long sequence) {
+    StringBuilder key = StringKeys.copyKey(report, ReportArguments.SHARED_ID);
+    Row<FirstReport> copy =
+        context.getRow(TABLE, key.append('\0').append(report.getLong(ReportArguments.SESSION_ID)));
+    boolean isFirstCopy = !copy.exists() || copy.getLong(SEQUENCE) != sequence;
+    copy.setLong(SEQUENCE, sequence);
+    return isFirstCopy;
   }
 }

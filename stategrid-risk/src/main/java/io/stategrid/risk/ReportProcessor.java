@@ -224,6 +224,11 @@ final class ReportProcessor {
     trade.setString(EXECUTION_ID, executionId);
     mirror.storeTrade(
         context, report, executionId, tradeId, quantity, true, isBusted || isReversed);
+    if (order != null) {
+      order.setLong(
+          OrderState.TRADE_SEQUENCE,
+          Math.max(order.getLong(OrderState.TRADE_SEQUENCE), trade.getLong(SEQUENCE)));
+    }
     if (order != null && !isBusted) {
       ReportedOrders.applyReport(order, report, orderChange);
     } else if (order != null && !isCounted) {
@@ -403,6 +408,7 @@ final class ReportProcessor {
     }
     ReportedOrders.prepareState(context, order, report);
     ReportedOrders.applyReport(order, report, 0);
+    ReportedOrders.compareStatusReply(context, order, report);
     return RiskStatus.APPLIED;
   }
 

@@ -68,6 +68,9 @@ final class ReportedOrders {
       long filledQuantity = Math.subtractExact(cumulativeQuantity, order.getLong(CUMULATIVE));
       order.setLong(LEAVES, Math.max(0, Math.subtractExact(order.getLong(LEAVES), filledQuantity)));
       order.setLong(CUMULATIVE, cumulativeQuantity);
+      if (type != ReportType.STATUS && type != ReportType.DELAYED_STATUS) {
+        OrderRows.setAveragePrice(order, report.getLong(ReportArguments.AVERAGE_PRICE));
+      }
     }
     if (leavesQuantity >= 0) {
       order.setLong(LEAVES, leavesQuantity);
@@ -80,7 +83,7 @@ final class ReportedOrders {
 
   /**
    * Returns whether a report that was dropped, as a duplicate or as late, has totals that the
-   * order's next report could have.
+   * order's next report could have. A status reply may follow a lost bust.
    */
   static boolean isPossiblyNew(Row<OrderState> order, Value<ReportArguments> report) {
     long cumulativeQuantity = report.getLong(ReportArguments.CUMULATIVE);
@@ -95,11 +98,35 @@ final class ReportedOrders {
       case CORRECTION -> difference != 0;
       case STATUS, DELAYED_STATUS ->
           difference > 0
+              || (difference < 0 && isStatusReply(report))
               || (difference == 0
                   && leavesQuantity >= 0
                   && leavesQuantity != order.getLong(LEAVES));
       case REJECTION -> false;
     };
+  }
+
+  /**
+   * Records the lost reports that a status reply reveals although its total agrees: the legs of a
+   * spread, and a correction of the price that is the position's mark.
+   */
+  static void compareStatusReply(
+      ProcessorContext context, Row<OrderState> order, Value<ReportArguments> report) {
+    if (!isStatusReply(report)
+        || report.getLong(ReportArguments.CUMULATIVE) != order.getLong(BOOKED)) {
+      return;
+    }
+    order.setBoolean(OrderState.LEGS_OVERDUE, order.getInt(OrderState.MISSING_LEG_COUNT) > 0);
+    long reportedPrice = report.getLong(ReportArguments.AVERAGE_PRICE);
+    long bookedPrice = order.getLong(OrderState.AVERAGE_PRICE);
+    long tradeSequence = order.getLong(OrderState.TRADE_SEQUENCE);
+    if (reportedPrice != 0 && bookedPrice != 0 && tradeSequence != 0) {
+      Row<Position> position = context.getRow(Position.TABLE, order.getLong(OrderState.INSTRUMENT));
+      order.setBoolean(
+          OrderState.PRICE_MISMATCH,
+          reportedPrice != bookedPrice
+              && position.getLong(Position.MARK_SEQUENCE) == tradeSequence);
+    }
   }
 
   /** Stores the ids that the report gives the order. */

@@ -175,6 +175,17 @@ class ReportProcessorTest extends BookFixture {
     assertEquals(UNRECONCILED, reserveAmount(1));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void amountCountsExposureOfOrderThatWasNeverOpen(boolean isReported) {
+    if (isReported) {
+      applyReport(ReportType.TRADE, "1", "", 1000, 1000, 0);
+    } else {
+      applyTrade("1", "a", 1000, 1);
+    }
+    assertEquals(LIMIT_EXCEEDED, reserveAmount(1));
+  }
+
   @Test
   void reportCreatesNoBook() {
     book.putRecord(BookLimit.TABLE, BookLimit.KEY, null);

@@ -170,6 +170,9 @@ final class ReportHandler {
     } else if (wasOpen && orders.consumeDenial(order)) {
       return;
     }
+    if (isNewOrder && report.isLeg() && !report.isExecution() && report.hasLeaves()) {
+      throw new IllegalArgumentException("a working leg belongs to no reserved order");
+    }
     if ((report.isPendingNew() && !isNewOrder)
         || (report.isLeg() && !report.isExecution())
         || (report.isOrderDenied() && !report.hasFills() && !wasOpen)) {
@@ -304,7 +307,7 @@ final class ReportHandler {
       try {
         return report.createOrder(key, book);
       } catch (IllegalArgumentException exception) {
-        if (changesPosition || (report.hasLeaves() && !report.isSummary())) {
+        if (changesPosition || report.hasLeaves()) {
           throw exception;
         }
       }

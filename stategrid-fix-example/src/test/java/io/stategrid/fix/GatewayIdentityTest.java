@@ -248,6 +248,22 @@ class GatewayIdentityTest extends VenueModelFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"442=3|48=", "442=2"})
+  void haltsBookForWorkingForeignSpreadThatCannotBeReserved(String overrides) throws Exception {
+    startGateway();
+    model.sendReport(model.createOrder("m", book, 100), "0", overrides);
+    assertRefusingOrders();
+  }
+
+  @Test
+  void acknowledgedLegsOfReservedSpreadHaltNothing() throws Exception {
+    startGateway();
+    ModelOrder order = model.createOrder("m", book, 100);
+    sendLegs(model.sendReport(order, "0", "442=3"), "");
+    assertTrading(0, 100);
+  }
+
   @Test
   void spreadStaysReservedAfterLegsInParts() throws Exception {
     startGateway();

@@ -8,8 +8,8 @@
 **Cause.** Format version 1 has no totals for each instrument and no `hasOrders`, and a processor could not find a book's orders.
 
 **Fix.** `OrderMigration` lists them with `ProcessorContext.forEachRow`, at the book's first tick or reservation, and builds the rows of
-[bug 58](bug-058-mark-effect-not-reserved.md) for versions 1 and 2. An update migrates about 90 instruments; a larger book is `UNRECONCILED`
-until a few ticks have finished it. A stored book counts as having had an order if it has an open one, or if its limit row has changed and
+[bug 58](bug-058-mark-effect-not-reserved.md) for versions 1 and 2. An update migrates about 90 instruments; the rest of a larger book is
+[valued in memory](bug-new-migration-exceeds-update-length.md) until further updates have finished it. A stored book counts as having had an order if it has an open one, or if its limit row has changed and
 it has a row in `risk.trades`. A migration command was rejected: an embedded cluster that omits it would stay wrong. Counting the exposure
 in every stored book was rejected, because it stops books that use the limit as a plain counter.
 

@@ -10,10 +10,14 @@ whole. At 24 bytes for each level, that passed the 48 KB of an update.
 
 **Fix.** An update stores at most 676 levels of an instrument, and `OrderTotals.partlyMigrated` says that more remain. The missing
 levels are the orders' quantities minus the stored levels, so no cursor can get out of step with fills and closes. A change of an
-order first stores that order's level. The book is `UNRECONCILED` until ticks have finished it.
+order first stores that order's level.
+
+That first fix refused reservations as `UNRECONCILED` until ticks had finished the book. A rejection discards its writes, so a book
+without ticks never finished. Now a reservation values the remaining orders in memory, and each granted one migrates a further part.
 
 **Other options.** Merging neighboring prices needs no flag, but a later close could not find its level.
 
-**Cost.** An appended component. While an instrument is partly migrated, each change of its orders lists the book's orders.
+**Cost.** An appended component. While an instrument is partly migrated, each change of its orders lists the book's orders. Until a book is
+migrated, a reservation lists its orders and positions up to four times.
 
-**Test.** `OrderMigrationTest.migratesLongLadderInUpdatesOfLegalLength`.
+**Test.** `OrderMigrationTest.migratesLongLadderInUpdatesOfLegalLength`, `checksLimitOfLargeBookBeforeItIsMigrated`.

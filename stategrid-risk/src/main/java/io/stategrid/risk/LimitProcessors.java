@@ -95,10 +95,11 @@ final class LimitProcessors {
     if (limit.getBoolean(BookLimit.HALTED)) {
       return RiskStatus.HALTED;
     }
-    return limit.getInt(BookLimit.UNRECONCILED_ORDER_COUNT) != 0
-            || !OrderMigration.migrateOrders(context, limit)
-        ? RiskStatus.UNRECONCILED
-        : checkExistence(limit);
+    if (limit.getInt(BookLimit.UNRECONCILED_ORDER_COUNT) != 0) {
+      return RiskStatus.UNRECONCILED;
+    }
+    OrderMigration.migrateOrders(context, limit);
+    return checkExistence(limit);
   }
 
   /**

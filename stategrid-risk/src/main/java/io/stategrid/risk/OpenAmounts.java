@@ -75,11 +75,40 @@ final class OpenAmounts {
 
   /** Returns the open amount at the present validity of the marks. The limit row may change. */
   static long computeOpenAmount(ProcessorContext context, Row<BookLimit> limit, int direction) {
+    if (OrderMigration.isPending(context, limit)) {
+      return OrderMigration.computeOpenAmount(context, direction);
+    }
     long unstoredChange =
         hasOpenAmount(limit) && BookValuation.isOutdated(context, limit)
             ? revalueBook(context, limit, direction)
             : 0;
     return Math.addExact(limit.getLong(getOpenAmountField(direction)), unstoredChange);
+  }
+
+  /** Returns an amount whose change by a new order is that order's own. */
+  static long getCountedAmount(ProcessorContext context, Row<BookLimit> limit, int direction) {
+    return OrderMigration.isPending(context, limit)
+        ? OrderMigration.computeOpenAmount(context, direction)
+        : limit.getLong(getOpenAmountField(direction));
+  }
+
+  /**
+   * Returns whether an open order raises the amount in {@code direction}. The other orders on its
+   * side are left out, because two orders with one effect would each hide the other's.
+   */
+  static boolean raisesAmount(ProcessorContext context, Row<OrderState> order, int direction) {
+    long instrument = order.getLong(OrderState.INSTRUMENT);
+    int side = order.getInt(OrderState.SIDE);
+    Row<OrderTotals> totals = context.getRow(OrderTotals.TABLE, instrument);
+    Row<Position> position = context.getRow(Position.TABLE, instrument);
+    PriceLevels levels = loadLevels(context, instrument);
+    levels.excludeSide(side);
+    long otherAmount = computeAmount(context, totals, position, levels, direction);
+    levels.appendLevel(
+        side * order.getLong(OrderState.LEAVES),
+        order.getLong(OrderState.PRICE),
+        order.getLong(OrderState.LIMIT_PRICE));
+    return computeAmount(context, totals, position, levels, direction) > otherAmount;
   }
 
   /** Follows a change of the maximum age, which can make marks valid or invalid. */
@@ -114,22 +143,44 @@ final class OpenAmounts {
 
   private static void storeAmounts(
       Row<OrderTotals> totals, Row<Position> position, PriceLevels levels, int direction) {
+    totals.setLong(
+        direction > 0 ? VALID_INCREASE : VALID_DECREASE,
+        computeAmount(totals, position, levels, true, direction));
+    totals.setLong(
+        direction > 0 ? EXPIRED_INCREASE : EXPIRED_DECREASE,
+        computeAmount(totals, position, levels, false, direction));
+  }
+
+  /** Values {@code levels} at the present validity of the position's mark. It writes no row. */
+  static long computeAmount(
+      ProcessorContext context,
+      Row<OrderTotals> totals,
+      Row<Position> position,
+      PriceLevels levels,
+      int direction) {
+    boolean isValid = Marks.getValidPrice(context, position, BookRows.getLimitRow(context)) != 0;
+    return computeAmount(totals, position, levels, isValid, direction);
+  }
+
+  private static long computeAmount(
+      Row<OrderTotals> totals,
+      Row<Position> position,
+      PriceLevels levels,
+      boolean isValid,
+      int direction) {
     long markPrice = position.getLong(Position.MARK_PRICE);
-    long valueAtFillPrices =
-        OrderValuation.computeValueAtFillPrices(
-            levels, position.getLong(Position.QUANTITY), markPrice, direction);
-    long expiredAmount =
-        Math.max(
-            OrderValuation.computeValueWithoutMark(levels, totals.getLong(MARK_PRICE), direction),
-            valueAtFillPrices);
-    long validAmount =
-        markPrice == 0
-            ? expiredAmount
-            : Math.max(
-                OrderValuation.computeValueAtMark(levels, markPrice, direction),
-                position.getBoolean(Position.TICKED) ? 0 : valueAtFillPrices);
-    totals.setLong(direction > 0 ? VALID_INCREASE : VALID_DECREASE, validAmount);
-    totals.setLong(direction > 0 ? EXPIRED_INCREASE : EXPIRED_DECREASE, expiredAmount);
+    boolean hasMark = isValid && markPrice != 0;
+    long value =
+        hasMark
+            ? OrderValuation.computeValueAtMark(levels, markPrice, direction)
+            : OrderValuation.computeValueWithoutMark(
+                levels, markPrice != 0 ? markPrice : totals.getLong(MARK_PRICE), direction);
+    return hasMark && position.getBoolean(Position.TICKED)
+        ? value
+        : Math.max(
+            value,
+            OrderValuation.computeValueAtFillPrices(
+                levels, position.getLong(Position.QUANTITY), markPrice, direction));
   }
 
   /** Counts the amounts for the mark's present age. Returns whether the limit row changed. */
@@ -186,9 +237,14 @@ final class OpenAmounts {
   }
 
   private static long computeChange(Row<OrderTotals> totals, boolean isValid, int direction) {
+    return getAmount(totals, isValid, direction)
+        - totals.getLong(direction > 0 ? INCREASE : DECREASE);
+  }
+
+  static long getAmount(Row<OrderTotals> totals, boolean isValid, int direction) {
     return direction > 0
-        ? totals.getLong(isValid ? VALID_INCREASE : EXPIRED_INCREASE) - totals.getLong(INCREASE)
-        : totals.getLong(isValid ? VALID_DECREASE : EXPIRED_DECREASE) - totals.getLong(DECREASE);
+        ? totals.getLong(isValid ? VALID_INCREASE : EXPIRED_INCREASE)
+        : totals.getLong(isValid ? VALID_DECREASE : EXPIRED_DECREASE);
   }
 
   static <T> void addValue(Row<T> row, LongField<T> field, long change) {

@@ -3,7 +3,9 @@ package io.stategrid.risk;
 import io.stategrid.Limits;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
+import io.stategrid.Table;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,6 +65,43 @@ final class OrderMigration {
     return true;
   }
 
+  /**
+   * Returns the open amount that a book will have once it is migrated. It lists the rows, because a
+   * book can have more instruments than an update may access.
+   */
+  static long computeOpenAmount(ProcessorContext context, int direction) {
+    Map<Long, List<OpenOrder>> ordersByInstrument = readOrders(context);
+    Map<Long, Row<OrderTotals>> totalsRows =
+        listRows(context, OrderTotals.TABLE, ordersByInstrument.keySet());
+    Map<Long, Row<Position>> positions =
+        listRows(context, Position.TABLE, ordersByInstrument.keySet());
+    long sum = 0;
+    for (Map.Entry<Long, List<OpenOrder>> orders : ordersByInstrument.entrySet()) {
+      long instrument = orders.getKey();
+      Row<OrderTotals> totals =
+          totalsRows.computeIfAbsent(instrument, _ -> OrderTotals.TABLE.newRow());
+      long amount;
+      if (isMigrated(totals)) {
+        boolean isExpired =
+            Marks.isExpired(
+                context,
+                totals.getInt(OrderTotals.MARK_WRITE_SECONDS),
+                BookRows.getLimitRow(context));
+        amount = OpenAmounts.getAmount(totals, !isExpired, direction);
+      } else {
+        PriceLevels levels =
+            PriceLevels.loadLevels(context, instrument, totals.getInt(OrderTotals.LEVEL_COUNT));
+        findMissingLevels(orders.getValue(), levels)
+            .forEach((key, quantity) -> levels.appendLevel(quantity, key.price(), 0));
+        Row<Position> position =
+            positions.computeIfAbsent(instrument, _ -> Position.TABLE.newRow());
+        amount = OpenAmounts.computeAmount(context, totals, position, levels, direction);
+      }
+      sum = Math.addExact(sum, amount);
+    }
+    return sum;
+  }
+
   /** Must precede a change of an order's reservation at {@code price} in {@code instrument}. */
   static void migrateInstrument(
       ProcessorContext context, Row<BookLimit> limit, long instrument, long price) {
@@ -118,6 +157,19 @@ final class OrderMigration {
           }
         });
     return ordersByInstrument;
+  }
+
+  private static <T> Map<Long, Row<T>> listRows(
+      ProcessorContext context, Table<T> table, Set<Long> keys) {
+    Map<Long, Row<T>> rows = new HashMap<>();
+    context.forEachRow(
+        table,
+        row -> {
+          if (keys.contains(row.getLongKey())) {
+            rows.put(row.getLongKey(), row);
+          }
+        });
+    return rows;
   }
 
   private static boolean isMigrated(Row<OrderTotals> totals) {

@@ -1,6 +1,5 @@
 package io.stategrid.risk;
 
-import io.stategrid.LongField;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Value;
@@ -44,8 +43,13 @@ final class OrderProcessors {
       int side = order.getInt(OrderState.SIDE);
       if (!hasBoundedValue(side, order.getLong(OrderState.LIMIT_PRICE), markPrice)) {
         status = RiskStatus.NO_VALID_MARK;
-      } else if (!LimitProcessors.isWithinLimit(context, limit, getDirection(side, markPrice))) {
-        status = RiskStatus.LIMIT_EXCEEDED;
+      } else {
+        int direction = getDirection(side, markPrice);
+        // Before the migration, the instrument's price levels may be incomplete.
+        boolean isOnBothSides =
+            OrderMigration.isPending(context, limit)
+                || OpenAmounts.raisesAmount(context, order, -direction);
+        status = checkLimit(context, limit, direction, isOnBothSides);
       }
     }
     BookRows.finishLimitUpdate(context, status, limit, result);
@@ -118,15 +122,20 @@ final class OrderProcessors {
     }
     int direction = getDirection(quantity, markPrice);
     OpenAmounts.revalueOrders(context, position, limit, limit.getLong(BookLimit.SEQUENCE));
-    LongField<BookLimit> oppositeField = OpenAmounts.getOpenAmountField(-direction);
-    long oppositeAmount = limit.getLong(oppositeField);
+    long oppositeAmount = OpenAmounts.getCountedAmount(context, limit, -direction);
     OrderRows.initializeState(context, order, instrument, quantity > 0, price);
     order.setBoolean(OrderState.RESERVED, true);
     order.setLong(OrderState.LEAVES, Math.absExact(quantity));
     OrderRows.saveState(context, orderId, order);
 
     // Through the mark that its fill sets, an order can also move the exposure the other way.
-    boolean isOnBothSides = limit.getLong(oppositeField) > oppositeAmount;
+    boolean isOnBothSides =
+        OpenAmounts.getCountedAmount(context, limit, -direction) > oppositeAmount;
+    return checkLimit(context, limit, direction, isOnBothSides);
+  }
+
+  private static RiskStatus checkLimit(
+      ProcessorContext context, Row<BookLimit> limit, int direction, boolean isOnBothSides) {
     return LimitProcessors.isWithinLimit(context, limit, direction)
             && (!isOnBothSides || LimitProcessors.isWithinLimit(context, limit, -direction))
         ? RiskStatus.APPLIED

@@ -81,6 +81,23 @@ final class PriceLevels {
     }
   }
 
+  /** Adds a level for a valuation, and does not store it. */
+  void appendLevel(long quantity, long price, long limitPrice) {
+    setLevelCount(levelCount + 1);
+    writeLevel(levelCount - 1, quantity, price, limitPrice);
+  }
+
+  /** Removes the levels on the side of {@code quantity} for a valuation, and stores nothing. */
+  void excludeSide(long quantity) {
+    int keptCount = 0;
+    for (int index = 0; index < levelCount; index++) {
+      if ((getQuantity(index) > 0) != (quantity > 0)) {
+        writeLevel(keptCount++, getQuantity(index), getPrice(index), getLimitPrice(index));
+      }
+    }
+    levelCount = keptCount;
+  }
+
   /** Reverses {@link #addOrder}. */
   void removeOrder(ProcessorContext context, long quantity, long price, long limitPrice) {
     if (quantity == 0) {
@@ -116,8 +133,12 @@ final class PriceLevels {
 
   private void storeLevel(
       ProcessorContext context, int index, long quantity, long price, long limitPrice) {
-    buffer.position(index * LEVEL_LENGTH).putLong(quantity).putLong(price).putLong(limitPrice);
+    writeLevel(index, quantity, price, limitPrice);
     storeChunk(context, index);
+  }
+
+  private void writeLevel(int index, long quantity, long price, long limitPrice) {
+    buffer.position(index * LEVEL_LENGTH).putLong(quantity).putLong(price).putLong(limitPrice);
   }
 
   private void storeChunk(ProcessorContext context, int levelIndex) {

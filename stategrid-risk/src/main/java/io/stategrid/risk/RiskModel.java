@@ -93,8 +93,9 @@ public final class RiskModel {
           OrderProcessors::reserveOrder);
 
   /**
-   * Applies only if a reserved order's book accepts orders, and is still within its limit on the
-   * order's side. Use it before sending an order that has waited. It changes no reservation.
+   * Applies only if a reserved order's book accepts orders, and is still within its limit on each
+   * side that the order raises. Use it before sending an order that has waited. It changes no
+   * reservation.
    */
   public static final Processor<IdArguments, RiskResult> CHECK_ORDER =
       Processor.of(

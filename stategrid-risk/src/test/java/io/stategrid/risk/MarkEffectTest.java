@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Open orders follow the mark, and reserve what their own fills can do to it. */
 class MarkEffectTest extends BookFixture {
@@ -28,6 +30,22 @@ class MarkEffectTest extends BookFixture {
     assertEquals(LIMIT_EXCEEDED, reserveOrder("a", -1, 14));
     assertEquals(APPLIED, reserveOrder("a", -1, 12));
     assertOpenAmounts(79 * 12 - 800, 12);
+  }
+
+  /** Each of two equal orders adds nothing to the other's effect, but neither has been sent. */
+  @ParameterizedTest
+  @CsvSource({"12, 1, LIMIT_EXCEEDED", "12, 2, LIMIT_EXCEEDED", "10, 2, APPLIED"})
+  void checksStoredSellThatRaisesMarkOnBuySide(
+      long price, int orderCount, RiskStatus expectedStatus) {
+    importPosition(80, 10);
+    for (int index = 0; index < orderCount; index++) {
+      assertEquals(APPLIED, reserveOrder("a" + index, -1, price));
+    }
+    assertEquals(APPLIED, reserveOrder("buy", 1, 10));
+    IdArguments orderId = new IdArguments("a0");
+    assertEquals(APPLIED, updateBook(RiskModel.CHECK_ORDER, orderId));
+    applyTrade("x", "", 20, 10);
+    assertEquals(expectedStatus, updateBook(RiskModel.CHECK_ORDER, orderId));
   }
 
   @Test

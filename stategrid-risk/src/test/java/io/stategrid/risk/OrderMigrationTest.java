@@ -2,7 +2,6 @@ package io.stategrid.risk;
 
 import static io.stategrid.risk.RiskStatus.APPLIED;
 import static io.stategrid.risk.RiskStatus.LIMIT_EXCEEDED;
-import static io.stategrid.risk.RiskStatus.UNRECONCILED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -48,17 +47,24 @@ class OrderMigrationTest extends BookFixture {
   }
 
   @Test
-  void refusesReservationsUntilTicksHaveMigratedLargeBook() {
-    for (long instrument = 100; instrument < 300; instrument++) {
+  void checksLimitOfLargeBookBeforeItIsMigrated() {
+    updateBook(RiskModel.MARK, new MarkArguments(299, 5, 1));
+    for (long instrument = 100; instrument < 500; instrument++) {
       book.putRecord(OpenOrder.TABLE, "order" + instrument, new OpenOrder(instrument, 1, 2));
     }
-    storeLimit(400, 1);
-    assertEquals(UNRECONCILED, reserveAmount(1));
-    applyMark(1, 1);
-    applyMark(1, 2);
-    assertEquals(APPLIED, reserveAmount(1));
-    updateBook(RiskModel.MARK, new MarkArguments(299, 5, 1));
-    assertOpenAmounts(403, 0);
+    storeLimit(800, 1);
+    assertEquals(LIMIT_EXCEEDED, reserveAmount(198));
+    assertEquals(LIMIT_EXCEEDED, reserveOrder("a", 198, 1));
+    assertEquals(APPLIED, reserveOrder("a", 97, 1));
+    assertEquals(APPLIED, updateBook(RiskModel.CHECK_ORDER, new IdArguments("a")));
+    assertEquals(LIMIT_EXCEEDED, reserveAmount(101));
+    for (int index = 0; index < 5; index++) {
+      assertEquals(APPLIED, reserveAmount(20));
+    }
+    assertEquals(LIMIT_EXCEEDED, reserveAmount(1));
+    assertOpenAmounts(803 + 97, 0);
+    updateBook(RiskModel.MARK, new MarkArguments(499, 5, 1));
+    assertOpenAmounts(806 + 97, 0);
   }
 
   @ParameterizedTest
@@ -85,7 +91,12 @@ class OrderMigrationTest extends BookFixture {
       amount -= 2L * price;
       assertOpenAmounts(amount, 0);
     }
-    assertEquals(UNRECONCILED, reserveAmount(1));
+    updateBook(RiskModel.SET_LIMIT, new AmountArguments(amount + 5));
+    assertEquals(LIMIT_EXCEEDED, reserveOrder("new", 2, 3));
+    assertEquals(APPLIED, reserveOrder("new", 1, 5));
+    assertLevelsFitUpdate();
+    closeOrder("new");
+    updateBook(RiskModel.SET_LIMIT, new AmountArguments(LIMIT));
     for (int markTime = 1; markTime <= 4; markTime++) {
       applyMark(1, 1 + markTime);
       assertLevelsFitUpdate();

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the first hop to each host: that of the {@link HostLayout} while both its links work,
- * otherwise another common neighbour, otherwise the host itself. A host that is slow, or has a
- * lossy link on the route, forwards only if no other can.
+ * otherwise another common neighbour, or any neighbour if there is none, otherwise the host itself.
+ * A host that is slow, or has a lossy link on the route, forwards only if no other can.
  */
 final class Router {
   /** The overdue share from which a detour around this host pays; see {@link StallMeter}. */
@@ -169,16 +169,30 @@ final class Router {
     if (target.isNeighbour && canReach(target, target, allowsSlowHop)) {
       return target;
     }
+    // Only a common neighbour reports whether it reaches the target, so any other is a last resort.
+    boolean allowsAnyNeighbour = target.isNeighbour && !hasReachableCommonNeighbour(target);
     for (int step = 0; step < neighbours.size(); step++) {
       // The starting point spreads the detours of different pairs over the candidates.
       RemoteHost candidate =
           neighbours.get((localIndex + target.layoutIndex + step) % neighbours.size());
-      if (layout.areNeighbourIndexes(candidate.layoutIndex, target.layoutIndex)
+      if ((allowsAnyNeighbour
+              || layout.areNeighbourIndexes(candidate.layoutIndex, target.layoutIndex))
           && canReach(candidate, target, allowsSlowHop)) {
         return candidate;
       }
     }
     return null;
+  }
+
+  private boolean hasReachableCommonNeighbour(RemoteHost target) {
+    for (int index = 0; index < neighbours.size(); index++) {
+      RemoteHost host = neighbours.get(index);
+      if (host.health.isReachable()
+          && layout.areNeighbourIndexes(host.layoutIndex, target.layoutIndex)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean canReach(RemoteHost hop, RemoteHost target, boolean allowsSlowHop) {

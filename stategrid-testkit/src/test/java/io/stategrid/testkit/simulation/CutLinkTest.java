@@ -4,7 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.FanOut;
 import io.stategrid.MemberProblem;
+import io.stategrid.Outcome;
+import io.stategrid.ReadStatus;
+import io.stategrid.Row;
 import io.stategrid.Subscription;
 import io.stategrid.internal.protocol.MessageType;
 import java.time.Duration;
@@ -71,17 +75,37 @@ class CutLinkTest {
       small.cluster.runFor(Duration.ofSeconds(1));
       List<SimulatedProcess> all = small.cluster.getProcesses();
       List<SimulatedProcess> ends = all.subList(0, 2);
-      small
-          .cluster
-          .getNetwork()
-          .dropPackets(packet ->
-              packet.isRemote() && ends.containsAll(List.of(packet.source(), packet.target())));
+      cutLinkBetween(small, ends);
       small.cluster.runFor(Duration.ofSeconds(5));
 
       all.get(leaverIndex).leave();
 
       small.cluster.runUntil(() -> !all.get(leaverIndex).isRunning(), Duration.ofSeconds(5));
       small.assertIncrementReturns(all.getFirst(), 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 7, 8})
+  void everyLinkOfTwoHopLayoutHasDetour(int hostCount) {
+    try (CounterCluster twoHop =
+        new CounterCluster(
+            1,
+            hostCount,
+            builder -> builder.setFanOut(FanOut.TWO_HOP).setPartitionCount(hostCount))) {
+      List<SimulatedProcess> all = twoHop.cluster.getProcesses();
+      for (int index = 0; index < hostCount; index++) {
+        for (SimulatedProcess other : all.subList(0, index)) {
+          List<SimulatedProcess> ends = List.of(all.get(index), other);
+          var cut = cutLinkBetween(twoHop, ends);
+          twoHop.cluster.runFor(Duration.ofMillis(600));
+
+          ends.forEach(end -> assertWritesAndReadsAllPartitions(twoHop, end));
+
+          cut.remove();
+          twoHop.cluster.awaitHealth();
+        }
+      }
     }
   }
 
@@ -116,6 +140,28 @@ class CutLinkTest {
     assertTrue(subscription.hasAllSnapshots());
     assertEquals(List.of(1L), listener.snapshotValues);
     assertEquals(List.of(), listProblemKinds());
+  }
+
+  private static void assertWritesAndReadsAllPartitions(
+      CounterCluster target, SimulatedProcess caller) {
+    for (long routingKey = 0; routingKey < 30; routingKey++) {
+      long key = routingKey;
+      Row<CounterCluster.Counter> row = CounterCluster.newRow();
+      row.set(new CounterCluster.Counter(1, ""));
+      var future = caller.getClient().writeAsync(key, row);
+      assertEquals(Outcome.APPLIED, target.cluster.awaitResult(future).outcome());
+      target.cluster.runUntil(
+          () -> caller.getClient().tryRead(key, row) == ReadStatus.PRESENT, Duration.ofSeconds(2));
+    }
+  }
+
+  private static SimulatedNetwork.Rule cutLinkBetween(
+      CounterCluster target, List<SimulatedProcess> ends) {
+    return target
+        .cluster
+        .getNetwork()
+        .dropPackets(packet ->
+            packet.isRemote() && ends.containsAll(List.of(packet.source(), packet.target())));
   }
 
   private List<MemberProblem.Kind> listProblemKinds() {

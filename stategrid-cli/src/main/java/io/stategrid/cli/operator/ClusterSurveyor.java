@@ -229,6 +229,7 @@ final class ClusterSurveyor {
         info,
         timeSinceRemoval,
         contact,
+        answer == null ? List.of() : answer.reply().faultyLinkHostNames(),
         answer == null ? null : answer.reply().statistics());
   }
 }

@@ -48,10 +48,36 @@ final class StopSafety {
     reasons.addAll(
         PartitionReasons.groupReasons(
             survey.partitions(), partition -> findUnsafeReason(survey, partition, survivorIds)));
+    reasons.addAll(findIndispensableFaultyLinks(survey, survivorIds));
     if (!reasons.isEmpty()) {
       reasons.addAll(impairments);
     }
     return reasons;
+  }
+
+  /**
+   * A faulty link is harmless only while a further host can carry a detour or take its replicas.
+   */
+  private static List<String> findIndispensableFaultyLinks(
+      ClusterSurvey survey, Set<Long> survivorIds) {
+    List<SurveyedMember> holders =
+        survey.partitions().stream()
+            .flatMap(partition -> survey.listRunningReplicas(partition).stream())
+            .filter(member -> survivorIds.contains(member.memberId()))
+            .distinct()
+            .toList();
+    List<String> hostNames = holders.stream().map(SurveyedMember::hostName).distinct().toList();
+    if (hostNames.size() > Math.max(2, survey.view().requiredBackups() + 1)) {
+      return List.of();
+    }
+    return holders.stream()
+        .flatMap(member ->
+            member.faultyLinkHostNames().stream()
+                .filter(hostNames::contains)
+                .map(other ->
+                    "the link from %s to %s loses long messages, and survivingHostCount=%d cannot avoid it"
+                        .formatted(member.formatName(), other, hostNames.size())))
+        .toList();
   }
 
   /** Returns an empty text if the cluster can rely on {@code member}. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param info null if the member has failed and was removed from the cluster state
  * @param timeSinceRemoval zero while it is in the cluster state
+ * @param faultyLinkHostNames the hosts to which its direct link does not carry long messages
  * @param statistics of the process at the address, if one answered
  */
 record SurveyedMember(
@@ -27,6 +28,7 @@ record SurveyedMember(
     @Nullable MemberInfo info,
     Duration timeSinceRemoval,
     Contact contact,
+    List<String> faultyLinkHostNames,
     @Nullable MemberStatistics statistics) {
 
   private static final Set<Kind> DISABLING_KINDS =

@@ -32,6 +32,7 @@ class ClusterSurveyTest {
   private @Nullable String unavailableReason;
   private Set<Long> laggingBackupIds = Set.of();
   private Map<String, Long> counters = Map.of();
+  private List<String> faultyLinkHostNames = List.of();
   private boolean isServed = true;
   private boolean isStopping;
 
@@ -140,6 +141,19 @@ class ClusterSurveyTest {
   }
 
   @Test
+  void hostThatCarriesTheOnlyDetourIsUnsafeToStop() {
+    faultyLinkHostNames = List.of("h3");
+    assertEquals(
+        List.of(
+            "the link from h2 127.0.0.1:7402 to h3 loses long messages, and survivingHostCount=2"
+                + " cannot avoid it"),
+        findUnsafeReasons("h1"));
+    for (String hostName : List.of("h2", "h3", "h4")) {
+      assertEquals(List.of(), findUnsafeReasons(hostName));
+    }
+  }
+
+  @Test
   void waitForTheFirstCatalogIsNotReportedAsALoss() {
     unavailableReason = OperatorView.POSSIBLE_LOSS_PREFIX;
     problems.put(2L, MemberProblem.createFailure(Kind.NOT_ADMITTED, "a table is undeclared"));
@@ -211,6 +225,7 @@ class ClusterSurveyTest {
             : new MemberInfo(id, "h" + id, address, true, true, false),
         timesSinceRemoval.getOrDefault(id, Duration.ZERO),
         contacts.getOrDefault(id, Contact.ANSWERS),
+        id == 2 ? faultyLinkHostNames : List.of(),
         new MemberStatistics(
             -1, 0, 0, 0, List.of(), id == 2 ? counters : Map.of(), memberProblems));
   }

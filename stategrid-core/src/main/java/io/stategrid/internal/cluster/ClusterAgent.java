@@ -302,6 +302,11 @@ public final class ClusterAgent {
     linkProbe.collectProblems(consumer);
   }
 
+  /** Returns the hosts to which this member's direct link does not carry long messages. */
+  public List<String> getFaultyLinkHostNames() {
+    return linkProbe.getFaultyLinkHostNames();
+  }
+
   /** Returns this member's view of the cluster. */
   public ClusterStatus getStatus() {
     return view.getStatus();

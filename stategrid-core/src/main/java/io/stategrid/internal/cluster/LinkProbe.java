@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -38,6 +40,12 @@ final class LinkProbe {
   private final ControlChannel channel;
   private final long timeoutNs;
   private final List<Member> peers = new ArrayList<>();
+
+  /** For each host, the number of probes since the last one that it answered. */
+  private final Map<String, Integer> failureCounts = new TreeMap<>();
+
+  private String probedHostName = "";
+  private volatile List<String> faultyLinkHostNames = List.of();
   private long sequence;
   private long sendTimeNs;
   private boolean isPending;
@@ -58,6 +66,11 @@ final class LinkProbe {
     return failureScore >= DEGRADED_SCORE;
   }
 
+  /** Returns the hosts that have answered none of their last probes. Any thread may call it. */
+  List<String> getFaultyLinkHostNames() {
+    return faultyLinkHostNames;
+  }
+
   /** Chooses one running owner of each other host. With fewer than two, no host can be blamed. */
   void onState(ClusterState state) {
     peers.clear();
@@ -75,6 +88,9 @@ final class LinkProbe {
         peers.add(member);
       }
     }
+    if (failureCounts.keySet().retainAll(hostNames)) {
+      publishFaultyLinks();
+    }
   }
 
   /** {@code nowNs} includes pauses, so that members that all run late all count as degraded. */
@@ -82,21 +98,24 @@ final class LinkProbe {
     if (peers.size() < 2 || !hasCoordinator) {
       isPending = false;
       setFailureScore(0);
+      failureCounts.clear();
+      faultyLinkHostNames = List.of();
       return;
     }
     long elapsedNs = nowNs - sendTimeNs;
     if (isPending && elapsedNs > timeoutNs) {
       isPending = false;
       setFailureScore(failureScore + 1);
+      failureCounts.merge(probedHostName, 1, Integer::sum);
+      publishFaultyLinks();
     }
     if (!isPending && elapsedNs > (failureScore > 0 ? timeoutNs : IDLE_INTERVAL_NS)) {
       isPending = true;
       sendTimeNs = nowNs;
       sequence++;
-      sendMessage(
-          peers.get(Math.floorMod(sequence, peers.size())).address(),
-          MessageType.LINK_PROBE,
-          sequence);
+      Member peer = peers.get(Math.floorMod(sequence, peers.size()));
+      probedHostName = peer.hostName();
+      sendMessage(peer.address(), MessageType.LINK_PROBE, sequence);
     }
   }
 
@@ -108,18 +127,33 @@ final class LinkProbe {
     if (isPending && body.readVarint() == sequence) {
       isPending = false;
       setFailureScore(failureScore - SCORE_PER_SUCCESS);
+      if (failureCounts.remove(probedHostName) != null) {
+        publishFaultyLinks();
+      }
     }
   }
 
   /** Any thread may call it. */
   void collectProblems(Consumer<MemberProblem> consumer) {
-    if (isDegraded()) {
+    List<String> hostNames = faultyLinkHostNames;
+    boolean isDegraded = isDegraded();
+    if (isDegraded || !hostNames.isEmpty()) {
       consumer.accept(
           MemberProblem.createWarning(
               MemberProblem.Kind.NETWORK_TOO_SLOW,
-              "most messages of %d bytes to other hosts are not answered within %d ms. Check its link for delay, packet loss, saturation and a wrong MTU"
-                  .formatted(PADDING.length, timeoutNs / 1_000_000)));
+              "most messages of %d bytes to %s are not answered within %d ms. Check its link for delay, packet loss, saturation and a wrong MTU"
+                  .formatted(
+                      PADDING.length,
+                      isDegraded ? "other hosts" : "hostNames=" + hostNames,
+                      timeoutNs / 1_000_000)));
     }
+  }
+
+  private void publishFaultyLinks() {
+    faultyLinkHostNames =
+        failureCounts.keySet().stream()
+            .filter(name -> failureCounts.getOrDefault(name, 0) >= DEGRADED_SCORE)
+            .toList();
   }
 
   private void setFailureScore(int score) {

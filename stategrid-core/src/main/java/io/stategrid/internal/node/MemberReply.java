@@ -15,6 +15,7 @@ import java.util.List;
  * @param coordinatorMemberId the coordinator that it is in contact with, or 0
  * @param writableLogs the partitions for which it is a primary with a lease
  * @param removedMembers the members whose failure and removal it has seen
+ * @param faultyLinkHostNames the hosts to which its direct link does not carry long messages
  */
 public record MemberReply(
     long requestId,
@@ -23,6 +24,7 @@ public record MemberReply(
     long coordinatorMemberId,
     List<WritableLog> writableLogs,
     List<RemovedMember> removedMembers,
+    List<String> faultyLinkHostNames,
     MemberStatistics statistics) {
 
   /** A member that failed without leaving, and was removed {@code elapsedNs} ago. */

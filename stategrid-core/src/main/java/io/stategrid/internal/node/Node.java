@@ -252,6 +252,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
         cluster.getStatus().coordinatorMemberId(),
         partitions.listWritableLogs(),
         removedMembers.listMembers(context.getNowNs()),
+        cluster.getFaultyLinkHostNames(),
         getStatistics());
   }
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class StatisticsMessages {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final List<Kind> KINDS = List.of(Kind.values());
   private static final List<Severity> SEVERITIES = List.of(Severity.values());
 
@@ -78,7 +78,8 @@ public final class StatisticsMessages {
                     .writeString(member.hostName())
                     .writeAddress(member.address())
                     .writeBoolean(member.ownPartitions())
-                    .writeVarint(member.elapsedNs()));
+                    .writeVarint(member.elapsedNs()))
+        .writeList(reply.faultyLinkHostNames(), writer::writeString);
     writeStatistics(writer, reply.statistics());
     sendMessage(transport, address, writer);
   }
@@ -137,6 +138,7 @@ public final class StatisticsMessages {
                 reader.readAddress(),
                 reader.readBoolean(),
                 reader.readVarint())),
+        reader.readList(reader::readString),
         readStatistics(reader));
   }
 

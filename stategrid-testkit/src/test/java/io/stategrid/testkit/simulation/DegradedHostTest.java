@@ -100,6 +100,35 @@ class DegradedHostTest {
   }
 
   @Test
+  void bothEndsReportSingleLinkWithSmallMtuUntilItsRepair() {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      List<SimulatedProcess> all = grid.cluster.getProcesses();
+      List<SimulatedProcess> ends = all.subList(0, 2);
+      var rule =
+          grid.cluster
+              .getNetwork()
+              .dropPackets(packet ->
+                  packet.length() > 1_500
+                      && ends.containsAll(List.of(packet.source(), packet.target())));
+      grid.cluster.runFor(Duration.ofSeconds(6));
+
+      assertEquals(List.of(List.of("h1"), List.of("h0"), List.of()), listFaultyLinks(all));
+      assertTrue(
+          all.getFirst()
+              .getNode()
+              .getStatistics()
+              .problems()
+              .getFirst()
+              .message()
+              .contains("[h1]"));
+
+      rule.remove();
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      assertEquals(List.of(List.of(), List.of(), List.of()), listFaultyLinks(all));
+    }
+  }
+
+  @Test
   void nothingMovesWhenEveryLinkDropsLongPackets() {
     try (CounterCluster grid = new CounterCluster(4)) {
       grid.cluster.runFor(Duration.ofSeconds(1));
@@ -314,6 +343,12 @@ class DegradedHostTest {
     grid.assertIncrementReturns(caller, expected);
     long latencyNs = grid.cluster.getScheduler().getNowNs() - startNs;
     assertTrue(latencyNs < timeout.toNanos(), "value=" + expected + ", latencyNs=" + latencyNs);
+  }
+
+  private static List<List<String>> listFaultyLinks(List<SimulatedProcess> processes) {
+    return processes.stream()
+        .map(each -> each.getNode().createReply(0).faultyLinkHostNames())
+        .toList();
   }
 
   private static long countReplicaHolders(CounterCluster grid) {

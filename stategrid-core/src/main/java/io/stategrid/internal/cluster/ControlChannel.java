@@ -11,13 +11,19 @@ import io.stategrid.internal.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Frames control messages, and splits and reassembles those that exceed one transport message.
+ *
+ * <p>Messages go by address, so they depend on no relay. Those of the consensus also take the route
+ * to their member, which has a detour around a cut link.
  *
  * <pre>
  * message:  type u8 | formatVersion u8 | clusterId i64 (0 = none known) | body
@@ -83,6 +89,7 @@ final class ControlChannel {
   private final FragmentStore store = new FragmentStore();
   private final WireWriter writer = new WireWriter();
   private final WireReader reusedReader = new WireReader(new byte[0]);
+  private Map<InetSocketAddress, Member> membersByAddress = Map.of();
   private long clusterId;
 
   ControlChannel(Transport transport) {
@@ -97,12 +104,31 @@ final class ControlChannel {
     this.clusterId = clusterId;
   }
 
+  /** Sets the members to which consensus messages are also routed. */
+  void setMembers(List<Member> members) {
+    membersByAddress =
+        members.stream()
+            .collect(
+                Collectors.toMap(
+                    Member::address,
+                    member -> member,
+                    (first, second) -> first.isRunning() ? first : second));
+  }
+
   void send(InetSocketAddress address, MessageType type, Consumer<WireWriter> body) {
     body.accept(startMessage(type));
+    Member receiver = type == MessageType.CONSENSUS ? membersByAddress.get(address) : null;
     if (writer.getLength() <= MAX_FRAME_LENGTH) {
       transport.sendToAddress(address, writer.getBuffer(), 0, writer.getLength());
+      if (receiver != null) {
+        transport.send(receiver.memberId(), writer.getBuffer(), 0, writer.getLength());
+      }
     } else {
-      send(address, finishMessage());
+      EncodedMessage message = finishMessage();
+      send(address, message);
+      if (receiver != null) {
+        transport.send(receiver.memberId(), message.frame(), 0, message.frame().capacity());
+      }
     }
   }
 
@@ -138,12 +164,17 @@ final class ControlChannel {
     WireReader body = message.body();
     byte[] bytes = null;
     switch (message.type()) {
-      case MANIFEST ->
-          bytes = store.onManifest(source, FragmentedMessage.read(body), this::requestFragment);
+      case MANIFEST -> {
+        FragmentedMessage manifest = FragmentedMessage.read(body);
+        boolean isBroadcast =
+            transport.getSourceAddress() == null
+                && manifest.head()[0] != getTypeCode(MessageType.CONSENSUS);
+        bytes = store.onManifest(source, manifest, isBroadcast ? _ -> {} : createRequester(source));
+      }
       case FRAGMENT ->
           bytes =
-              store.onFragment(source, Fragment.create(body.readBytes()), this::requestFragment);
-      case FRAGMENT_REQUEST -> onFragmentRequest(body.readLong());
+              store.onFragment(source, Fragment.create(body.readBytes()), createRequester(source));
+      case FRAGMENT_REQUEST -> onFragmentRequest(source, body.readLong());
       default -> {
         return message;
       }
@@ -174,9 +205,13 @@ final class ControlChannel {
   private WireWriter startMessage(MessageType type) {
     return writer
         .reset()
-        .writeByte(TYPES.indexOf(type) + 1)
+        .writeByte(getTypeCode(type))
         .writeByte(FORMAT_VERSION)
         .writeLong(clusterId);
+  }
+
+  private static int getTypeCode(MessageType type) {
+    return TYPES.indexOf(type) + 1;
   }
 
   private static Message decodeHeader(WireReader reader) {
@@ -202,18 +237,26 @@ final class ControlChannel {
     return new EncodedMessage(new UnsafeBuffer(writer.toByteArray()), fragments);
   }
 
-  private void requestFragment(long checksum) {
-    InetSocketAddress source = transport.getSourceAddress();
-    if (source != null) {
-      send(source, MessageType.FRAGMENT_REQUEST, body -> body.writeLong(checksum));
+  private LongConsumer createRequester(long source) {
+    return checksum ->
+        sendReply(source, MessageType.FRAGMENT_REQUEST, body -> body.writeLong(checksum));
+  }
+
+  private void onFragmentRequest(long source, long checksum) {
+    byte[] bytes = store.findFragment(checksum);
+    if (bytes != null) {
+      sendReply(source, MessageType.FRAGMENT, body -> body.writeBytes(bytes));
     }
   }
 
-  private void onFragmentRequest(long checksum) {
-    InetSocketAddress source = transport.getSourceAddress();
-    byte[] bytes = store.findFragment(checksum);
-    if (source != null && bytes != null) {
-      sendFragment(source, bytes);
+  /** Answers the message being handled as it came: by address, or over the route. */
+  private void sendReply(long source, MessageType type, Consumer<WireWriter> body) {
+    InetSocketAddress address = transport.getSourceAddress();
+    if (address != null) {
+      send(address, type, body);
+    } else {
+      body.accept(startMessage(type));
+      transport.send(source, writer.getBuffer(), 0, writer.getLength());
     }
   }
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A heartbeat with new content is sent at once and repeated until the coordinator answers. While
  * it does not, each heartbeat also goes to the next voter and to the next seed or member. They
  * forward it and name the coordinator, which covers discovery, a new coordinator and a cut link.
+ * They are also asked for a state that does not arrive, because a link may drop only long packets.
  *
  * <p>Only an answer from another host shows that this member can be reached. On the coordinator's
  * host, each heartbeat therefore also goes to a voter elsewhere.
@@ -30,6 +31,7 @@ final class HeartbeatSender {
   private static final long RETRY_INTERVAL_NS = 10_000_000;
   private static final long MAX_JOIN_INTERVAL_NS = 50_000_000;
   private static final long COORDINATOR_TIMEOUT_NS = 1_000_000_000;
+  private static final long STATE_TIMEOUT_NS = 250_000_000;
 
   private final SeedList seeds;
   private final int partitionCount;
@@ -68,6 +70,9 @@ final class HeartbeatSender {
   private long coordinatorContactNs;
   private long indirectContactNs;
   private long firstUnansweredNs = -1;
+
+  /** When this member first asked for a state after {@link #committedVersion}, or -1. */
+  private long firstStateRequestNs = -1;
 
   HeartbeatSender(
       GridConfig config,
@@ -135,11 +140,13 @@ final class HeartbeatSender {
   /** Sets whom to contact. {@code newCommittedVersion} is 0 if the state is not committed. */
   void setState(ClusterRecord record, List<Voter> newVoters, long newCommittedVersion) {
     state = record.state();
+    channel.setMembers(state.members());
     lineageHead = record.lineage().getHead();
     voters = newVoters;
     List<Voter> remote = voters.stream().filter(voter -> !isOnOwnHost(voter)).toList();
     remoteVoters = 2 * remote.size() < voters.size() ? List.of() : remote;
     committedVersion = newCommittedVersion;
+    firstStateRequestNs = -1;
     contacts = null;
     if (!isAdmitted()) {
       nextSendNs = Math.min(nextSendNs, lastSendNs + RETRY_INTERVAL_NS);
@@ -221,7 +228,12 @@ final class HeartbeatSender {
     if (nowNs < nextSendNs) {
       return;
     }
-    boolean wasLastAnswered = answeredSequence == sequence;
+    if (firstStateRequestNs < 0 && highestSeenVersion > committedVersion) {
+      firstStateRequestNs = nowNs;
+    }
+    boolean isStateOverdue =
+        firstStateRequestNs >= 0 && nowNs - firstStateRequestNs > STATE_TIMEOUT_NS;
+    boolean needsAlternatives = answeredSequence != sequence || isStateOverdue;
     remoteVoterIndex += firstUnansweredNs < 0 ? 0 : 1;
     Heartbeat heartbeat = createHeartbeat(nowNs);
     scheduleNextSend(nowNs);
@@ -232,7 +244,7 @@ final class HeartbeatSender {
       localCoordinator.accept(heartbeat);
       return;
     }
-    if (leader != null && wasLastAnswered && !leader.address().equals(self.address())) {
+    if (leader != null && !needsAlternatives && !leader.address().equals(self.address())) {
       channel.send(leader.address(), MessageType.HEARTBEAT, heartbeat::write);
       if (!isProofOfReachability(leader)) {
         channel.send(getRemoteVoterAddress(), MessageType.HEARTBEAT, heartbeat::write);
@@ -244,7 +256,7 @@ final class HeartbeatSender {
     if (leader != null) {
       addresses.add(leader.address());
     }
-    if (leader == null || !wasLastAnswered) {
+    if (leader == null || needsAlternatives) {
       addAlternativeAddresses(addresses, nowNs);
     }
     addresses.remove(self.address());

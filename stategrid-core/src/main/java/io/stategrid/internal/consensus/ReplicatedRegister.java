@@ -28,6 +28,9 @@ public final class ReplicatedRegister {
   /** Exceeds the terms that absent voters have used, or that an old disk has forgotten. */
   private static final long TERM_GAP_AFTER_LOSS = 1 << 10;
 
+  /** A leader resigns if no quorum has received its proposal within this time. */
+  private static final long PROPOSAL_TIMEOUT_NS = 3_000_000_000L;
+
   /** The register's connection to its member. Neither method may call back into the register. */
   public interface Listener {
     /** Sends {@code message} unreliably. */
@@ -57,6 +60,7 @@ public final class ReplicatedRegister {
   private @Nullable Voter awaitingCandidate;
   private long nowNs;
   private long leaderContactNs;
+  private long proposalTimeNs;
   private long nextSendNs;
   private boolean isGroupOpen;
   private long electionCount;
@@ -400,6 +404,10 @@ public final class ReplicatedRegister {
     if (leaderContactNs < oldestNs
         && !quorum.hasQuorum(storage.getAccepted(), reply -> reply.timeNs() >= oldestNs)) {
       becomeFollower();
+    } else if (!storage.isCommitted()
+        && nowNs - proposalTimeNs > PROPOSAL_TIMEOUT_NS
+        && !quorum.hasQuorum(storage.getAccepted(), reply -> reply.message().isPositive())) {
+      transferLeadership(); // Its short heartbeats arrive, but its long value does not.
     }
   }
 
@@ -443,6 +451,7 @@ public final class ReplicatedRegister {
     if (!previous.isEmpty()) {
       leaderContactNs = nowNs; // New voters get a full check-quorum period to reply.
     }
+    proposalTimeNs = nowNs;
     Voter witness = storage.getAccepted().chooseNextWitness(voters, previous);
     storage.setAccepted(new Proposal(ballot, voters, previous, value, witness), false);
     storage.requestSync();

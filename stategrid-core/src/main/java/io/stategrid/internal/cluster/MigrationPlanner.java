@@ -123,6 +123,9 @@ final class MigrationPlanner {
     if (next != null && !startHandoff(partitionId, active, next.getFirst())) {
       next = keepPrimary(primary, next);
     }
+    if (next == null && isLeaveBlockedByCutLink(partitionId, active, target)) {
+      next = handOverToBackup(partitionId, active);
+    }
     if (next == null && lacksBackups) {
       next = addBackups(active, readyLearners, target.size());
     }
@@ -152,11 +155,30 @@ final class MigrationPlanner {
       return target;
     }
     List<Member> reachable =
-        target.stream()
-            .filter(
-                member -> !detector.isUsable(member) || isReachable(partitionId, active, member))
-            .toList();
+        target.stream().filter(member -> !isBehindCutLink(partitionId, active, member)).toList();
     return reachable.size() > state.requiredBackups() ? reachable : target;
+  }
+
+  private boolean isLeaveBlockedByCutLink(int partitionId, ReplicaSet active, List<Member> target) {
+    return detector.getLeaveDurationNs(active.primary().memberId()) >= 0
+        && target.stream().anyMatch(member -> isBehindCutLink(partitionId, active, member));
+  }
+
+  private boolean isBehindCutLink(int partitionId, ReplicaSet active, Member member) {
+    return detector.isUsable(member) && !isReachable(partitionId, active, member);
+  }
+
+  /** Returns the same replicas with a backup first, which may reach what the primary cannot. */
+  private @Nullable List<Member> handOverToBackup(int partitionId, ReplicaSet active) {
+    List<Member> replicas = addBackups(active, List.of(), 0);
+    return replicas == null
+        ? null
+        : replicas.stream()
+            .filter(member -> detector.getLeaveDurationNs(member.memberId()) < 0)
+            .filter(member -> isReady(partitionId, active, member))
+            .findFirst()
+            .map(backup -> keepPrimary(backup, replicas))
+            .orElse(null);
   }
 
   /**

@@ -12,6 +12,7 @@ import io.stategrid.Row;
 import io.stategrid.Subscription;
 import io.stategrid.internal.protocol.MessageType;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -106,6 +107,43 @@ class CutLinkTest {
           twoHop.cluster.awaitHealth();
         }
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endOfCutLinkLeavesClusterOfThreeHosts(boolean isFirstEnd) {
+    try (CounterCluster small =
+        new CounterCluster(1, 3, builder -> builder.setPartitionCount(12))) {
+      List<SimulatedProcess> all = small.cluster.getProcesses();
+      cutLinkBetween(small, all.subList(0, 2));
+      small.cluster.runFor(Duration.ofSeconds(3));
+      SimulatedProcess leaver = all.get(isFirstEnd ? 0 : 1);
+
+      leaver.leave();
+
+      small.cluster.runUntil(() -> !leaver.isRunning(), Duration.ofSeconds(5));
+      assertWritesAndReadsAllPartitions(small, all.getLast());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void threeHostsRestartAlthoughOneLinkIsCut(int unaffectedIndex) {
+    try (CounterCluster small =
+        new CounterCluster(1, 3, builder -> builder.setPartitionCount(12))) {
+      List<SimulatedProcess> ends = new ArrayList<>(small.cluster.getProcesses());
+      SimulatedProcess unaffected = ends.remove(unaffectedIndex);
+      small.assertIncrementReturns(unaffected, 1);
+      small.cluster.runFor(Duration.ofSeconds(1));
+      small.cluster.getProcesses().forEach(SimulatedProcess::kill);
+      cutLinkBetween(small, ends);
+
+      small.cluster.getProcesses().forEach(SimulatedProcess::start);
+
+      small.cluster.runUntil(
+          () -> ends.stream().allMatch(SimulatedProcess::isReady), Duration.ofSeconds(5));
+      small.assertIncrementReturns(ends.getFirst(), 2);
     }
   }
 

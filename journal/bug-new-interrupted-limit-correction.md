@@ -6,5 +6,8 @@
 - **Cause:** A name's limit was recorded only by the load that confirms a book, which follows all corrections. The 5,000 therefore counted as
   unchanged between the files, and the 500,000 as an operator's own.
 - **Fix:** The update that sets a limit also records it.
-- **Cost:** None.
-- **Test:** `RepeatedImportTest.correctedLimitReplacesLimitOfInterruptedCorrection`.
+- **Variant:** A book that the name's latest file omitted kept the record of an older file. A correction that added it with that limit
+  exited with 0 and set nothing. An import now clears the record of each book for which it has no limit, unless it only repeats the
+  completed positions without any limits.
+- **Cost:** One more update for each book without a limit, if the name has had an earlier run.
+- **Test:** `RepeatedImportTest.correctedLimitReplacesLimitOfInterruptedCorrection`, `correctionSetsLimitThatOnlyOlderFileOfNameHad`.

@@ -6,4 +6,5 @@
 - **Cause:** That release stored only a digest of the whole file, and only that was compared.
 - **Fix:** As for `f4c13b4`, any file with the same number of positions counts as having completed the name.
 - **Cost:** Such a file needs another name to overwrite. A name that `d4eddfc` or `4c25034` has claimed since keeps only the digest.
-- **Test:** `RepeatedImportTest.overwriteThatFormatVersionTwoCompletedKeepsFillWithOtherLimit`.
+- **Test:** `RepeatedImportTest.overwriteThatFormatVersionTwoCompletedKeepsFillWithOtherLimit`. `migratedCompletionOfFormatVersionTwoKeepsFillWithOtherLimit`
+  is expected to fail: the stored row's key is a hash, which no other file can find.

@@ -12,6 +12,7 @@ import io.stategrid.DecimalPlaces;
  * @param limit the book's limit in the file, or {@link #NO_LIMIT}
  * @param hasPositions whether the file lists a position of the book
  * @param isPartial whether the book may have positions that the file does not list
+ * @param clearsLoadedLimit whether to record that the name's latest file has no limit for the book
  */
 public record BookClaim(
     String name,
@@ -19,9 +20,21 @@ public record BookClaim(
     long expectedRunId,
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long limit,
     boolean hasPositions,
-    boolean isPartial) {
+    boolean isPartial,
+    boolean clearsLoadedLimit) {
   public static final long NO_LIMIT = -1;
   public static final long UNKNOWN_LIMIT = -2;
+
+  /** Creates a claim that keeps the loaded limit. */
+  public BookClaim(
+      String name,
+      long runId,
+      long expectedRunId,
+      long limit,
+      boolean hasPositions,
+      boolean isPartial) {
+    this(name, runId, expectedRunId, limit, hasPositions, isPartial, false);
+  }
 
   /**
    * The state after a claim.
@@ -33,6 +46,7 @@ public record BookClaim(
   public record Result(long runId, @DecimalPlaces(RiskModel.DECIMAL_PLACES) long loadedLimit) {}
 
   public BookClaim withExpectedRunId(long newExpectedRunId) {
-    return new BookClaim(name, runId, newExpectedRunId, limit, hasPositions, isPartial);
+    return new BookClaim(
+        name, runId, newExpectedRunId, limit, hasPositions, isPartial, clearsLoadedLimit);
   }
 }

@@ -21,7 +21,11 @@ final class ImportFence {
       long epoch,
       @DecimalPlaces(RiskModel.DECIMAL_PLACES) long limit,
       boolean isPartial,
-      @DecimalPlaces(RiskModel.DECIMAL_PLACES) long loadedLimit) {}
+      @DecimalPlaces(RiskModel.DECIMAL_PLACES) long loadedLimit) {
+    Claim withLoadedLimit(long newLoadedLimit) {
+      return new Claim(runId, epoch, limit, isPartial, newLoadedLimit);
+    }
+  }
 
   static final Table<Claim> TABLE =
       Table.ofReplicasOnly("risk.book_claims", Claim.class, Duration.ofDays(7));
@@ -61,6 +65,9 @@ final class ImportFence {
         context.getRow(TABLE, LATEST_WITH_ALL_POSITIONS_KEY).set(claim);
       }
     }
+    if (request.clearsLoadedLimit() && row.get().runId() == request.runId()) {
+      row.set(row.get().withLoadedLimit(BookClaim.NO_LIMIT));
+    }
     result.set(new BookClaim.Result(row.get().runId(), row.get().loadedLimit()));
   }
 
@@ -97,8 +104,7 @@ final class ImportFence {
         || load.kind() == BookLoad.Kind.SET_LIMIT
         || (claim.limit() == BookClaim.NO_LIMIT
             && claim.loadedLimit() == BookClaim.UNKNOWN_LIMIT)) {
-      row.set(
-          new Claim(claim.runId(), claim.epoch(), claim.limit(), claim.isPartial(), claim.limit()));
+      row.set(claim.withLoadedLimit(claim.limit()));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.stategrid.cli.operator;
 
 import io.stategrid.Grid;
+import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.DecimalSeparator;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionReader;
@@ -120,6 +121,12 @@ public final class ImportCommand extends ClusterCommand {
               && comparison.restrictLimitCorrections(loadedLimits, claim.hasOtherBooks());
     }
     comparison.printResult(output);
+    if (claim.hadEarlierRun() && (correctsLimits || !comparison.hasObstacles())) {
+      List<Book> books = new ArrayList<>(comparison.getUnlistedBooks());
+      file.books().stream().filter(book -> book.getLimit() == null).forEach(books::add);
+      // The same positions without any limit leave the earlier file as the name's latest.
+      run.claimBooksWithoutLimit(grid, books, !wasComplete || file.computeLimitDigest() != 0);
+    }
     if (correctsLimits && comparison.hasObstacles()) {
       new PositionLoader(grid, file, comparison, run, output).loadLimits();
       output.println("The other values have changed since this name's completion, and are kept.");
@@ -151,9 +158,6 @@ public final class ImportCommand extends ClusterCommand {
                 + " 'stategrid export', and import that file under this name.");
       }
       return EXIT_NEGATIVE;
-    }
-    if (claim.hadEarlierRun()) {
-      run.claimBooks(grid, comparison.getUnlistedBooks(), true); // Its file may have had them.
     }
     // The digest says that no mark is older than the file, which an overwrite has yet to ensure.
     run.takeStep(grid, overwrites ? ImportStep.Kind.CHECK : ImportStep.Kind.CONFIRM_FILE);

@@ -76,6 +76,23 @@ final class ImportRun {
           new BookClaim(
               claim.name(), claim.runId(), 0, limit, book.getPositionCount() > 0, isPartial));
     }
+    return completeClaims(grid, pendingClaims);
+  }
+
+  /**
+   * Claims {@code books}, for which the file has no limit but an earlier one of its name may have
+   * had values. A book that this run has claimed before keeps that claim.
+   */
+  void claimBooksWithoutLimit(Grid grid, List<Book> books, boolean clearsLoadedLimit) {
+    BookClaim bookClaim =
+        new BookClaim(
+            claim.name(), claim.runId(), 0, BookClaim.NO_LIMIT, false, true, clearsLoadedLimit);
+    Map<Long, BookClaim> pendingClaims = new HashMap<>();
+    books.forEach(book -> pendingClaims.put(book.getId(), bookClaim));
+    completeClaims(grid, pendingClaims);
+  }
+
+  private Map<Long, Long> completeClaims(Grid grid, Map<Long, BookClaim> pendingClaims) {
     Map<Long, Long> loadedLimits = new HashMap<>();
     submitClaims(grid, pendingClaims, loadedLimits);
     while (!pendingClaims.isEmpty()) {

@@ -33,6 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Imports that are repeated, overlap, or meet another history than their file's. */
 @Timeout(120)
@@ -127,6 +129,48 @@ final class RepeatedImportTest {
             "import", writeFile("1,7,100,10,5000", "2,7,1,10,80"), "--name=D", "--overwrite")
         .assertMatches(0);
     cluster.runCommand("get", 1).assertMatches(0, "limit: 5000.0000");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1,7,100,11,10000|false",
+        "1,7,100,11,10000;2,7,1,1,|false",
+        "1,7,100,10,10000|true"
+      })
+  void correctionSetsLimitThatOnlyOlderFileOfNameHad(String rows, boolean hasFill)
+      throws IOException {
+    cluster
+        .runCommand("import", writeFile("1,7,100,10,10000", "2,,,,5000"), "--name=D")
+        .assertMatches(0);
+    grid.update(RiskModel.SET_LIMIT, 2, new AmountArguments(900_000_0000L));
+    if (hasFill) {
+      bookTrade(grid, 1);
+    }
+    cluster
+        .runCommand("import", writeFile(rows.split(";")), "--name=D", "--overwrite")
+        .assertMatches(0);
+
+    cluster
+        .runCommand(
+            "import", writeFile((rows + ";2,,,,5000").split(";")), "--name=D", "--overwrite")
+        .assertMatches(0);
+    cluster.runCommand("get", 2).assertMatches(0, "limit: 5000.0000");
+  }
+
+  @Test
+  void correctionAfterRepetitionWithoutLimitsKeepsOtherLimit() throws IOException {
+    Path file = writeFile("1,7,100,10,5000", "2,7,1,10,70");
+    cluster.runCommand("import", file, "--name=D").assertMatches(0);
+    cluster.runCommand("import", file, "--name=D", "--ignore-column=limit").assertMatches(0);
+    grid.update(RiskModel.SET_LIMIT, 2, new AmountArguments(20_0000));
+
+    cluster
+        .runCommand(
+            "import", writeFile("1,7,100,10,6000", "2,7,1,10,70"), "--name=D", "--overwrite")
+        .assertMatches(0);
+    cluster.runCommand("get", 2).assertMatches(0, "limit: 20.0000");
   }
 
   @Test
@@ -248,6 +292,28 @@ final class RepeatedImportTest {
         .assertMatches(0);
     cluster.runCommand("get", 1, 7).assertMatches(0, "limit: 2000.0000", "quantity=900");
     cluster.runCommand("get", 3).assertMatches(0, "limit: 5000.0000");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A completion of 1d28820 that a later release has migrated is known only by its file",
+      withExceptions = AssertionFailedError.class)
+  void migratedCompletionOfFormatVersionTwoKeepsFillWithOtherLimit() throws IOException {
+    Path file = writeFile("1,7,100,10,5000");
+    cluster.runCommand("import", file, "--name=earlier").assertMatches(0);
+    long digest = PositionReader.readFile(file, null, List.of()).computeDigest();
+    // The rows of 4c25034 after it has refused another file under the name.
+    grid.put(
+        ImportState.TABLE,
+        ImportState.ROUTING_KEY,
+        RiskModel.computeChecksum('D', 0, digest),
+        new ImportState(true, 1, digest));
+    grid.put(
+        ImportState.TABLE, ImportState.ROUTING_KEY, "D", new ImportState(false, 2, 0, 3, 5, 7, 0));
+    bookTrade(grid, 400);
+
+    cluster.runCommand("import", writeFile("1,7,100,10,6000"), "--name=D", "--overwrite");
+    assertEquals(500, getQuantity());
   }
 
   @Test

@@ -9,4 +9,4 @@
 - **Rejected:** Refusing every book with a reserved amount, which would also refuse books that use no ids.
 - **Cost:** One more row write for each `RESERVE` with an id, and one forwarded read for each exported book. Ids that `4c25034` stored are
   in no digest, so for the 7 days after the upgrade an export misses a book that has applied none since.
-- **Test:** `RepeatedImportTest.otherClusterRefusesExportWithoutUpdateIdsOfReservations`.
+- **Test:** `RepeatedImportTest.otherClusterRefusesExportWithoutUpdateIdsOfReservations`. `exportReportsUpdateIdWithoutDigest` is expected to fail.

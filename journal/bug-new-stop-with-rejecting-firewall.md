@@ -6,4 +6,4 @@
 - **Cause:** A closed port counts as an exit, and such a rule answers with the same ICMP message as a closed port.
 - **Fix:** None for the exit code. `stop` now names each member that has not confirmed, and says what to check.
 - **Rejected:** Exiting with 1 for every closed port. The command cannot tell the two apart, so each stop after a crash would fail.
-- **Test:** `FailedClusterCommandsTest.stopNamesMemberOfWhichItKnowsOnlyTheClosedPort`. A firewall rule needs root, and without one the case is a crash.
+- **Test:** `FailedClusterCommandsTest.stopNamesMemberOfWhichItKnowsOnlyTheClosedPort`. `stopFailsWhileMemberRunsBehindRejectedPort` is expected to fail.

@@ -25,6 +25,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 @Timeout(120)
 class FailedClusterCommandsTest {
@@ -61,6 +63,34 @@ class FailedClusterCommandsTest {
       cluster.members.crash(3);
       cluster.waitForOutput("Unavailable: none", "status");
       cluster.runCommand("stop").assertMatches(0, "check that it does not run: host-3");
+    }
+  }
+
+  /** A closed port mapping answers as a firewall's reject rule does. */
+  @Test
+  @ExpectedToFail(
+      value = "A port that rejects packets cannot be told from that of a process that has exited",
+      withExceptions = AssertionFailedError.class)
+  void stopFailsWhileMemberRunsBehindRejectedPort() throws IOException {
+    try (OperatedCluster cluster = new OperatedCluster(directory)) {
+      List<InetSocketAddress> addresses = TestProcesses.findFreeAddresses(2);
+      GridConfig config =
+          cluster.members.getConfig(0).toBuilder()
+              .setHostName("client")
+              .setBindAddress(addresses.get(0))
+              .setAdvertisedAddress(addresses.get(1))
+              .setDataDirectory(directory.resolve("client"))
+              .setOwnPartitions(false)
+              .build();
+      EmbeddedGrid client;
+      try (var _ = new UdpProxy(addresses.get(1), addresses.get(0))) {
+        client = (EmbeddedGrid) Grid.join(config);
+      }
+      try {
+        assertEquals(1, cluster.runCommand("stop").exitCode());
+      } finally {
+        client.halt();
+      }
     }
   }
 

@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.DecimalPlaces;
 import io.stategrid.Grid;
 import io.stategrid.Outcome;
+import io.stategrid.Table;
 import io.stategrid.cli.Main;
 import io.stategrid.cli.csv.PositionReader;
 import io.stategrid.risk.AmountArguments;
@@ -40,6 +42,9 @@ import org.opentest4j.AssertionFailedError;
 @Timeout(120)
 final class RepeatedImportTest {
   private static final String HEADER = "book,instrument,quantity,mark_price,limit";
+
+  /** The stored row of an update id. */
+  public record AppliedAmount(@DecimalPlaces(RiskModel.DECIMAL_PLACES) long amount) {}
 
   @TempDir Path directory;
   private OperatedCluster cluster;
@@ -200,6 +205,20 @@ final class RepeatedImportTest {
       restored.runCommand("import", export).assertMatches(1, "booked twice: [1]");
       restored.runCommand("import", export, "--drop-orders-and-executions").assertMatches(0);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The update ids that 4c25034 has stored are in no digest, and no scan finds them",
+      withExceptions = AssertionFailedError.class)
+  void exportReportsUpdateIdWithoutDigest() throws IOException {
+    cluster.runCommand("import", writeFile("1,7,0,10,10000"));
+    grid.update(RiskModel.RESERVE, 1, new AmountArguments(900_0000));
+    Table<AppliedAmount> table =
+        Table.ofReplicasOnly("risk.applied_amounts", AppliedAmount.class, Duration.ofDays(7));
+    grid.put(table, 1, 1, new AppliedAmount(900_0000)).getValueOrThrow();
+
+    cluster.runCommand("export", directory.resolve("export.csv")).assertMatches(0, "execution ids");
   }
 
   @Test

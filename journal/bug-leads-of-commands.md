@@ -14,3 +14,10 @@ Independent model-run testing listed these without trying them. The verdicts com
 | After the upgrade, a halt of all books omits those that the previous release traded | [Bug 41](bug-041-upgrade-halts-no-book.md). |
 | After a rolling restart, no member lists a failed host | The manual says so. `status` still counts missing backups from the partition table. |
 | Import reads `-` in the side column as short | Intended: it pairs with `+`, and a position without a side is refused. |
+| A limit correction recreates a lost book without its positions | Fixed: [its file](bug-new-correction-after-loss.md). |
+| The recovery of the voters clears a detected rollback without naming it | Fixed: [its file](bug-new-rollback-across-recovery.md). |
+| An import fails because a trade created a position with the file's values, and its repetition exits with 0 | The cluster then equals the file, exactly as if the file included that trade. The failure has named the remedy, and applications that wait for the name cannot cause it. |
+| A run that pauses before its claims overwrites after a later one of another name | It has read and written nothing that counts, so it equals a run that starts later. No order of the starts is visible to the cluster. |
+| An upgraded backup that lacks a round trip of `1d28820` or earlier has the same `executions_checksum` | Confirmed by reading, and not fixed: those releases stored no checksum of their fills, and the ids are in a table that no scan has. It needs a resend of both fills within their retention. |
+| After the upgrade, `get` shows the earlier release's open amounts until the book's next tick or reservation | Not run. It shows the stored row; no check uses those amounts before it has migrated them. |
+| A full log is compacted only at the first start of an upgrade | Not run. `LogRecovery.moveFullLogToRing` has no condition on the format version. |

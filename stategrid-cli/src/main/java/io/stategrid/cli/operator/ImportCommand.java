@@ -118,7 +118,9 @@ public final class ImportCommand extends ClusterCommand {
       comparison = FileComparison.compareFile(grid, file, options);
       correctsLimits =
           correctsLimits
-              && comparison.restrictLimitCorrections(loadedLimits, claim.hasOtherBooks());
+              && comparison.restrictLimitCorrections(loadedLimits, claim.hasOtherBooks())
+              // Limits alone would let a book trade without the positions that it has lost.
+              && !(comparison.hasObstacles() && comparison.getMissingPositionCount() > 0);
     }
     comparison.printResult(output);
     if (claim.hadEarlierRun() && (correctsLimits || !comparison.hasObstacles())) {
@@ -139,7 +141,12 @@ public final class ImportCommand extends ClusterCommand {
           claim.isComplete()
               ? " An earlier import of this file under this name stays complete."
               : "");
-      if (claim.hasNewLimits()) {
+      if (claim.hasNewLimits() && comparison.getMissingPositionCount() > 0) {
+        output.printf(
+            "The cluster has lost %d of the positions that completed this name. Import the"
+                + " reconciled positions under another --name.%n",
+            comparison.getMissingPositionCount());
+      } else if (claim.hasNewLimits()) {
         output.println(
             isOverwriteRequested
                 ? "The limits that completed this name are no longer known. Import only the"

@@ -11,6 +11,7 @@ import io.stategrid.Table;
 import io.stategrid.cli.Main;
 import io.stategrid.cli.csv.PositionReader;
 import io.stategrid.risk.AmountArguments;
+import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.HaltArguments;
 import io.stategrid.risk.ImportState;
@@ -219,6 +220,23 @@ final class RepeatedImportTest {
     grid.put(table, 1, 1, new AppliedAmount(900_0000)).getValueOrThrow();
 
     cluster.runCommand("export", directory.resolve("export.csv")).assertMatches(0, "execution ids");
+  }
+
+  @Test
+  void correctedLimitDoesNotRecreateLostBookWithoutItsPositions() throws IOException {
+    cluster
+        .runCommand("import", writeFile("1,7,100,10,5000", "2,7,400,10,5000"), "--name=D")
+        .assertMatches(0);
+    bookTrade(grid, 1);
+    grid.delete(Position.TABLE, 2, 7);
+    grid.delete(BookLimit.TABLE, 2, BookLimit.KEY);
+    grid.delete(BookExposure.TABLE, 2, BookExposure.KEY);
+
+    cluster
+        .runCommand(
+            "import", writeFile("1,7,100,10,6000", "2,7,400,10,5000"), "--name=D", "--overwrite")
+        .assertMatches(1, "has lost 1 of the positions");
+    cluster.runCommand("get", 2).assertMatches(1, "the book has no limit");
   }
 
   @Test

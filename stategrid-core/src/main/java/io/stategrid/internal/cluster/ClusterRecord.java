@@ -71,6 +71,14 @@ record ClusterRecord(
         newLineage);
   }
 
+  /** Returns the former ids, without those whose directories this cluster may only have copied. */
+  List<Long> listReplacedClusterIds() {
+    return formerClusters.stream()
+        .filter(former -> !former.addresses().isEmpty())
+        .map(FormerCluster::clusterId)
+        .toList();
+  }
+
   /** Returns whether the sender's committed state may have led to this one. */
   boolean descendsFrom(Heartbeat heartbeat) {
     return lineage.includes(heartbeat.lineageHead().termId(), heartbeat.version(), state.version());

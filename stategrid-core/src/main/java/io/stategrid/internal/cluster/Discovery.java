@@ -9,6 +9,7 @@ import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.ReplicatedRegister;
 import io.stategrid.internal.consensus.Voter;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -59,6 +60,15 @@ final class Discovery {
     Member sender = heartbeat.sender();
     long clusterId = channel.getClusterId();
     Voter leader = register.getLeader();
+    if (heartbeat.replacedClusterId() != 0) {
+      ClusterRecord record = view.getRecord();
+      if (heartbeat.replacedClusterId() == clusterId
+          && record != null
+          && !record.descendsFrom(heartbeat)) {
+        localCoordinator.accept(heartbeat);
+      }
+      return;
+    }
     boolean isOwnCluster = clusterId != 0 && message.clusterId() == clusterId;
     if (isOwnCluster && expelIfDiverged(heartbeat)) {
       return;
@@ -126,6 +136,9 @@ final class Discovery {
       }
       channel.setClusterId(clusterId);
     }
+    if (revealRestore(clusterId, reply)) {
+      return;
+    }
     if (clusterId != 0
         && (!view.checkClusterId(channel.getClusterId(), clusterId, address)
             || !view.checkSettings(
@@ -142,6 +155,46 @@ final class Discovery {
     reply.voterLocations().forEach(register::observeNode);
     observeNode(new NodeLocation(reply.sender().nodeId(), reply.formerNodeId(), address), nowNs);
     heartbeats.onReply(reply, nowNs);
+  }
+
+  /**
+   * Shows this member's state to the coordinator of a cluster that its own has replaced, and
+   * returns whether the reply is from one. Once its own cluster runs, {@link SplitBrainGuard} ends
+   * that one.
+   */
+  private boolean revealRestore(long clusterId, HeartbeatReply reply) {
+    Proposal committed = register.getCommitted();
+    Voter coordinator = reply.coordinator();
+    if (view.wasAdmitted()
+        || clusterId == channel.getClusterId()
+        || coordinator == null
+        || committed == null
+        || !heartbeats.hasState()) {
+      return false;
+    }
+    ClusterRecord record = view.decodeRecord(committed);
+    if (!record.listReplacedClusterIds().contains(clusterId)) {
+      return false;
+    }
+    view.onReplacedCluster(clusterId, coordinator.address());
+    Heartbeat heartbeat =
+        new Heartbeat(
+            self,
+            config.getPartitionCount(),
+            config.getRequiredBackups(),
+            0,
+            committed.ballot().version(),
+            record.lineage().getHead(),
+            0,
+            0,
+            0,
+            0,
+            List.of(),
+            null,
+            null,
+            clusterId);
+    channel.send(coordinator.address(), MessageType.HEARTBEAT, heartbeat::write);
+    return true;
   }
 
   private boolean isFormerCluster(long clusterId, Member sender) {

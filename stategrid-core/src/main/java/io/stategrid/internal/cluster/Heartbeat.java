@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param reports the conditions of the sender's replicas
  * @param joinRequest null unless the sender knows a coordinator and is not admitted
  * @param lossAcceptance an operator's request that has not expired, or null
+ * @param replacedClusterId 0, or the receiver's cluster, from which the sender's was recovered
  */
 record Heartbeat(
     Member sender,
@@ -39,7 +40,8 @@ record Heartbeat(
     int flags,
     List<Report> reports,
     @Nullable JoinRequest joinRequest,
-    @Nullable LossAcceptance lossAcceptance) {
+    @Nullable LossAcceptance lossAcceptance,
+    long replacedClusterId) {
 
   static final int LEAVING = 1;
   static final int STOP_CLUSTER = 2;
@@ -60,6 +62,38 @@ record Heartbeat(
 
   /** Limits the coordinator to 1,250 heartbeats and as many replies per second. */
   private static final long INTERVAL_PER_MEMBER_NS = 800_000;
+
+  /** Creates a heartbeat for the sender's own cluster. */
+  Heartbeat(
+      Member sender,
+      int partitionCount,
+      int requiredBackups,
+      long sequence,
+      long version,
+      Lineage.Head lineageHead,
+      int nextCallerId,
+      long unansweredNs,
+      long longestPauseNs,
+      int flags,
+      List<Report> reports,
+      @Nullable JoinRequest joinRequest,
+      @Nullable LossAcceptance lossAcceptance) {
+    this(
+        sender,
+        partitionCount,
+        requiredBackups,
+        sequence,
+        version,
+        lineageHead,
+        nextCallerId,
+        unansweredNs,
+        longestPauseNs,
+        flags,
+        reports,
+        joinRequest,
+        lossAcceptance,
+        0);
+  }
 
   /** Returns the time between the heartbeats of a member that has nothing new to report. */
   static long getIntervalNs(int memberCount) {
@@ -87,6 +121,7 @@ record Heartbeat(
     if (lossAcceptance != null) {
       lossAcceptance.write(writer);
     }
+    writer.writeVarint(replacedClusterId);
   }
 
   static Heartbeat read(WireReader reader, ReportCache reportCache, Catalog knownDeclarations) {
@@ -105,6 +140,7 @@ record Heartbeat(
         reader.readByte(),
         reader.readList(() -> Report.read(reader, partitionCount, reportCache)),
         reader.readBoolean() ? JoinRequest.read(reader, knownDeclarations) : null,
-        reader.readBoolean() ? LossAcceptance.read(reader) : null);
+        reader.readBoolean() ? LossAcceptance.read(reader) : null,
+        reader.readVarint());
   }
 }

@@ -42,6 +42,7 @@ final class LocalView {
   private volatile @Nullable String transportRefusal;
   private volatile @Nullable String bootstrapProgress;
   private volatile @Nullable String foreignContact;
+  private volatile @Nullable String replacedClusterContact;
   private volatile String quorumProgress = "";
   private volatile long coordinatorMemberId;
   private volatile boolean wasAdmitted;
@@ -202,6 +203,13 @@ final class LocalView {
     return false;
   }
 
+  /** Notes a running cluster that a recovery has replaced by this member's. */
+  void onReplacedCluster(long clusterId, InetSocketAddress address) {
+    replacedClusterContact =
+        "the cluster at %s runs on directories from before 'stategrid accept-loss' (clusterId=%x), and dataDirectory=%s is newer. Keep this directory, and restart the cluster on its current ones. To give the later updates up, run 'stategrid accept-loss' and only then empty it"
+            .formatted(SettingParser.formatAddress(address), clusterId, config.getDataDirectory());
+  }
+
   @Nullable String getJoinError() {
     return isReplaced
         ? "another running member uses a copy of dataDirectory=" + config.getDataDirectory()
@@ -263,6 +271,10 @@ final class LocalView {
           (wasAnswered ? "no member knows a coordinator" : "no member has answered")
               + " (seeds=%s); %s"
                   .formatted(SeedList.describeAddresses(config.getSeeds()), quorumProgress);
+    }
+    String replaced = replacedClusterContact;
+    if (replaced != null) {
+      return replaced + "; " + progress;
     }
     String foreign = foreignContact;
     return foreign == null

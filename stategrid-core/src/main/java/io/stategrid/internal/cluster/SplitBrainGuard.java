@@ -226,12 +226,9 @@ final class SplitBrainGuard {
     return record == null ? List.of() : record.formerClusters();
   }
 
-  /** Returns the former ids, without those whose directories this cluster may only have copied. */
   private List<Long> listReplacedClusterIds() {
-    return listFormerClusters().stream()
-        .filter(former -> !former.addresses().isEmpty())
-        .map(FormerCluster::clusterId)
-        .toList();
+    ClusterRecord record = view.getRecord();
+    return record == null ? List.of() : record.listReplacedClusterIds();
   }
 
   private void addAddress(InetSocketAddress address) {

@@ -152,7 +152,11 @@ public final class VoterRecovery {
           "The logs of %s are damaged, or were not synced before a power loss."
               .formatted(damagedMembers));
     }
-    if (absentVoters.isEmpty() && partitionIdsByLoss.isEmpty()) {
+    if (record.state().isRolledBack()) {
+      lines.add(
+          "The cluster was restarted on old copies of its directories, as %s has revealed. Every update since those copies is given up."
+              .formatted(record.state().rollbackSource()));
+    } else if (absentVoters.isEmpty() && partitionIdsByLoss.isEmpty()) {
       lines.add("Every voter's and replica's directory runs, so nothing in them is lost.");
     }
     lines.add(

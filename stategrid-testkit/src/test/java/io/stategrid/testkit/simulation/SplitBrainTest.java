@@ -405,6 +405,71 @@ class SplitBrainTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void memberRevealsRestoreOfBackupsFromBeforeRecovery(boolean isInBackup, boolean startsFirst) {
+    List<InetSocketAddress> seeds = new ArrayList<>();
+    try (CounterCluster grid = createWithSeeds(3, seeds)) {
+      List<SimulatedProcess> voters = List.copyOf(grid.cluster.getProcesses());
+      setSeeds(seeds, voters);
+      SimulatedProcess newer = grid.cluster.addHost(1).getProcesses().getFirst();
+      if (isInBackup) {
+        grid.cluster.startAll();
+      }
+      grid.assertIncrementReturns(voters.getFirst(), 1);
+      grid.stopCluster();
+      List<SimulatedDisk> backups = voters.stream().map(each -> each.getDisk().copy()).toList();
+      voters.getLast().replaceDisk(grid.cluster.createDisk());
+      voters.forEach(SimulatedProcess::start);
+      grid.acceptLoss(voters);
+      grid.cluster.startAll();
+      grid.assertIncrementReturns(voters.getFirst(), 2);
+      grid.stopCluster();
+
+      grid.cluster.getProcesses().forEach(each -> each.setRefusalExpected(true));
+      if (startsFirst) {
+        newer.start();
+      }
+      restoreDirectories(voters, backups);
+      grid.cluster.runFor(Duration.ofSeconds(7));
+      if (!startsFirst) {
+        newer.start();
+      }
+      grid.cluster.runFor(Duration.ofSeconds(7));
+
+      assertFalse(isServing(voters));
+      String progress = newer.getNode().getClusterAgent().describeJoinProgress();
+      assertTrue(progress.contains("Keep this directory"), progress);
+
+      newer.kill();
+      grid.acceptLoss(voters);
+      newer.start();
+      grid.cluster.runFor(Duration.ofSeconds(3));
+      assertTrue(isServing(voters));
+    }
+  }
+
+  @Test
+  void recoveryOfVotersNamesDetectedRollback() {
+    try (CounterCluster grid = new CounterCluster(4)) {
+      List<SimulatedProcess> voters = grid.getVoters();
+      SimulatedProcess newer = listOthers(grid, voters).getFirst();
+      List<SimulatedDisk> backups = backUpAndUpdate(grid, voters);
+      newer.kill();
+      restoreDirectories(voters, backups);
+      grid.cluster.runFor(Duration.ofSeconds(7));
+      newer.setRefusalExpected(true);
+      newer.start();
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      voters.forEach(SimulatedProcess::kill);
+      voters.subList(0, 2).forEach(SimulatedProcess::start);
+      grid.cluster.runFor(Duration.ofSeconds(3));
+
+      String loss = SimulatedOperator.describeLoss(voters.subList(0, 2));
+      assertTrue(loss.contains("old copies of its directories"), loss);
+    }
+  }
+
   /** Pauses {@code count} coordinators, each until its successor has committed that it is down. */
   private static void replaceCoordinators(
       CounterCluster grid, List<SimulatedProcess> voters, int count) {

@@ -35,7 +35,8 @@ a load average of 30, with ext4 on a shared virtual disk; three alternating runs
 | 3 members at 35 MB/s: p50 | 1.0 to 1.5 ms | 1.6 to 2.4 ms |
 | The same, p99 | 2.3 to 5.9 ms | 2.9 to 7.8 ms |
 
-Updates now also wait while the manifest cannot be written, and while the syncer deletes a segment.
+Updates now also wait while the manifest cannot be written, and while the syncer deletes a segment: for one member at 100 MB/s
+with compaction, p99.9 rose from 6 to 7 ms to about 16 ms in two runs.
 
 **Test.** `DamagedLogTest.defectInLastSyncedBatchAfterPowerLossMakesReplicasIncomplete` and `reportsNoEntryAsSavedBeforeManifestCoversIt`.
 Three tests of that class waited until entries beyond the manifest were saved, which can no longer happen. They wait until the entries

@@ -9,7 +9,10 @@ would have filled the row memory.
 a sixteenth of the shortest retention. Only the primary's memory held the start of that wait, so each epoch began it again.
 
 **Fix.** A system row records the wait with the hosts' samples, and the next epoch continues it by monotonic clocks. The time
-waited counts towards the retention, as before. The row is cleared before the new lower record is written.
+waited counts towards the retention, as before. The row counts only if its version exceeds that of the lower record.
+
+**Failed attempt.** The first fix cleared the row when the wait ended. Independent model-run testing rolled back to `4c25034` during
+the wait, which left the row in place. After the next upgrade the time since then counted twice, and rows of 10 s expired.
 
 **Other options.** Writing the lower record at once would end the wait at the first change of epoch, and lose the downtime that a
 late host can prove. The row of the last reboot may be older than the lower record, so its age could expire rows early.
@@ -21,4 +24,4 @@ tick. The first acknowledgements of an epoch carry samples, so an ordinary failo
 **Cost.** One system row. Earlier releases ignore it.
 
 **Test.** `PartitionTimeTest.expiresRowsAfterRebootAlthoughEpochChangesEveryMinute`; `doesNotCountSampleWaitOfEarlierRebootAgain`
-guards the fix.
+and `ignoresSampleWaitThatPrecedesLowerRecord` guard the fix.

@@ -52,8 +52,6 @@ public final class PartitionTime {
   /** From an earlier epoch: for how long {@link #lowerRecord} had waited for a sample. */
   private final ClockRecord waitRecord;
 
-  private boolean hasStoredWait;
-
   /** What {@link #getLastRebootTimeMs} was in the earlier epochs. */
   private final long earlierRebootTimeMs;
 
@@ -73,9 +71,7 @@ public final class PartitionTime {
     this.rows = rows;
     upperRecord = readRecord(SystemRows.UPPER_CLOCK_KEY);
     lowerRecord = readRecord(SystemRows.LOWER_CLOCK_KEY);
-    ClockRecord storedWait = readRecord(SystemRows.SAMPLE_WAIT_KEY);
-    waitRecord = storedWait == null ? new ClockRecord(0, List.of()) : storedWait;
-    hasStoredWait = !waitRecord.samples().isEmpty();
+    waitRecord = readWaitRecord();
     ClockRecord reboot = readRecord(SystemRows.LAST_REBOOT_KEY);
     earlierRebootTimeMs = reboot == null ? Long.MIN_VALUE : reboot.timeMs();
     lastRebootTimeMs = earlierRebootTimeMs;
@@ -202,12 +198,8 @@ public final class PartitionTime {
     long remainingMs = getSampleTimeoutMs() - waitedMs;
     if (remainingMs > 0 && !lowerRecord.hasSameBoot(samples)) {
       writeRecord(SystemRows.SAMPLE_WAIT_KEY, waitedMs, samples, writer);
-      hasStoredWait = true;
       scheduleWrite(nowMs + remainingMs);
       return false;
-    }
-    if (hasStoredWait) { // Before the new lower record, which includes the wait.
-      writeRecord(SystemRows.SAMPLE_WAIT_KEY, 0, List.of(), writer);
     }
     long elapsedMs = Math.max(waitedMs, lowerRecord.getMinElapsedMs(samples));
     lowerOffsetMs = lowerRecord.timeMs() + elapsedMs - nowMs;
@@ -260,6 +252,18 @@ public final class PartitionTime {
 
   private void scheduleWrite(long monotonicMs) {
     dueTimeNs = Math.min(dueTimeNs, MILLISECONDS.toNanos(monotonicMs));
+  }
+
+  /** A lower record includes every wait that was recorded before it. */
+  private ClockRecord readWaitRecord() {
+    long lowerVersion =
+        SystemRows.readRow(rows, SystemRows.LOWER_CLOCK_KEY, row)
+            ? row.getVersion()
+            : Long.MAX_VALUE;
+    return SystemRows.readRow(rows, SystemRows.SAMPLE_WAIT_KEY, row)
+            && row.getVersion() > lowerVersion
+        ? ClockRecord.decode(row)
+        : new ClockRecord(0, List.of());
   }
 
   private @Nullable ClockRecord readRecord(long key) {

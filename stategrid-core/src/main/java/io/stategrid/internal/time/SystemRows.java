@@ -19,7 +19,7 @@ public final class SystemRows {
 
   /**
    * The key of a record of the time that has passed since the lower clock's record, while that
-   * waits for a sample of one of its boots. Otherwise it is absent, or 0 without samples.
+   * waits for a sample of one of its boots. It is void unless its version exceeds that record's.
    */
   static final long SAMPLE_WAIT_KEY = 3;
 

@@ -40,6 +40,7 @@ class PartitionTimeTest {
   private long wallMs = 1_800_000_000_000L;
   private long bootId = 1;
   private long nodeId = 1;
+  private long systemRowVersion = LAST_INDEX;
 
   @AfterEach
   void closePool() {
@@ -142,6 +143,22 @@ class PartitionTimeTest {
       assertEquals(0, countExpiredVersions(runShortEpochs(Duration.ofMinutes(10))));
       rebootAfter(Duration.ofHours(1));
     }
+  }
+
+  /** Release 4c25034 advances the lower record, and does not know the record of the wait. */
+  @Test
+  void ignoresSampleWaitThatPrecedesLowerRecord() {
+    setRetention(RETENTION);
+    runFor(openEpoch(), Duration.ofSeconds(1));
+    rebootAfter(Duration.ZERO);
+    runFor(openEpoch(), Duration.ofSeconds(1));
+    monotonicNs += RETENTION.multipliedBy(2).toNanos();
+    writeLowerRecord(new ClockSample(nodeId, bootId, monotonicNs / 1_000_000, wallMs, 0));
+
+    PartitionTime time = openEpoch();
+    runFor(time, Duration.ofSeconds(1));
+
+    assertEquals(0, countExpiredVersions(time));
   }
 
   @Test
@@ -291,7 +308,7 @@ class PartitionTimeTest {
   private void writeRow(RowData row) {
     ExpandableArrayBuffer record = new ExpandableArrayBuffer(1024);
     RowRecord.encode(row, record, 0);
-    rows.apply(SystemRows.ROUTING_KEY, record, 0, LAST_INDEX);
+    rows.apply(SystemRows.ROUTING_KEY, record, 0, ++systemRowVersion);
   }
 
   private static long countExpiredVersions(PartitionTime time) {

@@ -12,6 +12,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.Account;
 import quickfix.field.BusinessRejectReason;
@@ -19,6 +20,7 @@ import quickfix.field.BusinessRejectRefID;
 import quickfix.field.ClOrdID;
 import quickfix.field.MsgType;
 import quickfix.field.OrdStatusReqID;
+import quickfix.field.PossDupFlag;
 import quickfix.field.RefMsgType;
 import quickfix.field.RefSeqNum;
 
@@ -198,7 +200,16 @@ final class ReportHandler {
     } else if (isNewOrder && resolution.isAmbiguous() && report.isExecution()) {
       haltBook(order.book, "an earlier order with another OrderID may have had report=" + report);
     }
-    ReportResult result = risk.retryCall(() -> risk.applyReport(order.book, arguments));
+    AtomicInteger attemptCount = new AtomicInteger();
+    ReportResult result =
+        risk.retryCall(() -> {
+          attemptCount.incrementAndGet();
+          return risk.applyReport(order.book, arguments);
+        });
+    // An earlier attempt, or an earlier process, may have applied the report and lost its result.
+    boolean isResultLost =
+        result.status() == RiskStatus.DUPLICATE
+            && (attemptCount.get() > 1 || report.fields().isFlagSet(PossDupFlag.FIELD));
     if (result.status() == RiskStatus.UNKNOWN_TRADE) {
       throw new IllegalArgumentException("the trade in ExecRefID, or its quantity, is unknown");
     }
@@ -206,7 +217,9 @@ final class ReportHandler {
       throw new IllegalArgumentException(
           "a booked trade has the ExecID, and the report may or may not be its copy");
     }
-    if (result.status() == RiskStatus.APPLIED && !report.isLeg()) {
+    if (!report.isLeg()
+        && (result.status() == RiskStatus.APPLIED
+            || (isResultLost && hasStoredClientId(report, order)))) {
       updateOrder(report, order, arguments, resolution.key());
     }
     orders.recordResult(order, result);
@@ -217,8 +230,18 @@ final class ReportHandler {
     if (result.open() && arguments.orderPrice() == 0 && !wasOpen && !order.isOwn) {
       checkReservedPrice(report, order);
     }
-    confirmResult(
-        report, order, result, resolution.isAmbiguous() && !report.isStatusReply(), wasRequested);
+    boolean isAmbiguous =
+        (resolution.isAmbiguous() && !report.isStatusReply())
+            || (isResultLost && report.canBeUncertain());
+    confirmResult(report, order, result, isAmbiguous, wasRequested);
+  }
+
+  /** Returns whether the report is a replacement, and the newest that the grid has applied. */
+  private boolean hasStoredClientId(VenueReport report, TrackedOrder order) {
+    String clientOrderId = report.findNewClientId(order);
+    return clientOrderId != null
+        && risk.retryCall(() -> risk.findStates(List.of(order.book), List.of(order.key))).stream()
+            .anyMatch(stored -> stored.state().clientOrderId().equals(clientOrderId));
   }
 
   private void updateOrder(

@@ -89,6 +89,13 @@ record VenueReport(FixFields fields) {
     return type == ReportType.TRADE || type == ReportType.BUST || type == ReportType.CORRECTION;
   }
 
+  /**
+   * Returns whether the report is an execution whose result can be uncertain although it applies.
+   */
+  boolean canBeUncertain() {
+    return isExecution() && !isLeg() && (getType() != ReportType.TRADE || isResent());
+  }
+
   boolean isStatusReply() {
     char type = fields.getCode(ExecType.FIELD);
     return type == ExecType.ORDER_STATUS

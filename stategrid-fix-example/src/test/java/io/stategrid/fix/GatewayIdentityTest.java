@@ -264,6 +264,60 @@ class GatewayIdentityTest extends VenueModelFixture {
     assertTrading(0, 100);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksLateCorrectionWhoseResultWasLost(boolean isRestarted) throws Exception {
+    UpdateBarrier barrier = new UpdateBarrier(grid, MODEL.getReportProcessor());
+    gateway = createGateway(barrier.createMember(), session);
+    session.awaitProcessing();
+    ModelOrder order = placeOrder("a", 100);
+    model.fillOrder(order, 50, "17=t");
+    model.endOrder(order, "4", "");
+    String lateCorrection = model.createReport(order, "G", "17=c1|19=t|32=20|31=1|14=20");
+    model.correctTrade(order, "t", 50, 90, "17=c2");
+    assertTrading(90, 0);
+    barrier.discardResults();
+    model.resendReport(lateCorrection, "");
+    barrier.awaitBlockedUpdate();
+    if (isRestarted) {
+      // A lost Logout would cause a check of all closed orders.
+      breakConnection();
+      restartGateway();
+      session.isAccepting = true;
+    }
+    barrier.releaseUpdate();
+    assertRefusingOrders();
+  }
+
+  @Test
+  void asksForNewClientIdOfReplacementWhoseResultWasLost() throws Exception {
+    UpdateBarrier barrier = new UpdateBarrier(grid, MODEL.getReportProcessor());
+    gateway = createGateway(barrier.createMember(), session);
+    session.awaitProcessing();
+    ModelOrder order = placeOrder("a", 100);
+    barrier.discardResults();
+    model.replaceOrder(order, "b", "");
+    barrier.awaitBlockedUpdate();
+    barrier.releaseUpdate();
+    session.awaitProcessing();
+    breakConnection();
+    restoreConnection();
+    assertTrading(0, 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void booksCopyOnSessionOfItsOriginalOnce(boolean isCopyFirst) throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    order.filledQuantity = 100;
+    String trade = model.createReport(order, "F", "32=100|31=1");
+    List<String> reports = List.of(trade, VenueModel.editReport(trade, "11=copy|797=Y"));
+    (isCopyFirst ? reports.reversed() : reports)
+        .forEach(report -> session.sendMessage("8", report));
+    assertTrading(100, 0);
+  }
+
   @Test
   void spreadStaysReservedAfterLegsInParts() throws Exception {
     startGateway();

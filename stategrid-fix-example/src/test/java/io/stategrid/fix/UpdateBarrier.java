@@ -1,19 +1,24 @@
 package io.stategrid.fix;
 
 import io.stategrid.Grid;
+import io.stategrid.GridException;
 import io.stategrid.Processor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Delays the result of one {@code Grid.update} of {@code processor}, after it has been applied. */
+/**
+ * Delays or discards the results of {@code Grid.update} for {@code processor}, after it has
+ * applied.
+ */
 final class UpdateBarrier {
   private final Grid grid;
   private final Processor<?, ?> processor;
   private final AtomicBoolean isEnabled = new AtomicBoolean();
   private final CountDownLatch blockedLatch = new CountDownLatch(1);
   private final CountDownLatch releaseLatch = new CountDownLatch(1);
+  private volatile boolean isDiscarding;
 
   UpdateBarrier(Grid grid, Processor<?, ?> processor) {
     this.grid = grid;
@@ -28,11 +33,8 @@ final class UpdateBarrier {
             (_, method, arguments) -> {
               try {
                 Object result = method.invoke(grid, arguments);
-                if (method.getName().equals("update")
-                    && processor.equals(arguments[0])
-                    && isEnabled.getAndSet(false)) {
-                  blockedLatch.countDown();
-                  releaseLatch.await();
+                if (method.getName().equals("update") && processor.equals(arguments[0])) {
+                  interceptResult();
                 }
                 return result;
               } catch (InvocationTargetException exception) {
@@ -45,11 +47,28 @@ final class UpdateBarrier {
     isEnabled.set(true);
   }
 
+  /** Lasts until {@link #releaseUpdate}. */
+  void discardResults() {
+    isDiscarding = true;
+  }
+
   void awaitBlockedUpdate() throws InterruptedException {
     blockedLatch.await();
   }
 
   void releaseUpdate() {
+    isDiscarding = false;
     releaseLatch.countDown();
+  }
+
+  private void interceptResult() throws InterruptedException {
+    if (isDiscarding) {
+      blockedLatch.countDown();
+      throw new GridException("the update has outcome=UNKNOWN");
+    }
+    if (isEnabled.getAndSet(false)) {
+      blockedLatch.countDown();
+      releaseLatch.await();
+    }
   }
 }

@@ -57,12 +57,16 @@ final class ReportCopies {
     int tradeDay = report.getInt(ReportArguments.TRADE_DAY);
     boolean isDropCopy = report.getBoolean(ReportArguments.DROP_COPY);
     boolean isReserved = order != null && order.getBoolean(OrderState.RESERVED);
+    boolean isOtherSession = first.getLong(SESSION_ID) != sessionId;
     if (first.exists()
-        && first.getLong(SESSION_ID) != sessionId
+        && (isOtherSession || isDropCopy != first.getBoolean(DROP_COPY))
         && !(isReserved && first.getBoolean(RESERVED))) {
       int firstDay = first.getInt(TRADE_DAY);
       // One session may give the trading day, and the other only the calendar day.
-      boolean isSameDay = firstDay == 0 || tradeDay == 0 || Math.abs(firstDay - tradeDay) <= 1;
+      boolean isSameDay =
+          firstDay == 0
+              || tradeDay == 0
+              || Math.abs(firstDay - tradeDay) <= (isOtherSession ? 1 : 0);
       return isSameDay
               && (isDropCopy || first.getBoolean(DROP_COPY))
               && claimCopy(context, report, first.getLong(SEQUENCE))

@@ -200,6 +200,13 @@ final class ReportHandler {
     } else if (isNewOrder && resolution.isAmbiguous() && report.isExecution()) {
       haltBook(order.book, "an earlier order with another OrderID may have had report=" + report);
     }
+    if (!wasOpen
+        && report.isStatusReply()
+        && !report.isExecution()
+        && risk.retryCall(() -> risk.isClosedAsReported(order, arguments))) {
+      // Orders wait for the check of every closed order, and a read is shorter than an update.
+      return;
+    }
     AtomicInteger attemptCount = new AtomicInteger();
     ReportResult result =
         risk.retryCall(() -> {

@@ -210,9 +210,20 @@ final class RiskClient {
 
   /** Returns a closed order that the book still remembers, or null. */
   @Nullable TrackedOrder findClosedOrder(OrderKey key, long book) {
-    OrderState state =
-        findValue(grid.get(OrderState.CLOSED_TABLE, book, key.formatRowKey(sessionName)));
+    OrderState state = findClosedState(key, book);
     return state == null || state.side() == 0 ? null : TrackedOrder.ofState(key, book, state);
+  }
+
+  /** Returns whether {@code order} is closed, with the totals that {@code reply} gives. */
+  boolean isClosedAsReported(TrackedOrder order, ReportArguments reply) {
+    OrderState state = findClosedState(order.key, order.book);
+    return state != null
+        && state.acknowledged()
+        && state.counted()
+        && reply.leavesQuantity() == 0
+        && reply.cumulativeQuantity() == state.bookedQuantity()
+        && reply.doneForDay() == state.doneForDay()
+        && (reply.averagePrice() == 0 || reply.averagePrice() == state.averagePrice());
   }
 
   /** Returns the orders and aliases that {@code books} have under {@code keys}, in that order. */
@@ -272,6 +283,10 @@ final class RiskClient {
       }
     }
     return false;
+  }
+
+  private @Nullable OrderState findClosedState(OrderKey key, long book) {
+    return findValue(grid.get(OrderState.CLOSED_TABLE, book, key.formatRowKey(sessionName)));
   }
 
   /** Another session's gap usually closes within milliseconds, and must then refuse no order. */

@@ -224,6 +224,27 @@ class GatewayGapTest extends VenueModelFixture {
     assertTrue(session.receivedMessages.stream().noneMatch(message -> message.get(35).equals("H")));
   }
 
+  /** An update for each closed order would keep the book suspended several times as long. */
+  @Test
+  void checkAfterLostHeartbeatUpdatesNoClosedOrder() throws Exception {
+    startGateway();
+    int orderCount = 40;
+    for (int index = 0; index < orderCount; index++) {
+      model.fillOrder(model.createOrder("m" + index, book, 1), 1, "");
+    }
+    placeOrder("a", 1);
+    long sequence = getLimit().sequence();
+    breakConnection();
+    session.sendMessage("0", "");
+    restoreConnection();
+    assertTrading(orderCount, 1);
+    assertTrue(
+        session.receivedMessages.stream().filter(message -> message.get(35).equals("H")).count()
+            > orderCount);
+    long updateCount = getLimit().sequence() - sequence;
+    assertTrue(updateCount < orderCount, "updateCount=" + updateCount);
+  }
+
   @Test
   void releasesStoredSellWithoutValidMark() throws Exception {
     startGateway();

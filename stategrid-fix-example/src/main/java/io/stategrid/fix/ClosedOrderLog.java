@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,11 +25,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file of the orders that have closed in a sequence. A reset of the sequence numbers may discard
- * a report on one of them, which only its status then reveals. Each line is {@code EPOCH_DAY BOOK
- * KEY;}, or {@code reset} after the orders whose status is due. An entry that starts with {@code !}
- * is due without a reset. A line {@code gap} makes the orders before it due too, but they stay
- * listed.
+ * A file of the closed orders. A reset of the sequence numbers or a gap fill may discard a report
+ * on one of them, which only its status then reveals. Each line is {@code EPOCH_DAY BOOK KEY;}, or
+ * {@code reset} or {@code gap} after the orders whose status is due. An entry that starts with
+ * {@code !} is due without either. An order stays listed until the grid has forgotten it, or the
+ * venue has denied it after a reset.
  *
  * <p>Another process can close an order while the gateway is stopped. So an entry that starts with
  * {@code +} lists an order as open, until one that starts with {@code -}.
@@ -49,6 +50,7 @@ final class ClosedOrderLog {
 
   private final Path file;
   private final Set<Entry> openEntries = new LinkedHashSet<>();
+  private final Set<Entry> deniedEntries = new HashSet<>();
 
   /** Each line starts with its separator, so that an incomplete write damages no later line. */
   private final StringBuilder unwrittenText = new StringBuilder();
@@ -116,7 +118,7 @@ final class ClosedOrderLog {
     writeEntries();
   }
 
-  /** Works as {@link #addReset}, but {@link #removeDueEntries} keeps the entries. */
+  /** Works as {@link #addReset}, but {@link #removeDueEntries} keeps the denied entries too. */
   synchronized void addGap() {
     unwrittenText.append("\n" + GAP_LINE);
     writeEntries();
@@ -124,8 +126,7 @@ final class ClosedOrderLog {
 
   /** Returns the entries whose status is due, except those that the grid has forgotten. */
   synchronized Set<Entry> readDueEntries() {
-    long firstDay =
-        LocalDate.now(ZoneOffset.UTC).toEpochDay() - OrderState.CLOSED_RETENTION.toDays() - 1;
+    long firstDay = getFirstRetainedDay();
     List<String> lines = readLines();
     Set<Entry> entries = new LinkedHashSet<>();
     int dueEndIndex = Math.max(lines.lastIndexOf(RESET_LINE), lines.lastIndexOf(GAP_LINE));
@@ -140,23 +141,41 @@ final class ClosedOrderLog {
     return entries;
   }
 
-  /** After a failure, the entries are due again at the next logon. */
+  /** Notes that the venue no longer knows a closed order. */
+  synchronized void markDenied(long book, OrderKey key) {
+    deniedEntries.add(new Entry(book, key));
+  }
+
+  /** Leaves no entry due. After a failure, the entries are due again at the next logon. */
   synchronized void removeDueEntries() {
     List<String> lines = readLines();
-    Stream<String> closedLines =
-        lines.stream()
-            .skip(lines.lastIndexOf(RESET_LINE) + 1L)
-            .filter(text -> parseLine(text) instanceof Line line && line.prefix().isEmpty());
+    int resetIndex = lines.lastIndexOf(RESET_LINE);
+    long firstDay = getFirstRetainedDay();
+    Set<String> closedLines = new LinkedHashSet<>();
+    for (int index = 0; index < lines.size(); index++) {
+      Line line = parseLine(lines.get(index));
+      if (line != null
+          && (line.prefix().isEmpty() || line.prefix().equals(DUE_PREFIX))
+          && line.epochDay() >= firstDay
+          && (index > resetIndex || !deniedEntries.contains(line.entry()))) {
+        closedLines.add(formatLine("", LocalDate.ofEpochDay(line.epochDay()), line.entry()));
+      }
+    }
+    deniedEntries.clear();
     Stream<String> openLines =
         openEntries.stream().map(entry -> formatLine(OPEN_PREFIX, LocalDate.EPOCH, entry));
     Path newFile = file.resolveSibling(file.getFileName() + ".new");
     try {
-      Files.write(newFile, Stream.concat(closedLines, openLines).toList());
+      Files.write(newFile, Stream.concat(closedLines.stream(), openLines).toList());
       Files.move(newFile, file, ATOMIC_MOVE);
       unwrittenText.setLength(0);
     } catch (IOException exception) {
       LOGGER.log(Level.WARNING, "cannot replace file=" + file + ": " + exception);
     }
+  }
+
+  private static long getFirstRetainedDay() {
+    return LocalDate.now(ZoneOffset.UTC).toEpochDay() - OrderState.CLOSED_RETENTION.toDays() - 1;
   }
 
   private static String formatLine(String prefix, LocalDate day, Entry entry) {

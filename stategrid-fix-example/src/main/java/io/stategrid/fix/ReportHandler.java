@@ -158,6 +158,7 @@ final class ReportHandler {
             && (order.withheldOrder == null || !orders.consumeDenial(order)))) {
       requests.markRejected(order);
     } else {
+      closedOrders.markDenied(order.book, order.key);
       requests.removeRequest(order);
       requests.releaseBook(order);
     }
@@ -175,9 +176,11 @@ final class ReportHandler {
     if (isNewOrder && report.isLeg() && !report.isExecution() && report.hasLeaves()) {
       throw new IllegalArgumentException("a working leg belongs to no reserved order");
     }
-    if ((report.isPendingNew() && !isNewOrder)
-        || (report.isLeg() && !report.isExecution())
-        || (report.isOrderDenied() && !report.hasFills() && !wasOpen)) {
+    if ((report.isPendingNew() && !isNewOrder) || (report.isLeg() && !report.isExecution())) {
+      return;
+    }
+    if (report.isOrderDenied() && !report.hasFills() && !wasOpen) {
+      closedOrders.markDenied(order.book, order.key);
       return;
     }
     if (report.getType() == ReportType.REJECTION) {

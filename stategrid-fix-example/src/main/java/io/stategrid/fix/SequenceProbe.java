@@ -91,6 +91,12 @@ final class SequenceProbe {
     newest = new Fingerprint(sequenceNumber, computeDigest(text));
   }
 
+  /** Stores a message that an earlier version has processed. */
+  synchronized void storeMessage(int sequenceNumber, String text) {
+    recordMessage(sequenceNumber, text);
+    writeFile();
+  }
+
   /** Follows a reset that is already detected. */
   synchronized void clearMessage() {
     cancelProbe();

@@ -84,11 +84,13 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
       StoreMigration.migrateStoredOrders(session, books, closedOrders);
     }
     Path probeFile = Path.of(pathPrefix + ".received");
+    probe = new SequenceProbe(probeFile, session, books);
     if (!Files.exists(probeFile)) {
       String logPrefix = getPathPrefix(settings, sessionId, FileLogFactory.SETTING_FILE_LOG_PATH);
-      StoreMigration.migrateLoggedBooks(Path.of(logPrefix + ".messages.log"), books);
+      Path messageLog = Path.of(logPrefix + ".messages.log");
+      StoreMigration.migrateLoggedBooks(messageLog, books);
+      StoreMigration.migrateLastMessage(messageLog, sessionId, session.getExpectedNumber(), probe);
     }
-    probe = new SequenceProbe(probeFile, session, books);
     received =
         new ReceivedNumbers(store::getExpectedNumber, this::handleArrivedLogon, probe::takeReply);
     suspensions = new SuspendedBooks(risk, books.getBooks());

@@ -163,7 +163,7 @@ final class StatusRequests {
     requestDueEntries();
   }
 
-  /** Asks for every order that has closed in this sequence. */
+  /** Asks for every listed closed order. */
   void recheckClosedOrders() {
     closedOrders.addGap();
     checkClosedOrders();

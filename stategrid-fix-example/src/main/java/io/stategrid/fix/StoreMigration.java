@@ -11,7 +11,11 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quickfix.MessageUtils;
+import quickfix.SessionID;
 import quickfix.field.Account;
+import quickfix.field.MsgSeqNum;
+import quickfix.field.MsgType;
+import quickfix.field.SenderCompID;
 
 /** Recovers what earlier versions left only in QuickFIX/J's files. */
 final class StoreMigration {
@@ -45,6 +49,32 @@ final class StoreMigration {
           .distinct()
           .forEach(books::addExistingBook);
     }
+  }
+
+  /** Gives {@code probe} the venue's last logged message below {@code expectedNumber}. */
+  static void migrateLastMessage(
+      Path messageLog, SessionID sessionId, int expectedNumber, SequenceProbe probe)
+      throws IOException {
+    if (!Files.exists(messageLog)) {
+      return;
+    }
+    try (Stream<String> lines = Files.lines(messageLog, ISO_8859_1)) {
+      lines
+          .filter(line -> line.endsWith("\u0001"))
+          .filter(line ->
+              sessionId
+                  .getTargetCompID()
+                  .equals(MessageUtils.getStringField(line, SenderCompID.FIELD)))
+          .filter(line ->
+              !MsgType.SEQUENCE_RESET.equals(MessageUtils.getStringField(line, MsgType.FIELD)))
+          .filter(line -> parseNumber(line) > 0 && parseNumber(line) < expectedNumber)
+          .reduce((_, later) -> later)
+          .ifPresent(line -> probe.storeMessage(parseNumber(line), line));
+    }
+  }
+
+  private static int parseNumber(String line) {
+    return ReceivedNumbers.parseNumber(line, MsgSeqNum.FIELD);
   }
 
   /** A crash may have truncated the line's last field. */

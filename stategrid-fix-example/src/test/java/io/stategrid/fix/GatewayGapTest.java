@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import quickfix.InvalidMessage;
 import quickfix.MessageUtils;
 import quickfix.Session;
@@ -243,6 +245,21 @@ class GatewayGapTest extends VenueModelFixture {
             > orderCount);
     long updateCount = getLimit().sequence() - sequence;
     assertTrue(updateCount < orderCount, "updateCount=" + updateCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The gap fill of a lost heartbeat equals that of a lost bust",
+      withExceptions = AssertionFailedError.class)
+  void lostHeartbeatRefusesNoOrderWhileStatusesAreDue() throws Exception {
+    startGateway();
+    model.fillOrder(placeOrder("a", 1), 1, "");
+    session.awaitProcessing();
+    session.requestHandler = _ -> {};
+    breakConnection();
+    session.sendMessage("0", "");
+    restoreConnection();
+    assertTrading(1, 0);
   }
 
   @Test

@@ -52,6 +52,42 @@ class GatewayResetTest extends VenueModelFixture {
   }
 
   @Test
+  void detectsDiscardedBustOfOrderThatClosedBeforePreviousReset() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    model.fillOrder(order, 100, "17=t");
+    endDay();
+    beginDay();
+    assertTrading(100, 0);
+    endDay();
+    order.finalStatus = "4";
+    model.bustTrade(order, "t", 100, "");
+    beginDay();
+    assertRefusingOrders();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void asksOnceForOrderThatVenueHasForgotten(boolean isRejected) throws Exception {
+    startGateway();
+    model.fillOrder(placeOrder("a", 100), 100, "");
+    model.forgetOrders();
+    if (isRejected) {
+      session.requestHandler =
+          request -> session.sendMessage("j", "372=H|380=1|45=" + request.get(34));
+    }
+    for (int dayCount = 0; dayCount < 2; dayCount++) {
+      endDay();
+      session.receivedMessages.clear();
+      beginDay();
+      assertTrading(100, 0);
+      assertEquals(
+          dayCount == 0,
+          session.receivedMessages.stream().anyMatch(message -> message.get(35).equals("H")));
+    }
+  }
+
+  @Test
   void resentStatusReplyWithLowerTotalDoesNotEndCheck() throws Exception {
     discardBust();
     session.requestHandler =

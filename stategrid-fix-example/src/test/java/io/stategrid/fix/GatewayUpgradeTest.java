@@ -140,6 +140,26 @@ class GatewayUpgradeTest extends VenueModelFixture {
     }
   }
 
+  @Test
+  void haltsAfterOneSidedResetDuringUpgrade() throws Exception {
+    try (ReleasedDirectories released = new ReleasedDirectories("1aea36e/stop.zip", directory)) {
+      grid =
+          released
+              .restartMembers(builder -> MODEL.registerWith(builder).setPartitionCount(2))
+              .getFirst();
+      book = STORED_BOOK;
+      restoreVenue(1, 12);
+      restoreCanceledOrder();
+      model.createOrder("b", book, -50).filledQuantity = 10;
+      while (session.getNextNumber() < 16) {
+        model.fillOrder(model.createOrder("m" + session.getNextNumber(), book, 1), 1, "");
+      }
+      startGateway("TargetCompID=VENUE");
+      assertRefusingOrders();
+      gateway.close();
+    }
+  }
+
   /** The gateway of f4c13b4 wrote the same store, but no session row. */
   @Test
   void haltsBooksOfStoreWithoutSessionRow() throws Exception {

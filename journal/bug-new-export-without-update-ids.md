@@ -7,6 +7,8 @@
 - **Fix:** `RESERVE` adds each id to a digest, which expires with the last of them. The export counts them as execution ids, so only a
   cluster with the same digest takes the file without `--drop-orders-and-executions`.
 - **Rejected:** Refusing every book with a reserved amount, which would also refuse books that use no ids.
+- **Failed attempt:** Reading the digests one by one took 46 s for 10,000 books with 1,000,000 positions. In batches the export takes 5.3 s,
+  and took 4.6 s without them (one run each, one member, three cores).
 - **Cost:** One more row write for each `RESERVE` with an id, and one forwarded read for each exported book. Ids that `4c25034` stored are
   in no digest, so for the 7 days after the upgrade an export misses a book that has applied none since.
 - **Test:** `RepeatedImportTest.otherClusterRefusesExportWithoutUpdateIdsOfReservations`. `exportReportsUpdateIdWithoutDigest` is expected to fail.

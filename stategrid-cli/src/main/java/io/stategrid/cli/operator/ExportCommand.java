@@ -36,7 +36,7 @@ public final class ExportCommand extends ClusterCommand {
     List<Book> books = new ArrayList<>();
     try (ClusterConnection connection = openConnection()) {
       Grid grid = connection.joinCluster(StoredBooks.TABLES);
-      StoredBooks.scanBooks(grid, stored -> books.add(copyBook(grid, stored)));
+      StoredBooks.scanBooks(grid, _ -> true, stored -> books.add(copyBook(grid, stored)));
     }
     PositionFile file = new PositionFile(books, List.of());
     PositionWriter.writeFile(path, file.books());
@@ -56,7 +56,6 @@ public final class ExportCommand extends ClusterCommand {
   }
 
   private static Book copyBook(Grid grid, StoredBook stored) {
-    stored.readUpdateIds(grid);
     Book book = new Book(stored.id);
     if (stored.limit != null) {
       book.setLimit(stored.limit.limit());

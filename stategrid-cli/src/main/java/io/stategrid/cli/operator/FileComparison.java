@@ -69,14 +69,15 @@ final class FileComparison {
     file.books().forEach(book -> remainingBooks.put(book.getId(), book));
     StoredBooks.scanBooks(
         grid,
+        id -> {
+          Book book = remainingBooks.get(id);
+          return book != null && book.getState() != null && book.getState().hasExecutions();
+        },
         stored -> {
           Book book = remainingBooks.remove(stored.id);
           if (book == null) {
             comparison.unlistedBooks.add(new Book(stored.id));
           } else {
-            if (book.getState() != null && book.getState().hasExecutions()) {
-              stored.readUpdateIds(grid);
-            }
             comparison.compareBook(book, stored);
           }
         });

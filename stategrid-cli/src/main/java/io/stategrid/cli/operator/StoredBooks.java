@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads every book of a cluster, each at one version. */
@@ -41,13 +42,6 @@ final class StoredBooks {
       return BookState.fromRows(limit, exposure, orderDigest, fillDigest, updateIdDigest);
     }
 
-    /**
-     * Adds the ids of reserved amounts, which no scan has, at the scan's version or a later one.
-     */
-    void readUpdateIds(Grid grid) {
-      updateIdDigest = limit == null ? 0 : ReservationHistory.readIdDigest(grid, id);
-    }
-
     private void addPosition(long instrument, Position position) {
       positionsByInstrument.put(instrument, position);
       if (position.quantity() != 0 || position.fillChecksum() != 0) {
@@ -64,8 +58,13 @@ final class StoredBooks {
 
   private StoredBooks() {}
 
-  /** Scans each partition once, because scanning one book costs as much. */
-  static void scanBooks(Grid grid, Consumer<StoredBook> consumer) {
+  /**
+   * Scans each partition once, because scanning one book costs as much.
+   *
+   * @param needsUpdateIds selects the books whose ids of reserved amounts are read too. No scan has
+   *     those, so they may be from a later version.
+   */
+  static void scanBooks(Grid grid, Predicate<Long> needsUpdateIds, Consumer<StoredBook> consumer) {
     int partitionCount = grid.getClusterStatus().partitions().size();
     for (int partitionId = 0; partitionId < partitionCount; partitionId++) {
       Map<Long, StoredBook> books = new HashMap<>();
@@ -86,6 +85,10 @@ final class StoredBooks {
           OpenOrder.TABLE,
           (book, row) ->
               books.computeIfAbsent(book, StoredBook::new).addOrder(row.getStringKey(), row.get()));
+      Map<Long, Long> digestsByBook =
+          ReservationHistory.readIdDigests(
+              grid, books.keySet().stream().filter(needsUpdateIds).toList());
+      books.values().forEach(book -> book.updateIdDigest = digestsByBook.getOrDefault(book.id, 0L));
       books.values().forEach(consumer);
     }
   }

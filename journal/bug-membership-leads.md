@@ -12,4 +12,5 @@ Independent model-run review and testing listed these. Simulated runs have no CP
 | All receipts of an idle caller are lost | Reading | Its results stay in memory until its next request. No answer changes. |
 | A rolling restart forgets removed members | Reading | True, but no answer depends on it: only operator commands use the list. `status` then no longer names the failed host, whose roles were rebuilt, and still reports missing backups and too few hosts. |
 | A rolled-back state names only the first member that revealed it | Reading | No further bug. If the operator then restores a second backup, which includes that member's state but not a later one's, a client of the first restore does not stop it. That client has never seen the later updates, so this is [bug 74](bug-074-old-directories.md): the later member reveals the second restore when it starts. |
+| A member that runs through a restore ends the restored members, as if the restore had been undone | 120 simulated restores | It was always ended first. It would have to be cut off from the voters, but not from another member. |
 | A restarted non-owner becomes a backup again | Reading | `FailoverPlanner` now skips it. |

@@ -88,6 +88,7 @@ record ClusterRecord(
   boolean hasUndoneRollbackOf(Heartbeat heartbeat) {
     Lineage.StateId lostState = heartbeat.lineageHead().lostState();
     return lostState != null
+        && !lostState.equals(lineage.lostState())
         && !descendsFrom(heartbeat)
         && lineage.includes(lostState.termId(), lostState.version(), state.version());
   }

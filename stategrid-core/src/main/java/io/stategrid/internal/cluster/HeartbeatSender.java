@@ -3,6 +3,7 @@ package io.stategrid.internal.cluster;
 import io.stategrid.GridConfig;
 import io.stategrid.internal.cluster.ControlChannel.EncodedMessage;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
+import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.Voter;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -127,6 +128,15 @@ final class HeartbeatSender {
         .includes(lineageHead.termId(), committedVersion, record.state().version());
   }
 
+  /**
+   * Returns whether this member is a restarted voter that has not heard of a coordinator. It must
+   * not ask others for a later state: if the voters run on old directories, adopting it would hide
+   * that.
+   */
+  private boolean isAwaitingElection() {
+    return coordinator == null && !isAdmitted() && Proposal.findIndex(voters, self.nodeId()) >= 0;
+  }
+
   long getCoordinatorTerm() {
     return coordinatorTerm;
   }
@@ -180,6 +190,9 @@ final class HeartbeatSender {
 
   /** Records that {@code version} is committed, and asks for it if this member lacks it. */
   void observeVersion(long version) {
+    if (isAwaitingElection()) {
+      return;
+    }
     highestSeenVersion = Math.max(highestSeenVersion, version);
     if (version > committedVersion) {
       nextSendNs = Math.min(nextSendNs, lastSendNs + MIN_GAP_NS);
@@ -298,7 +311,8 @@ final class HeartbeatSender {
     if (firstUnansweredNs < 0) {
       firstUnansweredNs = nowNs;
     }
-    boolean needsState = committedVersion == 0 || highestSeenVersion > committedVersion;
+    boolean needsState =
+        !isAwaitingElection() && (committedVersion == 0 || highestSeenVersion > committedVersion);
     return new Heartbeat(
         self,
         partitionCount,

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.opentest4j.AssertionFailedError;
 
 /** A second history of one cluster stops serving as soon as the first one can be reached. */
@@ -467,6 +468,55 @@ class SplitBrainTest {
 
       String loss = SimulatedOperator.describeLoss(voters.subList(0, 2));
       assertTrue(loss.contains("old copies of its directories"), loss);
+    }
+  }
+
+  @CartesianTest
+  void memberThatRunsAtTheRestoreRevealsIt(
+      @CartesianTest.Values(booleans = {false, true}) boolean hasRestarted,
+      @CartesianTest.Values(longs = {1, 2, 3, 4, 5}) long seed) {
+    try (CounterCluster grid = new CounterCluster(seed, 3, config -> config.setPartitionCount(8))) {
+      grid.cluster.addHost(1);
+      grid.cluster.startAll();
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      List<SimulatedProcess> voters = grid.getVoters();
+      List<SimulatedDisk> backups = voters.stream().map(each -> each.getDisk().copy()).toList();
+      grid.assertIncrementReturns(grid.getPrimary(), 1);
+      grid.cluster.runFor(Duration.ofSeconds(66));
+      SimulatedProcess newer = listOthers(grid, voters).getFirst();
+      newer.setRefusalExpected(true);
+      voters.forEach(SimulatedProcess::kill);
+      if (hasRestarted) {
+        newer.kill();
+        newer.start();
+      }
+      grid.cluster.runFor(Duration.ofMillis(500));
+
+      restoreDirectories(voters, backups);
+      grid.cluster.runFor(Duration.ofSeconds(3));
+
+      assertFalse(isServing(voters));
+      assertEquals(voters, voters.stream().filter(SimulatedProcess::isRunning).toList());
+      assertTrue(grid.getPartition().unavailableReason().contains("old copies of its directories"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 74: a current voter continues the cluster's history, so no state diverges",
+      withExceptions = AssertionFailedError.class)
+  void currentVoterRevealsThatAllReplicasOfPartitionAreOld() {
+    try (CounterCluster grid = new CounterCluster(5)) {
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      List<SimulatedProcess> replicas = grid.getReplicas();
+      List<SimulatedDisk> backups = replicas.stream().map(each -> each.getDisk().copy()).toList();
+      grid.assertIncrementReturns(grid.getPrimary(), 1);
+      grid.cluster.runFor(Duration.ofSeconds(66));
+
+      restoreDirectories(replicas, backups);
+      grid.cluster.runFor(Duration.ofSeconds(5));
+
+      assertEquals(ReadStatus.STALE, readCounter(replicas.getFirst()));
     }
   }
 

@@ -1,0 +1,13 @@
+# A member with a later state that already ran at a restore did not reveal it
+
+- **Found by:** a simulated check of a lead from independent model-run testing of the core.
+- **Symptom:** The three voters restarted on copies that had been taken while they ran, 100 s earlier. A client kept running, or started with
+  them. Everybody then read a counter of 1 that had been acknowledged as 2. With copies from a stop, the partitions refused, but blamed a damaged log.
+- **Cause:** The voters adopted the client's later state before their election, so no history diverged.
+- **Fix:** A restarted voter asks nobody for a later state until it has heard of a coordinator. The election gives it every state that a voter holds.
+- **What remains:** If a voter keeps its current directory, its state continues. A partition whose replicas are all such copies then opens on
+  them, unless its epoch has changed since. To detect that, the state would have to record which version each member has synced. That was not tried.
+- **Also:** After a recovery of the voters of a rolled-back cluster, the state that revealed the rollback passed for an ancestor. A member
+  could then end another that was one version ahead, as if the restore had been undone. `hasUndoneRollbackOf` now excludes its own rollback.
+- **Cost:** None measured.
+- **Test:** `SplitBrainTest.memberThatRunsAtTheRestoreRevealsIt`; `ClusterRecordTest`. `currentVoterRevealsThatAllReplicasOfPartitionAreOld` is expected to fail.

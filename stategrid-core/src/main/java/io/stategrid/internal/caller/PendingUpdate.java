@@ -15,6 +15,7 @@ import io.stategrid.internal.schema.ValueBuffer;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class PendingUpdate implements Completion {
   private static final int INITIAL_CAPACITY = 16;
+  private static final int MAX_UNTRIMMED_CAPACITY = 256;
 
   private byte[] payload = new byte[INITIAL_CAPACITY];
   private int payloadLength;
@@ -206,6 +208,14 @@ public abstract class PendingUpdate implements Completion {
             ? "the write"
             : "processor " + processor.getName() + " version " + processor.getVersion();
     return operation + " failed: " + new String(payload, 0, payloadLength, StandardCharsets.UTF_8);
+  }
+
+  /** Frees the space of long arguments. The agent calls it once the update has its outcome. */
+  protected final void trimPayload() {
+    payloadLength = localError == null ? payloadLength : 0;
+    if (payload.length > Math.max(MAX_UNTRIMMED_CAPACITY, 2 * payloadLength)) {
+      payload = Arrays.copyOf(payload, Math.max(INITIAL_CAPACITY, payloadLength));
+    }
   }
 
   private void setPayloadLength(int length) {

@@ -81,6 +81,7 @@ public final class FutureUpdates {
     @Override
     protected void deliver() {
       onDelivery.run();
+      trimPayload(); // This object stays reachable until the future's callbacks have returned.
       answer.complete(this);
     }
   }

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** One partition's expiry on a single host whose clocks the test sets. */
 class PartitionTimeTest {
@@ -143,6 +145,26 @@ class PartitionTimeTest {
       assertEquals(0, countExpiredVersions(runShortEpochs(Duration.ofMinutes(10))));
       rebootAfter(Duration.ofHours(1));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "While the lower clock waits after a reboot, it dates no row",
+      withExceptions = AssertionFailedError.class)
+  void rowWrittenDuringSampleWaitAgesDuringFollowingStop() {
+    setRetention(RETENTION);
+    runFor(openEpoch(), Duration.ofSeconds(1), 0);
+    rebootAfter(Duration.ZERO);
+    PartitionTime waiting = openEpoch();
+    runFor(waiting, Duration.ofSeconds(1), 0);
+    waiting.onUpdateAppended(monotonicNs);
+    runFor(waiting, Duration.ofMinutes(1));
+    monotonicNs += RETENTION.multipliedBy(2).toNanos();
+
+    PartitionTime time = openEpoch();
+    runFor(time, Duration.ofSeconds(1));
+
+    assertEquals(LAST_INDEX, countExpiredVersions(time));
   }
 
   /** Release 4c25034 advances the lower record, and does not know the record of the wait. */

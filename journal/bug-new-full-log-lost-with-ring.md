@@ -13,7 +13,11 @@ incomplete replicas, and deleted the old log, which was intact.
 segment holds a live record has no room for a second copy, so the alternative is to refuse the start. The loss is detected at every
 step, and the replicas are rebuilt from the other members.
 
-**Cost.** A kill during the load leaves the ring's file, as one during its writing did.
+**A second bug.** A kill before the manifest named the ring left its file, and the fix made that window longer. Independent model-run
+testing showed that the next ring then did not fit. The ring's name is now derived from the old manifest and the directory, so the next
+start replaces the file (`CompactionTest.repeatedMoveOfFullLogReplacesItsRing`).
+
+**Cost.** None.
 
 **Test.** `CompactionTest.ringThatIsLostWhileItIsLoadedLeavesFullLogValid`; `lostRingOfFullLogLeavesNoShortenedReplicaComplete`
 covers what remains.

@@ -116,9 +116,11 @@ final class LogRecovery<S extends StoredReplica> {
     }
     BitSet incomplete = findDamagedPartitions(false);
     incomplete.or(scan.getIncompletePartitions());
+    // A start that is repeated replaces its ring, and one on a copy of the directory has another.
+    long stagingId = manifest.stagingId() ^ disk.getMountIndependentId();
     try {
       return new LogRewriter(disk, settings, register.getNodeId(), partitions, incomplete)
-          .writeToRing(nextStagingId, liveLength);
+          .writeToRing(stagingId, liveLength);
     } catch (IOException e) {
       LOGGER.log(
           Level.WARNING,

@@ -192,6 +192,10 @@ public final class SimulatedDisk {
     stagingMemories.clear();
   }
 
+  public boolean hasStagingMemory() {
+    return !stagingMemories.isEmpty();
+  }
+
   /** Gives the next process another boot id without a restart of the machine, as a sandbox does. */
   public void changeBootId() {
     bootId = random.nextLong();

@@ -131,24 +131,24 @@ class CompactionTest {
   @Test
   void ringThatIsLostWhileItIsLoadedLeavesFullLogValid() {
     long savedIndex = fillDiskAsEarlierRelease(FSYNC, 100).storage.getSavedIndex(1);
-    Set<Integer> loadedIds = new HashSet<>();
-    IntFunction<ModelReplica> failingFactory =
-        partitionId -> {
-          if (!loadedIds.add(partitionId)) {
-            throw new IllegalStateException("second load of partitionId=" + partitionId);
-          }
-          return new ModelReplica(partitionId);
-        };
-    DataDirectory directory =
-        DataDirectory.open(
-            StorageProcess.createConfig(FSYNC), disk.open(), machine.random, machine.capacities);
-    assertThrows(GridException.class, () -> directory.openReplicaStorage(failingFactory, _ -> {}));
+    failStartWhileRingIsLoaded();
     disk.deleteStagingMemory();
 
     StorageProcess restarted = machine.startProcess(FSYNC);
 
     assertTrue(restarted.storage.isComplete(1));
     assertTrue(restarted.getReplica(1).getLastIndex() >= savedIndex);
+  }
+
+  @Test
+  void repeatedMoveOfFullLogReplacesItsRing() {
+    fillDiskAsEarlierRelease(FSYNC, 100);
+    failStartWhileRingIsLoaded();
+    failStartWhileRingIsLoaded();
+
+    machine.startProcess(FSYNC).close();
+
+    assertFalse(disk.hasStagingMemory());
   }
 
   @Test
@@ -162,6 +162,21 @@ class CompactionTest {
     }
 
     assertEquals(0, process.storage.getSavedIndex(0));
+  }
+
+  private void failStartWhileRingIsLoaded() {
+    Set<Integer> loadedIds = new HashSet<>();
+    IntFunction<ModelReplica> failingFactory =
+        partitionId -> {
+          if (!loadedIds.add(partitionId)) {
+            throw new IllegalStateException("second load of partitionId=" + partitionId);
+          }
+          return new ModelReplica(partitionId);
+        };
+    DataDirectory directory =
+        DataDirectory.open(
+            StorageProcess.createConfig(FSYNC), disk.open(), machine.random, machine.capacities);
+    assertThrows(GridException.class, () -> directory.openReplicaStorage(failingFactory, _ -> {}));
   }
 
   /** Starts and kills a process, and returns whether the kill interrupted its start. */

@@ -75,18 +75,7 @@ class GatewayUpgradeTest extends VenueModelFixture {
     grid.put(VenueSession.Book.TABLE, 0, SESSION_NAME + "/0", new VenueSession.Book(book));
     grid.update(
         MODEL.getTradeProcessor(), book, new TradeArguments(INSTRUMENT, 30, PRICE, name, ""));
-    Table<ReleasedReport> reports =
-        Table.ofReplicasOnly("risk.reports", ReleasedReport.class, Duration.ofDays(7));
-    Table<ReleasedState> states =
-        Table.ofReplicasOnly("risk.closed_orders", ReleasedState.class, Duration.ofDays(7));
-    grid.put(reports, book, TRADE_ID, new ReleasedReport(true, false, 30, 40, 0, "", true));
-    grid.put(
-        reports, book, CORRECTION_ID, new ReleasedReport(true, false, 0, 0, 0, TRADE_ID, false));
-    grid.put(
-        states,
-        book,
-        SESSION_NAME + "/a",
-        new ReleasedState(7, (byte) 1, PRICE, 0, 30, 30, true, true, true, false, false, 0, 0, 0));
+    storeReleasedRows();
     ModelOrder order = restoreCanceledOrder();
     startGateway("TargetCompID=VENUE");
 
@@ -138,6 +127,35 @@ class GatewayUpgradeTest extends VenueModelFixture {
       assertTrading(-50, 950);
       gateway.close();
     }
+  }
+
+  @Test
+  void tradeAndBustProcessorsRecognizeStoredReport() {
+    storeReleasedRows();
+    TradeArguments trade =
+        new TradeArguments(INSTRUMENT, 30, PRICE, SESSION_NAME + "//t", SESSION_NAME + "/a");
+    assertEquals(
+        RiskStatus.DUPLICATE, grid.update(MODEL.getTradeProcessor(), book, trade).value().status());
+    assertEquals(0, getQuantity(INSTRUMENT));
+    // The correction has lowered the trade from 40 to 30.
+    grid.update(
+        MODEL.getBustProcessor(),
+        book,
+        new TradeArguments(INSTRUMENT, 40, PRICE, trade.executionId(), trade.orderId()));
+    assertEquals(-30, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The key of a report of 1d28820 is a digest that includes its order",
+      withExceptions = AssertionFailedError.class)
+  void tradeWithoutOrderIdRecognizesStoredReport() {
+    storeReleasedRows();
+    grid.update(
+        MODEL.getTradeProcessor(),
+        book,
+        new TradeArguments(INSTRUMENT, 30, PRICE, SESSION_NAME + "//t", ""));
+    assertEquals(0, getQuantity(INSTRUMENT));
   }
 
   @Test
@@ -198,6 +216,21 @@ class GatewayUpgradeTest extends VenueModelFixture {
     assertTrading(0, 0);
     session.sendMessage("AE", "32=1");
     assertRefusingOrders();
+  }
+
+  private void storeReleasedRows() {
+    Table<ReleasedReport> reports =
+        Table.ofReplicasOnly("risk.reports", ReleasedReport.class, Duration.ofDays(7));
+    Table<ReleasedState> states =
+        Table.ofReplicasOnly("risk.closed_orders", ReleasedState.class, Duration.ofDays(7));
+    grid.put(reports, book, TRADE_ID, new ReleasedReport(true, false, 30, 40, 0, "", true));
+    grid.put(
+        reports, book, CORRECTION_ID, new ReleasedReport(true, false, 0, 0, 0, TRADE_ID, false));
+    grid.put(
+        states,
+        book,
+        SESSION_NAME + "/a",
+        new ReleasedState(7, (byte) 1, PRICE, 0, 30, 30, true, true, true, false, false, 0, 0, 0));
   }
 
   private ModelOrder restoreCanceledOrder() {

@@ -67,6 +67,7 @@ final class TradeProcessors {
     long instrument = arguments.getLong(TradeArguments.INSTRUMENT);
     long quantity = arguments.getLong(TradeArguments.QUANTITY);
     Row<Trade> trade = getLeg(context, arguments, quantity);
+    ReportMigration.migrateTrade(context, arguments, trade);
     Row<Position> position = context.getRow(Position.TABLE, instrument);
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
@@ -108,6 +109,7 @@ final class TradeProcessors {
           context, RiskStatus.UNKNOWN_TRADE, BookRows.getLimitRow(context), result);
       return;
     }
+    ReportMigration.migrateTrade(context, arguments, trade);
     long instrument =
         trade.exists() ? trade.getLong(INSTRUMENT) : arguments.getLong(TradeArguments.INSTRUMENT);
     long quantity =

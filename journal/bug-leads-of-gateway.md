@@ -1,0 +1,14 @@
+# Leads in the gateway and the risk model that changed nothing
+
+They come from independent model-run testing. Only the first has a test; the others were judged from the code.
+
+| Lead | Result |
+| --- | --- |
+| A second acknowledgement has a new `OrderID`. | It is reserved as a second order, and each fill is booked once. If the venue has only renumbered the order, the first reservation stays until `CLOSE_ORDER`, and halts its book at a reset. A second order with that `ClOrdID` gives the same message, so releasing it could pass the limit. See `GatewayIdentityTest.reservesSecondAcknowledgementWithNewOrderId`. |
+| `CHECK_ORDER` counts later stored orders. | They are open orders under the limit rule. If they no longer fit together, the oldest are released until the rest does. No limit is passed. |
+| `isEndReported` is not stored. | It only excuses a denial. A restart between a doubtful report and the reply can therefore halt a book that is correct, and cannot resume a wrong one. |
+| Older positions have `fillChecksum` 0. | Every later fill makes it odd, so a correction detects each fill since its own read. An export's checksum covers only the quantities of such positions. |
+| A foreign order's late acknowledgement has a later day than its fill. | It counts as a new order, and is reserved again. No position changes, and a further fill leaves the book unreconciled. |
+| A status reply is a rejection without `OrdStatusReqID` or `OrdRejReason=5`. | It equals the rejection of an order, and ends no required request, so orders stay refused. Such a venue needs a change of `VenueReport.isStatusReply`. |
+| A deferred order waits for its book's status. | Later orders of every book wait behind it, and are refused after 5 s. None is sent unchecked. |
+| Only the drop copy session receives a bust. | The position is right, and the order's own session finds it unreconciled at its next check. `ACCEPT_ORDER_QUANTITY` ends that. |

@@ -176,6 +176,10 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
           logonStage = LogonStage.PENDING;
           orders.beginLogon();
           sequence.handleLogon(sequenceNumber);
+          // With EnableNextExpectedMsgSeqNum, no ResendRequest follows.
+          if (received.hasMissingNumber(sequenceNumber)) {
+            handleGap();
+          }
         }
         case MsgType.LOGOUT -> {
           // QuickFIX/J requests the gap before a Logout only at the next logon.

@@ -80,4 +80,23 @@ class GatewaySuspensionTest extends VenueModelFixture {
     grid.update(RiskModel.SET_SUSPENDED, book, new SuspensionArguments(sessionName, isSuspended))
         .getValueOrThrow();
   }
+
+  /** With this setting, the Logon asks for the gap, and QuickFIX/J sends no ResendRequest. */
+  @Test
+  void gapBeforeLogonSuspendsBookWithoutResendRequest() throws Exception {
+    startGateway("EnableNextExpectedMsgSeqNum=Y");
+    ModelOrder order = placeOrder("a", 100);
+    breakConnection();
+    awaitDisconnection();
+    int firstNumber = session.getNextNumber();
+    model.fillOrder(order, 100, "");
+    session.resendHandler = _ -> {};
+    session.isAccepting = true;
+    waitUntil(
+        () -> session.receivedMessages.stream().anyMatch(message -> message.get(35).equals("H")));
+    assertEquals(RiskStatus.UNRECONCILED, reserveInOtherProcess());
+    session.resendHandler = number -> session.resendMessages(number, Integer.MAX_VALUE);
+    session.resendMessages(firstNumber, Integer.MAX_VALUE);
+    assertTrading(100, 0);
+  }
 }

@@ -82,15 +82,16 @@ final class ReportProcessor {
     }
     boolean wasClosed =
         order != null && !OrderRows.isOpen(order) && order.getBoolean(OrderState.ACKNOWLEDGED);
+    result.setEnum(ReportResult.STATUS, RiskStatus.APPLIED);
     RiskStatus status =
         switch (report.getEnum(ReportArguments.TYPE)) {
-          case TRADE -> applyTrade(context, report, order, sequence);
+          case TRADE -> applyTrade(context, report, order, sequence, result);
           case BUST, CORRECTION -> applyAmendment(context, report, order, sequence, result);
           case STATUS, DELAYED_STATUS -> applyStatus(context, report, requireOrder(order));
           case REJECTION -> applyRejection(requireOrder(order));
         };
-    result.setEnum(ReportResult.STATUS, status);
     if (status != RiskStatus.APPLIED) {
+      result.setEnum(ReportResult.STATUS, status);
       context.reject();
     }
     if (order == null) {
@@ -144,7 +145,8 @@ final class ReportProcessor {
       ProcessorContext context,
       Value<ReportArguments> report,
       @Nullable Row<OrderState> namedOrder,
-      long sequence) {
+      long sequence,
+      Value<ReportResult> result) {
     long quantity = getSignedQuantity(report);
     Row<Report> trade = StringKeys.getRow(context, reportTable, report, ReportArguments.REPORT_ID);
     Row<OrderState> order = getFilledOrder(namedOrder, report);
@@ -183,6 +185,10 @@ final class ReportProcessor {
       }
       // If the report is another trade after all, it leaves the order unreconciled.
       orderChange = isInOrder ? 0 : quantity;
+      if (order == null || (isKnownOrder && !isRaisingTotal)) {
+        // The update still commits, so that the report's copies are recognized.
+        result.setEnum(ReportResult.STATUS, RiskStatus.DUPLICATE);
+      }
     } else if ((!isRaisingTotal || trade.getBoolean(BUSTED))
         && isBookedAsTrade(context, report, quantity)) {
       if (isKnownOrder || !isReusable) {
@@ -328,6 +334,15 @@ final class ReportProcessor {
       trade.setBoolean(COUNTED, hasTotal && !isChecked);
     } else if (mirror.isBusted(context, report, executionId, tradeId, trade.getLong(QUANTITY))) {
       trade.setBoolean(BUSTED, true);
+    }
+    String referenceExecutionId = report.getString(ReportArguments.REFERENCE_EXECUTION_ID);
+    if (isBust && !referenceExecutionId.equals(executionId)) {
+      // The bust names a correction, and the bust processor may get that id too.
+      long quantity = trade.getLong(QUANTITY);
+      if (mirror.isBusted(context, report, referenceExecutionId, tradeId, quantity)) {
+        trade.setBoolean(BUSTED, true);
+      }
+      mirror.storeTrade(context, report, referenceExecutionId, tradeId, quantity, false, true);
     }
     mirror.storeTrade(
         context,

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MixedProcessorsTest extends BookFixture {
   private static final long ORDER_QUANTITY = 100;
 
-  /** A trade, or the bust of {@code tradeId}, with the order's filled quantity after it. */
+  /** A trade, or an amendment of {@code tradeId}, with the order's filled quantity after it. */
   private record Execution(ReportType type, String id, String tradeId, long quantity, long total) {}
 
   @ParameterizedTest
@@ -47,7 +47,7 @@ class MixedProcessorsTest extends BookFixture {
     Execution trade = new Execution(ReportType.TRADE, "1", "1", 40, 40);
     reserveOrder("a", ORDER_QUANTITY, 1);
     applyTrade("1", "a", 40, 1);
-    applyReport(trade);
+    assertEquals(RiskStatus.DUPLICATE, applyReport(trade));
     applyReport(new Execution(ReportType.BUST, "2", "1", 40, 0));
     assertEquals(RiskStatus.DUPLICATE, applyReport(trade));
     assertEquals(0, getQuantity(INSTRUMENT));
@@ -61,6 +61,22 @@ class MixedProcessorsTest extends BookFixture {
     applyReport(trade);
     applyReport(trade, "copy/");
     assertEquals(40, getQuantity(INSTRUMENT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reversesTradeOnceIfItsBustNamesCorrection(boolean isReportFirst) {
+    reserveOrder("a", ORDER_QUANTITY, 1);
+    applyReport(new Execution(ReportType.TRADE, "1", "1", 40, 40));
+    applyReport(new Execution(ReportType.CORRECTION, "2", "1", 30, 30));
+    Execution bust = new Execution(ReportType.BUST, "3", "2", 30, 0);
+    if (isReportFirst) {
+      applyReport(bust);
+    }
+    applyCall(bust, "a");
+    applyReport(bust);
+    assertEquals(0, getQuantity(INSTRUMENT));
+    assertEquals(0, getLimit().unreconciledOrderCount());
   }
 
   private void checkInterleaving(Random random, boolean isReserved) {
@@ -125,7 +141,7 @@ class MixedProcessorsTest extends BookFixture {
   /** A {@code sessionPrefix} that is not empty names a drop-copy session. */
   private RiskStatus applyReport(Execution execution, String sessionPrefix) {
     String reportId = sessionPrefix + execution.id();
-    String referenceId = execution.type() == ReportType.BUST ? execution.tradeId() : "";
+    String referenceId = execution.type() == ReportType.TRADE ? "" : execution.tradeId();
     Value<ReportArguments> report = MODEL.getReportProcessor().getArgumentSchema().newValue();
     report.setEnum(ReportArguments.TYPE, execution.type());
     report.setLong(ReportArguments.INSTRUMENT, INSTRUMENT);

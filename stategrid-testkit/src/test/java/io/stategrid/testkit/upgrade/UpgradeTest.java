@@ -171,7 +171,7 @@ class UpgradeTest {
               40,
               60,
               trade.orderId(),
-              "resend",
+              "resend-" + instrument,
               "",
               trade.executionId(),
               "",

@@ -106,8 +106,8 @@ public final class DataDirectory implements AutoCloseable {
       SetAsideFiles setAside = new SetAsideFiles(disk, random.nextInt());
       nodeFile.openForWriting(setAside);
       manifestFile.openForWriting(setAside);
-      // Only an earlier release lets its log take the space that compaction needs.
-      Manifest moved = nodeFile.hasOlderVersion() ? recovery.moveFullLogToRing() : null;
+      // Only format versions 1 and 2 let the log take the space that compaction needs.
+      Manifest moved = nodeFile.getOldestVersion() <= 2 ? recovery.moveFullLogToRing() : null;
       if (moved != null) {
         LogRecovery<S> replaced = recovery;
         recovery = null;

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MirroredFile implements Closeable {
   private static final System.Logger LOGGER = MemberLogger.of(MirroredFile.class);
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final int MIN_FORMAT_VERSION = 1;
   private static final int VERSION_OFFSET = 4;
   private static final int SEQUENCE_OFFSET = 8;
@@ -62,7 +62,7 @@ final class MirroredFile implements Closeable {
   private @Nullable ByteBuffer recoveredValue;
   private long sequenceNumber;
   private int syncedCopyIndex;
-  private boolean hasOlderVersion;
+  private int oldestVersion = FORMAT_VERSION;
 
   /** What both copies hold, or null if that is uncertain because a write or sync has failed. */
   private @Nullable ByteBuffer writtenContent;
@@ -130,7 +130,12 @@ final class MirroredFile implements Closeable {
 
   /** Returns whether a copy had an older format version at the time of opening. */
   boolean hasOlderVersion() {
-    return hasOlderVersion;
+    return oldestVersion < FORMAT_VERSION;
+  }
+
+  /** Returns the lowest format version of the copies at the time of opening. */
+  int getOldestVersion() {
+    return oldestVersion;
   }
 
   /** Returns the newest value at the time of opening, or null if no copy was valid. */
@@ -239,7 +244,7 @@ final class MirroredFile implements Closeable {
           "file %s has formatVersion=%d, but this release reads only versions %d to %d"
               .formatted(fileName, version, MIN_FORMAT_VERSION, FORMAT_VERSION));
     }
-    hasOlderVersion |= version < FORMAT_VERSION;
+    oldestVersion = Math.min(oldestVersion, version);
     if (content.getLong(SEQUENCE_OFFSET) > sequenceNumber) {
       sequenceNumber = content.getLong(SEQUENCE_OFFSET);
       syncedCopyIndex = copyIndex;

@@ -201,9 +201,9 @@ class DataDirectoryTest {
   @ValueSource(strings = {"node-1", "manifest-0"})
   void refusesUnknownFormatVersion(String fileName) {
     machine.startProcess(config).close();
-    machine.setFormatVersion(4, fileName);
+    machine.setFormatVersion(5, fileName);
 
-    machine.assertRefusedUnchanged(config, fileName + " has formatVersion=4");
+    machine.assertRefusedUnchanged(config, fileName + " has formatVersion=5");
   }
 
   @Test
@@ -214,8 +214,8 @@ class DataDirectoryTest {
     machine.startProcess(config);
     machine.disk.losePower();
 
-    assertEquals(3, machine.readFile("node-0").getInt(4));
-    assertEquals(3, machine.readFile("node-1").getInt(4));
+    assertEquals(4, machine.readFile("node-0").getInt(4));
+    assertEquals(4, machine.readFile("node-1").getInt(4));
     assertEquals(7, machine.startProcess(config).getReplica(0).getLastIndex());
   }
 

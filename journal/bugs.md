@@ -3,7 +3,7 @@
 Independent model-run testing of `1d28820` found the bugs 1 to 158. The K numbers are limits that its manual admitted. The N numbers
 were found while these were fixed, some of them in the fixes; their files are named `bug-new-*`. A partly fixed or open bug is in
 the README's [known issues](../README.md#known-issues). The journal of the rewrite that was not shipped names no bug of `1d28820`
-beyond 92, 122 and K56.
+beyond 92, 122 and K56. Four of the testers' reproductions [had to change](changed-reproductions.md).
 
 | Bug | State | What happened, or still happens | Test |
 | --- | --- | --- | --- |
@@ -86,7 +86,7 @@ beyond 92, 122 and K56.
 | [77](bug-077-second-init.md) | partly fixed | The cluster of a second `init` served beside the first. It now ends once the first reaches it; until then it serves. | `SplitBrainTest.clusterOfSecondInitEndsOnceTheFirstReachesIt` |
 | [78](bug-078-foreign-log.md) | fixed | Another member's log counted as complete. | `DamagedLogTest.longerLogOfAnotherDirectoryIsNotComplete` |
 | [79](bug-079-ring-header.md) | fixed | A lowered ring tail dropped updates. | `DamagedLogTest.loweredTailPositionOfRingDropsNoEntry` |
-| [80](bug-080-damaged-synced-end.md) | partly fixed | Damage to synced records passed for a torn end. It still does for the very last batches before a power loss, after whose sync no record was added: those bytes equal a torn write. It loses data only if it hits every holder of the update. | `DamagedLogTest.defectInSyncedEndAfterPowerLossMakesReplicasIncomplete`; the rest: `defectInLastSyncedBatchAfterPowerLossMakesReplicasIncomplete` (expected to fail) |
+| [80](bug-080-damaged-synced-end.md) | fixed | Damage to synced records passed for a torn end. | `DamagedLogTest.defectInLastSyncedBatchAfterPowerLossMakesReplicasIncomplete` |
 | [81](bug-081-missing-node-files.md) | fixed | No command recovered a log without node files. (Not for a directory that loses them before its first start with this version.). | `StorageFaultCasesTest.logsWithoutAnyNodeFileAreRecovered` |
 | [82](bug-082-clocks-ahead.md) | partly fixed | After a reboot with all clocks ahead, a resent fill was booked twice. Rows now outlive their retention by such a downtime. | `ElapsedTimeTest.countsOnlyUptimeWhenEveryHostBootsWithItsClockAhead`; `countsDowntimeOfEveryHostTowardsRetention` (expected to fail) |
 | [83](bug-083-clocks-behind.md) | fixed | After a reboot with all clocks behind, an expired mark was valid. | `ElapsedTimeTest.datesRebootOfEveryHostAfterAllEarlierTimes` |
@@ -152,7 +152,7 @@ beyond 92, 122 and K56.
 | [143](bug-143-getting-started-init.md) | fixed | The `init` line of the getting-started page failed on one machine. | `EnvironmentTest.emptySecretVariableCountsAsUnset` |
 | [144](bug-144-hot-key-missed.md) | fixed | The hot-key meter missed the busiest key. | `HotKeySamplerTest.findsBusiestKeyWithOnePercentOfTheLoadInEveryWindow` |
 | [145](bug-145-replaced-segment.md) | fixed | A replaced segment of equal length was not reported. | `LostFilesTest.stopsSavingWhenFullSegmentGetsOtherContentOfSameLength` |
-| [146](bug-146-report-discarded-in-reset.md) | partly fixed | A report that a reset discarded was never booked. Remains: a report on an order that the venue has also forgotten, that closed before the previous reset, or that the gateway never saw. | `GatewayResetTest.detectsBustThatResetDiscards`, `GatewayResetTest.dailyResetHaltsNothing`, `GatewayResetTest.detectsBustThatResetDiscardsWithItsOrder` (expected to fail) |
+| [146](bug-146-report-discarded-in-reset.md) | partly fixed | A report that a reset discarded was never booked. Remains: a report on an order that the venue has also forgotten, that closed over 7 days ago, or that the gateway never saw. | `GatewayResetTest.detectsBustThatResetDiscards`, `GatewayResetTest.dailyResetHaltsNothing`, `GatewayResetTest.detectsBustThatResetDiscardsWithItsOrder` (expected to fail) |
 | [147](bug-147-overwrite-after-upgrade.md) | fixed | After the upgrade, an overwrite that `f4c13b4` had completed undid fills. | `RepeatedImportTest.overwriteThatFormatVersionOneCompletedKeepsFill` |
 | [148](bug-148-upgrade-spread-leg.md) | fixed | After the upgrade, a spread's leg was dropped. | `GatewayIdentityTest.detectsFillWithExecIdThatVersionOneStored` |
 | [149](bug-149-renewal-after-done-for-day.md) | fixed | A renewal with `ExecType=0` reserved nothing. | `GatewayIdentityTest.reservesOrderAfterEachRenewal` |
@@ -163,8 +163,8 @@ beyond 92, 122 and K56.
 | [154](bug-154-newer-non-owner-waits.md) | fixed | After a restore of the owners, a newer non-owner waited without a cause. It is now refused with the cause. | As for 74 |
 | [155](bug-155-large-writes-overrun-backups.md) | fixed | Large writes overran the backups. | `LargeEntryTest.longWritesStayWithinSendWindow` |
 | [156](bug-156-large-declarations-do-not-join.md) | fixed | A large catalog or join request did not fit the default socket buffers. | `LargeCatalogTest` |
-| [157](bug-157-seed-names.md) | partly fixed | If members bind IPv6 and their names also have IPv4 addresses, a command without an IPv6 `bind_address` gets no answer. | `SeedConnectionTest.asksBothAddressesOfDualStackName` |
-| [158](bug-158-small-faults.md) | partly fixed | Five small faults. A loopback `advertised_address` with remote seeds still only times out (no test). | `LogHandlerTest.recordNamesClassThatLogged` |
+| [157](bug-157-seed-names.md) | partly fixed | Commands failed with some seed names. If members bind `[::]` and their names also have IPv4 addresses, `init` still needs a member's settings (no test). | `DualStackSeedTest` |
+| [158](bug-158-small-faults.md) | fixed | Small faults. | `LogHandlerTest.recordNamesClassThatLogged`, `LoopbackCheckTest` |
 | [K12](bug-k12-old-primary-without-required-backup.md) | partly fixed | With `required_backups=0`, an old primary directory won over a running backup. Without a running backup, no member can know. | `StorageFaultCasesTest.oldDirectoryOfPrimaryWithoutRequiredBackupsYieldsToItsBackups`; `oldDirectoryOfOnlyMemberServesNoOldValue` (expected to fail) |
 | [K50](bug-k50-abandoned-call-unmapped.md) | fixed | An abandoned call could read unmapped rows. | `AbandonedCallTest` |
 | [K61](bug-k61-epochs-after-many-recoveries.md) | open | The 1,024th recovery of the voters makes the coordinator fail. | See its file (expected to fail) |
@@ -199,7 +199,7 @@ beyond 92, 122 and K56.
 | N28 | partly fixed | The status of a newer order with both ids reopened a closed one. An order without a `ClOrdID` in the same book still ends unreconciled. | `GatewayResetTest.statusOfNewerOrderWithSameIdsLeavesClosedOrder`; `statusOfNewerOrderWithSameOrderIdLeavesBookReconciled` (expected to fail) |
 | N29 | partly fixed | A stop during an unanswered Logon made the next reset halt all books. A kill still does, since it cannot be told from bug 51. | `GatewayKillTest.endsLogonAttemptAtSigterm`; `GatewayResetTest.killDuringUnansweredLogonHaltsNothing` (expected to fail) |
 | N30 | fixed | A temporary reject (reason 4 or 8) ended the check of a closed order; other reasons still count as "unknown order". | `GatewayResetTest.asksAgainForClosedOrderAfterTemporaryReject` |
-| N31 | fixed | A stored order was sent ahead of the check after a reset. | `GatewayResetTest.storedOrderWaitsForCheckAfterReset` |
+| [N31](bug-new-stored-order-precedes-reset-check.md) | fixed | A stored order was sent ahead of the check after a reset. | `GatewayResetTest.storedOrderWaitsForCheckAfterReset` |
 | N32 | fixed | The first reset after the upgrade reopened an order that 1d28820 had seen replaced. | `GatewayResetTest.statusOfReplacedOrderGoesToStateOfItsNewClientId` |
 | N33 | fixed | A flagged drop copy with the next TradeDate halted its book. | `GatewayIdentityTest.booksDropCopyOnSecondSessionOnce` |
 | N34 | fixed | A kill forgot a required status of a closed order. | `GatewayIdentityTest.asksForDoubtfulClosedOrderAgainAfterRestart` |
@@ -208,24 +208,64 @@ beyond 92, 122 and K56.
 | N37 | fixed | A shared setting was adopted without absent owners (D2). | `CatalogAdmissionTest.settingDoesNotChangeWhileOwnerIsAbsent` |
 | N38 | fixed | A delayed snapshot could replace a backup's content with less than it had acknowledged. Shown only by a unit test. | `CatchUpTest.lateSnapshotDoesNotUndoEntriesThatHaveArrivedSince` |
 | N39 | fixed | Each new epoch discarded a snapshot in progress, and a response larger than the socket buffer never arrived. | `CatchUpTest.snapshotContinuesThroughNewEpochsOfItsSource`, `snapshotCompletesAlthoughNoResponseFitsSocketBuffer` |
-| N40 | open | One of three runs of `medium.yaml` had 8 failovers without a fault, with 31 of 32 cores busy. The cause is unknown; see [the costs](bug-fix-costs.md). | None |
+| [N40](bug-new-failovers-on-busy-cores.md) | open | Saturated cores cause failovers without a fault, in `1d28820` too. Garbage collections there outlast the lease. | None |
 | [N41](bug-new-upgrade-counts-as-reboot.md) | fixed | The upgrade from `1d28820` invalidated every mark. | `PartitionTimeTest.newNodeIdInSameBootIsNoReboot` |
 | [N42](bug-new-corrected-limit-undoes-others.md) | fixed | A corrected limit undid other limits, or failed after a tick. | `RepeatedImportTest.correctedLimitKeepsLimitOfOtherBook` |
-| [N43](bug-new-undone-restore-stops-cluster.md) | partly fixed | A client of an undone restore stopped the correct cluster. One that exited before the restore was revealed still does (no test). | `SplitBrainTest.memberFromMistakenRestoreStopsClusterOnlyIfRestoreIsRepeated` |
+| [N43](bug-new-undone-restore-stops-cluster.md) | partly fixed | A client of an undone restore stopped the correct cluster. One that exited before the restore was revealed still does. | `SplitBrainTest.memberFromMistakenRestoreStopsClusterOnlyIfRestoreIsRepeated`; `memberThatExitedDuringMistakenRestoreDoesNotStopTheCorrectCluster` (expected to fail) |
 | [N44](bug-new-migration-lists-all-trades.md) | fixed | After an upgrade, a book with millions of trades blocked each primary. | `OrderMigrationTest.storedBookDoesNotListItsTrades` |
 | [N45](bug-new-migration-exceeds-update-length.md) | fixed | After an upgrade, 2,000 order prices in one instrument stopped their book. | `OrderMigrationTest.migratesLongLadderInUpdatesOfLegalLength` |
-| [N46](bug-147-overwrite-after-upgrade.md) | fixed | Bugs 147 and 37 still showed through an export after the upgrade. | `RepeatedImportTest.exportDetectsOrdersInBookOfFormatVersionOne` |
+| [N46](bug-new-export-after-upgrade.md) | fixed | Bugs 147 and 37 still showed through an export after the upgrade. | `RepeatedImportTest.exportDetectsOrdersInBookOfFormatVersionOne` |
 | [N47](bug-new-reset-skips-order-closed-elsewhere.md) | fixed | A reset lost the fill of an order that no report had closed. | `GatewayResetTest.detectsDiscardedFillOfOrderThatOperatorClosed` |
 | [N48](bug-new-lagging-report-books-again.md) | fixed | Reports that lagged the trade processor booked an execution twice. | `ReportProcessorTest.laggingReportsDoNotBookTradeOfTheirOrderAgain` |
 | [N49](bug-new-correction-keeps-wrong-mark.md) | fixed | A price correction left its trade's wrong price as the mark. | `ReportProcessorTest.correctionReplacesMarkThatTradeProcessorHasSet` |
-| [N50](bug-new-order-overtakes-reset-check.md) | open | An order during the Logon overtakes the check after a reset. | None |
+| [N50](bug-new-order-overtakes-reset-check.md) | fixed | An order during the Logon overtook the check after a reset. | `GatewayResetTest.orderDuringLogonWaitsForCheckAfterReset`, `orderThatIsReservedBeforeLogonWaitsForCheckAfterReset` |
 | [N51](bug-new-stored-sell-without-mark.md) | fixed | A stored sell was sent after its mark had expired. | `GatewayGapTest.releasesStoredSellWithoutValidMark` |
-| [N52](bug-077-second-init.md) | fixed | A first cluster without a coordinator never ended that of a second `init`. | `SplitBrainTest.clusterOfSecondInitEndsEvenIfTheFirstHasNoCoordinator` |
-| [N53](bug-new-uniform-loss-moves-roles.md) | open | Equal packet loss on all links takes roles from hosts in turn. | None |
+| [N52](bug-new-second-init-without-coordinator.md) | fixed | A first cluster without a coordinator never ended that of a second `init`. | `SplitBrainTest.clusterOfSecondInitEndsEvenIfTheFirstHasNoCoordinator` |
+| [N53](bug-new-uniform-loss-moves-roles.md) | fixed | Equal packet loss on all links took roles from hosts in turn. | `DegradedHostTest.equalLossOnAllLinksLeavesClusterThatSurvivesCrash` |
 | [N54](bug-new-missed-call-announcement.md) | fixed | An owner that missed an announcement ran a call that had ended a member. | `LongCallTest.rejectsIdenticalCallOnOwnersThatMissedAnnouncementsAtTheirJoin` |
 | [N55](bug-new-timeout-ends-final-save.md) | fixed | `leave_timeout` ended the save of the only copy. | `SlowFinalSaveTest` |
 | [N56](bug-new-ring-order-flaps.md) | fixed | A partition never got its backup, because each move reordered the hosts. | `MemberPlanningTest.ringOfHostsDoesNotDependOnWhichOwnerHoldsMoreReplicas` |
 | [N57](bug-new-moved-directory-counts-as-copy.md) | fixed | Under overload, a moved directory counted as a copy. | `MemberPlanningTest.movedDirectoryInOverloadedClusterIsCopyOnlyIfItsOriginalIsHeard` |
-| [N58](bug-new-degraded-forwarder.md) | fixed | One link that dropped long packets failed the updates between its hosts. | `DegradedHostTest.longUpdatesBypassSingleLinkWithSmallMtu` |
+| [N58](bug-new-single-lossy-link.md) | fixed | One link that dropped long packets failed the updates between its hosts. | `DegradedHostTest.longUpdatesBypassSingleLinkWithSmallMtu` |
+| [N59](bug-new-book-added-to-flat-file.md) | fixed | Adding a limit to a completed file of flat books erased the day's positions. | `RepeatedImportTest.bookAddedToFileWithoutPositionsKeepsFillAndOtherLimit` |
+| [N60](bug-new-limit-correction-after-upgrade.md) | partly fixed | After the upgrade from `1d28820`, a limit correction undid the day's fills. It still does if a later release has claimed the name since. | `RepeatedImportTest.overwriteThatFormatVersionTwoCompletedKeepsFillWithOtherLimit`; `migratedCompletionOfFormatVersionTwoKeepsFillWithOtherLimit` (expected to fail) |
+| [N61](bug-new-interrupted-limit-correction.md) | fixed | The limit of an interrupted correction outlived the next one. | `RepeatedImportTest.correctedLimitReplacesLimitOfInterruptedCorrection` |
+| [N62](bug-new-correction-after-loss.md) | fixed | After a loss, a limit correction recreated a book without its positions. | `RepeatedImportTest.correctedLimitDoesNotRecreateLostBookWithoutItsPositions` |
+| [N63](bug-new-refused-import-claims-books.md) | fixed | A refused import ended a valid one, and a third claim removed a fence. | `RepeatedImportTest.refusedImportDoesNotEndImportOfOtherName` |
+| [N64](bug-new-export-without-update-ids.md) | partly fixed | An export restored `reserved` without the ids of `RESERVE`. It still misses ids from before the upgrade. | `RepeatedImportTest.otherClusterRefusesExportWithoutUpdateIdsOfReservations`; `exportReportsUpdateIdWithoutDigest` (expected to fail) |
+| [N65](bug-new-scale-after-currency.md) | fixed | A scale after a currency was ignored, and so was a cut before a trailing minus sign. | `PositionReaderTest` |
+| [N66](bug-new-unclear-file-errors.md) | fixed | Some refusals of position files did not name their cause. | `ColumnMeaningTest` |
+| [N67](bug-new-get-after-reboot.md) | fixed | After a reboot of all hosts, `get` showed marks as valid that refused every sell. | `ClusterCommandsTest.getShowsMarkWhoseAgeIsUnknownToItsPartition` |
+| [N68](bug-new-stop-with-rejecting-firewall.md) | open | `stop` exits with 0 while a member runs behind a rejecting firewall. | `FailedClusterCommandsTest.stopFailsWhileMemberRunsBehindRejectedPort` (expected to fail) |
+| [N69](bug-new-rollback-across-recovery.md) | fixed | A restart on backups from before a recovery of the voters was not revealed. | `SplitBrainTest.memberRevealsRestoreOfBackupsFromBeforeRecovery` |
+| [N70](bug-new-running-member-hides-restore.md) | partly fixed | A member with a later state that already ran at a restore did not reveal it. A voter on its current directory still does not. | `SplitBrainTest.memberThatRunsAtTheRestoreRevealsIt`; `currentVoterRevealsThatAllReplicasOfPartitionAreOld` (expected to fail) |
+| [N71](bug-new-serving-member-joins-recovery.md) | fixed | Members that served without a coordinator joined a recovered cluster unnoticed. | `SplitBrainTest.membersThatServeWithoutCoordinatorEndOnceTheyReachRecoveredMajority` |
+| [N72](bug-new-lineage-drops-terms.md) | fixed | After 32 coordinators, a member of a lost history joined a restored cluster. | `SplitBrainTest.memberWithNewerStateEndsAfterAnyNumberOfElections` |
+| [N73](bug-new-cut-link-blocks-failover.md) | fixed | With the link between two backups cut, a primary's crash stopped its partitions. | `CutLinkTest` |
+| [N74](bug-new-two-hop-link-without-detour.md) | fixed | In some two-hop layouts, one cut link had no detour. | `CutLinkTest.everyLinkOfTwoHopLayoutHasDetour` |
+| [N75](bug-new-cut-link-between-voters.md) | fixed | With the link between two voters cut, the third one's crash left no coordinator. | `CoordinatorLinkTest` |
+| [N76](bug-new-small-mtu-blocks-join.md) | fixed | A member could not join while its link to the coordinator dropped long packets. | `CoordinatorLinkTest` |
+| [N77](bug-new-coordinator-with-small-mtu.md) | fixed | A coordinator that could not send a long state stayed in office. | `CoordinatorLinkTest` |
+| [N78](bug-new-safe-to-stop-ignores-detour.md) | fixed | `safe-to-stop` approved the host that carried the only detour. | `ClusterSurveyTest.hostThatCarriesTheOnlyDetourIsUnsafeToStop` |
+| [N79](bug-new-epochs-restart-reboot-wait.md) | fixed | After a reboot of every host, frequent epochs kept all rows from expiring. | `PartitionTimeTest.expiresRowsAfterRebootAlthoughEpochChangesEveryMinute` |
+| [N80](bug-new-stop-during-reboot-wait.md) | open | A row written just after a reboot does not age during a stop that follows at once. | `PartitionTimeTest.rowWrittenDuringSampleWaitAgesDuringFollowingStop` (expected to fail) |
+| [N81](bug-new-full-log-lost-with-ring.md) | partly fixed | A kill during the upgrade of a full disk lost the replicas with a private `/dev/shm`. Losing the ring while it is written back still does, and is detected. | `CompactionTest.ringThatIsLostWhileItIsLoadedLeavesFullLogValid` |
+| [N82](bug-new-long-updates-exhaust-heap.md) | fixed | A bulk load of long rows exhausted the heap before back pressure began. | `BulkLoadTest` |
+| [N83](bug-new-secret-with-newline.md) | fixed | `setClusterSecret` kept a newline that the commands strip. | `GridConfigTest.stripsNewlineOfSecretAsCommandsDo` |
+| [N84](bug-new-report-after-trade-processor.md) | fixed | A report booked or busted an execution again that the trade processor had booked. | `MixedProcessorsTest` |
+| [N85](bug-new-stored-report-without-trade-row.md) | partly fixed | After the upgrade, the trade processor booked a reported execution again. It still does if the call names no order. | `GatewayUpgradeTest.tradeAndBustProcessorsRecognizeStoredReport`; `tradeWithoutOrderIdRecognizesStoredReport` (expected to fail) |
+| [N86](bug-new-filled-order-leaves-book-without-orders.md) | fixed | `RESERVE` ignored the exposure of orders that were never open. | `ReportProcessorTest.amountCountsExposureOfOrderThatWasNeverOpen` |
+| [N87](bug-new-stored-order-checked-on-one-side.md) | fixed | A stored order was checked on its own side only. | `MarkEffectTest.checksStoredSellThatRaisesMarkOnBuySide` |
+| [N88](bug-new-restart-forgets-order-closed-elsewhere.md) | fixed | A restart forgot an order that another process had closed. | `GatewayResetTest.detectsLostFillOfOrderThatWasClosedWhileGatewayWasStopped` |
+| [N89](bug-new-resent-status-ends-check.md) | fixed | A resent status reply with a lower total ended the check after a reset. | `GatewayResetTest.resentStatusReplyWithLowerTotalDoesNotEndCheck` |
+| [N90](bug-new-status-request-id-collision.md) | fixed | Two orders with one id got one status request. | `GatewayResetTest.checksEachOfTwoClosedOrdersWithEqualId` |
+| [N91](bug-new-reset-discards-price-correction.md) | fixed | A reset discarded a price correction unnoticed. Without `AvgPx` in the status, it is bug 146. | `GatewayResetTest.detectsPriceCorrectionThatResetDiscards` |
+| [N92](bug-new-gap-fill-replaces-legs.md) | fixed | A gap fill replaced a spread's legs, and the book traded on. | `GatewayIdentityTest.refusesOrdersWhileLegsThatGapFillReplacedAreMissing` |
+| [N93](bug-new-gap-without-resend-request.md) | fixed | With `EnableNextExpectedMsgSeqNum`, a gap before the Logon suspended no book. | `GatewaySuspensionTest.gapBeforeLogonSuspendsBookWithoutResendRequest` |
+| [N94](bug-new-retry-forgets-uncertain-report.md) | fixed | The repetition of a report forgot that it was uncertain. | `GatewayIdentityTest.checksLateCorrectionWhoseResultWasLost` |
+| [N95](bug-new-drop-copy-ids-on-next-day.md) | fixed | A drop copy of the next day was dropped as the copy of an earlier execution. | `GatewayIdentityTest.haltsForSecondDropCopyThatMatchesOneExecution` |
+| [N96](bug-new-copy-on-same-session.md) | fixed | A drop copy on the session of its original was booked again. | `GatewayIdentityTest.booksCopyOnSessionOfItsOriginalOnce` |
+| [N97](bug-new-foreign-spread-not-reserved.md) | fixed | A working foreign spread was neither reserved nor halted its book. | `GatewayIdentityTest.haltsBookForWorkingForeignSpreadThatCannotBeReserved` |
+| [N98](bug-new-lost-heartbeat-suspends-books.md) | open | A lost heartbeat suspends the books until every closed order is checked. | `GatewayGapTest.lostHeartbeatRefusesNoOrderWhileStatusesAreDue` (expected to fail) |
 
 The other K numbers that were examined have no fix. Their own files, and [this table](bug-k-without-fix.md), say why.

@@ -13,4 +13,6 @@ Independent model-run review and testing listed these. Simulated runs have no CP
 | A rolling restart forgets removed members | Reading | True, but no answer depends on it: only operator commands use the list. `status` then no longer names the failed host, whose roles were rebuilt, and still reports missing backups and too few hosts. |
 | A rolled-back state names only the first member that revealed it | Reading | No further bug. If the operator then restores a second backup, which includes that member's state but not a later one's, a client of the first restore does not stop it. That client has never seen the later updates, so this is [bug 74](bug-074-old-directories.md): the later member reveals the second restore when it starts. |
 | A member that runs through a restore ends the restored members, as if the restore had been undone | 120 simulated restores | It was always ended first. It would have to be cut off from the voters, but not from another member. |
+| An outage of 24 s, seen once with 11 hosts, `two_hop` and a series of kills | 3 runs of real processes, with 7 kills each, 1.5 to 7 s apart | Not reproduced: the longest outage was 1.0 s, at a low load. |
+| The fix of N53 delays the reaction to one lossy host | Real processes, 5 hosts, 30% loss | Not shown: the outage was 2.0 to 4.7 s in 5 runs, against 1.9 to 3.9 s in 3 runs before. |
 | A restarted non-owner becomes a backup again | Reading | `FailoverPlanner` now skips it. |

@@ -11,10 +11,17 @@ process adopted only the orders that were open in the grid.
 **Fix.** `ClosedOrderLog` also lists the open orders, and a new process adopts each of them, so it asks about them as the old one
 would have. The check of closed orders no longer skips those that the venue has not acknowledged.
 
+An independent model-run retest found two faults of that fix. A released order, which is now checked, took the status of another
+book's order with its `ClOrdID`; such a reply is now that other order's. And an adopted order that was closed in the grid kept its book
+suspended if the venue rejected its status request; that reject now ends it, and a release is written at once.
+
+The file is also synced, so that a power loss drops no order from the checks. No test shows that.
+
 **Other options.** Listing each order as closed when it is sent needs no new kind of line. But the check after a reset removes those
 entries, and they expire after 8 days, while an order can stay open.
 
-**Cost.** One unsynced write for each order. An order that is closed between the stop of an older gateway and the first start of
+**Cost.** One synced write when an order opens, and one when it closes. An order that is closed between the stop of an older gateway and the first start of
 this one is not listed.
 
-**Test.** `GatewayResetTest.detectsLostFillOfOrderThatWasClosedWhileGatewayWasStopped`, `remembersOpenOrderAcrossCheckAfterReset`.
+**Test.** `GatewayResetTest.detectsLostFillOfOrderThatWasClosedWhileGatewayWasStopped`, `remembersOpenOrderAcrossCheckAfterReset`,
+`statusOfOtherBookLeavesReleasedOrderWithItsClientId`; `GatewayGapTest.lastingRejectEndsCheckOfOrderThatClosedBeforeRestart`.

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.util.stream.Collectors.joining;
 
 import io.stategrid.risk.OrderState;
 import java.io.IOException;
@@ -11,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -105,7 +109,7 @@ final class ClosedOrderLog {
   /** A full disk delays the entries until a later call, and does not stop the booking. */
   synchronized void writeEntries() {
     try {
-      Files.writeString(file, unwrittenText, CREATE, APPEND);
+      Files.writeString(file, unwrittenText, CREATE, APPEND, DSYNC);
       unwrittenText.setLength(0);
     } catch (IOException exception) {
       LOGGER.log(Level.WARNING, "cannot write file=" + file + ": " + exception);
@@ -166,8 +170,16 @@ final class ClosedOrderLog {
         openEntries.stream().map(entry -> formatLine(OPEN_PREFIX, LocalDate.EPOCH, entry));
     Path newFile = file.resolveSibling(file.getFileName() + ".new");
     try {
-      Files.write(newFile, Stream.concat(closedLines.stream(), openLines).toList());
+      Files.writeString(
+          newFile,
+          Stream.concat(closedLines.stream(), openLines).collect(joining("\n")),
+          CREATE,
+          TRUNCATE_EXISTING,
+          DSYNC);
       Files.move(newFile, file, ATOMIC_MOVE);
+      try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent())) {
+        directory.force(true);
+      }
       unwrittenText.setLength(0);
     } catch (IOException exception) {
       LOGGER.log(Level.WARNING, "cannot replace file=" + file + ": " + exception);

@@ -36,7 +36,9 @@ final class OrderResolver {
    */
   Resolution resolveOrder(VenueReport report, @Nullable TrackedOrder requestedOrder) {
     if (requestedOrder != null
-        && (report.isOrderDenied() || requestedOrder.isOwn || !report.hasOtherTerms(requestedOrder))
+        && (report.isOrderDenied()
+            || hasUniqueIds(requestedOrder)
+            || !report.hasOtherTerms(requestedOrder))
         && (report.isOrderDenied()
             || requestedOrder.clientOrderId == null
             || isReplyFor(report, requestedOrder))) {
@@ -77,6 +79,12 @@ final class OrderResolver {
       }
     }
     return resolveOtherOrderId(report, candidates, openOrder != null);
+  }
+
+  /** An own order that was released without an OrderID leaves its ClOrdID free at the venue. */
+  private boolean hasUniqueIds(TrackedOrder order) {
+    return order.isOwn
+        && (order.venueOrderId != 0 || orders.findOrder(order.key, order.book) != null);
   }
 
   /** The report's OrderID is not stored with its ClOrdID: it has changed, or the order is new. */
@@ -127,7 +135,10 @@ final class OrderResolver {
         venueOrderId == candidate.state().venueOrderId() || venueOrderId == state.venueOrderId();
     boolean isCompatible = isIdEqual || hasOrderId(report, state.venueOrderId());
     if (state.reserved()) {
-      return (isIdEqual && venueOrderId != 0) || isOrderOf(report, getOrder(stored));
+      TrackedOrder order = getOrder(stored);
+      boolean isOtherOrder =
+          report.isStatusReply() && !hasUniqueIds(order) && report.hasOtherTerms(order);
+      return (isIdEqual && venueOrderId != 0) || (isOrderOf(report, order) && !isOtherOrder);
     }
     if (report.isStatusReply() && !stored.isOpen() && report.hasOtherTerms(getOrder(stored))) {
       // The venue has given both ids to a newer order.

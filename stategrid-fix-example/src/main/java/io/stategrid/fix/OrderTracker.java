@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -346,7 +348,24 @@ final class OrderTracker implements AutoCloseable {
     recordResult(order, result);
     if (result.open()) {
       requests.requestStatus(order);
+    } else {
+      closedOrders.writeEntries();
     }
+  }
+
+  /** Returns whether a tracked order is open in the grid, and otherwise lists it as closed. */
+  boolean confirmOpen(TrackedOrder order) {
+    TrackedOrder tracked = findOrder(order.key, order.book);
+    if (tracked == null) {
+      return false;
+    }
+    if (risk.retryCall(() -> risk.findReservation(tracked)) != null) {
+      return true;
+    }
+    closedOrders.addEntry(LocalDate.now(ZoneOffset.UTC), tracked.book, tracked.key);
+    removeOrder(tracked);
+    closedOrders.writeEntries();
+    return false;
   }
 
   /** Asks about the open orders after a logon, and releases those that a reset has discarded. */

@@ -154,7 +154,7 @@ final class ReportHandler {
     }
     String reason = reject.findValue(BusinessRejectReason.FIELD);
     if ((reason != null && TEMPORARY_REJECT_REASONS.contains(reason))
-        || (orders.findOrder(order.key, order.book) != null
+        || (orders.confirmOpen(order)
             && (order.withheldOrder == null || !orders.consumeDenial(order)))) {
       requests.markRejected(order);
     } else {

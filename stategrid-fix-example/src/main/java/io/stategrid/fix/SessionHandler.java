@@ -77,8 +77,9 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
     Connection connection =
         session.getExpectedNumber() > 1 ? Connection.LOGGED_OUT : Connection.NEW;
     books =
-        new SessionBooks(
-            grid, risk, new VenueSession(connection, session.getSequenceStartMs(), false, 0));
+        risk.retryCall(() ->
+            new SessionBooks(
+                grid, risk, new VenueSession(connection, session.getSequenceStartMs(), false, 0)));
     ClosedOrderLog closedOrders = new ClosedOrderLog(Path.of(pathPrefix + ".closed"));
     if (!closedOrders.hasFile()) {
       StoreMigration.migrateStoredOrders(session, books, closedOrders);
@@ -93,11 +94,12 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
     }
     received =
         new ReceivedNumbers(store::getExpectedNumber, this::handleArrivedLogon, probe::takeReply);
-    suspensions = new SuspendedBooks(risk, books.getBooks());
+    suspensions = risk.retryCall(() -> new SuspendedBooks(risk, books.getBooks()));
     requests = new StatusRequests(risk, session, received, closedOrders);
     orders =
-        new OrderTracker(
-            risk, books, session, received, requests, closedOrders, this::isAwaitingVenue);
+        risk.retryCall(() ->
+            new OrderTracker(
+                risk, books, session, received, requests, closedOrders, this::isAwaitingVenue));
     orders.requireStatusesAtLogon(suspensions::isSuspended);
     reports = new ReportHandler(risk, books, orders, session, requests, closedOrders, suspensions);
     sequence = new SequenceHandler(session, books, orders, logonMarker, closedOrders, probe);

@@ -5,16 +5,21 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
+import io.stategrid.GridException;
 import io.stategrid.TerminationCause;
 import io.stategrid.fix.VenueModel.ModelOrder;
+import io.stategrid.risk.IdArguments;
 import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
 import java.io.Closeable;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -260,6 +265,49 @@ class GatewayGapTest extends VenueModelFixture {
     session.sendMessage("0", "");
     restoreConnection();
     assertTrading(1, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void lastingRejectEndsCheckOfOrderThatClosedBeforeRestart(boolean isRejected) throws Exception {
+    startGateway();
+    session.requestHandler =
+        request ->
+            session.sendMessage("j", "372=" + request.get(35) + "|380=1|45=" + request.get(34));
+    if (isRejected) {
+      placeOrder("a", 100);
+    } else {
+      Consumer<Map<Integer, String>> rejecter = session.requestHandler;
+      session.requestHandler = model::handleRequest;
+      placeOrder("a", 100);
+      session.requestHandler = rejecter;
+      grid.update(RiskModel.CLOSE_ORDER, book, new IdArguments(venue.getGatewaySessionId() + "/a"));
+    }
+    gateway.close();
+    session.sendMessage("0", "");
+    startGateway();
+    assertTrading(0, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"get", "scanTable"})
+  void startRepeatsUnavailableRead(String methodName) throws Exception {
+    AtomicBoolean isAvailable = new AtomicBoolean();
+    Grid member =
+        (Grid)
+            Proxy.newProxyInstance(
+                Grid.class.getClassLoader(),
+                new Class<?>[] {Grid.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals(methodName) && !isAvailable.getAndSet(true)) {
+                    throw new GridException("the read has status=UNAVAILABLE");
+                  }
+                  return method.invoke(grid, arguments);
+                });
+    gateway = createGateway(member, session);
+    session.awaitProcessing();
+    placeOrder("a", 100);
+    assertTrading(0, 100);
   }
 
   @Test

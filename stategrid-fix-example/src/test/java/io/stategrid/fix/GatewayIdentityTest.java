@@ -1,6 +1,7 @@
 package io.stategrid.fix;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.fix.VenueModel.ModelOrder;
 import io.stategrid.risk.BookExposure;
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Each report finds its own order, and is a duplicate only of itself. */
 class GatewayIdentityTest extends VenueModelFixture {
@@ -254,6 +257,18 @@ class GatewayIdentityTest extends VenueModelFixture {
     startGateway();
     model.sendReport(model.createOrder("m", book, 100), "0", overrides);
     assertRefusingOrders();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "The legs of a foreign spread need not name it, so they may be those of a reserved one",
+      withExceptions = AssertionFailedError.class)
+  void coversRestOfForeignSpreadThatOnlyLegFillsReport() throws Exception {
+    startGateway();
+    model.fillOrder(model.createOrder("m", book, 100), 40, "442=2");
+    session.awaitProcessing();
+    assertTrue(isRefusingOrders() || getReservedQuantity() >= 60);
   }
 
   @Test

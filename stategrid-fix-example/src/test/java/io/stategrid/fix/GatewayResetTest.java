@@ -87,6 +87,49 @@ class GatewayResetTest extends VenueModelFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statusOfOtherBookLeavesReleasedOrderWithItsClientId(boolean isOwn) throws Exception {
+    startGateway();
+    session.requestHandler = _ -> {};
+    placeOrder("a", 100);
+    session.requestHandler = model::handleRequest;
+    breakConnection();
+    restoreConnection();
+    assertTrading(0, 0);
+    long otherBook = createOtherBook();
+    if (isOwn) {
+      assertEquals(
+          RiskStatus.APPLIED,
+          gateway.submitOrder(new Order("a", otherBook, INSTRUMENT, 100, PRICE)));
+      session.awaitProcessing();
+      model.fillOrder(model.findOrder("a"), 100, "");
+    }
+    endDay();
+    if (!isOwn) {
+      model.createOrder("a", otherBook, 100);
+    }
+    beginDay();
+    assertTrading(0, 0);
+  }
+
+  @Test
+  void averagePriceOfOvertakenFillLeavesBookReconciled() throws Exception {
+    grid.update(RiskModel.MARK, book, new MarkArguments(INSTRUMENT, 0, 1));
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    model.fillOrder(order, 40, "6=1");
+    order.filledQuantity = 80;
+    String lateFill = model.createReport(order, "F", "32=40|31=0.5|6=0.75");
+    session.requestHandler =
+        request -> model.sendReport(order, "I", "6=0.75|790=" + request.get(790));
+    model.endOrder(order, "4", "6=0.75");
+    session.sendMessage("8", lateFill);
+    endDay();
+    beginDay();
+    assertTrading(80, 0);
+  }
+
   @Test
   void resentStatusReplyWithLowerTotalDoesNotEndCheck() throws Exception {
     discardBust();

@@ -62,15 +62,18 @@ final class ReportedOrders {
       if (!order.getBoolean(COUNTED)) {
         setFilledQuantity(order, cumulativeQuantity);
       }
+      // A trade that only a status has overtaken is still the newest execution.
+      if (type == ReportType.BUST
+          || type == ReportType.CORRECTION
+          || (type == ReportType.TRADE && cumulativeQuantity >= order.getLong(CUMULATIVE))) {
+        OrderRows.setAveragePrice(order, report.getLong(ReportArguments.AVERAGE_PRICE));
+      }
       if (isSuperseded(order, report)) {
         return;
       }
       long filledQuantity = Math.subtractExact(cumulativeQuantity, order.getLong(CUMULATIVE));
       order.setLong(LEAVES, Math.max(0, Math.subtractExact(order.getLong(LEAVES), filledQuantity)));
       order.setLong(CUMULATIVE, cumulativeQuantity);
-      if (type != ReportType.STATUS && type != ReportType.DELAYED_STATUS) {
-        OrderRows.setAveragePrice(order, report.getLong(ReportArguments.AVERAGE_PRICE));
-      }
     }
     if (leavesQuantity >= 0) {
       order.setLong(LEAVES, leavesQuantity);

@@ -340,7 +340,7 @@ None of them showed a bug.
 
 | What was loose | Now |
 | --- | --- |
-| `SeededSimulationTest` required three paths that only 2, 4 and 5 of its 200 seeds reached | A scripted fault reaches each in further seeds, with the same oracle. The rarest remaining path has 9 seeds. |
+| `SeededSimulationTest` required three paths that only 2, 4 and 5 of its 200 seeds reached | A scripted fault also reaches each in further seeds, with the same oracle. Dropping them from the 200 seeds was looser, and was undone. |
 | K91: any block excused a cancellation, and any two a suspension | The oracle times the calls. With a limit of 200 ms in the product, seed 48 fails. |
 | The check for one cluster ended at an accepted loss | It resumes with the new id. |
 | A former node id that never ends widened the fault model | It must end within the recovery. |
@@ -353,7 +353,7 @@ None of them showed a bug.
 | `GatewayLoadTest` ignored `markOnly` rows | They must be flat, and of a marked instrument. |
 | K86: `ContainerHostTest` was skipped without user namespaces | A case without a namespace always runs. |
 | K100: no test named the timing controllers | `AccusationDelayTest` and `StallMeterTest`. The other four, and a congested successor, still have no test of their own. |
-| `RunCommandTest` failed after a stall of 5 s, with a process of an earlier test, or with an equal process id in another container | It counts dropped updates, ignores earlier processes, and draws its address. These causes were found by reading. |
+| `RunCommandTest` failed after a stall of 5 s, with a process of an earlier test, or with an equal process id in another container | It ignores earlier processes, and draws its address. These causes were found by reading. Counting dropped updates was looser, and was undone. |
 
 These remain: K92, K95 to K99, one forward-stepping clock and at least 3 hosts in the seeds, acceptance faults that wait for all voters,
 and the timeouts of 60 s in `TestCluster`.

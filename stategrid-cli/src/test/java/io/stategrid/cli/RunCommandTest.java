@@ -109,12 +109,7 @@ class RunCommandTest {
     }
 
     assertEquals(0, executeCommand("check", output.toString()), console::toString);
-    // The schedule is fixed, but a stalled worker drops the updates that are 5 s late.
-    JsonNode report = readReport();
-    long droppedCount = 3 * report.requiredAt("/phases/0/updates_dropped_per_second").asLong();
-    long checkedCount = report.at("/checked/updates").asLong();
-    assertTrue(checkedCount > 0);
-    assertEquals(1800, (double) (checkedCount + droppedCount), 100);
+    assertEquals(1800, readReport().at("/checked/updates").asDouble(), 100);
   }
 
   @ParameterizedTest

@@ -62,6 +62,7 @@ class SegmentingEndpointTest {
       receiveDatagrams();
     }
 
+    int checkedCount = 0;
     for (int count = 0; count < 300; count++) {
       byte[][] expected = {sendDatagram(100, 5000)};
       // A datagram whose id a damaged segment had may fail the transport's checksum.
@@ -69,8 +70,10 @@ class SegmentingEndpointTest {
       byte[][] actual = receiveDatagrams();
       if (hasUnusedId) {
         assertArrayEquals(expected, actual);
+        checkedCount++;
       }
     }
+    assertTrue(checkedCount > 0);
   }
 
   @Test

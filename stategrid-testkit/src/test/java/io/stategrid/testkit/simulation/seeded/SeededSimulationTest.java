@@ -27,6 +27,7 @@ class SeededSimulationTest {
           "fault.repeated_joins",
           "fault.restart_after_failed_sync",
           "node.callers_expired",
+          "node.cancelled_processor_calls",
           "node.cold_starts",
           "node.copy_repairs",
           "node.copy_snapshots",
@@ -39,6 +40,7 @@ class SeededSimulationTest {
           "node.replica_snapshots",
           "node.request_gaps",
           "node.row_memory_rejections",
+          "node.saturated_windows",
           "node.sealed_starts",
           "node.stale_epoch_appends",
           "node.tails_truncated",
@@ -48,7 +50,8 @@ class SeededSimulationTest {
           "oracle.forwarded_reads",
           "oracle.local_reads",
           "oracle.outcome_not_applied",
-          "oracle.outcome_unknown");
+          "oracle.outcome_unknown",
+          "run.unavailable_beyond_fault_model");
 
   @Test
   void keepsEveryPromiseAndReachesRarePathsInFixedSeeds() {
@@ -67,7 +70,7 @@ class SeededSimulationTest {
         "counters that stayed at zero");
   }
 
-  /** So few random seeds reach these paths that a correct change can leave none. */
+  /** Only a few of the random seeds reach these paths. */
   @ParameterizedTest
   @CsvSource({
     "ERASED_HOSTS, run.unavailable_beyond_fault_model, 8",

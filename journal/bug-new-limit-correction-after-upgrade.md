@@ -5,6 +5,7 @@
   back to 100, and exited with 0.
 - **Cause:** That release stored only a digest of the whole file, and only that was compared.
 - **Fix:** As for `f4c13b4`, any file with the same number of positions counts as having completed the name.
-- **Cost:** Such a file needs another name to overwrite. A name that `d4eddfc` or `4c25034` has claimed since keeps only the digest.
-- **Test:** `RepeatedImportTest.overwriteThatFormatVersionTwoCompletedKeepsFillWithOtherLimit`. `migratedCompletionOfFormatVersionTwoKeepsFillWithOtherLimit`
-  is expected to fail: the stored row's key is a hash, which no other file can find.
+- **Second part:** A claim by `d4eddfc` or `4c25034` had moved that completion to a key that is a hash of the name and the file's digest, which no
+  other file can compute. The row holds that digest, so `import` scans the table for a row whose own digest gives its key under this name.
+- **Cost:** Such a file needs another name to overwrite, also if that name is used every day. Each import copies and scans `risk.imports` once.
+- **Test:** `RepeatedImportTest.overwriteThatFormatVersionTwoCompletedKeepsFillWithOtherLimit` and `migratedCompletionOfFormatVersionTwoKeepsFillWithOtherLimit`.

@@ -124,10 +124,14 @@ final class ImportProcessor {
 
   private static Row<ImportState> getCompletion(
       ProcessorContext context, String name, long digest) {
+    return context.getRow(ImportState.TABLE, computeCompletionKey(name, digest));
+  }
+
+  static long computeCompletionKey(String name, long digest) {
     long key = digest;
     for (int index = 0; index < name.length(); index++) {
       key = RiskModel.computeChecksum(name.charAt(index), 0, key);
     }
-    return context.getRow(ImportState.TABLE, key);
+    return key;
   }
 }

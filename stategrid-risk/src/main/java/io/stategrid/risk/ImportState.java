@@ -3,6 +3,7 @@ package io.stategrid.risk;
 import io.stategrid.Grid;
 import io.stategrid.Table;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The progress of a named import of positions, for which applications wait before they trade. The
@@ -35,6 +36,30 @@ public record ImportState(
   /** Creates a state that no run has claimed. */
   public ImportState(boolean complete, long positionCount, long fileDigest) {
     this(complete, positionCount, fileDigest, 0, 0, 0, 0);
+  }
+
+  /**
+   * Returns whether a file with {@code positionCount} positions has completed {@code name} in
+   * release 1d28820, and d4eddfc or 4c25034 has claimed the name since. That claim moved the
+   * completion to a key that depends on the whole file, so only a scan finds it. {@code grid} must
+   * copy {@link #TABLE}.
+   */
+  public static boolean hasMigratedCompletion(Grid grid, String name, long positionCount) {
+    AtomicBoolean isFound = new AtomicBoolean();
+    grid.scan(ROUTING_KEY, TABLE)
+        .forEachRow(
+            TABLE,
+            (_, row) -> {
+              ImportState state = row.get();
+              if (!row.hasStringKey()
+                  && state.positionDigest == 0
+                  && state.positionCount == positionCount
+                  && row.getLongKey()
+                      == ImportProcessor.computeCompletionKey(name, state.fileDigest)) {
+                isFound.set(true);
+              }
+            });
+    return isFound.get();
   }
 
   /** Waits until the import {@code name} is complete; returns false after {@code timeout}. */

@@ -1,11 +1,13 @@
 package io.stategrid.cli.operator;
 
 import io.stategrid.Grid;
+import io.stategrid.Table;
 import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.DecimalSeparator;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionReader;
 import io.stategrid.internal.config.SettingParser;
+import io.stategrid.risk.ImportState;
 import io.stategrid.risk.ImportStep;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -100,11 +102,15 @@ public final class ImportCommand extends ClusterCommand {
   private int importFile(
       ClusterConnection connection, PositionFile file, String importName, PrintWriter output)
       throws InterruptedException {
-    Grid grid = connection.joinCluster(StoredBooks.TABLES);
+    List<Table<?>> tables = new ArrayList<>(List.of(StoredBooks.TABLES));
+    tables.add(ImportState.TABLE);
+    Grid grid = connection.joinCluster(tables.toArray(Table<?>[]::new));
     ImportRun run = new ImportRun(file, importName);
     ImportStep.Result claim = run.takeStep(grid, ImportStep.Kind.CLAIM);
     // Since its completion, the differences are the day's fills and ticks.
-    boolean wasComplete = claim.hasCompletedBefore();
+    boolean wasComplete =
+        claim.hasCompletedBefore()
+            || ImportState.hasMigratedCompletion(grid, importName, file.getPositionCount());
     boolean overwrites = isOverwriteRequested && !wasComplete;
     boolean overwritesLimits = overwrites || (isOverwriteRequested && claim.hasNewLimits());
     FileComparison.Options options =

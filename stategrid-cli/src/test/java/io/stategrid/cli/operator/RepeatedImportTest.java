@@ -332,9 +332,6 @@ final class RepeatedImportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A completion of 1d28820 that a later release has migrated is known only by its file",
-      withExceptions = AssertionFailedError.class)
   void migratedCompletionOfFormatVersionTwoKeepsFillWithOtherLimit() throws IOException {
     Path file = writeFile("1,7,100,10,5000");
     cluster.runCommand("import", file, "--name=earlier").assertMatches(0);
@@ -349,8 +346,17 @@ final class RepeatedImportTest {
         ImportState.TABLE, ImportState.ROUTING_KEY, "D", new ImportState(false, 2, 0, 3, 5, 7, 0));
     bookTrade(grid, 400);
 
-    cluster.runCommand("import", writeFile("1,7,100,10,6000"), "--name=D", "--overwrite");
+    Path corrected = writeFile("1,7,100,10,6000");
+    cluster.runCommand("import", corrected, "--name=D", "--overwrite");
     assertEquals(500, getQuantity());
+
+    cluster.runCommand("import", corrected, "--name=E", "--overwrite").assertMatches(0);
+    assertEquals(100, getQuantity());
+    cluster
+        .runCommand(
+            "import", writeFile("1,7,3,10,6000", "1,8,1,10,6000"), "--name=D", "--overwrite")
+        .assertMatches(0);
+    assertEquals(3, getQuantity());
   }
 
   @Test

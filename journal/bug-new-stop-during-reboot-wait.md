@@ -14,5 +14,6 @@ can advance it. The first mark after the stop dates those rows at the restart. N
 | --- | --- |
 | Date the rows at the wait's timeout | A retention that is shortened in between, or a rollback to `4c25034`, makes that date too early. An early expiry books a fill twice. |
 | Keep provisional marks, and shift them when a sample advances the clock | It can be right, but marks and history points would each need to tell whether they are provisional. |
+| End the wait at a stop, or at the first write | A host that has not rebooted may answer later, and its sample would be ignored. Every older row would then outlive its retention by the whole downtime. |
 
 **Test.** `PartitionTimeTest.rowWrittenDuringSampleWaitAgesDuringFollowingStop`, which is expected to fail.

@@ -16,7 +16,7 @@ for small ones that arrive much later.
 written somewhere. The first start after the upgrade writes them to a temporary ring, names that in the manifest, deletes the old
 segments and writes the ring. A kill at any step loses nothing
 (`CompactionTest.compactsLogWithWhichEarlierReleaseHasFilledDiskAlthoughStartIsKilled`); a power loss in between takes this member's
-replicas, and is detected. Later starts never do this, because on a disk that another program fills, that program could take the space.
+replicas, and is detected. Later starts do this only if [the previous one could not](bug-new-full-log-lost-with-ring.md), because on a disk that another program fills, that program could take the space.
 
 **Cost.** Under overload, updates get at most half of the disk's bandwidth while the log is overdue.
 

@@ -17,7 +17,12 @@ step, and the replicas are rebuilt from the other members.
 testing showed that the next ring then did not fit. The ring's name is now derived from the old manifest and the directory, so the next
 start replaces the file (`CompactionTest.repeatedMoveOfFullLogReplacesItsRing`).
 
-**Cost.** None.
+**A third bug.** If the ring did not fit, the start still raised the directory's format version, and only the old version caused a move.
+Enlarging the shared memory then did not help. The manifest now has a flag for a full log that was not moved, which the next start that
+moves it, or finds enough space, clears (`CompactionTest.laterStartCompactsFullLogWhoseRingDidNotFit`). Refusing such a start was rejected:
+a disk that lacks only part of the reserved space may still compact its log.
+
+**Cost.** One flag in the manifest of format version 4.
 
 **Test.** `CompactionTest.ringThatIsLostWhileItIsLoadedLeavesFullLogValid`; `lostRingOfFullLogLeavesNoShortenedReplicaComplete`
 covers what remains.

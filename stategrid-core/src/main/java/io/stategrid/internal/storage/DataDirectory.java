@@ -101,13 +101,16 @@ public final class DataDirectory implements AutoCloseable {
     LogRecovery<S> recovery = null;
     try {
       ByteBuffer content = manifestFile.getRecoveredValue();
-      recovery = createRecovery(content == null ? null : Manifest.decode(content));
+      Manifest stored = content == null ? null : Manifest.decode(content);
+      recovery = createRecovery(stored);
       recovery.readLog(emptyReplicaFactory);
       SetAsideFiles setAside = new SetAsideFiles(disk, random.nextInt());
       nodeFile.openForWriting(setAside);
       manifestFile.openForWriting(setAside);
       // Only format versions 1 and 2 let the log take the space that compaction needs.
-      Manifest moved = nodeFile.getOldestVersion() <= 2 ? recovery.moveFullLogToRing() : null;
+      boolean mayBeFull =
+          nodeFile.getOldestVersion() <= 2 || (stored != null && stored.isMovePending());
+      Manifest moved = mayBeFull ? recovery.moveFullLogToRing() : null;
       if (moved != null) {
         LogRecovery<S> replaced = recovery;
         recovery = null;

@@ -45,6 +45,9 @@ final class LogRecovery<S extends StoredReplica> {
   private final PartitionLog[] partitions;
   private final ReplicaLoader<S> loader;
 
+  /** Whether {@link #moveFullLogToRing} has found this log full. */
+  private boolean isMovePending;
+
   /** Scans the log that {@code stored} describes, which is null if no manifest file is valid. */
   LogRecovery(
       Disk disk,
@@ -108,10 +111,10 @@ final class LogRecovery<S extends StoredReplica> {
     long logLength = scan.getEndPosition() - startPosition;
     long storedLength =
         segments.getEndPosition() - segments.getSegmentStart(manifest.startPosition());
-    if (logLength <= 2 * reservedLength
-        || disk.getUsableLength() >= reservedLength + logLength - storedLength
-        || hasUnreadableRecords()
-        || hasLaterRecords()) {
+    isMovePending =
+        logLength > 2 * reservedLength
+            && disk.getUsableLength() < reservedLength + logLength - storedLength;
+    if (!isMovePending || hasUnreadableRecords() || hasLaterRecords()) {
       return null;
     }
     BitSet incomplete = findDamagedPartitions(false);
@@ -124,8 +127,8 @@ final class LogRecovery<S extends StoredReplica> {
     } catch (IOException e) {
       LOGGER.log(
           Level.WARNING,
-          "the log has filled its disk, and cannot be compacted in sharedMemoryDirectory; provide"
-              + " {0} MiB more: {1}",
+          "the log has filled its disk, and cannot be compacted in sharedMemoryDirectory; add {0}"
+              + " MiB to the disk, or enlarge sharedMemoryDirectory and restart: {1}",
           reservedLength >> 20,
           e);
       return null;
@@ -217,6 +220,7 @@ final class LogRecovery<S extends StoredReplica> {
     return new Manifest(
         disk.getBootId(),
         nextStagingId,
+        false,
         false,
         startPosition,
         endPosition,
@@ -379,6 +383,7 @@ final class LogRecovery<S extends StoredReplica> {
             disk.getBootId(),
             reusesRing ? manifest.stagingId() : nextStagingId,
             reusesRing,
+            isMovePending,
             manifest.startPosition(),
             writtenPosition,
             reusesRing ? Math.min(endPosition, manifest.unsyncedLimit()) : 0,

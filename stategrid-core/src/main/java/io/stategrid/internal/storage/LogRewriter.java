@@ -116,6 +116,7 @@ final class LogRewriter {
         disk.getBootId(),
         stagingId,
         false,
+        false,
         startPosition,
         syncedPosition,
         0,

@@ -10,11 +10,13 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * What recovery must find in the log. Encoded as the components in order: the bit set in 128 bytes,
- * and the others as i64. Version 1 ends with a bit set of at most that length.
+ * the two booleans as flags of one i64, and the others as i64. Version 1 ends with a bit set of at
+ * most that length.
  *
  * @param bootId the boot in which this was written
  * @param stagingId the name of this log's staging memory
  * @param isStaged whether the log was open for appends. If that memory exists, it holds the end.
+ * @param isMovePending whether the next start must repeat {@link LogRecovery#moveFullLogToRing}
  * @param startPosition the record boundary at which recovery starts
  * @param syncedPosition the record boundary up to which the log is synced
  * @param unsyncedLimit a bound on the positions that were reported as saved before they were
@@ -30,6 +32,7 @@ record Manifest(
     long bootId,
     long stagingId,
     boolean isStaged,
+    boolean isMovePending,
     long startPosition,
     long syncedPosition,
     long unsyncedLimit,
@@ -40,6 +43,9 @@ record Manifest(
   static final String FILE_NAME = "manifest";
   static final long NO_LIMIT = Long.MAX_VALUE;
 
+  private static final int FLAGS_OFFSET = 2 * Long.BYTES;
+  private static final long STAGED_FLAG = 1;
+  private static final long MOVE_PENDING_FLAG = 2;
   private static final int LEADING_FIELD_COUNT = 7;
   private static final int BIT_SET_LENGTH = Partitioner.MAX_PARTITION_COUNT / Byte.SIZE;
   private static final int SYNCED_POSITION_OFFSET = 4 * Long.BYTES;
@@ -57,7 +63,8 @@ record Manifest(
     return new Manifest(
         source.getLong(),
         source.getLong(),
-        source.getLong() != 0,
+        (source.getLong() & STAGED_FLAG) != 0,
+        (source.getLong(FLAGS_OFFSET) & MOVE_PENDING_FLAG) != 0,
         source.getLong(),
         source.getLong(),
         source.getLong(),
@@ -72,7 +79,7 @@ record Manifest(
         MirroredFile.allocateBuffer(APPLIED_POSITIONS_OFFSET + appliedPositions.size() * Long.BYTES)
             .putLong(bootId)
             .putLong(stagingId)
-            .putLong(isStaged ? 1 : 0)
+            .putLong((isStaged ? STAGED_FLAG : 0) | (isMovePending ? MOVE_PENDING_FLAG : 0))
             .putLong(startPosition)
             .putLong(syncedPosition)
             .putLong(unsyncedLimit)
@@ -97,6 +104,7 @@ record Manifest(
         bootId,
         stagingId,
         newIsStaged,
+        isMovePending,
         startPosition,
         syncedPosition,
         newUnsyncedLimit,
@@ -115,6 +123,7 @@ record Manifest(
         bootId,
         stagingId,
         isStaged,
+        isMovePending,
         newStartPosition,
         newSyncedPosition,
         unsyncedLimit,

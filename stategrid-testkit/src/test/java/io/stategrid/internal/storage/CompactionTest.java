@@ -151,6 +151,32 @@ class CompactionTest {
     assertFalse(disk.hasStagingMemory());
   }
 
+  @ParameterizedTest
+  @CsvSource({"FSYNC, false", "FSYNC, true", "PROCESS_CRASH, false", "PROCESS_CRASH, true"})
+  void laterStartCompactsFullLogWhoseRingDidNotFit(Durability durability, boolean isKilled) {
+    long savedIndex = fillDiskAsEarlierRelease(durability, 20_000).storage.getSavedIndex(1);
+    long capacity = disk.getUsedLength();
+    disk.setStagingFull(true);
+    for (int startCount = 0; startCount < 2; startCount++) {
+      StorageProcess stalled = machine.startProcess(durability);
+      stalled.appendEntries(1, 100, 1000);
+      if (isKilled) {
+        disk.killProcess();
+      } else {
+        stalled.close();
+      }
+    }
+    disk.setStagingFull(false);
+
+    StorageProcess restarted = machine.startProcess(durability);
+
+    assertTrue(disk.getUsedLength() < capacity / 2, "usedLength=" + disk.getUsedLength());
+    assertTrue(restarted.storage.isComplete(0) && restarted.storage.isComplete(1));
+    assertTrue(restarted.getReplica(1).getLastIndex() >= savedIndex);
+    restarted.appendEntries(0, 1, 1000);
+    restarted.waitUntilSaved();
+  }
+
   @Test
   void largeReplicaIsSavedWhileSmallOnesKeepArriving() {
     StorageProcess process = machine.startProcess(FSYNC);

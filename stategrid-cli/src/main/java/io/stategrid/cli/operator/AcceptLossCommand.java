@@ -14,6 +14,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -62,13 +63,11 @@ public final class AcceptLossCommand extends ClusterCommand {
                 survey.view().logHolderNodeIds(),
                 listPartitionIds(survey.partitions(), AcceptLossCommand::isInDoubt));
       } else {
-        OperatorView view = recoverVoters(connection, output);
-        if (view == null) {
+        LossAcceptance confirmed = recoverVoters(connection, output);
+        if (confirmed == null) {
           return EXIT_NEGATIVE;
         }
-        acceptance =
-            new LossAcceptance(
-                view.logHolderNodeIds(), listPartitionIds(view.status().partitions(), _ -> true));
+        acceptance = confirmed;
       }
       if (waitUntil(() -> continueAcceptance(connection, acceptance), VIEW_POLL_INTERVAL)) {
         List<String> furtherLoss = describeLoss(connection.surveyCluster());
@@ -128,8 +127,8 @@ public final class AcceptLossCommand extends ClusterCommand {
     return "%08x".formatted(description.hashCode());
   }
 
-  /** Returns a view in which all recovered members are up, or null without a confirmation. */
-  private @Nullable OperatorView recoverVoters(ClusterConnection connection, PrintWriter output)
+  /** Returns the confirmed loss once all recovered members are up; null without a confirmation. */
+  private @Nullable LossAcceptance recoverVoters(ClusterConnection connection, PrintWriter output)
       throws InterruptedException {
     RecoveryClient client = new RecoveryClient(connection.getTransport(), connection.selectSeeds());
     List<RecoveryReport> reports;
@@ -157,7 +156,11 @@ public final class AcceptLossCommand extends ClusterCommand {
                   + " update was given up; see 'stategrid status', and repeat this command")
               .formatted(timeoutText));
     }
-    return view.get();
+    // The state lists an absent member as running until the coordinator has declared it down.
+    OperatorView admitted = Objects.requireNonNull(view.get());
+    return new LossAcceptance(
+        admitted.logHolderNodeIds().stream().filter(recovery.listNodeIds()::contains).toList(),
+        listPartitionIds(admitted.status().partitions(), _ -> true));
   }
 
   /** The code ties the confirmation to the loss that the operator has read about. */

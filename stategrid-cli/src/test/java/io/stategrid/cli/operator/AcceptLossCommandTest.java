@@ -60,6 +60,27 @@ class AcceptLossCommandTest {
     }
   }
 
+  @Test
+  void oneConfirmationSufficesAfterCrashOfAllMembersWithOneAbsent()
+      throws IOException, InterruptedException {
+    List<EmbeddedGrid> members = new ArrayList<>();
+    try (OperatedCluster cluster = new OperatedCluster(directory)) {
+      cluster.runCommand("safe-to-stop", "host-1", "--wait").assertMatches(0);
+      for (int index = 0; index < 3; index++) {
+        cluster.members.crash(index);
+      }
+      for (int index = 0; index < 2; index++) {
+        members.add(startMember(cluster.members.getConfig(index)));
+      }
+      String preview = cluster.waitForOutput("--confirm", "accept-loss").text();
+      String code = preview.substring(preview.lastIndexOf(' ')).strip();
+
+      cluster.runCommand("accept-loss", "--confirm", code).assertMatches(0, "available again");
+    } finally {
+      members.forEach(EmbeddedGrid::halt);
+    }
+  }
+
   private static EmbeddedGrid startMember(GridConfig config) {
     return EmbeddedGrid.start(config, Platforms.openNative(config));
   }

@@ -65,6 +65,11 @@ public final class VoterRecovery {
     return newest;
   }
 
+  /** Returns the node ids of the members that continue. */
+  public List<Long> listNodeIds() {
+    return members.stream().map(Member::nodeId).toList();
+  }
+
   /** Returns the order that carries out this recovery. */
   public RecoveryOrder createOrder() {
     List<Long> memberIds = members.stream().map(Member::memberId).toList();
@@ -78,7 +83,7 @@ public final class VoterRecovery {
       formerClusters.add(new FormerCluster(record.clusterId(), List.of(), addresses));
     } else {
       // A listed member that misses the order must still be able to follow.
-      List<Long> nodeIds = members.stream().map(Member::nodeId).toList();
+      List<Long> nodeIds = listNodeIds();
       if (!addresses.isEmpty()) {
         record
             .formerClusters()

@@ -14,6 +14,8 @@
   format versions, which do not say who booked them. A bust that names a correction is also mirrored under the correction's id.
 - **Rejected:** Correcting the three reported cases one by one. The seeded test failed first on a fourth.
 - **Failed attempt:** Returning `APPLIED` for such a report. `UpgradeTest` showed that callers expect `DUPLICATE`.
+- **Second failed attempt:** Mirroring a bust under every reference id that differs from its trade's. A bust with a later `TradeDate` then replaced the row
+  of that day's trade with the same `ExecID`, which was booked twice; an independent model-run retest found that. Now only a correction's own stored id is used, and never over a booked trade.
 - **Cost:** The first such report stores a row, so its outcome is `APPLIED` although its status is `DUPLICATE`. `UpgradeTest` had given the reports of two trades one id, which is now noticed; each has its own.
 - **No bug:** `computeValueAtFillPrices` can overflow and reject a trade only above 9 * 10^14 currency units, which the manual states.
-- **Test:** `MixedProcessorsTest`, which interleaves reports and calls with 5,000 seeds.
+- **Test:** `MixedProcessorsTest`, which interleaves reports and calls with 5,000 seeds; `GatewayIdentityTest.bustOfEarlierDayKeepsTradeWithItsExecId`.

@@ -271,6 +271,39 @@ class GatewayIdentityTest extends VenueModelFixture {
     assertTrue(isRefusingOrders() || getReservedQuantity() >= 60);
   }
 
+  /** The bust has its own day, on which another trade has the ExecID that it names. */
+  @ParameterizedTest
+  @CsvSource({"t, false", "t, true", "c, false", "c, true"})
+  void bustOfEarlierDayKeepsTradeWithItsExecId(String executionId, boolean isBustFirst)
+      throws Exception {
+    startGateway();
+    ModelOrder oldOrder = placeOrder("a", 40);
+    model.fillOrder(oldOrder, 40, "17=t|75=20270107");
+    model.correctTrade(oldOrder, "t", 40, 40, "17=c|75=20270107");
+    ModelOrder order = placeOrder("b", 100);
+    oldOrder.finalStatus = "4";
+    String sessionName = venue.getGatewaySessionId().toString();
+    List<Runnable> steps =
+        List.of(
+            () -> model.bustTrade(oldOrder, executionId, 40, "75=20270108"),
+            () ->
+                grid.update(
+                    MODEL.getTradeProcessor(),
+                    book,
+                    new TradeArguments(
+                        INSTRUMENT,
+                        100,
+                        PRICE,
+                        sessionName + "/20270108/" + executionId,
+                        sessionName + "/b")));
+    for (Runnable step : isBustFirst ? steps : steps.reversed()) {
+      step.run();
+      session.awaitProcessing();
+    }
+    model.fillOrder(order, 100, "17=" + executionId + "|75=20270108");
+    assertTrading(100, 0);
+  }
+
   @Test
   void acknowledgedLegsOfReservedSpreadHaltNothing() throws Exception {
     startGateway();

@@ -29,7 +29,7 @@ final class ReportProcessor {
    * @param hasQuantity false for a correction that format version 2 stored without its quantity
    * @param counted whether the order's booked quantity includes this trade before its arrival
    * @param sequence the book's update counter at the trade
-   * @param executionId the trade's {@link ReportArguments#executionId}
+   * @param executionId the trade's or the correction's {@link ReportArguments#executionId}
    * @param price a correction's price; 0 if it has none, or an earlier version stored it
    */
   record Report(
@@ -287,7 +287,12 @@ final class ReportProcessor {
     // A reference may name the trade or any of its corrections.
     String tradeId = report.getString(ReportArguments.REFERENCE_ID);
     Row<Report> trade = context.getRow(reportTable, tradeId);
+    String correctionId = "";
     if (trade.getLength(TRADE_ID) > 0) {
+      correctionId =
+          trade.getLength(EXECUTION_ID) > 0
+              ? trade.getString(EXECUTION_ID)
+              : report.getString(ReportArguments.REFERENCE_EXECUTION_ID);
       tradeId = trade.getString(TRADE_ID);
       trade = context.getRow(reportTable, tradeId);
     }
@@ -312,6 +317,7 @@ final class ReportProcessor {
       amendment.setLong(QUANTITY, newQuantity);
       amendment.setBoolean(HAS_QUANTITY, true);
       amendment.setLong(PRICE, price);
+      amendment.setString(EXECUTION_ID, report.getString(ReportArguments.EXECUTION_ID));
     }
     amendment.setBoolean(APPLIED, true);
     Row<OrderState> order = getFilledOrder(namedOrder, report);
@@ -335,14 +341,15 @@ final class ReportProcessor {
     } else if (mirror.isBusted(context, report, executionId, tradeId, trade.getLong(QUANTITY))) {
       trade.setBoolean(BUSTED, true);
     }
-    String referenceExecutionId = report.getString(ReportArguments.REFERENCE_EXECUTION_ID);
-    if (isBust && !referenceExecutionId.equals(executionId)) {
+    if (isBust
+        && !correctionId.equals(executionId)
+        && mirror.isUnbooked(context, report, correctionId)) {
       // The bust names a correction, and the bust processor may get that id too.
       long quantity = trade.getLong(QUANTITY);
-      if (mirror.isBusted(context, report, referenceExecutionId, tradeId, quantity)) {
+      if (mirror.isBusted(context, report, correctionId, tradeId, quantity)) {
         trade.setBoolean(BUSTED, true);
       }
-      mirror.storeTrade(context, report, referenceExecutionId, tradeId, quantity, false, true);
+      mirror.storeTrade(context, report, correctionId, tradeId, quantity, false, true);
     }
     mirror.storeTrade(
         context,

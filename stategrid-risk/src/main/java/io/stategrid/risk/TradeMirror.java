@@ -70,6 +70,11 @@ final class TradeMirror {
         && (row.getInt(REPORT_HASH) != 0 || !row.getBoolean(BOOKED));
   }
 
+  /** Returns whether {@code executionId} is not empty, and no trade is booked under it. */
+  boolean isUnbooked(ProcessorContext context, Value<ReportArguments> report, String executionId) {
+    return !executionId.isEmpty() && !getRow(context, report, executionId).getBoolean(BOOKED);
+  }
+
   /** Replaces the row, which from then on mirrors this trade. */
   void storeTrade(
       ProcessorContext context,

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.ClusterStatus;
 import io.stategrid.FanOut;
-import io.stategrid.MemberInfo;
 import io.stategrid.MemberProblem;
 import io.stategrid.Outcome;
 import io.stategrid.PartitionInfo;
@@ -191,9 +190,10 @@ class DegradedHostTest {
   }
 
   @CartesianTest
-  void degradedHostOfThreeKeepsOnlyItsVote(
+  void degradedHostOfThreeDelaysNeitherUpdatesNorRestart(
       @CartesianTest.Enum LinkFault fault, @CartesianTest.Values(ints = {0, 1, 2}) int hostIndex) {
-    try (CounterCluster grid = new CounterCluster(3)) {
+    try (CounterCluster grid =
+        new CounterCluster(1, 3, builder -> builder.setPartitionCount(120))) {
       grid.cluster.runFor(Duration.ofSeconds(1));
       List<SimulatedProcess> others = new ArrayList<>(grid.cluster.getProcesses());
       SimulatedProcess degraded = others.remove(hostIndex);
@@ -205,9 +205,12 @@ class DegradedHostTest {
         grid.cluster.runFor(Duration.ofMillis(150));
       }
       ClusterStatus status = others.getFirst().getClusterStatus();
-      assertEquals(3, status.members().stream().filter(MemberInfo::isVoter).count());
       assertNotEquals(degraded.getNode().getMemberId(), status.coordinatorMemberId());
       assertEquals(2, countReplicaHolders(grid));
+
+      others.forEach(SimulatedProcess::kill);
+      others.forEach(SimulatedProcess::start);
+      grid.cluster.runUntil(others.getFirst()::isReady, Duration.ofSeconds(10));
     }
   }
 

@@ -135,6 +135,7 @@ public final class ClusterAgent {
               identity,
               new RegisterListener());
       register.setFormerNodeId(self.formerNodeId());
+      heartbeats.setStartVersion(register.getSyncedVersion());
       isIsolated = identity.mayBeCopy();
       recoverSavedState();
     } catch (WireFormatException e) {
@@ -217,6 +218,7 @@ public final class ClusterAgent {
     view.setCoordinatorMemberId(leader == null ? 0 : leader.memberId());
     linkProbe.doWork(leader != null, nowNs);
     if (!view.isReplaced()) {
+      heartbeats.setSavedVersion(register.getSyncedVersion());
       heartbeats.doWork(activeNs);
     }
   }

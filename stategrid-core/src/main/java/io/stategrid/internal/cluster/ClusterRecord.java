@@ -26,6 +26,7 @@ import org.agrona.collections.Long2LongHashMap;
  * lineage | rollbackSource (both absent before format version 4)
  * nextCallerId | isStopping u8 | isStopped u8 | falseSuspicionScore | count | weight*
  * partitionCount | assignment*
+ * savedVersion of the lineage (absent before format version 5)
  * lostState of the lineage (absent if it has none)
  *
  * assignment: hasActive u8 | set? | count | set* | count | replica* | isUnproven u8 | (epoch | index)?
@@ -50,7 +51,8 @@ record ClusterRecord(
     int falseSuspicionScore,
     List<Integer> partitionWeights,
     Lineage lineage) {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
+  private static final int LINEAGE_FORMAT_VERSION = 4;
   private static final int OLDEST_FORMAT_VERSION = 2;
   private static final List<Ownership> OWNERSHIPS = List.of(Ownership.values());
   private static final List<MemberState> MEMBER_STATES = List.of(MemberState.values());
@@ -118,6 +120,7 @@ record ClusterRecord(
     writer.writeBoolean(isStopped).writeVarint(falseSuspicionScore);
     writer.writeList(partitionWeights, weight -> writer.writeVarint(weight));
     writer.writeList(state.assignments(), row -> writeAssignment(writer, row, references));
+    writer.writeVarint(lineage.savedVersion());
     if (lineage.lostState() != null) {
       lineage.lostState().write(writer);
     }
@@ -139,7 +142,8 @@ record ClusterRecord(
     List<FormerCluster> formerClusters =
         isOldestFormat
             ? List.of()
-            : reader.readList(() -> FormerCluster.read(reader, formatVersion == FORMAT_VERSION));
+            : reader.readList(
+                () -> FormerCluster.read(reader, formatVersion >= LINEAGE_FORMAT_VERSION));
     List<Member> members = new ArrayList<>();
     HostCodec hosts = new HostCodec();
     ProcessorSetCodec processorSets = new ProcessorSetCodec();
@@ -150,9 +154,9 @@ record ClusterRecord(
         member
             .withState(reader.readChoice(MEMBER_STATES), reader.readInt())
             .withFormerNodeId(isOldestFormat ? 0 : reader.readVarint()));
-    boolean isNewestFormat = formatVersion == FORMAT_VERSION;
-    Lineage lineage = isNewestFormat ? Lineage.read(reader) : Lineage.EMPTY;
-    String rollbackSource = isNewestFormat ? reader.readString() : "";
+    boolean hasLineage = formatVersion >= LINEAGE_FORMAT_VERSION;
+    Lineage lineage = hasLineage ? Lineage.read(reader) : Lineage.EMPTY;
+    String rollbackSource = hasLineage ? reader.readString() : "";
     int nextCallerId = reader.readInt();
     boolean isStopping = reader.readBoolean();
     boolean isStopped = reader.readBoolean();
@@ -160,6 +164,9 @@ record ClusterRecord(
     List<Integer> partitionWeights = reader.readList(reader::readInt);
     List<Assignment> assignments =
         reader.readList(() -> readAssignment(reader, formatVersion, members));
+    if (formatVersion > LINEAGE_FORMAT_VERSION) {
+      lineage = lineage.withSavedVersion(reader.readVarint());
+    }
     if (!rollbackSource.isEmpty() && reader.hasRemaining()) {
       lineage = lineage.withLostState(Lineage.StateId.read(reader));
     }
@@ -274,7 +281,7 @@ record ClusterRecord(
             reader.readList(() -> readReplica(reader, members)),
             reader.readInt(),
             reader.readBoolean());
-    return set.acceptLoss() && formatVersion == FORMAT_VERSION
+    return set.acceptLoss() && formatVersion >= LINEAGE_FORMAT_VERSION
         ? set.withAwaitedNodes(reader.readList(reader::readLong))
         : set;
   }

@@ -149,7 +149,7 @@ final class Coordinator {
       register.transferLeadership();
       return 0;
     }
-    ClusterRecord next = addLineage(plan.record());
+    ClusterRecord next = addLineage(OldDirectoryCheck.applyCheck(plan.record(), state, detector));
     List<Voter> voters = plan.voters();
     if (next.state().hasSameContent(state)
         && next.isStopped() == record.isStopped()
@@ -195,7 +195,8 @@ final class Coordinator {
         new Lineage(
             lineage.terms(),
             diverged.lineageHead().rollbackCount() + 1,
-            new Lineage.StateId(diverged.lineageHead().termId(), diverged.version())),
+            new Lineage.StateId(diverged.lineageHead().termId(), diverged.version()),
+            lineage.savedVersion()),
         state.withRollbackSource(diverged.sender().formatName()));
   }
 

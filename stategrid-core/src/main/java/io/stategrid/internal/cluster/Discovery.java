@@ -192,7 +192,9 @@ final class Discovery {
             List.of(),
             null,
             null,
-            clusterId);
+            clusterId,
+            0,
+            0);
     channel.send(coordinator.address(), MessageType.HEARTBEAT, heartbeat::write);
     return true;
   }

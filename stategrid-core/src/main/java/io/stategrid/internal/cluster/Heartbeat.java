@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param joinRequest null unless the sender knows a coordinator and is not admitted
  * @param lossAcceptance an operator's request that has not expired, or null
  * @param replacedClusterId 0, or the receiver's cluster, from which the sender's was recovered
+ * @param startVersion the version that the sender's directory held at its start, or 0
+ * @param savedVersion the version that it has synced
  */
 record Heartbeat(
     Member sender,
@@ -41,7 +43,9 @@ record Heartbeat(
     List<Report> reports,
     @Nullable JoinRequest joinRequest,
     @Nullable LossAcceptance lossAcceptance,
-    long replacedClusterId) {
+    long replacedClusterId,
+    long startVersion,
+    long savedVersion) {
 
   static final int LEAVING = 1;
   static final int STOP_CLUSTER = 2;
@@ -92,6 +96,8 @@ record Heartbeat(
         reports,
         joinRequest,
         lossAcceptance,
+        0,
+        0,
         0);
   }
 
@@ -121,7 +127,7 @@ record Heartbeat(
     if (lossAcceptance != null) {
       lossAcceptance.write(writer);
     }
-    writer.writeVarint(replacedClusterId);
+    writer.writeVarint(replacedClusterId).writeVarint(startVersion).writeVarint(savedVersion);
   }
 
   static Heartbeat read(WireReader reader, ReportCache reportCache, Catalog knownDeclarations) {
@@ -141,6 +147,8 @@ record Heartbeat(
         reader.readList(() -> Report.read(reader, partitionCount, reportCache)),
         reader.readBoolean() ? JoinRequest.read(reader, knownDeclarations) : null,
         reader.readBoolean() ? LossAcceptance.read(reader) : null,
+        reader.readVarint(),
+        reader.readVarint(),
         reader.readVarint());
   }
 }

@@ -54,6 +54,8 @@ final class HeartbeatSender {
   private @Nullable InetSocketAddress hint;
   private long coordinatorTerm;
   private long committedVersion;
+  private long startVersion;
+  private long savedVersion;
   private Lineage.Head lineageHead = Lineage.EMPTY.getHead();
   private long highestSeenVersion;
   private boolean isConfirmed;
@@ -166,6 +168,14 @@ final class HeartbeatSender {
   /** Names a process that knows more than this member. */
   void setHint(InetSocketAddress address) {
     hint = address;
+  }
+
+  void setStartVersion(long version) {
+    startVersion = version;
+  }
+
+  void setSavedVersion(long version) {
+    savedVersion = version;
   }
 
   void setFlags(int newFlags) {
@@ -328,7 +338,10 @@ final class HeartbeatSender {
             | (wasAnswered ? 0 : Heartbeat.NEVER_ANSWERED),
         collector.collectReports(),
         isAdmitted() || getCoordinator(nowNs) == null ? null : admission.getRequest(),
-        lossAcceptance);
+        lossAcceptance,
+        0,
+        startVersion,
+        savedVersion);
   }
 
   /** Retries back off with the coordinator's silence, so that a long outage causes no storm. */

@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param terms oldest first
  * @param rollbackCount how many such rollbacks have been detected
  * @param lostState the state that revealed a rollback whose loss has not been accepted, or null
+ * @param savedVersion the directory of every primary and backup has synced this version or a later
+ *     one, so one that starts with an earlier version is an old copy
  */
-record Lineage(List<Term> terms, int rollbackCount, @Nullable StateId lostState) {
+record Lineage(
+    List<Term> terms, int rollbackCount, @Nullable StateId lostState, long savedVersion) {
   /** The states of one coordinator, from {@code firstVersion} until those of the next. */
   record Term(long id, long firstVersion) {}
 
@@ -49,6 +52,10 @@ record Lineage(List<Term> terms, int rollbackCount, @Nullable StateId lostState)
 
   private static final int MAX_TERM_COUNT = 256;
 
+  Lineage(List<Term> terms, int rollbackCount, @Nullable StateId lostState) {
+    this(terms, rollbackCount, lostState, 0);
+  }
+
   Head getHead() {
     return new Head(terms.isEmpty() ? 0 : terms.getLast().id(), rollbackCount, lostState);
   }
@@ -62,11 +69,15 @@ record Lineage(List<Term> terms, int rollbackCount, @Nullable StateId lostState)
         new ArrayList<>(
             terms.subList(Math.max(0, terms.size() + 1 - MAX_TERM_COUNT), terms.size()));
     extended.add(new Term(id, version));
-    return new Lineage(List.copyOf(extended), rollbackCount, lostState);
+    return new Lineage(List.copyOf(extended), rollbackCount, lostState, savedVersion);
+  }
+
+  Lineage withSavedVersion(long version) {
+    return new Lineage(terms, rollbackCount, lostState, version);
   }
 
   Lineage withLostState(@Nullable StateId state) {
-    return new Lineage(terms, rollbackCount, state);
+    return new Lineage(terms, rollbackCount, state, savedVersion);
   }
 
   /**

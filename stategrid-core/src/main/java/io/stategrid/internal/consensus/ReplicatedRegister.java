@@ -152,6 +152,11 @@ public final class ReplicatedRegister {
     storage.requestSync();
   }
 
+  /** Returns the version of the proposal that is on the disk, or 0. */
+  public long getSyncedVersion() {
+    return storage.getSyncedBallot().version();
+  }
+
   /** Returns whether any proposal is on the disk. */
   public boolean hasSyncedProposal() {
     return storage.hasSyncedProposal();

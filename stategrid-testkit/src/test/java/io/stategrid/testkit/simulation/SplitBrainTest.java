@@ -502,9 +502,6 @@ class SplitBrainTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 74: a current voter continues the cluster's history, so no state diverges",
-      withExceptions = AssertionFailedError.class)
   void currentVoterRevealsThatAllReplicasOfPartitionAreOld() {
     try (CounterCluster grid = new CounterCluster(5)) {
       grid.cluster.runFor(Duration.ofSeconds(5));
@@ -517,6 +514,9 @@ class SplitBrainTest {
       grid.cluster.runFor(Duration.ofSeconds(5));
 
       assertEquals(ReadStatus.STALE, readCounter(replicas.getFirst()));
+      assertTrue(grid.getPartition().unavailableReason().contains("old copies of its directories"));
+      grid.acceptLoss(grid.cluster.getProcesses());
+      grid.assertIncrementReturns(replicas.getFirst(), 1);
     }
   }
 

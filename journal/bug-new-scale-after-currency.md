@@ -11,3 +11,6 @@
 - **Cost:** A title such as "Limits in USD London" is refused, with those words. A cut of a column's first trailing sign leaves a
   well-formed file, as in bug 35.
 - **Test:** `PositionReaderTest.refusesScaleInAnyWordingThatNamesFiguresOrFactor`, `refusesLastFieldThatIsShorterThanFormatOfItsColumn`.
+- **Follow-up:** Independent model-run testing showed that the fix refused ordinary titles: "Euro B desk", and "Amounts in USD" before
+  "January 8 2027", "20270108", "EOD" or "Page 1". These pass again (`readsFileBelowTitleWithoutScale`), and "USD [m]" is now refused.
+  "Positions EUR-B" stays refused, because it can mean billions.

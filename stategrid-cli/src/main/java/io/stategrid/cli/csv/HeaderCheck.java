@@ -8,7 +8,8 @@ import java.util.regex.Pattern;
 final class HeaderCheck {
   private static final String SYMBOL = "[\\p{Sc}\\uFFFD]";
   private static final String CURRENCY_NAME = "(?i:dollars?|euros?|pounds?|sterling|francs?|yen)";
-  private static final String ABBREVIATION = "(?i:k|m|mm|mn|mio|b|bn|tn|trn)";
+  private static final String ABBREVIATION =
+      "(?i:k|m|mm|mn|mio|b(?!\\h(?:desk|books?)\\b)|bn|tn|trn)";
   private static final Pattern SCALE =
       Pattern.compile(
           "(?i:\\b(?:(?:thousand|million|billion|lakh|crore)s?|hundreds|mio|mln|pence|cents|per"
@@ -21,7 +22,7 @@ final class HeaderCheck {
               + SYMBOL
               + "|(?<![^\\W_])(?:(?<code>[A-Z]{3}|[a-z]{3})|"
               + CURRENCY_NAME
-              + "))[\\h_,(-]*"
+              + "))[\\h_,(\\[-]*"
               + ABBREVIATION
               + "\\b(?!&)|\\bGB[pX]\\b"
               + "|(?i:\\bin\\h+(?:['\\u2019]0{3}|k|m|mm|mn|bn)(?![\\w&/-])|\\((?:k|m|mm|mn|bn)\\))"
@@ -68,7 +69,9 @@ final class HeaderCheck {
       Pattern.compile(
           """
           (?ix) (?:\\h+sterling)?+ \\h*+ (?:per\\h+)?+
-          (?!(?:and|as|at|by|for|from|on|with|only|unless|except|equivalent|currency|dated|valid)\\b
+          (?!(?:and|as|at|by|for|from|on|with|only|unless|except|equivalent|currency|dated|valid|eod|page)\\b
+              | 20\\d\\d(?!00)[01]\\d[0-3]\\d\\b
+              | (?:jan|feb|mar|apr|may|ju[nl]|aug|sep|oct|nov|dec)\\p{L}*\\.?\\h\\d
               | \\d\\d?(?:[./-]\\d\\d?[./-] | \\w*[\\h-](?:jan|feb|mar|apr|may|ju[nl]|aug|sep|oct|nov|dec)))
           (?<suffix>[\\p{L}\\d][^\\h,.;:)]*)
           """);

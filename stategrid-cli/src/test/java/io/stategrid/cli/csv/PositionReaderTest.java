@@ -184,7 +184,11 @@ class PositionReaderTest {
         "USD_k",
         "USD tn",
         "EUR (b)",
-        "qty (m)"
+        "qty (m)",
+        "Limits: USD [m]",
+        "USD m desk 4",
+        "Limits in USD 10000000",
+        "Limits in USD decamillions"
       })
   void refusesScaleInAnyWordingThatNamesFiguresOrFactor(String title) {
     assertError(title + "\n" + HEADER + "1,7,100,98.5,50\n", "gives the unit");
@@ -220,7 +224,14 @@ class PositionReaderTest {
         "Limits in USD 2027-01-08",
         "Limits in USD (final)",
         "USD - M&A desk",
-        "Run by Bob M"
+        "Run by Bob M",
+        "Euro B desk",
+        "USD - B book",
+        "Report for all B books",
+        "Amounts in USD January 8 2027",
+        "Amounts in USD 20270108",
+        "Prices in USD EOD",
+        "All values in EUR Page 1 of 1"
       })
   void readsFileBelowTitleWithoutScale(String title) throws IOException {
     assertEquals(1, readText(title + "\n" + HEADER + "1,7,100,98.5,50\n", null).getPositionCount());

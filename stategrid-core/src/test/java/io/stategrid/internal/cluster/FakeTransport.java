@@ -1,6 +1,7 @@
 package io.stategrid.internal.cluster;
 
 import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.cluster.ControlChannel.MessageType;
 import io.stategrid.internal.transport.MessageHandler;
 import io.stategrid.internal.transport.Peer;
 import io.stategrid.internal.transport.Transport;
@@ -106,9 +107,14 @@ final class FakeTransport implements Transport {
     return hostInstanceId;
   }
 
-  /** Loses every message, because the control plane must not depend on relays. */
+  /** Loses the routed copies of consensus messages: the control plane must not depend on relays. */
   @Override
-  public void send(long receiverId, DirectBuffer buffer, int offset, int length) {}
+  public void send(long receiverId, DirectBuffer buffer, int offset, int length) {
+    MessageType type = MessageType.values()[buffer.getByte(offset) - 1];
+    if (type != MessageType.CONSENSUS && type != MessageType.MANIFEST) {
+      throw new AssertionError("a message of type=" + type + " must not depend on relays");
+    }
+  }
 
   @Override
   public void sendDirect(long receiverId, DirectBuffer buffer, int offset, int length) {

@@ -5,7 +5,7 @@
 - **Cause:** The status check compared only `CumQty`.
 - **Fix:** An order stores the `AvgPx` of its newest execution. A status reply with another one makes the order unreconciled, if the
   order's last trade has set the mark. Otherwise no value of the book depends on that price.
-- **First attempt:** It skipped a trade that a cancellation or a status had overtaken, and so left a correct book unreconciled. An independent model-run retest found that.
+- **First attempt:** It skipped a trade that a cancellation or a status had overtaken, and so left a correct book unreconciled. Storing its average did the same after an amendment had overtaken it. An independent model-run retest found both. Now a trade that was missing makes the average unknown.
 - **Other options:** The average does not tell which trade was corrected, so it cannot replace the mark.
-- **Cost:** 17 bytes in `OrderState`, and a component of `ReportArguments`. Nothing is detected if the venue gives no `AvgPx`, or an earlier version booked the trade.
-- **Test:** `GatewayResetTest.detectsPriceCorrectionThatResetDiscards`, `averagePriceOfOvertakenFillLeavesBookReconciled`.
+- **Cost:** 17 bytes in `OrderState`, and a component of `ReportArguments`. Nothing is detected if the venue gives no `AvgPx`, or the last trade arrived out of order, or an earlier version booked it.
+- **Test:** `GatewayResetTest.detectsPriceCorrectionThatResetDiscards`, `averagePriceOfOvertakenFillLeavesBookReconciled`, `amendmentThatOvertakesFillLeavesBookReconciled`.

@@ -113,6 +113,29 @@ class GatewayResetTest extends VenueModelFixture {
     assertTrading(0, 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void amendmentThatOvertakesFillLeavesBookReconciled(boolean isBust) throws Exception {
+    grid.update(RiskModel.MARK, book, new MarkArguments(INSTRUMENT, 0, 1));
+    startGateway();
+    ModelOrder order = placeOrder("a", 80);
+    model.fillOrder(order, 40, "17=t|6=1");
+    order.filledQuantity = 80;
+    String lateFill = model.createReport(order, "F", "32=40|31=0.5|6=0.75");
+    session.requestHandler =
+        request -> model.sendReport(order, "I", "6=0.5|790=" + request.get(790));
+    if (isBust) {
+      order.finalStatus = "4";
+      model.bustTrade(order, "t", 40, "6=0.5");
+    } else {
+      model.correctTrade(order, "t", 40, 40, "31=0.5|6=0.5");
+    }
+    session.sendMessage("8", lateFill);
+    endDay();
+    beginDay();
+    assertTrading(isBust ? 40 : 80, 0);
+  }
+
   @Test
   void averagePriceOfOvertakenFillLeavesBookReconciled() throws Exception {
     grid.update(RiskModel.MARK, book, new MarkArguments(INSTRUMENT, 0, 1));

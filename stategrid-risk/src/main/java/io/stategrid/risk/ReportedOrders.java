@@ -58,15 +58,20 @@ final class ReportedOrders {
       if (type == ReportType.TRADE) {
         order.setInt(TRADE_DAY, Math.max(order.getInt(TRADE_DAY), getTradeDay(order, report)));
       }
+      boolean wasMissing = order.getLong(BOOKED) < order.getLong(CUMULATIVE);
       addBookedQuantity(order, report, quantityChange);
       if (!order.getBoolean(COUNTED)) {
         setFilledQuantity(order, cumulativeQuantity);
       }
-      // A trade that only a status has overtaken is still the newest execution.
       if (type == ReportType.BUST
           || type == ReportType.CORRECTION
           || (type == ReportType.TRADE && cumulativeQuantity >= order.getLong(CUMULATIVE))) {
-        OrderRows.setAveragePrice(order, report.getLong(ReportArguments.AVERAGE_PRICE));
+        // A trade that was missing may be older than an amendment, and so may its average price.
+        OrderRows.setAveragePrice(
+            order,
+            type == ReportType.TRADE && wasMissing
+                ? 0
+                : report.getLong(ReportArguments.AVERAGE_PRICE));
       }
       if (isSuperseded(order, report)) {
         return;

@@ -17,5 +17,17 @@ and none had a violation.
 
 No cost was traced to its fix. The guards of bugs 15 and 16 allocate, and bug 8 makes updates wait for slow syncs of the shared disk.
 
-**Open (N40).** The 8 failovers had no fault. The suspect is the fix of bug 93, which moves primary roles from a member whose saves
-are late; that is a guess, since the run's logs were not kept.
+The 8 failovers had no fault ([N40](bug-new-failovers-on-busy-cores.md)). The first guess, the fix of bug 93, was wrong: `1d28820` has them too.
+
+## `4c25034`
+
+The same method, with each of the three runs. No run had a violation; in one of `4c25034`, 334 updates were not applied.
+
+| | `1d28820` | `4c25034` |
+| --- | --- | --- |
+| Update p50, ms | 10.7, 7.7, 6.8 | 15.5, 11.5, 8.3 |
+| Update p99, ms | 82, 56, 72 | 377, 238, 76 |
+| Reads/s, millions | 15.2, 17.5, 19.2 | 14.2, 14.3, 18.1 |
+| Local reads, % | 98.3, 99.0, 98.9 | 98.5, 98.6, 99.2 |
+| Resident memory, GiB | 19.4 | 21.0 |
+| Failovers | 0, 10, 8 | 2, 0, 1 |

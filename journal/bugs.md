@@ -228,7 +228,7 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N57](bug-new-moved-directory-counts-as-copy.md) | fixed | Under overload, a moved directory counted as a copy. | `MemberPlanningTest.movedDirectoryInOverloadedClusterIsCopyOnlyIfItsOriginalIsHeard` |
 | [N58](bug-new-single-lossy-link.md) | fixed | One link that dropped long packets failed the updates between its hosts. | `DegradedHostTest.longUpdatesBypassSingleLinkWithSmallMtu` |
 | [N59](bug-new-book-added-to-flat-file.md) | fixed | Adding a limit to a completed file of flat books erased the day's positions. | `RepeatedImportTest.bookAddedToFileWithoutPositionsKeepsFillAndOtherLimit` |
-| [N60](bug-new-limit-correction-after-upgrade.md) | partly fixed | After the upgrade from `1d28820`, a limit correction undid the day's fills. It still does if a later release has claimed the name since. | `RepeatedImportTest.overwriteThatFormatVersionTwoCompletedKeepsFillWithOtherLimit`; `migratedCompletionOfFormatVersionTwoKeepsFillWithOtherLimit` (expected to fail) |
+| [N60](bug-new-limit-correction-after-upgrade.md) | fixed | After the upgrade from `1d28820`, a limit correction undid the day's fills. | `RepeatedImportTest.overwriteThatFormatVersionTwoCompletedKeepsFillWithOtherLimit`, `migratedCompletionOfFormatVersionTwoKeepsFillWithOtherLimit` |
 | [N61](bug-new-interrupted-limit-correction.md) | fixed | The limit of an interrupted correction outlived the next one. | `RepeatedImportTest.correctedLimitReplacesLimitOfInterruptedCorrection` |
 | [N62](bug-new-correction-after-loss.md) | fixed | After a loss, a limit correction recreated a book without its positions. | `RepeatedImportTest.correctedLimitDoesNotRecreateLostBookWithoutItsPositions` |
 | [N63](bug-new-refused-import-claims-books.md) | fixed | A refused import ended a valid one, and a third claim removed a fence. | `RepeatedImportTest.refusedImportDoesNotEndImportOfOtherName` |
@@ -238,7 +238,7 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N67](bug-new-get-after-reboot.md) | fixed | After a reboot of all hosts, `get` showed marks as valid that refused every sell. | `ClusterCommandsTest.getShowsMarkWhoseAgeIsUnknownToItsPartition` |
 | [N68](bug-new-stop-with-rejecting-firewall.md) | open | `stop` exits with 0 while a member runs behind a rejecting firewall. | `FailedClusterCommandsTest.stopFailsWhileMemberRunsBehindRejectedPort` (expected to fail) |
 | [N69](bug-new-rollback-across-recovery.md) | fixed | A restart on backups from before a recovery of the voters was not revealed. | `SplitBrainTest.memberRevealsRestoreOfBackupsFromBeforeRecovery` |
-| [N70](bug-new-running-member-hides-restore.md) | partly fixed | A member with a later state that already ran at a restore did not reveal it. A voter on its current directory still does not. | `SplitBrainTest.memberThatRunsAtTheRestoreRevealsIt`; `currentVoterRevealsThatAllReplicasOfPartitionAreOld` (expected to fail) |
+| [N70](bug-new-running-member-hides-restore.md) | partly fixed | A member with a later state that already ran at a restore did not reveal it. On real processes, a running client still does not. | `SplitBrainTest.memberThatRunsAtTheRestoreRevealsIt`, `currentVoterRevealsThatAllReplicasOfPartitionAreOld` |
 | [N71](bug-new-serving-member-joins-recovery.md) | fixed | Members that served without a coordinator joined a recovered cluster unnoticed. | `SplitBrainTest.membersThatServeWithoutCoordinatorEndOnceTheyReachRecoveredMajority` |
 | [N72](bug-new-lineage-drops-terms.md) | fixed | After 32 coordinators, a member of a lost history joined a restored cluster. | `SplitBrainTest.memberWithNewerStateEndsAfterAnyNumberOfElections` |
 | [N73](bug-new-cut-link-blocks-failover.md) | fixed | With the link between two backups cut, a primary's crash stopped its partitions. | `CutLinkTest` |
@@ -265,7 +265,9 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N94](bug-new-retry-forgets-uncertain-report.md) | fixed | The repetition of a report forgot that it was uncertain. | `GatewayIdentityTest.checksLateCorrectionWhoseResultWasLost` |
 | [N95](bug-new-drop-copy-ids-on-next-day.md) | fixed | A drop copy of the next day was dropped as the copy of an earlier execution. | `GatewayIdentityTest.haltsForSecondDropCopyThatMatchesOneExecution` |
 | [N96](bug-new-copy-on-same-session.md) | fixed | A drop copy on the session of its original was booked again. | `GatewayIdentityTest.booksCopyOnSessionOfItsOriginalOnce` |
-| [N97](bug-new-foreign-spread-not-reserved.md) | fixed | A working foreign spread was neither reserved nor halted its book. | `GatewayIdentityTest.haltsBookForWorkingForeignSpreadThatCannotBeReserved` |
+| [N97](bug-new-foreign-spread-not-reserved.md) | partly fixed | A working foreign spread was neither reserved nor halted its book. That remains if only leg fills report it. | `GatewayIdentityTest.haltsBookForWorkingForeignSpreadThatCannotBeReserved`; `coversRestOfForeignSpreadThatOnlyLegFillsReport` (expected to fail) |
 | [N98](bug-new-lost-heartbeat-suspends-books.md) | open | A lost heartbeat suspends the books until every closed order is checked. | `GatewayGapTest.lostHeartbeatRefusesNoOrderWhileStatusesAreDue` (expected to fail) |
+| [N99](bug-new-accept-loss-after-crash.md) | fixed | After a crash of all members, `accept-loss` needed a second confirmation. | `AcceptLossCommandTest.oneConfirmationSufficesAfterCrashOfAllMembersWithOneAbsent` |
+| [N100](bug-new-gateway-start-fails-on-unavailable-read.md) | fixed | An unavailable read ended the gateway at its start. | `GatewayGapTest.startRepeatsUnavailableRead` |
 
 The other K numbers that were examined have no fix. Their own files, and [this table](bug-k-without-fix.md), say why.

@@ -334,6 +334,10 @@ A model that had written none of these changes compared each changed test with i
 | `MemberLifecycleTest`, `WildcardAddressTest`, `SharedObjectTest`, `FakeCluster`, `RestartCasesTest`, `UpdateCasesTest`, `GatewayIdentityTest`, `GatewayRandomTest`, `UpgradeTest`, `ReroutingTest`, `LogHandlerTest`, `PositionReaderTest`, `ElapsedTimeTest`, the acceptance checks | Stricter: more cases or checks, or an expected failure that now passes. `noRowOutlivesItsRetentionByMoreThanAnEighth` checks nothing in a run without a late read. |
 | `CatchUpTest`, `ClusterCommandsTest`, `ControlFormatTest`, `PartitionTimeTest`, `RepeatedImportTest`, `OrderMigrationTest`, `SplitBrainTest`, `GatewayGapTest`, `GatewayResetTest`, `GatewayUpgradeTest` | The old cases assert the same. Helpers were extracted, and cases added. |
 
+A later reading by another such model judged `RunCommandTest`, `SeededSimulationTest` and `FakeTransport` looser, and all three were restored.
+It accepted `OrderMigrationTest`, the exemption of `LoopbackCheck` in `ArchitectureTest`, and `OrderGatewayTest`, which asserts less because N89 changed
+the behavior. `DualStackSeedTest` is skipped on a machine without `::1`.
+
 ### Restored checks
 
 None of them showed a bug.

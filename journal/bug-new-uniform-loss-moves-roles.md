@@ -7,14 +7,15 @@
   at another time. A blamed host also lost its vote although no host could take it, and stayed unusable for 10 s after its link, or 5 s
   after its disk, had recovered.
 - **Fix:** Hosts that were degraded in the last 10 s count too, unless a link stays degraded for 5 s, and never more than a quarter of the
-  hosts, or one, are blamed at once. A slow link shrinks the voters to 2 only after 5 s without a break and until it recovers, and a stalled disk does so only while no other voter's stalls.
+  hosts, or one, are blamed at once. A slow link never shrinks the voters to 2, and a stalled disk does so only while no other voter's stalls.
   If the other hosts would not tolerate a crash, a blamed member is usable again as soon as its report ends, or a commit needs it.
   A coordinator that keeps its vote with a degraded link resigns. Late saves are counted by host, so that two owners on one slow disk no
   longer excuse each other.
 - **Failed attempt:** Keeping the degraded host of three as a backup. With 30% loss it became the only backup of some partitions, which stopped for 10 s.
-  Keeping its vote for good was a regression, which independent model-run retesting found: with a wrong MTU it received no proposal, so the
-  restart of another voter waited for it. Such a host cannot be the second replica after a crash either.
-- **What remains:** If one of three hosts really loses most long packets and another crashes, updates stop until the crashed host returns: no second replica can be reached.
-- **Cost:** A link that fails within 10 s of another host's loses its roles after 6 s instead of 2 s.
+  Taking its vote after 5 s, so that a restart need not wait for it: independent model-run retesting found that another voter's crash then
+  left no coordinator even after the link's repair (`clusterOfThreeResumesWhenLossyLinkIsRepairedAfterAnotherHostsCrash`).
+- **What remains:** If one of three hosts really loses most long packets and another crashes, updates stop until either is repaired: no second replica can be reached.
+- **Cost:** A link that fails within 10 s of another host's loses its roles after 6 s instead of 2 s. With three hosts, the restart of a voter can
+  wait for one whose link drops the cluster state.
 - **Test:** `DegradedHostTest.equalLossOnAllLinksLeavesClusterThatSurvivesCrash`, and the tests after it. With three processes in network
   namespaces and 3% loss, a crash stopped updates for the 15 s observed before the fix, and for 0.1 s after it.

@@ -300,13 +300,6 @@ final class FailureDetector {
     return nowNs < getHistory(memberId).degradedUntilNs;
   }
 
-  /** Returns whether the member's link has been degraded for longer than equal loss explains. */
-  boolean hasLastingLinkFault(long memberId) {
-    History history = getHistory(memberId);
-    return history.degradedSinceNs >= 0
-        && history.receiveNs - history.degradedSinceNs >= MIN_SHARED_DEGRADED_DURATION_NS;
-  }
-
   /** Returns whether the member was suspected too recently to be promoted to a backup. */
   boolean isQuarantinedAsBackup(long memberId) {
     History history = getHistory(memberId);

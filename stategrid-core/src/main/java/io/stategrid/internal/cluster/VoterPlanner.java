@@ -93,10 +93,7 @@ final class VoterPlanner {
         isAwaitingRestarts
             || impairedVoters.stream()
                 .map(Member::memberId)
-                .anyMatch(id ->
-                    !detector.isReplaceable(id)
-                        && !detector.hasStallReport(id)
-                        && !detector.hasLastingLinkFault(id))
+                .anyMatch(id -> !detector.isReplaceable(id) && !detector.hasStallReport(id))
             || healthyVoters.stream().anyMatch(voter -> detector.hasStallReport(voter.memberId()));
     int minSize = Math.min(voters.size(), keepsThirdVoter ? SMALL_GROUP_SIZE : MIN_GROUP_SIZE);
     return isSameGroup(chosen, voters)

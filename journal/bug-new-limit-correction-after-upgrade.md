@@ -9,3 +9,4 @@
   other file can compute. The row holds that digest, so `import` scans the table for a row whose own digest gives its key under this name.
 - **Cost:** Such a file needs another name to overwrite, also if that name is used every day. Each import copies and scans `risk.imports` once.
 - **Test:** `RepeatedImportTest.overwriteThatFormatVersionTwoCompletedKeepsFillWithOtherLimit` and `migratedCompletionOfFormatVersionTwoKeepsFillWithOtherLimit`.
+  On three real members, upgraded from `1d28820` through `4c25034`, the quantity stays 500 whichever file that release had tried; `4c25034` sets it to 100.

@@ -1,33 +1,39 @@
 package io.stategrid.cli.csv;
 
+import static io.stategrid.cli.csv.ScaleAbbreviations.ABBREVIATION;
+import static io.stategrid.cli.csv.ScaleAbbreviations.CURRENCY_NAME;
+import static io.stategrid.cli.csv.ScaleAbbreviations.FIGURE_NOUN;
+
 import de.siegmar.fastcsv.reader.CsvRecord;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Refuses a header, or a line above it, that changes the meaning of the figures below. */
 final class HeaderCheck {
   private static final String SYMBOL = "[\\p{Sc}\\uFFFD]";
-  private static final String CURRENCY_NAME = "(?i:dollars?|euros?|pounds?|sterling|francs?|yen)";
-  private static final String ABBREVIATION =
-      "(?i:k|m|mm|mn|mio|b(?!\\h(?:desk|books?)\\b)|bn|tn|trn)";
   private static final Pattern SCALE =
       Pattern.compile(
           "(?i:\\b(?:(?:thousand|million|billion|lakh|crore)s?|hundreds|mio|mln|pence|cents|per"
               + " ?cent|in"
-              + " (?:lots|contracts|pct|bps|1?[,.]?0{3})|(?:1[,.]?)?0{3}['\\u2019]?s|100s)\\b|\\bin"
+              + " (?:lots|contracts|pct|bps|1?[,.]?0{3})|(?:1[,.]?)?0{3}'?s|100s)\\b|\\bin"
               + " %|% of (?:par|face|nominal))|(?:[(x]|"
               + SYMBOL
-              + "|\\b[A-Z]{3})\\h?(?:['\\u2019]0{3}|1,?0{3}\\)|0{3})(?![\\d.,])"
+              + "|\\b[A-Z]{3})\\h?(?:'0{3}|1,?0{3}\\)|0{3})(?![\\d.,])"
               + "|(?:"
               + SYMBOL
-              + "|(?<![^\\W_])(?:(?<code>[A-Z]{3}|[a-z]{3})|"
+              + "|\\b(?:(?<code>[A-Z]{3}|[a-z]{3})|"
               + CURRENCY_NAME
-              + "))[\\h_,(\\[-]*"
+              + "))[\\h,(-]*(?!(?i:b\\h(?:desk|books?))\\b)"
               + ABBREVIATION
               + "\\b(?!&)|\\bGB[pX]\\b"
-              + "|(?i:\\bin\\h+(?:['\\u2019]0{3}|k|m|mm|mn|bn)(?![\\w&/-])|\\((?:k|m|mm|mn|bn)\\))"
+              + "|(?i:\\bin\\h+(?:'0{3}|k|m|mm|mn|bn)(?![\\w&/-])|\\((?:k|m|mm|mn|bn)\\))"
               + "|\\b(?:x|(?i:per))\\h?10+\\b"
-              + "|\\b[TkKmM](?<prefixedCode>[A-Z]{3})\\b|\\b[TkKmM]"
+              + "|\\(1[,.'\\h]?0{3}\\h?(?:[A-Z]{3}|\\p{Sc})?\\)|\\b"
+              + FIGURE_NOUN
+              + "\\h*[(:-]\\h*(?i:lots|contracts|pct|bps|[%p\\u00a2])(?=\\h*(?:[),;]|$))"
+              + "|\\b(?i:(?:k|m|mm|mn|bn)(?:usd|eur|gbp|chf|jpy|sek|nok|dkk))\\b"
+              + "|\\b(?:[TkKmM]|mm|mn|bn)(?<prefixedCode>[A-Z]{3})\\b|\\b[TkKmM]"
               + SYMBOL);
 
   /** A multiplication or a division in any notation, and abbreviated or foreign powers of ten. */
@@ -50,11 +56,12 @@ final class HeaderCheck {
       Pattern.compile(
           """
           (?ix) (?<!positions\\hand\\h)
-          \\b(?:amounts?|figures|numbers|values?|limits?|prices?|marks?|quantity|quantities|qty)
+          \\b%s
           (?:\\h+(?:is|are|stated|quoted|shown|given|expressed|reported|below)){0,3}
-          [\\h:(]+ (?:in|per) \\h+ (?:(?:whole|full|actual|the|us|u\\.s\\.|swiss|british|japanese)\\h+)?
-          (?<unit>\\p{Sc}|[^\\h,.;:)]+)
-          """);
+          [\\h:\\p{Ps}]+ (?:in|per) \\h+ (?:(?:whole|full|actual|the|us|u\\.s\\.|swiss|british|japanese)\\h+)?
+          (?<unit>\\p{Sc}|[^\\h,.;:\\p{Pe}]+)
+          """
+              .formatted(FIGURE_NOUN));
 
   private static final Pattern NEUTRAL_UNIT =
       Pattern.compile(
@@ -71,16 +78,28 @@ final class HeaderCheck {
           (?ix) (?:\\h+sterling)?+ \\h*+ (?:per\\h+)?+
           (?!(?:and|as|at|by|for|from|on|with|only|unless|except|equivalent|currency|dated|valid|eod|page)\\b
               | 20\\d\\d(?!00)[01]\\d[0-3]\\d\\b
-              | (?:jan|feb|mar|apr|may|ju[nl]|aug|sep|oct|nov|dec)\\p{L}*\\.?\\h\\d
-              | \\d\\d?(?:[./-]\\d\\d?[./-] | \\w*[\\h-](?:jan|feb|mar|apr|may|ju[nl]|aug|sep|oct|nov|dec)))
-          (?<suffix>[\\p{L}\\d][^\\h,.;:)]*)
-          """);
+              | (?:%1$s)\\p{L}*\\.?\\h\\d
+              | \\d\\d?(?:[./-]\\d\\d?[./-] | \\w*[\\h-](?:%1$s)))
+          (?<suffix>[\\p{L}\\d][^\\h,.;:\\p{Pe}]*)
+          """
+              .formatted(ScaleAbbreviations.MONTH));
 
   private static final Pattern SCALABLE_UNIT =
       Pattern.compile(CURRENCY_NAME + "|(?i:units|shares)");
 
   private static final Pattern CURRENCY =
-      Pattern.compile("(?:\\b(?i:in|currency:?)\\h+|\\()([A-Z]{3})\\b");
+      Pattern.compile(
+          "(?:\\b(?i:in|currency:?)\\h+|(?:\\(|\\b"
+              + FIGURE_NOUN
+              + ":\\h*)(?!ALL|TOP))([A-Z]{2}[A-Za-z])\\b");
+
+  /** The start of a header field that describes all figures, and not a column of its own. */
+  private static final Pattern NOTE_START =
+      Pattern.compile(
+          "[\\h(*'#]*(?:(?:(?i:notes?|all|in|units?|scale)|000s?|"
+              + FIGURE_NOUN
+              + ")\\b|(?<currency>\\p{Sc}|[A-Z]{3}))");
+
   private static final Pattern SHORTS_ONLY =
       Pattern.compile("(?is)(?!.*\\blongs?\\b).*\\b(?:short positions|shorts)\\b.*");
 
@@ -98,27 +117,8 @@ final class HeaderCheck {
       throw new IllegalArgumentException(
           "a row of figures is above the header; move the header to the top");
     }
-    String text = String.join(" ", record.getFields());
-    Matcher scale = SCALE.matcher(text);
-    // A match whose code is no currency may overlap the next one.
-    for (int index = 0; scale.find(index); index = scale.start() + 1) {
-      String code = scale.group(scale.group("code") == null ? "prefixedCode" : "code");
-      if (code == null || CurrencyCheck.isCurrency(code)) {
-        throw createUnitError(scale.group());
-      }
-    }
-    Matcher factor = FACTOR.matcher(text);
-    if (factor.find()) {
-      throw createUnitError(factor.group());
-    }
-    for (Matcher statement = UNIT_STATEMENT.matcher(text); statement.find(); ) {
-      String unit = statement.group("unit");
-      if (CurrencyCheck.isMinorUnit(unit)
-          || !(CurrencyCheck.isCurrency(unit) || NEUTRAL_UNIT.matcher(unit).matches())) {
-        throw createUnitError(statement.group());
-      }
-    }
-    record.getFields().forEach(HeaderCheck::checkUnitSuffixes);
+    checkScale(record.getFields());
+    String text = normalizePunctuation(String.join(" ", record.getFields()));
     if (SHORTS_ONLY.matcher(text).matches() && !layout.hasColumn(Column.SIDE)) {
       throw new IllegalArgumentException(
           "the text above the header says that the positions are short; make their quantities"
@@ -128,7 +128,7 @@ final class HeaderCheck {
         .matcher(text)
         .results()
         .map(match -> match.group(1))
-        .filter(CurrencyCheck::isCurrency)
+        .filter(code -> CurrencyCheck.isCurrency(code) || CurrencyCheck.isMinorUnit(code))
         .forEach(code -> currencies.addCurrency(code, record.getStartingLineNumber()));
   }
 
@@ -143,10 +143,66 @@ final class HeaderCheck {
                   : "has the unit %s; convert its figures to whole units, and remove that from the title"
                       .formatted(FieldReader.quoteText(unit))));
     }
+    if (title.column() == Column.UNKNOWN && isNote(title.text())) {
+      try {
+        checkScale(List.of(title.text()));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "%s gives the unit of the figures; convert them to whole units, and remove it. If it applies only to that column, pass %s"
+                .formatted(title.formatName(), title.formatIgnoreOption()),
+            e);
+      }
+    }
     title
         .currencies()
         .forEach(
             currency -> currencies.addCurrency(currency, layout.header().getStartingLineNumber()));
+  }
+
+  private static boolean isNote(String text) {
+    Matcher start = NOTE_START.matcher(normalizePunctuation(text));
+    return start.lookingAt()
+        && (start.group("currency") == null || CurrencyCheck.isCurrency(start.group("currency")));
+  }
+
+  /** Reduces brackets, dashes, apostrophes and spaces to the one form that the patterns expect. */
+  private static String normalizePunctuation(String text) {
+    return text.replaceAll("[_\\v]", " ")
+        .replaceAll("[\\p{Ps}<]\\h*", "(")
+        .replaceAll("\\h?[\\p{Pe}>]", ")")
+        .replaceAll("\\p{Pd}", "-")
+        .replaceAll("[`\\u00b4\\u2018\\u2019]", "'");
+  }
+
+  private static void checkScale(List<String> rawFields) {
+    List<String> fields = rawFields.stream().map(HeaderCheck::normalizePunctuation).toList();
+    String text = String.join(" ", fields);
+    Matcher scale = SCALE.matcher(text);
+    // A match whose code is no currency may overlap the next one.
+    for (int index = 0; scale.find(index); index = scale.start() + 1) {
+      String code = scale.group(scale.group("code") == null ? "prefixedCode" : "code");
+      if (code == null || CurrencyCheck.isCurrency(code)) {
+        throw createUnitError(scale.group());
+      }
+    }
+    Matcher factor = FACTOR.matcher(text);
+    if (factor.find()) {
+      throw createUnitError(factor.group());
+    }
+    // A file name is no sentence, so statements are read as written.
+    for (Matcher statement = UNIT_STATEMENT.matcher(String.join(" ", rawFields));
+        statement.find(); ) {
+      String unit = statement.group("unit");
+      if (CurrencyCheck.isMinorUnit(unit)
+          || !(CurrencyCheck.isCurrency(unit) || NEUTRAL_UNIT.matcher(unit).matches())) {
+        throw createUnitError(statement.group());
+      }
+    }
+    rawFields.forEach(HeaderCheck::checkUnitSuffixes);
+    String abbreviation = ScaleAbbreviations.findScale(String.join(", ", fields));
+    if (abbreviation != null) {
+      throw createUnitError(abbreviation);
+    }
   }
 
   private static void checkUnitSuffixes(String text) {

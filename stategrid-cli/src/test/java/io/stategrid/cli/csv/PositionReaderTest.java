@@ -237,6 +237,116 @@ class PositionReaderTest {
     assertEquals(1, readText(title + "\n" + HEADER + "1,7,100,98.5,50\n", null).getPositionCount());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Limits: USD {m}",
+        "Limits: USD <M>",
+        "Limits USD: M",
+        "Limits: USD/M",
+        "Limits: USD \u2013 M",
+        "Limits: USD 'M",
+        "Limits: USD\uff08M\uff09",
+        "Limits: \u00a3\u2019m",
+        "Limits [M]",
+        "Exposure [ K ]",
+        "Limits: M USD",
+        "Limits (MM USD)",
+        "Risk report (K EUR)",
+        "Limits - MM",
+        "Limits: K as of 8 Jan",
+        "Limits: M Jan 2027",
+        "Unit: M",
+        "M EUR",
+        "Risk report, mn EUR",
+        "Limits of the London desk / k",
+        ",,K,,M",
+        "\"Limits USD\nM\"",
+        "Limits [000]",
+        "Limits \u2018000",
+        "Limits: USD, 000",
+        "Limits [1 000 EUR]",
+        "Limits [in grand]",
+        "limits_in_thousands.csv",
+        "Limits: bnUSD",
+        "Limits: keur",
+        "Limits: USDmil",
+        "Quantities [lots]",
+        "Quantity: contracts",
+        "Prices (%)",
+        "Prices [p]"
+      })
+  void refusesScaleWithAnyPunctuation(String title) {
+    assertError(title + "\n" + HEADER + "1,7,100,98.5,50\n", "gives the unit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Limits [USD]",
+        "Limits [in USD]",
+        "Limits: USD [final]",
+        "Limits: USD; prices: USD",
+        "Books: [ALL], amounts in USD",
+        "Limits: ALL desks, amounts in USD",
+        "positions_and_limits_2027_01_08.csv",
+        "positions_20270108_000.csv",
+        "limits_in_usd_v2.csv",
+        "Desk B: limits",
+        "Desk [B]",
+        "Fund B USD",
+        "Desk,M",
+        "Limits - B desk",
+        "Limits: K. Smith",
+        "Limits: USD / MM desk",
+        "Currency: USD; M. Smith",
+        "MM desk limits",
+        "Limits: M&A",
+        "K Street Capital",
+        "M. Smith",
+        "Risk limits - M Smith",
+        "Risk limits - k.lee@example.com",
+        "Closing prices: B-shares",
+        "Amounts in USD [TOP 10]",
+        "Run by Mark M",
+        "Run by Kang on 8 mars 2027",
+        "Rasmore B.V. - EUR",
+        "U.K. limits",
+        "Prices: 4 p.m. USD",
+        "Prices (mm/dd/yyyy hh:mm)",
+        "Prices: M-to-M",
+        "Limits: B/S",
+        "Saved 2027-01-08 17:00:00.000",
+        "Total limit: USD 5 000 000",
+        "Total limit: CHF 5'000'000",
+        "Total exposure: USD 12.5 m",
+        "Limits, p. 1",
+        "Limits - in progress",
+        "Minneapolis, MN"
+      })
+  void readsFileBelowTitleWithInitialsOrLabels(String title) throws IOException {
+    assertEquals(1, readText(title + "\n" + HEADER + "1,7,100,98.5,50\n", null).getPositionCount());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Limits [USD], prices [EUR]", "Limits: USD\nPrices: EUR", "Prices (ZAc)"})
+  void refusesSecondCurrencyOrMinorUnitAboveHeader(String title) {
+    assertError(title + "\n" + HEADER + "1,7,100,98.5,50\n", "currency=");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"All amounts in thousands", "Limits: USD [m]", "(USD m)", "'000"})
+  void refusesScaleBesideHeader(String note) {
+    assertError(HEADER.strip() + ",," + note + "\n1,7,100,98.5,50,,\n", "gives the unit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Vega (USD k)", "Limit used (%)", "All amounts in USD", "Checked by M"})
+  void readsFileWithEmptyColumnWhoseTitleScalesNoFigure(String title) throws IOException {
+    String text = HEADER.strip() + "," + title + "\n1,7,100,98.5,50,\n";
+    assertEquals(1, readText(text, null).getPositionCount());
+  }
+
   @Test
   @ExpectedToFail(
       value = "Bug 35: free text can state a scale in any words",

@@ -7,5 +7,5 @@
 - **Fix:** All files without positions count as the same positions. If the books differ, a book without a recorded limit is new and takes
   the file's, so limit files for different books still load under one name.
 - **Rejected:** One digest for all such files. The completions that earlier releases have stored would no longer match.
-- **Cost:** One more row for such a name. To flatten further books under a completed name takes another name, as for any other positions.
+- **Cost:** To flatten further books under a completed name takes another name, as for any other positions.
 - **Test:** `RepeatedImportTest.bookAddedToFileWithoutPositionsKeepsFillAndOtherLimit`.

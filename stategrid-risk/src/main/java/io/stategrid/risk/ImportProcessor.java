@@ -47,15 +47,10 @@ final class ImportProcessor {
       // Earlier versions kept only the last completion, and no digest of its positions alone.
       getUnknownCompletion(context, step.name()).set(state);
     }
-    Row<ImportState> emptyCompletion = getEmptyCompletion(context, step.name());
-    if (state.complete() && state.positionCount() == 0) {
-      emptyCompletion.set(state);
-    }
     Row<ImportState> unknown = getUnknownCompletion(context, step.name());
     boolean hasCompletedBefore =
         getCompletion(context, step.name(), step.positionDigest()).exists()
             || getCompletion(context, step.name(), step.fileDigest()).exists()
-            || (emptyCompletion.exists() && step.positionCount() == 0)
             || (unknown.exists() && unknown.get().positionCount() == step.positionCount());
     Row<ImportState> lastCompletion = getLastCompletion(context, step.name());
     if (state.complete()) {
@@ -115,11 +110,6 @@ final class ImportProcessor {
   /** Returns the row of the last completion, which ends when other positions begin to load. */
   private static Row<ImportState> getLastCompletion(ProcessorContext context, String name) {
     return getCompletion(context, name, 2); // Digests are odd.
-  }
-
-  /** Returns the row of a completion by any file without positions. */
-  private static Row<ImportState> getEmptyCompletion(ProcessorContext context, String name) {
-    return getCompletion(context, name, 4);
   }
 
   private static Row<ImportState> getCompletion(

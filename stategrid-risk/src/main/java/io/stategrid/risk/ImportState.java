@@ -41,8 +41,9 @@ public record ImportState(
   /**
    * Returns whether a file with {@code positionCount} positions has completed {@code name} in
    * release 1d28820, and d4eddfc or 4c25034 has claimed the name since. That claim moved the
-   * completion to a key that depends on the whole file, so only a scan finds it. {@code grid} must
-   * copy {@link #TABLE}.
+   * completion to a key that depends on the whole file, so only a scan finds it. So it is with the
+   * completion by a file without positions in any later release, whose key depends on its books.
+   * {@code grid} must copy {@link #TABLE}.
    */
   public static boolean hasMigratedCompletion(Grid grid, String name, long positionCount) {
     AtomicBoolean isFound = new AtomicBoolean();
@@ -51,11 +52,11 @@ public record ImportState(
             TABLE,
             (_, row) -> {
               ImportState state = row.get();
+              long digest = state.positionDigest == 0 ? state.fileDigest : state.positionDigest;
               if (!row.hasStringKey()
-                  && state.positionDigest == 0
+                  && (state.positionDigest == 0 || positionCount == 0)
                   && state.positionCount == positionCount
-                  && row.getLongKey()
-                      == ImportProcessor.computeCompletionKey(name, state.fileDigest)) {
+                  && row.getLongKey() == ImportProcessor.computeCompletionKey(name, digest)) {
                 isFound.set(true);
               }
             });

@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -329,6 +330,33 @@ final class RepeatedImportTest {
         .assertMatches(0);
     cluster.runCommand("get", 1, 7).assertMatches(0, "limit: 2000.0000", "quantity=900");
     cluster.runCommand("get", 3).assertMatches(0, "limit: 5000.0000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bookAddedToFlatFileOfEarlierReleaseKeepsFill(boolean isLastCompletion) throws IOException {
+    Path file = writeFile("1,,,,10000");
+    cluster.runCommand("import", file, "--name=D").assertMatches(0);
+    // The rows of 4c25034 after it has refused, or begun to load, another file under the name.
+    if (isLastCompletion) {
+      grid.put(
+          ImportState.TABLE,
+          ImportState.ROUTING_KEY,
+          RiskModel.computeChecksum('D', 0, 2),
+          Objects.requireNonNull(
+              grid.get(ImportState.TABLE, ImportState.ROUTING_KEY, "D").value()));
+    }
+    grid.put(
+        ImportState.TABLE, ImportState.ROUTING_KEY, "D", new ImportState(false, 2, 0, 3, 5, 7, 0));
+    bookTrade(grid, 900);
+
+    Path corrected = writeFile("1,,,,10000", "3,,,,5000");
+    var result = cluster.runCommand("import", corrected, "--name=D", "--overwrite");
+    assertEquals(900, getQuantity());
+    result.assertMatches(isLastCompletion ? 0 : 1);
+
+    cluster.runCommand("import", corrected, "--name=E", "--overwrite").assertMatches(0);
+    assertEquals(0, getQuantity());
   }
 
   @Test

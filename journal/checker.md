@@ -22,8 +22,10 @@ Unknown outcomes decide how strict the check is. Options:
    gaps to ranges by earliest end, which is a maximum matching. Also require the row's next value to be
    a subset sum of the candidates (exact up to 12, a range beyond). Chosen for full histories.
 
-Matching and subset sums are checked separately, so a history can pass both with different assignments.
-That errs only towards acceptance.
+At first, matching and subset sums were separate, so a fill that never applied could explain the counter of a mark that ran twice.
+The replay now narrows the ranges first. An update that is in every fitting subset needs a counter there. One that is in none, or that a
+final read lacks, cannot take one. 5,000 random valid histories at each of three failure rates gave no false alarm. Ambiguous subsets,
+and marks that a later write hides, still err towards acceptance.
 
 A synthetic history of 40M updates and 6.5M read samples (24 callers, 2M keys, Zipf, 15% on one hot key,
 1,984 unknown outcomes, 3.2 GB) checks in 10.6 s with 8 cores, and in 10.3 s with `-Xmx2g`. Files are

@@ -216,7 +216,18 @@ final class BookReplay {
         possible.add(candidate);
       }
     }
-    return new UnknownEffects(possible);
+    int startSequence = row.exactSequence;
+    return new UnknownEffects(
+        possible,
+        (candidate, isApplied) -> {
+          if (isApplied) {
+            candidate.isConsumed = true;
+            candidate.minSequence = Math.max(candidate.minSequence, startSequence + 1);
+            candidate.maxSequence = Math.min(candidate.maxSequence, sequence);
+          } else {
+            gaps.excludeRange(candidate, startSequence, sequence);
+          }
+        });
   }
 
   private static boolean explainsMarkPrice(RowState row, UnknownEffects effects, Event event) {

@@ -2,10 +2,12 @@ package io.stategrid.testkit.history;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import org.agrona.collections.LongLongConsumer;
 
 /**
  * The counters of a book that no acknowledged update took, and the updates with unknown outcomes
@@ -54,6 +56,16 @@ final class CounterGaps {
     return candidates;
   }
 
+  /**
+   * Records that {@code candidate} took no counter above {@code startSequence} up to {@code
+   * endSequence}. A range has no holes, so this is ignored if it may have taken an earlier one.
+   */
+  void excludeRange(Candidate candidate, int startSequence, int endSequence) {
+    if (!hasGap(candidate.minSequence, startSequence)) {
+      candidate.minSequence = Math.max(candidate.minSequence, endSequence + 1);
+    }
+  }
+
   /** Returns whether a counter in the inclusive range belongs to a gap. */
   boolean hasGap(int minSequence, int maxSequence) {
     Map.Entry<Integer, Integer> gap =
@@ -62,11 +74,35 @@ final class CounterGaps {
   }
 
   /**
-   * Reports each missing counter for which no candidate is left. Taking the candidate whose range
-   * ends first gives a maximum matching, so there is no false alarm.
+   * Reports each missing counter for which no candidate is left, and each consumed candidate for
+   * which no counter is left. If neither exists, one matching covers both (Mendelsohn-Dulmage
+   * theorem). {@link BookReplay} must have narrowed the candidates' ranges.
    */
   void checkMatching() {
-    List<Candidate> sorted = new ArrayList<>(candidates);
+    if (!candidates.isEmpty()) {
+      boundByFinalReads();
+    }
+    matchCandidates(candidates, this::reportUnexplained);
+    List<Candidate> applied =
+        candidates.stream().filter(candidate -> candidate.isConsumed).toList();
+    int matchedCount = matchCandidates(applied, (_, _) -> {});
+    if (matchedCount < applied.size()) {
+      history.report(
+          ViolationKind.DUPLICATED,
+          applied.size() - matchedCount,
+          () ->
+              "%d updates with unknown outcomes had an effect, but only %d counters are left for them"
+                  .formatted(applied.size(), matchedCount));
+    }
+  }
+
+  /**
+   * Returns the size of a maximum matching, which takes the candidate whose range ends first.
+   * Passes each inclusive range of the remaining counters to {@code unmatchedConsumer}.
+   */
+  private int matchCandidates(List<Candidate> eligible, LongLongConsumer unmatchedConsumer) {
+    int matchedCount = 0;
+    List<Candidate> sorted = new ArrayList<>(eligible);
     sorted.sort(Comparator.comparingInt(candidate -> candidate.minSequence));
     PriorityQueue<Integer> rangeEnds = new PriorityQueue<>();
     int nextIndex = 0;
@@ -81,16 +117,18 @@ final class CounterGaps {
         }
         if (rangeEnds.poll() != null) {
           sequence++;
+          matchedCount++;
           continue;
         }
         long end = gap.getValue() + 1L;
         if (nextIndex < sorted.size()) {
           end = Math.min(end, sorted.get(nextIndex).minSequence);
         }
-        reportUnexplained(sequence, end - 1);
+        unmatchedConsumer.accept(sequence, end - 1);
         sequence = end;
       }
     }
+    return matchedCount;
   }
 
   private void reportUnexplained(long first, long last) {
@@ -155,6 +193,26 @@ final class CounterGaps {
     }
     pendingByCaller.forEach(
         pending -> pending.values().forEach(c -> raiseMinSequence(c, lastSequences)));
+  }
+
+  /** A final read shows its row's last write up to its caller's final update. */
+  private void boundByFinalReads() {
+    Map<Integer, Event> updatesByCaller = new HashMap<>();
+    Map<Integer, Event> readsByKey = new HashMap<>();
+    for (Event event : history.observed) {
+      if (event.isFinal() && event.isRead()) {
+        readsByKey.put(event.key(), event);
+      } else if (event.isFinal()) {
+        updatesByCaller.put(event.callerIndex(), event);
+      }
+    }
+    for (Candidate candidate : candidates) {
+      Event read = readsByKey.get(candidate.update.key());
+      Event update = read == null ? null : updatesByCaller.get(read.callerIndex());
+      if (read != null && update != null && update.endNs() <= read.startNs()) {
+        excludeRange(candidate, read.sequence(), update.sequence());
+      }
+    }
   }
 
   private static void raiseMinSequence(Candidate candidate, int[] lastSequences) {

@@ -62,10 +62,10 @@ public final class HistoryChecker {
     OrderCheck.check(history);
     StalenessCheck.check(history, options);
     CounterGaps gaps = new CounterGaps(history, FillCheck.check(history, options));
+    BookReplay.check(history, gaps, options);
     if (!options.hasMissingCallers()) {
       gaps.checkMatching();
     }
-    BookReplay.check(history, gaps, options);
     FinalStateCheck finalState = new FinalStateCheck(history);
     finalState.checkExposure();
     if (options.requiresFinalCheck()) {

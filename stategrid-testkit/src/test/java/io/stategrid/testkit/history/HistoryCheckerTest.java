@@ -188,6 +188,35 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void reportsDuplicatedWhenResultShowsThatUnknownFillDidNotTakeTheCounter() {
+    first.beginUpdate(FILL);
+    book.applyUpdate(createMark(1, 100));
+    second.runUpdate(book, createMark(1, 100));
+    assertKinds(checkHistory());
+
+    second.runUpdate(book, createMark(0, 120));
+    assertKinds(checkHistory(), DUPLICATED);
+  }
+
+  @Test
+  void reportsDuplicatedWhenFinalReadShowsThatUnknownMarkDidNotTakeTheCounter() {
+    first.beginUpdate(createMark(0, 120));
+    book.applyUpdate(createMark(1, 100));
+    second.runUpdate(book, createMark(1, 100));
+    assertKinds(checkHistory());
+    assertKinds(checkWithFinalState(book), DUPLICATED);
+  }
+
+  @Test
+  void reportsDuplicatedWhenTwoUnknownFillsHaveEffectsUnderOneCounter() {
+    first.beginUpdate(FILL);
+    first.beginUpdate(createFill(0, 20, 2));
+    book.applyUpdate(createFill(0, 25, 3));
+    second.runUpdate(book, createMark(0, 120));
+    assertKinds(checkHistory(), DUPLICATED);
+  }
+
+  @Test
   void acceptsAnyGapWhenCallersAreMissing() {
     book.applyUpdate(FILL);
     first.runUpdate(book, FILL);

@@ -2,8 +2,8 @@ package io.stategrid;
 
 import static io.stategrid.internal.config.SettingParser.createError;
 
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.config.SettingParser;
-import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.schema.Identifiers;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -57,7 +57,7 @@ record Setting<T>(
       defineDirectory("shared_memory_directory", Path.of("/dev/shm"));
   static final Setting<Integer> INITIAL_HOST_COUNT = defineInt("initial_host_count", null, 1, 1024);
   static final Setting<Integer> PARTITION_COUNT =
-      defineInt("partition_count", 60, 1, Partitioner.MAX_PARTITION_COUNT);
+      defineInt("partition_count", 60, 1, Capacities.MAX_PARTITION_COUNT);
   static final Setting<Integer> REQUIRED_BACKUPS = defineInt("required_backups", 1, 0, 6);
   static final Setting<Boolean> OWN_PARTITIONS = defineBoolean("own_partitions", true);
   static final Setting<List<String>> COPIED_TABLES =

@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -13,8 +14,16 @@ import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.stategrid.internal.config.Capacities;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 
@@ -67,9 +76,37 @@ class ArchitectureTest {
           "java\\.lang\\.Thread\\.(<init>|start\\w*|sleep|join|of\\w+)|java\\.lang\\.Object\\.wait|java\\.util\\.Timer\\..*"
               + "|java\\.util\\.concurrent\\.(Executors\\..*|locks\\.LockSupport\\.park\\w*|CompletableFuture\\.(\\w+Async|\\w+Timeout))");
 
+  private static final Pattern INTERNAL_IMPORT =
+      Pattern.compile("import (?:static )?io\\.stategrid\\.internal\\.(\\w+)\\.");
+
   @Test
   void internalPackagesHaveNoCycles() {
     slices().matching("io.stategrid.internal.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** The compiler inlines constants, so the class files lack some dependencies of the sources. */
+  @Test
+  void importsOfInternalPackagesHaveNoCycles() throws IOException {
+    Path root = Path.of("src/main/java/io/stategrid/internal");
+    Map<String, Set<String>> importsByPackage = new TreeMap<>();
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        String packageName = root.relativize(file).getName(0).toString();
+        INTERNAL_IMPORT
+            .matcher(Files.readString(file))
+            .results()
+            .map(match -> match.group(1))
+            .filter(imported -> !imported.equals(packageName))
+            .forEach(importsByPackage.computeIfAbsent(packageName, _ -> new TreeSet<>())::add);
+      }
+    }
+    assertTrue(importsByPackage.values().stream().anyMatch(imports -> imports.contains("storage")));
+
+    while (importsByPackage.values().removeIf(Set::isEmpty)) {
+      importsByPackage.values().forEach(imports -> imports.retainAll(importsByPackage.keySet()));
+    }
+
+    assertEquals(Map.of(), importsByPackage, "packages that are in a cycle, or depend on one");
   }
 
   @Test

@@ -1,7 +1,7 @@
 package io.stategrid.cli.report;
 
 import io.stategrid.cli.report.Timeline.Interval;
-import io.stategrid.internal.protocol.Partitioner;
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.testkit.history.UpdateKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,7 +31,7 @@ public final class MetricsRecorder implements AutoCloseable {
   private final MetricsWriter writer;
   private final OutageTracker readOutages;
   private final OutageTracker updateOutages;
-  private final boolean[] hasHotKey = new boolean[Partitioner.MAX_PARTITION_COUNT];
+  private final boolean[] hasHotKey = new boolean[Capacities.MAX_PARTITION_COUNT];
   private Measurements current = new Measurements();
   private int intervalIndex;
   private long intervalEndNs;

@@ -1,6 +1,6 @@
 package io.stategrid.cli.report;
 
-import io.stategrid.internal.protocol.Partitioner;
+import io.stategrid.internal.config.Capacities;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -16,8 +16,8 @@ final class OutageTracker {
   private final int processIndex;
   private final boolean isUpdate;
   private final Consumer<Outage> listener;
-  private final long[] failingSinceNs = new long[Partitioner.MAX_PARTITION_COUNT];
-  private final long[] lastSuccessNs = new long[Partitioner.MAX_PARTITION_COUNT];
+  private final long[] failingSinceNs = new long[Capacities.MAX_PARTITION_COUNT];
+  private final long[] lastSuccessNs = new long[Capacities.MAX_PARTITION_COUNT];
   private long windowEndNs = Long.MIN_VALUE;
   private long longestStartNs;
   private long longestEndNs;
@@ -62,7 +62,7 @@ final class OutageTracker {
 
   /** Ends the outages that are still open. */
   void close(long nowNs) {
-    for (int partitionId = 0; partitionId < Partitioner.MAX_PARTITION_COUNT; partitionId++) {
+    for (int partitionId = 0; partitionId < Capacities.MAX_PARTITION_COUNT; partitionId++) {
       if (isFailing(partitionId)) {
         recordSuccess(partitionId, nowNs, nowNs);
       }

@@ -11,6 +11,9 @@ package io.stategrid.internal.config;
  */
 public record Capacities(
     Memory memory, Requests requests, DiskLog diskLog, long minTickIntervalNs) {
+  /** The manifest has one bit for each, so this is a part of the directory format. */
+  public static final int MAX_PARTITION_COUNT = 1024;
+
   private static final long MILLISECOND_NS = 1_000_000;
 
   /** For a process with at least 4 cores. */

@@ -2,8 +2,6 @@ package io.stategrid.internal.protocol;
 
 /** Maps routing keys to partitions. Stored data depends on this function, so it never changes. */
 public final class Partitioner {
-  public static final int MAX_PARTITION_COUNT = 1024;
-
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private Partitioner() {}

@@ -1,7 +1,7 @@
 package io.stategrid.internal.storage;
 
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.logging.MemberLogger;
-import io.stategrid.internal.protocol.Partitioner;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.Arrays;
@@ -208,7 +208,7 @@ final class LogRecovery<S extends StoredReplica> {
     BitSet incompletePartitions = new BitSet();
     if (register.hasRecoveredIdentity()) { // A new node id has reported nothing as saved.
       LOGGER.log(Level.WARNING, "this node has no valid manifest; all replicas are incomplete");
-      incompletePartitions.set(0, Partitioner.MAX_PARTITION_COUNT);
+      incompletePartitions.set(0, Capacities.MAX_PARTITION_COUNT);
     }
     List<Long> segmentStarts = segments.listSegments();
     long startPosition = 0;
@@ -241,7 +241,7 @@ final class LogRecovery<S extends StoredReplica> {
         || isLogReplaced()
         || scan.getLastGapEnd() > manifest.syncedPosition()
         || (scan.hasGaps() && expectedPositions.size() != partitions.length)) {
-      damaged.set(0, Partitioner.MAX_PARTITION_COUNT);
+      damaged.set(0, Capacities.MAX_PARTITION_COUNT);
     } else if (scan.hasGaps()) {
       List<Long> appliedPositions = loader.getAppliedPositions();
       IntStream.range(0, partitions.length)

@@ -1,6 +1,6 @@
 package io.stategrid.internal.storage;
 
-import io.stategrid.internal.protocol.Partitioner;
+import io.stategrid.internal.config.Capacities;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,7 +47,7 @@ record Manifest(
   private static final long STAGED_FLAG = 1;
   private static final long MOVE_PENDING_FLAG = 2;
   private static final int LEADING_FIELD_COUNT = 7;
-  private static final int BIT_SET_LENGTH = Partitioner.MAX_PARTITION_COUNT / Byte.SIZE;
+  private static final int BIT_SET_LENGTH = Capacities.MAX_PARTITION_COUNT / Byte.SIZE;
   private static final int SYNCED_POSITION_OFFSET = 4 * Long.BYTES;
   private static final int APPLIED_POSITIONS_OFFSET =
       (LEADING_FIELD_COUNT + 1) * Long.BYTES + BIT_SET_LENGTH;

@@ -51,6 +51,8 @@ final class FakeCluster {
     /** The sum of its primaries' loads above which this process is saturated. */
     int capacity = Integer.MAX_VALUE;
 
+    boolean isCongested;
+
     Node(int hostIndex, int index) {
       this.hostIndex = hostIndex;
       address = createAddress(index);

@@ -149,13 +149,12 @@ final class FakeDataPlane implements DataPlane {
         role.contactTimesMs.put(memberId, nowMs);
         int copyMs = role.set.hasBackup(memberId) ? 0 : COPY_MS;
         if (nowMs >= role.readyTimesMs.computeIfAbsent(memberId, _ -> nowMs + copyMs)) {
-          boolean isBusy = cluster.findScheduled(memberId).dataPlane.computeUtilization() > 0.8;
           sink.addReport(
               ReportKind.LEARNER_READY,
               partitionId,
               epoch,
               memberId,
-              isBusy ? LoadLevel.BUSY : LoadLevel.LIGHT);
+              cluster.findScheduled(memberId).dataPlane.getLoadLevel());
         }
       } else if (nowMs - role.contactTimesMs.computeIfAbsent(memberId, _ -> nowMs)
           > UNREACHABLE_MS) {
@@ -175,6 +174,13 @@ final class FakeDataPlane implements DataPlane {
         sink.addReport(ReportKind.SATURATED, partitionId, epoch, 0, permille);
       }
     }
+  }
+
+  private byte getLoadLevel() {
+    if (process.isCongested) {
+      return LoadLevel.CONGESTED;
+    }
+    return computeUtilization() > 0.8 ? LoadLevel.BUSY : LoadLevel.LIGHT;
   }
 
   private int getLoad(Role role) {

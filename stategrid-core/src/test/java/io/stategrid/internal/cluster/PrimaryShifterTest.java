@@ -131,6 +131,31 @@ final class PrimaryShifterTest {
     assertTrue(primaryCount <= 3, "primaryCount=" + primaryCount);
   }
 
+  @Test
+  void congestedBackupsRelieveNoOwnerButReplaceOneThatCrashes() {
+    cluster.processes.forEach(process -> process.isCongested = true);
+    cluster.runFor(500);
+    owner.capacity = 3_500;
+    cluster.runFor(2_000);
+    assertEquals(6, cluster.countPrimaries(owner));
+
+    owner.kill();
+    cluster.runFor(500);
+    assertTrue(cluster.isServing());
+  }
+
+  @Test
+  void newOwnerBecomesPrimaryOnlyAfterItsCongestionEnds() {
+    Node added = cluster.addProcess(4);
+    added.isCongested = true;
+    added.start();
+    cluster.runFor(20_000);
+    assertEquals(0, cluster.countPrimaries(added));
+
+    added.isCongested = false;
+    cluster.waitUntil(() -> cluster.countPrimaries(added) >= 4, 20_000);
+  }
+
   private long measurePeakPrimaryCount(int durationMs) {
     long peakCount = 0;
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 20) {

@@ -1,0 +1,79 @@
+package io.stategrid.internal.node;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.stategrid.GridConfig;
+import io.stategrid.internal.cluster.TestMembers;
+import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.TestContexts;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks the intervals that docs/configuration.md states. */
+final class TickPolicyTest {
+  @ParameterizedTest
+  @CsvSource({
+    "3, 1, 0, 250",
+    "10, 1, 0, 450",
+    "30, 1, 0, 720",
+    "60, 4, 0, 4800",
+    "60, 5, 0, 5000",
+    "3, 1, 900, 900",
+    "3, 1, 50000, 2000"
+  })
+  void automaticTickIsTheLargestTerm(
+      int hostCount, int membersPerHost, long roundTripUs, long expectedUs) {
+    TickPolicy policy = createPolicy(GridConfig.builder(), roundTripUs, false);
+    policy.setMembers(TestMembers.createMembers(hostCount, membersPerHost));
+    assertEquals(expectedUs * 1000, policy.getIntervalNs());
+  }
+
+  @Test
+  void busySpinLowersTheMinimum() {
+    assertEquals(
+        100_000, createPolicy(GridConfig.builder().setBusySpin(true), 0, false).getIntervalNs());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, true, 250, 1000",
+    "0, false, 250, 500",
+    "10, true, 100, 500",
+    "10, false, 100, 100"
+  })
+  void cyclesBetweenTicksAddNoTicks(
+      long fixedTickMs, boolean isRelay, int expectedTickCount, int expectedCycleCount) {
+    GridConfig.Builder builder = GridConfig.builder();
+    if (fixedTickMs > 0) {
+      builder.setTickInterval(Duration.ofMillis(fixedTickMs));
+    }
+    TickPolicy policy = createPolicy(builder, 0, isRelay);
+    policy.setMembers(TestMembers.createMembers(50, 4));
+
+    int tickCount = 0;
+    int cycleCount = 0;
+    for (long nowNs = 0;
+        nowNs < 1_000_000_000 && cycleCount <= expectedCycleCount;
+        nowNs += policy.getPollIntervalNs()) {
+      tickCount += policy.beginCycle(nowNs, policy.getIntervalNs()) ? 1 : 0;
+      cycleCount++;
+    }
+
+    assertEquals(expectedCycleCount, cycleCount);
+    assertEquals(expectedTickCount, tickCount);
+  }
+
+  private static TickPolicy createPolicy(
+      GridConfig.Builder builder, long roundTripUs, boolean isRelay) {
+    MemberContext context =
+        TestContexts.createContext(
+            builder,
+            () -> 0,
+            Map.of("getRoundTripNs", _ -> roundTripUs * 1000, "isRelay", _ -> isRelay));
+    return new TickPolicy(context.getConfig(), context.getTransport(), Capacities.STANDARD);
+  }
+}

@@ -23,7 +23,7 @@ same length. A relay expanded the frame into its ring, and each subscriber then 
 
 ## Figures
 
-[apply-path.md](apply-path.md#owners) has the method. `counter` is the comparison's increment of a 48-byte row at 270 updates per frame, and `risk` the
+[apply-path.md](apply-path.md) has the method. `counter` is the comparison's increment of a 48-byte row at 270 updates per frame, and `risk` the
 risk model at 330. Every variant conflates. Figures are per update, and exclude encryption, the kernel and the writes to the copy.
 
 | Encoding | `counter`: decode, ns | bytes | `risk`: decode, ns | bytes | Primary's whole time |

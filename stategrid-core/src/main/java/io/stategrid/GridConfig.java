@@ -211,7 +211,10 @@ public final class GridConfig {
     return getValue(Setting.JOIN_TIMEOUT);
   }
 
-  /** Returns how long a graceful leave waits for the handover (default 10 s). */
+  /**
+   * Returns how long {@link Grid#close} waits for each of: the updates in flight, the handover, and
+   * the closing of the files (default 10 s).
+   */
   public Duration getLeaveTimeout() {
     return getValue(Setting.LEAVE_TIMEOUT);
   }

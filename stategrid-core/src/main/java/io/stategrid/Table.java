@@ -42,7 +42,7 @@ public final class Table<T> {
 
   /**
    * Declares a replicas-only table whose rows expire at least {@code retention} after a write,
-   * counting the time for which the cluster is stopped.
+   * counting the time for which the cluster is stopped, unless all of a partition's hosts reboot.
    */
   public static <T extends Record> Table<T> ofReplicasOnly(
       String name, Class<T> rowType, Duration retention) {

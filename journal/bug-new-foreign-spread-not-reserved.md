@@ -5,6 +5,9 @@
 - **Cause:** The fix of [N12](bug-new-foreign-order-not-reserved.md) exempted a summary without a `SecurityID`, and every leg that is no execution.
 - **Fix:** Both halt the book, unless the leg belongs to a known order.
 - **Other options:** Asking for the status instead would avoid the halt where the summary follows its legs. But a venue may deny another trader's order, which then stays unreserved.
-- **Still open:** If only the fills of its legs report a foreign spread, its rest is not reserved. Legs need not name their spread, so a halt would also follow each partial fill of a reserved one.
-- **Cost:** A venue that acknowledges a foreign spread's legs before its summary, or under other ids, halts the book.
-- **Test:** `GatewayIdentityTest.haltsBookForWorkingForeignSpreadThatCannotBeReserved`, `acknowledgedLegsOfReservedSpreadHaltNothing`; `coversRestOfForeignSpreadThatOnlyLegFillsReport` (expected to fail).
+- **Second fix:** The rest of a spread that only the fills of its legs report stayed unreserved. `LegOrders` now gives each such leg an order of its own, which takes the leg's reports as summaries after the trade is booked. So duplicates, lost fills, logons and resets are handled as for any foreign order. A status or a cancellation of the whole spread is scaled by the leg's ratio. A summary with the leg's ids releases it.
+- **Rejected:** A halt would follow each partial fill whose legs precede their summary or do not name it. Booking the leg as an ordinary order would change the stored ids of its trades.
+- **Failed attempt:** The second reply to a repeated status request matched no request, and left the spread unreconciled. Its `OrdStatusReqID` now identifies it.
+- **Cost:** A venue that acknowledges a foreign spread's legs before its summary, or under other ids, halts the book. A partial fill of such a leg takes a second update. Legs with other ids than their summary are reserved twice, and halt the book if the venue denies them while the spread works. Legs whose `CumQty` is not their own leave it unreconciled.
+- **Not covered:** Legs with the `ClOrdID` of another order of their book, which is open or closed on that day, count as that order's.
+- **Test:** `GatewayIdentityTest.haltsBookForWorkingForeignSpreadThatCannotBeReserved`, `acknowledgedLegsOfReservedSpreadHaltNothing`, `coversRestOfForeignSpreadThatOnlyLegFillsReport`; `GatewayForeignSpreadTest`.

@@ -42,6 +42,20 @@ final class FixFields {
     }
   }
 
+  private FixFields(FixFields source) {
+    text = source.text;
+    values.putAll(source.values);
+    ambiguousTags.addAll(source.ambiguousTags);
+  }
+
+  /** Returns a copy with another value of {@code tag}. A null {@code value} removes the field. */
+  FixFields replaceValue(int tag, @Nullable String value) {
+    FixFields copy = new FixFields(this);
+    copy.ambiguousTags.remove(Integer.toString(tag));
+    copy.values.compute(Integer.toString(tag), (_, _) -> value);
+    return copy;
+  }
+
   /**
    * Returns the tag's value, or null if it is absent or empty.
    *

@@ -52,7 +52,7 @@ final class FixMessages {
     Message message = new OrderStatusRequest();
     setOrderFields(message, order.getRequestedId(), order.book, order.instrument, order.isBuy);
     if (order.clientOrderId == null) {
-      message.setField(new OrderID(order.key.id()));
+      message.setField(new OrderID(order.key.getReportedId()));
     }
     message.setField(new OrdStatusReqID(order.getStatusRequestId()));
     return message;

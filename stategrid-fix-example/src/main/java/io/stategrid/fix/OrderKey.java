@@ -1,5 +1,6 @@
 package io.stategrid.fix;
 
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param isClientId whether {@code id} is a ClOrdID
  */
 record OrderKey(String id, boolean isClientId) {
+  private static final Pattern LEG_PREFIX = Pattern.compile("^leg:[BS]-?[0-9]+[/#]");
+
   static OrderKey ofClientId(String clientOrderId) {
     return new OrderKey(clientOrderId, true);
   }
@@ -37,6 +40,20 @@ record OrderKey(String id, boolean isClientId) {
 
   OrderKey qualifyKey(String venueOrderId) {
     return isClientId ? new OrderKey(venueOrderId + "/" + id, false) : this;
+  }
+
+  /** Returns the key of one of this spread's {@link LegOrders}. */
+  OrderKey createLegKey(long instrument, boolean isBuy) {
+    return new OrderKey(formatRowKey("leg:" + (isBuy ? "B" : "S") + instrument), false);
+  }
+
+  boolean isLegKey() {
+    return !isClientId && LEG_PREFIX.matcher(id).lookingAt();
+  }
+
+  /** Returns {@link #id} without the prefix of {@link #createLegKey}. */
+  String getReportedId() {
+    return isClientId ? id : LEG_PREFIX.matcher(id).replaceFirst("");
   }
 
   boolean isQualifiedKeyOf(String clientOrderId) {

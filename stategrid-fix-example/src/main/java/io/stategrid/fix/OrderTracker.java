@@ -15,6 +15,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -52,6 +53,9 @@ final class OrderTracker implements AutoCloseable {
 
   /** The open orders whose current ClOrdID is not their key, by that ClOrdID. */
   private final Map<String, TrackedOrder> renamedOrders = new ConcurrentHashMap<>();
+
+  /** Those of {@link #orders} that are {@link LegOrders}. */
+  private final Map<OrderKey, TrackedOrder> legOrders = new ConcurrentHashMap<>();
 
   /** Keeps the session from logging on between the check of {@link #logonCount} and a send. */
   private final Object logonLock = new Object();
@@ -326,6 +330,17 @@ final class OrderTracker implements AutoCloseable {
     return order != null || !key.isClientId() ? order : renamedOrders.get(key.id());
   }
 
+  List<TrackedOrder> getLegOrders() {
+    return List.copyOf(legOrders.values());
+  }
+
+  /** Releases an order that another order's reservation covers. */
+  void discardOrder(TrackedOrder order) {
+    risk.retryAction(() -> risk.discardOrder(order));
+    removeOrder(order);
+    closedOrders.writeEntries();
+  }
+
   /** Tracks {@code order} for as long as the grid has it open. */
   void recordResult(TrackedOrder order, ReportResult result) {
     if (result.open()) {
@@ -493,7 +508,9 @@ final class OrderTracker implements AutoCloseable {
   private void addOrder(TrackedOrder order) {
     closedOrders.addOpenEntry(order.book, order.key);
     orders.putIfAbsent(order.key, order);
-    if (!order.getRequestedId().equals(order.key.id())) {
+    if (order.key.isLegKey()) {
+      legOrders.putIfAbsent(order.key, order);
+    } else if (!order.getRequestedId().equals(order.key.id())) {
       renamedOrders.put(order.getRequestedId(), order);
     }
   }
@@ -501,6 +518,7 @@ final class OrderTracker implements AutoCloseable {
   private void removeOrder(TrackedOrder order) {
     closedOrders.removeOpenEntry(order.book, order.key);
     orders.remove(order.key, order);
+    legOrders.remove(order.key, order);
     renamedOrders.remove(order.getRequestedId(), order);
   }
 

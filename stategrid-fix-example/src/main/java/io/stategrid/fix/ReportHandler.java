@@ -42,6 +42,7 @@ final class ReportHandler {
   private final ClosedOrderLog closedOrders;
   private final SuspendedBooks suspensions;
   private final OrderResolver resolver;
+  private final LegOrders legOrders;
 
   ReportHandler(
       RiskClient risk,
@@ -59,6 +60,7 @@ final class ReportHandler {
     this.closedOrders = closedOrders;
     this.suspensions = suspensions;
     resolver = new OrderResolver(risk, books, orders);
+    legOrders = new LegOrders(risk, orders, requests);
   }
 
   void handleReport(VenueReport report) {
@@ -72,7 +74,8 @@ final class ReportHandler {
                 report.fields().findValue(ClOrdID.FIELD),
                 book);
       }
-      Resolution resolution = resolver.resolveOrder(report, requestedOrder);
+      boolean isLegRequested = requestedOrder != null && requestedOrder.key.isLegKey();
+      Resolution resolution = resolver.resolveOrder(report, isLegRequested ? null : requestedOrder);
       TrackedOrder order = resolution.order();
       if (requestedOrder == null && report.isStatusReply()) {
         requestedOrder = order;
@@ -80,11 +83,22 @@ final class ReportHandler {
       boolean wasRequested = requestedOrder != null && requests.removeRequest(requestedOrder);
       if (order != null) {
         book = order.book;
-      } else {
-        order = adoptOrder(report, resolution.key(), book);
       }
-      if (order != null) {
-        applyReport(report, order, resolution, wasRequested);
+      List<TrackedOrder> legs =
+          legOrders.findOrders(report, order, isLegRequested ? requestedOrder : null);
+      // The spread's own total has no booked trades to be compared with.
+      boolean isSpreadReply = !report.isLeg() && (isLegRequested || report.hasLegRequestId());
+      if (report.isExecution() || (legs.isEmpty() && !isSpreadReply)) {
+        applyToNamedOrder(report, resolution, book, wasRequested);
+      }
+      // A leg's reservation falls only after its trade is booked.
+      for (TrackedOrder leg : legs) {
+        book = leg.book;
+        applyReport(
+            legOrders.convertReport(report, leg),
+            leg,
+            new Resolution(leg, leg.key, false),
+            wasRequested);
       }
     } catch (GridException exception) {
       throw exception;
@@ -161,6 +175,21 @@ final class ReportHandler {
       closedOrders.markDenied(order.book, order.key);
       requests.removeRequest(order);
       requests.releaseBook(order);
+    }
+  }
+
+  private void applyToNamedOrder(
+      VenueReport report, Resolution resolution, @Nullable Long book, boolean wasRequested) {
+    TrackedOrder order =
+        resolution.order() != null
+            ? resolution.order()
+            : adoptOrder(report, resolution.key(), book);
+    if (order == null) {
+      return;
+    }
+    applyReport(report, order, resolution, wasRequested);
+    if (report.isSummary() && !order.isOwn) {
+      legOrders.releaseOrders(report, order);
     }
   }
 

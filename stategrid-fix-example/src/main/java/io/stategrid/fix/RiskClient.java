@@ -143,6 +143,13 @@ final class RiskClient {
             0));
   }
 
+  /** Releases an order whatever its venue has reported. */
+  void discardOrder(TrackedOrder order) {
+    IdArguments orderId = new IdArguments(order.key.formatRowKey(sessionName));
+    getValue(grid.update(RiskModel.ACCEPT_ORDER_QUANTITY, order.book, orderId));
+    getValue(grid.update(RiskModel.CLOSE_ORDER, order.book, orderId));
+  }
+
   /** Submits every halt before it waits, so that an unavailable book delays no other. */
   void haltBooks(Collection<Long> books) {
     books.stream()

@@ -99,6 +99,6 @@ final class TrackedOrder {
   /** Returns the ClOrdID of a status request. FIX requires one, so the OrderID may stand in. */
   String getRequestedId() {
     String id = clientOrderId;
-    return id != null ? id : key.id();
+    return id != null ? id : key.getReportedId();
   }
 }

@@ -202,6 +202,68 @@ record VenueReport(FixFields fields) {
     }
   }
 
+  boolean hasInstrumentAndSide(TrackedOrder order) {
+    return getInstrument() == order.instrument && isBuy() == order.isBuy;
+  }
+
+  /** Returns false if either OrderID is unknown. */
+  boolean hasOtherOrderId(TrackedOrder order) {
+    long reportedId = getVenueOrderId();
+    return reportedId != 0 && order.venueOrderId != 0 && reportedId != order.venueOrderId;
+  }
+
+  /** Returns whether the report has one of the ids of {@code leg}, and no other book. */
+  boolean isForSpreadOf(TrackedOrder leg) {
+    String clientOrderId = leg.clientOrderId;
+    boolean hasId =
+        (leg.venueOrderId != 0 && leg.venueOrderId == getVenueOrderId())
+            || (clientOrderId != null
+                && (clientOrderId.equals(fields.findValue(ClOrdID.FIELD))
+                    || clientOrderId.equals(fields.findValue(OrigClOrdID.FIELD))));
+    return hasId && Objects.requireNonNullElse(findBook(), leg.book) == leg.book;
+  }
+
+  boolean isEndedPartlyFilled() {
+    return isOrderEnded() && hasFills() && fields.getCode(OrdStatus.FIELD) != OrdStatus.FILLED;
+  }
+
+  /** Also recognizes the second reply to a repeated request. */
+  boolean hasLegRequestId() {
+    String requestId = fields.findValue(OrdStatusReqID.FIELD);
+    return requestId != null
+        && new OrderKey(requestId.substring(requestId.indexOf('#') + 1), false).isLegKey();
+  }
+
+  OrderKey getLegKey() {
+    return qualifyKey(getOrderKey()).createLegKey(getInstrument(), isBuy());
+  }
+
+  /**
+   * Returns this report on a leg, or on its spread, as a summary of one of the {@link LegOrders}.
+   *
+   * @param legQuantity the leg's total quantity, to which a spread's totals are scaled; or 0
+   */
+  VenueReport createLegOrderReport(long legQuantity) {
+    FixFields legFields =
+        fields
+            .replaceValue(AvgPx.FIELD, null)
+            .replaceValue(
+                MultiLegReportingType.FIELD,
+                String.valueOf(MultiLegReportingType.MULTI_LEG_SECURITY));
+    if (isLeg()) {
+      return new VenueReport(legFields);
+    }
+    long spreadQuantity = computeOrderQuantity(getCumulativeQuantity(), getLeavesQuantity());
+    for (int tag : new int[] {CumQty.FIELD, LeavesQty.FIELD}) {
+      if (legQuantity > 0 && spreadQuantity > 0 && fields.hasTag(tag)) {
+        long quantity = Math.multiplyExact(findQuantity(tag), legQuantity) / spreadQuantity;
+        legFields = legFields.replaceValue(tag, Long.toString(quantity));
+      }
+    }
+    return new VenueReport(
+        legFields.replaceValue(OrderID.FIELD, null).replaceValue(Price.FIELD, null));
+  }
+
   boolean hasLeaves() {
     return !hasReadableTotals() || getLeavesQuantity() > 0;
   }

@@ -15,8 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Each report finds its own order, and is a duplicate only of itself. */
 class GatewayIdentityTest extends VenueModelFixture {
@@ -260,10 +258,6 @@ class GatewayIdentityTest extends VenueModelFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "The legs of a foreign spread need not name it, so they may be those of a reserved one",
-      withExceptions = AssertionFailedError.class)
   void coversRestOfForeignSpreadThatOnlyLegFillsReport() throws Exception {
     startGateway();
     model.fillOrder(model.createOrder("m", book, 100), 40, "442=2");

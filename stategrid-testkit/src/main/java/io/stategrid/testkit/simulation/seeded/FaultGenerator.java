@@ -251,6 +251,12 @@ final class FaultGenerator implements ProcessListener {
     return context.model.isDataIntact();
   }
 
+  /** Trusts the members' reports only after a fault that can take a voter's node id. */
+  boolean hasLostOneOfTwoVoters() {
+    return context.model.hasChangedDirectory()
+        && SimulatedOperator.hasLostOneOfTwoVoters(cluster.getRunningProcesses());
+  }
+
   /** Makes a lasting unavailability a failure from now on. */
   void requireService() {
     context.model.requireService();

@@ -109,6 +109,11 @@ final class FaultModel {
     isServiceGuaranteed = true;
   }
 
+  /** Returns whether a failure in this recovery has moved or damaged a directory. */
+  boolean hasChangedDirectory() {
+    return damageByHost.values().stream().anyMatch(damage -> damage != Damage.NONE);
+  }
+
   boolean hasSeveralFailedHosts() {
     return damageByHost.size() > 1;
   }

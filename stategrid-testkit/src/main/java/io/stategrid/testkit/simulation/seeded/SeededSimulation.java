@@ -231,8 +231,7 @@ public final class SeededSimulation {
     long deadlineNs = scheduler.getNowNs() + OPERATOR_DELAY_NS;
     while (faults.findHealthProblem() != null) {
       if (scheduler.getNowNs() > deadlineNs) {
-        return !faults.isServiceGuaranteed()
-            || SimulatedOperator.hasLostOneOfTwoVoters(cluster.getRunningProcesses());
+        return !faults.isServiceGuaranteed() || faults.hasLostOneOfTwoVoters();
       }
       scheduler.runFor(POLL_INTERVAL_NS);
     }

@@ -203,6 +203,7 @@ public final class PartitionAgent {
     admissionQueue.doWork();
     updateRelayRole();
     if (state == null || !hasAssignment()) {
+      services.storage().reportSavedRecords();
       return;
     }
 

@@ -109,7 +109,8 @@ final class MemberLog implements ReplicaStorage, Closeable {
     reportSavedRecords();
   }
 
-  private void reportSavedRecords() {
+  @Override
+  public void reportSavedRecords() {
     LogAppender appender = pipeline.getAppender();
     if (appender == null || pipeline.hasLostFiles()) {
       return;

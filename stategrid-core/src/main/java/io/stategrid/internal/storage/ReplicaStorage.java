@@ -26,6 +26,12 @@ public interface ReplicaStorage {
   void flush();
 
   /**
+   * Replaces {@link #flush} in a member without an assignment. It frees the ring's saved records,
+   * but does not prepare acknowledgements, after which a power loss could make the log incomplete.
+   */
+  void reportSavedRecords();
+
+  /**
    * Returns the highest index of the attached replica that survives a process kill (a power loss in
    * FSYNC mode), or -1 until its first checkpoint is saved.
    */

@@ -91,6 +91,27 @@ class StorageFaultCasesTest {
     }
   }
 
+  @Test
+  void memberWhoseRingFilledDuringStallRegainsItsRoles() {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      SimulatedProcess primary = grid.getPrimary();
+      SimulatedProcess stalled = grid.getReplicas().getLast();
+      stalled.getDisk().suspendWorker("log-writer", true);
+      for (int rowKey = 1000; rowKey < 1100; rowKey++) {
+        grid.submitWrite(primary, rowKey, new CounterCluster.Counter(1, "x".repeat(4000)));
+      }
+      grid.cluster.runUntil(() -> !hasRole(stalled), TIMEOUT);
+      grid.cluster.runFor(Duration.ofSeconds(3));
+
+      stalled.getDisk().suspendWorker("log-writer", false);
+
+      grid.cluster.runUntil(() -> hasRole(stalled), TIMEOUT);
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      primary.kill();
+      grid.assertIncrementReturns(stalled, 1);
+    }
+  }
+
   /** The default durability: the power fails everywhere, and one of the disks is damaged. */
   @ParameterizedTest
   @EnumSource

@@ -16,7 +16,7 @@ in every stored book was rejected, because it stops books that use the limit as 
 At first only `RESERVE` looked for those trades, so a book lost the evidence if they expired before its first applied `RESERVE`. Its first
 tick or import now does so too. An export also reported `has_had_orders=0` for a stored book with an open order.
 
-**Cost.** A stored order's limit price is taken to be its reserved price. The first tick, import or `RESERVE` of a stored book that has
+**Cost.** A stored order's limit price is [not always known](bug-new-stored-order-below-mark.md). The first tick, import or `RESERVE` of a stored book that has
 traded visits the trade ids of its partition once. Each tick of a book without orders reads one more row; that was not timed.
 
 **What remains has no fix.** On a three-member cluster of `f4c13b4`, two books got the limit 1,000 and 90 at 10. One then reserved an

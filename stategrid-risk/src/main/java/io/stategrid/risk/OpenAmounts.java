@@ -180,7 +180,11 @@ final class OpenAmounts {
         : Math.max(
             value,
             OrderValuation.computeValueAtFillPrices(
-                levels, position.getLong(Position.QUANTITY), markPrice, direction));
+                levels,
+                position.getLong(Position.QUANTITY),
+                markPrice,
+                OrderMigration.hasUnknownPrices(totals),
+                direction));
   }
 
   /** Counts the amounts for the mark's present age. Returns whether the limit row changed. */

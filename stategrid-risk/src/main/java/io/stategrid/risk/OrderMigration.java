@@ -140,6 +140,15 @@ final class OrderMigration {
     }
   }
 
+  /**
+   * Returns whether version 2 has reserved orders in the instrument since it last had none. That
+   * version stored only the greater of an order's price and the mark.
+   */
+  static boolean hasUnknownPrices(Row<OrderTotals> totals) {
+    return totals.getLong(OrderTotals.BUY_AMOUNT) != 0
+        || totals.getLong(OrderTotals.SELL_AMOUNT) != 0;
+  }
+
   static boolean isPending(ProcessorContext context, Row<BookLimit> limit) {
     return OpenAmounts.hasOpenAmount(limit) && !BookValuation.getRow(context).exists();
   }

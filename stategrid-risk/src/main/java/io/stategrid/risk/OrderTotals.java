@@ -11,7 +11,7 @@ import io.stategrid.Table;
  * The value of the open orders of one instrument, which is the row key.
  *
  * @param buyQuantity unused; a stored component cannot be removed
- * @param buyAmount until {@link OrderMigration} has run, the buys that this row covers
+ * @param buyAmount the buys that format version 2 has counted here; see {@link OrderMigration}
  * @param sellQuantity unused
  * @param sellAmount as {@code buyAmount}, for the sells
  * @param increaseAmount this row's part of {@link BookLimit#openBuyAmount}

@@ -27,9 +27,12 @@ final class OrderValuation {
   /**
    * Returns the greatest move of a position whose mark follows its trades. Any order may be filled
    * last, after any part of the others, and its price then values the whole position.
+   *
+   * @param hasUnknownPrices whether a level without a limit price may have one that was not stored,
+   *     between 0 and its reserved price
    */
   static long computeValueAtFillPrices(
-      PriceLevels levels, long quantity, long markPrice, int direction) {
+      PriceLevels levels, long quantity, long markPrice, boolean hasUnknownPrices, int direction) {
     long maxQuantity = quantity;
     long minQuantity = quantity;
     for (int index = 0; index < levels.getLevelCount(); index++) {
@@ -42,6 +45,9 @@ final class OrderValuation {
       long price = levels.getLimitPrice(index);
       if (price == 0) {
         price = markPrice < 0 ? -levels.getPrice(index) : levels.getPrice(index);
+        if (hasUnknownPrices) {
+          greatestMove = Math.max(greatestMove, Math.multiplyExact(positionValue, -direction));
+        }
       }
       // To set the mark, an order must be filled by at least 1.
       boolean isBuy = levels.getQuantity(index) > 0;

@@ -47,6 +47,32 @@ class OrderMigrationTest extends BookFixture {
   }
 
   @Test
+  void orderOfVersion2MayHaveAnyPriceBelowItsReservedOne() {
+    importPosition(-50, 10);
+    // Version 2 stores a buy at 5 with the mark of 10 as its price.
+    book.putRecord(OpenOrder.TABLE, "stored", new OpenOrder(INSTRUMENT, 1, 10));
+    book.putRecord(
+        OrderTotals.TABLE,
+        INSTRUMENT,
+        new OrderTotals(1, 10, 0, 0, 10, 0, 0, 10, 0, 0, 0, 0, 0, 0, false));
+    storeLimit(10, 1);
+
+    // Both fills would give an exposure of 1,250 - 49 * 5.
+    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "a", 1250));
+    assertEquals(APPLIED, reserveAtTick(OTHER_INSTRUMENT, "a", 1000));
+    applyMark(10, 1);
+    assertOpenAmounts(1010, 0);
+  }
+
+  @Test
+  void orderOfVersion1HasItsOwnPrice() {
+    importPosition(-50, 10);
+    storeOrderWithoutState("stored", 1, 10);
+    assertEquals(APPLIED, reserveAmount(1));
+    assertOpenAmounts(10, 0);
+  }
+
+  @Test
   void checksLimitOfLargeBookBeforeItIsMigrated() {
     updateBook(RiskModel.MARK, new MarkArguments(299, 5, 1));
     for (long instrument = 100; instrument < 500; instrument++) {

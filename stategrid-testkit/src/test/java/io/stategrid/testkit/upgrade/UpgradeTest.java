@@ -97,7 +97,7 @@ class UpgradeTest {
       Grid restarted = cluster.restartMembers(configurer).getFirst();
 
       getBooks().parallel().forEach(book -> assertExecutionIdsAreKnown(restarted, book));
-      getBooks().parallel().forEach(book -> assertContinuedTrades(restarted, book));
+      getBooks().parallel().forEach(book -> assertContinuedTrades(restarted, book, archiveName));
     }
   }
 
@@ -201,13 +201,15 @@ class UpgradeTest {
         new OrderArguments(5, 2, 50_0000, "order-3"));
   }
 
-  private void assertContinuedTrades(Grid grid, long book) {
+  private void assertContinuedTrades(Grid grid, long book, String archiveName) {
     assertStatus(RiskStatus.DUPLICATE, grid, model.getTradeProcessor(), book, createNewTrade());
     assertEquals(165 + book, getValue(grid.get(Position.TABLE, book, 1)).quantity());
     assertEquals(35, getValue(grid.get(OpenOrder.TABLE, book, "order-1")).quantity());
     BookLimit limit = getValue(grid.get(BookLimit.TABLE, book, BookLimit.KEY));
     assertEquals(35 * 10_0000 + (book == HALTED_BOOK ? 0 : 2 * 50_0000), limit.openBuyAmount());
-    assertEquals(0, limit.openSellAmount());
+    // 1d28820 stored a buy at the mark like one at any lower price, whose fill lowers the mark.
+    assertEquals(
+        archiveName.startsWith("1d28820") ? (165 + book) * 10_0000 : 0, limit.openSellAmount());
   }
 
   private static TradeArguments createNewTrade() {

@@ -152,6 +152,36 @@ final class CounterCluster implements AutoCloseable {
         .toList();
   }
 
+  /**
+   * Restarts {@code count} coordinators in turn. Pauses would not do: the election timeout adapts
+   * to them, and the cluster state names only the coordinators that have changed it.
+   */
+  void replaceCoordinators(List<SimulatedProcess> members, int count) {
+    for (int index = 0; index < count; index++) {
+      cluster.runUntil(
+          () ->
+              members.stream().map(CounterCluster::getCoordinatorId).distinct().count() == 1
+                  && getCoordinatorId(members.getFirst()) != 0,
+          TIMEOUT);
+      long memberId = getCoordinatorId(members.getFirst());
+      SimulatedProcess coordinator = Objects.requireNonNull(cluster.findProcess(memberId));
+      coordinator.kill();
+      cluster.runUntil(
+          () ->
+              members.stream()
+                  .filter(SimulatedProcess::isRunning)
+                  .mapToLong(CounterCluster::getCoordinatorId)
+                  .anyMatch(id -> id != 0 && id != memberId),
+          TIMEOUT);
+      coordinator.start();
+      cluster.runFor(Duration.ofMillis(200));
+    }
+  }
+
+  private static long getCoordinatorId(SimulatedProcess process) {
+    return process.getClusterStatus().coordinatorMemberId();
+  }
+
   /** Waits until {@code processes} have given up their coordinator, and confirms the loss. */
   void acceptLoss(List<SimulatedProcess> processes) {
     cluster.runFor(Duration.ofSeconds(2));

@@ -5,5 +5,5 @@
 - **Cause:** The status reply confirmed the order, because its `CumQty` equaled the booked summary.
 - **Fix:** A status reply that arrives while legs are missing makes the order unreconciled, until the legs or `ACCEPT_ORDER_QUANTITY`.
 - **Other options:** A halt would need an operator even if the reply had only overtaken the legs.
-- **Cost:** A flag in `OrderState`. The legs of a foreign spread need not name it, so their loss is still [bug 146](bug-146-report-discarded-in-reset.md).
+- **Cost:** A flag in `OrderState`. A foreign spread has [its own fix](bug-new-foreign-spread-legs-lost.md).
 - **Test:** `GatewayIdentityTest.refusesOrdersWhileLegsThatGapFillReplacedAreMissing`.

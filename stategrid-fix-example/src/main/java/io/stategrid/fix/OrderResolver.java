@@ -18,8 +18,14 @@ final class OrderResolver {
    * @param order null if the report is the first of its order
    * @param key the key under which the report's own ids find the order
    * @param isAmbiguous whether the report may belong to another order with its ClOrdID
+   * @param isKeyConflict whether another order has {@code key}, and no OrderID can qualify it
    */
-  record Resolution(@Nullable TrackedOrder order, OrderKey key, boolean isAmbiguous) {}
+  record Resolution(
+      @Nullable TrackedOrder order, OrderKey key, boolean isAmbiguous, boolean isKeyConflict) {
+    Resolution(@Nullable TrackedOrder order, OrderKey key, boolean isAmbiguous) {
+      this(order, key, isAmbiguous, false);
+    }
+  }
 
   private final RiskClient risk;
   private final SessionBooks books;
@@ -49,17 +55,15 @@ final class OrderResolver {
           : resolveKnownOrder(report, order);
     }
     OrderKey key = report.getOrderKey();
-    TrackedOrder qualifiedOrder = orders.findOrder(report.qualifyKey(key));
-    TrackedOrder openOrder =
-        qualifiedOrder != null ? qualifiedOrder : orders.findOrderByReportedKey(key);
+    TrackedOrder openOrder = findOpenOrder(report, key);
     boolean isOpenOrder = openOrder != null && isOrderOf(report, openOrder);
     if (openOrder != null && isOpenOrder && !isOtherBook(report, openOrder.book)) {
       return resolveKnownOrder(report, openOrder);
     }
     String originalId = report.fields().findValue(OrigClOrdID.FIELD);
     OrderKey originalKey = originalId == null ? null : OrderKey.ofClientId(originalId);
-    TrackedOrder original = originalKey == null ? null : orders.findOrderByReportedKey(originalKey);
-    if (!isOpenOrder && original != null && (!report.isResent() || isOrderOf(report, original))) {
+    TrackedOrder original = originalKey == null ? null : findOpenOrder(report, originalKey);
+    if (!isOpenOrder && original != null && isOrderOf(report, original)) {
       return resolveAlias(report, original);
     }
     List<StoredState> candidates = new ArrayList<>();
@@ -73,12 +77,23 @@ final class OrderResolver {
     if (originalKey != null) {
       List<StoredState> originals = new ArrayList<>();
       resolution = findSameOrder(report, originalKey, originals);
-      original = resolution != null ? resolution.order() : findOrder(report, originals);
+      original =
+          resolution != null
+              ? resolution.order()
+              : findRenumberedOrder(report, originalKey, originals);
       if (original != null) {
-        return resolveAlias(report, original);
+        // With another OrderID, this may also be the end of an order that was never reported.
+        boolean isAmbiguous = resolution == null && report.isOrderEnded();
+        original.isEndReported |= isAmbiguous;
+        return new Resolution(original, resolveAlias(report, original).key(), isAmbiguous);
       }
     }
     return resolveOtherOrderId(report, candidates, openOrder != null);
+  }
+
+  private @Nullable TrackedOrder findOpenOrder(VenueReport report, OrderKey key) {
+    TrackedOrder qualifiedOrder = orders.findOrder(report.qualifyKey(key));
+    return qualifiedOrder != null ? qualifiedOrder : orders.findOrderByReportedKey(key);
   }
 
   /** An own order that was released without an OrderID leaves its ClOrdID free at the venue. */
@@ -103,7 +118,14 @@ final class OrderResolver {
     }
     boolean isKeyUsed = (isKeyOpen || !candidates.isEmpty()) && !report.isLeg();
     OrderKey key = report.getOrderKey();
-    return new Resolution(null, isKeyUsed ? report.qualifyKey(key) : key, isAmbiguous);
+    boolean isKeyConflict =
+        isKeyUsed
+            && key.isClientId()
+            && report.getVenueOrderId() == 0
+            && (isKeyOpen
+                || candidates.stream().anyMatch(stored -> !isOtherBook(report, stored.book())));
+    return new Resolution(
+        null, isKeyUsed ? report.qualifyKey(key) : key, isAmbiguous, isKeyConflict);
   }
 
   /**
@@ -137,7 +159,9 @@ final class OrderResolver {
     if (state.reserved()) {
       TrackedOrder order = getOrder(stored);
       boolean isOtherOrder =
-          report.isStatusReply() && !hasUniqueIds(order) && report.hasOtherTerms(order);
+          (report.isStatusReply() || (!state.acknowledged() && state.bookedQuantity() == 0))
+              && !hasUniqueIds(order)
+              && report.hasOtherTerms(order);
       return (isIdEqual && venueOrderId != 0) || (isOrderOf(report, order) && !isOtherOrder);
     }
     if (report.isStatusReply() && !stored.isOpen() && report.hasOtherTerms(getOrder(stored))) {
@@ -194,12 +218,25 @@ final class OrderResolver {
     return resolution;
   }
 
-  private @Nullable TrackedOrder findOrder(VenueReport report, List<StoredState> candidates) {
+  /** Finds the order in OrigClOrdID although none has the report's OrderID, which may be new. */
+  private @Nullable TrackedOrder findRenumberedOrder(
+      VenueReport report, OrderKey originalKey, List<StoredState> candidates) {
+    List<TrackedOrder> openOrders =
+        orders.findOrdersByClientId(originalKey.id()).stream()
+            .filter(order -> !report.hasOtherTerms(order))
+            .toList();
+    if (openOrders.size() > 1) {
+      throw new IllegalArgumentException("several open orders have the OrigClOrdID");
+    }
+    if (!openOrders.isEmpty()) {
+      return openOrders.getFirst();
+    }
     return candidates.stream()
         .filter(candidate -> !isOtherBook(report, candidate.book()))
         .map(this::followAlias)
         .filter(Objects::nonNull)
         .map(this::getOrder)
+        .filter(order -> !report.hasOtherTerms(order))
         .findFirst()
         .orElse(null);
   }

@@ -330,6 +330,13 @@ final class OrderTracker implements AutoCloseable {
     return order != null || !key.isClientId() ? order : renamedOrders.get(key.id());
   }
 
+  /** Visits every open order. */
+  List<TrackedOrder> findOrdersByClientId(String clientOrderId) {
+    return streamSentOrders()
+        .filter(order -> clientOrderId.equals(order.clientOrderId) && !order.key.isLegKey())
+        .toList();
+  }
+
   List<TrackedOrder> getLegOrders() {
     return List.copyOf(legOrders.values());
   }

@@ -180,6 +180,14 @@ final class ReportHandler {
 
   private void applyToNamedOrder(
       VenueReport report, Resolution resolution, @Nullable Long book, boolean wasRequested) {
+    if (resolution.isKeyConflict()) {
+      // A pending order is reserved at its acknowledgement, which has its OrderID.
+      if (!report.isPendingNew()
+          && (report.isExecution() || report.hasFills() || report.hasLeaves())) {
+        throw new IllegalArgumentException("another order has the ClOrdID, and OrderID is missing");
+      }
+      return;
+    }
     TrackedOrder order =
         resolution.order() != null
             ? resolution.order()

@@ -359,7 +359,9 @@ record VenueReport(FixFields fields) {
         changesPosition ? formatExecutionId(sessionName, ExecID.FIELD) : "",
         changesPosition ? formatExecutionId(sessionName, ExecRefID.FIELD) : "",
         isLeg(),
-        isSummary() ? Math.toIntExact(Math.max(MIN_LEG_COUNT, findQuantity(NoLegs.FIELD))) : 0,
+        isSummary() && !order.key.isLegKey()
+            ? Math.toIntExact(Math.max(MIN_LEG_COUNT, findQuantity(NoLegs.FIELD)))
+            : 0,
         isResent(),
         isDoneForDay(),
         !fields.hasTag(TradeDate.FIELD),

@@ -122,6 +122,30 @@ class GatewayForeignSpreadTest extends VenueModelFixture {
     assertRefusingOrders();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "11=|37=leg"})
+  void summaryStaysReservedUntilItsLegsArrive(String overrides) throws Exception {
+    String fill = model.fillOrder(spread, 100, "442=3");
+    assertTrading(0, 100);
+    sendLegs(fill, overrides);
+    assertTrading(100, 0);
+    resetSequence();
+    assertTrading(100, 0);
+  }
+
+  @Test
+  void refusesOrdersWhileLegsOfSummaryAreLost() throws Exception {
+    String fill = model.fillOrder(spread, 100, "442=3");
+    session.awaitProcessing();
+    breakConnection();
+    sendLegs(fill, "");
+    session.clearStore();
+    restoreConnection();
+    assertRefusingOrders();
+    sendLegs(fill, "");
+    assertTrading(100, 0);
+  }
+
   /** Returns the summary, and sends nothing. */
   private String createFill(long quantity) {
     spread.filledQuantity += quantity;

@@ -142,6 +142,87 @@ class GatewayIdentityTest extends VenueModelFixture {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "true, false, true",
+    "true, true, true",
+    "false, false, true",
+    "false, true, true",
+    "true, false, false",
+    "true, true, false"
+  })
+  void changeOfForeignOrderWithOwnClientIdReleasesNothing(
+      boolean isCanceled, boolean hasSameTerms, boolean isAcknowledged) throws Exception {
+    startGateway();
+    ModelOrder ownOrder = placeOrder("a", 100);
+    ModelOrder order = model.createOrder("a", hasSameTerms ? book : createOtherBook(), 5);
+    if (isAcknowledged) {
+      model.sendReport(order, "0", "");
+    }
+    if (isCanceled) {
+      order.clientId = "c";
+      model.endOrder(order, "4", "41=a");
+    } else {
+      model.replaceOrder(order, "c", "");
+    }
+    assertTrading(0, hasSameTerms && !isCanceled ? 105 : 100);
+    model.fillOrder(ownOrder, 100, "");
+    assertTrading(100, hasSameTerms && !isCanceled ? 5 : 0);
+  }
+
+  @Test
+  void haltsForReplacementThatFitsTwoOpenOrders() throws Exception {
+    startGateway();
+    placeOrder("a", 100);
+    ModelOrder order = model.acceptOrder("a", book, 5);
+    order.orderId += "b";
+    model.replaceOrder(order, "c", "");
+    assertRefusingOrders();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unacceptedForeignOrderWithOwnClientIdReleasesNothing(boolean isRejected) throws Exception {
+    startGateway();
+    session.requestHandler = _ -> {};
+    placeOrder("a", 100);
+    ModelOrder order = model.createOrder("a", book, -5);
+    model.sendReport(order, isRejected ? "8" : "A", isRejected ? "39=8|37=NONE" : "39=A");
+    assertTrading(0, 100);
+    model.sendReport(order, "0", "");
+    assertTrading(0, 105);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void booksForeignOrderWithClientIdOfRejectedOneInItsAccount(boolean isAcknowledged)
+      throws Exception {
+    startGateway();
+    long otherBook = createOtherBook();
+    session.requestHandler = _ -> model.endOrder(model.createOrder("a", otherBook, 5), "8", "");
+    gateway.submitOrder(new Order("a", otherBook, INSTRUMENT, 5, PRICE));
+    session.awaitProcessing();
+    ModelOrder order = model.createOrder("a", book, 100);
+    if (isAcknowledged) {
+      model.sendReport(order, "0", "");
+      assertTrading(0, 100);
+    }
+    model.fillOrder(order, 40, "");
+    assertTrading(40, 60);
+  }
+
+  @Test
+  void lateLastFillLeavesIncreasedOrderReserved() throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder("m", book, 100);
+    order.filledQuantity = 100;
+    String trade = model.createReport(order, "F", "32=100|31=1");
+    order.quantity = 200;
+    model.replaceOrder(order, "n", "");
+    model.resendReport(trade, "");
+    assertTrading(100, 100);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"D", "0"})
   void reservesOrderAfterEachRenewal(String renewalType) throws Exception {
     startGateway();

@@ -15,13 +15,19 @@ final class ReportCopies {
   /**
    * The report that booked an execution. The row key is {@link ReportArguments#sharedId}. A row
    * whose key also has a session id holds only the {@code sequence} of which that session has had a
-   * copy.
+   * copy. Further rows are those of {@link UnmatchedTrades} and of {@link #replaceQuantity}.
    *
    * @param reserved whether its session placed the order
    * @param sequence the book's update counter at that report
+   * @param quantity an amended trade's signed quantity in its position
    */
   record FirstReport(
-      long sessionId, int tradeDay, boolean dropCopy, boolean reserved, long sequence) {}
+      long sessionId,
+      int tradeDay,
+      boolean dropCopy,
+      boolean reserved,
+      long sequence,
+      long quantity) {}
 
   static final Table<FirstReport> TABLE =
       Table.ofReplicasOnly("risk.report_copies", FirstReport.class, OrderState.CLOSED_RETENTION);
@@ -32,8 +38,30 @@ final class ReportCopies {
   private static final BooleanField<FirstReport> DROP_COPY = SCHEMA.getBooleanField("dropCopy");
   private static final BooleanField<FirstReport> RESERVED = SCHEMA.getBooleanField("reserved");
   private static final LongField<FirstReport> SEQUENCE = SCHEMA.getLongField("sequence");
+  private static final LongField<FirstReport> QUANTITY = SCHEMA.getLongField("quantity");
 
   private ReportCopies() {}
+
+  /**
+   * Records an amendment of the trade that was booked at {@code tradeSequence}, and returns the
+   * quantity that it replaces. That is {@code knownQuantity} unless the caller has missed an
+   * amendment that another session or processor has applied.
+   */
+  static long replaceQuantity(
+      ProcessorContext context,
+      long instrument,
+      long tradeSequence,
+      long knownQuantity,
+      long newQuantity) {
+    if (tradeSequence == 0) {
+      return knownQuantity;
+    }
+    Row<FirstReport> row =
+        context.getRow(TABLE, StringKeys.formatKey(tradeSequence).append(' ').append(instrument));
+    long quantity = row.exists() ? row.getLong(QUANTITY) : knownQuantity;
+    row.setLong(QUANTITY, newQuantity);
+    return quantity;
+  }
 
   /** Returns the update in which another session's report booked this execution. */
   static long getSequence(ProcessorContext context, Value<ReportArguments> report) {
@@ -57,6 +85,20 @@ final class ReportCopies {
     int tradeDay = report.getInt(ReportArguments.TRADE_DAY);
     boolean isDropCopy = report.getBoolean(ReportArguments.DROP_COPY);
     boolean isReserved = order != null && order.getBoolean(OrderState.RESERVED);
+    Row<FirstReport> unmatched = UnmatchedTrades.findRow(context, report);
+    if (unmatched != null && unmatched.exists()) {
+      // The trade processor has booked the trade under another session's id.
+      if (!first.exists()
+          && !unmatched.getBoolean(DROP_COPY)
+          && unmatched.getLong(SEQUENCE) != sequence) {
+        if (unmatched.getInt(TRADE_DAY) == tradeDay) {
+          first.set(unmatched.get());
+        } else if (isDropCopy) {
+          return RiskStatus.EXECUTION_ID_REUSED;
+        }
+      }
+      unmatched.delete();
+    }
     boolean isOtherSession = first.getLong(SESSION_ID) != sessionId;
     if (first.exists()
         && (isOtherSession || isDropCopy != first.getBoolean(DROP_COPY))
@@ -78,6 +120,9 @@ final class ReportCopies {
     first.setBoolean(DROP_COPY, isDropCopy);
     first.setBoolean(RESERVED, isReserved);
     first.setLong(SEQUENCE, sequence);
+    if (unmatched != null && isDropCopy) {
+      unmatched.set(first.get());
+    }
     return RiskStatus.APPLIED;
   }
 

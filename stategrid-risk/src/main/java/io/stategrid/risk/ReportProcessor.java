@@ -217,10 +217,11 @@ final class ReportProcessor {
     if (directTrade != null) {
       trade.setLong(SEQUENCE, directTrade.getLong(TradeProcessors.SEQUENCE));
       if (ReportCopies.claimExecution(context, report, namedOrder, trade.getLong(SEQUENCE))
-          != RiskStatus.APPLIED) {
+              != RiskStatus.APPLIED
+          && ReportCopies.getSequence(context, report) != trade.getLong(SEQUENCE)) {
         return RiskStatus.EXECUTION_ID_REUSED; // Another session's report may have booked it too.
       }
-    } else if (!changePosition(context, report, namedOrder, trade, quantity, sequence)) {
+    } else if (!changePosition(context, report, namedOrder, trade, 0, sequence)) {
       return RiskStatus.EXECUTION_ID_REUSED;
     }
     boolean isReversed =
@@ -229,7 +230,14 @@ final class ReportProcessor {
             : !isApplied && mirror.isBusted(context, report, executionId, tradeId, quantity);
     trade.setString(EXECUTION_ID, executionId);
     mirror.storeTrade(
-        context, report, executionId, tradeId, quantity, true, isBusted || isReversed);
+        context,
+        report,
+        executionId,
+        tradeId,
+        quantity,
+        true,
+        isBusted || isReversed,
+        trade.getLong(SEQUENCE));
     if (order != null) {
       order.setLong(
           OrderState.TRADE_SEQUENCE,
@@ -349,7 +357,8 @@ final class ReportProcessor {
       if (mirror.isBusted(context, report, correctionId, tradeId, quantity)) {
         trade.setBoolean(BUSTED, true);
       }
-      mirror.storeTrade(context, report, correctionId, tradeId, quantity, false, true);
+      mirror.storeTrade(
+          context, report, correctionId, tradeId, quantity, false, true, trade.getLong(SEQUENCE));
     }
     mirror.storeTrade(
         context,
@@ -358,18 +367,18 @@ final class ReportProcessor {
         tradeId,
         isBust ? trade.getLong(QUANTITY) : newQuantity,
         trade.getBoolean(APPLIED),
-        isBust);
+        isBust,
+        trade.getLong(SEQUENCE));
     result.setBoolean(ReportResult.UNCERTAIN, hasTotal && !isBust && trade.getBoolean(BUSTED));
-    long quantityChange =
-        Math.subtractExact(newQuantity, trade.getBoolean(BUSTED) ? 0 : trade.getLong(QUANTITY));
+    long oldQuantity = trade.getBoolean(BUSTED) ? 0 : trade.getLong(QUANTITY);
     trade.setLong(QUANTITY, newQuantity);
     trade.setBoolean(BUSTED, isBust);
     trade.setBoolean(REWRITTEN, true);
-    if (!changePosition(context, report, namedOrder, trade, quantityChange, sequence)) {
+    if (!changePosition(context, report, namedOrder, trade, oldQuantity, sequence)) {
       return RiskStatus.EXECUTION_ID_REUSED;
     }
     if (order != null) {
-      ReportedOrders.applyReport(order, report, quantityChange);
+      ReportedOrders.applyReport(order, report, Math.subtractExact(newQuantity, oldQuantity));
     }
     return RiskStatus.APPLIED;
   }
@@ -474,7 +483,7 @@ final class ReportProcessor {
       Value<ReportArguments> report,
       @Nullable Row<OrderState> order,
       Row<Report> trade,
-      long quantityChange,
+      long oldQuantity,
       long sequence) {
     if (report.getBoolean(ReportArguments.SUMMARY)) {
       return true;
@@ -489,17 +498,34 @@ final class ReportProcessor {
     Row<Position> position =
         context.getRow(Position.TABLE, report.getLong(ReportArguments.INSTRUMENT));
     long price = report.getLong(ReportArguments.TRADE_PRICE);
-    if (report.getEnum(ReportArguments.TYPE) == ReportType.BUST) {
-      PositionRows.subtractTrade(
-          context, position, Math.negateExact(quantityChange), price, sequence);
-    } else if (report.getEnum(ReportArguments.TYPE) == ReportType.CORRECTION) {
-      PositionRows.correctTrade(
-          context, position, quantityChange, price, trade.getLong(SEQUENCE), sequence);
-    } else {
-      PositionRows.addTrade(context, position, quantityChange, price, sequence);
+    long quantity = trade.getLong(QUANTITY);
+    if (report.getEnum(ReportArguments.TYPE) == ReportType.TRADE) {
+      PositionRows.addTrade(context, position, quantity, price, sequence);
       trade.setLong(SEQUENCE, sequence);
+      return true;
     }
-    return true;
+    long bookedQuantity =
+        ReportCopies.replaceQuantity(
+            context,
+            report.getLong(ReportArguments.INSTRUMENT),
+            trade.getLong(SEQUENCE),
+            oldQuantity,
+            quantity);
+    if (report.getEnum(ReportArguments.TYPE) == ReportType.BUST) {
+      // The bust processor records nothing if it gets the id of a correction.
+      PositionRows.subtractTrade(
+          context, position, oldQuantity == 0 ? 0 : bookedQuantity, price, sequence);
+      return true;
+    }
+    PositionRows.correctTrade(
+        context,
+        position,
+        Math.subtractExact(quantity, oldQuantity),
+        price,
+        trade.getLong(SEQUENCE),
+        sequence);
+    // The amendment that this session has missed may be the newer one.
+    return bookedQuantity == oldQuantity;
   }
 
   private static long getSignedQuantity(Value<ReportArguments> report) {

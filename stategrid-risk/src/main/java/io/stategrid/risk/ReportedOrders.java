@@ -101,7 +101,8 @@ final class ReportedOrders {
     }
     long difference = cumulativeQuantity - order.getLong(CUMULATIVE);
     return switch (report.getEnum(ReportArguments.TYPE)) {
-      case TRADE -> difference > 0;
+      case TRADE ->
+          difference > 0 || (difference == 0 && isFilled(report) && order.getLong(LEAVES) > 0);
       case BUST -> difference < 0;
       case CORRECTION -> difference != 0;
       case STATUS, DELAYED_STATUS ->
@@ -270,8 +271,15 @@ final class ReportedOrders {
     }
     long leavesQuantity = report.getLong(ReportArguments.LEAVES);
     return leavesQuantity == 0
-        ? report.getBoolean(ReportArguments.DONE_FOR_DAY)
+        ? report.getBoolean(ReportArguments.DONE_FOR_DAY) || isFilled(report)
         : leavesQuantity > 0 && leavesQuantity < order.getLong(LEAVES);
+  }
+
+  /** A replacement may since have increased the quantity of a filled order. */
+  private static boolean isFilled(Value<ReportArguments> report) {
+    return report.getLong(ReportArguments.CUMULATIVE) > 0
+        && report.getLong(ReportArguments.ORDER_QUANTITY)
+            == report.getLong(ReportArguments.CUMULATIVE);
   }
 
   private static boolean isStatusReply(Value<ReportArguments> report) {

@@ -237,6 +237,7 @@ public final class RiskModel {
             PriceLevels.TABLE,
             BookValuation.TABLE,
             SpreadLegs.TABLE,
+            ForeignLegs.TABLE,
             ReportCopies.TABLE,
             VenueSession.TABLE,
             VenueSession.Book.TABLE,

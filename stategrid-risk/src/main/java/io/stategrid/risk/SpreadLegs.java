@@ -45,13 +45,15 @@ final class SpreadLegs {
 
   private SpreadLegs() {}
 
-  /** The legs of a foreign order need not name it, so only a reserved order waits for them. */
   static void addTrade(
       ProcessorContext context, Row<OrderState> order, Value<ReportArguments> report) {
     boolean isLeg = report.getBoolean(ReportArguments.LEG);
     if (!(isLeg || report.getBoolean(ReportArguments.SUMMARY))
-        || report.getEnum(ReportArguments.TYPE) != ReportType.TRADE
-        || !order.getBoolean(OrderState.RESERVED)) {
+        || report.getEnum(ReportArguments.TYPE) != ReportType.TRADE) {
+      return;
+    }
+    if (!order.getBoolean(OrderState.RESERVED)) {
+      ForeignLegs.addTrade(context, order, report.get());
       return;
     }
     Row<Spread> row = StringKeys.getRow(context, TABLE, report, ReportArguments.ORDER_ID);

@@ -83,13 +83,15 @@ final class TradeMirror {
       String tradeId,
       long quantity,
       boolean isBooked,
-      boolean isBusted) {
+      boolean isBusted,
+      long sequence) {
     if (!executionId.isEmpty()) {
       Row<Trade> row = getRow(context, report, executionId);
       row.setLong(INSTRUMENT, report.getLong(ReportArguments.INSTRUMENT));
       row.setLong(QUANTITY, quantity);
       row.setBoolean(BOOKED, isBooked);
       row.setBoolean(BUSTED, isBusted);
+      row.setLong(TradeProcessors.SEQUENCE, sequence);
       row.setBoolean(TradeProcessors.UNCOUNTED, false);
       row.setInt(TradeProcessors.ORDER_HASH, 0);
       row.setInt(REPORT_HASH, computeHash(tradeId));

@@ -21,7 +21,7 @@ final class TradeProcessors {
    * @param reportHash identifies the report processor's row of this trade; 0 if it has none
    * @param uncounted whether the trade processor booked it without an order
    * @param orderHash identifies the order for which the trade processor booked it, or is 0
-   * @param sequence the book's update counter when the trade processor booked it, or 0
+   * @param sequence the book's update counter when it was booked, or 0
    */
   record Trade(
       long instrument,
@@ -80,8 +80,13 @@ final class TradeProcessors {
     } else {
       long sequence = BookRows.getSequence(exposure, limit) + 1;
       addToOrder(context, arguments, instrument, quantity, false, sequence);
-      PositionRows.addTrade(
-          context, position, quantity, arguments.getLong(TradeArguments.PRICE), sequence);
+      long tradeSequence = UnmatchedTrades.claimTrade(context, arguments, sequence);
+      if (tradeSequence == sequence) {
+        PositionRows.addTrade(
+            context, position, quantity, arguments.getLong(TradeArguments.PRICE), sequence);
+      } else {
+        BookRows.writeExposure(exposure, exposure.getLong(BookExposure.EXPOSURE), sequence);
+      }
       trade.setLong(INSTRUMENT, instrument);
       trade.setLong(QUANTITY, quantity);
       trade.setBoolean(BOOKED, true);
@@ -91,7 +96,7 @@ final class TradeProcessors {
           trade.getBoolean(UNCOUNTED)
               ? 0
               : TradeMirror.computeHash(StringKeys.copyKey(arguments, TradeArguments.ORDER_ID)));
-      trade.setLong(SEQUENCE, sequence);
+      trade.setLong(SEQUENCE, tradeSequence);
     }
     BookRows.reportPosition(position, result);
     BookRows.finishUpdate(context, status, exposure, limit, result);
@@ -124,8 +129,10 @@ final class TradeProcessors {
       status = RiskStatus.UNKNOWN_TRADE;
     } else {
       long sequence = BookRows.getSequence(exposure, limit) + 1;
+      long bookedQuantity =
+          ReportCopies.replaceQuantity(context, instrument, trade.getLong(SEQUENCE), quantity, 0);
       PositionRows.subtractTrade(
-          context, position, quantity, arguments.getLong(TradeArguments.PRICE), sequence);
+          context, position, bookedQuantity, arguments.getLong(TradeArguments.PRICE), sequence);
       addToOrder(context, arguments, instrument, quantity, true, sequence);
       trade.setLong(INSTRUMENT, instrument);
       trade.setLong(QUANTITY, quantity);

@@ -179,7 +179,7 @@ class RiskModelTest {
             .build();
     Duration week = Duration.ofDays(7);
     assertEquals(
-        List.of(week, week, week, week, week, retention, retention, retention),
+        List.of(week, week, week, week, week, week, retention, retention, retention),
         config.getTables().stream()
             .map(table -> table.getRetention())
             .filter(Objects::nonNull)

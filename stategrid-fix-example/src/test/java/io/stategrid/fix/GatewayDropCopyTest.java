@@ -1,0 +1,117 @@
+package io.stategrid.fix;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.stategrid.fix.VenueModel.ModelOrder;
+import io.stategrid.risk.TradeArguments;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An own order of 100, whose executions a second session receives as drop copies. */
+class GatewayDropCopyTest extends VenueModelFixture {
+  private SocketVenue copySession;
+  private OrderGateway copyGateway;
+  private ModelOrder order;
+
+  @BeforeEach
+  void startSessions() throws Exception {
+    startGateway();
+    copySession = new SocketVenue("COPY" + book);
+    copyGateway = createGateway(grid, copySession, "TargetCompID=COPY" + book);
+    copySession.awaitProcessing();
+    order = placeOrder("a", 100);
+  }
+
+  @AfterEach
+  void stopCopySession() throws Exception {
+    copySession.close();
+    copyGateway.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void copiesOnTwoFurtherSessionsHaltNothing(int firstIndex) throws Exception {
+    try (SocketVenue thirdSession = new SocketVenue("THIRD" + book);
+        var _ = createGateway(grid, thirdSession, "TargetCompID=THIRD" + book)) {
+      SocketVenue[] targets = {session, copySession, thirdSession};
+      String[] reports = {
+        createExecution("F", 40, "17=t|32=40"),
+        createExecution("G", 30, "17=c|19=t|32=30"),
+        createExecution("H", 0, "17=b|19=c|32=30"),
+        createExecution("F", 100, "17=u|32=100")
+      };
+      int index = firstIndex;
+      for (String report : reports) {
+        sendReport(report, targets[index % 3], targets[(index + 1) % 3], targets[(index + 2) % 3]);
+        index++;
+      }
+      assertTrading(100, 0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bustProcessorAndCopyReverseTradeOnce(boolean isCopyFirst) throws Exception {
+    sendReport(createExecution("F", 40, "17=t|32=40"), session, copySession);
+    String bust = createExecution("H", 0, "17=b|19=t|32=40|39=4");
+    if (isCopyFirst) {
+      sendReport(bust, copySession);
+    }
+    grid.update(MODEL.getBustProcessor(), book, createTradeArguments(40));
+    sendReport(bust, copySession, session);
+    assertTrading(0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tradeProcessorAndCopyBookTradeOnce(boolean isCopyFirst) throws Exception {
+    String trade = createExecution("F", 100, "17=t|32=100");
+    if (isCopyFirst) {
+      sendReport(trade, copySession);
+    }
+    grid.update(MODEL.getTradeProcessor(), book, createTradeArguments(100));
+    sendReport(trade, copySession);
+    assertTrading(100, 0);
+    sendReport(trade, session);
+    assertTrading(100, 0);
+  }
+
+  @Test
+  void bustReversesQuantityThatOnlyOtherSessionHasCorrected() throws Exception {
+    sendReport(createExecution("F", 90, "17=t|32=90"), session, copySession);
+    sendReport(createExecution("G", 10, "17=c|19=t|32=10"), session);
+    sendReport(createExecution("H", 0, "17=b|19=t|32=10|39=4"), copySession, session);
+    assertTrading(0, 0);
+  }
+
+  /** Either correction may be the newer one. */
+  @Test
+  void haltsForCorrectionOfTradeThatOnlyOtherSessionHasCorrected() throws Exception {
+    sendReport(createExecution("F", 90, "17=t|32=90"), session, copySession);
+    sendReport(createExecution("G", 10, "17=c|19=t|32=10"), session);
+    sendReport(createExecution("G", 20, "17=d|19=t|32=20"), copySession);
+    assertRefusingOrders();
+    assertEquals(10, getQuantity(INSTRUMENT));
+  }
+
+  private String createExecution(String type, long filledQuantity, String overrides) {
+    order.filledQuantity = filledQuantity;
+    return model.createReport(order, type, "31=1|75=20270108|" + overrides);
+  }
+
+  private TradeArguments createTradeArguments(long quantity) {
+    String sessionName = venue.getGatewaySessionId().toString();
+    return new TradeArguments(
+        INSTRUMENT, quantity, PRICE, sessionName + "/20270108/t", sessionName + "/a");
+  }
+
+  private void sendReport(String report, SocketVenue... targets) throws InterruptedException {
+    for (SocketVenue target : targets) {
+      target.sendMessage("8", report + (target.equals(session) ? "" : "|797=Y"));
+      target.awaitProcessing();
+    }
+  }
+}

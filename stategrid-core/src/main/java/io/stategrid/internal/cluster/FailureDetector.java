@@ -143,7 +143,7 @@ final class FailureDetector {
     long elapsedNs = newNowNs - nowNs;
     nowNs = newNowNs;
     accusationDelay.update(elapsedNs, getFreshHeartbeats());
-    detectStalledStorage();
+    detectStalledStorage(state);
     detectSlowDisk(state);
     detectDegradedLinks(state);
     long hostCount = countUnblamedOwnerHosts(state);
@@ -348,16 +348,23 @@ final class FailureDetector {
     return hasNewReport || history.stallDurationNs > 0;
   }
 
-  /** A stall that has outlasted the longer timeout no longer suggests a cause that others share. */
-  private void detectStalledStorage() {
-    long stalledCount =
+  /**
+   * A stall that has outlasted the longer timeout no longer suggests a cause that other hosts
+   * share. Processes that await their admission count too, because all do after a restart.
+   */
+  private void detectStalledStorage(ClusterState state) {
+    long hostCount =
         histories.values().stream()
             .filter(history ->
                 hasStallReport(history)
                     ? history.stallDurationNs < MIN_SHARED_STALL_DURATION_NS
                     : nowNs < history.stalledUntilNs)
+            .map(history -> Objects.requireNonNull(history.heartbeat).sender())
+            .map(sender -> Objects.requireNonNullElse(state.findMember(sender.memberId()), sender))
+            .map(Member::hostName)
+            .distinct()
             .count();
-    long minDurationNs = stalledCount > 1 ? MIN_SHARED_STALL_DURATION_NS : MIN_STALL_DURATION_NS;
+    long minDurationNs = hostCount > 1 ? MIN_SHARED_STALL_DURATION_NS : MIN_STALL_DURATION_NS;
     for (History history : histories.values()) {
       if (hasStallReport(history) && history.stallDurationNs >= minDurationNs) {
         history.stalledUntilNs = nowNs + STALL_MEMORY_NS;

@@ -278,10 +278,7 @@ class DegradedHostTest {
 
   @Test
   void primaryRolesLeaveSlowDiskThatTwoOwnersOfOneHostShare() {
-    try (CounterCluster grid =
-        new CounterCluster(1, 4, builder -> builder.setOwnersPerHost(2).setPartitionCount(16))) {
-      grid.addVoterProcesses();
-      grid.cluster.runFor(Duration.ofSeconds(10));
+    try (CounterCluster grid = startTwoOwnersPerHost()) {
       SimulatedHost slowHost = grid.getPrimary().getHost();
       SimulatedProcess caller = grid.getReplicas().getLast();
       slowHost.getProcesses().forEach(each -> each.getDisk().setLatency(400_000_000, 400_000_001));
@@ -298,6 +295,27 @@ class DegradedHostTest {
       for (PartitionInfo partition : caller.getClusterStatus().partitions()) {
         assertNotEquals(slowHost, grid.cluster.findProcess(partition.primaryMemberId()).getHost());
       }
+    }
+  }
+
+  @Test
+  void rolesLeaveFullDiskThatTwoOwnersOfOneHostShare() {
+    try (CounterCluster grid = startTwoOwnersPerHost()) {
+      SimulatedProcess caller = grid.getReplicas().getLast();
+
+      grid.getPrimary().getHost().getProcesses().forEach(each -> each.getDisk().setFull(true));
+
+      for (int routingKey = 2; routingKey < 100; routingKey++) {
+        var _ =
+            caller
+                .getClient()
+                .updateAsync(
+                    grid.increment,
+                    routingKey,
+                    new CounterCluster.Counter(1, CounterCluster.Ending.RETURN.name()));
+      }
+      assertIncrementWithin(grid, caller, 1, Duration.ofSeconds(1));
+      grid.cluster.runUntil(() -> countReplicaHolders(grid) == 6, Duration.ofSeconds(1));
     }
   }
 
@@ -357,6 +375,14 @@ class DegradedHostTest {
 
       grid.assertIncrementReturns(survivor, value);
     }
+  }
+
+  private static CounterCluster startTwoOwnersPerHost() {
+    CounterCluster grid =
+        new CounterCluster(1, 4, builder -> builder.setOwnersPerHost(2).setPartitionCount(16));
+    grid.addVoterProcesses();
+    grid.cluster.runFor(Duration.ofSeconds(10));
+    return grid;
   }
 
   /** The partition table makes the cluster state longer than one segment of 1,500 bytes. */

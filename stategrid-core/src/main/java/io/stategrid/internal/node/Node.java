@@ -149,6 +149,8 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               resolver,
               this);
       context.addProblemSource(cluster::collectProblems);
+      context.addProblemSource(
+          consumer -> subscriber.collectProblems(cluster.getStatus(), consumer));
     } catch (RuntimeException | Error exception) {
       directory.close();
       rowMemory.close();

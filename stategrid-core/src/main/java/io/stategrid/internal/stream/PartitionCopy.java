@@ -104,6 +104,11 @@ public final class PartitionCopy implements LogSink {
     return behindDurationNs > STALL_TIMEOUT_NS;
   }
 
+  /** Returns whether this copy has received frames, but none for seconds. */
+  boolean hasSilentPrimary() {
+    return epoch > 0 && context.getRunTimeNs() - lastFrameRunTimeNs > STALL_TIMEOUT_NS;
+  }
+
   public LogFollower getFollower() {
     return follower;
   }

@@ -1,5 +1,6 @@
 package io.stategrid.internal.stream;
 
+import io.stategrid.ClusterStatus;
 import io.stategrid.MemberProblem;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.cluster.ClusterState;
@@ -45,7 +46,6 @@ public final class StreamSubscriber {
     Arrays.setAll(copies, id -> new PartitionCopy(context, id, memory, reader, fetchScheduler));
     readLeadMonitor = new ReadLeadMonitor(context, reader, copies);
     context.addProblemSource(readLeadMonitor);
-    context.addProblemSource(this::collectProblems);
   }
 
   public PartitionCopy getCopy(int partitionId) {
@@ -111,16 +111,27 @@ public final class StreamSubscriber {
     }
   }
 
-  private void collectProblems(Consumer<MemberProblem> consumer) {
+  /** Reports the copies that lag. Missing frames count unless {@code status} explains them. */
+  public void collectProblems(ClusterStatus status, Consumer<MemberProblem> consumer) {
     int[] partitionIds =
-        IntStream.range(0, copies.length).filter(id -> copies[id].isStalled()).toArray();
+        IntStream.range(0, copies.length)
+            .filter(id ->
+                copies[id].isStalled()
+                    || (copies[id].hasSilentPrimary() && isAvailable(status, id)))
+            .toArray();
     if (partitionIds.length > 0) {
       consumer.accept(
           MemberProblem.createWarning(
               MemberProblem.Kind.COPY_BEHIND,
-              "its copies of %d partitions have been loading or missing changes for seconds, first partitionId=%d. Until they catch up, their reads are forwarded, their scans throw and their subscriptions wait."
+              "its copies of %d partitions have been loading, missing changes or without frames from a primary for seconds, first partitionId=%d. Until they catch up, their reads are forwarded, their scans throw and their subscriptions wait."
                   .formatted(partitionIds.length, partitionIds[0])));
     }
+  }
+
+  private static boolean isAvailable(ClusterStatus status, int partitionId) {
+    return status.coordinatorMemberId() != 0
+        && !status.partitions().isEmpty()
+        && status.partitions().get(partitionId).unavailableReason() == null;
   }
 
   /** Decodes and validates a whole frame into {@link #sections}, and returns their number. */

@@ -180,6 +180,21 @@ class CutLinkTest {
     assertEquals(List.of(), listProblemKinds());
   }
 
+  @Test
+  void copyThatReceivesNoFramesIsReported() {
+    CounterCluster.dropFrames(reader);
+    grid.assertIncrementReturns(primary, 1);
+
+    grid.cluster.runFor(Duration.ofSeconds(5));
+
+    assertEquals(List.of(MemberProblem.Kind.COPY_BEHIND), listProblemKinds());
+
+    reader.interceptMessages(reader.getNode());
+    grid.cluster.runFor(Duration.ofSeconds(1));
+
+    assertEquals(List.of(), listProblemKinds());
+  }
+
   private static void assertWritesAndReadsAllPartitions(
       CounterCluster target, SimulatedProcess caller) {
     for (long routingKey = 0; routingKey < 30; routingKey++) {

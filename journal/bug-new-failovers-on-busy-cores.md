@@ -10,4 +10,5 @@
 - **Likely cause:** such a pause, or an equally long wait for a core. No single failover was traced to its pause.
 - **Why nothing changed:** other members cannot tell a paused primary from a crashed one, and replacing it is the design. No run had a
   violation. A longer lease would slow every real failover; `lease_duration` sets it.
-- **Test:** none. It needs 32 saturated cores, and shows in about half of the runs.
+- **Test:** `SaturationTest.garbageCollectionOf100MsCausesNoFailover`, expected to fail, simulates the likely cause. Real processes need 32 saturated
+  cores, and show it in about half of the runs.

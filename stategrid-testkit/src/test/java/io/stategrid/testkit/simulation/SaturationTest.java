@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** What happens to the roles of an owner whose agent cannot keep up. */
 class SaturationTest {
@@ -36,6 +38,23 @@ class SaturationTest {
       grid.cluster.runUntil(() -> countPrimaries(owner) == PARTITIONS_PER_OWNER, TIMEOUT);
       assertEquals(ownerTakeoverCount + 1, getStatistic(owner, "transport_relay_takeovers"));
       grid.assertIncrementReturns(sibling, 2);
+      for (SimulatedProcess process : grid.cluster.getProcesses()) {
+        assertEquals(0, getStatistic(process, "cluster_failovers"));
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N40: the backups cannot tell a pause that outlasts the lease from a crash",
+      withExceptions = AssertionFailedError.class)
+  void garbageCollectionOf100MsCausesNoFailover() {
+    try (CounterCluster grid = startCluster()) {
+      for (SimulatedProcess process : grid.cluster.getProcesses()) {
+        process.pause(100_000_000);
+        grid.cluster.runFor(Duration.ofSeconds(5));
+      }
+
       for (SimulatedProcess process : grid.cluster.getProcesses()) {
         assertEquals(0, getStatistic(process, "cluster_failovers"));
       }

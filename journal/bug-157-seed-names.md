@@ -12,8 +12,8 @@ IPv6 and names of both families, it got no answer.
 IPv6, each with its own socket. It takes the family of the addresses that the members advertise. `--local-address` also selects the family.
 
 **Other options.** Both families' addresses in one seed list would count every seed twice, and half of them as silent. The family that
-answers is not enough, since a member on `[::]` answers over both. Before `init` nothing else is known, so for such members that
-command still needs a member's settings; it names the two differing seed lists.
+answers is not enough, since a member on `[::]` answers over both. Nor is the member list, which is empty before `init`: that first fix left
+`init` failing for such members. So each reply now carries its sender's advertised address.
 
 **Cost.** With such names, one more round trip, and 1 s more if the members use IPv6.
 

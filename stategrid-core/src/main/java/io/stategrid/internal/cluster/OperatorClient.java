@@ -26,6 +26,7 @@ public final class OperatorClient {
   private final Request request;
   private long nextSendNs = Long.MIN_VALUE;
   private @Nullable OperatorView view;
+  private @Nullable InetSocketAddress responderAddress;
 
   /** Creates a client whose {@code requestId} differs from earlier ones on {@code transport}. */
   public OperatorClient(
@@ -67,10 +68,16 @@ public final class OperatorClient {
     return view;
   }
 
+  /** Returns the address that the last answering member advertises, or null before any answer. */
+  public @Nullable InetSocketAddress getResponderAddress() {
+    return responderAddress;
+  }
+
   private void onReply(Reply reply) {
     if (reply.requestId() != request.requestId() || (view != null && view.hasCoordinator())) {
       return;
     }
+    responderAddress = reply.advertisedAddress();
     Proposal committed = reply.committed();
     if (committed != null) {
       if (view != null

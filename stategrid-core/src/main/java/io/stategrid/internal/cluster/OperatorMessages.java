@@ -3,6 +3,7 @@ package io.stategrid.internal.cluster;
 import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.WireReader;
 import io.stategrid.internal.consensus.WireWriter;
+import java.net.InetSocketAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +34,14 @@ final class OperatorMessages {
 
   /** The answering member's view from before the command took effect. */
   record Reply(
-      long requestId, long memberId, long coordinatorMemberId, @Nullable Proposal committed) {
+      long requestId,
+      long memberId,
+      long coordinatorMemberId,
+      InetSocketAddress advertisedAddress,
+      @Nullable Proposal committed) {
     void write(WireWriter writer) {
       writer.writeLong(requestId).writeLong(memberId).writeLong(coordinatorMemberId);
-      writer.writeBoolean(committed != null);
+      writer.writeAddress(advertisedAddress).writeBoolean(committed != null);
       if (committed != null) {
         committed.write(writer);
       }
@@ -47,6 +52,7 @@ final class OperatorMessages {
           reader.readLong(),
           reader.readLong(),
           reader.readLong(),
+          reader.readAddress(),
           reader.readBoolean() ? Proposal.read(reader) : null);
     }
   }

@@ -43,6 +43,7 @@ final class OperatorServer {
             request.requestId(),
             heartbeats.getSender().memberId(),
             view.getCoordinatorMemberId(),
+            heartbeats.getSender().address(),
             heartbeats.hasState() ? register.getCommitted() : null);
     channel.send(source, MessageType.OPERATOR_REPLY, reply::write);
   }

@@ -2,7 +2,6 @@ package io.stategrid.internal.operator;
 
 import io.stategrid.internal.cluster.OperatorClient;
 import io.stategrid.internal.cluster.OperatorCommand;
-import io.stategrid.internal.cluster.OperatorView;
 import io.stategrid.internal.cluster.SeedList;
 import io.stategrid.internal.transport.Transport;
 import java.net.InetAddress;
@@ -39,11 +38,12 @@ final class SeedProbe implements AutoCloseable {
       targets = seeds.getAddresses();
       client = new OperatorClient(transport, targets, OperatorCommand.GET_STATUS, requestId);
     }
-    OperatorView view = client.pollView(nowNs);
-    if (view != null && !view.status().members().isEmpty()) {
+    client.pollView(nowNs);
+    InetSocketAddress responderAddress = client.getResponderAddress();
+    if (responderAddress != null) {
       // A member that binds the IPv6 wildcard answers over both versions, but advertises one.
-      answer = view.status().members().getFirst().address().getAddress();
-    } else if (view != null || transport.getLastRefusal() != null) {
+      answer = responderAddress.getAddress();
+    } else if (transport.getLastRefusal() != null) {
       answer = localAddress;
     }
     return answer;

@@ -343,7 +343,7 @@ public final class ClusterAgent {
     if (isIsolated) {
       return;
     }
-    heartbeats.setState(record, accepted.getAllVoters(), register.getCommittedVersion());
+    heartbeats.setState(record, accepted, register.getCommittedVersion());
     if (register.getCommitted() != null) {
       disseminator.setLatest(accepted);
     }
@@ -544,14 +544,14 @@ public final class ClusterAgent {
     long version = delta.suffix().ballot().version();
     Proposal proposal =
         version > register.getCommittedVersion() ? delta.applyTo(register.getCommitted()) : null;
-    if (proposal != null && isValid(proposal)) {
-      register.learn(proposal);
-    }
-    heartbeats.observeVersion(version);
     Voter sender = delta.coordinator();
     if (sender != null && sender.memberId() != self.memberId()) {
       heartbeats.observeCoordinator(sender, delta.suffix().ballot().term(), activeNs);
     }
+    if (proposal != null && heartbeats.canAdopt(view.decodeRecord(proposal)) && isValid(proposal)) {
+      register.learn(proposal);
+    }
+    heartbeats.observeVersion(version);
   }
 
   /** Keeps a value that this member could not use out of its register. */
@@ -630,7 +630,7 @@ public final class ClusterAgent {
       } else {
         disseminator.setLatest(proposal);
       }
-      heartbeats.setState(record, proposal.getAllVoters(), proposal.ballot().version());
+      heartbeats.setState(record, proposal, proposal.ballot().version());
       admission.onState(record.state(), activeNs);
       operatorRequests.onState(record.state(), self.memberId());
       linkProbe.onState(record.state());

@@ -4,6 +4,7 @@ import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.CatalogCodec;
 import io.stategrid.internal.cluster.Assignment.LogPosition;
 import io.stategrid.internal.cluster.HostCodec.Host;
+import io.stategrid.internal.consensus.Ballot;
 import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.WireFormatException;
 import io.stategrid.internal.consensus.WireReader;
@@ -26,7 +27,7 @@ import org.agrona.collections.Long2LongHashMap;
  * lineage | rollbackSource (both absent before format version 4)
  * nextCallerId | isStopping u8 | isStopped u8 | falseSuspicionScore | count | weight*
  * partitionCount | assignment*
- * savedVersion of the lineage (absent before format version 5)
+ * savedVersion | count | restoredMemberId* of the lineage (absent before format version 5)
  * lostState of the lineage (absent if it has none)
  *
  * assignment: hasActive u8 | set? | count | set* | count | replica* | isUnproven u8 | (epoch | index)?
@@ -83,7 +84,27 @@ record ClusterRecord(
 
   /** Returns whether the sender's committed state may have led to this one. */
   boolean descendsFrom(Heartbeat heartbeat) {
-    return lineage.includes(heartbeat.lineageHead().termId(), heartbeat.version(), state.version());
+    return lineage.includes(
+        heartbeat.lineageHead().termId(), heartbeat.lineageVersion(), state.version());
+  }
+
+  /**
+   * Returns the last state that is certainly committed, for a member that has accepted this record
+   * with {@code ballot} and knows of {@code committedVersion}.
+   */
+  Lineage.StateId findCommittedState(Ballot ballot, long committedVersion) {
+    long termId = lineage.getHead().termId();
+    if (committedVersion == ballot.version()) {
+      return new Lineage.StateId(termId, committedVersion);
+    }
+    // A later leader repeats the record under a new version, before it knows of any commit.
+    boolean isFirstProposal =
+        state.members().stream()
+            .anyMatch(member -> Lineage.getTermId(member.memberId(), ballot.term()) == termId);
+    return lineage.findStateBefore(
+        isFirstProposal || lineage.terms().isEmpty()
+            ? ballot.version()
+            : lineage.terms().getLast().firstVersion());
   }
 
   /** Returns whether the sender's state is from a rollback that this history has undone. */
@@ -121,6 +142,7 @@ record ClusterRecord(
     writer.writeList(partitionWeights, weight -> writer.writeVarint(weight));
     writer.writeList(state.assignments(), row -> writeAssignment(writer, row, references));
     writer.writeVarint(lineage.savedVersion());
+    writer.writeList(lineage.restoredMemberIds(), writer::writeLong);
     if (lineage.lostState() != null) {
       lineage.lostState().write(writer);
     }
@@ -165,7 +187,7 @@ record ClusterRecord(
     List<Assignment> assignments =
         reader.readList(() -> readAssignment(reader, formatVersion, members));
     if (formatVersion > LINEAGE_FORMAT_VERSION) {
-      lineage = lineage.withSavedVersion(reader.readVarint());
+      lineage = lineage.withDirectories(reader.readVarint(), reader.readList(reader::readLong));
     }
     if (!rollbackSource.isEmpty() && reader.hasRemaining()) {
       lineage = lineage.withLostState(Lineage.StateId.read(reader));

@@ -43,6 +43,13 @@ final class Coordinator {
    */
   private static final long MAX_VERSION_AGE_NS = 30_000_000_000L;
 
+  /**
+   * A restarted coordinator of several members plans nothing for this long, which exceeds the
+   * heartbeat interval. A running member with a later state thus reveals a restore before any
+   * partition opens.
+   */
+  private static final long RESTART_PLAN_DELAY_NS = 250_000_000;
+
   private final ReplicatedRegister register;
   private final ControlChannel channel;
   private final long memberId;
@@ -52,6 +59,7 @@ final class Coordinator {
   private final CatalogPlanner catalogPlanner;
   private final ClusterPlanner planner;
   private @Nullable Heartbeat divergedHeartbeat;
+  private long firstWorkNs = -1;
   private long plannedVersion;
   private long versionExpiryNs;
   private long lastPlanNs = -MIN_PLAN_GAP_NS;
@@ -74,7 +82,7 @@ final class Coordinator {
     this.channel = channel;
     this.memberId = memberId;
     term = register.getTerm();
-    lineageTermId = memberId + term;
+    lineageTermId = Lineage.getTermId(memberId, term);
     planner =
         new ClusterPlanner(
             memberId,
@@ -121,6 +129,12 @@ final class Coordinator {
    */
   int doWork(ClusterRecord record, long nowNs) {
     ClusterState state = record.state();
+    firstWorkNs = firstWorkNs < 0 ? nowNs : firstWorkNs;
+    if (nowNs - firstWorkNs < RESTART_PLAN_DELAY_NS
+        && state.members().size() > 1
+        && state.findMember(memberId) == null) {
+      return 0;
+    }
     if (nowNs < nextPlanNs && state.version() == plannedVersion) {
       return 0;
     }
@@ -153,7 +167,7 @@ final class Coordinator {
     List<Voter> voters = plan.voters();
     if (next.state().hasSameContent(state)
         && next.isStopped() == record.isStopped()
-        && next.lineage().rollbackCount() == record.lineage().rollbackCount()
+        && next.lineage().getHead().equals(record.lineage().getHead())
         && next.partitionWeights().equals(record.partitionWeights())
         && voters.equals(committed.voters())) {
       if (nowNs >= versionExpiryNs) {
@@ -196,7 +210,8 @@ final class Coordinator {
             lineage.terms(),
             diverged.lineageHead().rollbackCount() + 1,
             new Lineage.StateId(diverged.lineageHead().termId(), diverged.version()),
-            lineage.savedVersion()),
+            lineage.savedVersion(),
+            lineage.restoredMemberIds()),
         state.withRollbackSource(diverged.sender().formatName()));
   }
 

@@ -86,6 +86,9 @@ final class Discovery {
       observeNode(sender.toLocation(), nowNs);
     }
     if (isCompatible) {
+      if (heartbeat.hasFlag(Heartbeat.RESTARTED_VOTER)) {
+        sightings.markVoter(sender.toLocation());
+      }
       if (heartbeat.hasFlag(Heartbeat.NEEDS_STATE)
           && heartbeat.version() < register.getCommittedVersion()) {
         disseminator.sendLatest(sender.address(), nowNs);
@@ -135,8 +138,9 @@ final class Discovery {
         return;
       }
       channel.setClusterId(clusterId);
+      heartbeats.setHint(address);
     }
-    if (revealRestore(clusterId, reply)) {
+    if (revealRestore(clusterId, reply, nowNs)) {
       return;
     }
     if (clusterId != 0
@@ -159,13 +163,13 @@ final class Discovery {
 
   /**
    * Shows this member's state to the coordinator of a cluster that its own has replaced, and
-   * returns whether the reply is from one. Once its own cluster runs, {@link SplitBrainGuard} ends
-   * that one.
+   * returns whether the reply is from one. While its own cluster has a coordinator, {@link
+   * SplitBrainGuard} ends that one.
    */
-  private boolean revealRestore(long clusterId, HeartbeatReply reply) {
+  private boolean revealRestore(long clusterId, HeartbeatReply reply, long nowNs) {
     Proposal committed = register.getCommitted();
     Voter coordinator = reply.coordinator();
-    if (view.wasAdmitted()
+    if ((view.wasAdmitted() && heartbeats.getConfirmedCoordinator(nowNs) != null)
         || clusterId == channel.getClusterId()
         || coordinator == null
         || committed == null
@@ -194,7 +198,8 @@ final class Discovery {
             null,
             clusterId,
             0,
-            0);
+            0,
+            committed.ballot().version());
     channel.send(coordinator.address(), MessageType.HEARTBEAT, heartbeat::write);
     return true;
   }

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param replacedClusterId 0, or the receiver's cluster, from which the sender's was recovered
  * @param startVersion the version that the sender's directory held at its start, or 0
  * @param savedVersion the version that it has synced
+ * @param lineageVersion the version that {@code lineageHead} describes. It exceeds {@code version}
+ *     if the sender only holds a proposal that follows it.
  */
 record Heartbeat(
     Member sender,
@@ -45,7 +47,8 @@ record Heartbeat(
     @Nullable LossAcceptance lossAcceptance,
     long replacedClusterId,
     long startVersion,
-    long savedVersion) {
+    long savedVersion,
+    long lineageVersion) {
 
   static final int LEAVING = 1;
   static final int STOP_CLUSTER = 2;
@@ -61,6 +64,9 @@ record Heartbeat(
 
   /** The sender has never been able to read every partition, so its join may still fail. */
   static final int JOINING = 64;
+
+  /** The sender is not admitted yet, and its saved state names it as a voter. */
+  static final int RESTARTED_VOTER = 128;
 
   private static final long MIN_INTERVAL_NS = 40_000_000;
 
@@ -98,7 +104,8 @@ record Heartbeat(
         lossAcceptance,
         0,
         0,
-        0);
+        0,
+        version);
   }
 
   /** Returns the time between the heartbeats of a member that has nothing new to report. */
@@ -128,6 +135,7 @@ record Heartbeat(
       lossAcceptance.write(writer);
     }
     writer.writeVarint(replacedClusterId).writeVarint(startVersion).writeVarint(savedVersion);
+    writer.writeVarint(lineageVersion);
   }
 
   static Heartbeat read(WireReader reader, ReportCache reportCache, Catalog knownDeclarations) {
@@ -147,6 +155,7 @@ record Heartbeat(
         reader.readList(() -> Report.read(reader, partitionCount, reportCache)),
         reader.readBoolean() ? JoinRequest.read(reader, knownDeclarations) : null,
         reader.readBoolean() ? LossAcceptance.read(reader) : null,
+        reader.readVarint(),
         reader.readVarint(),
         reader.readVarint(),
         reader.readVarint());

@@ -54,6 +54,8 @@ final class HeartbeatSender {
   private @Nullable InetSocketAddress hint;
   private long coordinatorTerm;
   private long committedVersion;
+  private long stateClusterId;
+  private long lineageVersion;
   private long startVersion;
   private long savedVersion;
   private Lineage.Head lineageHead = Lineage.EMPTY.getHead();
@@ -72,6 +74,7 @@ final class HeartbeatSender {
   private long nextReportPollNs;
   private long coordinatorContactNs;
   private long indirectContactNs;
+  private long coordinatorChangeNs;
   private long firstUnansweredNs = -1;
 
   /** When this member first asked for a state after {@link #committedVersion}, or -1. */
@@ -127,16 +130,39 @@ final class HeartbeatSender {
   boolean isAncestorOf(ClusterRecord record) {
     return record
         .lineage()
-        .includes(lineageHead.termId(), committedVersion, record.state().version());
+        .includes(lineageHead.termId(), lineageVersion, record.state().version());
   }
 
   /**
-   * Returns whether this member is a restarted voter that has not heard of a coordinator. It must
-   * not ask others for a later state: if the voters run on old directories, adopting it would hide
-   * that.
+   * Returns whether this member may adopt {@code record}, which any process may have sent. Until a
+   * restarted member is admitted, that must be a state of its coordinator. A later state of an
+   * earlier one would hide that the voters run on old directories.
    */
-  private boolean isAwaitingElection() {
-    return coordinator == null && !isAdmitted() && Proposal.findIndex(voters, self.nodeId()) >= 0;
+  boolean canAdopt(ClusterRecord record) {
+    return !isRejoining()
+        || record.state().findMember(self.memberId()) != null
+        || (coordinator != null
+            && hasCoordinatorRunSinceStart()
+            && record.lineage().getHead().termId()
+                == Lineage.getTermId(coordinator.memberId(), coordinatorTerm));
+  }
+
+  /** Others still name a coordinator for a few heartbeat intervals after its crash. */
+  private boolean hasCoordinatorRunSinceStart() {
+    return isConfirmed || indirectContactNs - coordinatorChangeNs > COORDINATOR_TIMEOUT_NS;
+  }
+
+  /** Returns whether this member has restarted, is not admitted, and follows no recovery. */
+  private boolean isRejoining() {
+    return startVersion > 0 && !isAdmitted() && stateClusterId == channel.getClusterId();
+  }
+
+  private boolean isAwaitingCoordinator() {
+    return coordinator == null && isRejoining();
+  }
+
+  long getStartVersion() {
+    return startVersion;
   }
 
   long getCoordinatorTerm() {
@@ -150,11 +176,16 @@ final class HeartbeatSender {
   }
 
   /** Sets whom to contact. {@code newCommittedVersion} is 0 if the state is not committed. */
-  void setState(ClusterRecord record, List<Voter> newVoters, long newCommittedVersion) {
+  void setState(ClusterRecord record, Proposal proposal, long newCommittedVersion) {
     state = record.state();
     channel.setMembers(state.members());
-    lineageHead = record.lineage().getHead();
-    voters = newVoters;
+    Lineage lineage = record.lineage();
+    Lineage.StateId committed = record.findCommittedState(proposal.ballot(), newCommittedVersion);
+    lineageHead =
+        new Lineage.Head(committed.termId(), lineage.rollbackCount(), lineage.lostState());
+    lineageVersion = committed.version();
+    stateClusterId = record.clusterId();
+    voters = proposal.getAllVoters();
     List<Voter> remote = voters.stream().filter(voter -> !isOnOwnHost(voter)).toList();
     remoteVoters = 2 * remote.size() < voters.size() ? List.of() : remote;
     committedVersion = newCommittedVersion;
@@ -200,7 +231,7 @@ final class HeartbeatSender {
 
   /** Records that {@code version} is committed, and asks for it if this member lacks it. */
   void observeVersion(long version) {
-    if (isAwaitingElection()) {
+    if (isAwaitingCoordinator()) {
       return;
     }
     highestSeenVersion = Math.max(highestSeenVersion, version);
@@ -300,6 +331,7 @@ final class HeartbeatSender {
     if (term != coordinatorTerm || !leader.equals(coordinator)) {
       sendUrgently();
       isConfirmed = false;
+      coordinatorChangeNs = nowNs;
     }
     coordinator = leader;
     coordinatorTerm = term;
@@ -322,7 +354,10 @@ final class HeartbeatSender {
       firstUnansweredNs = nowNs;
     }
     boolean needsState =
-        !isAwaitingElection() && (committedVersion == 0 || highestSeenVersion > committedVersion);
+        !isAwaitingCoordinator()
+            && (committedVersion == 0 || highestSeenVersion > committedVersion);
+    boolean isRestartedVoter =
+        isRejoining() && voters.stream().anyMatch(voter -> self.answersFor(voter.nodeId()));
     return new Heartbeat(
         self,
         partitionCount,
@@ -335,13 +370,15 @@ final class HeartbeatSender {
         pauseMeter.getLongestPauseNs(),
         flags
             | (needsState ? Heartbeat.NEEDS_STATE : 0)
+            | (isRestartedVoter ? Heartbeat.RESTARTED_VOTER : 0)
             | (wasAnswered ? 0 : Heartbeat.NEVER_ANSWERED),
         collector.collectReports(),
         isAdmitted() || getCoordinator(nowNs) == null ? null : admission.getRequest(),
         lossAcceptance,
         0,
         startVersion,
-        savedVersion);
+        savedVersion,
+        lineageVersion);
   }
 
   /** Retries back off with the coordinator's silence, so that a long outage causes no storm. */

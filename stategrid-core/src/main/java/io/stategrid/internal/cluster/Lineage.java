@@ -16,9 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param lostState the state that revealed a rollback whose loss has not been accepted, or null
  * @param savedVersion the directory of every primary and backup has synced this version or a later
  *     one, so one that starts with an earlier version is an old copy
+ * @param restoredMemberIds the replicas of active sets whose successors started on such a copy
  */
 record Lineage(
-    List<Term> terms, int rollbackCount, @Nullable StateId lostState, long savedVersion) {
+    List<Term> terms,
+    int rollbackCount,
+    @Nullable StateId lostState,
+    long savedVersion,
+    List<Long> restoredMemberIds) {
   /** The states of one coordinator, from {@code firstVersion} until those of the next. */
   record Term(long id, long firstVersion) {}
 
@@ -52,8 +57,16 @@ record Lineage(
 
   private static final int MAX_TERM_COUNT = 256;
 
+  /** Stands for the states that absent voters may have committed before a recovery. */
+  private static final long UNKNOWN_TERM_ID = 0;
+
   Lineage(List<Term> terms, int rollbackCount, @Nullable StateId lostState) {
-    this(terms, rollbackCount, lostState, 0);
+    this(terms, rollbackCount, lostState, 0, List.of());
+  }
+
+  /** Returns the id of a coordinator's term, which no other history uses. */
+  static long getTermId(long memberId, long consensusTerm) {
+    return memberId + consensusTerm;
   }
 
   Head getHead() {
@@ -69,15 +82,39 @@ record Lineage(
         new ArrayList<>(
             terms.subList(Math.max(0, terms.size() + 1 - MAX_TERM_COUNT), terms.size()));
     extended.add(new Term(id, version));
-    return new Lineage(List.copyOf(extended), rollbackCount, lostState, savedVersion);
+    return new Lineage(
+        List.copyOf(extended), rollbackCount, lostState, savedVersion, restoredMemberIds);
   }
 
-  Lineage withSavedVersion(long version) {
-    return new Lineage(terms, rollbackCount, lostState, version);
+  /** Returns this lineage, in which any state after {@code version} passes for an ancestor. */
+  Lineage withUnknownTermsAfter(long version) {
+    List<Term> known = new ArrayList<>(terms);
+    known.removeIf(term -> term.firstVersion() > version);
+    known.add(new Term(UNKNOWN_TERM_ID, version + 1));
+    return new Lineage(
+        List.copyOf(known), rollbackCount, lostState, savedVersion, restoredMemberIds);
+  }
+
+  Lineage withDirectories(long newSavedVersion, List<Long> newRestoredMemberIds) {
+    return new Lineage(terms, rollbackCount, lostState, newSavedVersion, newRestoredMemberIds);
   }
 
   Lineage withLostState(@Nullable StateId state) {
-    return new Lineage(terms, rollbackCount, state, savedVersion);
+    return new Lineage(terms, rollbackCount, state, savedVersion, restoredMemberIds);
+  }
+
+  /** Returns whether a replica's directory that restarts with {@code startVersion} is old. */
+  boolean isOldCopy(long startVersion) {
+    return startVersion > 0 && startVersion < savedVersion;
+  }
+
+  /** Returns the predecessor of {@code version}, or version 0 if its term is not listed. */
+  StateId findStateBefore(long version) {
+    return terms.reversed().stream()
+        .filter(term -> term.firstVersion() < version)
+        .map(term -> new StateId(term.id(), version - 1))
+        .findFirst()
+        .orElse(new StateId(0, 0));
   }
 
   /**
@@ -89,7 +126,7 @@ record Lineage(
     for (int i = terms.size() - 1; i >= 0; i--) {
       Term term = terms.get(i);
       if (version >= term.firstVersion()) {
-        return term.id() == termId && version < endVersion;
+        return (term.id() == termId || term.id() == UNKNOWN_TERM_ID) && version < endVersion;
       }
       endVersion = term.firstVersion();
     }

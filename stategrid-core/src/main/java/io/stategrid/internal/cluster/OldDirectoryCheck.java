@@ -1,5 +1,9 @@
 package io.stategrid.internal.cluster;
 
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+
 /**
  * Detects that all replicas of a partition have restarted on old copies of their directories, while
  * the voters have kept the cluster's history. Their logs cannot show that within one epoch.
@@ -12,43 +16,68 @@ final class OldDirectoryCheck {
       ClusterRecord planned, ClusterState committed, FailureDetector detector) {
     ClusterState state = planned.state();
     Lineage lineage = planned.lineage();
-    for (Assignment assignment : committed.assignments()) {
-      ReplicaSet active = assignment.active();
-      if (active != null
-          && !state.isStopping()
-          && active.getReplicas().stream()
-              .allMatch(id -> hasRestartedBefore(lineage.savedVersion(), id, state, detector))) {
-        // Without the version, the same directories do not count again once the loss is accepted.
-        return planned.withLineage(
-            lineage.withSavedVersion(0),
-            state.isRolledBack() ? state : state.withRollbackSource("a voter"));
-      }
+    // The state keeps these, because a copy looks current once it has saved a new state.
+    List<Long> restoredIds =
+        committed.assignments().stream()
+            .map(Assignment::active)
+            .filter(Objects::nonNull)
+            .flatMap(active -> active.getReplicas().stream())
+            .filter(id ->
+                lineage.restoredMemberIds().contains(id.memberId())
+                    || hasRestartedOnOldCopy(id, lineage, state, detector))
+            .map(ReplicaId::memberId)
+            .distinct()
+            .toList();
+    if (!restoredIds.isEmpty()
+        && !state.isStopping()
+        && committed.assignments().stream()
+            .anyMatch(row -> areAllReplicasOld(row, id -> restoredIds.contains(id.memberId())))) {
+      // Without the version, the same directories do not count again once the loss is accepted.
+      return planned.withLineage(
+          lineage.withDirectories(0, List.of()),
+          state.isRolledBack() ? state : state.withRollbackSource("a voter"));
     }
-    return planned.withLineage(
-        lineage.withSavedVersion(findSavedVersion(state, lineage.savedVersion(), detector)), state);
+    long savedVersion = findSavedVersion(state, lineage.savedVersion(), detector);
+    return planned.withLineage(lineage.withDirectories(savedVersion, restoredIds), state);
+  }
+
+  static boolean areAllReplicasOld(Assignment assignment, Predicate<ReplicaId> isOld) {
+    ReplicaSet active = assignment.active();
+    return active != null && active.getReplicas().stream().allMatch(isOld);
   }
 
   /**
-   * A new replica may lower the version. A restarted process does not speak for its predecessor, so
-   * the version does not rise while a set names that one.
+   * A restarted process does not speak for its predecessor, so the version does not rise while a
+   * set names that one.
    */
   private static long findSavedVersion(
       ClusterState state, long previousVersion, FailureDetector detector) {
     return state.assignments().stream()
         .flatMap(assignment -> assignment.getSetReplicas().stream())
         .map(replica -> detector.findHeartbeat(replica.memberId()))
-        .mapToLong(heartbeat -> heartbeat == null ? previousVersion : heartbeat.savedVersion())
+        .mapToLong(heartbeat ->
+            heartbeat == null ? previousVersion : getSavedVersion(heartbeat, previousVersion))
         .min()
         .orElse(0);
   }
 
-  private static boolean hasRestartedBefore(
-      long version, ReplicaId replica, ClusterState state, FailureDetector detector) {
+  /**
+   * A new replica may lower the version, but not before its first save: an old or empty directory
+   * would hide the old copies that start after it.
+   */
+  private static long getSavedVersion(Heartbeat heartbeat, long previousVersion) {
+    return heartbeat.savedVersion() == heartbeat.startVersion()
+        ? previousVersion
+        : heartbeat.savedVersion();
+  }
+
+  private static boolean hasRestartedOnOldCopy(
+      ReplicaId replica, Lineage lineage, ClusterState state, FailureDetector detector) {
     Member holder = state.findHolder(replica.nodeId());
     Heartbeat heartbeat =
         holder == null || holder.memberId() == replica.memberId()
             ? null
             : detector.findHeartbeat(holder.memberId());
-    return heartbeat != null && heartbeat.startVersion() > 0 && heartbeat.startVersion() < version;
+    return heartbeat != null && lineage.isOldCopy(heartbeat.startVersion());
   }
 }

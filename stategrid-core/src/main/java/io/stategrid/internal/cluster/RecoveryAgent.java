@@ -56,7 +56,9 @@ final class RecoveryAgent {
         heartbeats.getCoordinator(nowNs) != null,
         register.getAccepted(),
         List.copyOf(contacts),
-        dataPlane.findIncompletePartitionIds());
+        dataPlane.findIncompletePartitionIds(),
+        heartbeats.getStartVersion(),
+        register.getCommittedVersion());
   }
 
   /** Takes the order's state as committed, if the order is meant for this process as it is now. */

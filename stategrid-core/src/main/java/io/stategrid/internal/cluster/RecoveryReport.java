@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param accepted the newest state in the sender's directory
  * @param contacts where other processes of the cluster may run
  * @param incompletePartitionIds the partitions whose logs in that directory may lack saved entries
+ * @param startVersion the version that the directory held at the sender's start, or 0
+ * @param committedVersion the latest version that the sender knows to be committed, or 0
  */
 public record RecoveryReport(
     Member sender,
@@ -27,7 +29,9 @@ public record RecoveryReport(
     boolean hasCoordinator,
     @Nullable Proposal accepted,
     List<InetSocketAddress> contacts,
-    List<Integer> incompletePartitionIds) {
+    List<Integer> incompletePartitionIds,
+    long startVersion,
+    long committedVersion) {
   Ballot getBallot() {
     return accepted == null ? Ballot.NONE : accepted.ballot();
   }
@@ -41,7 +45,9 @@ public record RecoveryReport(
     }
     writer
         .writeList(contacts, writer::writeAddress)
-        .writeList(incompletePartitionIds, id -> writer.writeVarint(id));
+        .writeList(incompletePartitionIds, id -> writer.writeVarint(id))
+        .writeVarint(startVersion)
+        .writeVarint(committedVersion);
   }
 
   static RecoveryReport read(WireReader reader) {
@@ -52,6 +58,8 @@ public record RecoveryReport(
         reader.readBoolean(),
         reader.readBoolean() ? Proposal.read(reader) : null,
         reader.readList(reader::readAddress),
-        reader.readList(reader::readInt));
+        reader.readList(reader::readInt),
+        reader.readVarint(),
+        reader.readVarint());
   }
 }

@@ -2,9 +2,11 @@ package io.stategrid.internal.cluster;
 
 import io.stategrid.internal.consensus.NodeLocation;
 import io.stategrid.internal.consensus.Proposal;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +21,21 @@ final class Sightings {
   /** The oldest comes first. */
   private final SequencedMap<NodeLocation, Long> timesNs = new LinkedHashMap<>();
 
+  /**
+   * The sightings that call themselves voters, which this member's state may be too old to show.
+   */
+  private final Set<NodeLocation> markedVoters = new HashSet<>();
+
   void addSighting(NodeLocation location, long nowNs) {
     timesNs.putLast(location, nowNs);
     if (timesNs.size() > MAX_COUNT) {
       timesNs.pollFirstEntry();
     }
+  }
+
+  void markVoter(NodeLocation location) {
+    markedVoters.add(location);
+    markedVoters.retainAll(timesNs.keySet());
   }
 
   /** Returns the recent sightings, oldest first. */
@@ -32,13 +44,15 @@ final class Sightings {
     return List.copyOf(timesNs.keySet());
   }
 
-  /** Returns the sightings, oldest first, of the voters of {@code proposal}. */
+  /** Returns the sightings, oldest first, of the marked voters and those of {@code proposal}. */
   List<NodeLocation> listVoters(@Nullable Proposal proposal, long nowNs) {
     return proposal == null || timesNs.isEmpty()
         ? List.of()
         : listNodes(nowNs).stream()
-            .filter(
-                node -> proposal.hasNode(node.nodeId()) || proposal.hasNode(node.formerNodeId()))
+            .filter(node ->
+                markedVoters.contains(node)
+                    || proposal.hasNode(node.nodeId())
+                    || proposal.hasNode(node.formerNodeId()))
             .toList();
   }
 }

@@ -48,6 +48,7 @@ public final class VoterRecovery {
     checkReports();
     base = Objects.requireNonNull(findNewestState(reports));
     record = ClusterRecord.decode(base);
+    checkHistories();
     members = reports.stream().map(RecoveryReport::sender).toList();
     hasVoterMajority =
         hasMajority(base.voters()) && (!base.isJoint() || hasMajority(base.previousVoters()));
@@ -108,7 +109,9 @@ public final class VoterRecovery {
             record.isStopped(),
             0,
             record.partitionWeights(),
-            new Lineage(List.of(), record.lineage().rollbackCount(), record.lineage().lostState())
+            record
+                .lineage()
+                .withUnknownTermsAfter(record.findCommittedState(base.ballot(), 0).version())
                 .withTerm(seed, ballot.version()));
     List<Voter> voters = newVoters.stream().map(Member::toVoter).toList();
     return new RecoveryOrder(
@@ -204,6 +207,35 @@ public final class VoterRecovery {
     }
   }
 
+  /** Two histories use the same versions and epochs, so neither states nor logs can be ranked. */
+  private void checkHistories() {
+    Map<Boolean, List<String>> membersByAncestry =
+        reports.stream()
+            .filter(report -> report.accepted() != null)
+            .collect(
+                Collectors.partitioningBy(
+                    this::isAncestorOfBase,
+                    Collectors.mapping(
+                        report -> describeMember(report.sender()), Collectors.toList())));
+    if (!membersByAncestry.getOrDefault(false, List.of()).isEmpty()) {
+      throw new GridException(
+          ("the directories of %s and those of %s are from two histories of the cluster, which was"
+                  + " once restarted on old copies of its directories. Stop the members that last"
+                  + " ran in the history that you give up, and empty their directories")
+              .formatted(membersByAncestry.get(true), membersByAncestry.get(false)));
+    }
+  }
+
+  private boolean isAncestorOfBase(RecoveryReport report) {
+    Proposal accepted = Objects.requireNonNull(report.accepted());
+    Lineage.StateId committed =
+        ClusterRecord.decode(accepted)
+            .findCommittedState(accepted.ballot(), report.committedVersion());
+    return record
+        .lineage()
+        .includes(committed.termId(), committed.version(), base.ballot().version());
+  }
+
   /**
    * Returns none unless a directory runs at its recorded address, which shows that it is no copy.
    */
@@ -254,7 +286,17 @@ public final class VoterRecovery {
             .map(RecoveryReport::sender)
             .toList();
     return assignment.getSetReplicas().stream()
-        .allMatch(id -> holders.stream().anyMatch(holder -> holder.answersFor(id.nodeId())));
+            .allMatch(id -> holders.stream().anyMatch(holder -> holder.answersFor(id.nodeId())))
+        && !OldDirectoryCheck.areAllReplicasOld(assignment, this::hasOldDirectory);
+  }
+
+  private boolean hasOldDirectory(ReplicaId replica) {
+    return record.lineage().restoredMemberIds().contains(replica.memberId())
+        || reports.stream()
+            .anyMatch(report ->
+                report.sender().answersFor(replica.nodeId())
+                    && report.sender().memberId() != replica.memberId()
+                    && record.lineage().isOldCopy(report.startVersion()));
   }
 
   private boolean isDirectoryRunning(long nodeId) {

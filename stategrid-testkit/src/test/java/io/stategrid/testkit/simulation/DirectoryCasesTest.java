@@ -222,6 +222,68 @@ final class DirectoryCasesTest {
   }
 
   @Test
+  void votersWithNewIpAddressesMeetAtSeedWhoseStateDoesNotNameThem() throws UnknownHostException {
+    List<InetSocketAddress> seeds = new ArrayList<>();
+    try (CounterCluster grid = createWithSeeds(seeds)) {
+      SimulatedProcess seed = grid.getPrimary();
+      seeds.add(seed.getAddress());
+      SimulatedDisk backup = seed.getDisk().copy();
+      List<SimulatedProcess> voters = grid.addVoterProcesses();
+      grid.assertIncrementReturns(seed, 1);
+      for (byte subnet = 1; subnet <= 2; subnet++) {
+        grid.stopCluster();
+        seed.replaceDisk(backup.copy());
+        for (SimulatedProcess voter : voters) {
+          byte[] ip = voter.getAddress().getAddress().getAddress();
+          ip[2] = subnet;
+          InetAddress address = InetAddress.getByAddress(voter.getHostName() + ".test", ip);
+          voter.moveToAddress(new InetSocketAddress(address, voter.getAddress().getPort()));
+          voter.start();
+        }
+        seed.start();
+        grid.cluster.runUntil(() -> seed.getClusterStatus().coordinatorMemberId() != 0, TIMEOUT);
+        grid.cluster.startAll();
+      }
+
+      grid.assertEveryCopyHolds(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 100, 300, 500, 800, 1500})
+  void directoryThatMovesTwiceInRunningClusterNeedsNoOperator(int intervalMs) {
+    try (CounterCluster grid = createWithCount(3, 10)) {
+      SimulatedProcess moved = grid.getPrimary();
+      for (int move = 0; move < 2; move++) {
+        moved.kill();
+        moved.moveToNewAddress();
+        moved.start();
+        grid.cluster.runFor(Duration.ofMillis(intervalMs));
+      }
+
+      grid.cluster.awaitHealth();
+      grid.assertEveryCopyHolds(10);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 300, 500, 800, 1500})
+  void directoryThatMovesInTwoRestartsOfTheClusterLosesNothing(int intervalMs) {
+    try (CounterCluster grid = createWithCount(3, 10)) {
+      SimulatedProcess moved = grid.getPrimary();
+      for (int move = 0; move < 2; move++) {
+        grid.cluster.getProcesses().forEach(SimulatedProcess::kill);
+        moved.moveToNewAddress();
+        grid.cluster.getProcesses().forEach(SimulatedProcess::start);
+        grid.cluster.runFor(Duration.ofMillis(intervalMs));
+      }
+
+      grid.acceptLoss(grid.cluster.getProcesses());
+      grid.assertEveryCopyHolds(10);
+    }
+  }
+
+  @Test
   void copyThatAdvertisesTheAddressOfItsRunningOriginalReplacesNobody() {
     List<InetSocketAddress> advertised = new ArrayList<>();
     try (CounterCluster grid =

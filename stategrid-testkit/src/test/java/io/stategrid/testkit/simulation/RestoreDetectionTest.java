@@ -1,0 +1,303 @@
+package io.stategrid.testkit.simulation;
+
+import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.GridException;
+import io.stategrid.ReadStatus;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
+
+/** A member with a later state reveals a restore, whatever the order of starts and messages. */
+class RestoreDetectionTest {
+  private static final Duration BACKUP_AGE = Duration.ofSeconds(66);
+  private static final String LOSS_OF_ALL_PARTITIONS =
+      "may be missing in partitionIds=[0, 1, 2, 3, 4, 5, 6, 7]";
+
+  private final List<InetSocketAddress> seeds = new ArrayList<>();
+  private boolean ownPartitions = true;
+
+  @CartesianTest
+  void clientThatIsFasterThanTheElectionRevealsRestore(
+      @Values(ints = {0, 300}) int startIntervalMs, @Values(longs = {1, 2, 3}) long seed) {
+    try (CounterCluster grid = createCluster(seed, 3)) {
+      List<SimulatedProcess> servers = grid.getVoters();
+      SimulatedProcess client = startClient(grid);
+      var backups = copyDisks(grid, servers);
+      backups.values().forEach(disk -> disk.setLatency(10_000_000, 30_000_000));
+      updateAndAgeBackups(grid);
+      servers.forEach(SimulatedProcess::kill);
+
+      startOnBackups(grid, backups, Duration.ofMillis(startIntervalMs));
+
+      assertRollbackIsDetected(grid, servers);
+      assertFalse(client.isRunning());
+    }
+  }
+
+  @CartesianTest
+  void clientRevealsRestoreBeforePartitionsOpenAfterLateElection(
+      @Values(longs = {1, 2, 3}) long seed) {
+    try (CounterCluster grid = createCluster(seed, 3)) {
+      List<SimulatedProcess> servers = grid.getVoters();
+      var backups = copyDisks(grid, servers);
+      startClient(grid);
+      updateAndAgeBackups(grid);
+      servers.forEach(SimulatedProcess::kill);
+      var outage = grid.cluster.getNetwork().dropPackets(_ -> true);
+      startOnBackups(grid, backups, Duration.ZERO);
+      grid.cluster.runFor(Duration.ofSeconds(2)); // The wait for former leases has ended.
+
+      outage.remove();
+
+      assertRollbackIsDetected(grid, servers);
+    }
+  }
+
+  @Test
+  void restoredOwnerWithoutVoteIsNotRefusedAsNewer() {
+    try (CounterCluster grid = createCluster(1, 3)) {
+      grid.addVoterProcesses();
+      List<SimulatedProcess> servers = grid.cluster.getRunningProcesses();
+      startClient(grid);
+      var backups = copyDisks(grid, servers);
+      updateAndAgeBackups(grid);
+      servers.forEach(SimulatedProcess::kill);
+
+      startOnBackups(grid, backups, Duration.ofMillis(300));
+
+      assertRollbackIsDetected(grid, servers);
+    }
+  }
+
+  @CartesianTest
+  void runningClientRevealsRestoreOfBackupsFromBeforeRecovery(
+      @Values(booleans = {false, true}) boolean isInBackup,
+      @Values(ints = {0, 300}) int startIntervalMs) {
+    try (CounterCluster grid = createCluster(1, 3)) {
+      List<SimulatedProcess> servers = grid.getVoters();
+      if (isInBackup) {
+        startClient(grid);
+      }
+      var backups = copyDisks(grid, servers);
+      servers.forEach(SimulatedProcess::kill);
+      servers.getLast().replaceDisk(grid.cluster.createDisk());
+      servers.forEach(SimulatedProcess::start);
+      grid.acceptLoss(grid.cluster.getProcesses());
+      if (!isInBackup) {
+        startClient(grid);
+      }
+      updateAndAgeBackups(grid);
+      servers.forEach(SimulatedProcess::kill);
+
+      startOnBackups(grid, backups, Duration.ofMillis(startIntervalMs));
+
+      if (isInBackup) {
+        // The copies take the recovered cluster's id from the client, and then lack a voter.
+        assertReadsAreRefused(grid, servers);
+        String loss = SimulatedOperator.describeLoss(grid.cluster.getRunningProcesses());
+        assertTrue(loss.contains(LOSS_OF_ALL_PARTITIONS), loss);
+      } else {
+        assertRollbackIsDetected(grid, servers);
+      }
+    }
+  }
+
+  @Test
+  void voterWhoseLastStateIsNotMarkedAsCommittedRevealsRestore() {
+    try (CounterCluster grid = createCluster(1, 5)) {
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      SimulatedProcess newer = grid.getNonReplicas().getLast();
+      List<SimulatedProcess> servers =
+          grid.getVoters().stream().filter(voter -> !voter.equals(newer)).toList();
+      var backups = copyDisks(grid, servers);
+      updateAndAgeBackups(grid);
+      var agent = newer.getNode().getClusterAgent();
+      long version = agent.getCommittedVersion();
+      grid.cluster.runUntil(() -> agent.getCommittedVersion() > version, BACKUP_AGE);
+      grid.cluster.getProcesses().forEach(SimulatedProcess::kill);
+      startOnBackups(grid, backups, Duration.ZERO);
+      grid.cluster.runFor(Duration.ofSeconds(5));
+
+      newer.setRefusalExpected(true);
+      newer.start();
+      grid.cluster.runFor(Duration.ofSeconds(1));
+
+      assertRollbackIsDetected(grid, servers);
+    }
+  }
+
+  @CartesianTest
+  void currentVoterRevealsOldReplicasThatStartOneByOne(
+      @Values(ints = {300, 4000}) int startIntervalMs, @Values(longs = {1, 2, 3}) long seed) {
+    try (CounterCluster grid = createCluster(seed, 5)) {
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      List<SimulatedProcess> replicas = grid.getReplicas();
+      var backups = copyDisks(grid, replicas);
+      backups.values().forEach(disk -> disk.setLatency(10_000_000, 30_000_000));
+      updateAndAgeBackups(grid);
+      replicas.forEach(SimulatedProcess::kill);
+
+      startOnBackups(grid, backups, Duration.ofMillis(startIntervalMs));
+
+      assertRollbackIsDetected(grid, replicas);
+    }
+  }
+
+  @Test
+  void currentVoterRevealsOldReplicaThatRestartsBeforeTheOthersRun() {
+    try (CounterCluster grid = createCluster(1, 5)) {
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      List<SimulatedProcess> replicas = grid.getReplicas();
+      var firstBackups = copyDisks(grid, replicas.subList(0, 2));
+      var lastBackups = copyDisks(grid, replicas.subList(2, 3));
+      updateAndAgeBackups(grid);
+      replicas.forEach(SimulatedProcess::kill);
+      startOnBackups(grid, firstBackups, Duration.ZERO);
+      grid.cluster.runFor(Duration.ofSeconds(3));
+
+      replicas.getFirst().kill();
+      replicas.getFirst().start();
+      startOnBackups(grid, lastBackups, Duration.ofSeconds(1));
+
+      assertRollbackIsDetected(grid, replicas);
+    }
+  }
+
+  @Test
+  void recoveryOfVotersNamesPartitionsWhoseReplicasAreAllOld() {
+    try (CounterCluster grid = createCluster(1, 3)) {
+      List<SimulatedProcess> voters = grid.addVoterProcesses();
+      var backups = copyDisks(grid, grid.getReplicas());
+      updateAndAgeBackups(grid);
+      backups.keySet().forEach(SimulatedProcess::kill);
+      voters.subList(0, 2).forEach(SimulatedProcess::kill);
+
+      startOnBackups(grid, backups, Duration.ZERO);
+      grid.cluster.runFor(Duration.ofSeconds(3));
+
+      String loss = SimulatedOperator.describeLoss(grid.cluster.getRunningProcesses());
+      assertTrue(loss.contains(LOSS_OF_ALL_PARTITIONS), loss);
+    }
+  }
+
+  @CartesianTest
+  void recoveryOfVotersKeepsOutMemberOfDiscardedHistory(
+      @Values(ints = {1, 3}) int discardedRestartCount) {
+    try (CounterCluster grid = createCluster(1, 3)) {
+      List<SimulatedProcess> servers = grid.getVoters();
+      var backups = copyDisks(grid, servers);
+      SimulatedProcess discarded = grid.cluster.addHost(1).getProcesses().getFirst();
+      for (int restart = 0; restart < discardedRestartCount; restart++) {
+        grid.stopCluster();
+        grid.cluster.startAll();
+      }
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      long discardedVersion = discarded.getNode().getClusterAgent().getCommittedVersion();
+      grid.cluster.getProcesses().forEach(SimulatedProcess::kill);
+      startOnBackups(grid, backups, Duration.ZERO);
+      do {
+        grid.cluster.awaitHealth();
+        grid.stopCluster();
+        servers.forEach(SimulatedProcess::start);
+      } while (servers.getFirst().getNode().getClusterAgent().getCommittedVersion()
+          <= discardedVersion);
+      servers.getLast().kill();
+      List<SimulatedProcess> survivors = servers.subList(0, 2);
+      discarded.start();
+      grid.cluster.runFor(Duration.ofSeconds(2));
+
+      GridException refusal =
+          assertThrows(
+              GridException.class,
+              () -> SimulatedOperator.describeLoss(grid.cluster.getRunningProcesses()));
+      assertTrue(refusal.toString().contains("two histories"), refusal.toString());
+
+      discarded.kill();
+      grid.acceptLoss(survivors);
+      discarded.setRefusalExpected(true);
+      discarded.start();
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      assertFalse(discarded.isRunning());
+    }
+  }
+
+  private CounterCluster createCluster(long seed, int hostCount) {
+    CounterCluster grid =
+        new CounterCluster(
+            seed,
+            hostCount,
+            config -> {
+              config.setInitialHostCount(hostCount).setPartitionCount(8);
+              config.setOwnPartitions(ownPartitions);
+              if (!seeds.isEmpty()) {
+                config.setSeeds(seeds);
+              }
+            });
+    grid.cluster.getProcesses().forEach(process -> seeds.add(process.getAddress()));
+    return grid;
+  }
+
+  private SimulatedProcess startClient(CounterCluster grid) {
+    SimulatedProcess client = grid.cluster.addHost(1).getProcesses().getFirst();
+    ownPartitions = false;
+    client.start();
+    grid.cluster.runUntil(client::isReady, TIMEOUT);
+    ownPartitions = true;
+    client.setRefusalExpected(true);
+    return client;
+  }
+
+  private static Map<SimulatedProcess, SimulatedDisk> copyDisks(
+      CounterCluster grid, List<SimulatedProcess> processes) {
+    grid.cluster.runFor(Duration.ofSeconds(2));
+    Map<SimulatedProcess, SimulatedDisk> backups = new LinkedHashMap<>();
+    processes.forEach(process -> backups.put(process, process.getDisk().copy()));
+    return backups;
+  }
+
+  private static void updateAndAgeBackups(CounterCluster grid) {
+    grid.assertIncrementReturns(grid.getPrimary(), 1);
+    grid.cluster.runFor(BACKUP_AGE);
+  }
+
+  private static void startOnBackups(
+      CounterCluster grid, Map<SimulatedProcess, SimulatedDisk> backups, Duration startInterval) {
+    backups.forEach((process, disk) -> {
+      grid.cluster.runFor(startInterval);
+      process.replaceDisk(disk);
+      process.start();
+    });
+  }
+
+  private static void assertReadsAreRefused(CounterCluster grid, List<SimulatedProcess> restored) {
+    for (int step = 0; step < 1000; step++) {
+      grid.cluster.runFor(Duration.ofMillis(5));
+      for (SimulatedProcess process : restored) {
+        assertEquals(
+            ReadStatus.STALE,
+            process.getClient().tryRead(CounterCluster.KEY, CounterCluster.newRow()));
+      }
+    }
+  }
+
+  /** Asserts that {@code restored} keep running, refuse every read and name the cause. */
+  private static void assertRollbackIsDetected(
+      CounterCluster grid, List<SimulatedProcess> restored) {
+    assertReadsAreRefused(grid, restored);
+    for (SimulatedProcess process : restored) {
+      String progress = process.getNode().getClusterAgent().describeJoinProgress();
+      assertTrue(progress.contains("old copies of its directories"), progress);
+    }
+  }
+}

@@ -1,6 +1,6 @@
 # Leads in the gateway and the risk model that changed nothing
 
-They come from independent model-run testing. Only the first has a test; the others were judged from the code.
+They come from independent model-run testing. Those that name no test were judged from the code.
 
 | Lead | Result |
 | --- | --- |
@@ -12,3 +12,6 @@ They come from independent model-run testing. Only the first has a test; the oth
 | A status reply is a rejection without `OrdStatusReqID` or `OrdRejReason=5`. | It equals the rejection of an order, and ends no required request, so orders stay refused. Such a venue needs a change of `VenueReport.isStatusReply`. |
 | A deferred order waits for its book's status. | Later orders of every book wait behind it, and are refused after 5 s. None is sent unchecked. |
 | Only the drop copy session receives a bust. | The position is right, and the order's own session finds it unreconciled at its next check. `ACCEPT_ORDER_QUANTITY` ends that. |
+| Two sessions receive drop copies of one order. | Nothing halts, whichever session is first: `GatewayDropCopyTest.copiesOnTwoFurtherSessionsHaltNothing`. Copies without `CopyMsgIndicator` halt the book, since they equal two venues' trades. So does a session that denies a working order whose copy it sent, since that equals the loss of its last reports. |
+| The sync of the `.closed` file has no test. | It was synced. `ClosedOrderLogTest` reads the descriptor's flags during an append and a replacement. The sync of its directory has no test. |
+| `OrderTracker` keys open orders without their book. | Untried: a closed foreign order that a bust reopens while an own order has its `ClOrdID` in another book is reserved, but may miss the status requests. |

@@ -19,9 +19,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -36,12 +38,13 @@ import org.jspecify.annotations.Nullable;
  * venue has denied it after a reset.
  *
  * <p>Another process can close an order while the gateway is stopped. So an entry that starts with
- * {@code +} lists an order as open, until one that starts with {@code -}.
+ * {@code +} lists an order as open, until one that starts with {@code -}. One that starts with
+ * {@code =} is no longer due. A space and the OrderID may follow the key.
  */
 final class ClosedOrderLog {
   record Entry(long book, OrderKey key) {}
 
-  private record Line(String prefix, long epochDay, Entry entry) {}
+  private record Line(String prefix, long epochDay, Entry entry, @Nullable String orderId) {}
 
   private static final System.Logger LOGGER = System.getLogger(ClosedOrderLog.class.getName());
   private static final String RESET_LINE = "reset";
@@ -49,12 +52,16 @@ final class ClosedOrderLog {
   private static final String DUE_PREFIX = "!";
   private static final String OPEN_PREFIX = "+";
   private static final String REMOVED_PREFIX = "-";
+  private static final String CHECKED_PREFIX = "=";
   private static final Pattern ENTRY_LINE =
-      Pattern.compile("([!+-]?)([0-9]+) (-?[0-9]+) ([/#])([^ ]+);");
+      Pattern.compile("([!+=-]?)([0-9]+) (-?[0-9]+) ([/#])([^ ]+)(?: ([^ ]+))?;");
 
   private final Path file;
   private final Set<Entry> openEntries = new LinkedHashSet<>();
   private final Set<Entry> deniedEntries = new HashSet<>();
+
+  private final Map<Entry, String> openOrderIds = new HashMap<>();
+  private final Map<Entry, String> dueOrderIds = new HashMap<>();
 
   /** Each line starts with its separator, so that an incomplete write damages no later line. */
   private final StringBuilder unwrittenText = new StringBuilder();
@@ -65,8 +72,10 @@ final class ClosedOrderLog {
       Line line = parseLine(text);
       if (line != null && line.prefix().equals(OPEN_PREFIX)) {
         openEntries.add(line.entry());
+        putOrderId(openOrderIds, line);
       } else if (line != null && line.prefix().equals(REMOVED_PREFIX)) {
         openEntries.remove(line.entry());
+        openOrderIds.remove(line.entry());
       }
     }
   }
@@ -77,19 +86,45 @@ final class ClosedOrderLog {
 
   /** The entry is stored by the next {@link #writeEntries}. */
   synchronized void addEntry(LocalDate day, long book, OrderKey key) {
-    unwrittenText.append("\n" + formatLine("", day, new Entry(book, key)));
+    addEntry(day, book, key, null);
+  }
+
+  synchronized void addEntry(LocalDate day, long book, OrderKey key, @Nullable String orderId) {
+    unwrittenText.append("\n" + formatLine("", day, new Entry(book, key), orderId));
+  }
+
+  /** Records an open order's OrderID, unless it is null. The next write stores it. */
+  synchronized void setOrderId(long book, OrderKey key, @Nullable String orderId) {
+    Entry entry = new Entry(book, key);
+    if (orderId != null
+        && openEntries.contains(entry)
+        && !orderId.equals(openOrderIds.put(entry, orderId))) {
+      unwrittenText.append("\n" + formatLine(OPEN_PREFIX, LocalDate.EPOCH, entry, orderId));
+    }
+  }
+
+  /** Returns the OrderID of an open order or of a due entry, or null. */
+  synchronized @Nullable String findOrderId(long book, OrderKey key) {
+    Entry entry = new Entry(book, key);
+    return (openOrderIds.containsKey(entry) ? openOrderIds : dueOrderIds).get(entry);
+  }
+
+  /** Keeps a later logon from asking again, once the next write has stored it. */
+  synchronized void markChecked(long book, OrderKey key) {
+    unwrittenText.append(
+        "\n" + formatLine(CHECKED_PREFIX, LocalDate.EPOCH, new Entry(book, key), null));
   }
 
   /** Keeps a required status due across a restart. */
   synchronized void addDueEntry(LocalDate day, long book, OrderKey key) {
-    unwrittenText.append("\n" + formatLine(DUE_PREFIX, day, new Entry(book, key)));
+    unwrittenText.append("\n" + formatLine(DUE_PREFIX, day, new Entry(book, key), null));
     writeEntries();
   }
 
   synchronized void addOpenEntry(long book, OrderKey key) {
     Entry entry = new Entry(book, key);
     if (openEntries.add(entry)) {
-      unwrittenText.append("\n" + formatLine(OPEN_PREFIX, LocalDate.EPOCH, entry));
+      unwrittenText.append("\n" + formatLine(OPEN_PREFIX, LocalDate.EPOCH, entry, null));
       writeEntries();
     }
   }
@@ -98,7 +133,8 @@ final class ClosedOrderLog {
   synchronized void removeOpenEntry(long book, OrderKey key) {
     Entry entry = new Entry(book, key);
     if (openEntries.remove(entry)) {
-      unwrittenText.append("\n" + formatLine(REMOVED_PREFIX, LocalDate.EPOCH, entry));
+      unwrittenText.append("\n" + formatLine(REMOVED_PREFIX, LocalDate.EPOCH, entry, null));
+      openOrderIds.remove(entry);
     }
   }
 
@@ -108,6 +144,9 @@ final class ClosedOrderLog {
 
   /** A full disk delays the entries until a later call, and does not stop the booking. */
   synchronized void writeEntries() {
+    if (unwrittenText.isEmpty() && hasFile()) {
+      return;
+    }
     try {
       Files.writeString(file, unwrittenText, CREATE, APPEND, DSYNC);
       unwrittenText.setLength(0);
@@ -140,6 +179,9 @@ final class ClosedOrderLog {
           && (line.prefix().equals(DUE_PREFIX) || (line.prefix().isEmpty() && index < dueEndIndex))
           && line.epochDay() >= firstDay) {
         entries.add(line.entry());
+        putOrderId(dueOrderIds, line);
+      } else if (line != null && line.prefix().equals(CHECKED_PREFIX) && index > dueEndIndex) {
+        entries.remove(line.entry());
       }
     }
     return entries;
@@ -162,12 +204,15 @@ final class ClosedOrderLog {
           && (line.prefix().isEmpty() || line.prefix().equals(DUE_PREFIX))
           && line.epochDay() >= firstDay
           && (index > resetIndex || !deniedEntries.contains(line.entry()))) {
-        closedLines.add(formatLine("", LocalDate.ofEpochDay(line.epochDay()), line.entry()));
+        closedLines.add(
+            formatLine("", LocalDate.ofEpochDay(line.epochDay()), line.entry(), line.orderId()));
       }
     }
     deniedEntries.clear();
+    dueOrderIds.clear();
     Stream<String> openLines =
-        openEntries.stream().map(entry -> formatLine(OPEN_PREFIX, LocalDate.EPOCH, entry));
+        openEntries.stream()
+            .map(entry -> formatLine(OPEN_PREFIX, LocalDate.EPOCH, entry, openOrderIds.get(entry)));
     Path newFile = file.resolveSibling(file.getFileName() + ".new");
     try {
       Files.writeString(
@@ -190,13 +235,21 @@ final class ClosedOrderLog {
     return LocalDate.now(ZoneOffset.UTC).toEpochDay() - OrderState.CLOSED_RETENTION.toDays() - 1;
   }
 
-  private static String formatLine(String prefix, LocalDate day, Entry entry) {
+  private static void putOrderId(Map<Entry, String> orderIds, Line line) {
+    if (line.orderId() != null) {
+      orderIds.put(line.entry(), line.orderId());
+    }
+  }
+
+  private static String formatLine(
+      String prefix, LocalDate day, Entry entry, @Nullable String orderId) {
     return prefix
         + day.toEpochDay()
         + " "
         + entry.book()
         + (entry.key().isClientId() ? " /" : " #")
         + URLEncoder.encode(entry.key().id(), UTF_8)
+        + (orderId == null ? "" : " " + URLEncoder.encode(orderId, UTF_8))
         + ";";
   }
 
@@ -211,7 +264,8 @@ final class ClosedOrderLog {
     return new Line(
         matcher.group(1),
         Long.parseLong(matcher.group(2)),
-        new Entry(Long.parseLong(matcher.group(3)), key));
+        new Entry(Long.parseLong(matcher.group(3)), key),
+        matcher.group(6) == null ? null : URLDecoder.decode(matcher.group(6), UTF_8));
   }
 
   private List<String> readLines() {

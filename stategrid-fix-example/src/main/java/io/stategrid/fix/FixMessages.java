@@ -51,8 +51,10 @@ final class FixMessages {
   static Message createStatusRequest(TrackedOrder order) {
     Message message = new OrderStatusRequest();
     setOrderFields(message, order.getRequestedId(), order.book, order.instrument, order.isBuy);
-    if (order.clientOrderId == null) {
-      message.setField(new OrderID(order.key.getReportedId()));
+    String orderId =
+        order.clientOrderId == null ? order.key.getReportedId() : order.requestedOrderId;
+    if (orderId != null) {
+      message.setField(new OrderID(orderId));
     }
     message.setField(new OrdStatusReqID(order.getStatusRequestId()));
     return message;

@@ -169,9 +169,19 @@ final class OrderResolver {
       return false;
     }
     // Under its own key and in its own book, the report processor restarts an order.
-    boolean needsOwnKey = candidate.isAlias() || isOtherBook(report, stored.book());
-    boolean isLaterDay =
-        report.findTradeDay() > Math.max(candidate.state().reportDay(), state.tradeDay());
+    boolean isRenamed =
+        !state.clientOrderId().isEmpty()
+            && !state.clientOrderId().equals(report.fields().findValue(ClOrdID.FIELD));
+    boolean needsOwnKey =
+        candidate.isAlias()
+            || isOtherBook(report, stored.book())
+            || (isRenamed && !stored.isOpen());
+    // A closed order's newest report may be a bust on the day of the new order.
+    int previousDay =
+        stored.isOpen() || state.tradeDay() == 0
+            ? Math.max(candidate.state().reportDay(), state.tradeDay())
+            : state.tradeDay();
+    boolean isLaterDay = report.findTradeDay() > previousDay;
     if (needsOwnKey && report.isFirstReport() && !report.isResent() && (isLaterDay || !isIdEqual)) {
       return false;
     }
@@ -271,9 +281,10 @@ final class OrderResolver {
   /** Without a stored OrderID, a reply with another ClOrdID may have a state of its own. */
   private static boolean isReplyFor(VenueReport reply, TrackedOrder order) {
     String clientOrderId = reply.fields().findValue(ClOrdID.FIELD);
+    boolean hasClientId = clientOrderId == null || clientOrderId.equals(order.clientOrderId);
     return order.venueOrderId != 0
-        ? hasOrderId(reply, order.venueOrderId)
-        : clientOrderId == null || clientOrderId.equals(order.clientOrderId);
+        ? hasOrderId(reply, order.venueOrderId) && (hasClientId || order.requestedOrderId == null)
+        : hasClientId;
   }
 
   private static boolean isOrderOf(VenueReport report, TrackedOrder order) {

@@ -20,6 +20,7 @@ import quickfix.field.BusinessRejectRefID;
 import quickfix.field.ClOrdID;
 import quickfix.field.MsgType;
 import quickfix.field.OrdStatusReqID;
+import quickfix.field.OrderID;
 import quickfix.field.PossDupFlag;
 import quickfix.field.RefMsgType;
 import quickfix.field.RefSeqNum;
@@ -90,6 +91,9 @@ final class ReportHandler {
       boolean isSpreadReply = !report.isLeg() && (isLegRequested || report.hasLegRequestId());
       if (report.isExecution() || (legs.isEmpty() && !isSpreadReply)) {
         applyToNamedOrder(report, resolution, book, wasRequested);
+      }
+      if (requestedOrder != null && wasRequested && !isLegRequested) {
+        repeatAmbiguousRequest(report, requestedOrder, order);
       }
       // A leg's reservation falls only after its trade is booked.
       for (TrackedOrder leg : legs) {
@@ -178,6 +182,25 @@ final class ReportHandler {
     }
   }
 
+  /**
+   * A request names no OrderID at first, because a venue may have given it to a newer order. If the
+   * reply is for another order with the ClOrdID, a second request names both ids.
+   */
+  private void repeatAmbiguousRequest(
+      VenueReport reply, TrackedOrder requested, @Nullable TrackedOrder reported) {
+    boolean isOtherOrder =
+        reply.hasOtherOrderId(requested)
+            && (reported == null
+                || !reported.getStatusRequestId().equals(requested.getStatusRequestId()));
+    requested.requestedOrderId =
+        isOtherOrder && requested.requestedOrderId == null
+            ? closedOrders.findOrderId(requested.book, requested.key)
+            : null;
+    if (requested.requestedOrderId != null) {
+      requests.requireStatus(requested);
+    }
+  }
+
   private void applyToNamedOrder(
       VenueReport report, Resolution resolution, @Nullable Long book, boolean wasRequested) {
     if (resolution.isKeyConflict()) {
@@ -236,7 +259,12 @@ final class ReportHandler {
     } else if (report.isExecution()
         && report.fields().hasTag(Account.FIELD)
         && !Long.valueOf(order.book).equals(report.findBook())) {
-      haltBook(order.book, "the Account is not that of the order in report=" + report);
+      Long account = report.findBook();
+      books.haltBooks(
+          account != null && books.addExistingBook(account)
+              ? List.of(order.book, account)
+              : List.of(order.book),
+          "the Account is not that of the order in report=" + report);
     } else if (isNewOrder && resolution.isAmbiguous() && report.isExecution()) {
       haltBook(order.book, "an earlier order with another OrderID may have had report=" + report);
     }
@@ -270,8 +298,14 @@ final class ReportHandler {
       updateOrder(report, order, arguments, resolution.key());
     }
     orders.recordResult(order, result);
-    if (!result.open() && (wasOpen || !report.isStatusReply())) {
-      closedOrders.addEntry(LocalDate.now(ZoneOffset.UTC), order.book, order.key);
+    String orderId =
+        report.isLeg() || report.getVenueOrderId() == 0 || report.hasOtherOrderId(order)
+            ? null
+            : report.fields().findValue(OrderID.FIELD);
+    if (result.open()) {
+      closedOrders.setOrderId(order.book, order.key, orderId);
+    } else if (wasOpen || !report.isStatusReply()) {
+      closedOrders.addEntry(LocalDate.now(ZoneOffset.UTC), order.book, order.key, orderId);
       closedOrders.writeEntries();
     }
     if (result.open() && arguments.orderPrice() == 0 && !wasOpen && !order.isOwn) {

@@ -52,6 +52,7 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
   private final LogonMarker logonMarker;
   private final ReceivedNumbers received;
   private final SessionBooks books;
+  private final ClosedOrderLog closedOrders;
   private final StatusRequests requests;
   private final OrderTracker orders;
   private final ReportHandler reports;
@@ -80,7 +81,7 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
         risk.retryCall(() ->
             new SessionBooks(
                 grid, risk, new VenueSession(connection, session.getSequenceStartMs(), false, 0)));
-    ClosedOrderLog closedOrders = new ClosedOrderLog(Path.of(pathPrefix + ".closed"));
+    closedOrders = new ClosedOrderLog(Path.of(pathPrefix + ".closed"));
     if (!closedOrders.hasFile()) {
       StoreMigration.migrateStoredOrders(session, books, closedOrders);
     }
@@ -122,6 +123,7 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
   void pollSession() {
     gapMonitor.pollGap();
     requests.pollRequests();
+    closedOrders.writeEntries();
     suspensions.retryUpdates();
     probe.countPoll();
     if (!gapMonitor.isInCallback()) {
@@ -154,6 +156,7 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
     logonStage = LogonStage.NONE;
     probe.cancelProbe();
     store.setRestartPending(false);
+    closedOrders.writeEntries();
     logonMarker.endAttempt();
   }
 

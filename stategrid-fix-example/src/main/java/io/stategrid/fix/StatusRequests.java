@@ -4,10 +4,13 @@ import java.lang.System.Logger.Level;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The session's unanswered OrderStatusRequests. Each order has at most one. */
@@ -47,7 +50,9 @@ final class StatusRequests {
   private final Deque<ClosedOrderLog.Entry> dueEntries = new ArrayDeque<>();
 
   private boolean isCheckingReset;
-  private volatile boolean hasDueEntries;
+
+  /** The books of {@link #dueEntries}, which has each book's entries in one run. */
+  private final Set<Long> dueBooks = ConcurrentHashMap.newKeySet();
 
   StatusRequests(
       RiskClient risk, FixSession session, ReceivedNumbers received, ClosedOrderLog closedOrders) {
@@ -87,7 +92,7 @@ final class StatusRequests {
   }
 
   boolean isAwaitingStatus(long book) {
-    return hasDueEntries
+    return dueBooks.contains(book)
         || requiredRequests.values().stream().anyMatch(request -> request.order.book == book);
   }
 
@@ -131,8 +136,14 @@ final class StatusRequests {
 
   /** Ends the wait for a request that was removed, unless another is required in its place. */
   void releaseBook(TrackedOrder order) {
-    requiredRequests.computeIfPresent(
-        order.getStatusRequestId(), (id, request) -> requests.get(id) == request ? request : null);
+    String id = order.getStatusRequestId();
+    Request request = requiredRequests.get(id);
+    if (request != null
+        && requests.get(id) != request
+        && requiredRequests.remove(id, request)
+        && isCheckingReset) {
+      closedOrders.markChecked(order.book, order.key);
+    }
     requestDueEntries();
   }
 
@@ -155,11 +166,17 @@ final class StatusRequests {
 
   /** Starts or resumes asking for the orders that were closed before a reset or a gap fill. */
   void checkClosedOrders() {
-    Collection<ClosedOrderLog.Entry> entries = closedOrders.readDueEntries();
+    Map<Long, List<ClosedOrderLog.Entry>> entriesByBook =
+        closedOrders.readDueEntries().stream()
+            .collect(Collectors.groupingBy(ClosedOrderLog.Entry::book));
     dueEntries.clear();
-    dueEntries.addAll(entries);
-    isCheckingReset = !entries.isEmpty();
-    hasDueEntries = isCheckingReset;
+    // A book waits only for its own orders, so the smallest come first.
+    entriesByBook.values().stream()
+        .sorted(Comparator.comparingInt(List::size))
+        .forEach(dueEntries::addAll);
+    dueBooks.addAll(entriesByBook.keySet());
+    dueBooks.retainAll(entriesByBook.keySet());
+    isCheckingReset |= !dueEntries.isEmpty();
     requestDueEntries();
   }
 
@@ -196,8 +213,10 @@ final class StatusRequests {
         requireStatus(order);
       }
       dueEntries.removeFirst();
+      if (dueEntries.isEmpty() || dueEntries.getFirst().book() != entry.book()) {
+        dueBooks.remove(entry.book());
+      }
     }
-    hasDueEntries = !dueEntries.isEmpty();
     if (isCheckingReset && dueEntries.isEmpty() && requiredRequests.isEmpty()) {
       isCheckingReset = false;
       closedOrders.removeDueEntries();

@@ -42,6 +42,9 @@ final class TrackedOrder {
   /** As in {@link OrderState#venueOrderId}. */
   volatile long venueOrderId;
 
+  /** The OrderID that its pending status request names beside the ClOrdID, or null. */
+  volatile @Nullable String requestedOrderId;
+
   /** The MsgSeqNum of the order in the message store, or 0 if it is unknown. */
   volatile int sequenceNumber;
 

@@ -231,6 +231,25 @@ class GatewayGapTest extends VenueModelFixture {
     assertTrue(session.receivedMessages.stream().noneMatch(message -> message.get(35).equals("H")));
   }
 
+  @Test
+  void lostHeartbeatSuspendsBookOnlyUntilItsOwnOrdersAreChecked() throws Exception {
+    startGateway();
+    long otherBook = createOtherBook();
+    for (int index = 0; index < 40; index++) {
+      model.fillOrder(model.createOrder("m" + index, otherBook, 1), 1, "");
+    }
+    model.fillOrder(placeOrder("a", 1), 1, "");
+    session.requestHandler =
+        request -> {
+          if (request.get(11).equals("a")) {
+            model.handleRequest(request);
+          }
+        };
+    session.sendMessage("0", "", _ -> "");
+    assertTrading(1, 0);
+    assertEquals(1, getLimit(otherBook).unreconciledOrderCount());
+  }
+
   /** An update for each closed order would keep the book suspended several times as long. */
   @Test
   void checkAfterLostHeartbeatUpdatesNoClosedOrder() throws Exception {

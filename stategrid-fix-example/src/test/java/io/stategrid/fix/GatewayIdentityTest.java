@@ -129,6 +129,44 @@ class GatewayIdentityTest extends VenueModelFixture {
   }
 
   @Test
+  void reservesForeignOrderWithIdsOfOneThatWasReplacedOnPreviousDay() throws Exception {
+    startGateway();
+    for (int dayCount = 0; dayCount < 3; dayCount++) {
+      ModelOrder order = model.createOrder("m", book, 100);
+      order.orderId = "V";
+      model.sendReport(order, "0", "");
+      assertTrading(0, 100);
+      model.replaceOrder(order, "r", "");
+      assertTrading(0, 100);
+      model.endOrder(order, "C", "");
+      assertTrading(0, 0);
+      model.forgetOrders();
+      model.advanceDay();
+    }
+  }
+
+  @Test
+  void reservesForeignOrderWithIdsOfEarlierOneThatWasBustedToday() throws Exception {
+    startGateway();
+    ModelOrder oldOrder = model.acceptOrder("m", createOtherBook(), 10);
+    model.fillOrder(oldOrder, 5, "17=t");
+    model.endOrder(oldOrder, "C", "");
+    model.advanceDay();
+    model.bustTrade(oldOrder, "t", 5, "");
+    ModelOrder order = model.createOrder("m", book, 100);
+    order.orderId = oldOrder.orderId;
+    model.sendReport(order, "0", "");
+    assertTrading(0, 100);
+  }
+
+  @Test
+  void haltsAccountOfTradeThatIsBookedInOtherBook() throws Exception {
+    startGateway();
+    model.fillOrder(model.acceptOrder("m", createOtherBook(), 10), 10, "1=" + book);
+    assertRefusingOrders();
+  }
+
+  @Test
   void foreignOrderWithOwnClientIdReleasesNothing() throws Exception {
     startGateway();
     placeOrder("1", 100);

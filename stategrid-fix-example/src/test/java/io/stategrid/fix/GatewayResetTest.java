@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -191,6 +192,53 @@ class GatewayResetTest extends VenueModelFixture {
         };
     beginDay();
     assertRefusingOrders();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsLostReportOfOrderWhoseClientIdNewerOrderHas(boolean isOpen) throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder("m", book, 100);
+    model.fillOrder(order, isOpen ? 40 : 100, "17=t");
+    model.endOrder(model.acceptOrder("m", book, 5), "4", "");
+    session.awaitProcessing();
+    session.sendMessage("0", "", _ -> "");
+    assertTrading(order.filledQuantity, order.getLeaves());
+    endDay();
+    restartGateway();
+    model.bustTrade(order, "t", order.filledQuantity, "");
+    session.clearStore();
+    restoreConnection();
+    assertRefusingOrders();
+  }
+
+  /** The venue answers 20 requests on each connection, and the last order has a discarded bust. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checkOfClosedOrdersContinuesAfterEachLogon(boolean isRestarted) throws Exception {
+    startGateway();
+    for (int index = 0; index < 50; index++) {
+      model.fillOrder(model.createOrder("m" + index, book, 1), 1, "17=t");
+    }
+    endDay();
+    model.bustTrade(model.findOrder("m49"), "t", 1, "");
+    AtomicInteger replyCount = new AtomicInteger();
+    session.logonHandler = () -> replyCount.set(0);
+    session.requestHandler =
+        request -> {
+          if (replyCount.incrementAndGet() <= 20) {
+            model.handleRequest(request);
+          }
+        };
+    beginDay();
+    for (int logonCount = 1; logonCount < 3; logonCount++) {
+      endDay();
+      if (isRestarted) {
+        restartGateway();
+      }
+      restoreConnection();
+    }
+    assertEquals(1, getReservedQuantity());
   }
 
   /** A tick at 0 is no valid mark, so the trade then sets the mark. */

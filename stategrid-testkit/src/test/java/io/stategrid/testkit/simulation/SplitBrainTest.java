@@ -137,7 +137,7 @@ class SplitBrainTest {
       restoreDirectories(voters, backups);
       grid.cluster.runUntil(() -> voters.stream().allMatch(SimulatedProcess::isReady), TIMEOUT);
       grid.submitWrite(voters.getFirst(), CounterCluster.KEY, new CounterCluster.Counter(7, ""));
-      replaceCoordinators(grid, voters, electionCount);
+      grid.replaceCoordinators(voters, electionCount);
 
       newer.setRefusalExpected(true);
       split.remove();
@@ -158,7 +158,7 @@ class SplitBrainTest {
       grid.assertIncrementReturns(absent, 1);
       absent.leave();
       grid.cluster.runUntil(() -> !absent.isRunning(), TIMEOUT);
-      replaceCoordinators(grid, voters, 300);
+      grid.replaceCoordinators(voters, 300);
 
       grid.cluster.startAll();
 
@@ -521,15 +521,6 @@ class SplitBrainTest {
   }
 
   /** Pauses {@code count} coordinators, each until its successor has committed that it is down. */
-  private static void replaceCoordinators(
-      CounterCluster grid, List<SimulatedProcess> voters, int count) {
-    for (int i = 0; i < count; i++) {
-      long memberId = voters.getFirst().getClusterStatus().coordinatorMemberId();
-      grid.cluster.findProcess(memberId).pause(Duration.ofMillis(500).toNanos());
-      grid.cluster.runFor(Duration.ofMillis(700));
-    }
-  }
-
   /** Replaces two voters, and recovers from their old directories. Returns the stopped members. */
   private static List<SimulatedProcess> recoverFromOutdatedVoters(
       CounterCluster grid, List<InetSocketAddress> seeds) {

@@ -159,9 +159,6 @@ final class Partition implements LogSource {
     knownPublishedIndex = publishedIndex;
     backup.grantLease(memberId, sendTimeNs, leaseDurationNs);
     follower.offer(range);
-    if (!isAssigned) {
-      replica.applyPendingEntries(); // Until the cluster state arrives, no duty cycle does it.
-    }
   }
 
   void onAck(long memberId, int epoch, MessageReader reader) {

@@ -47,6 +47,7 @@ public final class PartitionAgent {
   private final BackupApplier backupApplier;
   private final PartitionServices services;
   private final Partition[] partitions;
+  private final Replica[] replicas;
   private final FetchServer fetchServer;
   private final RequestServer requestServer;
   private final ReadServer readServer;
@@ -107,6 +108,7 @@ public final class PartitionAgent {
       Replica replica = new Replica(id, rowMemory, logMemory, storage, recovered.get(id));
       partitions[id] = new Partition(services, replica);
     }
+    replicas = Arrays.stream(partitions).map(Partition::getReplica).toArray(Replica[]::new);
     fetchServer =
         new FetchServer(
             context,
@@ -231,7 +233,8 @@ public final class PartitionAgent {
 
   /** Does the work that no update waits for. It follows the flush of the transport. */
   public void doBackgroundWork() {
-    backupApplier.applyPendingEntries(assignedReplicas);
+    // Entries also arrive before and after an assignment, and no checkpoint passes unapplied ones.
+    backupApplier.applyPendingEntries(replicas);
     fetchServer.doWork(congestion.isCongested());
     services.storage().doWork(context.getNowNs());
     expirySweeper.sweepRows(assignedReplicas, context.getNowNs());

@@ -91,7 +91,7 @@ public final class Replica implements LogSink {
   }
 
   /** Brings the state up to the end of the log. */
-  public void applyPendingEntries() {
+  private void applyPendingEntries() {
     if (hasUnappliedEntries) {
       rowMemory.getWriteBatch().begin();
       try {

@@ -10,10 +10,12 @@ import io.stategrid.Durability;
 import io.stategrid.MemberProblem;
 import io.stategrid.Outcome;
 import io.stategrid.ReadStatus;
+import io.stategrid.internal.protocol.MessageType;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -109,6 +111,41 @@ class StorageFaultCasesTest {
       grid.cluster.runFor(Duration.ofSeconds(5));
       primary.kill();
       grid.assertIncrementReturns(stalled, 1);
+    }
+  }
+
+  /** A member that resumes after a pause can read an APPEND after the end of its assignment. */
+  @Test
+  void entriesFetchedWithoutAssignmentBlockNoCheckpoint() {
+    try (CounterCluster grid = new CounterCluster(4)) {
+      grid.cluster.runFor(Duration.ofSeconds(3)); // A new cluster state would discard the replica.
+      SimulatedProcess primary = grid.getPrimary();
+      SimulatedProcess backup = grid.getReplicas().getLast();
+      SimulatedProcess unassigned = grid.getNonReplicas().getFirst();
+      grid.assertIncrementReturns(primary, 1);
+      int partitionId = grid.getPartition().partitionId();
+      List<byte[]> appends = new ArrayList<>();
+      backup.interceptMessages((sourceId, buffer, offset, length) -> {
+        if (buffer.getByte(offset) == MessageType.APPEND
+            && buffer.getShort(offset + 1) == partitionId) {
+          appends.add(new byte[length]);
+          buffer.getBytes(offset, appends.getLast());
+        }
+        backup.getNode().onMessage(sourceId, buffer, offset, length);
+      });
+      grid.cluster.runUntil(() -> !appends.isEmpty(), TIMEOUT);
+      byte[] append = appends.getFirst();
+      long checkpointCount = CounterCluster.getStatistic(unassigned, "storage_checkpoints");
+
+      unassigned
+          .getNode()
+          .onMessage(primary.getNode().getMemberId(), new UnsafeBuffer(append), 0, append.length);
+      grid.cluster.runFor(Duration.ofMillis(100));
+
+      assertEquals(1, CounterCluster.getStatistic(unassigned, "replica_repairs"));
+      // The first checkpoints of new replicas wait for this one.
+      assertEquals(
+          checkpointCount + 1, CounterCluster.getStatistic(unassigned, "storage_checkpoints"));
     }
   }
 

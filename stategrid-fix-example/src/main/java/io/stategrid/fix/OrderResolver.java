@@ -66,6 +66,13 @@ final class OrderResolver {
     if (!isOpenOrder && original != null && isOrderOf(report, original)) {
       return resolveAlias(report, original);
     }
+    if (!isOpenOrder && originalKey != null && report.isCurrentReplacement()) {
+      // Its new ids may also be those of a closed order.
+      original = findRenumberedOrder(report, originalKey, List.of());
+      if (original != null) {
+        return resolveAlias(report, original);
+      }
+    }
     List<StoredState> candidates = new ArrayList<>();
     Resolution resolution = findSameOrder(report, key, candidates);
     if (resolution != null) {
@@ -156,7 +163,8 @@ final class OrderResolver {
     boolean isIdEqual =
         venueOrderId == candidate.state().venueOrderId() || venueOrderId == state.venueOrderId();
     boolean isCompatible = isIdEqual || hasOrderId(report, state.venueOrderId());
-    if (state.reserved()) {
+    // Only an own order's first ClOrdID is unique.
+    if (state.reserved() && !(candidate.isAlias() && !stored.isOpen() && report.isFirstReport())) {
       TrackedOrder order = getOrder(stored);
       boolean isOtherOrder =
           (report.isStatusReply() || (!state.acknowledged() && state.bookedQuantity() == 0))
@@ -182,7 +190,14 @@ final class OrderResolver {
             ? Math.max(candidate.state().reportDay(), state.tradeDay())
             : state.tradeDay();
     boolean isLaterDay = report.findTradeDay() > previousDay;
-    if (needsOwnKey && report.isFirstReport() && !report.isResent() && (isLaterDay || !isIdEqual)) {
+    boolean isNewOrder =
+        isLaterDay
+            || !isIdEqual
+            || (candidate.isAlias()
+                && !stored.isOpen()
+                && !state.doneForDay()
+                && !report.isExecution());
+    if (needsOwnKey && report.isFirstReport() && !report.isResent() && isNewOrder) {
       return false;
     }
     return isCompatible;
@@ -228,13 +243,18 @@ final class OrderResolver {
     return resolution;
   }
 
-  /** Finds the order in OrigClOrdID although none has the report's OrderID, which may be new. */
+  /** Finds the order in OrigClOrdID by its terms, because the report's OrderID may be new. */
   private @Nullable TrackedOrder findRenumberedOrder(
       VenueReport report, OrderKey originalKey, List<StoredState> candidates) {
     List<TrackedOrder> openOrders =
         orders.findOrdersByClientId(originalKey.id()).stream()
             .filter(order -> !report.hasOtherTerms(order))
             .toList();
+    for (TrackedOrder order : openOrders) {
+      if (order.venueOrderId == report.getVenueOrderId()) {
+        return order;
+      }
+    }
     if (openOrders.size() > 1) {
       throw new IllegalArgumentException("several open orders have the OrigClOrdID");
     }

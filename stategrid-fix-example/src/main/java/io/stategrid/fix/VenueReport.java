@@ -288,6 +288,11 @@ record VenueReport(FixFields fields) {
         : computeDigest(id).getLeastSignificantBits();
   }
 
+  /** Returns whether the report replaces an order that then works, and is no resend. */
+  boolean isCurrentReplacement() {
+    return fields.getCode(ExecType.FIELD) == ExecType.REPLACED && !isResent() && hasLeaves();
+  }
+
   /** Returns the ClOrdID that replaces the current one of {@code order}, or null. */
   @Nullable String findNewClientId(TrackedOrder order) {
     String originalId = fields.findValue(OrigClOrdID.FIELD);

@@ -160,6 +160,34 @@ class GatewayIdentityTest extends VenueModelFixture {
   }
 
   @Test
+  void reservesForeignOrderWithIdsOfReplacementOfClosedOwnOrder() throws Exception {
+    startGateway();
+    ModelOrder oldOrder = placeOrder("a", 10);
+    model.fillOrder(oldOrder, 5, "");
+    model.replaceOrder(oldOrder, "m", "");
+    model.endOrder(oldOrder, "C", "");
+    model.advanceDay();
+    ModelOrder order = model.createOrder("m", book, 100);
+    order.orderId = oldOrder.orderId;
+    model.sendReport(order, "0", "");
+    model.fillOrder(order, 40, "");
+    assertTrading(45, 60);
+  }
+
+  @Test
+  void replacementWithIdsOfClosedOrderChangesOpenOne() throws Exception {
+    startGateway();
+    ModelOrder oldOrder = model.acceptOrder("r", createOtherBook(), 10);
+    model.endOrder(oldOrder, "C", "");
+    model.advanceDay();
+    ModelOrder order = model.acceptOrder("m", book, 10);
+    order.orderId = oldOrder.orderId;
+    order.quantity = 100;
+    model.replaceOrder(order, "r", "");
+    assertTrading(0, 100);
+  }
+
+  @Test
   void haltsAccountOfTradeThatIsBookedInOtherBook() throws Exception {
     startGateway();
     model.fillOrder(model.acceptOrder("m", createOtherBook(), 10), 10, "1=" + book);

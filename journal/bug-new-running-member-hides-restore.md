@@ -19,6 +19,8 @@
 - **On real processes:** Before, the three replicas of a partition that started 4 s apart served old values, as did backups from before a recovery
   beside a client that had joined later. With three servers and a client, the client revealed nothing in 6 runs: the synced version or
   a damaged log stopped the cluster in 5, and nobody was admitted in 1. Afterwards, none of these served an old value.
+  Independent model-run testing of the operator's tools had 6 of 8 restored owners refused as newer; its case now keeps all 200 books.
+- **False alarms:** None in 47 rounds of kills on 3 and 5 real hosts, about half with the loss of the staging rings, nor in 2,000 simulated seeds, which include power losses.
 - **Also:** After a recovery of the voters of a rolled-back cluster, the state that revealed the rollback passed for an ancestor;
   `hasUndoneRollbackOf` now excludes its own rollback. A seed with an outdated state no longer learns the voters before an election, so
   restarted voters mark their heartbeats, and still find each other there after a change of their IP addresses.

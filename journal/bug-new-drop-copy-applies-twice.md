@@ -3,7 +3,8 @@
 - **Found by:** independent model-run testing of the clients and the gateway, at `0821ce3`.
 - **Symptom:** Positions of 80 for 40, -40 for 0 and -80 for 0, in books that granted orders.
 - **Cause:** Each session kept its own quantity of a trade, and the trade and bust processors knew only one session's id.
-- **Fix:** An amended trade's quantity is shared, under the update counter that booked it. A bust reverses that quantity, and a correction that follows a missed amendment halts the book. `UnmatchedTrades` matches a call of the trade processor with a drop copy that has its `ExecID`, instrument, quantity, price and day, in either order.
+- **Fix:** An amended trade's quantity is shared, under the update counter that booked it. A bust reverses that quantity, and a correction that follows a missed amendment halts the book. `UnmatchedTrades` matches a call of the trade processor with a drop copy that has its `ExecID`, instrument, quantity, price, day and `OrderID`, in either order. If only the `OrderID` differs or is unknown, the book halts.
+- **Regression of the first version:** An independent model-run retest lost fills. The key had a 32-bit hash of the text after the last slash, and another venue's `ExecID` could match. It now has a digest of the whole `ExecID`, and the `OrderID` is compared.
 - **Not covered:** A call with another price; a call with another day after the copy; or a call under the copy session's id after the original report. The last would need a row for each execution, which could also match another venue's trade.
-- **Cost:** One row for each amended trade, and for each unmatched drop copy or call with a FIX session's id, for 7 days. One more row lookup for each reported trade.
+- **Cost:** One row for each amended trade, and for each unmatched drop copy or call with a FIX session's id, for 7 days. One more digest and row lookup for each reported trade.
 - **Test:** `GatewayDropCopyTest`.

@@ -1,6 +1,7 @@
 package io.stategrid.fix;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.stategrid.fix.VenueModel.ModelOrder;
 import io.stategrid.risk.TradeArguments;
@@ -8,6 +9,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An own order of 100, whose executions a second session receives as drop copies. */
@@ -77,6 +79,36 @@ class GatewayDropCopyTest extends VenueModelFixture {
     assertTrading(100, 0);
     sendReport(trade, session);
     assertTrading(100, 0);
+  }
+
+  /** The ExecIDs have equal hash codes, or an equal last part. */
+  @ParameterizedTest
+  @CsvSource({"1O, 20", "1/B, 2/B"})
+  void tradeProcessorBooksOtherFillThanCopy(String copiedId, String executionId) throws Exception {
+    sendReport(createExecution("F", 50, "32=50|17=" + copiedId), copySession);
+    String sessionName = venue.getGatewaySessionId().toString();
+    grid.update(
+        MODEL.getTradeProcessor(),
+        book,
+        new TradeArguments(
+            INSTRUMENT, 50, PRICE, sessionName + "/20270108/" + executionId, sessionName + "/a"));
+    assertEquals(100, getQuantity(INSTRUMENT));
+    assertFalse(isRefusingOrders());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void haltsIfNoOrderIdLinksTradeProcessorToCopy(boolean isCopyFirst) throws Exception {
+    String trade = createExecution("F", 100, "17=t|32=100");
+    if (isCopyFirst) {
+      sendReport(trade, copySession);
+    }
+    grid.update(
+        MODEL.getTradeProcessor(),
+        book,
+        new TradeArguments(INSTRUMENT, 100, PRICE, "FIX.4.4:APP->OTHER/20270108/t", ""));
+    sendReport(trade, copySession);
+    assertRefusingOrders();
   }
 
   @Test

@@ -20,6 +20,7 @@ final class ReportCopies {
    * @param reserved whether its session placed the order
    * @param sequence the book's update counter at that report
    * @param quantity an amended trade's signed quantity in its position
+   * @param venueOrderId the {@link ReportArguments#venueOrderId} of an unmatched trade, or 0
    */
   record FirstReport(
       long sessionId,
@@ -27,7 +28,12 @@ final class ReportCopies {
       boolean dropCopy,
       boolean reserved,
       long sequence,
-      long quantity) {}
+      long quantity,
+      long venueOrderId) {
+    boolean hasOrderId(long otherId) {
+      return venueOrderId != 0 && venueOrderId == otherId;
+    }
+  }
 
   static final Table<FirstReport> TABLE =
       Table.ofReplicasOnly("risk.report_copies", FirstReport.class, OrderState.CLOSED_RETENTION);
@@ -85,13 +91,14 @@ final class ReportCopies {
     int tradeDay = report.getInt(ReportArguments.TRADE_DAY);
     boolean isDropCopy = report.getBoolean(ReportArguments.DROP_COPY);
     boolean isReserved = order != null && order.getBoolean(OrderState.RESERVED);
+    long venueOrderId = report.getLong(ReportArguments.VENUE_ORDER_ID);
     Row<FirstReport> unmatched = UnmatchedTrades.findRow(context, report);
     if (unmatched != null && unmatched.exists()) {
       // The trade processor has booked the trade under another session's id.
       if (!first.exists()
           && !unmatched.getBoolean(DROP_COPY)
           && unmatched.getLong(SEQUENCE) != sequence) {
-        if (unmatched.getInt(TRADE_DAY) == tradeDay) {
+        if (unmatched.getInt(TRADE_DAY) == tradeDay && unmatched.get().hasOrderId(venueOrderId)) {
           first.set(unmatched.get());
         } else if (isDropCopy) {
           return RiskStatus.EXECUTION_ID_REUSED;
@@ -121,7 +128,8 @@ final class ReportCopies {
     first.setBoolean(RESERVED, isReserved);
     first.setLong(SEQUENCE, sequence);
     if (unmatched != null && isDropCopy) {
-      unmatched.set(first.get());
+      unmatched.set(
+          new FirstReport(sessionId, tradeDay, true, isReserved, sequence, 0, venueOrderId));
     }
     return RiskStatus.APPLIED;
   }

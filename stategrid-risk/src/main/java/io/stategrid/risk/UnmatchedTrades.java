@@ -4,10 +4,14 @@ import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Value;
 import io.stategrid.risk.ReportCopies.FirstReport;
+import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,66 +20,78 @@ import org.jspecify.annotations.Nullable;
  * original report arrives. The key has the ExecID, the instrument, the quantity and the price.
  */
 final class UnmatchedTrades {
-  private static final int DATE_LENGTH = 8;
+  /** {@code SESSION/TradeDate/ExecID}, where the session and the ExecID may contain slashes. */
+  private static final Pattern EXECUTION_ID = Pattern.compile("FIX.*?/([0-9]{8}|)/(.+)");
 
   private UnmatchedTrades() {}
 
-  /** Returns the update in which a drop copy has booked the trade, or else {@code sequence}. */
+  /**
+   * Returns the update in which a drop copy has booked the trade, or else {@code sequence}. Without
+   * the same OrderID, the copy may be another venue's trade, which halts the book.
+   */
   static long claimTrade(ProcessorContext context, Value<TradeArguments> trade, long sequence) {
-    Row<FirstReport> row =
-        findRow(
-            context,
-            StringKeys.copyKey(trade, TradeArguments.EXECUTION_ID),
-            trade.getLong(TradeArguments.INSTRUMENT),
-            trade.getLong(TradeArguments.QUANTITY),
-            trade.getLong(TradeArguments.PRICE));
-    if (row == null) {
+    Matcher id = parseId(StringKeys.copyKey(trade, TradeArguments.EXECUTION_ID));
+    if (id == null) {
       return sequence;
     }
-    int tradeDay = parseDay(context, StringKeys.copyKey(trade, TradeArguments.EXECUTION_ID));
-    if (row.exists() && row.get().dropCopy() && row.get().tradeDay() == tradeDay) {
-      long copySequence = row.get().sequence();
-      row.delete();
-      return copySequence;
+    TradeArguments values = trade.get();
+    Row<FirstReport> row =
+        getRow(context, id, values.instrument(), values.quantity(), values.price());
+    int tradeDay = parseDay(context, id.group(1));
+    long venueOrderId =
+        values.orderId().isEmpty()
+            ? 0
+            : OrderRows.getState(context, values.orderId()).getLong(OrderState.VENUE_ORDER_ID);
+    FirstReport copy = row.exists() ? row.get() : null;
+    if (copy != null && copy.dropCopy() && copy.tradeDay() == tradeDay) {
+      if (copy.hasOrderId(venueOrderId)) {
+        row.delete();
+        return copy.sequence();
+      }
+      Row<BookLimit> limit = BookRows.getLimitRow(context);
+      if (limit.exists()) {
+        limit.setBoolean(BookLimit.HALTED, true);
+        BookRows.writeLimitSequence(limit, sequence);
+      }
     }
-    row.set(new FirstReport(0, tradeDay, false, false, sequence, 0));
+    row.set(new FirstReport(0, tradeDay, false, false, sequence, 0, venueOrderId));
     return sequence;
   }
 
   /** Returns the row, present or absent, of a reported trade; or null if it can have none. */
   static @Nullable Row<FirstReport> findRow(
       ProcessorContext context, Value<ReportArguments> report) {
+    Matcher id = parseId(StringKeys.copyKey(report, ReportArguments.EXECUTION_ID));
     long quantity = report.getLong(ReportArguments.TRADE_QUANTITY);
-    return report.getEnum(ReportArguments.TYPE) != ReportType.TRADE
+    return id == null || report.getEnum(ReportArguments.TYPE) != ReportType.TRADE
         ? null
-        : findRow(
+        : getRow(
             context,
-            StringKeys.copyKey(report, ReportArguments.EXECUTION_ID),
+            id,
             report.getLong(ReportArguments.INSTRUMENT),
             report.getBoolean(ReportArguments.BUY) ? quantity : -quantity,
             report.getLong(ReportArguments.TRADE_PRICE));
   }
 
-  /** Returns null unless {@code id}, which it overwrites, is {@code SESSION/TradeDate/ExecID}. */
-  private static @Nullable Row<FirstReport> findRow(
-      ProcessorContext context, StringBuilder id, long instrument, long quantity, long price) {
-    int separatorIndex = id.lastIndexOf("/");
-    if (id.indexOf("FIX") != 0 || separatorIndex <= DATE_LENGTH) {
-      return null;
-    }
-    int hash = TradeMirror.computeHash(id.delete(0, separatorIndex));
-    StringBuilder key = StringKeys.appendLeg(StringKeys.formatKey(hash), instrument, quantity);
+  /** Returns null for an id of another form, and allocates only for that of a FIX session. */
+  private static @Nullable Matcher parseId(StringBuilder id) {
+    Matcher matcher = id.indexOf("FIX") == 0 ? EXECUTION_ID.matcher(id.toString()) : null;
+    return matcher != null && matcher.matches() ? matcher : null;
+  }
+
+  private static Row<FirstReport> getRow(
+      ProcessorContext context, Matcher id, long instrument, long quantity, long price) {
+    String text = instrument + " " + quantity + " " + price + " " + id.group(2);
     return context.getRow(
-        ReportCopies.TABLE, key.append(' ').append(quantity).append(' ').append(price));
+        ReportCopies.TABLE,
+        UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString());
   }
 
   /** An id without a TradeDate counts as today's. */
-  private static int parseDay(ProcessorContext context, StringBuilder id) {
-    int endIndex = id.lastIndexOf("/");
+  private static int parseDay(ProcessorContext context, String date) {
     int today = (int) TimeUnit.MILLISECONDS.toDays(context.getWallTimeMs());
     try {
-      String date = id.substring(endIndex - DATE_LENGTH, endIndex);
-      return date.endsWith("/")
+      return date.isEmpty()
           ? today
           : (int) LocalDate.parse(date, DateTimeFormatter.BASIC_ISO_DATE).toEpochDay();
     } catch (DateTimeParseException _) {

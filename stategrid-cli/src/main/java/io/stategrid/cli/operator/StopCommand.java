@@ -53,7 +53,9 @@ public final class StopCommand extends ClusterCommand {
         return EXIT_NEGATIVE;
       }
       List<SurveyedMember> members =
-          survey.members().stream().filter(member -> member.contact() != Contact.EXITED).toList();
+          survey.members().stream()
+              .filter(member -> member.contact() != Contact.EXITED || member.isRecordedUp())
+              .toList();
       output.printf("Stopping %d members.%n", members.stream().filter(survey::isUp).count());
       connection.sendCommand(OperatorCommand.STOP_CLUSTER);
       awaitReports(connection, members.stream().filter(SurveyedMember::isRunning).toList());
@@ -134,6 +136,13 @@ public final class StopCommand extends ClusterCommand {
     return reportsByMemberId.containsKey(member.memberId());
   }
 
+  /** If only the coordinator heard the member, its closed port may be a firewall's rejection. */
+  private boolean hasExited(SurveyedMember member, Set<InetSocketAddress> closedAddresses) {
+    return exitedMemberIds.contains(member.memberId())
+        || (closedAddresses.contains(member.address())
+            && (member.isRunning() || !member.isRecordedUp()));
+  }
+
   private List<String> listFailures(ClusterSurvey survey, List<SurveyedMember> members) {
     Set<InetSocketAddress> closedAddresses =
         MemberPoll.findClosedPorts(
@@ -148,8 +157,7 @@ public final class StopCommand extends ClusterCommand {
         if (!report.error().isEmpty()) {
           failures.add(member.formatName() + ": " + report.error());
         }
-      } else if (!exitedMemberIds.contains(member.memberId())
-          && !closedAddresses.contains(member.address())) {
+      } else if (!hasExited(member, closedAddresses)) {
         failures.add("unconfirmed, and may still run: " + member.formatName());
       } else if (member.isRunning()) {
         failures.add("exited without confirming its last sync: " + member.formatName());

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
+import io.stategrid.MemberInfo;
 import io.stategrid.MemberProblem;
 import io.stategrid.TerminationCause;
 import io.stategrid.internal.node.EmbeddedGrid;
@@ -74,14 +75,7 @@ class FailedClusterCommandsTest {
   void stopFailsWhileMemberRunsBehindRejectedPort() throws IOException {
     try (OperatedCluster cluster = new OperatedCluster(directory)) {
       List<InetSocketAddress> addresses = TestProcesses.findFreeAddresses(2);
-      GridConfig config =
-          cluster.members.getConfig(0).toBuilder()
-              .setHostName("client")
-              .setBindAddress(addresses.get(0))
-              .setAdvertisedAddress(addresses.get(1))
-              .setDataDirectory(directory.resolve("client"))
-              .setOwnPartitions(false)
-              .build();
+      GridConfig config = createProxiedConfig(cluster, addresses);
       EmbeddedGrid client;
       try (var _ = new UdpProxy(addresses.get(1), addresses.get(0))) {
         client = (EmbeddedGrid) Grid.join(config);
@@ -90,6 +84,22 @@ class FailedClusterCommandsTest {
         assertEquals(1, cluster.runCommand("stop").exitCode());
       } finally {
         client.halt();
+      }
+    }
+  }
+
+  @Test
+  void stopFailsIfCoordinatorHearsMemberThatTheCommandCannotReach() throws IOException {
+    try (OperatedCluster cluster = new OperatedCluster(directory)) {
+      List<InetSocketAddress> addresses = TestProcesses.findFreeAddresses(2);
+      try (UdpProxy proxy = new UdpProxy(addresses.get(1), addresses.get(0));
+          Grid client = Grid.join(createProxiedConfig(cluster, addresses))) {
+        List<MemberInfo> members = client.getClusterStatus().members();
+        proxy.setClientFilter(
+            source -> members.stream().anyMatch(member -> member.address().equals(source)));
+        var _ = client.getTermination().thenRun(proxy::close);
+
+        cluster.runCommand("stop").assertMatches(1, "unconfirmed, and may still run: client");
       }
     }
   }
@@ -191,5 +201,17 @@ class FailedClusterCommandsTest {
     } finally {
       restarted.forEach(EmbeddedGrid::halt);
     }
+  }
+
+  /** Configures a client that binds the first of {@code addresses}, and advertises the second. */
+  private GridConfig createProxiedConfig(
+      OperatedCluster cluster, List<InetSocketAddress> addresses) {
+    return cluster.members.getConfig(0).toBuilder()
+        .setHostName("client")
+        .setBindAddress(addresses.get(0))
+        .setAdvertisedAddress(addresses.get(1))
+        .setDataDirectory(directory.resolve("client"))
+        .setOwnPartitions(false)
+        .build();
   }
 }

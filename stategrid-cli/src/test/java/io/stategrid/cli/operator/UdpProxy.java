@@ -8,6 +8,7 @@ import java.net.SocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /** Maps a port as a container runtime's proxy does, with one upstream socket for each client. */
 final class UdpProxy implements AutoCloseable {
@@ -19,6 +20,7 @@ final class UdpProxy implements AutoCloseable {
   private final InetSocketAddress target;
   private final Map<SocketAddress, DatagramSocket> upstreamSockets = new ConcurrentHashMap<>();
   private final AtomicLong packetCount = new AtomicLong();
+  private volatile Predicate<SocketAddress> clientFilter = _ -> true;
 
   UdpProxy(InetSocketAddress address, InetSocketAddress target) throws IOException {
     this.target = target;
@@ -30,6 +32,11 @@ final class UdpProxy implements AutoCloseable {
     return packetCount.get();
   }
 
+  /** Drops the packets of clients that do not pass {@code clientFilter}. */
+  void setClientFilter(Predicate<SocketAddress> clientFilter) {
+    this.clientFilter = clientFilter;
+  }
+
   @Override
   public void close() {
     socket.close();
@@ -38,6 +45,9 @@ final class UdpProxy implements AutoCloseable {
 
   private void forwardToTarget(DatagramPacket packet) throws IOException {
     SocketAddress client = packet.getSocketAddress();
+    if (!clientFilter.test(client)) {
+      return;
+    }
     DatagramSocket upstream = upstreamSockets.get(client);
     if (upstream == null) {
       upstream = new DatagramSocket(0, target.getAddress());

@@ -10,4 +10,7 @@
   duration, so a new coordinator does not start from zero. A stall of more than 5 s no longer makes another one count as shared,
   and voters that own no partitions report stalls too.
 - **Cost:** A single sync of over 300 ms now moves a member's primary roles for at least 6 s, as the manual has always said.
+- **A later failure of its script** on a busy machine was checked with real processes on 3 cores. It passed 5 of 5 runs. Beside 8 busy loops, 5 of
+  9 faults missed its latency limits, but so did 3 of 6 periods without a fault, and the disk's host had lost its primaries within 1.1 s each time.
+  So the limits measure the lack of CPU time there, as in [N40](bug-new-failovers-on-busy-cores.md).
 - **Test:** `DegradedHostTest.slowDiskDelaysUpdatesOnlyUntilItsRolesHaveMoved` and `nothingMovesWhenEveryDiskIsSlow`.

@@ -11,5 +11,8 @@ public final class LoadLevel {
   /** Its latest duty cycles have taken several ticks each. */
   public static final byte CONGESTED = 2;
 
+  /** Only in its primary's reports: it receives the log in time, but takes long to save it. */
+  public static final byte SLOW_DISK = 3;
+
   private LoadLevel() {}
 }

@@ -62,7 +62,7 @@ final class MigrationPlanner {
       }
       for (ReplicaId learner : assignment.learners()) {
         if (detector.isResponsive(learner.memberId())
-            && !reports.isCaughtUp(partitionId, newest, learner)
+            && !reports.hasReceivedLog(partitionId, newest, learner)
             && reports.findUnreachable(partitionId, newest, learner) == null) {
           incrementCount(outgoingCopyCounts, newest.primary());
           incrementCount(incomingCopyCounts, learner);
@@ -112,7 +112,7 @@ final class MigrationPlanner {
         learners.add(member.toReplicaId());
       }
       if (isLearner
-          && isReady(partitionId, active, member)
+          && isReadyAsBackup(partitionId, active, member)
           && !detector.isQuarantinedAsBackup(member.memberId())) {
         readyLearners.add(member);
       } else if (awaited.contains(member)) {
@@ -201,13 +201,12 @@ final class MigrationPlanner {
       }
     }
     Member successor = target.getFirst();
-    boolean canKeepPrimary = target.contains(primary);
-    if (successor.equals(primary)
-        || (isReady(partitionId, active, successor)
-            && !(canKeepPrimary && detector.isQuarantined(successor.memberId())))) {
-      return target;
+    if (!target.contains(primary)) {
+      return isReadyAsBackup(partitionId, active, successor) ? target : null;
     }
-    return keepPrimary(primary, target);
+    return isReady(partitionId, active, successor) && !detector.isQuarantined(successor.memberId())
+        ? target
+        : keepPrimary(primary, target);
   }
 
   /** Returns {@code target} with {@code primary} first, or null if it does not contain it. */
@@ -266,6 +265,12 @@ final class MigrationPlanner {
   private boolean isReady(int partitionId, ReplicaSet active, Member member) {
     return isReachable(partitionId, active, member)
         && reports.isCaughtUp(partitionId, active, member.toReplicaId());
+  }
+
+  /** Under steady updates, a slow disk never has the latest entries, although it keeps pace. */
+  private boolean isReadyAsBackup(int partitionId, ReplicaSet active, Member member) {
+    return isReachable(partitionId, active, member)
+        && reports.hasReceivedLog(partitionId, active, member.toReplicaId());
   }
 
   private boolean isReachable(int partitionId, ReplicaSet active, Member member) {

@@ -31,6 +31,12 @@ final class ReportIndex {
 
   /** Returns whether the primary of {@code set} last said that {@code replica} has caught up. */
   boolean isCaughtUp(int partitionId, ReplicaSet set, ReplicaId replica) {
+    return hasReceivedLog(partitionId, set, replica)
+        && !isReadyAtLevel(partitionId, set, replica, LoadLevel.SLOW_DISK);
+  }
+
+  /** Returns whether {@code replica} has caught up apart from its latest saves. */
+  boolean hasReceivedLog(int partitionId, ReplicaSet set, ReplicaId replica) {
     return findReport(partitionId, set, ReportKind.LEARNER_READY, set.primary(), replica) != null;
   }
 

@@ -100,6 +100,7 @@ final class Backup {
               .putLong(grantSendTimeNs)
               .putInt(grantDurationNs)
               .putLong(savedIndex)
+              .putLong(savedIndex == 0 ? 0 : replica.getLog().getLastIndex())
               .putByte(loadLevel);
       if (grantSendTimeNs - firstGrantSendTimeNs < SAMPLE_INTERVAL_NS
           || grantSendTimeNs - sampledGrantSendTimeNs >= SAMPLE_INTERVAL_NS) {

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *             section (empty for a lease renewal)
  * APPEND_ACK: partitionId u16, epoch i32, sendTimeNs i64 and leaseDurationNs i32 of the newest
  *             grant, savedIndex i64 (0 until the follower holds an entry of this epoch),
- *             LoadLevel u8, at times a sample of HostClocks
+ *             receivedIndex i64 (0 while savedIndex is), LoadLevel u8,
+ *             at times a sample of HostClocks
  * </pre>
  */
 final class Followers {
@@ -39,6 +40,7 @@ final class Followers {
   private static final class Follower {
     final long memberId;
     long savedIndex;
+    long receivedIndex;
     long leaseEndNs;
     long lastAckRunTimeNs;
     long lastIdleRunTimeNs;
@@ -141,6 +143,7 @@ final class Followers {
     long sendTimeNs = reader.getLong();
     long grantEndNs = sendTimeNs + reader.getInt();
     long savedIndex = reader.getLong();
+    long receivedIndex = reader.getLong();
     byte loadLevel = reader.getByte();
     Follower follower = findFollower(memberId);
     if (follower == null) {
@@ -155,6 +158,7 @@ final class Followers {
       follower.lastIdleRunTimeNs = context.getRunTimeNs();
     }
     follower.savedIndex = Math.max(follower.savedIndex, Math.min(savedIndex, sentIndex));
+    follower.receivedIndex = receivedIndex;
     follower.leaseEndNs = Math.max(follower.leaseEndNs, grantEndNs);
     if (set.requiredAcks() == 0 || !set.hasBackup(memberId)) {
       return;
@@ -181,7 +185,7 @@ final class Followers {
     return followers.stream().allMatch(f -> f.savedIndex >= index || isUnreachable(f));
   }
 
-  /** Reports the followers that are silent, and those that have saved {@code readyIndex}. */
+  /** Reports the followers that are silent, and those that have received {@code readyIndex}. */
   void collectReports(ReportSink sink, long readyIndex) {
     int partitionId = replica.getPartitionId();
     for (int i = 0; i < followers.size(); i++) {
@@ -189,13 +193,13 @@ final class Followers {
       if (isUnreachable(follower)) {
         sink.addReport(
             ReportKind.BACKUP_UNREACHABLE, partitionId, set.epoch(), follower.memberId, 0);
-      } else if (follower.savedIndex >= readyIndex) {
+      } else if (Math.max(follower.savedIndex, follower.receivedIndex) >= readyIndex) {
         sink.addReport(
             ReportKind.LEARNER_READY,
             partitionId,
             set.epoch(),
             follower.memberId,
-            getLoadLevel(follower));
+            follower.savedIndex >= readyIndex ? getLoadLevel(follower) : LoadLevel.SLOW_DISK);
       }
     }
   }

@@ -336,6 +336,30 @@ class DegradedHostTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"3,1", "4,4"})
+  void backupWithSlowSyncsReturnsUnderLoadAndLetsAnotherMemberLeave(int hostCount, int slowCount) {
+    try (CounterCluster grid =
+        new CounterCluster(1, hostCount, builder -> builder.setPartitionCount(1))) {
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      List<SimulatedProcess> all = new ArrayList<>(grid.getReplicas().reversed());
+      all.addAll(grid.getNonReplicas());
+      all.subList(0, slowCount)
+          .forEach(each -> each.getDisk().setLatency(250_000_000, 250_000_001));
+      SimulatedProcess caller = all.get(1);
+      writeSteadily(grid, caller, Duration.ofSeconds(2));
+
+      all.getFirst().pause(1_000_000_000);
+      writeSteadily(grid, caller, Duration.ofSeconds(20));
+      assertTrue(grid.getPartition().hasAllBackups());
+
+      SimulatedProcess leaver = all.get(2);
+      leaver.leave();
+      writeSteadily(grid, caller, Duration.ofSeconds(9));
+      assertFalse(leaver.isRunning());
+    }
+  }
+
   @Test
   void nothingMovesWhenEveryDiskIsSlow() {
     try (CounterCluster grid = new CounterCluster(4)) {
@@ -414,6 +438,15 @@ class DegradedHostTest {
     processes.forEach(SimulatedProcess::kill);
     processes.forEach(SimulatedProcess::start);
     grid.cluster.runUntil(processes.getFirst()::isReady, Duration.ofSeconds(10));
+  }
+
+  private static void writeSteadily(
+      CounterCluster grid, SimulatedProcess caller, Duration duration) {
+    Duration interval = Duration.ofMillis(20);
+    for (long count = 0; count < duration.dividedBy(interval); count++) {
+      grid.submitWrite(caller, 0, new CounterCluster.Counter(count, ""));
+      grid.cluster.runFor(interval);
+    }
   }
 
   private static void assertLongWriteApplies(

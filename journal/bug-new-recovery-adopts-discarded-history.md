@@ -5,7 +5,8 @@
   24 books had a quantity of 21 instead of 301.
 - **Cause:** The recovery of the voters ranked the ballots of two histories, and erased the lineage.
 - **Fix:** It refuses, and names both groups, unless every member's committed state has led to the newest one. It keeps the lineage up to that state.
-- **What remains:** Absent voters may have committed any later version, so those pass unchecked. A member of a discarded history with a higher
-  version therefore joins if it starts after the recovery. No partition names it, but a further `accept-loss` could take its logs while it still has them.
+- **Wrong guess:** Absent voters may have committed any later version, so the coordinator cannot check those. That seemed harmless, since no
+  partition names such a member. On real processes, one joined after the recovery, and 1 of 24 books then had the discarded quantity.
+- **Second fix:** The member itself checks that its lineage includes the state that the recovery continued, and ends otherwise. It does not stop the cluster.
 - **Cost:** One number in each recovery report.
 - **Test:** `RestoreDetectionTest.recoveryOfVotersKeepsOutMemberOfDiscardedHistory`.

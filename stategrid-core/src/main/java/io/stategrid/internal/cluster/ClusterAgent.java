@@ -569,6 +569,14 @@ public final class ClusterAgent {
    * same epochs. A directory that a partition still names is needed, and was never replaced.
    */
   private boolean checkAncestryIsKnown(ClusterRecord record) {
+    if (heartbeats.hasDivergedBeforeRecovery(record)) {
+      view.expelMember(
+          ("the cluster was once restarted on old copies of its directories, and 'stategrid"
+                  + " accept-loss' has continued another history than this member's. Unless that"
+                  + " was a mistake, empty dataDirectory=%s and restart the member")
+              .formatted(config.getDataDirectory()));
+      return false;
+    }
     long version = register.getCommittedVersion();
     if (version == 0 || !record.lineage().hasDroppedTermOf(version)) {
       return true;

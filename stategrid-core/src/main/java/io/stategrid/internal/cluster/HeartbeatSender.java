@@ -55,6 +55,7 @@ final class HeartbeatSender {
   private long coordinatorTerm;
   private long committedVersion;
   private long stateClusterId;
+  private Lineage lineage = Lineage.EMPTY;
   private long lineageVersion;
   private long startVersion;
   private long savedVersion;
@@ -133,6 +134,11 @@ final class HeartbeatSender {
         .includes(lineageHead.termId(), lineageVersion, record.state().version());
   }
 
+  /** Returns whether a recovery before {@code record} has continued another history than ours. */
+  boolean hasDivergedBeforeRecovery(ClusterRecord record) {
+    return record.lineage().conflictsWith(lineage, lineageVersion);
+  }
+
   /**
    * Returns whether this member may adopt {@code record}, which any process may have sent. Until a
    * restarted member is admitted, that must be a state of its coordinator. A later state of an
@@ -179,7 +185,7 @@ final class HeartbeatSender {
   void setState(ClusterRecord record, Proposal proposal, long newCommittedVersion) {
     state = record.state();
     channel.setMembers(state.members());
-    Lineage lineage = record.lineage();
+    lineage = record.lineage();
     Lineage.StateId committed = record.findCommittedState(proposal.ballot(), newCommittedVersion);
     lineageHead =
         new Lineage.Head(committed.termId(), lineage.rollbackCount(), lineage.lostState());

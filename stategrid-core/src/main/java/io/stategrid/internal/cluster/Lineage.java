@@ -133,6 +133,23 @@ record Lineage(
     return version < endVersion;
   }
 
+  /**
+   * Returns whether {@code other}, the lineage of a state with {@code otherVersion}, lacks the last
+   * state up to that version whose term this lineage knows.
+   */
+  boolean conflictsWith(Lineage other, long otherVersion) {
+    long version = otherVersion;
+    for (Term term : terms.reversed()) {
+      if (term.firstVersion() <= version) {
+        if (term.id() != UNKNOWN_TERM_ID) {
+          return !other.includes(term.id(), version, otherVersion);
+        }
+        version = term.firstVersion() - 1;
+      }
+    }
+    return false;
+  }
+
   /** Returns whether the term of {@code version} may have been dropped, so that any id passes. */
   boolean hasDroppedTermOf(long version) {
     return terms.size() >= MAX_TERM_COUNT && version < terms.getFirst().firstVersion();

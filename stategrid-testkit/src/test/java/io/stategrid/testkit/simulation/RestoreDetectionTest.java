@@ -193,12 +193,12 @@ class RestoreDetectionTest {
 
   @CartesianTest
   void recoveryOfVotersKeepsOutMemberOfDiscardedHistory(
-      @Values(ints = {1, 3}) int discardedRestartCount) {
+      @Values(booleans = {false, true}) boolean isDiscardedHistoryLonger) {
     try (CounterCluster grid = createCluster(1, 3)) {
       List<SimulatedProcess> servers = grid.getVoters();
       var backups = copyDisks(grid, servers);
       SimulatedProcess discarded = grid.cluster.addHost(1).getProcesses().getFirst();
-      for (int restart = 0; restart < discardedRestartCount; restart++) {
+      for (int restart = 0; restart < 6; restart++) {
         grid.stopCluster();
         grid.cluster.startAll();
       }
@@ -210,8 +210,9 @@ class RestoreDetectionTest {
         grid.cluster.awaitHealth();
         grid.stopCluster();
         servers.forEach(SimulatedProcess::start);
-      } while (servers.getFirst().getNode().getClusterAgent().getCommittedVersion()
-          <= discardedVersion);
+      } while (!isDiscardedHistoryLonger
+          && servers.getFirst().getNode().getClusterAgent().getCommittedVersion()
+              <= discardedVersion);
       servers.getLast().kill();
       List<SimulatedProcess> survivors = servers.subList(0, 2);
       discarded.start();
@@ -229,6 +230,34 @@ class RestoreDetectionTest {
       discarded.start();
       grid.cluster.runFor(Duration.ofSeconds(2));
       assertFalse(discarded.isRunning());
+    }
+  }
+
+  @CartesianTest
+  void voterOfDiscardedHistoryRevealsRestoreAtLaterStart(
+      @Values(ints = {3, 5}) int hostCount, @Values(longs = {1, 2}) long seed) {
+    try (CounterCluster grid = createCluster(seed, hostCount)) {
+      List<SimulatedProcess> servers =
+          List.copyOf(grid.cluster.getProcesses().subList(hostCount == 5 ? 1 : 0, hostCount));
+      var backups = copyDisks(grid, servers);
+      while (grid.cluster.getHosts().size() < 5) {
+        grid.cluster.addHost(1);
+      }
+      for (int restart = 0; restart < 4; restart++) {
+        grid.cluster.startAll();
+        grid.cluster.runFor(Duration.ofSeconds(1));
+        grid.stopCluster();
+      }
+      startOnBackups(grid, backups, Duration.ZERO);
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      servers.forEach(SimulatedProcess::kill);
+
+      for (SimulatedProcess process : grid.cluster.getProcesses()) {
+        process.setRefusalExpected(!servers.contains(process));
+        process.start();
+      }
+
+      assertRollbackIsDetected(grid, servers);
     }
   }
 

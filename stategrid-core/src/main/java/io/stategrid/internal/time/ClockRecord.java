@@ -59,19 +59,27 @@ record ClockRecord(long timeMs, List<ClockSample> samples) {
 
   /**
    * Returns a lower bound of the time from this record to {@code current}: 0 if every host has
-   * rebooted. Wall clocks prove nothing, because all of them can be ahead.
+   * rebooted. Wall clocks prove nothing, because all of them can be ahead. Each host gives a range.
+   * If they all overlap, the greatest lower bound holds; otherwise a clock is wrong, and the least
+   * is taken.
    */
   long getMinElapsedMs(List<ClockSample> current) {
     BiPredicate<ClockSample, ClockSample> isSameClock = selectClockMatcher(current);
-    return Math.max(
-        0,
-        current.stream()
-            .flatMapToLong(sample ->
-                samples.stream()
-                    .filter(earlier -> isSameClock.test(sample, earlier))
-                    .mapToLong(sample::getMinElapsedMs))
-            .min()
-            .orElse(0));
+    long leastLowerMs = Long.MAX_VALUE;
+    long greatestLowerMs = 0;
+    long leastUpperMs = Long.MAX_VALUE;
+    for (ClockSample sample : current) {
+      for (ClockSample earlier : samples) {
+        if (isSameClock.test(sample, earlier)) {
+          long lowerMs = sample.getMinElapsedMs(earlier);
+          leastLowerMs = Math.min(leastLowerMs, lowerMs);
+          greatestLowerMs = Math.max(greatestLowerMs, lowerMs);
+          leastUpperMs =
+              Math.min(leastUpperMs, lowerMs + earlier.uncertaintyMs() + sample.uncertaintyMs());
+        }
+      }
+    }
+    return greatestLowerMs <= leastUpperMs ? greatestLowerMs : Math.max(0, leastLowerMs);
   }
 
   /**

@@ -245,6 +245,34 @@ class PartitionTimeTest {
     assertEquals(0, countExpiredVersions(time));
   }
 
+  /** A pause of 1.5 s makes the sample of one host uncertain, in the earlier or the later epoch. */
+  @Test
+  void delayedSampleDoesNotShortenElapsedTimeThatAnotherHostProves() {
+    ClockSample earlier = new ClockSample(1, 1, 1000, 0, 0);
+    ClockSample later = new ClockSample(1, 1, 6000, 0, 0);
+
+    assertEquals(
+        5000,
+        new ClockRecord(0, List.of(earlier, new ClockSample(2, 2, 1000, 0, 1500)))
+            .getMinElapsedMs(List.of(later, new ClockSample(2, 2, 6000, 0, 0))));
+    assertEquals(
+        5000,
+        new ClockRecord(0, List.of(earlier, new ClockSample(2, 2, 1000, 0, 0)))
+            .getMinElapsedMs(List.of(later, new ClockSample(2, 2, 4500, 0, 1500))));
+  }
+
+  @Test
+  void monotonicClockThatJumpsOnOneHostAddsNoElapsedTime() {
+    ClockRecord record = new ClockRecord(0, List.of(createSample(1), createSample(2)));
+
+    assertEquals(
+        5000,
+        record.getMinElapsedMs(
+            List.of(
+                new ClockSample(1, bootId, 6000, 0, 0),
+                new ClockSample(2, bootId, 900_000, 0, 0))));
+  }
+
   private ClockSample createSample(long nodeId) {
     return new ClockSample(nodeId, bootId, 1000, wallMs, 0);
   }

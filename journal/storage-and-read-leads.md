@@ -46,7 +46,7 @@ No wrong answer follows from these, but each could exhaust a heap or cause a fai
 | --- | --- |
 | Transfers, their copies of the caller table, and `EarlyChunks` | One transfer for each peer and partition, until its timeout; 32 chunks for each follower |
 | No byte budget for the results, frames and feeds of a duty cycle | The send windows limit what one cycle can commit. Lost messages are fetched again. |
-| Packets that await the address resolution of dead hosts fill the send buffer | Plausible with the kernel's default `wmem_max`, of which members warn. |
+| Packets that await the address resolution of dead hosts fill the send buffer | [Reproduced](bug-new-dead-hosts-fill-send-buffer.md) with a `wmem_max` of 208 KiB, of which members warn. |
 | Finished updates keep their results until their callbacks have returned | 32,768 futures: 128 MiB or more with the longest results |
 | With `fsync`, acknowledgements wait while the syncer reads a segment that was touched | The log's length; a delay of 300 ms moves the primaries |
 | Admission notices, and the requests of commands, go only by address | A cut link makes that join or command time out |

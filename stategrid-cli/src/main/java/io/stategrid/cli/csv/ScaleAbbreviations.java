@@ -99,11 +99,11 @@ final class ScaleAbbreviations {
         word.text().equals(THOUSANDS)
             ? previous.text().matches(".*\\d") && word.separator().matches("[ .']|, ?")
             : previous.text().matches("\\d{1,3}")
-                && !previous.separator().matches("[-/:]")
+                && !isEndOfDateOrTime(index - 1)
                 && word.separator().equals(" ");
     boolean isLabel =
         word.text().matches("\\p{Lu}+|b|" + THOUSANDS)
-            && ((previous.text() + word.separator()).matches(LABEL_NOUN + ":? ")
+            && (isAfterLabelNoun(index)
                 || (next.separator() + next.text()).matches(" " + LABEL_NOUN));
     boolean beginsName =
         NAME.matcher(word.separator() + word.text() + next.separator() + next.text()).matches()
@@ -113,6 +113,21 @@ final class ScaleAbbreviations {
         || beginsName
         || isCompoundPart(word.separator(), previous)
         || isCompoundPart(next.separator(), next);
+  }
+
+  private boolean isEndOfDateOrTime(int index) {
+    Word previous = getWord(index - 1);
+    Word number = getWord(index);
+    return number.separator().matches("[-/:]")
+        || (previous.separator() + previous.text() + number.separator() + number.text())
+            .matches("\\.\\d\\d?\\.\\d\\d|.*\\b(?i:" + MONTH + ") \\d\\d?");
+  }
+
+  /** Recognizes {@code Fund B USD}, but not {@code per book M USD} or {@code desk: K EUR}. */
+  private boolean isAfterLabelNoun(int index) {
+    return getWord(index - 1).text().matches(LABEL_NOUN)
+        && !getWord(index - 2).text().matches("(?i)per|by|each")
+        && getWord(index).separator().matches(getWord(index + 1).isCurrency() ? " " : ":? ");
   }
 
   /** Recognizes the other part of {@code M&A}, {@code p.m.} or {@code mm/dd}. */

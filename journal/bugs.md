@@ -163,7 +163,7 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [154](bug-154-newer-non-owner-waits.md) | fixed | After a restore of the owners, a newer non-owner waited without a cause. It is now refused with the cause. | As for 74 |
 | [155](bug-155-large-writes-overrun-backups.md) | fixed | Large writes overran the backups. | `LargeEntryTest.longWritesStayWithinSendWindow` |
 | [156](bug-156-large-declarations-do-not-join.md) | fixed | A large catalog or join request did not fit the default socket buffers. | `LargeCatalogTest` |
-| [157](bug-157-seed-names.md) | partly fixed | Commands failed with some seed names. If members bind `[::]` and their names also have IPv4 addresses, `init` still needs a member's settings (no test). | `DualStackSeedTest` |
+| [157](bug-157-seed-names.md) | fixed | Commands failed with some seed names. | `DualStackSeedTest` |
 | [158](bug-158-small-faults.md) | fixed | Small faults. | `LogHandlerTest.recordNamesClassThatLogged`, `LoopbackCheckTest` |
 | [K12](bug-k12-old-primary-without-required-backup.md) | partly fixed | With `required_backups=0`, an old primary directory won over a running backup. Without a running backup, no member can know. | `StorageFaultCasesTest.oldDirectoryOfPrimaryWithoutRequiredBackupsYieldsToItsBackups`; `oldDirectoryOfOnlyMemberServesNoOldValue` (expected to fail) |
 | [K50](bug-k50-abandoned-call-unmapped.md) | fixed | An abandoned call could read unmapped rows. | `AbandonedCallTest` |
@@ -208,7 +208,7 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | N37 | fixed | A shared setting was adopted without absent owners (D2). | `CatalogAdmissionTest.settingDoesNotChangeWhileOwnerIsAbsent` |
 | N38 | fixed | A delayed snapshot could replace a backup's content with less than it had acknowledged. Shown only by a unit test. | `CatchUpTest.lateSnapshotDoesNotUndoEntriesThatHaveArrivedSince` |
 | N39 | fixed | Each new epoch discarded a snapshot in progress, and a response larger than the socket buffer never arrived. | `CatchUpTest.snapshotContinuesThroughNewEpochsOfItsSource`, `snapshotCompletesAlthoughNoResponseFitsSocketBuffer` |
-| [N40](bug-new-failovers-on-busy-cores.md) | open | Saturated cores cause failovers without a fault, in `1d28820` too. Garbage collections there outlast the lease. | None |
+| [N40](bug-new-failovers-on-busy-cores.md) | open | Saturated cores cause failovers without a fault, in `1d28820` too. Garbage collections there outlast the lease. | `SaturationTest.garbageCollectionOf100MsCausesNoFailover` (expected to fail) |
 | [N41](bug-new-upgrade-counts-as-reboot.md) | fixed | The upgrade from `1d28820` invalidated every mark. | `PartitionTimeTest.newNodeIdInSameBootIsNoReboot` |
 | [N42](bug-new-corrected-limit-undoes-others.md) | fixed | A corrected limit undid other limits, or failed after a tick. | `RepeatedImportTest.correctedLimitKeepsLimitOfOtherBook` |
 | [N43](bug-new-undone-restore-stops-cluster.md) | partly fixed | A client of an undone restore stopped the correct cluster. One that exited before the restore was revealed still does. | `SplitBrainTest.memberFromMistakenRestoreStopsClusterOnlyIfRestoreIsRepeated`; `memberThatExitedDuringMistakenRestoreDoesNotStopTheCorrectCluster` (expected to fail) |
@@ -236,9 +236,9 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N65](bug-new-scale-after-currency.md) | fixed | A scale after a currency was ignored, and so was a cut before a trailing minus sign. | `PositionReaderTest` |
 | [N66](bug-new-unclear-file-errors.md) | fixed | Some refusals of position files did not name their cause. | `ColumnMeaningTest` |
 | [N67](bug-new-get-after-reboot.md) | fixed | After a reboot of all hosts, `get` showed marks as valid that refused every sell. | `ClusterCommandsTest.getShowsMarkWhoseAgeIsUnknownToItsPartition` |
-| [N68](bug-new-stop-with-rejecting-firewall.md) | open | `stop` exits with 0 while a member runs behind a rejecting firewall. | `FailedClusterCommandsTest.stopFailsWhileMemberRunsBehindRejectedPort` (expected to fail) |
+| [N68](bug-new-stop-with-rejecting-firewall.md) | partly fixed | `stop` exited with 0 while a member ran behind a rejecting firewall. It still does if the coordinator cannot hear that member either. | `FailedClusterCommandsTest.stopFailsIfCoordinatorHearsMemberThatTheCommandCannotReach`; `stopFailsWhileMemberRunsBehindRejectedPort` (expected to fail) |
 | [N69](bug-new-rollback-across-recovery.md) | fixed | A restart on backups from before a recovery of the voters was not revealed. | `SplitBrainTest.memberRevealsRestoreOfBackupsFromBeforeRecovery` |
-| [N70](bug-new-running-member-hides-restore.md) | partly fixed | A member with a later state that already ran at a restore did not reveal it. On real processes, a running client still does not. | `SplitBrainTest.memberThatRunsAtTheRestoreRevealsIt`, `currentVoterRevealsThatAllReplicasOfPartitionAreOld` |
+| [N70](bug-new-running-member-hides-restore.md) | fixed | A running client or a current voter did not reveal a restore. | `RestoreDetectionTest`; `SplitBrainTest.memberThatRunsAtTheRestoreRevealsIt`, `currentVoterRevealsThatAllReplicasOfPartitionAreOld` |
 | [N71](bug-new-serving-member-joins-recovery.md) | fixed | Members that served without a coordinator joined a recovered cluster unnoticed. | `SplitBrainTest.membersThatServeWithoutCoordinatorEndOnceTheyReachRecoveredMajority` |
 | [N72](bug-new-lineage-drops-terms.md) | fixed | After 32 coordinators, a member of a lost history joined a restored cluster. | `SplitBrainTest.memberWithNewerStateEndsAfterAnyNumberOfElections` |
 | [N73](bug-new-cut-link-blocks-failover.md) | fixed | With the link between two backups cut, a primary's crash stopped its partitions. | `CutLinkTest` |
@@ -265,9 +265,32 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N94](bug-new-retry-forgets-uncertain-report.md) | fixed | The repetition of a report forgot that it was uncertain. | `GatewayIdentityTest.checksLateCorrectionWhoseResultWasLost` |
 | [N95](bug-new-drop-copy-ids-on-next-day.md) | fixed | A drop copy of the next day was dropped as the copy of an earlier execution. | `GatewayIdentityTest.haltsForSecondDropCopyThatMatchesOneExecution` |
 | [N96](bug-new-copy-on-same-session.md) | fixed | A drop copy on the session of its original was booked again. | `GatewayIdentityTest.booksCopyOnSessionOfItsOriginalOnce` |
-| [N97](bug-new-foreign-spread-not-reserved.md) | partly fixed | A working foreign spread was neither reserved nor halted its book. That remains if only leg fills report it. | `GatewayIdentityTest.haltsBookForWorkingForeignSpreadThatCannotBeReserved`; `coversRestOfForeignSpreadThatOnlyLegFillsReport` (expected to fail) |
-| [N98](bug-new-lost-heartbeat-suspends-books.md) | open | A lost heartbeat suspends the books until every closed order is checked. | `GatewayGapTest.lostHeartbeatRefusesNoOrderWhileStatusesAreDue` (expected to fail) |
+| [N97](bug-new-foreign-spread-not-reserved.md) | fixed | A working foreign spread was neither reserved nor halted its book. | `GatewayIdentityTest.haltsBookForWorkingForeignSpreadThatCannotBeReserved`, `coversRestOfForeignSpreadThatOnlyLegFillsReport` |
+| [N98](bug-new-lost-heartbeat-suspends-books.md) | partly fixed | A lost heartbeat suspended all books until every closed order was checked. Each still waits for its own orders, and those of smaller books. | `GatewayGapTest.lostHeartbeatSuspendsBookOnlyUntilItsOwnOrdersAreChecked`; `lostHeartbeatRefusesNoOrderWhileStatusesAreDue` (expected to fail) |
 | [N99](bug-new-accept-loss-after-crash.md) | fixed | After a crash of all members, `accept-loss` needed a second confirmation. | `AcceptLossCommandTest.oneConfirmationSufficesAfterCrashOfAllMembersWithOneAbsent` |
 | [N100](bug-new-gateway-start-fails-on-unavailable-read.md) | fixed | An unavailable read ended the gateway at its start. | `GatewayGapTest.startRepeatsUnavailableRead` |
+| [N101](bug-new-foreign-cancel-releases-other-order.md) | fixed | A cancellation or replacement released another order with its `OrigClOrdID`. | `GatewayIdentityTest.changeOfForeignOrderWithOwnClientIdReleasesNothing`, `replacementWithIdsOfClosedOrderChangesOpenOne` |
+| [N102](bug-new-pending-new-overwrites-own-order.md) | fixed | A foreign Pending New or rejection took an own order's reservation. | `GatewayIdentityTest.unacceptedForeignOrderWithOwnClientIdReleasesNothing` |
+| [N103](bug-new-foreign-order-after-own-rejection.md) | fixed | A foreign order with a rejected order's `ClOrdID` went to the wrong book. | `GatewayIdentityTest.booksForeignOrderWithClientIdOfRejectedOneInItsAccount` |
+| [N104](bug-new-late-fill-closes-working-order.md) | fixed | A late last fill released an order that had been increased. | `GatewayIdentityTest.lateLastFillLeavesIncreasedOrderReserved` |
+| [N105](bug-new-foreign-spread-legs-lost.md) | fixed | A foreign spread was released before its legs, whose loss went unnoticed. | `GatewayForeignSpreadTest.refusesOrdersWhileLegsOfSummaryAreLost` |
+| [N106](bug-new-drop-copy-applies-twice.md) | fixed | With a drop copy session, a trade or bust applied twice. | `GatewayDropCopyTest` |
+| [N107](bug-new-daily-ids-release-working-order.md) | fixed | A foreign order with the ids of an earlier day's replaced or busted order was not reserved. | `GatewayIdentityTest.reservesForeignOrderWithIdsOfOneThatWasReplacedOnPreviousDay` |
+| [N108](bug-new-status-request-without-order-id.md) | fixed | A newer order's status ended the check of an older one, so a lost bust went unnoticed. | `GatewayResetTest.detectsLostReportOfOrderWhoseClientIdNewerOrderHas` |
+| [N109](bug-new-check-restarts-at-each-logon.md) | fixed | The check of closed orders began again at each logon. | `GatewayResetTest.checkOfClosedOrdersContinuesAfterEachLogon` |
+| [N110](bug-new-recovery-adopts-discarded-history.md) | fixed | `accept-loss` continued a history that a restore had discarded. | `RestoreDetectionTest.recoveryOfVotersKeepsOutMemberOfDiscardedHistory` |
+| [N111](bug-new-uncommitted-voter-hides-restore.md) | fixed | A voter that had crashed just after a commit did not reveal a restore. | `RestoreDetectionTest.voterWhoseLastStateIsNotMarkedAsCommittedRevealsRestore` |
+| [N112](bug-new-running-member-hides-restore.md) | fixed | Restored owners without a vote adopted a client's later state, and the cluster did not open. | `RestoreDetectionTest.restoredOwnerWithoutVoteIsNotRefusedAsNewer` |
+| [N113](bug-new-stored-order-below-mark.md) | fixed | An order of `1d28820` below the mark let its book pass the limit. | `OrderMigrationTest.orderOfVersion2MayHaveAnyPriceBelowItsReservedOne` |
+| [N114](bug-new-flat-file-after-upgrade.md) | fixed | After the upgrade from `4c25034`, adding a book to a file without positions erased the day's fills. | `RepeatedImportTest.bookAddedToFlatFileOfEarlierReleaseKeepsFill` |
+| [N115](bug-new-scale-punctuation.md) | fixed | A title's scale was ignored if its punctuation or word order differed. | `PositionReaderTest.refusesScaleWithAnyPunctuation`, `refusesScaleBesideHeader` |
+| [N116](bug-new-stalled-disk-never-resumes.md) | fixed | After a disk stall, a member never got a role again. No release has this bug. | `StorageFaultCasesTest.memberWhoseRingFilledDuringStallRegainsItsRoles` |
+| [N117](bug-new-paused-member-never-returns.md) | fixed | After a pause of 1 s, a member could stay without replicas. | `StorageFaultCasesTest.entriesFetchedWithoutAssignmentBlockNoCheckpoint` |
+| [N118](bug-new-slow-disk-backup-never-returns.md) | fixed | A backup with slow syncs never returned under load. | `DegradedHostTest.backupWithSlowSyncsReturnsUnderLoadAndLetsAnotherMemberLeave` |
+| [N119](bug-new-stalled-disk-of-two-members.md) | fixed | Two members on one stalled disk kept their replicas for 5 s. | `DegradedHostTest.rolesLeaveFullDiskThatTwoOwnersOfOneHostShare` |
+| [N120](bug-new-copy-without-frames.md) | fixed | A member that received no frames reported no problem. | `CutLinkTest.copyThatReceivesNoFramesIsReported` |
+| [N121](bug-new-delayed-sample-extends-retention.md) | fixed | One delayed clock sample extended a retention. | `PartitionTimeTest.delayedSampleDoesNotShortenElapsedTimeThatAnotherHostProves` |
+| [N122](bug-new-dead-hosts-fill-send-buffer.md) | open | Packets to two dead hosts fill a small send buffer. | `SecondCrashTest.packetsToTwoDeadHostsFitIntoDefaultSendBuffer` (expected to fail) |
+| [N123](bug-new-uniform-loss-moves-roles.md) | open | With three hosts, a voter's restart waits while another voter's link drops long packets. A fix caused a worse outage, and was undone. | `DegradedHostTest.votersRestartWhileThirdVoterDropsLongPackets` (expected to fail) |
 
 The other K numbers that were examined have no fix. Their own files, and [this table](bug-k-without-fix.md), say why.

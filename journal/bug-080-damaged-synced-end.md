@@ -35,6 +35,19 @@ a load average of 30, with ext4 on a shared virtual disk; three alternating runs
 | 3 members at 35 MB/s: p50 | 1.0 to 1.5 ms | 1.6 to 2.4 ms |
 | The same, p99 | 2.3 to 5.9 ms | 2.9 to 7.8 ms |
 
+With 1,024 partitions, each batch writes 8 KB of manifest twice. The syncers of 3 members took 0.18 cores, against 0.22 with 60
+partitions (one run each), so that length does not matter. The second sync does where the cores are nearly saturated. Those members ran on
+3 cores with `fsync`, 5,000 updates/s and 1 KB rows, for 20 s after a warm-up of 8 s. The first three runs of each alternated.
+
+| | Runs | Update p50 | Update p99 | Longest time without a write to one partition |
+| --- | --- | --- | --- | --- |
+| `4c25034`, 1,024 partitions | 7 | 20 to 41 ms | 45 to 262 ms | 0.1 to 0.6 s |
+| With the fix, 1,024 partitions | 8 | 28 to 42 ms | 69 to 147 ms; twice 1.4 to 1.6 s | 0.1 to 0.5 s; once 2.2 s and once 4.1 s |
+| With the fix, 60 partitions | 3 | 13 to 14 ms | 26 to 28 ms | Under 0.1 s |
+
+No run had a violation, a failover or a dropped append. The two long stalls were not traced. In the run with 2.2 s, an independent sync never took
+over 23 ms, 2.6 cores were busy, and there were 12 elections, which suggests saturated cores.
+
 Updates now also wait while the manifest cannot be written, and while the syncer deletes a segment: for one member at 100 MB/s
 with compaction, p99.9 rose from 6 to 7 ms to about 16 ms in two runs.
 

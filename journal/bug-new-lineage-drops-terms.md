@@ -9,3 +9,6 @@
 - **Rejected:** Keeping every term. The state is sent and saved whole, and would grow without a bound.
 - **Cost:** Up to 3 KB of cluster state. An owner that crashed 256 coordinators ago needs an empty directory.
 - **Test:** `SplitBrainTest.memberWithNewerStateEndsAfterAnyNumberOfElections`; `memberThatHadClosedJoinsAfterAnyNumberOfElections` covers ordinary use.
+  `MissedCoordinatorsTest` covers crashed owners on both sides of the limit.
+- **Wrong guess:** The tests first paused the coordinator 300 times, and never reached the limit. The timeout adapts to pauses, and only a
+  coordinator that changes the state adds a term. They now restart it. On real processes, an owner was refused after 270 restarts, and joined with an empty directory.

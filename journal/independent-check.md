@@ -340,7 +340,7 @@ the behavior. `DualStackSeedTest` is skipped on a machine without `::1`.
 
 ### Restored checks
 
-None of them showed a bug.
+None of them showed a bug in behaviour.
 
 | What was loose | Now |
 | --- | --- |
@@ -356,8 +356,33 @@ None of them showed a bug.
 | No import ran through a failover while one of its books traded | `ImportExportTest.importThroughFailoverKeepsLiveFillsOfItsOwnBook` |
 | `GatewayLoadTest` ignored `markOnly` rows | They must be flat, and of a marked instrument. |
 | K86: `ContainerHostTest` was skipped without user namespaces | A case without a namespace always runs. |
-| K100: no test named the timing controllers | `AccusationDelayTest` and `StallMeterTest`. The other four, and a congested successor, still have no test of their own. |
+| K100: no test named the timing controllers | Each of the six has a test, and `PrimaryShifterTest` has congested successors. The last four classes and those cases fail with a changed threshold or condition. |
 | `RunCommandTest` failed after a stall of 5 s, with a process of an earlier test, or with an equal process id in another container | It ignores earlier processes, and draws its address. These causes were found by reading. Counting dropped updates was looser, and was undone. |
+| K92: the members' own reports excused the loss of one of 2 voters | The generator must also have moved or damaged a directory. None of seeds 1 to 1,000 uses that exemption. The fault model reads no counter of the product. |
+| K98: matching and subset sums were separate | [The values narrow the matching](checker.md). |
+| K99: an inlined constant hid two package cycles | `ArchitectureTest` also reads the imports, and the constant has moved. |
 
-These remain: K92, K95 to K99, one forward-stepping clock and at least 3 hosts in the seeds, acceptance faults that wait for all voters,
+### Second reading of `f4c13b4..1d28820` (K94)
+
+A model that had written none of these changes read the removed or changed lines of the tests that the first review had left out.
+
+| Test | Judgement |
+| --- | --- |
+| `CipherGuardTest`, `PacketValidationTest`, `NativeTransportTest`, `FileHostRingsTest`, `GatewayKillTest` | As strict, or stricter |
+| `CallbackExecutorTest` | Follows the design: extra threads are bounded at 16 instead of being ended. |
+| `RiskModelTest`, `OrderGatewayTest` | Follow the design, with exact values. The close of an unknown order is in `ReservationTest`, and the primary's crash in `GatewayBurstTest`. |
+| `ImportExportTest`, `GatewayLoadTest` | Weaker, and restored as above |
+
+### Remaining gaps
+
+| Gap | Why |
+| --- | --- |
+| K92: an unprovable log may stay unavailable | Opening it could lose an update. `UnprovableLogCheck` bounds the exemption. |
+| K94: most of those tests never ran on `f4c13b4` | Not attempted. |
+| K95: `full.yaml`, and `fsync` at scale | Not run; they need several machines. |
+| K96: jcstress is not in CI, and nothing ran on AArch64 | Its spinning threads would starve the timed tests. On request, all 6 cases passed in quick mode on 3 x86-64 cores, with 3.5 million samples. |
+| K97: 1 ms is not enforced between machines | The checker's clock error there exceeds 1 ms. |
+| K98: a missing machine's counters are accepted | Nothing else records its updates. The report has a note. |
+
+These also remain: one forward-stepping clock and at least 3 hosts in the seeds, acceptance faults that wait for all voters,
 and the timeouts of 60 s in `TestCluster`.

@@ -7,4 +7,4 @@
 - **Regression of the first version:** An independent model-run retest lost fills. The key had a 32-bit hash of the text after the last slash, and another venue's `ExecID` could match. It now has a digest of the whole `ExecID`, and the `OrderID` is compared.
 - **Not covered:** A call with another price; a call with another day after the copy; or a call under the copy session's id after the original report. The last would need a row for each execution, which could also match another venue's trade.
 - **Cost:** One row for each amended trade, and for each unmatched drop copy or call with a FIX session's id, for 7 days. One more digest and row lookup for each reported trade.
-- **Test:** `GatewayDropCopyTest`.
+- **Test:** `GatewayDropCopyTest`; its `tradeProcessorWithIdOfCopySessionBooksNoReportedTrade` is expected to fail.

@@ -5,6 +5,6 @@
 - **Cause:** `OrigClOrdID` alone found the order, without a comparison of its `OrderID` or terms.
 - **Fix:** The order with the report's `OrderID` comes first. Without one, an order with the same book, instrument and side counts as renumbered, and its status must confirm an end. Two such open orders halt the book.
 - **Regression of the first version:** A closed order with the replacement's new ids took the report, so the open one kept its old reservation. A current replacement now prefers an open order.
-- **Not covered:** The replacement of an order that the gateway never saw, with the `ClOrdID` and the terms of an open one, equals that order's renumbering.
+- **Not covered:** The replacement of an order that the gateway never saw, with the `ClOrdID` and the terms of an open one, equals that order's renumbering (`replacementOfUnseenOrderWithSameClientIdAndTermsReleasesNothing`, expected to fail).
 - **Cost:** A status request for each cancellation with a new `OrderID`, and a pass over the open orders for each renumbering.
 - **Test:** `GatewayIdentityTest.changeOfForeignOrderWithOwnClientIdReleasesNothing`, `haltsForReplacementThatFitsTwoOpenOrders`, `replacementWithIdsOfClosedOrderChangesOpenOne`.

@@ -9,5 +9,7 @@
 - **Rejected:** A halt would follow each partial fill whose legs precede their summary or do not name it. Booking the leg as an ordinary order would change the stored ids of its trades.
 - **Failed attempt:** The second reply to a repeated status request matched no request, and left the spread unreconciled. Its `OrdStatusReqID` now identifies it.
 - **Cost:** A venue that acknowledges a foreign spread's legs before its summary, or under other ids, halts the book. A partial fill of such a leg takes a second update. Legs with other ids than their summary are reserved twice, and halt the book if the venue denies them while the spread works. Legs whose `CumQty` is not their own leave it unreconciled.
-- **Not covered:** Legs with the `ClOrdID` of another order of their book, which is open or closed on that day, count as that order's.
+- **Third fix:** In an independent model-run retest, another spread's acknowledgement released the legs, and a status that reopened closed legs was dropped. A summary with another `OrderID` now needs fills, and such a status is applied.
+- **Still open:** A lost bust is not detected if the spread stays closed and its status has no legs, because a closed leg stores no ratio (`detectsLostBustOfLegsThatStayClosed`, expected to fail). Storing the ratio is untried. A replacement or a renewal of such a spread leaves its book unreconciled.
+- **Not covered:** Legs with the `ClOrdID` of another order of their book, which is open or closed on that day, count as that order's (`coversLegsWithClientIdOfOtherOpenOrder`, expected to fail).
 - **Test:** `GatewayIdentityTest.haltsBookForWorkingForeignSpreadThatCannotBeReserved`, `acknowledgedLegsOfReservedSpreadHaltNothing`, `coversRestOfForeignSpreadThatOnlyLegFillsReport`; `GatewayForeignSpreadTest`.

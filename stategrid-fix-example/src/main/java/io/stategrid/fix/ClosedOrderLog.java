@@ -231,7 +231,7 @@ final class ClosedOrderLog {
     }
   }
 
-  private static long getFirstRetainedDay() {
+  static long getFirstRetainedDay() {
     return LocalDate.now(ZoneOffset.UTC).toEpochDay() - OrderState.CLOSED_RETENTION.toDays() - 1;
   }
 

@@ -42,6 +42,13 @@ final class LegOrders {
     if (report.isExecution()) {
       return List.of();
     }
+    if (requestedLeg != null
+        && spread == null
+        && report.hasLeaves()
+        && orders.findOrder(requestedLeg.key) == null) {
+      // The spread of a closed leg works, so the report that reopened it is lost.
+      return List.of(requestedLeg);
+    }
     return orders.getLegOrders().stream()
         .filter(open ->
             requestedLeg != null
@@ -65,7 +72,8 @@ final class LegOrders {
       if (leg.book != spread.book) {
         continue;
       }
-      if (summary.isForSpreadOf(leg)) {
+      // With another OrderID, a spread without fills is not the one whose legs have been filled.
+      if (summary.isForSpreadOf(leg) && (summary.hasFills() || !summary.hasOtherOrderId(leg))) {
         orders.discardOrder(leg);
       } else if (summary.isEndedPartlyFilled()) {
         // The leg may belong to this spread under other ids, and then gets no final report.

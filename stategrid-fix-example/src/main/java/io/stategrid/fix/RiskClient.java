@@ -2,6 +2,7 @@ package io.stategrid.fix;
 
 import io.stategrid.Grid;
 import io.stategrid.GridException;
+import io.stategrid.Limits;
 import io.stategrid.Processor;
 import io.stategrid.ReadResult;
 import io.stategrid.ReadStatus;
@@ -24,6 +25,7 @@ import io.stategrid.risk.RiskStatus;
 import io.stategrid.risk.SuspensionArguments;
 import io.stategrid.risk.VenueSession;
 import java.lang.System.Logger.Level;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -293,7 +295,11 @@ final class RiskClient {
   }
 
   private @Nullable OrderState findClosedState(OrderKey key, long book) {
-    return findValue(grid.get(OrderState.CLOSED_TABLE, book, key.formatRowKey(sessionName)));
+    String rowKey = key.formatRowKey(sessionName);
+    // The message log also names orders whose ids were too long to be stored.
+    return rowKey.getBytes(StandardCharsets.UTF_8).length > Limits.MAX_KEY_LENGTH
+        ? null
+        : findValue(grid.get(OrderState.CLOSED_TABLE, book, rowKey));
   }
 
   /** Another session's gap usually closes within milliseconds, and must then refuse no order. */

@@ -91,6 +91,7 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
       String logPrefix = getPathPrefix(settings, sessionId, FileLogFactory.SETTING_FILE_LOG_PATH);
       Path messageLog = Path.of(logPrefix + ".messages.log");
       StoreMigration.migrateLoggedBooks(messageLog, books);
+      StoreMigration.migrateLoggedOrders(messageLog, session, closedOrders);
       StoreMigration.migrateLastMessage(messageLog, sessionId, session.getExpectedNumber(), probe);
     }
     received =

@@ -5,7 +5,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -16,6 +21,7 @@ import quickfix.field.Account;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.SenderCompID;
+import quickfix.field.SendingTime;
 
 /** Recovers what earlier versions left only in QuickFIX/J's files. */
 final class StoreMigration {
@@ -51,6 +57,24 @@ final class StoreMigration {
     }
   }
 
+  /** Adds the foreign orders, and those from before the store's last reset. */
+  static void migrateLoggedOrders(Path messageLog, FixSession session, ClosedOrderLog closedOrders)
+      throws IOException {
+    if (!Files.exists(messageLog)) {
+      return;
+    }
+    Map<ClosedOrderLog.Entry, LocalDate> lastDays = new LinkedHashMap<>();
+    long firstDay = ClosedOrderLog.getFirstRetainedDay();
+    try (Stream<String> lines = Files.lines(messageLog, ISO_8859_1)) {
+      lines
+          .filter(line -> line.contains("\u000135=8\u0001"))
+          .map(line -> new VenueReport(session.parseFields(line)))
+          .forEach(report -> addLoggedOrder(report, firstDay, lastDays));
+    }
+    lastDays.forEach((entry, day) -> closedOrders.addEntry(day, entry.book(), entry.key()));
+    closedOrders.writeEntries();
+  }
+
   /** Gives {@code probe} the venue's last logged message below {@code expectedNumber}. */
   static void migrateLastMessage(
       Path messageLog, SessionID sessionId, int expectedNumber, SequenceProbe probe)
@@ -70,6 +94,20 @@ final class StoreMigration {
           .filter(line -> parseNumber(line) > 0 && parseNumber(line) < expectedNumber)
           .reduce((_, later) -> later)
           .ifPresent(line -> probe.storeMessage(parseNumber(line), line));
+    }
+  }
+
+  private static void addLoggedOrder(
+      VenueReport report, long firstDay, Map<ClosedOrderLog.Entry, LocalDate> lastDays) {
+    try {
+      Long book = report.findBook();
+      String date = report.fields().getValue(SendingTime.FIELD).split("-", -1)[0];
+      LocalDate day = LocalDate.parse(date, DateTimeFormatter.BASIC_ISO_DATE);
+      if (book != null && day.toEpochDay() >= firstDay) {
+        lastDays.put(new ClosedOrderLog.Entry(book, report.getOrderKey()), day);
+      }
+    } catch (IllegalArgumentException | DateTimeParseException _) {
+      // A truncated or garbled line was not booked.
     }
   }
 

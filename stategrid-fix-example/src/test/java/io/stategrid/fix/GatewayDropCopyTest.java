@@ -2,6 +2,7 @@ package io.stategrid.fix;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.fix.VenueModel.ModelOrder;
 import io.stategrid.risk.TradeArguments;
@@ -11,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** An own order of 100, whose executions a second session receives as drop copies. */
 class GatewayDropCopyTest extends VenueModelFixture {
@@ -109,6 +112,21 @@ class GatewayDropCopyTest extends VenueModelFixture {
         new TradeArguments(INSTRUMENT, 100, PRICE, "FIX.4.4:APP->OTHER/20270108/t", ""));
     sendReport(trade, copySession);
     assertRefusingOrders();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An original report leaves no row that another session's execution id finds",
+      withExceptions = AssertionFailedError.class)
+  void tradeProcessorWithIdOfCopySessionBooksNoReportedTrade() throws Exception {
+    sendReport(createExecution("F", 100, "17=t|32=100"), session);
+    String sessionName = "FIX.4.4:GATEWAY->COPY" + book;
+    grid.update(
+        MODEL.getTradeProcessor(),
+        book,
+        new TradeArguments(
+            INSTRUMENT, 100, PRICE, sessionName + "/20270108/t", sessionName + "/a"));
+    assertTrue(isRefusingOrders() || getQuantity(INSTRUMENT) == 100);
   }
 
   @Test

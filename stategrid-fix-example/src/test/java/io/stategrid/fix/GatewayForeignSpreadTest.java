@@ -1,6 +1,7 @@
 package io.stategrid.fix;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.fix.VenueModel.ModelOrder;
 import io.stategrid.risk.RiskStatus;
@@ -8,6 +9,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A foreign spread of 100. Each unit buys 1 of instrument 7, and sells 2 of instrument 8. */
 class GatewayForeignSpreadTest extends VenueModelFixture {
@@ -144,6 +147,75 @@ class GatewayForeignSpreadTest extends VenueModelFixture {
     assertRefusingOrders();
     sendLegs(fill, "");
     assertTrading(100, 0);
+  }
+
+  @Test
+  void acknowledgementOfOtherSpreadReleasesNoLeg() throws Exception {
+    sendLegs(createFill(40), "");
+    model.sendReport(model.createOrder("m", book, 1), "0", "442=3|48=9");
+    assertTrading(40, 181);
+  }
+
+  @Test
+  void detectsLostBustThatReopensLegs() throws Exception {
+    discardBustOfLegs();
+    assertRefusingOrders();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A closed leg stores no ratio with which to compare its spread's CumQty",
+      withExceptions = AssertionFailedError.class)
+  void detectsLostBustOfLegsThatStayClosed() throws Exception {
+    session.requestHandler =
+        request -> model.sendReport(spread, "I", "39=4|151=0|790=" + request.get(790));
+    discardBustOfLegs();
+    assertRefusingOrders();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leg may have its own OrderID, so its ClOrdID alone finds its spread",
+      withExceptions = AssertionFailedError.class)
+  void coversLegsWithClientIdOfOtherOpenOrder() throws Exception {
+    model.acceptOrder("m", book, 1);
+    sendLegs(createFill(40), "");
+    session.awaitProcessing();
+    assertTrue(isRefusingOrders() || getReservedQuantity() > 180);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The legs of foreign spreads are only counted",
+      withExceptions = AssertionFailedError.class)
+  void detectsLostLegsAfterSurplusLegs() throws Exception {
+    sendLegs(createFill(100), "");
+    model.fillOrder(model.createOrder("n", book, 10), 10, "442=3");
+    session.sendMessage("0", "", _ -> "");
+    assertRefusingOrders();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The status of a known spread is not compared with its legs",
+      withExceptions = AssertionFailedError.class)
+  void detectsLostBustOfOneLeg() throws Exception {
+    sendLegs(model.fillOrder(spread, 100, "442=3|17=t"), "");
+    String bust = model.createReport(spread, "H", "442=2|48=7|19=t|32=100|14=0");
+    session.awaitProcessing();
+    breakConnection();
+    session.sendMessage("8", bust);
+    session.clearStore();
+    restoreConnection();
+    assertRefusingOrders();
+  }
+
+  private void discardBustOfLegs() throws InterruptedException {
+    sendLegs(createFill(10), "");
+    sendLegs(createFill(90), "");
+    session.awaitProcessing();
+    spread.filledQuantity = 10;
+    session.sendMessage("0", "", _ -> "");
   }
 
   /** Returns the summary, and sends nothing. */

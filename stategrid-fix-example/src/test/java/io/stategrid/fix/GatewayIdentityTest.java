@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Each report finds its own order, and is a duplicate only of itself. */
 class GatewayIdentityTest extends VenueModelFixture {
@@ -233,6 +235,18 @@ class GatewayIdentityTest extends VenueModelFixture {
     assertTrading(0, hasSameTerms && !isCanceled ? 105 : 100);
     model.fillOrder(ownOrder, 100, "");
     assertTrading(100, hasSameTerms && !isCanceled ? 5 : 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The report equals that of the open order's replacement with a new OrderID",
+      withExceptions = AssertionFailedError.class)
+  void replacementOfUnseenOrderWithSameClientIdAndTermsReleasesNothing() throws Exception {
+    startGateway();
+    placeOrder("a", 100);
+    model.replaceOrder(model.createOrder("a", book, 5), "c", "");
+    session.awaitProcessing();
+    assertTrue(isRefusingOrders() || getReservedQuantity() >= 105);
   }
 
   @Test

@@ -218,6 +218,36 @@ class GatewayUpgradeTest extends VenueModelFixture {
     assertRefusingOrders();
   }
 
+  @Test
+  void resetChecksClosedOrderThatOnlyMessageLogNames() throws Exception {
+    storeReleasedRows();
+    resetAfterBustOfLoggedOrder();
+    assertRefusingOrders();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "f4c13b4 stored no booked quantity with which to compare a status",
+      withExceptions = AssertionFailedError.class)
+  void resetChecksClosedOrderWithoutStoredState() throws Exception {
+    resetAfterBustOfLoggedOrder();
+    assertRefusingOrders();
+  }
+
+  private void resetAfterBustOfLoggedOrder() throws Exception {
+    restoreVenue(1, 1);
+    grid.delete(VenueSession.TABLE, 0, SESSION_NAME);
+    grid.update(
+        MODEL.getTradeProcessor(), book, new TradeArguments(INSTRUMENT, 30, PRICE, "stored", ""));
+    String report = model.createReport(restoreCanceledOrder(), "4", "");
+    Files.writeString(
+        Files.createDirectories(directory.resolve("fix/log"))
+            .resolve("FIX.4.4-GATEWAY-VENUE.messages.log"),
+        SocketVenue.frameMessage(session.formatFields("8", 9, false, report)) + "\n");
+    model.findOrder("a").filledQuantity = 0;
+    startGateway("TargetCompID=VENUE");
+  }
+
   private void storeReleasedRows() {
     Table<ReleasedReport> reports =
         Table.ofReplicasOnly("risk.reports", ReleasedReport.class, Duration.ofDays(7));

@@ -1,0 +1,9 @@
+# After an upgrade, a reset did not check the orders that the old gateway had closed
+
+- **Found by:** independent model-run testing of the upgrade.
+- **Symptom:** A reset discarded a bust. The position was 0 for 100, and an order passed the limit.
+- **Cause:** Only the own orders of the message store's current sequence were listed.
+- **Fix:** The first start also lists the orders of the last 7 days' reports in QuickFIX/J's message log.
+- **Still open:** `f4c13b4` stored no state of a closed order, so a status has no booked quantity to be compared with, and applying it would leave each filled order unreconciled. Untried: creating those states from the log's last `CumQty`. A store that already has a `.received` file is not migrated again.
+- **Cost:** One more read of the message log at the first start.
+- **Test:** `GatewayUpgradeTest.resetChecksClosedOrderThatOnlyMessageLogNames`; `resetChecksClosedOrderWithoutStoredState` (expected to fail).

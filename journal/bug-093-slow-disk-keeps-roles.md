@@ -10,7 +10,9 @@
   duration, so a new coordinator does not start from zero. A stall of more than 5 s no longer makes another one count as shared,
   and voters that own no partitions report stalls too.
 - **Cost:** A single sync of over 300 ms now moves a member's primary roles for at least 6 s, as the manual has always said.
-- **A later failure of its script** on a busy machine was checked with real processes on 3 cores. It passed 5 of 5 runs. Beside 8 busy loops, 5 of
-  9 faults missed its latency limits, but so did 3 of 6 periods without a fault, and the disk's host had lost its primaries within 1.1 s each time.
-  So the limits measure the lack of CPU time there, as in [N40](bug-new-failovers-on-busy-cores.md).
+- **Later failures of its script** are [N40](bug-new-failovers-on-busy-cores.md). On 3 cores of a busy machine, the slow host lost its primaries within 0.5 s in
+  all 14 runs. In 7 of them a healthy member failed over 5 to 7 s later, at about the time of garbage collections of 38 to 59 ms. In 6, updates then
+  waited 1.0 to 1.3 s, above the script's limit, presumably because the slow host was the only backup left. Two of those 6 were among the 7 runs from before
+  [slow backups could return](bug-new-slow-disk-backup-never-returns.md). Five earlier runs passed. Beside 8 busy loops, 3 of 6 periods without a fault missed the limits too.
+- **Wrong guess:** that rebalancing returned primary roles to the slow host. It had none in any sample.
 - **Test:** `DegradedHostTest.slowDiskDelaysUpdatesOnlyUntilItsRolesHaveMoved` and `nothingMovesWhenEveryDiskIsSlow`.

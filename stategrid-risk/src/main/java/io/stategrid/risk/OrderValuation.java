@@ -29,7 +29,7 @@ final class OrderValuation {
    * last, after any part of the others, and its price then values the whole position.
    *
    * @param hasUnknownPrices whether a level without a limit price may have one that was not stored,
-   *     between 0 and its reserved price
+   *     of either sign and up to its reserved price
    */
   static long computeValueAtFillPrices(
       PriceLevels levels, long quantity, long markPrice, boolean hasUnknownPrices, int direction) {
@@ -43,20 +43,21 @@ final class OrderValuation {
     long greatestMove = 0;
     for (int index = 0; index < levels.getLevelCount(); index++) {
       long price = levels.getLimitPrice(index);
+      int lastSign = price == 0 && hasUnknownPrices ? -1 : 1;
       if (price == 0) {
         price = markPrice < 0 ? -levels.getPrice(index) : levels.getPrice(index);
-        if (hasUnknownPrices) {
-          greatestMove = Math.max(greatestMove, Math.multiplyExact(positionValue, -direction));
-        }
       }
       // To set the mark, an order must be filled by at least 1.
       boolean isBuy = levels.getQuantity(index) > 0;
-      long worstQuantity =
-          (price > 0) == (direction > 0)
-              ? maxQuantity - (isBuy ? 0 : 1)
-              : minQuantity + (isBuy ? 1 : 0);
-      long move = Math.subtractExact(Math.multiplyExact(worstQuantity, price), positionValue);
-      greatestMove = Math.max(greatestMove, Math.multiplyExact(move, direction));
+      for (int sign = 1; sign >= lastSign; sign -= 2) {
+        long fillPrice = sign * price;
+        long worstQuantity =
+            (fillPrice > 0) == (direction > 0)
+                ? maxQuantity - (isBuy ? 0 : 1)
+                : minQuantity + (isBuy ? 1 : 0);
+        long move = Math.subtractExact(Math.multiplyExact(worstQuantity, fillPrice), positionValue);
+        greatestMove = Math.max(greatestMove, Math.multiplyExact(move, direction));
+      }
     }
     return greatestMove;
   }

@@ -49,7 +49,7 @@ class OrderMigrationTest extends BookFixture {
   @Test
   void orderOfVersion2MayHaveAnyPriceBelowItsReservedOne() {
     importPosition(-50, 10);
-    // Version 2 stores a buy at 5 with the mark of 10 as its price.
+    // Version 2 stores a buy at 5 or at -10 with the mark of 10 as its price.
     book.putRecord(OpenOrder.TABLE, "stored", new OpenOrder(INSTRUMENT, 1, 10));
     book.putRecord(
         OrderTotals.TABLE,
@@ -59,8 +59,11 @@ class OrderMigrationTest extends BookFixture {
 
     // Both fills would give an exposure of 1,250 - 49 * 5.
     assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "a", 1250));
-    assertEquals(APPLIED, reserveAtTick(OTHER_INSTRUMENT, "a", 1000));
+    // At -10, they would give 511 + 49 * 10.
+    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "a", 511));
+    assertEquals(APPLIED, reserveAtTick(OTHER_INSTRUMENT, "a", 510));
     applyMark(10, 1);
+    assertEquals(APPLIED, reserveAtTick(OTHER_INSTRUMENT, "b", 490));
     assertOpenAmounts(1010, 0);
   }
 

@@ -207,9 +207,10 @@ class UpgradeTest {
     assertEquals(35, getValue(grid.get(OpenOrder.TABLE, book, "order-1")).quantity());
     BookLimit limit = getValue(grid.get(BookLimit.TABLE, book, BookLimit.KEY));
     assertEquals(35 * 10_0000 + (book == HALTED_BOOK ? 0 : 2 * 50_0000), limit.openBuyAmount());
-    // 1d28820 stored a buy at the mark like one at any lower price, whose fill lowers the mark.
+    // 1d28820 stored a buy at the mark like one at its negative, whose fill reverses the mark.
     assertEquals(
-        archiveName.startsWith("1d28820") ? (165 + book) * 10_0000 : 0, limit.openSellAmount());
+        archiveName.startsWith("1d28820") ? (2 * (165 + book) + 35) * 10_0000 : 0,
+        limit.openSellAmount());
   }
 
   private static TradeArguments createNewTrade() {

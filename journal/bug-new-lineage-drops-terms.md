@@ -11,4 +11,4 @@
 - **Test:** `SplitBrainTest.memberWithNewerStateEndsAfterAnyNumberOfElections`; `memberThatHadClosedJoinsAfterAnyNumberOfElections` covers ordinary use.
   `MissedCoordinatorsTest` covers crashed owners on both sides of the limit.
 - **Wrong guess:** The tests first paused the coordinator 300 times, and never reached the limit. The timeout adapts to pauses, and only a
-  coordinator that changes the state adds a term. They now restart it. On real processes, an owner was refused after 270 restarts, and joined with an empty directory.
+  coordinator that changed the state then added a term. They now also restart it. On real processes, an owner was refused after 270 restarts, and joined with an empty directory.

@@ -152,10 +152,7 @@ final class CounterCluster implements AutoCloseable {
         .toList();
   }
 
-  /**
-   * Restarts {@code count} coordinators in turn. Pauses would not do: the election timeout adapts
-   * to them, and the cluster state names only the coordinators that have changed it.
-   */
+  /** Restarts {@code count} coordinators in turn. The election timeout would adapt to pauses. */
   void replaceCoordinators(List<SimulatedProcess> members, int count) {
     for (int index = 0; index < count; index++) {
       cluster.runUntil(

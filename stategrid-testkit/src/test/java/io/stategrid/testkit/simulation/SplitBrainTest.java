@@ -122,8 +122,18 @@ class SplitBrainTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"40, true", "40, false", "300, true", "300, false"})
-  void memberWithNewerStateEndsAfterAnyNumberOfElections(int electionCount, boolean isRunning) {
+  @CsvSource({
+    "40, true, true",
+    "40, false, true",
+    "300, true, true",
+    "300, false, true",
+    "40, true, false",
+    "40, false, false",
+    "300, true, false",
+    "300, false, false"
+  })
+  void memberWithNewerStateEndsAfterAnyNumberOfElections(
+      int electionCount, boolean isRunning, boolean usesPauses) {
     try (CounterCluster grid = createWithSeeds(3, List.of())) {
       grid.addVoterProcesses();
       List<SimulatedProcess> voters = List.copyOf(grid.cluster.getProcesses());
@@ -137,7 +147,7 @@ class SplitBrainTest {
       restoreDirectories(voters, backups);
       grid.cluster.runUntil(() -> voters.stream().allMatch(SimulatedProcess::isReady), TIMEOUT);
       grid.submitWrite(voters.getFirst(), CounterCluster.KEY, new CounterCluster.Counter(7, ""));
-      grid.replaceCoordinators(voters, electionCount);
+      failCoordinators(grid, voters, electionCount, usesPauses);
 
       newer.setRefusalExpected(true);
       split.remove();
@@ -150,15 +160,16 @@ class SplitBrainTest {
     }
   }
 
-  @Test
-  void memberThatHadClosedJoinsAfterAnyNumberOfElections() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void memberThatHadClosedJoinsAfterAnyNumberOfElections(boolean usesPauses) {
     try (CounterCluster grid = new CounterCluster(4)) {
       List<SimulatedProcess> voters = grid.getVoters();
       SimulatedProcess absent = listOthers(grid, voters).getFirst();
       grid.assertIncrementReturns(absent, 1);
       absent.leave();
       grid.cluster.runUntil(() -> !absent.isRunning(), TIMEOUT);
-      grid.replaceCoordinators(voters, 300);
+      failCoordinators(grid, voters, 300, usesPauses);
 
       grid.cluster.startAll();
 
@@ -520,7 +531,20 @@ class SplitBrainTest {
     }
   }
 
-  /** Pauses {@code count} coordinators, each until its successor has committed that it is down. */
+  /** Restarts or pauses the coordinator {@code count} times. Not every pause causes an election. */
+  private static void failCoordinators(
+      CounterCluster grid, List<SimulatedProcess> voters, int count, boolean usesPauses) {
+    if (!usesPauses) {
+      grid.replaceCoordinators(voters, count);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      long memberId = voters.getFirst().getClusterStatus().coordinatorMemberId();
+      grid.cluster.findProcess(memberId).pause(Duration.ofMillis(500).toNanos());
+      grid.cluster.runFor(Duration.ofMillis(700));
+    }
+  }
+
   /** Replaces two voters, and recovers from their old directories. Returns the stopped members. */
   private static List<SimulatedProcess> recoverFromOutdatedVoters(
       CounterCluster grid, List<InetSocketAddress> seeds) {

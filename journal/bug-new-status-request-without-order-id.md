@@ -7,4 +7,4 @@
 - **Rejected:** Naming the `OrderID` in every request. A venue whose `OrderID`s restart daily would answer for a newer order, although the `ClOrdID` is unique.
 - **Not covered:** Orders that an earlier version listed as closed have no `OrderID`. A second reply for the other order ends the check, as a denial does in [bug 146](bug-146-report-discarded-in-reset.md), even if it answers a resend of the first request.
 - **Cost:** One more line for each order, and up to one more synced write each second.
-- **Test:** `GatewayResetTest.detectsLostReportOfOrderWhoseClientIdNewerOrderHas`.
+- **Test:** `GatewayResetTest.detectsLostReportOfOrderWhoseClientIdNewerOrderHas`; `detectsLostBustOfOlderOrderIfVenueIgnoresOrderId` (expected to fail).

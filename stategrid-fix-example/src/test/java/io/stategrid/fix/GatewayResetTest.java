@@ -212,6 +212,25 @@ class GatewayResetTest extends VenueModelFixture {
     assertRefusingOrders();
   }
 
+  @Test
+  @ExpectedToFail(
+      value =
+          "A second reply for the newer order equals that of a venue that has forgotten the older",
+      withExceptions = AssertionFailedError.class)
+  void detectsLostBustOfOlderOrderIfVenueIgnoresOrderId() throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder("m", book, 100);
+    model.fillOrder(order, 100, "17=t");
+    ModelOrder newerOrder = model.acceptOrder("m", book, 5);
+    model.endOrder(newerOrder, "4", "");
+    endDay();
+    model.bustTrade(order, "t", 100, "");
+    session.requestHandler =
+        request -> model.sendReport(newerOrder, "I", "790=" + request.get(790));
+    beginDay();
+    assertRefusingOrders();
+  }
+
   /** The venue answers 20 requests on each connection, and the last order has a discarded bust. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

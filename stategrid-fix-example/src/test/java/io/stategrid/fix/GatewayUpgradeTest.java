@@ -234,6 +234,18 @@ class GatewayUpgradeTest extends VenueModelFixture {
     assertRefusingOrders();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Format versions 1 and 2 stored no alias for a replacement's ClOrdID",
+      withExceptions = AssertionFailedError.class)
+  void reservesOrderThatWasReplacedWithoutAliasOnce() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    order.clientId = "r";
+    model.sendReport(order, "D", "");
+    assertTrading(0, 100);
+  }
+
   private void resetAfterBustOfLoggedOrder() throws Exception {
     restoreVenue(1, 1);
     grid.delete(VenueSession.TABLE, 0, SESSION_NAME);

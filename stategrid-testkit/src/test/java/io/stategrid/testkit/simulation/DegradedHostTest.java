@@ -235,6 +235,13 @@ class DegradedHostTest {
   }
 
   @Test
+  void firstHostWithSmallMtuDelaysNoUpdatesWithLongState() {
+    try (CounterCluster grid = startThreeHostsWithLongState()) {
+      degradeHostAndAssertUpdatesApply(grid, LinkFault.SMALL_MTU, 0);
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       value = "A restart needs all 3 voters, and no proposal reaches the one with the wrong MTU",
       withExceptions = AssertionError.class)

@@ -13,9 +13,6 @@ import org.opentest4j.AssertionFailedError;
 
 class SecondCrashTest {
   /**
-   * Dropping the chunks stands for a snapshot that takes seconds, as that of a million rows does.
-   */
-  /**
    * Linux charges a datagram to its socket for up to 3 s while it resolves the target's address.
    */
   @Test
@@ -47,6 +44,9 @@ class SecondCrashTest {
     }
   }
 
+  /**
+   * Dropping the chunks stands for a snapshot that takes seconds, as that of a million rows does.
+   */
   @Test
   @ExpectedToFail(
       value = "Bug 97: the last replica cannot commit until a new backup has loaded its snapshot",

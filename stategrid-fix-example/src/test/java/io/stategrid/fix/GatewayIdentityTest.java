@@ -298,6 +298,8 @@ class GatewayIdentityTest extends VenueModelFixture {
     String trade = model.createReport(order, "F", "32=100|31=1");
     order.quantity = 200;
     model.replaceOrder(order, "n", "");
+    // A status reply that followed the trade would reopen the order.
+    session.awaitProcessing();
     model.resendReport(trade, "");
     assertTrading(100, 100);
   }

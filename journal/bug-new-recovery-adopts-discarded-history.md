@@ -10,3 +10,5 @@
 - **Second fix:** The member itself checks that its lineage includes the state that the recovery continued, and ends otherwise. It does not stop the cluster.
 - **Cost:** One number in each recovery report.
 - **Test:** `RestoreDetectionTest.recoveryOfVotersKeepsOutMemberOfDiscardedHistory`.
+- **What remains:** If the recovery directly follows the restore, it continues a state that the member knows, and the member joins. Independent
+  model-run testing saw that once on real processes, with all 24 books correct. The manual states the limit.

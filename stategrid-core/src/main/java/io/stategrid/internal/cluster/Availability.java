@@ -93,10 +93,15 @@ final class Availability {
     String reason = describePossibleLoss(state, assignment);
     if (state.isRolledBack()) {
       reason =
-          "%s: the cluster was restarted on old copies of its directories, and %s knew a later state. All updates since those copies are missing. Restart the cluster on its current directories, or accept the loss%s"
+          "%s: the cluster was restarted on old copies of its directories, and %s knew a later state. All updates since those copies are missing. %s%s"
               .formatted(
                   OperatorView.POSSIBLE_LOSS_PREFIX,
                   state.rollbackSource(),
+                  state.rollbackSource().equals(OldDirectoryCheck.ROLLBACK_SOURCE)
+                      ? "A restart alone does not reopen the partition. If you have the current"
+                          + " directories, back them up and restart the cluster on them. Then"
+                          + " accept the loss"
+                      : "Restart the cluster on its current directories, or accept the loss",
                   reason == null ? "" : "; also, " + reason);
     }
     if (reason == null && backupCount < newest.requiredAcks()) {

@@ -135,7 +135,7 @@ public final class ClusterAgent {
               identity,
               new RegisterListener());
       register.setFormerNodeId(self.formerNodeId());
-      heartbeats.setStartVersion(register.getSyncedVersion());
+      heartbeats.setStartVersion(identity.retainStartVersion(register.getSyncedVersion()));
       isIsolated = identity.mayBeCopy();
       recoverSavedState();
     } catch (WireFormatException e) {
@@ -218,7 +218,11 @@ public final class ClusterAgent {
     view.setCoordinatorMemberId(leader == null ? 0 : leader.memberId());
     linkProbe.doWork(leader != null, nowNs);
     if (!view.isReplaced()) {
-      heartbeats.setSavedVersion(register.getSyncedVersion());
+      // A savedVersion above the next startVersion would make this directory count as an old copy.
+      heartbeats.setSavedVersion(
+          identity.isStartVersionRetained()
+              ? heartbeats.getStartVersion()
+              : register.getSyncedVersion());
       heartbeats.doWork(activeNs);
     }
   }
@@ -631,6 +635,9 @@ public final class ClusterAgent {
       channel.setClusterId(record.clusterId());
       isIsolated = false;
       forgetFormerNodeIdIfCleared(record.state());
+      if (record.state().findMember(self.memberId()) != null) {
+        identity.clearStartVersion();
+      }
       view.updateRecord(record, proposal);
       if (register.isLeader()) {
         disseminator.publish(

@@ -209,7 +209,7 @@ final class Coordinator {
         new Lineage(
             lineage.terms(),
             diverged.lineageHead().rollbackCount() + 1,
-            new Lineage.StateId(diverged.lineageHead().termId(), diverged.version()),
+            new Lineage.StateId(diverged.lineageHead().termId(), diverged.lineageVersion()),
             lineage.savedVersion(),
             lineage.restoredMemberIds()),
         state.withRollbackSource(diverged.sender().formatName()));

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param joinRequest null unless the sender knows a coordinator and is not admitted
  * @param lossAcceptance an operator's request that has not expired, or null
  * @param replacedClusterId 0, or the receiver's cluster, from which the sender's was recovered
- * @param startVersion the version that the sender's directory held at its start, or 0
+ * @param startVersion the result of the sender's {@link NodeIdentity#retainStartVersion}, or 0
  * @param savedVersion the version that it has synced
  * @param lineageVersion the version that {@code lineageHead} describes. It exceeds {@code version}
  *     if the sender only holds a proposal that follows it.

@@ -61,6 +61,10 @@ final class HeartbeatSender {
   private long savedVersion;
   private Lineage.Head lineageHead = Lineage.EMPTY.getHead();
   private long highestSeenVersion;
+
+  /** Unlike {@link #highestSeenVersion}, it includes states that this member may not adopt. */
+  private long highestReportedVersion;
+
   private boolean isConfirmed;
   private boolean wasAnswered;
   private int flags;
@@ -171,6 +175,10 @@ final class HeartbeatSender {
     return startVersion;
   }
 
+  long getHighestReportedVersion() {
+    return highestReportedVersion;
+  }
+
   long getCoordinatorTerm() {
     return coordinatorTerm;
   }
@@ -237,6 +245,7 @@ final class HeartbeatSender {
 
   /** Records that {@code version} is committed, and asks for it if this member lacks it. */
   void observeVersion(long version) {
+    highestReportedVersion = Math.max(highestReportedVersion, version);
     if (isAwaitingCoordinator()) {
       return;
     }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * formatVersion u8 | binding | hasFormer u8 | binding? | length varint | voter state
+ *     | startVersion varint (absent once the cluster has named the process)
  * binding: nodeId i64 | configured address, as text | resolved address
  * </pre>
  *
@@ -61,6 +62,8 @@ public final class NodeIdentity implements DurableRegister {
   private @Nullable Binding former;
   private byte[] voterState = {};
   private long firstTicket;
+  private long startVersion;
+  private long startVersionClearTicket;
 
   /**
    * Reads the binding, and writes nothing yet.
@@ -151,6 +154,31 @@ public final class NodeIdentity implements DurableRegister {
     save(voterState);
   }
 
+  /**
+   * Returns the directory's version at the first start since the cluster last named a process on
+   * it, and keeps that in every save. An old copy thus stays old if its process saves the current
+   * state and ends before {@link OldDirectoryCheck} has seen it.
+   */
+  long retainStartVersion(long syncedVersion) {
+    if (startVersion == 0) {
+      startVersion = syncedVersion;
+    }
+    return startVersion;
+  }
+
+  /** Ends {@link #retainStartVersion}. A committed state must name this process. */
+  void clearStartVersion() {
+    if (startVersion != 0) {
+      startVersion = 0;
+      startVersionClearTicket = save(voterState);
+    }
+  }
+
+  /** Returns whether a restart may still read the retained version. */
+  boolean isStartVersionRetained() {
+    return startVersion != 0 || register.getSavedTicket() < startVersionClearTicket;
+  }
+
   /** Saves the binding, and returns whether the node id would survive a power loss. */
   boolean pollSave() {
     if (firstTicket == 0) {
@@ -173,7 +201,11 @@ public final class NodeIdentity implements DurableRegister {
     if (former != null) {
       former.write(writer);
     }
-    return register.save(writer.writeBytes(value).toByteArray());
+    writer.writeBytes(value);
+    if (startVersion != 0) {
+      writer.writeVarint(startVersion);
+    }
+    return register.save(writer.toByteArray());
   }
 
   @Override
@@ -187,6 +219,7 @@ public final class NodeIdentity implements DurableRegister {
       binding = Binding.read(reader);
       former = reader.readBoolean() ? Binding.read(reader) : null;
       voterState = reader.readBytes();
+      startVersion = reader.hasRemaining() ? reader.readVarint() : 0;
       return;
     }
     ClusterStateMigration migration = new ClusterStateMigration(savedValue);

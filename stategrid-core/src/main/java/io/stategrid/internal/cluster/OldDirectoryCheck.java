@@ -9,6 +9,8 @@ import java.util.function.Predicate;
  * the voters have kept the cluster's history. Their logs cannot show that within one epoch.
  */
 final class OldDirectoryCheck {
+  static final String ROLLBACK_SOURCE = "a voter";
+
   private OldDirectoryCheck() {}
 
   /** Returns {@code planned} as rolled back, or with the version that the replicas have synced. */
@@ -35,7 +37,7 @@ final class OldDirectoryCheck {
       // Without the version, the same directories do not count again once the loss is accepted.
       return planned.withLineage(
           lineage.withDirectories(0, List.of()),
-          state.isRolledBack() ? state : state.withRollbackSource("a voter"));
+          state.isRolledBack() ? state : state.withRollbackSource(ROLLBACK_SOURCE));
     }
     long savedVersion = findSavedVersion(state, lineage.savedVersion(), detector);
     return planned.withLineage(lineage.withDirectories(savedVersion, restoredIds), state);

@@ -104,6 +104,10 @@ final class RecoveryAgent {
         + (absentVoters.isEmpty()
             ? ""
             : ". The voters' directories at %s do not answer. Start them or, if they are lost, run 'stategrid accept-loss'"
-                .formatted(absentVoters));
+                .formatted(absentVoters))
+        + (heartbeats.getHighestReportedVersion() > accepted.ballot().version()
+            ? ". Run 'stategrid status' first: another member has a later state than this member's version=%d, so the voters may have changed"
+                .formatted(accepted.ballot().version())
+            : "");
   }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param accepted the newest state in the sender's directory
  * @param contacts where other processes of the cluster may run
  * @param incompletePartitionIds the partitions whose logs in that directory may lack saved entries
- * @param startVersion the version that the directory held at the sender's start, or 0
+ * @param startVersion the result of the sender's {@link NodeIdentity#retainStartVersion}, or 0
  * @param committedVersion the latest version that the sender knows to be committed, or 0
  */
 public record RecoveryReport(

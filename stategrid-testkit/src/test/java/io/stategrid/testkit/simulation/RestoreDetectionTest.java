@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridException;
 import io.stategrid.ReadStatus;
+import io.stategrid.Table;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,8 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
+import org.opentest4j.AssertionFailedError;
 
 /** A member with a later state reveals a restore, whatever the order of starts and messages. */
 class RestoreDetectionTest {
@@ -26,6 +29,11 @@ class RestoreDetectionTest {
 
   private final List<InetSocketAddress> seeds = new ArrayList<>();
   private boolean ownPartitions = true;
+  private List<Table<?>> extraTables = List.of();
+
+  public record Limit(long value) {}
+
+  public record IncompatibleLimit(String value) {}
 
   @CartesianTest
   void clientThatIsFasterThanTheElectionRevealsRestore(
@@ -121,6 +129,7 @@ class RestoreDetectionTest {
       List<SimulatedProcess> servers =
           grid.getVoters().stream().filter(voter -> !voter.equals(newer)).toList();
       var backups = copyDisks(grid, servers);
+      var secondBackups = copyDisks(grid, servers);
       updateAndAgeBackups(grid);
       var agent = newer.getNode().getClusterAgent();
       long version = agent.getCommittedVersion();
@@ -128,11 +137,23 @@ class RestoreDetectionTest {
       grid.cluster.getProcesses().forEach(SimulatedProcess::kill);
       startOnBackups(grid, backups, Duration.ZERO);
       grid.cluster.runFor(Duration.ofSeconds(5));
+      SimulatedProcess client = servers.getFirst().getHost().addProcess();
+      client.setRefusalExpected(true);
+      client.start();
+      grid.cluster.runFor(Duration.ofSeconds(1));
 
       newer.setRefusalExpected(true);
       newer.start();
       grid.cluster.runFor(Duration.ofSeconds(1));
 
+      assertRollbackIsDetected(grid, servers);
+
+      // A second restore must not pass for the undo of the first, which the client has seen.
+      grid.cluster.getRunningProcesses().forEach(SimulatedProcess::kill);
+      startOnBackups(grid, secondBackups, Duration.ZERO);
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      client.start();
+      grid.cluster.runFor(Duration.ofSeconds(1));
       assertRollbackIsDetected(grid, servers);
     }
   }
@@ -171,6 +192,81 @@ class RestoreDetectionTest {
       startOnBackups(grid, lastBackups, Duration.ofSeconds(1));
 
       assertRollbackIsDetected(grid, replicas);
+    }
+  }
+
+  @CartesianTest
+  void refusedStartDoesNotChangeWhetherDirectoriesAreOld(
+      @Values(booleans = {false, true}) boolean isRestored, @Values(longs = {1, 2}) long seed) {
+    List<Table<?>> tables = List.of(Table.of("limits", Limit.class));
+    extraTables = tables;
+    try (CounterCluster grid = createCluster(seed, 5)) {
+      grid.stopCluster();
+      grid.cluster.startAll(); // The startVersion of this admitted start must not be retained.
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      List<SimulatedProcess> replicas = grid.getReplicas();
+      var backups = copyDisks(grid, replicas);
+      updateAndAgeBackups(grid);
+      replicas.forEach(SimulatedProcess::kill);
+      if (isRestored) {
+        backups.forEach(SimulatedProcess::replaceDisk);
+      }
+
+      extraTables = List.of(Table.of("limits", IncompatibleLimit.class));
+      for (SimulatedProcess replica : replicas) {
+        replica.setRefusalExpected(true);
+        replica.start();
+      }
+      grid.cluster.runFor(BACKUP_AGE);
+      replicas.forEach(replica -> assertFalse(replica.isRunning()));
+      extraTables = tables;
+      replicas.forEach(SimulatedProcess::start);
+
+      if (isRestored) {
+        assertRollbackIsDetected(grid, replicas);
+      } else {
+        grid.cluster.awaitHealth();
+        grid.assertEveryCopyHolds(1);
+      }
+    }
+  }
+
+  @CartesianTest
+  void undoneRestoreThatVoterRevealedKeepsUpdates(@Values(longs = {1, 2}) long seed) {
+    assertUndoneRestoreKeepsUpdates(seed, false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "after a failover on the old copies, accept-loss continues their logs",
+      withExceptions = AssertionFailedError.class)
+  void undoneRestoreKeepsUpdatesAfterFailoverOnOldCopies() {
+    assertUndoneRestoreKeepsUpdates(1, true);
+  }
+
+  private void assertUndoneRestoreKeepsUpdates(long seed, boolean hasReplicaFailed) {
+    try (CounterCluster grid = createCluster(seed, 5)) {
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      List<SimulatedProcess> replicas = grid.getReplicas();
+      var backups = copyDisks(grid, replicas);
+      updateAndAgeBackups(grid);
+      replicas.forEach(SimulatedProcess::kill);
+      var currentDisks = copyDisks(grid, replicas);
+      startOnBackups(grid, backups, Duration.ZERO);
+      assertRollbackIsDetected(grid, replicas);
+      String reason = grid.getPartition().unavailableReason();
+      assertTrue(reason.contains("A restart alone does not reopen"), reason);
+      if (hasReplicaFailed) {
+        replicas.getFirst().kill();
+      }
+      grid.cluster.runFor(Duration.ofSeconds(20));
+      grid.cluster.getRunningProcesses().forEach(SimulatedProcess::kill);
+
+      currentDisks.forEach(SimulatedProcess::replaceDisk);
+      grid.cluster.getProcesses().forEach(SimulatedProcess::start);
+      grid.acceptLoss(grid.cluster.getProcesses());
+
+      grid.assertEveryCopyHolds(1);
     }
   }
 
@@ -261,6 +357,26 @@ class RestoreDetectionTest {
     }
   }
 
+  @Test
+  void waitingMemberWithOutdatedStateSaysThatVotersMayHaveChanged() {
+    try (CounterCluster grid = createCluster(1, 3)) {
+      SimulatedProcess outdated = grid.getPrimary();
+      var backups = copyDisks(grid, List.of(outdated));
+      SimulatedProcess voter = grid.addVoterProcesses().getFirst();
+      grid.stopCluster();
+
+      startOnBackups(grid, backups, Duration.ZERO);
+      voter.start();
+      grid.cluster.runFor(Duration.ofSeconds(3));
+
+      for (SimulatedProcess process : List.of(outdated, voter)) {
+        String progress = process.getNode().getClusterAgent().describeJoinProgress();
+        assertEquals(
+            process.equals(outdated), progress.contains("voters may have changed"), progress);
+      }
+    }
+  }
+
   private CounterCluster createCluster(long seed, int hostCount) {
     CounterCluster grid =
         new CounterCluster(
@@ -269,6 +385,7 @@ class RestoreDetectionTest {
             config -> {
               config.setInitialHostCount(hostCount).setPartitionCount(8);
               config.setOwnPartitions(ownPartitions);
+              extraTables.forEach(config::addTable);
               if (!seeds.isEmpty()) {
                 config.setSeeds(seeds);
               }

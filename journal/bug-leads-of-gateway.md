@@ -19,4 +19,3 @@ They come from independent model-run testing. Those that name no test were judge
 | A restart adopts stored orders as sent. | The message store does not show whether an order was transmitted, so a reset then halts its book. No limit is passed. |
 | A venue keeps rejecting the required status request of an open order. | Its book stays suspended, since a report may be missing. `CLOSE_ORDER` ends that. |
 | A killed gateway's reservation commits after its successor's scan. | Not reproduced. It would stay reserved until the next start or `CLOSE_ORDER`, and passes no limit. |
-| `handleOwnLogout` and `sendDeferredOrders` take two locks in opposite order. | Confirmed by reading, not reproduced. A Logout for fallen numbers holds the send lock and reaches `sendDeferredOrders` through `handleProgress`, while the poll thread sends a deferred order. The session would hang until a restart. Untried: skip `handleProgress` during that Logout. |

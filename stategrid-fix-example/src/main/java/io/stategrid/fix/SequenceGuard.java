@@ -21,7 +21,10 @@ final class SequenceGuard implements MessageStore, Closeable {
     /** Follows the storing of an outgoing message. After an exception, it is not transmitted. */
     void handleStoredMessage(int sequenceNumber, String message) throws IOException;
 
-    /** Follows a change of the expected number, other than a reset. */
+    /**
+     * Follows a change of the expected number, unless it falls. It falls while QuickFIX/J holds its
+     * send lock for a Logout, where waiting for a sending thread would deadlock.
+     */
     void handleProgress();
 
     void handleReset();
@@ -77,13 +80,16 @@ final class SequenceGuard implements MessageStore, Closeable {
 
   @Override
   public void setNextTargetMsgSeqNum(int sequenceNumber) throws IOException {
-    if (sequenceNumber < store.getNextTargetMsgSeqNum()) {
+    boolean isLower = sequenceNumber < store.getNextTargetMsgSeqNum();
+    if (isLower) {
       processedNumbers.clear();
     }
     store.setNextTargetMsgSeqNum(sequenceNumber);
     expectedNumber = sequenceNumber;
     isRestartPending = false;
-    listener.handleProgress();
+    if (!isLower) {
+      listener.handleProgress();
+    }
   }
 
   @Override

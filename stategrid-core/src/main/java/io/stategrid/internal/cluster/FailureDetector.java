@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -74,8 +75,13 @@ final class FailureDetector {
   private static final long DEGRADED_MEMORY_NS = 10_000_000_000L;
   private static final int HOSTS_PER_DEGRADED_HOST = 4;
   private static final long FALSE_SUSPICION_WINDOW_NS = 1_000_000_000;
+  private static final int MAX_REMOVED_MEMBER_COUNT = 1024;
 
   private final Map<Long, History> histories = new LinkedHashMap<>();
+
+  /** By member id. A paused member can forward the heartbeat of one that has left since. */
+  private final SequencedMap<Long, Long> lastSequencesOfRemovedMembers = new LinkedHashMap<>();
+
   private final AccusationDelay accusationDelay;
   private long nowNs;
   private boolean canOthersCommit;
@@ -99,6 +105,9 @@ final class FailureDetector {
   /** Records {@code heartbeat}, and returns whether it could change a plan. */
   boolean addHeartbeat(Heartbeat heartbeat, long receiveNs) {
     long memberId = heartbeat.sender().memberId();
+    if (heartbeat.sequence() <= lastSequencesOfRemovedMembers.getOrDefault(memberId, -1L)) {
+      return false;
+    }
     History history = histories.computeIfAbsent(memberId, _ -> new History());
     Heartbeat previous = history.heartbeat;
     if (previous != null && heartbeat.sequence() <= previous.sequence()) {
@@ -158,9 +167,23 @@ final class FailureDetector {
         histories.put(member.memberId(), history);
       }
     }
-    histories
-        .entrySet()
-        .removeIf(entry -> state.findMember(entry.getKey()) == null && !isFresh(entry.getValue()));
+    removeUnusedHistories(state);
+  }
+
+  private void removeUnusedHistories(ClusterState state) {
+    for (var iterator = histories.entrySet().iterator(); iterator.hasNext(); ) {
+      Map.Entry<Long, History> entry = iterator.next();
+      History history = entry.getValue();
+      if (state.findMember(entry.getKey()) == null && !isFresh(history)) {
+        if (history.heartbeat != null) {
+          lastSequencesOfRemovedMembers.putLast(entry.getKey(), history.heartbeat.sequence());
+        }
+        iterator.remove();
+      }
+    }
+    while (lastSequencesOfRemovedMembers.size() > MAX_REMOVED_MEMBER_COUNT) {
+      lastSequencesOfRemovedMembers.pollFirstEntry();
+    }
   }
 
   /** Returns whether a running member is overdue at {@code timeNs}. */

@@ -56,7 +56,7 @@ final class RecoveryCopy implements Closeable {
     } catch (IOException | GridException e) {
       LOGGER.log(
           isFailureLogged || e instanceof FileLostException ? Level.DEBUG : Level.WARNING,
-          "cannot write the recovery files: {0}",
+          "cannot write the recovery files",
           e);
       isFailureLogged = true;
       close();

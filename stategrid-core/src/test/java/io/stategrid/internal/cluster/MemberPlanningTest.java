@@ -36,6 +36,21 @@ final class MemberPlanningTest {
     assertEquals(expectedFormerNodeId, planned.getMemberByNodeId(2).formerNodeId());
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "3, true"})
+  void removedMemberIsAdmittedAgainOnlyByLaterHeartbeat(int sequence, boolean isAdmitted) {
+    FailureDetector detector = new FailureDetector(0, 0);
+    Member remaining = createMember(1, "a");
+    Member removed = createMember(2, "b");
+    ClusterState state = createState(List.of(remaining), remaining);
+    addHeartbeat(detector, removed, 2);
+    detector.advanceTime(state, 10 * STEP_NS);
+
+    detector.addHeartbeat(createHeartbeat(removed, sequence), 10 * STEP_NS);
+
+    assertEquals(isAdmitted ? 1 : 0, detector.getFreshHeartbeats().size());
+  }
+
   @Test
   void ringOfHostsDoesNotDependOnWhichOwnerHoldsMoreReplicas() {
     FailureDetector detector = new FailureDetector(0, 0);
@@ -73,9 +88,11 @@ final class MemberPlanningTest {
   }
 
   private static void addHeartbeat(FailureDetector detector, Member sender, int step) {
-    detector.addHeartbeat(
-        new Heartbeat(
-            sender, 1, 0, step, 1, Lineage.EMPTY.getHead(), 0, 0, 0, 0, List.of(), null, null),
-        step * STEP_NS);
+    detector.addHeartbeat(createHeartbeat(sender, step), step * STEP_NS);
+  }
+
+  private static Heartbeat createHeartbeat(Member sender, int sequence) {
+    return new Heartbeat(
+        sender, 1, 0, sequence, 1, Lineage.EMPTY.getHead(), 0, 0, 0, 0, List.of(), null, null);
   }
 }

@@ -31,3 +31,8 @@ The same method, with each of the three runs. No run had a violation; in one of 
 | Local reads, % | 98.3, 99.0, 98.9 | 98.5, 98.6, 99.2 |
 | Resident memory, GiB | 19.4 | 21.0 |
 | Failovers | 0, 10, 8 | 2, 0, 1 |
+
+## `21d5fc9`
+
+[The manual](../docs/performance.md#this-version) has each run. Against `1d28820`, the median update p50 rose from 5.9 to 7.8 ms, reads fell by 8%,
+memory grew by 8%, and the agents allocate 418 bytes for each update instead of 66. The p99 ranges overlap.

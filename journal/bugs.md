@@ -265,18 +265,18 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N94](bug-new-retry-forgets-uncertain-report.md) | fixed | The repetition of a report forgot that it was uncertain. | `GatewayIdentityTest.checksLateCorrectionWhoseResultWasLost` |
 | [N95](bug-new-drop-copy-ids-on-next-day.md) | fixed | A drop copy of the next day was dropped as the copy of an earlier execution. | `GatewayIdentityTest.haltsForSecondDropCopyThatMatchesOneExecution` |
 | [N96](bug-new-copy-on-same-session.md) | fixed | A drop copy on the session of its original was booked again. | `GatewayIdentityTest.booksCopyOnSessionOfItsOriginalOnce` |
-| [N97](bug-new-foreign-spread-not-reserved.md) | fixed | A working foreign spread was neither reserved nor halted its book. | `GatewayIdentityTest.haltsBookForWorkingForeignSpreadThatCannotBeReserved`, `coversRestOfForeignSpreadThatOnlyLegFillsReport` |
+| [N97](bug-new-foreign-spread-not-reserved.md) | partly fixed | A working foreign spread was neither reserved nor halted its book. Remains: legs under another order's `ClOrdID`, and a lost bust of closed legs. | `GatewayIdentityTest.haltsBookForWorkingForeignSpreadThatCannotBeReserved`, `coversRestOfForeignSpreadThatOnlyLegFillsReport`; `GatewayForeignSpreadTest.coversLegsWithClientIdOfOtherOpenOrder`, `detectsLostBustOfLegsThatStayClosed` (expected to fail) |
 | [N98](bug-new-lost-heartbeat-suspends-books.md) | partly fixed | A lost heartbeat suspended all books until every closed order was checked. Each still waits for its own orders, and those of smaller books. | `GatewayGapTest.lostHeartbeatSuspendsBookOnlyUntilItsOwnOrdersAreChecked`; `lostHeartbeatRefusesNoOrderWhileStatusesAreDue` (expected to fail) |
 | [N99](bug-new-accept-loss-after-crash.md) | fixed | After a crash of all members, `accept-loss` needed a second confirmation. | `AcceptLossCommandTest.oneConfirmationSufficesAfterCrashOfAllMembersWithOneAbsent` |
 | [N100](bug-new-gateway-start-fails-on-unavailable-read.md) | fixed | An unavailable read ended the gateway at its start. | `GatewayGapTest.startRepeatsUnavailableRead` |
-| [N101](bug-new-foreign-cancel-releases-other-order.md) | fixed | A cancellation or replacement released another order with its `OrigClOrdID`. | `GatewayIdentityTest.changeOfForeignOrderWithOwnClientIdReleasesNothing`, `replacementWithIdsOfClosedOrderChangesOpenOne` |
+| [N101](bug-new-foreign-cancel-releases-other-order.md) | partly fixed | A cancellation or replacement released another order with its `OrigClOrdID`. Remains: an unseen order with the same terms. | `GatewayIdentityTest.changeOfForeignOrderWithOwnClientIdReleasesNothing`, `replacementWithIdsOfClosedOrderChangesOpenOne`; `replacementOfUnseenOrderWithSameClientIdAndTermsReleasesNothing` (expected to fail) |
 | [N102](bug-new-pending-new-overwrites-own-order.md) | fixed | A foreign Pending New or rejection took an own order's reservation. | `GatewayIdentityTest.unacceptedForeignOrderWithOwnClientIdReleasesNothing` |
 | [N103](bug-new-foreign-order-after-own-rejection.md) | fixed | A foreign order with a rejected order's `ClOrdID` went to the wrong book. | `GatewayIdentityTest.booksForeignOrderWithClientIdOfRejectedOneInItsAccount` |
 | [N104](bug-new-late-fill-closes-working-order.md) | fixed | A late last fill released an order that had been increased. | `GatewayIdentityTest.lateLastFillLeavesIncreasedOrderReserved` |
-| [N105](bug-new-foreign-spread-legs-lost.md) | fixed | A foreign spread was released before its legs, whose loss went unnoticed. | `GatewayForeignSpreadTest.refusesOrdersWhileLegsOfSummaryAreLost` |
-| [N106](bug-new-drop-copy-applies-twice.md) | fixed | With a drop copy session, a trade or bust applied twice. | `GatewayDropCopyTest` |
+| [N105](bug-new-foreign-spread-legs-lost.md) | partly fixed | A foreign spread was released before its legs, whose loss went unnoticed. Remains: surplus legs hide lost ones, and a lost bust of one leg. | `GatewayForeignSpreadTest.refusesOrdersWhileLegsOfSummaryAreLost`; `detectsLostLegsAfterSurplusLegs`, `detectsLostBustOfOneLeg` (expected to fail) |
+| [N106](bug-new-drop-copy-applies-twice.md) | partly fixed | With a drop copy session, a trade or bust applied twice. Remains: a call under the copy session's id. | `GatewayDropCopyTest`; `tradeProcessorWithIdOfCopySessionBooksNoReportedTrade` (expected to fail) |
 | [N107](bug-new-daily-ids-release-working-order.md) | fixed | A foreign order with the ids of an earlier day's replaced or busted order was not reserved. | `GatewayIdentityTest.reservesForeignOrderWithIdsOfOneThatWasReplacedOnPreviousDay` |
-| [N108](bug-new-status-request-without-order-id.md) | fixed | A newer order's status ended the check of an older one, so a lost bust went unnoticed. | `GatewayResetTest.detectsLostReportOfOrderWhoseClientIdNewerOrderHas` |
+| [N108](bug-new-status-request-without-order-id.md) | partly fixed | A newer order's status ended the check of an older one, so a lost bust went unnoticed. Remains: a venue that ignores the request's `OrderID`. | `GatewayResetTest.detectsLostReportOfOrderWhoseClientIdNewerOrderHas`; `detectsLostBustOfOlderOrderIfVenueIgnoresOrderId` (expected to fail) |
 | [N109](bug-new-check-restarts-at-each-logon.md) | fixed | The check of closed orders began again at each logon. | `GatewayResetTest.checkOfClosedOrdersContinuesAfterEachLogon` |
 | [N110](bug-new-recovery-adopts-discarded-history.md) | fixed | `accept-loss` continued a history that a restore had discarded. | `RestoreDetectionTest.recoveryOfVotersKeepsOutMemberOfDiscardedHistory` |
 | [N111](bug-new-uncommitted-voter-hides-restore.md) | fixed | A voter that had crashed just after a commit did not reveal a restore. | `RestoreDetectionTest.voterWhoseLastStateIsNotMarkedAsCommittedRevealsRestore` |
@@ -292,5 +292,9 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N121](bug-new-delayed-sample-extends-retention.md) | fixed | One delayed clock sample extended a retention. | `PartitionTimeTest.delayedSampleDoesNotShortenElapsedTimeThatAnotherHostProves` |
 | [N122](bug-new-dead-hosts-fill-send-buffer.md) | open | Packets to two dead hosts fill a small send buffer. | `SecondCrashTest.packetsToTwoDeadHostsFitIntoDefaultSendBuffer` (expected to fail) |
 | [N123](bug-new-uniform-loss-moves-roles.md) | open | With three hosts, a voter's restart waits while another voter's link drops long packets. A fix caused a worse outage, and was undone. | `DegradedHostTest.votersRestartWhileThirdVoterDropsLongPackets` (expected to fail) |
+| [N124](bug-new-upgrade-reset-skips-closed-orders.md) | partly fixed | A reset did not check the orders that an old gateway had closed. Remains: those of `f4c13b4`. | `GatewayUpgradeTest.resetChecksClosedOrderThatOnlyMessageLogNames`; `resetChecksClosedOrderWithoutStoredState` (expected to fail) |
+| [N125](bug-new-upgrade-replaced-order-reserved-twice.md) | open | An order that was replaced before the upgrade can be reserved twice. | `GatewayUpgradeTest.reservesOrderThatWasReplacedWithoutAliasOnce` (expected to fail) |
+| [N126](bug-new-logout-lock-order.md) | fixed | A Logout for fallen sequence numbers could deadlock the gateway. | `SequenceGuardTest` |
+| [N127](bug-new-departed-member-admitted-again.md) | fixed | A delayed heartbeat admitted a member that had left. | `MemberPlanningTest.removedMemberIsAdmittedAgainOnlyByLaterHeartbeat` |
 
 The other K numbers that were examined have no fix. Their own files, and [this table](bug-k-without-fix.md), say why.

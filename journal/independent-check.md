@@ -338,6 +338,10 @@ A later reading by another such model judged `RunCommandTest`, `SeededSimulation
 It accepted `OrderMigrationTest`, the exemption of `LoopbackCheck` in `ArchitectureTest`, and `OrderGatewayTest`, which asserts less because N89 changed
 the behavior. `DualStackSeedTest` is skipped on a machine without `::1`.
 
+A third reading, of the changes from `0821ce3` to `e5fd39e`, found one test looser: a case of `DegradedHostTest` became an expected failure when
+a fix was undone (N123). `SplitBrainTest` had lost its pauses, which were restored. The test of N104 passed without its fix, and was corrected.
+`UpgradeTest` expects another exact amount (N113), and the other changes were equal or stricter.
+
 ### Restored checks
 
 None of them showed a bug in behaviour.

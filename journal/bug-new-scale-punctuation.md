@@ -11,7 +11,8 @@
   Of 4,368 generated titles without one, chosen to resemble a scale, 168 were refused before, and 354 are now.
 - **Failed attempt:** The first version refused 672 of those, such as "Risk limits - M Smith" and "Closing prices: B-shares".
 - **Missed at first:** Independent model-run testing of this fix loaded "Limits per book: M USD" and "Limits 08.01.27 k EUR", which passed for a label
-  and for part of a number. "per", "by", a colon before a currency, and a date now exclude those readings.
+  and for part of a number. "per", "by", a colon before a currency, and a date now exclude those readings. That first knew only
+  abbreviated months, and passed "January 8 k EUR".
 - **Cost:** Titles that can be read both ways, such as "Limits - MM", "Desk [M]" and "Book [1000]", are refused, with the word.
   A scale in free text [still passes](bug-035-misread-files.md), and so does one in the values of an ignored column such as `Notes`.
 - **Test:** `PositionReaderTest.refusesScaleWithAnyPunctuation`, `refusesScaleBesideHeader`, `refusesSecondCurrencyOrMinorUnitAboveHeader`;

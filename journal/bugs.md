@@ -296,5 +296,8 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N125](bug-new-upgrade-replaced-order-reserved-twice.md) | open | An order that was replaced before the upgrade can be reserved twice. | `GatewayUpgradeTest.reservesOrderThatWasReplacedWithoutAliasOnce` (expected to fail) |
 | [N126](bug-new-logout-lock-order.md) | fixed | A Logout for fallen sequence numbers could deadlock the gateway. | `SequenceGuardTest` |
 | [N127](bug-new-departed-member-admitted-again.md) | fixed | A delayed heartbeat admitted a member that had left. | `MemberPlanningTest.removedMemberIsAdmittedAgainOnlyByLaterHeartbeat` |
+| [N128](bug-new-refused-start-hides-old-copies.md) | partly fixed | A refused start made old copies look current. Copies of 75 s still passed in 1 of 3 runs, under overload; the cause is not proven. | `RestoreDetectionTest.refusedStartDoesNotChangeWhetherDirectoriesAreOld` |
+| [N129](bug-new-undo-of-partial-restore.md) | partly fixed | The advice for undoing a restore that a voter revealed was wrong. After a failover on the old copies, `accept-loss` can still keep their rows. | `RestoreDetectionTest.undoneRestoreThatVoterRevealedKeepsUpdates`; `undoneRestoreKeepsUpdatesAfterFailoverOnOldCopies` (expected to fail) |
+| [N130](bug-new-waiting-member-names-wrong-voter.md) | fixed | A waiting member named a former voter as absent. It now says that the voters may have changed, and refers to `status`. | `RestoreDetectionTest.waitingMemberWithOutdatedStateSaysThatVotersMayHaveChanged` |
 
 The other K numbers that were examined have no fix. Their own files, and [this table](bug-k-without-fix.md), say why.

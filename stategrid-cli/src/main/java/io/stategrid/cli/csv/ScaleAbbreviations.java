@@ -120,7 +120,7 @@ final class ScaleAbbreviations {
     Word number = getWord(index);
     return number.separator().matches("[-/:]")
         || (previous.separator() + previous.text() + number.separator() + number.text())
-            .matches("\\.\\d\\d?\\.\\d\\d|.*\\b(?i:" + MONTH + ") \\d\\d?");
+            .matches("\\.\\d\\d?\\.\\d\\d|.*\\b(?i:" + MONTH + ")\\p{L}*\\.? \\d\\d?");
   }
 
   /** Recognizes {@code Fund B USD}, but not {@code per book M USD} or {@code desk: K EUR}. */

@@ -256,6 +256,8 @@ class PositionReaderTest {
         "Limits of the rates desk: K EUR",
         "Limits 08.01.27 k EUR",
         "Limits 8 Jan 27 k EUR",
+        "Limits January 8 k EUR",
+        "Limits Jan. 8 k EUR",
         "Limits (MM USD)",
         "Risk report (K EUR)",
         "Limits - MM",

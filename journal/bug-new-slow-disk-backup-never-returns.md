@@ -5,7 +5,8 @@
   `close` ended as `FAILED` at `leave_timeout`.
 - **Cause:** A learner was ready only if it had saved the entries of 100 to 200 ms ago. A slower disk keeps pace, but never meets that.
 - **Fix:** Acknowledgements also carry the received index. A learner that has saved an entry of the epoch, and has received the recent ones,
-  becomes a backup. Taking a primary role still needs timely saves, unless the primary is no longer in the target.
+  becomes a backup if one is missing or a replica leaves. Taking a primary role still needs timely saves, except in a leave.
+  The first version applied to every move, which caused [a regression](bug-new-slow-joiner-endless-handoff.md).
 - **Other options:** A longer interval only moves the limit, and promotes learners that still fetch the log. The commit index follows the
   faster backup, so the slow one would never reach it either.
 - **Failed attempt:** A first test with sparse writes to four partitions passed without the fix.

@@ -32,6 +32,7 @@ final class MigrationPlanner {
   private final PrimaryCounts primaryCounts;
   private final Long2LongHashMap outgoingCopyCounts = new Long2LongHashMap(0);
   private final Long2LongHashMap incomingCopyCounts = new Long2LongHashMap(0);
+  private final Long2LongHashMap slowLearnerCounts = new Long2LongHashMap(0);
   private final Long2LongHashMap proposalCounts = new Long2LongHashMap(0);
 
   MigrationPlanner(
@@ -61,9 +62,14 @@ final class MigrationPlanner {
         continue;
       }
       for (ReplicaId learner : assignment.learners()) {
-        if (detector.isResponsive(learner.memberId())
-            && !reports.hasReceivedLog(partitionId, newest, learner)
-            && reports.findUnreachable(partitionId, newest, learner) == null) {
+        if (!detector.isResponsive(learner.memberId())
+            || reports.isCaughtUp(partitionId, newest, learner)
+            || reports.findUnreachable(partitionId, newest, learner) != null) {
+          continue;
+        }
+        if (reports.hasReceivedLog(partitionId, newest, learner)) {
+          incrementCount(slowLearnerCounts, learner);
+        } else {
           incrementCount(outgoingCopyCounts, newest.primary());
           incrementCount(incomingCopyCounts, learner);
         }
@@ -100,6 +106,7 @@ final class MigrationPlanner {
     List<ReplicaId> learners = new ArrayList<>();
     List<Member> readyLearners = new ArrayList<>();
     List<Member> awaited = listAwaitedMembers(partitionId, active, target);
+    boolean isUrgent = lacksBackups || hasLeavingReplica(active);
     boolean isTargetReady = true;
     for (Member member : target) {
       if (active.hasMember(member.memberId())) {
@@ -108,11 +115,11 @@ final class MigrationPlanner {
       }
       boolean isLearner =
           assignment.learners().stream().anyMatch(learner -> learner.nodeId() == member.nodeId());
-      if (isLearner || startCopy(active, member, lacksBackups || hasLeavingReplica(active))) {
+      if (isLearner || startCopy(active, member, isUrgent)) {
         learners.add(member.toReplicaId());
       }
       if (isLearner
-          && isReadyAsBackup(partitionId, active, member)
+          && isReadyForMove(partitionId, active, member, isUrgent)
           && !detector.isQuarantinedAsBackup(member.memberId())) {
         readyLearners.add(member);
       } else if (awaited.contains(member)) {
@@ -202,7 +209,15 @@ final class MigrationPlanner {
     }
     Member successor = target.getFirst();
     if (!target.contains(primary)) {
-      return isReadyAsBackup(partitionId, active, successor) ? target : null;
+      // FailoverPlanner would at once supersede a slow primary that has a faster backup.
+      successor =
+          target.stream()
+              .filter(member -> !detector.isSlow(member.memberId()))
+              .findFirst()
+              .orElse(successor);
+      return isReadyForMove(partitionId, active, successor, hasLeavingReplica(active))
+          ? keepPrimary(successor, target)
+          : null;
     }
     return isReady(partitionId, active, successor) && !detector.isQuarantined(successor.memberId())
         ? target
@@ -247,9 +262,10 @@ final class MigrationPlanner {
 
   private boolean startCopy(ReplicaSet active, Member destination, boolean isUrgent) {
     int maxCopyCount = isUrgent ? limitFactor * MAX_URGENT_COPY_COUNT : MAX_OPTIONAL_COPY_COUNT;
+    long slowLearnerCount = isUrgent ? 0 : slowLearnerCounts.get(destination.memberId());
     if (!detector.isUsable(destination)
         || outgoingCopyCounts.get(active.primary().memberId()) >= maxCopyCount
-        || incomingCopyCounts.get(destination.memberId()) >= maxCopyCount) {
+        || incomingCopyCounts.get(destination.memberId()) + slowLearnerCount >= maxCopyCount) {
       return false;
     }
     incrementCount(outgoingCopyCounts, active.primary());
@@ -267,8 +283,15 @@ final class MigrationPlanner {
         && reports.isCaughtUp(partitionId, active, member.toReplicaId());
   }
 
-  /** Under steady updates, a slow disk never has the latest entries, although it keeps pace. */
-  private boolean isReadyAsBackup(int partitionId, ReplicaSet active, Member member) {
+  /**
+   * Under steady updates, a slow disk never has the latest entries, although it keeps pace. Only an
+   * urgent move accepts that, since any other would replace a healthy replica.
+   */
+  private boolean isReadyForMove(
+      int partitionId, ReplicaSet active, Member member, boolean isUrgent) {
+    if (!isUrgent) {
+      return isReady(partitionId, active, member);
+    }
     return isReachable(partitionId, active, member)
         && reports.hasReceivedLog(partitionId, active, member.toReplicaId());
   }

@@ -47,6 +47,10 @@ final class FakeCluster {
     int activeMs;
     int pauseEndMs;
     boolean isStorageStalled;
+    boolean hasLateSaves;
+
+    /** Whether its primaries report {@link LoadLevel#SLOW_DISK} for it. */
+    boolean hasSlowDisk;
 
     /** The sum of its primaries' loads above which this process is saturated. */
     int capacity = Integer.MAX_VALUE;

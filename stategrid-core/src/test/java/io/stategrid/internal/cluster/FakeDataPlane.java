@@ -104,6 +104,9 @@ final class FakeDataPlane implements DataPlane {
         sink.addReport(ReportKind.LOG_END, partitionId, active.epoch(), 1, 0);
       }
     }
+    if (process.hasLateSaves) {
+      sink.addReport(ReportKind.SAVES_LATE, 0, 0, 0, 0);
+    }
     if (process.isStorageStalled) {
       sink.addReport(
           ReportKind.STORAGE_STALLED, 0, 0, 0, (process.activeMs - healthyMs) * 1_000_000L);
@@ -177,6 +180,9 @@ final class FakeDataPlane implements DataPlane {
   }
 
   private byte getLoadLevel() {
+    if (process.hasSlowDisk) {
+      return LoadLevel.SLOW_DISK;
+    }
     if (process.isCongested) {
       return LoadLevel.CONGESTED;
     }

@@ -6,4 +6,5 @@
 - **Fix:** The new order gets a qualified key if the closed one was renamed, also if that was an own order. A closed order's day is that of its last trade. A trade with another `Account` halts both books.
 - **Rejected:** Restoring the `ClOrdID` at each acknowledgement would let a late one undo a replacement.
 - **Cost:** One more halted book after a wrong `Account`.
+- **Regression of the alias fix:** In an independent model-run retest, a replaced own order that resumed after done-for-day became two orders, and left its book unreconciled. Such an order without fills now keeps a first report with its terms (`replacedOwnOrderResumesAfterDoneForDay`).
 - **Test:** `GatewayIdentityTest.reservesForeignOrderWithIdsOfOneThatWasReplacedOnPreviousDay`, `reservesForeignOrderWithIdsOfEarlierOneThatWasBustedToday`, `reservesForeignOrderWithIdsOfReplacementOfClosedOwnOrder`, `haltsAccountOfTradeThatIsBookedInOtherBook`.

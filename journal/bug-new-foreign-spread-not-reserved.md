@@ -12,4 +12,6 @@
 - **Third fix:** In an independent model-run retest, another spread's acknowledgement released the legs, and a status that reopened closed legs was dropped. A summary with another `OrderID` now needs fills, and such a status is applied.
 - **Still open:** A lost bust is not detected if the spread stays closed and its status has no legs, because a closed leg stores no ratio (`detectsLostBustOfLegsThatStayClosed`, expected to fail). Storing the ratio is untried. A replacement or a renewal of such a spread leaves its book unreconciled.
 - **Not covered:** Legs with the `ClOrdID` of another order of their book, which is open or closed on that day, count as that order's (`coversLegsWithClientIdOfOtherOpenOrder`, expected to fail).
+- **Regressions of the third fix:** In an independent model-run retest, a newer spread's status reopened closed legs, and a cancellation did not release busted legs. A status now reopens no leg if it has another `Account`, or another `OrderID` and an open leg. Any other `OrderID` may be the spread's own, so the book then refuses orders. A final summary without fills releases legs without fills.
+- **Also open:** A summary of another spread with the legs' `ClOrdID` and book releases them if it has fills (`fillOfOtherSpreadReleasesNoLeg`, expected to fail), or if it is final and their fills are busted. Legs may have their own `OrderID`, so their spread's summary has the same ids.
 - **Test:** `GatewayIdentityTest.haltsBookForWorkingForeignSpreadThatCannotBeReserved`, `acknowledgedLegsOfReservedSpreadHaltNothing`, `coversRestOfForeignSpreadThatOnlyLegFillsReport`; `GatewayForeignSpreadTest`.

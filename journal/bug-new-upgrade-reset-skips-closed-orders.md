@@ -6,4 +6,6 @@
 - **Fix:** The first start also lists the orders of the last 7 days' reports in QuickFIX/J's message log.
 - **Still open:** `f4c13b4` stored no state of a closed order, so a status has no booked quantity to be compared with, and applying it would leave each filled order unreconciled. Untried: creating those states from the log's last `CumQty`. A store that already has a `.received` file is not migrated again.
 - **Cost:** One more read of the message log at the first start.
+- **Missed at first:** In an independent model-run retest, own orders were skipped if the venue did not echo `Account`. The log's `NewOrderSingle` lines now count (`resetChecksLoggedOrderWhoseReportsHaveNoAccount`).
+- **Untried lead:** The orders of a large message log may exhaust the heap.
 - **Test:** `GatewayUpgradeTest.resetChecksClosedOrderThatOnlyMessageLogNames`; `resetChecksClosedOrderWithoutStoredState` (expected to fail).

@@ -42,10 +42,7 @@ final class LegOrders {
     if (report.isExecution()) {
       return List.of();
     }
-    if (requestedLeg != null
-        && spread == null
-        && report.hasLeaves()
-        && orders.findOrder(requestedLeg.key) == null) {
+    if (requestedLeg != null && spread == null && canReopenLeg(report, requestedLeg)) {
       // The spread of a closed leg works, so the report that reopened it is lost.
       return List.of(requestedLeg);
     }
@@ -72,8 +69,7 @@ final class LegOrders {
       if (leg.book != spread.book) {
         continue;
       }
-      // With another OrderID, a spread without fills is not the one whose legs have been filled.
-      if (summary.isForSpreadOf(leg) && (summary.hasFills() || !summary.hasOtherOrderId(leg))) {
+      if (isSummaryOf(summary, leg)) {
         orders.discardOrder(leg);
       } else if (summary.isEndedPartlyFilled()) {
         // The leg may belong to this spread under other ids, and then gets no final report.
@@ -81,6 +77,27 @@ final class LegOrders {
         requests.requestStatus(leg);
       }
     }
+  }
+
+  /** A reply with another OrderID is for a newer spread, if that has an open leg order. */
+  private boolean canReopenLeg(VenueReport reply, TrackedOrder leg) {
+    return reply.hasLeaves()
+        && orders.findOrder(leg.key) == null
+        && reply.isForSpreadOf(leg)
+        && !(reply.hasOtherOrderId(leg)
+            && orders.getLegOrders().stream().anyMatch(reply::isForSpreadOf));
+  }
+
+  /** With another OrderID and no fills, a summary can only end a leg whose fills are busted. */
+  private boolean isSummaryOf(VenueReport summary, TrackedOrder leg) {
+    if (!summary.isForSpreadOf(leg)) {
+      return false;
+    }
+    if (summary.hasFills() || !summary.hasOtherOrderId(leg)) {
+      return true;
+    }
+    OrderState state = summary.isOrderEnded() ? findState(leg) : null;
+    return state != null && state.cumulativeQuantity() == 0;
   }
 
   /** Only an execution with a rest starts a leg order. Another report may be for a closed one. */

@@ -70,6 +70,11 @@ final class OrderResolver {
       // Its new ids may also be those of a closed order.
       original = findRenumberedOrder(report, originalKey, List.of());
       if (original != null) {
+        if (report.hasOtherOrderId(original)
+            && canReplaceClosedOrder(report, originalKey, original.book)) {
+          throw new IllegalArgumentException(
+              "an open order has the OrigClOrdID, and a closed one also has the OrderID");
+        }
         return resolveAlias(report, original);
       }
     }
@@ -163,8 +168,13 @@ final class OrderResolver {
     boolean isIdEqual =
         venueOrderId == candidate.state().venueOrderId() || venueOrderId == state.venueOrderId();
     boolean isCompatible = isIdEqual || hasOrderId(report, state.venueOrderId());
+    boolean canResume =
+        state.doneForDay()
+            && state.bookedQuantity() == 0
+            && !report.hasOtherTerms(getOrder(stored));
     // Only an own order's first ClOrdID is unique.
-    if (state.reserved() && !(candidate.isAlias() && !stored.isOpen() && report.isFirstReport())) {
+    boolean canReuseAlias = candidate.isAlias() && !stored.isOpen() && report.isFirstReport();
+    if (state.reserved() && (canResume || !canReuseAlias)) {
       TrackedOrder order = getOrder(stored);
       boolean isOtherOrder =
           (report.isStatusReply() || (!state.acknowledged() && state.bookedQuantity() == 0))
@@ -269,6 +279,20 @@ final class OrderResolver {
         .filter(order -> !report.hasOtherTerms(order))
         .findFirst()
         .orElse(null);
+  }
+
+  /** An order that is done for day, or was closed on the report's day, can still be replaced. */
+  private boolean canReplaceClosedOrder(VenueReport report, OrderKey originalKey, long book) {
+    return findStates(List.of(book), report, originalKey).stream()
+        .map(this::followAlias)
+        .filter(Objects::nonNull)
+        .filter(stored ->
+            stored.state().doneForDay() || report.findTradeDay() <= stored.state().reportDay())
+        .map(this::getOrder)
+        .anyMatch(order ->
+            order.venueOrderId == report.getVenueOrderId()
+                && originalKey.id().equals(order.clientOrderId)
+                && !report.hasOtherTerms(order));
   }
 
   private TrackedOrder getOrder(StoredState stored) {

@@ -57,7 +57,10 @@ final class StoreMigration {
     }
   }
 
-  /** Adds the foreign orders, and those from before the store's last reset. */
+  /**
+   * Adds the foreign orders, and those from before the store's last reset. Only its NewOrderSingle
+   * may have an own order's Account.
+   */
   static void migrateLoggedOrders(Path messageLog, FixSession session, ClosedOrderLog closedOrders)
       throws IOException {
     if (!Files.exists(messageLog)) {
@@ -67,7 +70,7 @@ final class StoreMigration {
     long firstDay = ClosedOrderLog.getFirstRetainedDay();
     try (Stream<String> lines = Files.lines(messageLog, ISO_8859_1)) {
       lines
-          .filter(line -> line.contains("\u000135=8\u0001"))
+          .filter(line -> line.contains("\u000135=8\u0001") || line.contains("\u000135=D\u0001"))
           .map(line -> new VenueReport(session.parseFields(line)))
           .forEach(report -> addLoggedOrder(report, firstDay, lastDays));
     }

@@ -84,6 +84,23 @@ class GatewayDropCopyTest extends VenueModelFixture {
     assertTrading(100, 0);
   }
 
+  @Test
+  void tradeProcessorBooksNoTradeThatTwoSessionsHaveCopied() throws Exception {
+    try (SocketVenue thirdSession = new SocketVenue("THIRD" + book);
+        var _ = createGateway(grid, thirdSession, "TargetCompID=THIRD" + book)) {
+      sendReport(createExecution("F", 100, "17=t|32=100"), copySession, thirdSession);
+      grid.update(MODEL.getTradeProcessor(), book, createTradeArguments(100));
+      assertTrading(100, 0);
+    }
+  }
+
+  @Test
+  void haltsIfTradeProcessorHasOtherDayThanCopy() throws Exception {
+    sendReport(createExecution("F", 100, "17=t|32=100|75=20270107"), copySession);
+    grid.update(MODEL.getTradeProcessor(), book, createTradeArguments(100));
+    assertTrue(getLimit().halted());
+  }
+
   /** The ExecIDs have equal hash codes, or an equal last part. */
   @ParameterizedTest
   @CsvSource({"1O, 20", "1/B, 2/B"})

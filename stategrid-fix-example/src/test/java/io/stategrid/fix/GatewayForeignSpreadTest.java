@@ -156,6 +156,44 @@ class GatewayForeignSpreadTest extends VenueModelFixture {
     assertTrading(40, 181);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statusOfNewerSpreadReopensNoLeg(boolean isOtherBook) throws Exception {
+    sendLegs(createFill(10), "");
+    sendLegs(createFill(90), "");
+    model.advanceDay();
+    spread = model.createOrder("m", isOtherBook ? createOtherBook() : book, 50);
+    spread.instrument = 9;
+    sendLegs(createFill(20), "17=t");
+    session.awaitProcessing();
+    session.sendMessage("0", "", _ -> "");
+    session.awaitProcessing();
+    sendLegs(createFill(30), "17=u");
+    assertTrading(isOtherBook ? 100 : 150, 0);
+  }
+
+  @Test
+  void cancellationWithoutFillsReleasesBustedLegs() throws Exception {
+    sendLegs(createFill(10), "37=L|17=t");
+    spread.filledQuantity = 0;
+    sendLegs(model.createReport(spread, "H", "19=t|31=1|32=10"), "37=L");
+    assertTrading(0, 300);
+    model.endOrder(spread, "4", "442=3");
+    assertTrading(0, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leg may have its own OrderID, so a summary with fills and its ClOrdID releases it",
+      withExceptions = AssertionFailedError.class)
+  void fillOfOtherSpreadReleasesNoLeg() throws Exception {
+    sendLegs(createFill(40), "");
+    spread = model.createOrder("m", book, 1);
+    sendLegs(model.fillOrder(spread, 1, "442=3|48=9"), "");
+    session.awaitProcessing();
+    assertTrue(isRefusingOrders() || getReservedQuantity() >= 180);
+  }
+
   @Test
   void detectsLostBustThatReopensLegs() throws Exception {
     discardBustOfLegs();

@@ -176,6 +176,46 @@ class GatewayIdentityTest extends VenueModelFixture {
     assertTrading(45, 60);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedOwnOrderResumesAfterDoneForDay(boolean isAcknowledged) throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    model.replaceOrder(order, "c", "");
+    model.endOrder(order, "3", "");
+    model.advanceDay();
+    order.finalStatus = null;
+    if (isAcknowledged) {
+      model.sendReport(order, "0", "");
+    }
+    model.fillOrder(order, 40, "");
+    assertTrading(40, 60);
+    session.sendMessage("0", "", _ -> "");
+    session.awaitProcessing();
+    assertTrading(40, 60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void haltsForReplacementThatFitsOpenAndClosedOrder(boolean isDoneForDay) throws Exception {
+    startGateway();
+    placeOrder("a", 100);
+    ModelOrder order = model.acceptOrder("a", book, 1);
+    if (isDoneForDay) {
+      model.endOrder(order, "3", "");
+      model.advanceDay();
+    } else {
+      model.fillOrder(order, 1, "");
+    }
+    session.awaitProcessing();
+    order.finalStatus = null;
+    order.quantity = 2;
+    model.replaceOrder(order, "c", "");
+    session.awaitProcessing();
+    assertTrue(getLimit().halted());
+    assertEquals(100, getReservedQuantity());
+  }
+
   @Test
   void replacementWithIdsOfClosedOrderChangesOpenOne() throws Exception {
     startGateway();

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.function.Function;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
@@ -219,6 +220,13 @@ class GatewayUpgradeTest extends VenueModelFixture {
   }
 
   @Test
+  void resetChecksLoggedOrderWhoseReportsHaveNoAccount() throws Exception {
+    storeReleasedRows();
+    resetAfterBustOfLoggedOrder("D", _ -> "11=a|48=7|54=1|38=100|44=1|1=" + book);
+    assertRefusingOrders();
+  }
+
+  @Test
   void resetChecksClosedOrderThatOnlyMessageLogNames() throws Exception {
     storeReleasedRows();
     resetAfterBustOfLoggedOrder();
@@ -247,15 +255,20 @@ class GatewayUpgradeTest extends VenueModelFixture {
   }
 
   private void resetAfterBustOfLoggedOrder() throws Exception {
+    resetAfterBustOfLoggedOrder("8", order -> model.createReport(order, "4", ""));
+  }
+
+  private void resetAfterBustOfLoggedOrder(
+      String messageType, Function<ModelOrder, String> formatter) throws Exception {
     restoreVenue(1, 1);
     grid.delete(VenueSession.TABLE, 0, SESSION_NAME);
     grid.update(
         MODEL.getTradeProcessor(), book, new TradeArguments(INSTRUMENT, 30, PRICE, "stored", ""));
-    String report = model.createReport(restoreCanceledOrder(), "4", "");
+    String fields = formatter.apply(restoreCanceledOrder());
     Files.writeString(
         Files.createDirectories(directory.resolve("fix/log"))
             .resolve("FIX.4.4-GATEWAY-VENUE.messages.log"),
-        SocketVenue.frameMessage(session.formatFields("8", 9, false, report)) + "\n");
+        SocketVenue.frameMessage(session.formatFields(messageType, 9, false, fields)) + "\n");
     model.findOrder("a").filledQuantity = 0;
     startGateway("TargetCompID=VENUE");
   }

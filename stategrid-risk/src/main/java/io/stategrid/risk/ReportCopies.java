@@ -30,6 +30,10 @@ final class ReportCopies {
       long sequence,
       long quantity,
       long venueOrderId) {
+    boolean hasOtherOrderId(long otherId) {
+      return venueOrderId != 0 && otherId != 0 && venueOrderId != otherId;
+    }
+
     boolean hasOrderId(long otherId) {
       return venueOrderId != 0 && venueOrderId == otherId;
     }
@@ -104,7 +108,10 @@ final class ReportCopies {
           return RiskStatus.EXECUTION_ID_REUSED;
         }
       }
-      unmatched.delete();
+      // After a further copy, the original is still missing.
+      if (!isDropCopy || !unmatched.getBoolean(DROP_COPY)) {
+        unmatched.delete();
+      }
     }
     boolean isOtherSession = first.getLong(SESSION_ID) != sessionId;
     if (first.exists()

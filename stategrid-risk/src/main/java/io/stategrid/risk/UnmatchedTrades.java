@@ -27,7 +27,8 @@ final class UnmatchedTrades {
 
   /**
    * Returns the update in which a drop copy has booked the trade, or else {@code sequence}. Without
-   * the same OrderID, the copy may be another venue's trade, which halts the book.
+   * the same OrderID and day, the copy may be another trade, which halts the book unless both
+   * differ.
    */
   static long claimTrade(ProcessorContext context, Value<TradeArguments> trade, long sequence) {
     Matcher id = parseId(StringKeys.copyKey(trade, TradeArguments.EXECUTION_ID));
@@ -43,8 +44,10 @@ final class UnmatchedTrades {
             ? 0
             : OrderRows.getState(context, values.orderId()).getLong(OrderState.VENUE_ORDER_ID);
     FirstReport copy = row.exists() ? row.get() : null;
-    if (copy != null && copy.dropCopy() && copy.tradeDay() == tradeDay) {
-      if (copy.hasOrderId(venueOrderId)) {
+    if (copy != null
+        && copy.dropCopy()
+        && (copy.tradeDay() == tradeDay || !copy.hasOtherOrderId(venueOrderId))) {
+      if (copy.tradeDay() == tradeDay && copy.hasOrderId(venueOrderId)) {
         row.delete();
         return copy.sequence();
       }

@@ -323,12 +323,14 @@ final class OrderResolver {
   }
 
   /** Without a stored OrderID, a reply with another ClOrdID may have a state of its own. */
-  private static boolean isReplyFor(VenueReport reply, TrackedOrder order) {
+  private boolean isReplyFor(VenueReport reply, TrackedOrder order) {
     String clientOrderId = reply.fields().findValue(ClOrdID.FIELD);
     boolean hasClientId = clientOrderId == null || clientOrderId.equals(order.clientOrderId);
     return order.venueOrderId != 0
         ? hasOrderId(reply, order.venueOrderId) && (hasClientId || order.requestedOrderId == null)
-        : hasClientId;
+        : hasClientId
+            || (orders.findOrder(order.key, order.book) == null
+                && findStates(List.of(order.book), reply, reply.getOrderKey()).isEmpty());
   }
 
   private static boolean isOrderOf(VenueReport report, TrackedOrder order) {

@@ -226,6 +226,21 @@ class GatewayUpgradeTest extends VenueModelFixture {
     assertRefusingOrders();
   }
 
+  @ParameterizedTest
+  @CsvSource({"30, false", "0, true"})
+  void resetComparesStatusUnderClientIdOfCancellation(
+      long filledQuantity, boolean isRefusalExpected) throws Exception {
+    storeReleasedRows();
+    restoreLoggedOrder("8", order -> model.createReport(order, "F", "32=30|31=1"));
+    ModelOrder order = model.findOrder("a");
+    order.filledQuantity = filledQuantity;
+    session.requestHandler =
+        request -> model.sendReport(order, "I", "11=r" + book + "|790=" + request.get(790));
+    startGateway("TargetCompID=VENUE");
+    session.awaitProcessing();
+    assertEquals(isRefusalExpected, isRefusingOrders());
+  }
+
   @Test
   void resetChecksClosedOrderThatOnlyMessageLogNames() throws Exception {
     storeReleasedRows();
@@ -260,6 +275,13 @@ class GatewayUpgradeTest extends VenueModelFixture {
 
   private void resetAfterBustOfLoggedOrder(
       String messageType, Function<ModelOrder, String> formatter) throws Exception {
+    restoreLoggedOrder(messageType, formatter);
+    model.findOrder("a").filledQuantity = 0;
+    startGateway("TargetCompID=VENUE");
+  }
+
+  private void restoreLoggedOrder(String messageType, Function<ModelOrder, String> formatter)
+      throws IOException {
     restoreVenue(1, 1);
     grid.delete(VenueSession.TABLE, 0, SESSION_NAME);
     grid.update(
@@ -269,8 +291,6 @@ class GatewayUpgradeTest extends VenueModelFixture {
         Files.createDirectories(directory.resolve("fix/log"))
             .resolve("FIX.4.4-GATEWAY-VENUE.messages.log"),
         SocketVenue.frameMessage(session.formatFields(messageType, 9, false, fields)) + "\n");
-    model.findOrder("a").filledQuantity = 0;
-    startGateway("TargetCompID=VENUE");
   }
 
   private void storeReleasedRows() {

@@ -8,5 +8,5 @@
 - **Cost:** One more read of the message log at the first start.
 - **Missed at first:** In an independent model-run retest, own orders were skipped if the venue did not echo `Account`. The log's `NewOrderSingle` lines now count (`resetChecksLoggedOrderWhoseReportsHaveNoAccount`).
 - **Untried lead:** The orders of a large message log may exhaust the heap.
-- **Regression:** In that retest, the status of a partly filled order came under its cancellation's `ClOrdID`, started a second order, and left the book unreconciled. A reply with an unknown `ClOrdID` now belongs to the requested closed order (`resetComparesStatusUnderClientIdOfCancellation`).
+- **Regression:** In that retest, the status of a partly filled order came under its cancellation's `ClOrdID`, started a second order, and left the book unreconciled. A reply with an unknown `ClOrdID` now belongs to the requested closed order (`resetComparesStatusUnderClientIdOfCancellation`). The first version did not accept the alias that this reply stores, and repeated the request without end if another book had an open order with the key.
 - **Test:** `GatewayUpgradeTest.resetChecksClosedOrderThatOnlyMessageLogNames`; `resetChecksClosedOrderWithoutStoredState` (expected to fail).

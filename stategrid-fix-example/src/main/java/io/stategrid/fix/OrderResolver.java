@@ -330,7 +330,9 @@ final class OrderResolver {
         ? hasOrderId(reply, order.venueOrderId) && (hasClientId || order.requestedOrderId == null)
         : hasClientId
             || (orders.findOrder(order.key, order.book) == null
-                && findStates(List.of(order.book), reply, reply.getOrderKey()).isEmpty());
+                && findStates(List.of(order.book), reply, reply.getOrderKey()).stream()
+                    .map(stored -> stored.state().aliasedOrderId())
+                    .allMatch(order.key.formatRowKey(risk.getSessionName())::equals));
   }
 
   private static boolean isOrderOf(VenueReport report, TrackedOrder order) {

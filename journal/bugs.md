@@ -299,5 +299,9 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N128](bug-new-refused-start-hides-old-copies.md) | partly fixed | A refused start made old copies look current. Copies of 75 s still passed in 1 of 3 runs, under overload; the cause is not proven. | `RestoreDetectionTest.refusedStartDoesNotChangeWhetherDirectoriesAreOld` |
 | [N129](bug-new-undo-of-partial-restore.md) | partly fixed | The advice for undoing a restore that a voter revealed was wrong. After a failover on the old copies, `accept-loss` can still keep their rows. | `RestoreDetectionTest.undoneRestoreThatVoterRevealedKeepsUpdates`; `undoneRestoreKeepsUpdatesAfterFailoverOnOldCopies` (expected to fail) |
 | [N130](bug-new-waiting-member-names-wrong-voter.md) | fixed | A waiting member named a former voter as absent. It now says that the voters may have changed, and refers to `status`. | `RestoreDetectionTest.waitingMemberWithOutdatedStateSaysThatVotersMayHaveChanged` |
+| [N131](bug-new-slow-joiner-endless-handoff.md) | fixed | A joiner with slow syncs caused endless handoffs. No release has this bug. | `SlowJoinerTest` |
+| [N132](bug-new-hidden-opposite-effect.md) | fixed | Other orders hid an order's effect on the mark, and its fill passed the limit. | `MarkEffectTest.checksSellWhoseEffectEqualSellHides`, `checksSellWhoseEffectValueOfBuysHides` |
+| [N133](bug-new-tick-ends-after-grant.md) | open | A fill passes the limit if the tick has ended since the grant. | `MarkEffectTest.fillStaysWithinLimitIfTickExpiresAfterGrant` (expected to fail) |
+| [N134](bug-new-slow-joiner-endless-handoff.md) | open | Beside a slow disk, a `close` can pause updates for 3 s. The cause is unknown. | None |
 
 The other K numbers that were examined have no fix. Their own files, and [this table](bug-k-without-fix.md), say why.

@@ -93,8 +93,9 @@ final class OpenAmounts {
   }
 
   /**
-   * Returns whether an open order raises the amount in {@code direction}. The other orders on its
-   * side are left out, because two orders with one effect would each hide the other's.
+   * Returns whether an open order raises the amount in {@code direction}, or its price raises the
+   * move that fills can cause, which that amount may already exceed. The other orders on its side
+   * are left out, because two orders with one effect would each hide the other's.
    */
   static boolean raisesAmount(ProcessorContext context, Row<OrderState> order, int direction) {
     long instrument = order.getLong(OrderState.INSTRUMENT);
@@ -104,11 +105,17 @@ final class OpenAmounts {
     PriceLevels levels = loadLevels(context, instrument);
     levels.excludeSide(side);
     long otherAmount = computeAmount(context, totals, position, levels, direction);
-    levels.appendLevel(
-        side * order.getLong(OrderState.LEAVES),
-        order.getLong(OrderState.PRICE),
-        order.getLong(OrderState.LIMIT_PRICE));
-    return computeAmount(context, totals, position, levels, direction) > otherAmount;
+    long quantity = side * order.getLong(OrderState.LEAVES);
+    long price = order.getLong(OrderState.PRICE);
+    levels.appendLevel(quantity, price, position.getLong(Position.MARK_PRICE));
+    long moveAtMark = computeMove(totals, position, levels, direction);
+    levels.excludeSide(side);
+    levels.appendLevel(quantity, price, order.getLong(OrderState.LIMIT_PRICE));
+    boolean hasValidTick =
+        position.getBoolean(Position.TICKED)
+            && Marks.getValidPrice(context, position, BookRows.getLimitRow(context)) != 0;
+    return computeAmount(context, totals, position, levels, direction) > otherAmount
+        || (!hasValidTick && computeMove(totals, position, levels, direction) > moveAtMark);
   }
 
   /** Follows a change of the maximum age, which can make marks valid or invalid. */
@@ -177,14 +184,17 @@ final class OpenAmounts {
                 levels, markPrice != 0 ? markPrice : totals.getLong(MARK_PRICE), direction);
     return hasMark && position.getBoolean(Position.TICKED)
         ? value
-        : Math.max(
-            value,
-            OrderValuation.computeValueAtFillPrices(
-                levels,
-                position.getLong(Position.QUANTITY),
-                markPrice,
-                OrderMigration.hasUnknownPrices(totals),
-                direction));
+        : Math.max(value, computeMove(totals, position, levels, direction));
+  }
+
+  private static long computeMove(
+      Row<OrderTotals> totals, Row<Position> position, PriceLevels levels, int direction) {
+    return OrderValuation.computeValueAtFillPrices(
+        levels,
+        position.getLong(Position.QUANTITY),
+        position.getLong(Position.MARK_PRICE),
+        OrderMigration.hasUnknownPrices(totals),
+        direction);
   }
 
   /** Counts the amounts for the mark's present age. Returns whether the limit row changed. */

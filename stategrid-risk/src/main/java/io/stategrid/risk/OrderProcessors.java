@@ -130,7 +130,10 @@ final class OrderProcessors {
 
     // Through the mark that its fill sets, an order can also move the exposure the other way.
     boolean isOnBothSides =
-        OpenAmounts.getCountedAmount(context, limit, -direction) > oppositeAmount;
+        OpenAmounts.getCountedAmount(context, limit, -direction) > oppositeAmount
+            || (!OrderMigration.isPending(context, limit)
+                && OpenAmounts.raisesAmount(
+                    context, OrderRows.getState(context, orderId), -direction));
     return checkLimit(context, limit, direction, isOnBothSides);
   }
 

@@ -5,11 +5,13 @@ import static io.stategrid.risk.RiskStatus.LIMIT_EXCEEDED;
 import static io.stategrid.risk.RiskStatus.NO_VALID_MARK;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Open orders follow the mark, and reserve what their own fills can do to it. */
 class MarkEffectTest extends BookFixture {
@@ -46,6 +48,49 @@ class MarkEffectTest extends BookFixture {
     assertEquals(APPLIED, updateBook(RiskModel.CHECK_ORDER, orderId));
     applyTrade("x", "", 20, 10);
     assertEquals(expectedStatus, updateBook(RiskModel.CHECK_ORDER, orderId));
+  }
+
+  @Test
+  void checksSellWhoseEffectEqualSellHides() {
+    importPosition(80, 10);
+    assertEquals(APPLIED, reserveOrder("a", -1, 12));
+    updateBook(RiskModel.SET_LIMIT, new AmountArguments(900));
+    assertEquals(LIMIT_EXCEEDED, reserveOrder("b", -1, 12));
+    assertEquals(APPLIED, reserveOrder("b", -1, 10));
+  }
+
+  @Test
+  void checksSellWhoseEffectValueOfBuysHides() {
+    updateBook(RiskModel.SET_LIMIT, new AmountArguments(2010));
+    importPosition(-100, 10);
+    updateBook(MODEL.getTradeProcessor(), new TradeArguments(OTHER_INSTRUMENT, 100, 10, "x", ""));
+    assertEquals(APPLIED, reserveOrder("buy", 201, 1));
+    applyTrade("y", "buy", 1, 1);
+    // The other 200 at 1, and then this sell, would give an exposure of 2,900.
+    assertEquals(LIMIT_EXCEEDED, reserveOrder("sell", -1, 19));
+    assertEquals(APPLIED, reserveOrder("sell", -1, 1));
+  }
+
+  @Test
+  void grantsSellAtMarkPastLimitBesideLowerBuy() {
+    importPosition(10, 10);
+    assertEquals(APPLIED, reserveOrder("buy", 50, 9));
+    applyTrade("x", "", 190, 10);
+    assertEquals(APPLIED, reserveOrder("sell", -50, 10));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N133: an order under a valid tick reserves no effect on the mark",
+      withExceptions = AssertionError.class)
+  void fillStaysWithinLimitIfTickExpiresAfterGrant() {
+    importPosition(80, 10);
+    applyMark(10, 1);
+    if (reserveOrder("a", -1, 14) == APPLIED) {
+      book.advanceTime(Duration.ofHours(13));
+      applyTrade("x", "a", -1, 14);
+    }
+    assertTrue(getExposure() <= LIMIT, "exposure=" + getExposure());
   }
 
   @Test

@@ -265,7 +265,7 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N94](bug-new-retry-forgets-uncertain-report.md) | fixed | The repetition of a report forgot that it was uncertain. | `GatewayIdentityTest.checksLateCorrectionWhoseResultWasLost` |
 | [N95](bug-new-drop-copy-ids-on-next-day.md) | fixed | A drop copy of the next day was dropped as the copy of an earlier execution. | `GatewayIdentityTest.haltsForSecondDropCopyThatMatchesOneExecution` |
 | [N96](bug-new-copy-on-same-session.md) | fixed | A drop copy on the session of its original was booked again. | `GatewayIdentityTest.booksCopyOnSessionOfItsOriginalOnce` |
-| [N97](bug-new-foreign-spread-not-reserved.md) | partly fixed | A working foreign spread was neither reserved nor halted its book. Remains: legs under another order's `ClOrdID`, and a lost bust of closed legs. | `GatewayIdentityTest.haltsBookForWorkingForeignSpreadThatCannotBeReserved`, `coversRestOfForeignSpreadThatOnlyLegFillsReport`; `GatewayForeignSpreadTest.coversLegsWithClientIdOfOtherOpenOrder`, `detectsLostBustOfLegsThatStayClosed` (expected to fail) |
+| [N97](bug-new-foreign-spread-not-reserved.md) | partly fixed | A working foreign spread was neither reserved nor halted its book. Remains: legs under another order's `ClOrdID`, and a lost bust of closed legs. | `GatewayIdentityTest.haltsBookForWorkingForeignSpreadThatCannotBeReserved`, `coversRestOfForeignSpreadThatOnlyLegFillsReport`; `GatewayForeignSpreadTest.coversLegsWithClientIdOfOtherOpenOrder`, `detectsLostBustOfLegsThatStayClosed`, `fillOfOtherSpreadReleasesNoLeg` (expected to fail) |
 | [N98](bug-new-lost-heartbeat-suspends-books.md) | partly fixed | A lost heartbeat suspended all books until every closed order was checked. Each still waits for its own orders, and those of smaller books. | `GatewayGapTest.lostHeartbeatSuspendsBookOnlyUntilItsOwnOrdersAreChecked`; `lostHeartbeatRefusesNoOrderWhileStatusesAreDue` (expected to fail) |
 | [N99](bug-new-accept-loss-after-crash.md) | fixed | After a crash of all members, `accept-loss` needed a second confirmation. | `AcceptLossCommandTest.oneConfirmationSufficesAfterCrashOfAllMembersWithOneAbsent` |
 | [N100](bug-new-gateway-start-fails-on-unavailable-read.md) | fixed | An unavailable read ended the gateway at its start. | `GatewayGapTest.startRepeatsUnavailableRead` |

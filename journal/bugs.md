@@ -303,5 +303,6 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N132](bug-new-hidden-opposite-effect.md) | fixed | Other orders hid an order's effect on the mark, and its fill passed the limit. | `MarkEffectTest.checksSellWhoseEffectEqualSellHides`, `checksSellWhoseEffectValueOfBuysHides` |
 | [N133](bug-new-tick-ends-after-grant.md) | open | A fill passes the limit if the tick has ended since the grant. | `MarkEffectTest.fillStaysWithinLimitIfTickExpiresAfterGrant` (expected to fail) |
 | [N134](bug-new-slow-joiner-endless-handoff.md) | open | Beside a slow disk, a `close` can pause updates for 3 s. The cause is unknown. | None |
+| [N135](bug-new-leave-before-vote-moves.md) | open | A restarted voter can leave before its predecessor's vote has moved. | None |
 
 The other K numbers that were examined have no fix. Their own files, and [this table](bug-k-without-fix.md), say why.

@@ -37,9 +37,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Opens data directories that the released commits f4c13b4, 1d28820, 1aea36e and 4c25034 stored.
- * {@code ReleasedCluster.java} in the test resources wrote their rows. Never regenerate the
- * archives with a later commit.
+ * Opens data directories that each released commit stored. {@code ReleasedCluster.java} in the test
+ * resources wrote their rows. Never regenerate the archives with a later commit.
  */
 class UpgradeTest {
   public enum Region {
@@ -81,7 +80,12 @@ class UpgradeTest {
     "4c25034/process_crash-close, fsync",
     "4c25034/process_crash-kill, fsync",
     "4c25034/fsync-stop, fsync",
-    "4c25034/fsync-kill, process_crash"
+    "4c25034/fsync-kill, process_crash",
+    "b2d5a27/process_crash-stop, fsync",
+    "b2d5a27/process_crash-close, fsync",
+    "b2d5a27/process_crash-kill, fsync",
+    "b2d5a27/fsync-stop, fsync",
+    "b2d5a27/fsync-kill, process_crash"
   })
   void findsEveryRowOrderAndExecutionIdAndContinuesToTrade(String archiveName, String durability)
       throws Exception {

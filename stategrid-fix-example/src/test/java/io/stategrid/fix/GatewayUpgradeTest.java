@@ -88,7 +88,7 @@ class GatewayUpgradeTest extends VenueModelFixture {
   }
 
   /**
-   * The archives of 1aea36e and 4c25034 also hold the cluster's directories. {@code
+   * The archives from 1aea36e onward also hold the cluster's directories. {@code
    * ReleasedGateway.java} in the test resources wrote them. It added order "b", which sells 50 and
    * had the trade "u" of 10.
    */
@@ -97,7 +97,9 @@ class GatewayUpgradeTest extends VenueModelFixture {
     "1aea36e/stop.zip, 16, 12",
     "1aea36e/kill.zip, 14, 10",
     "4c25034/stop.zip, 15, 11",
-    "4c25034/kill.zip, 14, 10"
+    "4c25034/kill.zip, 14, 10",
+    "b2d5a27/stop.zip, 16, 12",
+    "b2d5a27/kill.zip, 15, 11"
   })
   void continuesOpenAndClosedOrdersOnReleasedDirectories(
       String archiveName, int nextNumber, int expectedNumber) throws Exception {

@@ -25,4 +25,4 @@ a disk that lacks only part of the reserved space may still compact its log.
 **Cost.** One flag in the manifest of format version 4.
 
 **Test.** `CompactionTest.ringThatIsLostWhileItIsLoadedLeavesFullLogValid`; `lostRingOfFullLogLeavesNoShortenedReplicaComplete`
-covers what remains.
+shows that the remaining loss is detected. `ringThatIsLostWhileItIsWrittenLeavesReplicasComplete` is expected to fail.

@@ -12,10 +12,13 @@ import io.stategrid.internal.config.Capacities;
 import io.stategrid.testkit.simulation.SimulatedDisk;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A disk of the documented size under more entries than it can write. */
 class CompactionTest {
@@ -111,6 +114,19 @@ class CompactionTest {
   /** A container's private shared memory ends with its process. */
   @Test
   void lostRingOfFullLogLeavesNoShortenedReplicaComplete() {
+    loseRingAtEachOperation(_ -> {});
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the ring has the only copy of the replicas until it is written to the disk",
+      withExceptions = AssertionFailedError.class)
+  void ringThatIsLostWhileItIsWrittenLeavesReplicasComplete() {
+    loseRingAtEachOperation(restarted -> assertTrue(restarted.storage.isComplete(1)));
+  }
+
+  /** Asserts that a complete replica has every saved entry, and runs {@code restartCheck}. */
+  private void loseRingAtEachOperation(Consumer<StorageProcess> restartCheck) {
     long savedIndex = fillDiskAsEarlierRelease(FSYNC, 100).storage.getSavedIndex(1);
 
     boolean isKilled = true;
@@ -122,6 +138,7 @@ class CompactionTest {
 
       StorageProcess restarted = host.startProcess(FSYNC);
 
+      restartCheck.accept(restarted);
       if (restarted.storage.isComplete(1)) {
         assertTrue(restarted.getReplica(1).getLastIndex() >= savedIndex);
       }

@@ -44,6 +44,12 @@ final class Coordinator {
   private static final long MAX_VERSION_AGE_NS = 30_000_000_000L;
 
   /**
+   * Replaces {@link #MAX_VERSION_AGE_NS} for a state whose savedVersion is behind its predecessor,
+   * as a new coordinator's first one is: it has not yet heard every replica.
+   */
+  private static final long SAVED_VERSION_DELAY_NS = 1_000_000_000;
+
+  /**
    * A restarted coordinator of several members plans nothing for this long, which exceeds the
    * heartbeat interval. A running member with a later state thus reveals a restore before any
    * partition opens.
@@ -61,7 +67,7 @@ final class Coordinator {
   private @Nullable Heartbeat divergedHeartbeat;
   private long firstWorkNs = -1;
   private long plannedVersion;
-  private long versionExpiryNs;
+  private long versionTimeNs;
   private long lastPlanNs = -MIN_PLAN_GAP_NS;
   private long nextPlanNs;
   private long nextBatchNs;
@@ -148,7 +154,7 @@ final class Coordinator {
     Proposal committed = Objects.requireNonNull(register.getCommitted());
     ClusterPlanner.Plan plan = planner.createPlan(record, committed.voters(), nowNs);
     if (state.version() != plannedVersion) {
-      versionExpiryNs = nowNs + MAX_VERSION_AGE_NS;
+      versionTimeNs = nowNs;
     }
     plannedVersion = state.version();
     lastPlanNs = nowNs;
@@ -170,8 +176,8 @@ final class Coordinator {
         && next.lineage().getHead().equals(record.lineage().getHead())
         && next.partitionWeights().equals(record.partitionWeights())
         && voters.equals(committed.voters())) {
-      if (nowNs >= versionExpiryNs) {
-        versionExpiryNs = nowNs + MAX_VERSION_AGE_NS;
+      if (nowNs - versionTimeNs >= getMaxVersionAgeNs(record, next)) {
+        versionTimeNs = nowNs;
         plannedVersion++; // The next version needs no plan of its own.
         register.propose(next.encode(), voters);
       }
@@ -193,6 +199,14 @@ final class Coordinator {
     }
     register.propose(value, voters);
     return plan.failoverCount();
+  }
+
+  private static long getMaxVersionAgeNs(ClusterRecord committed, ClusterRecord next) {
+    long version = committed.state().version();
+    return committed.lineage().savedVersion() < version - 1
+            && next.lineage().savedVersion() >= version
+        ? SAVED_VERSION_DELAY_NS
+        : MAX_VERSION_AGE_NS;
   }
 
   private ClusterRecord addLineage(ClusterRecord planned) {

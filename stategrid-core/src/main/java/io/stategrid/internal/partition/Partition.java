@@ -300,7 +300,8 @@ final class Partition implements LogSource {
 
   private void continueRecovery(Recovery current, ClusterState state) {
     current.sendFences(state);
-    if (primary != null) {
+    // A new epoch on an old copy's log would outrank the current log if the restore is undone.
+    if (primary != null || state.isRolledBack()) {
       return;
     }
     if (current.adoptBestLog()) {

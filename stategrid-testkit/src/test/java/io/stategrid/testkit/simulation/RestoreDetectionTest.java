@@ -9,17 +9,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.stategrid.GridException;
 import io.stategrid.ReadStatus;
 import io.stategrid.Table;
+import io.stategrid.internal.config.SettingParser;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
-import org.opentest4j.AssertionFailedError;
 
 /** A member with a later state reveals a restore, whatever the order of starts and messages. */
 class RestoreDetectionTest {
@@ -196,6 +197,48 @@ class RestoreDetectionTest {
   }
 
   @CartesianTest
+  void currentVoterRevealsOldReplicasAfterRecentElection(
+      @Values(booleans = {false, true}) boolean hasSlowAgents) {
+    assertRestoreIsDetectedAfterOverload(hasSlowAgents, true);
+  }
+
+  @Test
+  @ExpectedToFail("the age of a version is measured in active time")
+  void currentVoterRevealsOldReplicasAfterSlowCoordinator() {
+    assertRestoreIsDetectedAfterOverload(true, false);
+  }
+
+  private void assertRestoreIsDetectedAfterOverload(boolean hasSlowAgents, boolean hasElection) {
+    try (CounterCluster grid = createCluster(1, 3)) {
+      List<SimulatedProcess> voters = grid.addVoterProcesses();
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      List<SimulatedProcess> replicas = grid.getReplicas();
+      var backups = copyDisks(grid, replicas);
+      grid.assertIncrementReturns(grid.getPrimary(), 1);
+      voters.forEach(voter -> voter.setCycleDelayNs(hasSlowAgents ? 20_000_000 : 0));
+      grid.cluster.runFor(BACKUP_AGE.minusSeconds(10));
+      if (hasElection) {
+        long memberId = grid.getPrimary().getClusterStatus().coordinatorMemberId();
+        Objects.requireNonNull(grid.cluster.findProcess(memberId))
+            .pause(hasSlowAgents ? 500_000_000 : 250_000_000);
+        grid.cluster.runUntil(
+            () -> grid.getPrimary().getClusterStatus().coordinatorMemberId() != memberId,
+            Duration.ofSeconds(1));
+      }
+      grid.cluster.runFor(Duration.ofSeconds(10));
+      voters.forEach(voter -> voter.setCycleDelayNs(0));
+      replicas.forEach(SimulatedProcess::kill);
+      // A coordinator that keeps its quorum would still commit the replicas' last savedVersion.
+      voters.forEach(SimulatedProcess::kill);
+      voters.forEach(SimulatedProcess::start);
+
+      startOnBackups(grid, backups, Duration.ZERO);
+
+      assertRollbackIsDetected(grid, replicas);
+    }
+  }
+
+  @CartesianTest
   void refusedStartDoesNotChangeWhetherDirectoriesAreOld(
       @Values(booleans = {false, true}) boolean isRestored, @Values(longs = {1, 2}) long seed) {
     List<Table<?>> tables = List.of(Table.of("limits", Limit.class));
@@ -236,12 +279,9 @@ class RestoreDetectionTest {
     assertUndoneRestoreKeepsUpdates(seed, false);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "after a failover on the old copies, accept-loss continues their logs",
-      withExceptions = AssertionFailedError.class)
-  void undoneRestoreKeepsUpdatesAfterFailoverOnOldCopies() {
-    assertUndoneRestoreKeepsUpdates(1, true);
+  @CartesianTest
+  void undoneRestoreKeepsUpdatesAfterFailoverOnOldCopies(@Values(longs = {1, 2}) long seed) {
+    assertUndoneRestoreKeepsUpdates(seed, true);
   }
 
   private void assertUndoneRestoreKeepsUpdates(long seed, boolean hasReplicaFailed) {
@@ -265,6 +305,25 @@ class RestoreDetectionTest {
       currentDisks.forEach(SimulatedProcess::replaceDisk);
       grid.cluster.getProcesses().forEach(SimulatedProcess::start);
       grid.acceptLoss(grid.cluster.getProcesses());
+
+      grid.assertEveryCopyHolds(1);
+    }
+  }
+
+  @CartesianTest
+  void acceptedRestoreOpensAfterRestoredReplicaHasFailed(@Values(ints = {0, 1, 2}) int index) {
+    try (CounterCluster grid = createCluster(1, 5)) {
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      List<SimulatedProcess> replicas = grid.getReplicas();
+      grid.assertIncrementReturns(grid.getPrimary(), 1);
+      var backups = copyDisks(grid, replicas);
+      grid.cluster.runFor(BACKUP_AGE);
+      replicas.forEach(SimulatedProcess::kill);
+      startOnBackups(grid, backups, Duration.ZERO);
+      assertRollbackIsDetected(grid, replicas);
+
+      replicas.get(index).kill();
+      grid.acceptLoss(grid.cluster.getRunningProcesses());
 
       grid.assertEveryCopyHolds(1);
     }
@@ -373,6 +432,33 @@ class RestoreDetectionTest {
         String progress = process.getNode().getClusterAgent().describeJoinProgress();
         assertEquals(
             process.equals(outdated), progress.contains("voters may have changed"), progress);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a waiting member names the voters of its own state")
+  void waitingMemberWithOutdatedStateNamesOnlyCurrentVoters() {
+    try (CounterCluster grid = createCluster(1, 3)) {
+      SimulatedProcess outdated = grid.getPrimary();
+      var backups = copyDisks(grid, List.of(outdated));
+      List<SimulatedProcess> voters = grid.addVoterProcesses();
+      grid.stopCluster();
+
+      startOnBackups(grid, backups, Duration.ZERO);
+      var agent = outdated.getNode().getClusterAgent();
+      long startVersion = agent.getCommittedVersion();
+      voters.getFirst().start();
+      grid.cluster.runFor(Duration.ofSeconds(8));
+
+      assertEquals(startVersion, agent.getCommittedVersion());
+      String progress = agent.describeJoinProgress();
+      String absentVoters = progress.replaceAll(".*directories at (.*) do not answer.*", "$1");
+      for (SimulatedProcess process : grid.cluster.getProcesses()) {
+        assertEquals(
+            voters.contains(process) && !process.isRunning(),
+            absentVoters.contains(SettingParser.formatAddress(process.getAddress())),
+            progress);
       }
     }
   }

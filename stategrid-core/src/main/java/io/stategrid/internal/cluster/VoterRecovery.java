@@ -49,6 +49,7 @@ public final class VoterRecovery {
     base = Objects.requireNonNull(findNewestState(reports));
     record = ClusterRecord.decode(base);
     checkHistories();
+    checkVersionLimit();
     members = reports.stream().map(RecoveryReport::sender).toList();
     hasVoterMajority =
         hasMajority(base.voters()) && (!base.isJoint() || hasMajority(base.previousVoters()));
@@ -175,6 +176,11 @@ public final class VoterRecovery {
                 + " cluster with a new id. No directory that is not listed can join it. Erase"
                 + " those, unless they are the originals of these copies: the old cluster can"
                 + " resume from them while it cannot reach this one.");
+    if (!allowsRecovery(ReplicatedRegister.createBallotAfterLoss(base.ballot(), 0))) {
+      lines.add(
+          "The cluster's epochs allow no further recovery of the voters. After this one, export its"
+              + " rows into a new cluster.");
+    }
     return lines;
   }
 
@@ -224,6 +230,24 @@ public final class VoterRecovery {
                   + " ran in the history that you give up, and empty their directories")
               .formatted(membersByAncestry.get(true), membersByAncestry.get(false)));
     }
+  }
+
+  private void checkVersionLimit() {
+    if (!allowsRecovery(base.ballot())) {
+      throw new GridException(
+          ("the voters cannot be replaced again: at version=%d, the cluster's 32-bit epochs would"
+               + " overflow. Nothing was changed. Start the absent voters, or import the last"
+               + " export into a new cluster")
+              .formatted(base.ballot().version()));
+    }
+  }
+
+  /**
+   * Epochs follow the version ({@link ClusterState#skipLostIds}), which must still be able to rise.
+   */
+  private static boolean allowsRecovery(Ballot ballot) {
+    return ReplicatedRegister.createBallotAfterLoss(ballot, 0).version()
+        <= Integer.MAX_VALUE - ReplicatedRegister.MAX_LOST_VERSION_COUNT;
   }
 
   private boolean isAncestorOfBase(RecoveryReport report) {

@@ -13,8 +13,6 @@
 - **Cost:** A member with such a disk gets replicas from rebalancing only when the load pauses, even if all disks are that slow.
 - **Lead, by reading only:** `SLOW_DISK` has no limit on how far saves lag. Commits count only saved entries, so the lag loses nothing.
   Storage reports a stall when a write or sync is overdue, or the backlog exceeds 3/4 of the staging ring. No further limit was added.
-- **Open lead:** With 3 hosts, of which one has syncs of 150 ms, a healthy member's `close` sometimes returns after 2 s instead of 7 to 8 s.
-  The member then stays listed as down, updates pause for 2.9 s, and 210 to 396 fail. That happened in 3 of 6 runs of real processes with
-  this fix, and in 1 of 3 without it. The cause is unknown.
+- **Found on the way:** [A `close` beside a slow disk could end before its handover](bug-new-close-ends-during-slow-election.md).
 - **Test:** `SlowJoinerTest`; two of its three cases fail without the fix. In 3 of 3 runs of real processes, the steady state had no new
   epoch, and every host was safe to stop. The earlier bug's script passed 6 of 6 runs, and 1 of 1 with four slow hosts.

@@ -385,7 +385,7 @@ public final class ClusterAgent {
             | (operatorRequests.pollStop(previousNs, nowNs) ? Heartbeat.STOP_CLUSTER : 0)
             | (linkProbe.isDegraded() ? Heartbeat.DEGRADED_LINK : 0)
             | (transport.isHostSlow() ? Heartbeat.SLOW_HOST : 0));
-    if (departure.isComplete(heartbeats.isCoordinatorSilent(activeNs), activeNs)) {
+    if (departure.isComplete(heartbeats, activeNs)) {
       register.stop();
       coordinator = null;
       exitDeadlineNs = activeNs + FINAL_SAVE_TIMEOUT_NS;

@@ -61,20 +61,22 @@ final class Departure {
     }
   }
 
-  boolean isComplete(boolean isCoordinatorSilent, long nowNs) {
+  boolean isComplete(HeartbeatSender heartbeats, long nowNs) {
+    boolean isCoordinatorSilent = heartbeats.isCoordinatorSilent(nowNs);
     if (isClusterStopping) {
       return nowNs >= stopEndNs || isCoordinatorSilent;
     }
     long elapsedNs = nowNs - leaveStartNs;
     return leaveStartNs >= 0
         && (!isAdmitted
-            || isCoordinatorSilent
+            // With slow syncs, an election outlasts the coordinator's timeout.
+            || (isCoordinatorSilent && !heartbeats.hasResponsiveQuorum(nowNs))
             || elapsedNs >= leaveTimeoutNs
             || (isHandoverImpossible && elapsedNs >= MIN_LEAVE_WITHOUT_HANDOVER_NS));
   }
 
   private static boolean hasOnlyVote(ClusterState state, Proposal proposal, Member member) {
-    return proposal.voters().contains(member.toVoter())
+    return VoterPlanner.hasVote(proposal.voters(), member)
         && state.assignments().stream().noneMatch(row -> row.hasNode(member.nodeId()));
   }
 }

@@ -42,6 +42,7 @@ final class HeartbeatSender {
   private final PauseMeter pauseMeter;
   private final Admission admission;
   private final Consumer<Heartbeat> localCoordinator;
+  private final VoterReplies voterReplies;
   private Member self;
   private List<Voter> voters = List.of();
 
@@ -104,6 +105,7 @@ final class HeartbeatSender {
     this.collector = collector;
     this.pauseMeter = pauseMeter;
     this.admission = admission;
+    voterReplies = new VoterReplies(self.memberId());
     contactIndex = random.nextInt(Integer.MAX_VALUE);
     remoteVoterIndex = contactIndex;
   }
@@ -185,8 +187,12 @@ final class HeartbeatSender {
 
   /** Returns whether a whole timeout has passed without news from or about a coordinator. */
   boolean isCoordinatorSilent(long nowNs) {
-    return nowNs - Math.max(coordinatorContactNs, indirectContactNs)
-        > COORDINATOR_TIMEOUT_NS + getIntervalNs();
+    return nowNs - Math.max(coordinatorContactNs, indirectContactNs) > getSilenceTimeoutNs();
+  }
+
+  /** Returns whether enough voters answer this member's heartbeats to elect a coordinator. */
+  boolean hasResponsiveQuorum(long nowNs) {
+    return voterReplies.hasQuorumSince(nowNs - getSilenceTimeoutNs());
   }
 
   /** Sets whom to contact. {@code newCommittedVersion} is 0 if the state is not committed. */
@@ -200,6 +206,7 @@ final class HeartbeatSender {
     lineageVersion = committed.version();
     stateClusterId = record.clusterId();
     voters = proposal.getAllVoters();
+    voterReplies.setVoters(proposal);
     List<Voter> remote = voters.stream().filter(voter -> !isOnOwnHost(voter)).toList();
     remoteVoters = 2 * remote.size() < voters.size() ? List.of() : remote;
     committedVersion = newCommittedVersion;
@@ -265,6 +272,7 @@ final class HeartbeatSender {
   }
 
   void onReply(HeartbeatReply reply, long nowNs) {
+    voterReplies.recordReply(reply.sender().memberId(), nowNs);
     if (isProofOfReachability(reply.sender())) {
       firstUnansweredNs = -1;
       if (!wasAnswered && state != null) {
@@ -469,6 +477,10 @@ final class HeartbeatSender {
   private boolean isAdmitted() {
     Member member = state == null ? null : state.findMember(self.memberId());
     return member != null && member.hasCallerId();
+  }
+
+  private long getSilenceTimeoutNs() {
+    return COORDINATOR_TIMEOUT_NS + getIntervalNs();
   }
 
   private long getIntervalNs() {

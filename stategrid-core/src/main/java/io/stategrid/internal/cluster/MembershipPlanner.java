@@ -175,7 +175,7 @@ final class MembershipPlanner {
     members.removeIf(member ->
         isRemovable(member)
             && !usedNodeIds.contains(member.nodeId())
-            && !(member.isRunning() && voters.contains(member.toVoter())));
+            && !(member.isRunning() && VoterPlanner.hasVote(voters, member)));
   }
 
   /** A state shows a member as leaving before its removal, so that it does not count as failed. */

@@ -103,15 +103,21 @@ final class VoterPlanner {
         : planned;
   }
 
+  /** Returns whether {@code member} is a voter, or runs on a voter's moved directory. */
+  static boolean hasVote(List<Voter> voters, Member member) {
+    return voters.contains(member.toVoter())
+        || Proposal.findIndex(voters, member.formerNodeId()) >= 0;
+  }
+
   /** Returns whether {@code member} is a voter that the group can do without, or can replace. */
   static boolean hasTransferableVote(ClusterState state, List<Voter> voters, Member member) {
-    if (!voters.contains(member.toVoter())) {
+    if (!hasVote(voters, member)) {
       return false;
     }
     int stayingVoterCount = 0;
     Set<String> hostNames = new HashSet<>();
     for (Member other : state.members()) {
-      if (other.nodeId() != member.nodeId()
+      if (!member.answersFor(other.nodeId())
           && other.hasCallerId()
           && other.state() != MemberState.LEAVING) {
         boolean isVoter = Proposal.findIndex(voters, other.nodeId()) >= 0;

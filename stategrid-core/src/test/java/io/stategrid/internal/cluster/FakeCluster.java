@@ -46,6 +46,7 @@ final class FakeCluster {
     ClusterAgent agent;
     int activeMs;
     int pauseEndMs;
+    int saveDelayMs = 1;
     boolean isStorageStalled;
     boolean hasLateSaves;
 
@@ -74,7 +75,8 @@ final class FakeCluster {
       commonSettings.andThen(settings).accept(builder);
       memberId = random.nextLong();
       runningByMemberId.put(memberId, this);
-      disk = new FakeDisk(savedValue, FakeCluster.this::getTimeNs, () -> MILLISECOND_NS);
+      disk =
+          new FakeDisk(savedValue, FakeCluster.this::getTimeNs, () -> saveDelayMs * MILLISECOND_NS);
       transport =
           new FakeTransport(
               FakeCluster.this, memberId, address, (hostIndex + 1) * hostIdMultiplier);

@@ -236,8 +236,8 @@ public final class VoterRecovery {
     if (!allowsRecovery(base.ballot())) {
       throw new GridException(
           ("the voters cannot be replaced again: at version=%d, the cluster's 32-bit epochs would"
-               + " overflow. Nothing was changed. Start the absent voters, or import the last"
-               + " export into a new cluster")
+                  + " overflow. Nothing was changed. Start the absent voters, or import the last"
+                  + " export into a new cluster")
               .formatted(base.ballot().version()));
     }
   }

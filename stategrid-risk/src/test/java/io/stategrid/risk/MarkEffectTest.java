@@ -94,6 +94,25 @@ class MarkEffectTest extends BookFixture {
   }
 
   @Test
+  void grantsPassiveSellUnderTickPastLimit() {
+    importPosition(80, 10);
+    applyMark(13, 1);
+    assertEquals(APPLIED, reserveOrder("a", -40, 14));
+  }
+
+  @Test
+  void rejectsBuysOnceTickOfGrantedSellHasExpired() {
+    importPosition(80, 10);
+    applyMark(10, 1);
+    assertEquals(APPLIED, reserveOrder("a", -1, 14));
+    book.advanceTime(Duration.ofHours(13));
+    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "b", 200));
+    applyTrade("x", "a", -1, 14);
+    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "b", 200));
+    assertEquals(APPLIED, reserveOrder("c", -10, 14));
+  }
+
+  @Test
   void checksBuyThatLowersMarkOfHedge() {
     importPosition(-200, 10);
     updateBook(MODEL.getTradeProcessor(), new TradeArguments(OTHER_INSTRUMENT, 250, 10, "x", ""));

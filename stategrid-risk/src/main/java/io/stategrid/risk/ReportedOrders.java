@@ -207,13 +207,18 @@ final class ReportedOrders {
     }
   }
 
-  /** A report that may be late only raises the price. A trade's price is not the order's. */
+  /**
+   * A report that may be late only raises the price. One without an order price repeats the
+   * trade's.
+   */
   private static void applyTerms(Row<OrderState> order, Value<ReportArguments> report) {
     ReportType type = report.getEnum(ReportArguments.TYPE);
     long price = report.getLong(ReportArguments.ORDER_PRICE);
     boolean isStatus = type == ReportType.STATUS || type == ReportType.DELAYED_STATUS;
     if (price != 0
-        && (isStatus || price != report.getLong(ReportArguments.TRADE_PRICE))
+        && (isStatus
+            || price != report.getLong(ReportArguments.TRADE_PRICE)
+            || isBeyondLimitPrice(order, report))
         && (type == ReportType.STATUS || Math.absExact(price) > order.getLong(OrderState.PRICE))) {
       OrderRows.changePrice(order, price);
     }
@@ -222,6 +227,16 @@ final class ReportedOrders {
       order.setInt(
           REPORT_DAY, Math.max(order.getInt(REPORT_DAY), report.getInt(ReportArguments.TRADE_DAY)));
     }
+  }
+
+  /** Returns whether a trade is worse than the stored limit price, which has then changed. */
+  private static boolean isBeyondLimitPrice(Row<OrderState> order, Value<ReportArguments> report) {
+    long limitPrice = order.getLong(OrderState.LIMIT_PRICE);
+    long tradePrice = report.getLong(ReportArguments.TRADE_PRICE);
+    return report.getEnum(ReportArguments.TYPE) == ReportType.TRADE
+        && isForOrder(order, report)
+        && limitPrice != 0
+        && (order.getInt(SIDE) > 0 ? tradePrice > limitPrice : tradePrice < limitPrice);
   }
 
   /**

@@ -57,6 +57,32 @@ abstract class BookFixture {
         new TradeArguments(INSTRUMENT, quantity, price, executionId, orderId));
   }
 
+  /** Applies a status reply or the first trade of order "a", whose price is also the trade's. */
+  void reportOrder(
+      ReportType type, boolean isBuy, long price, long filledQuantity, long leavesQuantity) {
+    ReportArguments report =
+        new ReportArguments(
+            type,
+            INSTRUMENT,
+            isBuy,
+            false,
+            filledQuantity,
+            price,
+            0,
+            price,
+            ReportArguments.UNREPORTED,
+            filledQuantity,
+            leavesQuantity,
+            "a",
+            type == ReportType.TRADE ? "report" : "",
+            "",
+            "",
+            "",
+            false,
+            0);
+    assertEquals(RiskStatus.APPLIED, book.update(MODEL.getReportProcessor(), report).status());
+  }
+
   BookLimit getLimit() {
     return book.getRecord(BookLimit.TABLE, BookLimit.KEY);
   }

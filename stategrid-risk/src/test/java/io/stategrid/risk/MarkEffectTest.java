@@ -187,6 +187,17 @@ class MarkEffectTest extends BookFixture {
     assertOpenAmounts(400 + 600, 0);
   }
 
+  /** Without an order price, a report repeats the trade's, which may be an improvement. */
+  @ParameterizedTest
+  @CsvSource({"100, 5, 9, 9", "-100, -5, -9, 9", "100, 9, 6, 9", "-100, 5, 9, 5", "100, 0, 9, 5"})
+  void tradeRaisesReservedPriceOnlyBeyondLimitPrice(
+      long quantity, long limitPrice, long tradePrice, long expectedPrice) {
+    applyMark(5, 1);
+    assertEquals(APPLIED, reserveOrder("a", quantity, limitPrice));
+    reportOrder(ReportType.TRADE, quantity > 0, tradePrice, 1, 99);
+    assertEquals(99 * expectedPrice, getLimit().openBuyAmount() + getLimit().openSellAmount());
+  }
+
   @Test
   void keepsOrdersAtManyPricesApart() {
     updateBook(RiskModel.SET_LIMIT, new AmountArguments(100_000));

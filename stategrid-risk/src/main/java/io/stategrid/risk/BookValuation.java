@@ -8,7 +8,8 @@ import io.stategrid.Table;
 
 /**
  * Tells when a book's {@link OrderTotals} need a revaluation, because no update happens when a mark
- * expires. A book lacks this row until {@link OrderMigration} has finished with it.
+ * expires. A book lacks this row until {@link OrderMigration} has finished with it. A book without
+ * a limit has it only after an order; see {@link UnreservedOrders}.
  *
  * @param oldestMarkSeconds no later than the write time of each mark that is counted as valid
  * @param outdated whether the validity of a mark may have changed even so

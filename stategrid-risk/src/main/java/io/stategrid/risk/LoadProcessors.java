@@ -154,6 +154,7 @@ final class LoadProcessors {
       ProcessorContext context, Row<BookLimit> limit, Value<LoadResult> result) {
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     BookRows.writeLimitSequence(limit, BookRows.getSequence(exposure, limit));
+    UnreservedOrders.applyToNewLimit(context, limit);
     BookValuation.resetRow(context, false);
     if (!exposure.exists()) {
       BookRows.writeExposure(exposure, 0, 0);

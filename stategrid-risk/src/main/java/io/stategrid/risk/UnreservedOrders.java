@@ -10,17 +10,20 @@ import io.stategrid.Row;
 final class UnreservedOrders {
   private UnreservedOrders() {}
 
-  /** Creates the {@link BookValuation} row, which outlasts the retention of {@code order}. */
+  /**
+   * Sets {@link BookValuation#outdated}, which only orders do. Unlike {@code order}, it never
+   * expires.
+   */
   static void recordOrder(ProcessorContext context, Row<OrderState> order) {
     if (order.getInt(OrderState.SIDE) != 0) {
-      BookValuation.resetRow(context, false);
+      BookValuation.resetRow(context, true);
     }
   }
 
   /** Sets {@code hasOrders} in a new limit row, and {@code halted} if an order has not ended. */
   static void applyToNewLimit(ProcessorContext context, Row<BookLimit> limit) {
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
-    if (BookValuation.getRow(context).exists()) {
+    if (BookValuation.getRow(context).getBoolean(BookValuation.OUTDATED)) {
       limit.setBoolean(BookLimit.HAS_ORDERS, true);
     } else if (!exposure.exists() || exposure.getBoolean(BookExposure.UNTRADED)) {
       return;

@@ -65,6 +65,15 @@ class UnreservedOrderTest extends BookFixture {
     assertOpenAmounts(900, 0);
   }
 
+  @Test
+  void amountIgnoresExposureIfDeletedLimitIsCreatedAgain() {
+    createBook();
+    applyTrade("x", "", 90, 10);
+    book.putRecord(BookLimit.TABLE, BookLimit.KEY, null);
+    createBook();
+    assertEquals(APPLIED, reserveAmount(LIMIT));
+  }
+
   private void createBook() {
     book.update(RiskModel.CREATE_BOOK, new AmountArguments(LIMIT));
   }

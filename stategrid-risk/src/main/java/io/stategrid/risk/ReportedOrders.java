@@ -216,11 +216,12 @@ final class ReportedOrders {
     long price = report.getLong(ReportArguments.ORDER_PRICE);
     boolean isStatus = type == ReportType.STATUS || type == ReportType.DELAYED_STATUS;
     if (price != 0
-        && (isStatus
-            || price != report.getLong(ReportArguments.TRADE_PRICE)
-            || isBeyondLimitPrice(order, report))
         && (type == ReportType.STATUS || Math.absExact(price) > order.getLong(OrderState.PRICE))) {
-      OrderRows.changePrice(order, price);
+      if (isStatus || price != report.getLong(ReportArguments.TRADE_PRICE)) {
+        OrderRows.changePrice(order, price);
+      } else if (type == ReportType.TRADE && isForOrder(order, report)) {
+        applyTradePrice(order, price);
+      }
     }
     order.setBoolean(OrderState.DONE_FOR_DAY, report.getBoolean(ReportArguments.DONE_FOR_DAY));
     if (!isStatusReply(report)) {
@@ -229,14 +230,18 @@ final class ReportedOrders {
     }
   }
 
-  /** Returns whether a trade is worse than the stored limit price, which has then changed. */
-  private static boolean isBeyondLimitPrice(Row<OrderState> order, Value<ReportArguments> report) {
+  /**
+   * Reserves a limit order at {@code price}, which may be its new price. Only a worse price
+   * replaces the limit price, because a better one may be a price improvement.
+   */
+  private static void applyTradePrice(Row<OrderState> order, long price) {
     long limitPrice = order.getLong(OrderState.LIMIT_PRICE);
-    long tradePrice = report.getLong(ReportArguments.TRADE_PRICE);
-    return report.getEnum(ReportArguments.TYPE) == ReportType.TRADE
-        && isForOrder(order, report)
-        && limitPrice != 0
-        && (order.getInt(SIDE) > 0 ? tradePrice > limitPrice : tradePrice < limitPrice);
+    if (limitPrice != 0) {
+      order.setLong(OrderState.PRICE, Math.absExact(price));
+      OrderRows.changePrice(
+          order,
+          order.getInt(SIDE) > 0 ? Math.max(price, limitPrice) : Math.min(price, limitPrice));
+    }
   }
 
   /**

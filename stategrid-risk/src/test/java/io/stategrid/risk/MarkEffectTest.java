@@ -187,15 +187,43 @@ class MarkEffectTest extends BookFixture {
     assertOpenAmounts(400 + 600, 0);
   }
 
-  /** Without an order price, a report repeats the trade's, which may be an improvement. */
   @ParameterizedTest
-  @CsvSource({"100, 5, 9, 9", "-100, -5, -9, 9", "100, 9, 6, 9", "-100, 5, 9, 5", "100, 0, 9, 5"})
-  void tradeRaisesReservedPriceOnlyBeyondLimitPrice(
+  @CsvSource({"100, 5, 9, 9", "-100, -5, -9, 9", "100, 9, 6, 9", "-100, 5, 9, 9", "100, 0, 9, 5"})
+  void tradeRaisesReservedPriceOfLimitOrder(
       long quantity, long limitPrice, long tradePrice, long expectedPrice) {
     applyMark(5, 1);
     assertEquals(APPLIED, reserveOrder("a", quantity, limitPrice));
     reportOrder(ReportType.TRADE, quantity > 0, tradePrice, 1, 99);
     assertEquals(99 * expectedPrice, getLimit().openBuyAmount() + getLimit().openSellAmount());
+  }
+
+  @Test
+  void sellKeepsEffectOfLimitPriceAfterPriceImprovement() {
+    importPosition(80, 10);
+    assertEquals(APPLIED, reserveOrder("a", -2, 10));
+    reportOrder(ReportType.TRADE, false, 12, 1, 1);
+    assertOpenAmounts(0, 79 * 12 - 78 * 10);
+  }
+
+  @Test
+  void reservesEffectOfBuyPriceThatTradeReportsFirst() {
+    assertEffectOfRaisedPrice(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A sell's raised price equals a price improvement in a report without an order price",
+      withExceptions = AssertionError.class)
+  void reservesEffectOfSellPriceThatTradeReportsFirst() {
+    assertEffectOfRaisedPrice(-1);
+  }
+
+  private void assertEffectOfRaisedPrice(long side) {
+    importPosition(80, 10);
+    reserveOrder("a", 2 * side, 10);
+    reportOrder(ReportType.TRADE, side > 0, 12, 1, 1);
+    applyTrade("x", "", -side, 10);
+    assertEquals((80 + side) * 12 - 800, getLimit().openBuyAmount());
   }
 
   @Test

@@ -51,6 +51,16 @@ final class HeaderCheck {
           | [\\u5343\\u4e07\\u842c\\u5104\\u4ebf] [\\u5186\\u5143\\u682a\\u80a1]
           """);
 
+  /** A power of 1,000 after "in" or a parenthesis, and the word that may be its currency. */
+  private static final Pattern CURRENCY_MULTIPLE =
+      Pattern.compile(
+          """
+          (?ix) (?:\\bin\\h+|\\()
+          (?: (?<prefix>%1$s) \\h? %2$s (?!\\h+(?:rows|lines|records|positions|books)\\b)
+            | %2$s \\h* (?:(?<suffix>%1$s)|[),]|$))
+          """
+              .formatted("\\p{L}++|\\p{Sc}", "1(?:[,.'\\h]?000)++(?![,.']?\\d)"));
+
   /** Says what the figures are stated in. Like a column, that is understood or refused. */
   private static final Pattern UNIT_STATEMENT =
       Pattern.compile(
@@ -189,6 +199,7 @@ final class HeaderCheck {
     if (factor.find()) {
       throw createUnitError(factor.group());
     }
+    checkCurrencyMultiples(String.join(",", fields));
     // A file name is no sentence, so statements are read as written.
     for (Matcher statement = UNIT_STATEMENT.matcher(String.join(" ", rawFields));
         statement.find(); ) {
@@ -205,11 +216,25 @@ final class HeaderCheck {
     }
   }
 
+  private static void checkCurrencyMultiples(String text) {
+    Matcher multiple = CURRENCY_MULTIPLE.matcher(text);
+    for (int index = 0; multiple.find(index); index = multiple.start() + 1) {
+      String unit = multiple.group(multiple.group("prefix") == null ? "suffix" : "prefix");
+      if (unit == null || isScalableUnit(unit)) {
+        throw createUnitError(multiple.group());
+      }
+    }
+  }
+
+  private static boolean isScalableUnit(String unit) {
+    return CurrencyCheck.isCurrency(unit) || SCALABLE_UNIT.matcher(unit).matches();
+  }
+
   private static void checkUnitSuffixes(String text) {
     for (Matcher statement = UNIT_STATEMENT.matcher(text); statement.find(); ) {
       String unit = statement.group("unit");
       Matcher suffix = UNIT_SUFFIX.matcher(text).region(statement.end(), text.length());
-      if ((CurrencyCheck.isCurrency(unit) || SCALABLE_UNIT.matcher(unit).matches())
+      if (isScalableUnit(unit)
           && suffix.lookingAt()
           && !NEUTRAL_UNIT.matcher(suffix.group("suffix")).matches()) {
         throw createUnitError(statement.group() + suffix.group());

@@ -87,6 +87,17 @@ class PositionReaderTest {
         "All amounts in TEUR",
         "Limits in kUSD",
         "Limits in Mio. EUR",
+        "in CHF 1'000",
+        "(in CHF 1\u2019000)",
+        "in 1 000 EUR",
+        "in 1\u202f000 \u20ac",
+        "in 1'000",
+        "in CHF 1'000 31.12.2026",
+        "in CHF 1,000",
+        "in Euro 1.000.000",
+        "Report (CHF 1'000)",
+        "Positions and limits in 1'000 CHF",
+        "Positions and limits in EUR 1.000",
         "Quantities in 1,000s"
       })
   void refusesScaleAboveHeader(String title) {
@@ -231,6 +242,11 @@ class PositionReaderTest {
         "Amounts in USD January 8 2027",
         "Amounts in USD 20270108",
         "Prices in USD EOD",
+        "Positions above CHF 1'000",
+        "Positions in 1 000 books",
+        "Positions in USD 1000 rows",
+        "Positions in USD,1000",
+        "Positions in RUI 1000",
         "All values in EUR Page 1 of 1"
       })
   void readsFileBelowTitleWithoutScale(String title) throws IOException {

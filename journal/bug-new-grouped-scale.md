@@ -1,0 +1,9 @@
+# An import ignored the scale "in CHF 1'000"
+
+- **Found by:** independent model-run testing of the operator's commands.
+- **Symptom:** Below "in CHF 1'000" or "in 1 000 EUR", the figures were loaded 1,000 times too small.
+- **Cause:** `HeaderCheck` knew neither an apostrophe nor a space in that number, nor a currency before it.
+- **Fix:** After "in" or a parenthesis, a power of 1,000 is refused with any digit grouping, alone or beside a currency.
+- **Rejected:** Refusing every such amount, which would refuse "Positions above CHF 1'000".
+- **What remains:** "Desk 7 M EUR" passes, because it equally states an amount of 7 million. It is free text, as in [bug 35](bug-035-misread-files.md).
+- **Test:** `PositionReaderTest.refusesScaleAboveHeader`, `readsFileBelowTitleWithoutScale`.

@@ -419,7 +419,7 @@ public final class ClusterAgent {
       return;
     }
     disseminator.notifyAbsentMembers(record.state(), seeds, activeNs);
-    failoverCount += getCoordinator().doWork(record, activeNs);
+    failoverCount += getCoordinator().doWork(record, activeNs, lastClockNs);
   }
 
   /** Returns the coordinator of the term that this member leads. */
@@ -554,6 +554,8 @@ public final class ClusterAgent {
     }
     if (proposal != null && heartbeats.canAdopt(view.decodeRecord(proposal)) && isValid(proposal)) {
       register.learn(proposal);
+    } else if (proposal != null) {
+      heartbeats.observeState(proposal);
     }
     heartbeats.observeVersion(version);
   }

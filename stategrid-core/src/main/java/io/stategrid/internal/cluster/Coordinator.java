@@ -132,8 +132,11 @@ final class Coordinator {
 
   /**
    * Plans from the committed {@code record} if due, and returns the number of proposed failovers.
+   *
+   * @param nowNs the active time
+   * @param clockNs the monotonic clock; a backup also ages while this process is not scheduled
    */
-  int doWork(ClusterRecord record, long nowNs) {
+  int doWork(ClusterRecord record, long nowNs, long clockNs) {
     ClusterState state = record.state();
     firstWorkNs = firstWorkNs < 0 ? nowNs : firstWorkNs;
     if (nowNs - firstWorkNs < RESTART_PLAN_DELAY_NS
@@ -147,14 +150,15 @@ final class Coordinator {
     if (state.version() != plannedVersion || detector.hasSilentMember(state, nowNs)) {
       lastNewsNs = nowNs;
     } else if (nowNs - lastNewsNs > QUIET_THRESHOLD_NS
-        && nowNs - lastPlanNs < getQuietIntervalNs(nowNs)) {
+        && nowNs - lastPlanNs < getQuietIntervalNs(nowNs)
+        && clockNs - versionTimeNs < MAX_VERSION_AGE_NS) {
       nextPlanNs = nowNs + IDLE_PLAN_INTERVAL_NS;
       return 0;
     }
     Proposal committed = Objects.requireNonNull(register.getCommitted());
     ClusterPlanner.Plan plan = planner.createPlan(record, committed.voters(), nowNs);
     if (state.version() != plannedVersion) {
-      versionTimeNs = nowNs;
+      versionTimeNs = clockNs;
     }
     plannedVersion = state.version();
     lastPlanNs = nowNs;
@@ -176,8 +180,8 @@ final class Coordinator {
         && next.lineage().getHead().equals(record.lineage().getHead())
         && next.partitionWeights().equals(record.partitionWeights())
         && voters.equals(committed.voters())) {
-      if (nowNs - versionTimeNs >= getMaxVersionAgeNs(record, next)) {
-        versionTimeNs = nowNs;
+      if (clockNs - versionTimeNs >= getMaxVersionAgeNs(record, next)) {
+        versionTimeNs = clockNs;
         plannedVersion++; // The next version needs no plan of its own.
         register.propose(next.encode(), voters);
       }

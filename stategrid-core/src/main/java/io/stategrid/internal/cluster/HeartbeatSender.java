@@ -66,6 +66,9 @@ final class HeartbeatSender {
   /** Unlike {@link #highestSeenVersion}, it includes states that this member may not adopt. */
   private long highestReportedVersion;
 
+  /** The latest state that was received but not adopted. It only names the voters in messages. */
+  private @Nullable Proposal latestReceived;
+
   private boolean isConfirmed;
   private boolean wasAnswered;
   private int flags;
@@ -262,6 +265,27 @@ final class HeartbeatSender {
     }
   }
 
+  /** Records a committed state that another member has sent and this one has not adopted. */
+  void observeState(Proposal proposal) {
+    if (proposal.ballot().version() > getReceivedVersion()) {
+      latestReceived = proposal;
+    }
+    // A member that has reported a later version repeats it, unless it has exited.
+    highestReportedVersion = getReceivedVersion();
+  }
+
+  /** Returns {@code accepted}, or a later state that this member has not adopted. */
+  Proposal findLatestState(Proposal accepted) {
+    return latestReceived != null && latestReceived.ballot().isAfter(accepted.ballot())
+        ? latestReceived
+        : accepted;
+  }
+
+  private long getReceivedVersion() {
+    return Math.max(
+        committedVersion, latestReceived == null ? 0 : latestReceived.ballot().version());
+  }
+
   /** Records direct evidence that {@code leader} is the coordinator of {@code term}. */
   void observeCoordinator(Voter leader, long term, long nowNs) {
     wasAnswered |= leader.memberId() == self.memberId();
@@ -377,8 +401,9 @@ final class HeartbeatSender {
       firstUnansweredNs = nowNs;
     }
     boolean needsState =
-        !isAwaitingCoordinator()
-            && (committedVersion == 0 || highestSeenVersion > committedVersion);
+        isAwaitingCoordinator()
+            ? highestReportedVersion > getReceivedVersion()
+            : committedVersion == 0 || highestSeenVersion > committedVersion;
     boolean isRestartedVoter =
         isRejoining() && voters.stream().anyMatch(voter -> self.answersFor(voter.nodeId()));
     return new Heartbeat(

@@ -90,17 +90,18 @@ final class RecoveryAgent {
               + " accept-loss'")
           .formatted(identity.getFormerAddress());
     }
+    Proposal latest = heartbeats.findLatestState(accepted);
     List<NodeLocation> nodes = new ArrayList<>(sightings.listNodes(nowNs));
     nodes.add(heartbeats.getSender().toLocation());
     List<String> absentVoters = new ArrayList<>();
-    for (Voter voter : accepted.getAllVoters()) {
+    for (Voter voter : latest.getAllVoters()) {
       if (nodes.stream().noneMatch(node -> node.nodeId() == voter.nodeId())) {
         boolean isMoved = nodes.stream().anyMatch(node -> node.formerNodeId() == voter.nodeId());
         absentVoters.add(
             SettingParser.formatAddress(voter.address()) + (isMoved ? " (moved)" : ""));
       }
     }
-    return OperatorView.describeQuorum(accepted.voters().size())
+    return OperatorView.describeQuorum(latest.voters().size())
         + (absentVoters.isEmpty()
             ? ""
             : ". The voters' directories at %s do not answer. Start them or, if they are lost, run 'stategrid accept-loss'"

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -203,7 +202,6 @@ class RestoreDetectionTest {
   }
 
   @Test
-  @ExpectedToFail("the age of a version is measured in active time")
   void currentVoterRevealsOldReplicasAfterSlowCoordinator() {
     assertRestoreIsDetectedAfterOverload(true, false);
   }
@@ -437,7 +435,6 @@ class RestoreDetectionTest {
   }
 
   @Test
-  @ExpectedToFail("a waiting member names the voters of its own state")
   void waitingMemberWithOutdatedStateNamesOnlyCurrentVoters() {
     try (CounterCluster grid = createCluster(1, 3)) {
       SimulatedProcess outdated = grid.getPrimary();

@@ -1,6 +1,7 @@
 package io.stategrid.cli.operator;
 
 import io.stategrid.Grid;
+import io.stategrid.GridException;
 import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.BookState;
 import io.stategrid.cli.csv.PositionFile;
@@ -51,6 +52,7 @@ final class PositionLoader {
    *
    * @param overwrites whether to replace the values that the comparison has found to differ
    * @param elapsedSeconds the time since an interrupted run of this import began, or 0
+   * @throws GridException if a load fails, or either a load or a fill may have created a position
    */
   boolean loadBooks(boolean overwrites, int elapsedSeconds) {
     for (long book : comparison.getBooksToHalt()) {
@@ -79,9 +81,17 @@ final class PositionLoader {
           "%d positions keep the price of a tick, which is newer than the file.%n",
           positions.tickedCount);
     }
+    if (limits.differingCount + positions.differingCount + uncorrectedCount != 0) {
+      return false;
+    }
     // A fill that has created a position may have exactly the file's quantity.
-    return limits.differingCount + positions.differingCount + uncorrectedCount == 0
-        && positions.createdCount >= comparison.getMissingPositionCount();
+    boolean hasCreatedAll = positions.createdCount >= comparison.getMissingPositionCount();
+    if (!hasCreatedAll && window.hasUnknownOutcome()) {
+      throw new GridException(
+          "cannot tell whether fills or loads with outcome=UNKNOWN have created some positions."
+              + " The import is incomplete; if no fill has preceded it, repeating it is safe");
+    }
+    return hasCreatedAll;
   }
 
   /** Corrects and creates limits, and changes no position. */

@@ -26,6 +26,7 @@ public final class LoadWindow {
   private final int maxInFlight;
   private final int maxAttemptCount;
   private final ArrayDeque<Attempt<?>> attempts = new ArrayDeque<>();
+  private boolean hasUnknownOutcome;
 
   public LoadWindow(Grid grid, int maxInFlight, int maxAttemptCount) {
     this.grid = grid;
@@ -51,6 +52,11 @@ public final class LoadWindow {
     awaitAttempts(0);
   }
 
+  /** Returns whether a load was repeated although it may have been applied. */
+  public boolean hasUnknownOutcome() {
+    return hasUnknownOutcome;
+  }
+
   private <R> void startAttempt(Load<R> load, int number) {
     attempts.add(new Attempt<>(load, number, load.submission().get()));
   }
@@ -66,6 +72,7 @@ public final class LoadWindow {
     if (result.outcome() == Outcome.APPLIED) {
       attempt.load().resultHandler().accept(result.getValueOrThrow());
     } else if (result.outcome() != Outcome.REJECTED && attempt.number() < maxAttemptCount) {
+      hasUnknownOutcome |= result.outcome() == Outcome.UNKNOWN;
       startAttempt(attempt.load(), attempt.number() + 1);
     } else if (result.outcome() == Outcome.REJECTED && result.error() == null) {
       throw new GridException(

@@ -2,19 +2,24 @@ package io.stategrid.cli.operator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.DecimalPlaces;
 import io.stategrid.Grid;
+import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.Table;
+import io.stategrid.UpdateResult;
 import io.stategrid.cli.Main;
+import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionReader;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.HaltArguments;
 import io.stategrid.risk.ImportState;
+import io.stategrid.risk.ImportStep;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
@@ -22,12 +27,17 @@ import io.stategrid.risk.TradeArguments;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -548,6 +558,45 @@ final class RepeatedImportTest {
             .getFirst()
             .getState()
             .hasHadOrders());
+  }
+
+  @Test
+  void loadWithUnknownOutcomeIsNotReportedAsFill() throws IOException {
+    Path path = writeFile("1,7,100,10,5000");
+    PositionFile file = PositionReader.readFile(path, null, List.of());
+    ImportRun run = new ImportRun(file, "D");
+    run.takeStep(grid, ImportStep.Kind.CLAIM);
+    run.claimBooks(grid, file.books(), false);
+    FileComparison comparison =
+        FileComparison.compareFile(
+            grid, file, new FileComparison.Options(false, false, false, false, false, false));
+    PositionLoader loader =
+        new PositionLoader(
+            createGridThatLosesFirstReplies(),
+            file,
+            comparison,
+            run,
+            new PrintWriter(new StringWriter()));
+
+    GridException error = assertThrows(GridException.class, () -> loader.loadBooks(false, 0));
+
+    assertTrue(error.getMessage().contains("repeating it is safe"), error::getMessage);
+    cluster.runCommand("import", path, "--name=D").assertMatches(0, "is complete");
+    assertEquals(100, getQuantity());
+  }
+
+  private Grid createGridThatLosesFirstReplies() {
+    Set<Object> submittedLoads = new HashSet<>();
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          Object result = method.invoke(grid, arguments);
+          return method.getName().equals("updateAsync") && submittedLoads.add(arguments[2])
+              ? ((CompletableFuture<?>) result)
+                  .thenApply(_ -> new UpdateResult<>(Outcome.UNKNOWN, null, 0, null))
+              : result;
+        };
+    return (Grid)
+        Proxy.newProxyInstance(Grid.class.getClassLoader(), new Class<?>[] {Grid.class}, handler);
   }
 
   /** Overwrites under the name D, and runs {@code action} when the command prints {@code cue}. */

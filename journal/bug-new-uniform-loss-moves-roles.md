@@ -15,7 +15,7 @@
   Taking its vote after 5 s, so that a restart need not wait for it: independent model-run retesting found that another voter's crash then
   left no coordinator even after the link's repair (`clusterOfThreeResumesWhenLossyLinkIsRepairedAfterAnotherHostsCrash`).
 - **What remains:** If one of three hosts really loses most long packets and another crashes, updates stop until either is repaired: no second replica can be reached.
-- **Cost:** A link that fails within 10 s of another host's loses its roles after 6 s instead of 2 s. With three hosts, the restart of a voter can
-  wait for one whose link drops the cluster state.
+- **Cost:** A link that fails within 10 s of another host's loses its roles after 6 s instead of 2 s. With three hosts, the restart of a voter then
+  [waited for one whose link dropped the cluster state](bug-new-restart-awaits-small-mtu.md).
 - **Test:** `DegradedHostTest.equalLossOnAllLinksLeavesClusterThatSurvivesCrash`, and the tests after it. With three processes in network
   namespaces and 3% loss, a crash stopped updates for the 15 s observed before the fix, and for 0.1 s after it.

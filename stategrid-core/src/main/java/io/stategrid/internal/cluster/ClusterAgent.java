@@ -631,6 +631,13 @@ public final class ClusterAgent {
     }
 
     @Override
+    public void sendInShortPackets(InetSocketAddress address, ConsensusMessage message) {
+      if (!isIsolated) {
+        channel.sendInShortPackets(address, MessageType.CONSENSUS, message::write);
+      }
+    }
+
+    @Override
     public void onCommitted(Proposal proposal) {
       ClusterRecord previous = view.getRecord();
       ClusterRecord record = view.decodeRecord(proposal);

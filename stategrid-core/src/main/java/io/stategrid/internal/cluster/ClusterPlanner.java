@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the next cluster record and voters from the committed ones and the failure detector. It
@@ -73,7 +74,7 @@ final class ClusterPlanner {
     newestEpochTimesNs = new long[partitionCount];
   }
 
-  Plan createPlan(ClusterRecord record, List<Voter> voters, long nowNs) {
+  Plan createPlan(ClusterRecord record, List<Voter> voters, @Nullable Voter witness, long nowNs) {
     ClusterState committed = record.state();
     detector.advanceTime(committed, nowNs);
     Member self = committed.findMember(localMemberId);
@@ -105,7 +106,8 @@ final class ClusterPlanner {
     }
     boolean isStopping = !isRestarted && isStopRequested(state);
     // A change of voters takes two commits, and may move the leadership: failover goes first.
-    List<Voter> nextVoters = isUrgent || isStopping ? voters : planVoters(state, voters, nowNs);
+    List<Voter> nextVoters =
+        isUrgent || isStopping ? voters : planVoters(state, voters, witness, nowNs);
     return new Plan(
         new ClusterRecord(
             record.clusterId(),
@@ -194,7 +196,8 @@ final class ClusterPlanner {
         && voters.size() >= Math.min(VoterPlanner.SMALL_GROUP_SIZE, hostCount);
   }
 
-  private List<Voter> planVoters(ClusterState state, List<Voter> voters, long nowNs) {
+  private List<Voter> planVoters(
+      ClusterState state, List<Voter> voters, @Nullable Voter witness, long nowNs) {
     Set<Long> ownerNodeIds = new HashSet<>();
     if (!isAwaitingRestarts && placement.isSettled(nowNs)) {
       placement.getTargets().forEach(ownerNodeIds::addAll);
@@ -202,6 +205,7 @@ final class ClusterPlanner {
     return VoterPlanner.planVoters(
         state,
         voters,
+        witness,
         detector,
         isAwaitingRestarts,
         member -> ownerNodeIds.contains(member.nodeId()));

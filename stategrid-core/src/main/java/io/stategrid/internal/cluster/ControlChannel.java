@@ -85,6 +85,9 @@ final class ControlChannel {
   /** A message with more fragments than this is sent only as its receiver requests them. */
   private static final int MAX_UNREQUESTED_FRAGMENT_COUNT = 4;
 
+  /** With all headers, such a fragment fits into an MTU of 1,280 bytes. */
+  private static final int SHORT_FRAGMENT_LENGTH = 1_000;
+
   private final Transport transport;
   private final FragmentStore store = new FragmentStore();
   private final WireWriter writer = new WireWriter();
@@ -138,6 +141,16 @@ final class ControlChannel {
       message.fragments().forEach(fragment -> sendFragment(address, fragment.bytes()));
     }
     transport.sendToAddress(address, message.frame(), 0, message.frame().capacity());
+  }
+
+  /** Sends a message in fragments that need no IP fragmentation. That takes many round trips. */
+  void sendInShortPackets(InetSocketAddress address, MessageType type, Consumer<WireWriter> body) {
+    body.accept(startMessage(type));
+    send(
+        address,
+        writer.getLength() <= SHORT_FRAGMENT_LENGTH
+            ? finishMessage()
+            : splitMessage(SHORT_FRAGMENT_LENGTH));
   }
 
   /** Sends all fragments at once, because each member's requests would cost more. */
@@ -227,10 +240,14 @@ final class ControlChannel {
     if (writer.getLength() <= MAX_FRAME_LENGTH) {
       return new EncodedMessage(new UnsafeBuffer(writer.toByteArray()), List.of());
     }
+    return splitMessage(FragmentedMessage.FRAGMENT_LENGTH);
+  }
+
+  private EncodedMessage splitMessage(int fragmentLength) {
     byte[] bytes = writer.getBuffer().byteArray();
-    int headLength =
-        Math.clamp(writer.getLongestValueOffset(), 1, FragmentedMessage.FRAGMENT_LENGTH);
-    List<Fragment> fragments = FragmentedMessage.splitBytes(bytes, headLength, writer.getLength());
+    int headLength = Math.clamp(writer.getLongestValueOffset(), 1, fragmentLength);
+    List<Fragment> fragments =
+        FragmentedMessage.splitBytes(bytes, headLength, writer.getLength(), fragmentLength);
     new FragmentedMessage(
             Arrays.copyOf(bytes, headLength), fragments.stream().map(Fragment::checksum).toList())
         .write(startMessage(MessageType.MANIFEST));

@@ -156,7 +156,8 @@ final class Coordinator {
       return 0;
     }
     Proposal committed = Objects.requireNonNull(register.getCommitted());
-    ClusterPlanner.Plan plan = planner.createPlan(record, committed.voters(), nowNs);
+    ClusterPlanner.Plan plan =
+        planner.createPlan(record, committed.voters(), committed.witness(), nowNs);
     if (state.version() != plannedVersion) {
       versionTimeNs = clockNs;
     }

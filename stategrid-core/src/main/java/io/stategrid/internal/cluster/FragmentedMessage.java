@@ -33,12 +33,12 @@ record FragmentedMessage(byte[] head, List<Long> checksums) {
   static final int MAX_FRAGMENT_COUNT = 512;
 
   /** Returns the fragments of the bytes from {@code offset} on. */
-  static List<Fragment> splitBytes(byte[] bytes, int offset, int endOffset) {
+  static List<Fragment> splitBytes(byte[] bytes, int offset, int endOffset, int fragmentLength) {
     List<Fragment> fragments = new ArrayList<>();
-    for (int start = offset; start < endOffset; start += FRAGMENT_LENGTH) {
+    for (int start = offset; start < endOffset; start += fragmentLength) {
       fragments.add(
           Fragment.create(
-              Arrays.copyOfRange(bytes, start, Math.min(endOffset, start + FRAGMENT_LENGTH))));
+              Arrays.copyOfRange(bytes, start, Math.min(endOffset, start + fragmentLength))));
     }
     return fragments;
   }

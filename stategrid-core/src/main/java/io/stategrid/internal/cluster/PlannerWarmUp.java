@@ -86,7 +86,7 @@ final class PlannerWarmUp {
               step * STEP_NS);
         }
       }
-      ClusterPlanner.Plan plan = planner.createPlan(record, voters, step * STEP_NS);
+      ClusterPlanner.Plan plan = planner.createPlan(record, voters, null, step * STEP_NS);
       record = plan.record();
       voters = plan.voters();
       record.encode();

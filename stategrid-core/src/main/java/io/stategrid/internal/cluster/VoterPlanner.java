@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the voters: 3 on different hosts, or 5 from 5 hosts on.
@@ -34,12 +35,14 @@ final class VoterPlanner {
   /**
    * Returns the next configuration, which is {@code voters} itself if nothing changes.
    *
+   * @param witness the former third voter of a group of 2
    * @param isAwaitingRestarts whether absent voters are expected to start shortly
    * @param isBusy true for a voter that should give its role to an idle process on its host
    */
   static List<Voter> planVoters(
       ClusterState state,
       List<Voter> voters,
+      @Nullable Voter witness,
       FailureDetector detector,
       boolean isAwaitingRestarts,
       Predicate<Member> isBusy) {
@@ -62,15 +65,24 @@ final class VoterPlanner {
         }
       }
     }
+    List<Member> degradedMembers = new ArrayList<>(impairedVoters);
+    degradedMembers.removeIf(member ->
+        detector.isReplaceable(member.memberId()) || detector.hasStallReport(member.memberId()));
+    boolean hasDegradedVoter = !degradedMembers.isEmpty();
     List<Member> nonVoters = new ArrayList<>();
     for (Member member : state.members()) {
-      if (!candidates.contains(member) && isSuitable(state, member, detector)) {
-        nonVoters.add(member);
+      if (!candidates.contains(member) && isSuitable(state, member, witness, detector)) {
+        (detector.isImpaired(member.memberId()) ? degradedMembers : nonVoters).add(member);
       }
     }
+    removeDuplicateDirectories(candidates, nonVoters, detector);
     candidates.addAll(nonVoters);
 
     List<Member> chosen = chooseMembers(candidates, impairedVoters, voters.size());
+    // A third voter with a degraded link is better than none.
+    if (chosen.size() == MIN_GROUP_SIZE) {
+      degradedMembers.forEach(member -> ReplicaSet.addOnNewHost(chosen, member, SMALL_GROUP_SIZE));
+    }
     // A working vote moves only in a change of its own, which a failure of its receiver survives.
     if (voters.size() > 1 && isSameGroup(chosen, voters)) {
       replaceBusyVoter(chosen, nonVoters, detector, isBusy);
@@ -85,15 +97,13 @@ final class VoterPlanner {
     long responsiveCount =
         chosen.stream()
             .filter(member ->
-                detector.isResponsive(member.memberId()) && !impairedVoters.contains(member))
+                detector.isResponsive(member.memberId()) && !detector.isImpaired(member.memberId()))
             .count();
 
     // A group of 2 tolerates no crash. It is better only if the third voter alone cannot vote.
     boolean keepsThirdVoter =
         isAwaitingRestarts
-            || impairedVoters.stream()
-                .map(Member::memberId)
-                .anyMatch(id -> !detector.isReplaceable(id) && !detector.hasStallReport(id))
+            || hasDegradedVoter
             || healthyVoters.stream().anyMatch(voter -> detector.hasStallReport(voter.memberId()));
     int minSize = Math.min(voters.size(), keepsThirdVoter ? SMALL_GROUP_SIZE : MIN_GROUP_SIZE);
     return isSameGroup(chosen, voters)
@@ -131,18 +141,22 @@ final class VoterPlanner {
   }
 
   /**
-   * Returns whether {@code member} may be given a vote. A process whose join fails exits, so one
-   * that has not joined qualifies only if the partitions wait for it anyway.
+   * Returns whether {@code member} may be given a vote, apart from its link. A process whose join
+   * fails exits, so one that has not joined qualifies only if the partitions wait for it anyway, or
+   * if it is the {@code witness} and its link delays the join.
    */
-  private static boolean isSuitable(ClusterState state, Member member, FailureDetector detector) {
+  private static boolean isSuitable(
+      ClusterState state, Member member, @Nullable Voter witness, FailureDetector detector) {
     long memberId = member.memberId();
     return member.state() == MemberState.UP
         && member.ownPartitions()
-        && !detector.isImpaired(memberId)
         && !detector.hasStallReport(memberId)
         && detector.isResponsive(memberId)
         && detector.hasConfirmedAdmission(member)
         && (detector.hasJoined(memberId)
+            || (witness != null
+                && witness.nodeId() == member.nodeId()
+                && detector.isImpaired(memberId))
             || state.assignments().stream().anyMatch(row -> isAwaitedBy(row, member)));
   }
 
@@ -150,6 +164,21 @@ final class VoterPlanner {
     ReplicaSet active = assignment.active();
     return active == null
         || active.getReplicas().stream().anyMatch(replica -> member.answersFor(replica.nodeId()));
+  }
+
+  /**
+   * Keeps either a voter or its moved directory, whose loss would otherwise count as that of two.
+   */
+  private static void removeDuplicateDirectories(
+      List<Member> voters, List<Member> nonVoters, FailureDetector detector) {
+    for (Member voter : List.copyOf(voters)) {
+      Predicate<Member> isSuccessor = member -> member.formerNodeId() == voter.nodeId();
+      if (detector.isResponsive(voter.memberId())) {
+        nonVoters.removeIf(isSuccessor);
+      } else if (nonVoters.stream().anyMatch(isSuccessor)) {
+        voters.remove(voter);
+      }
+    }
   }
 
   /** Takes the earliest {@code candidates} on distinct hosts. */

@@ -2,8 +2,6 @@ package io.stategrid.internal.consensus;
 
 import io.stategrid.internal.consensus.ConsensusMessage.MessageKind;
 import io.stategrid.internal.consensus.QuorumTracker.Reply;
-import java.net.InetSocketAddress;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +16,11 @@ final class ConsensusSender {
   private final VoterStorage storage;
   private final QuorumTracker quorum;
   private final VoterLocations locations = new VoterLocations();
-  private final BiConsumer<InetSocketAddress, ConsensusMessage> channel;
+  private final ReplicatedRegister.Listener channel;
   private long formerNodeId;
 
   ConsensusSender(
-      Voter self,
-      VoterStorage storage,
-      QuorumTracker quorum,
-      BiConsumer<InetSocketAddress, ConsensusMessage> channel) {
+      Voter self, VoterStorage storage, QuorumTracker quorum, ReplicatedRegister.Listener channel) {
     this.self = self;
     this.storage = storage;
     this.quorum = quorum;
@@ -47,6 +42,9 @@ final class ConsensusSender {
   /** Sends a leader's heartbeats, with the accepted proposal for each voter that may lack it. */
   void sendAcceptRequests() {
     Proposal accepted = storage.getAccepted();
+    // After a restart a majority is no quorum. It does show that this leader's link is not at
+    // fault.
+    boolean isAwaitingMinority = !storage.isCommitted() && quorum.hasMajoritySynced(accepted);
     for (NodeLocation voter : locations.listReceivers(accepted, formerNodeId)) {
       Reply reply = quorum.findReply(voter.nodeId());
       boolean isPayloadNeeded =
@@ -58,6 +56,14 @@ final class ConsensusSender {
       }
       if (isPayloadNeeded) {
         sendRequest(voter, MessageKind.ACCEPT_REQUEST, storage.getTerm(), accepted);
+      }
+      if (isPayloadNeeded
+          && isAwaitingMinority
+          && voter.nodeId() != self.nodeId()
+          && accepted.value().length <= LONG_VALUE_LENGTH) {
+        channel.sendInShortPackets(
+            voter.address(),
+            createRequest(MessageKind.ACCEPT_REQUEST, storage.getTerm(), accepted));
       }
     }
   }
@@ -77,7 +83,7 @@ final class ConsensusSender {
   }
 
   void sendReply(Voter receiver, MessageKind kind, long term, boolean isPositive) {
-    channel.accept(receiver.address(), createReply(kind, term, isPositive));
+    channel.send(receiver.address(), createReply(kind, term, isPositive));
   }
 
   /** Returns the positive reply with which this voter counts itself in the current term. */
@@ -87,14 +93,15 @@ final class ConsensusSender {
 
   private void sendRequest(
       NodeLocation voter, MessageKind kind, long term, @Nullable Proposal proposal) {
-    if (voter.nodeId() == self.nodeId()) {
-      return;
+    if (voter.nodeId() != self.nodeId()) {
+      channel.send(voter.address(), createRequest(kind, term, proposal));
     }
+  }
+
+  private ConsensusMessage createRequest(MessageKind kind, long term, @Nullable Proposal proposal) {
     Ballot ballot = storage.getAccepted().ballot();
-    channel.accept(
-        voter.address(),
-        new ConsensusMessage(
-            kind, self, formerNodeId, term, ballot, storage.isCommitted(), proposal));
+    return new ConsensusMessage(
+        kind, self, formerNodeId, term, ballot, storage.isCommitted(), proposal);
   }
 
   private ConsensusMessage createReply(MessageKind kind, long term, boolean isPositive) {

@@ -56,6 +56,17 @@ public final class QuorumTracker {
             || hasQuorumOf(proposal.previousVoters(), proposal.witness(), filter));
   }
 
+  /** Returns whether a majority of all its voters has synced {@code proposal}, restarted or not. */
+  boolean hasMajoritySynced(Proposal proposal) {
+    List<Voter> voters = proposal.getAllVoters();
+    long syncedCount =
+        voters.stream()
+            .map(voter -> findReply(voter.nodeId()))
+            .filter(reply -> reply != null && reply.hasSynced(proposal))
+            .count();
+    return syncedCount > voters.size() / 2;
+  }
+
   private boolean hasQuorumOf(
       List<Voter> voters, @Nullable Voter witness, Predicate<Reply> filter) {
     int recordedCount = 0;

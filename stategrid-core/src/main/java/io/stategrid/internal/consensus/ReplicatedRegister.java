@@ -31,10 +31,15 @@ public final class ReplicatedRegister {
   /** A leader resigns if no quorum has received its proposal within this time. */
   private static final long PROPOSAL_TIMEOUT_NS = 3_000_000_000L;
 
-  /** The register's connection to its member. Neither method may call back into the register. */
+  /** The register's connection to its member. No method may call back into the register. */
   public interface Listener {
     /** Sends {@code message} unreliably. */
     void send(InetSocketAddress address, ConsensusMessage message);
+
+    /** Sends {@code message} unreliably, over a link that may drop every long packet. */
+    default void sendInShortPackets(InetSocketAddress address, ConsensusMessage message) {
+      send(address, message);
+    }
 
     /** Delivers a committed proposal. Versions rise, and some may be skipped. */
     void onCommitted(Proposal proposal);
@@ -82,7 +87,7 @@ public final class ReplicatedRegister {
     this.listener = listener;
     storage = new VoterStorage(register);
     timer = new ElectionTimer(self.nodeId(), random);
-    sender = new ConsensusSender(self, storage, quorum, listener::send);
+    sender = new ConsensusSender(self, storage, quorum, listener);
     committed = storage.isCommitted() ? storage.getAccepted() : null;
     resetElectionDeadline();
   }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import io.stategrid.internal.cluster.FakeCluster.Node;
 import io.stategrid.internal.cluster.FakeTransport.Datagram;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -96,6 +97,27 @@ final class VoterPlacementTest {
 
     assertEquals(3, cluster.getVoters().size());
     assertFalse(cluster.getVoters().contains(stalled));
+  }
+
+  @Test
+  void directoryThatMovesToAnotherHostDoesNotHoldTwoVotes() {
+    FakeCluster cluster = FakeCluster.startCluster(3, 1);
+    Node sibling = cluster.addProcess(0);
+    cluster.startAll();
+    stallStorage(cluster, cluster.processes.get(2));
+    assertEquals(Set.of(sibling, cluster.processes.get(1)), Set.copyOf(cluster.getVoters()));
+
+    sibling.kill();
+    Node moved = cluster.addProcess(3);
+    moved.copyDirectoryFrom(sibling);
+    moved.start();
+    cluster.waitUntil(() -> cluster.getVoters().contains(moved), 2_000);
+    cluster.runFor(100);
+    moved.eraseDirectory();
+    cluster.processes.get(2).isStorageStalled = false;
+    cluster.runFor(10_000);
+
+    assertEquals(Set.copyOf(cluster.getRunning()), new HashSet<>(cluster.getVoters()));
   }
 
   private static void stallStorage(FakeCluster cluster, Node process) {

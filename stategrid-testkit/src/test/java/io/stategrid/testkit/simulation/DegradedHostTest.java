@@ -12,9 +12,11 @@ import io.stategrid.MemberProblem;
 import io.stategrid.Outcome;
 import io.stategrid.PartitionInfo;
 import io.stategrid.Row;
+import io.stategrid.internal.protocol.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -23,7 +25,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** A host that still answers heartbeats, but whose link or disk cannot do an owner's work. */
@@ -234,6 +235,45 @@ class DegradedHostTest {
     }
   }
 
+  @CartesianTest
+  void degradedHostOfThreeRegainsItsVoteAfterPause(
+      @CartesianTest.Enum LinkFault fault, @CartesianTest.Values(ints = {0, 1}) int victimIndex) {
+    assertVoteReturns(fault, victimIndex, (_, degraded) -> degraded.pause(1_500_000_000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void degradedHostOfThreeRegainsItsVoteAfterRestart(int victimIndex) {
+    assertVoteReturns(
+        LinkFault.LOSS_OF_FRAGMENTS,
+        victimIndex,
+        (grid, degraded) -> {
+          degraded.kill();
+          grid.cluster.runFor(Duration.ofMillis(1_500));
+          degraded.start();
+          // That stands for a large snapshot, which does not arrive, so that the join does not end.
+          degraded.interceptMessages((sourceId, buffer, offset, length) -> {
+            if (buffer.getByte(offset) < MessageType.FIRST_DATA_PLANE_TYPE) {
+              degraded.getNode().onMessage(sourceId, buffer, offset, length);
+            }
+          });
+        });
+  }
+
+  @CartesianTest
+  void oneVoterRestartsBesideDegradedHost(
+      @CartesianTest.Enum LinkFault fault,
+      @CartesianTest.Values(ints = {0, 2}) int hostIndex,
+      @CartesianTest.Values(ints = {0, 1}) int restartedIndex) {
+    try (CounterCluster grid = startThreeHostsWithLongState()) {
+      List<SimulatedProcess> others = degradeHostAndAssertUpdatesApply(grid, fault, hostIndex);
+
+      restartAndAwaitJoin(grid, List.of(others.get(restartedIndex)));
+
+      assertLongWriteApplies(grid, others.get(restartedIndex), 0);
+    }
+  }
+
   @Test
   void firstHostWithSmallMtuDelaysNoUpdatesWithLongState() {
     try (CounterCluster grid = startThreeHostsWithLongState()) {
@@ -242,9 +282,6 @@ class DegradedHostTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A restart needs all 3 voters, and no proposal reaches the one with the wrong MTU",
-      withExceptions = AssertionError.class)
   void votersRestartWhileThirdVoterDropsLongPackets() {
     degradedHostOfThreeDelaysNeitherUpdatesNorRestart(LinkFault.SMALL_MTU, 0);
   }
@@ -439,6 +476,27 @@ class DegradedHostTest {
     assertNotEquals(degraded.getNode().getMemberId(), status.coordinatorMemberId());
     assertEquals(2, countReplicaHolders(grid));
     return others;
+  }
+
+  private static void assertVoteReturns(
+      LinkFault fault, int victimIndex, BiConsumer<CounterCluster, SimulatedProcess> interruption) {
+    try (CounterCluster grid = startThreeHostsWithLongState()) {
+      List<SimulatedProcess> others = new ArrayList<>(grid.cluster.getProcesses());
+      SimulatedProcess degraded = others.removeLast();
+      boolean[] isRepaired = {false};
+      degradeLinks(
+          grid, fault, packet -> !isRepaired[0] && packet.crossesBoundaryOf(degraded.getHost()));
+      grid.cluster.runFor(Duration.ofSeconds(6));
+      interruption.accept(grid, degraded);
+      grid.cluster.runFor(Duration.ofSeconds(10));
+
+      others.remove(victimIndex).kill();
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      isRepaired[0] = true;
+      CounterCluster.dropMessages(degraded);
+
+      grid.assertIncrementReturns(others.getFirst(), 1);
+    }
   }
 
   private static void restartAndAwaitJoin(CounterCluster grid, List<SimulatedProcess> processes) {

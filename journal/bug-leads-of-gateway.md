@@ -14,8 +14,7 @@ They come from independent model-run testing. Those that name no test were judge
 | Only the drop copy session receives a bust. | The position is right, and the order's own session finds it unreconciled at its next check. `ACCEPT_ORDER_QUANTITY` ends that. |
 | Two sessions receive drop copies of one order. | Nothing halts, whichever session is first: `GatewayDropCopyTest.copiesOnTwoFurtherSessionsHaltNothing`. Copies without `CopyMsgIndicator` halt the book, since they equal two venues' trades. So does a session that denies a working order whose copy it sent, since that equals the loss of its last reports. |
 | The sync of the `.closed` file has no test. | It was synced. `ClosedOrderLogTest` reads the descriptor's flags during an append and a replacement. The sync of its directory has no test. |
-| `OrderTracker` keys open orders without their book. | Untried: a closed foreign order that a bust reopens while an own order has its `ClOrdID` in another book is reserved, but may miss the status requests. |
-| A gap fill replaces the bust or correction of a known spread's leg. | Untried. If the spread's `CumQty` changes too, the book is unreconciled. An amendment of one leg alone is not detected, because leg statuses are compared only for spreads without a summary. |
+| A gap fill replaces the bust or correction of a known spread's leg. | If the spread's `CumQty` changes too, the book is unreconciled. An amendment of one leg alone is not detected, because leg statuses are compared only for spreads without a summary. See `GatewayForeignSpreadTest.detectsLostBustOfOneLeg`. |
 | A restart adopts stored orders as sent. | The message store does not show whether an order was transmitted, so a reset then halts its book. No limit is passed. |
 | A venue keeps rejecting the required status request of an open order. | Its book stays suspended, since a report may be missing. `CLOSE_ORDER` ends that. |
 | A killed gateway's reservation commits after its successor's scan. | Not reproduced. It would stay reserved until the next start or `CLOSE_ORDER`, and passes no limit. |

@@ -5,8 +5,9 @@
 - **Cause:** Each session kept its own quantity of a trade, and the trade and bust processors knew only one session's id.
 - **Fix:** An amended trade's quantity is shared, under the update counter that booked it. A bust reverses that quantity, and a correction that follows a missed amendment halts the book. `UnmatchedTrades` matches a call of the trade processor with a drop copy that has its `ExecID`, instrument, quantity, price, day and `OrderID`, in either order. If only the `OrderID` differs or is unknown, the book halts.
 - **Regression of the first version:** An independent model-run retest lost fills. The key had a 32-bit hash of the text after the last slash, and another venue's `ExecID` could match. It now has a digest of the whole `ExecID`, and the `OrderID` is compared.
-- **Not covered:** A call with another price, or a call under the copy session's id after the original report. The last would need a row for each execution, which could also match another venue's trade.
-- **Cost:** One row for each amended trade, and for each unmatched drop copy or call with a FIX session's id, for 7 days. One more digest and row lookup for each reported trade.
+- **Not covered:** A call under another session's id with another price than the report, or with another day than a report without `CopyMsgIndicator`. Either equals another venue's trade.
+- **Cost:** One row for each amended trade, and for each unmatched report or call with a FIX session's id, for 7 days. One more digest and row lookup for each reported trade.
 - **Second retest:** A call after two copies, or with another day than its copy, booked the fill twice. A second copy now keeps the unmatched row. Another day halts the book, unless both `OrderID`s are known and differ; the fill is then booked twice until the operator corrects it.
-- **Untried leads:** A second session's report without `CopyMsgIndicator` may book a call without an `OrderID` again. The trade processor's halt is not logged.
-- **Test:** `GatewayDropCopyTest`; its `tradeProcessorWithIdOfCopySessionBooksNoReportedTrade` is expected to fail.
+- **Reports without `CopyMsgIndicator`:** On real processes of `b2d5a27`, such a report and a call under another session's id gave -80 for -40, in either order. Each first report now leaves the row. On the same day, it matches a later call with its `OrderID`; otherwise the book halts, unless the `OrderID`s differ or both orders were reserved separately. The trade processor has version 3, and the report processor version 2.
+- **Log:** The trade processor's halt was not logged. The primary now logs it, on another thread.
+- **Test:** `GatewayDropCopyTest`; its `tradeProcessorWithOtherPriceBooksNoCopiedTrade` is expected to fail.

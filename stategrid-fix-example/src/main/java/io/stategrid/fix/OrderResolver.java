@@ -93,7 +93,9 @@ final class OrderResolver {
           resolution != null
               ? resolution.order()
               : findRenumberedOrder(report, originalKey, originals);
-      if (original != null) {
+      // An acknowledgement with a new OrderID starts an order. Its original ends separately.
+      boolean isNewOrder = resolution == null && report.isFirstReport() && !report.isExecution();
+      if (original != null && !(isNewOrder && report.hasOtherOrderId(original))) {
         // With another OrderID, this may also be the end of an order that was never reported.
         boolean isAmbiguous = resolution == null && report.isOrderEnded();
         original.isEndReported |= isAmbiguous;
@@ -190,8 +192,14 @@ final class OrderResolver {
     boolean isRenamed =
         !state.clientOrderId().isEmpty()
             && !state.clientOrderId().equals(report.fields().findValue(ClOrdID.FIELD));
+    boolean isResumed =
+        state.doneForDay()
+            && !state.reserved()
+            && isIdEqual
+            && !isRenamed
+            && !report.hasOtherTerms(getOrder(stored));
     boolean needsOwnKey =
-        candidate.isAlias()
+        (candidate.isAlias() && !isResumed)
             || isOtherBook(report, stored.book())
             || (isRenamed && !stored.isOpen());
     // A closed order's newest report may be a bust on the day of the new order.
@@ -214,7 +222,11 @@ final class OrderResolver {
   }
 
   private static boolean canStartOrder(VenueReport report, StoredState stored) {
-    if (report.isLeg()) {
+    // A renewal may have a new OrderID, and an unfilled order has no trades to keep apart.
+    if (report.isLeg()
+        || (stored.state().doneForDay()
+            && stored.state().tradeSequence() == 0
+            && stored.state().bookedQuantity() == 0)) {
       return false;
     }
     if (report.isFirstReport()) {

@@ -49,6 +49,9 @@ final class OrderTracker implements AutoCloseable {
   private final LongPredicate isAwaitingVenue;
   private final Map<OrderKey, TrackedOrder> orders = new ConcurrentHashMap<>();
 
+  /** The open orders whose key another book's order had in {@link #orders}, by OrdStatusReqID. */
+  private final Map<String, TrackedOrder> collidingOrders = new ConcurrentHashMap<>();
+
   private final Queue<DeferredOrder> deferredOrders = new ConcurrentLinkedQueue<>();
 
   /** The open orders whose current ClOrdID is not their key, by that ClOrdID. */
@@ -140,6 +143,7 @@ final class OrderTracker implements AutoCloseable {
     TrackedOrder tracked =
         new TrackedOrder(
             key, order.book(), order.instrument(), order.quantity() > 0, true, Stage.RESERVING);
+    tracked.limitPrice = order.price();
     if (orders.putIfAbsent(key, tracked) != null) {
       return RiskStatus.DUPLICATE;
     }
@@ -321,7 +325,9 @@ final class OrderTracker implements AutoCloseable {
 
   @Nullable TrackedOrder findOrder(OrderKey key, long book) {
     TrackedOrder order = findOrder(key);
-    return order != null && order.book == book ? order : null;
+    return order != null && order.book == book
+        ? order
+        : collidingOrders.get(key.formatRequestId(book));
   }
 
   /** Also finds an open order by the ClOrdID of its last replacement. */
@@ -438,10 +444,7 @@ final class OrderTracker implements AutoCloseable {
    */
   Set<Long> getBooksWithSentOrders() {
     Set<Long> workingBooks = new HashSet<>();
-    for (TrackedOrder order : orders.values()) {
-      if (order.stage != Stage.SENT) {
-        continue;
-      }
+    for (TrackedOrder order : streamSentOrders().toList()) {
       if (risk.retryCall(() -> risk.findReservation(order)) == null) {
         requests.requireStatusAfterReset(order);
         removeOrder(order);
@@ -492,7 +495,8 @@ final class OrderTracker implements AutoCloseable {
   }
 
   private Stream<TrackedOrder> streamSentOrders() {
-    return orders.values().stream().filter(order -> order.stage == Stage.SENT);
+    return Stream.concat(orders.values().stream(), collidingOrders.values().stream())
+        .filter(order -> order.stage == Stage.SENT);
   }
 
   private void deferOrder(TrackedOrder tracked, Order order, int lastNumber) {
@@ -514,7 +518,12 @@ final class OrderTracker implements AutoCloseable {
 
   private void addOrder(TrackedOrder order) {
     closedOrders.addOpenEntry(order.book, order.key);
-    orders.putIfAbsent(order.key, order);
+    TrackedOrder previous = orders.putIfAbsent(order.key, order);
+    if (previous == null) {
+      collidingOrders.remove(order.getStatusRequestId());
+    } else if (previous.book != order.book) {
+      collidingOrders.putIfAbsent(order.getStatusRequestId(), order);
+    }
     if (order.key.isLegKey()) {
       legOrders.putIfAbsent(order.key, order);
     } else if (!order.getRequestedId().equals(order.key.id())) {
@@ -525,6 +534,7 @@ final class OrderTracker implements AutoCloseable {
   private void removeOrder(TrackedOrder order) {
     closedOrders.removeOpenEntry(order.book, order.key);
     orders.remove(order.key, order);
+    collidingOrders.remove(order.getStatusRequestId(), order);
     legOrders.remove(order.key, order);
     renamedOrders.remove(order.getRequestedId(), order);
   }

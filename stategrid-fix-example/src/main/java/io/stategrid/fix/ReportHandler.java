@@ -22,6 +22,7 @@ import quickfix.field.MsgType;
 import quickfix.field.OrdStatusReqID;
 import quickfix.field.OrderID;
 import quickfix.field.PossDupFlag;
+import quickfix.field.Price;
 import quickfix.field.RefMsgType;
 import quickfix.field.RefSeqNum;
 
@@ -218,10 +219,23 @@ final class ReportHandler {
     if (order == null) {
       return;
     }
+    if (consumeOutdatedRequest(report, order)) {
+      requests.requireStatus(order);
+      return;
+    }
     applyReport(report, order, resolution, wasRequested);
     if (report.isSummary() && !order.isOwn) {
       legOrders.releaseOrders(report, order);
     }
+  }
+
+  /** Returns whether the report answers a request whose ClOrdID has been replaced since. */
+  private static boolean consumeOutdatedRequest(VenueReport report, TrackedOrder order) {
+    String clientOrderId = report.fields().findValue(ClOrdID.FIELD);
+    return report.isStatusReply()
+        && !report.isExecution()
+        && order.requestedClientIds.remove(clientOrderId)
+        && !order.getRequestedId().equals(clientOrderId);
   }
 
   private void applyReport(
@@ -256,7 +270,7 @@ final class ReportHandler {
         report.createArguments(risk.getSessionName(), order, resolution.key());
     if (!report.isLeg() && !report.hasReadableTotals()) {
       haltBook(order.book, "CumQty and LeavesQty must be whole numbers in report=" + report);
-    } else if (report.isExecution()
+    } else if ((report.isExecution() || report.isChangeOfWorkingOrder())
         && report.fields().hasTag(Account.FIELD)
         && !Long.valueOf(order.book).equals(report.findBook())) {
       Long account = report.findBook();
@@ -311,10 +325,28 @@ final class ReportHandler {
     if (result.open() && arguments.orderPrice() == 0 && !wasOpen && !order.isOwn) {
       checkReservedPrice(report, order);
     }
+    boolean hasNewPrice =
+        (result.status() == RiskStatus.APPLIED || isResultLost)
+            && updateLimitPrice(report, order, arguments.orderPrice());
     boolean isAmbiguous =
         (resolution.isAmbiguous() && !report.isStatusReply())
-            || (isResultLost && report.canBeUncertain());
+            || (isResultLost && report.canBeUncertain())
+            // The risk model may ignore an execution's Price, which can be late or the trade's.
+            || (hasNewPrice && report.isExecution() && result.open());
     confirmResult(report, order, result, isAmbiguous, wasRequested);
+  }
+
+  /** Returns whether the report's Price differs from the order's previous one. */
+  private static boolean updateLimitPrice(VenueReport report, TrackedOrder order, long price) {
+    if (report.isLeg()
+        || order.key.isLegKey()
+        || !report.fields().hasTag(Price.FIELD)
+        || price == 0) {
+      return false;
+    }
+    long previousPrice = order.limitPrice;
+    order.limitPrice = price;
+    return previousPrice != 0 && price != previousPrice;
   }
 
   /** Returns whether the report is a replacement, and the newest that the grid has applied. */

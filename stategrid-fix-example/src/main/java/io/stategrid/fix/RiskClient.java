@@ -147,9 +147,15 @@ final class RiskClient {
 
   /** Releases an order whatever its venue has reported. */
   void discardOrder(TrackedOrder order) {
+    acceptQuantity(order);
+    IdArguments orderId = new IdArguments(order.key.formatRowKey(sessionName));
+    getValue(grid.update(RiskModel.CLOSE_ORDER, order.book, orderId));
+  }
+
+  /** Takes the order's reported quantity as booked. */
+  void acceptQuantity(TrackedOrder order) {
     IdArguments orderId = new IdArguments(order.key.formatRowKey(sessionName));
     getValue(grid.update(RiskModel.ACCEPT_ORDER_QUANTITY, order.book, orderId));
-    getValue(grid.update(RiskModel.CLOSE_ORDER, order.book, orderId));
   }
 
   /** Submits every halt before it waits, so that an unavailable book delays no other. */

@@ -226,6 +226,7 @@ final class StatusRequests {
   private void sendRequest(Request request) {
     request.pollCount = 0;
     request.order.requestCount.incrementAndGet();
+    request.order.requestedClientIds.add(request.order.getRequestedId());
     request.lastReceivedNumber = received.getLastNumber();
     request.isSent = session.sendMessage(FixMessages.createStatusRequest(request.order));
   }

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quickfix.MessageUtils;
@@ -68,12 +69,7 @@ final class StoreMigration {
     }
     Map<ClosedOrderLog.Entry, LocalDate> lastDays = new LinkedHashMap<>();
     long firstDay = ClosedOrderLog.getFirstRetainedDay();
-    try (Stream<String> lines = Files.lines(messageLog, ISO_8859_1)) {
-      lines
-          .filter(line -> line.contains("\u000135=8\u0001") || line.contains("\u000135=D\u0001"))
-          .map(line -> new VenueReport(session.parseFields(line)))
-          .forEach(report -> addLoggedOrder(report, firstDay, lastDays));
-    }
+    forEachLoggedReport(messageLog, session, report -> addLoggedOrder(report, firstDay, lastDays));
     lastDays.forEach((entry, day) -> closedOrders.addEntry(day, entry.book(), entry.key()));
     closedOrders.writeEntries();
   }
@@ -100,17 +96,36 @@ final class StoreMigration {
     }
   }
 
+  /** Passes each ExecutionReport and NewOrderSingle to {@code action}, oldest first. */
+  static void forEachLoggedReport(Path messageLog, FixSession session, Consumer<VenueReport> action)
+      throws IOException {
+    if (!Files.exists(messageLog)) {
+      return;
+    }
+    try (Stream<String> lines = Files.lines(messageLog, ISO_8859_1)) {
+      lines
+          .filter(line -> line.contains("\u000135=8\u0001") || line.contains("\u000135=D\u0001"))
+          .forEach(line -> {
+            try {
+              action.accept(new VenueReport(session.parseFields(line)));
+            } catch (IllegalArgumentException | DateTimeParseException _) {
+              // A truncated or garbled line was not booked.
+            }
+          });
+    }
+  }
+
+  static LocalDate parseSendingDay(VenueReport report) {
+    String date = report.fields().getValue(SendingTime.FIELD).split("-", -1)[0];
+    return LocalDate.parse(date, DateTimeFormatter.BASIC_ISO_DATE);
+  }
+
   private static void addLoggedOrder(
       VenueReport report, long firstDay, Map<ClosedOrderLog.Entry, LocalDate> lastDays) {
-    try {
-      Long book = report.findBook();
-      String date = report.fields().getValue(SendingTime.FIELD).split("-", -1)[0];
-      LocalDate day = LocalDate.parse(date, DateTimeFormatter.BASIC_ISO_DATE);
-      if (book != null && day.toEpochDay() >= firstDay) {
-        lastDays.put(new ClosedOrderLog.Entry(book, report.getOrderKey()), day);
-      }
-    } catch (IllegalArgumentException | DateTimeParseException _) {
-      // A truncated or garbled line was not booked.
+    Long book = report.findBook();
+    LocalDate day = parseSendingDay(report);
+    if (book != null && day.toEpochDay() >= firstDay) {
+      lastDays.put(new ClosedOrderLog.Entry(book, report.getOrderKey()), day);
     }
   }
 

@@ -1,6 +1,8 @@
 package io.stategrid.fix;
 
 import io.stategrid.risk.OrderState;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,9 @@ final class TrackedOrder {
   /** As in {@link OrderState#venueOrderId}. */
   volatile long venueOrderId;
 
+  /** The fixed-point Price of the order or of its last report, or 0 if it is unknown. */
+  volatile long limitPrice;
+
   /** The OrderID that its pending status request names beside the ClOrdID, or null. */
   volatile @Nullable String requestedOrderId;
 
@@ -56,6 +61,9 @@ final class TrackedOrder {
 
   /** How many status requests this process has transmitted for the order. */
   final AtomicInteger requestCount = new AtomicInteger();
+
+  /** The ClOrdID of each of those requests that has had no reply. */
+  final Queue<String> requestedClientIds = new ConcurrentLinkedQueue<>();
 
   /** An upper bound for the outstanding replies to requests from before the order was sent anew. */
   final AtomicInteger staleReplyCount = new AtomicInteger();
@@ -86,6 +94,7 @@ final class TrackedOrder {
         new TrackedOrder(
             key, book, state.instrument(), state.side() > 0, state.reserved(), Stage.SENT);
     order.venueOrderId = state.venueOrderId();
+    order.limitPrice = state.limitPrice();
     String clientOrderId = state.clientOrderId();
     if (!clientOrderId.isEmpty()) {
       order.clientOrderId = clientOrderId;

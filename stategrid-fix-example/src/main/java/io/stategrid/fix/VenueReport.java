@@ -293,6 +293,11 @@ record VenueReport(FixFields fields) {
     return fields.getCode(ExecType.FIELD) == ExecType.REPLACED && !isResent() && hasLeaves();
   }
 
+  /** Returns whether the report is a current replacement or restatement, and the order works. */
+  boolean isChangeOfWorkingOrder() {
+    return getType() == ReportType.STATUS && !isStatusReply() && hasLeaves();
+  }
+
   /** Returns the ClOrdID that replaces the current one of {@code order}, or null. */
   @Nullable String findNewClientId(TrackedOrder order) {
     String originalId = fields.findValue(OrigClOrdID.FIELD);

@@ -5,7 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.fix.VenueModel.ModelOrder;
+import io.stategrid.risk.OrderArguments;
+import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.TradeArguments;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.logging.Logger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -131,10 +136,76 @@ class GatewayDropCopyTest extends VenueModelFixture {
     assertRefusingOrders();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void matchesTradeProcessorWithUnflaggedCopyOrHalts(boolean isCopyFirst, boolean hasOrderId)
+      throws Exception {
+    String trade = createExecution("F", 100, "17=t|32=100");
+    if (isCopyFirst) {
+      copySession.sendMessage("8", trade);
+      copySession.awaitProcessing();
+    }
+    TradeArguments call = createTradeArguments(100);
+    grid.update(
+        MODEL.getTradeProcessor(),
+        book,
+        hasOrderId ? call : new TradeArguments(INSTRUMENT, 100, PRICE, call.executionId(), ""));
+    copySession.sendMessage("8", trade);
+    copySession.awaitProcessing();
+    if (hasOrderId && isCopyFirst) {
+      assertTrading(100, 0);
+    } else {
+      assertTrue(getLimit().halted());
+    }
+  }
+
+  /** The call is for another day, or for an order that another process has reserved. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 20270107, ''",
+    "true, 20270107, ''",
+    "false, 20270108, b",
+    "true, 20270108, b"
+  })
+  void tradeProcessorBooksOtherFillThanOriginal(boolean isReportFirst, String date, String orderId)
+      throws Exception {
+    grid.update(RiskModel.RESERVE_ORDER, book, new OrderArguments(INSTRUMENT, 100, PRICE, "b"));
+    String trade = createExecution("F", 100, "17=t|32=100");
+    if (isReportFirst) {
+      sendReport(trade, session);
+    }
+    grid.update(
+        MODEL.getTradeProcessor(),
+        book,
+        new TradeArguments(INSTRUMENT, 100, PRICE, "FIX.4.4:APP->OTHER/" + date + "/t", orderId));
+    sendReport(trade, session);
+    assertTrading(200, orderId.isEmpty() ? 100 : 0);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "An original report leaves no row that another session's execution id finds",
-      withExceptions = AssertionFailedError.class)
+  void logsHaltByTradeProcessor() throws Exception {
+    String executionId = "FIX.4.4:APP->OTHER" + book + "/20270108/t";
+    CountDownLatch loggedHalt = new CountDownLatch(1);
+    Logger logger = Logger.getLogger("io.stategrid.risk.UnmatchedTrades");
+    logger.setFilter(entry -> {
+      if (entry.getMessage().contains(executionId)) {
+        loggedHalt.countDown();
+      }
+      return true;
+    });
+    try {
+      sendReport(createExecution("F", 100, "17=t|32=100"), copySession);
+      grid.update(
+          MODEL.getTradeProcessor(),
+          book,
+          new TradeArguments(INSTRUMENT, 100, PRICE, executionId, ""));
+      assertTrue(loggedHalt.await(30, TimeUnit.SECONDS));
+    } finally {
+      logger.setFilter(null);
+    }
+  }
+
+  @Test
   void tradeProcessorWithIdOfCopySessionBooksNoReportedTrade() throws Exception {
     sendReport(createExecution("F", 100, "17=t|32=100"), session);
     String sessionName = "FIX.4.4:GATEWAY->COPY" + book;
@@ -143,6 +214,16 @@ class GatewayDropCopyTest extends VenueModelFixture {
         book,
         new TradeArguments(
             INSTRUMENT, 100, PRICE, sessionName + "/20270108/t", sessionName + "/a"));
+    assertTrue(isRefusingOrders() || getQuantity(INSTRUMENT) == 100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "With another price, the call equals another trade with a reused ExecID",
+      withExceptions = AssertionFailedError.class)
+  void tradeProcessorWithOtherPriceBooksNoCopiedTrade() throws Exception {
+    sendReport(createExecution("F", 100, "17=t|32=100|31=0.99"), copySession);
+    grid.update(MODEL.getTradeProcessor(), book, createTradeArguments(100));
     assertTrue(isRefusingOrders() || getQuantity(INSTRUMENT) == 100);
   }
 

@@ -20,6 +20,155 @@ import org.opentest4j.AssertionFailedError;
 
 /** Each report finds its own order, and is a duplicate only of itself. */
 class GatewayIdentityTest extends VenueModelFixture {
+  @ParameterizedTest
+  @CsvSource({"100, 3, 3, 270", "-100, 3, 3, 270", "-100, 0.5, 0.75, 90"})
+  void reservesPriceThatFillReportsFirst(
+      long quantity, double price, double tradePrice, long expectedAmount) throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", quantity);
+    session.requestHandler =
+        request -> model.sendReport(order, "I", "44=" + price + "|790=" + request.get(790));
+    model.fillOrder(order, 10, "44=" + price + "|31=" + tradePrice);
+    assertTrading(quantity / 10, expectedAmount);
+    OrderState state =
+        grid.get(OrderState.OPEN_TABLE, book, venue.getGatewaySessionId() + "/a").getValueOrThrow();
+    assertEquals(Math.round(price * PRICE), state.limitPrice());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"37=NONE|39=8|103=5", "37=NONE|39=8|103=5|790=", "39=4", "38=50|151=50"})
+  void statusOfReplacedClientIdReleasesNothing(String overrides) throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder("m", book, 50);
+    session.awaitProcessing();
+    session.requestHandler =
+        request ->
+            model.sendReport(
+                order,
+                "I",
+                "790="
+                    + request.get(790)
+                    + (request.get(11).equals("m") ? "|11=m|151=0|" + overrides : ""));
+    breakConnection();
+    order.quantity = 100;
+    model.replaceOrder(order, "r", "");
+    restoreConnection();
+    assertTrading(0, 100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "true, 10"})
+  void replacedForeignOrderResumesAfterDoneForDay(boolean isAcknowledged, long firstDayQuantity)
+      throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder("m", book, 100);
+    model.replaceOrder(order, "r", "");
+    if (firstDayQuantity > 0) {
+      model.fillOrder(order, firstDayQuantity, "");
+    }
+    model.endOrder(order, "3", "");
+    model.advanceDay();
+    order.finalStatus = null;
+    order.filledQuantity = 0;
+    if (isAcknowledged) {
+      model.sendReport(order, "0", "");
+    }
+    model.fillOrder(order, 40, "");
+    session.sendMessage("0", "", _ -> "");
+    assertTrading(firstDayQuantity + 40, 60);
+  }
+
+  @Test
+  void haltsBothBooksIfReplacementChangesAccount() throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder("m", book, 100);
+    order.book = createOtherBook();
+    model.replaceOrder(order, "r", "");
+    assertRefusingOrders();
+    assertTrue(getLimit(order.book).halted());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reservesReplacementThatIsReportedAsNewOrder(boolean isCanceledFirst) throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder("m", book, 10);
+    if (isCanceledFirst) {
+      model.endOrder(order, "4", "");
+    }
+    model.sendReport(model.createOrder("r", book, 100), "0", "41=m");
+    if (!isCanceledFirst) {
+      model.endOrder(order, "4", "");
+    }
+    assertTrading(0, 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "D"})
+  void renewalsWithNewOrderIdsKeepOneOrder(String firstType) throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder("m", book, 100);
+    for (String type : List.of(firstType, "D")) {
+      model.endOrder(order, "3", "");
+      model.advanceDay();
+      order.finalStatus = null;
+      order.orderId += "n";
+      model.sendReport(order, type, "");
+      model.fillOrder(order, 20, "");
+      session.awaitProcessing();
+    }
+    assertTrading(40, 60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstFillOnLaterDayKeepsLimitPrice(boolean isDoneForDay) throws Exception {
+    startGateway();
+    ModelOrder order = model.createOrder("m", book, 100);
+    model.sendReport(order, "0", "44=3");
+    if (isDoneForDay) {
+      model.sendReport(order, "3", "44=3|39=3");
+    }
+    model.advanceDay();
+    model.fillOrder(order, 10, "44=|31=2");
+    assertTrading(10, 270);
+  }
+
+  @Test
+  void fillsWithoutNewPriceRequestNoStatus() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", -100);
+    model.fillOrder(order, 10, "31=2");
+    model.fillOrder(order, 10, "31=2|44=");
+    model.replaceOrder(order, "r", "44=3");
+    model.fillOrder(order, 10, "31=3|44=3");
+    assertTrading(-30, 210);
+    assertTrue(session.receivedMessages.stream().noneMatch(message -> message.containsKey(790)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void detectsLostFillOfOpenOrdersWithEqualKeysInTwoBooks(boolean isRestarted, boolean isOwnFill)
+      throws Exception {
+    startGateway();
+    ModelOrder foreignOrder = model.acceptOrder("a", createOtherBook(), 100);
+    model.fillOrder(foreignOrder, 100, "17=t");
+    session.awaitProcessing();
+    ModelOrder ownOrder = placeOrder("a", 100);
+    model.bustTrade(foreignOrder, "t", 100, "");
+    session.awaitProcessing();
+    if (isRestarted) {
+      restartGateway();
+    }
+    assertTrading(0, 100);
+    assertEquals(0, getLimit(foreignOrder.book).unreconciledOrderCount());
+    ModelOrder filledOrder = isOwnFill ? ownOrder : foreignOrder;
+    filledOrder.filledQuantity = 40;
+    session.sendMessage("0", "", _ -> "");
+    session.awaitProcessing();
+    assertEquals(1, getLimit(filledOrder.book).unreconciledOrderCount());
+  }
+
   @Test
   void bustOfClosedOrderWithOtherAccountGoesToOrdersBook() throws Exception {
     startGateway();

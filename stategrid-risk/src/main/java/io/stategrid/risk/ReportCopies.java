@@ -17,6 +17,7 @@ final class ReportCopies {
    * whose key also has a session id holds only the {@code sequence} of which that session has had a
    * copy. Further rows are those of {@link UnmatchedTrades} and of {@link #replaceQuantity}.
    *
+   * @param sessionId 0 for a call of the trade processor
    * @param reserved whether its session placed the order
    * @param sequence the book's update counter at that report
    * @param quantity an amended trade's signed quantity in its position
@@ -36,6 +37,13 @@ final class ReportCopies {
 
     boolean hasOrderId(long otherId) {
       return venueOrderId != 0 && venueOrderId == otherId;
+    }
+
+    /** Compares an unmatched trade with another one, if neither is marked as a drop copy. */
+    boolean canBeSameTrade(int otherDay, long otherOrderId, boolean isOtherReserved) {
+      return tradeDay == otherDay
+          && !hasOtherOrderId(otherOrderId)
+          && !(reserved && isOtherReserved);
     }
   }
 
@@ -101,10 +109,12 @@ final class ReportCopies {
       // The trade processor has booked the trade under another session's id.
       if (!first.exists()
           && !unmatched.getBoolean(DROP_COPY)
+          && unmatched.getLong(SESSION_ID) == 0
           && unmatched.getLong(SEQUENCE) != sequence) {
         if (unmatched.getInt(TRADE_DAY) == tradeDay && unmatched.get().hasOrderId(venueOrderId)) {
           first.set(unmatched.get());
-        } else if (isDropCopy) {
+        } else if (isDropCopy
+            || unmatched.get().canBeSameTrade(tradeDay, venueOrderId, isReserved)) {
           return RiskStatus.EXECUTION_ID_REUSED;
         }
       }
@@ -134,9 +144,9 @@ final class ReportCopies {
     first.setBoolean(DROP_COPY, isDropCopy);
     first.setBoolean(RESERVED, isReserved);
     first.setLong(SEQUENCE, sequence);
-    if (unmatched != null && isDropCopy) {
+    if (unmatched != null && (isDropCopy || sessionId != 0)) {
       unmatched.set(
-          new FirstReport(sessionId, tradeDay, true, isReserved, sequence, 0, venueOrderId));
+          new FirstReport(sessionId, tradeDay, isDropCopy, isReserved, sequence, 0, venueOrderId));
     }
     return RiskStatus.APPLIED;
   }

@@ -28,7 +28,9 @@ final class ReportedOrders {
       // The trades that a bust or a correction follows are older than any stored state.
       order.setBoolean(COUNTED, type != ReportType.BUST && type != ReportType.CORRECTION);
     } else if (isRestart(order, report)) {
-      initializeState(context, order, report);
+      if (!isFillWithinTerms(order, report)) {
+        initializeState(context, order, report);
+      }
       setFilledQuantity(order, 0);
       order.setBoolean(ACKNOWLEDGED, false);
       order.setBoolean(OrderState.RESTARTED, true);
@@ -198,6 +200,20 @@ final class ReportedOrders {
       long markPrice = context.getRow(Position.TABLE, instrument).getLong(Position.MARK_PRICE);
       order.setLong(OrderState.PRICE, Math.max(1, Math.absExact(markPrice)));
     }
+  }
+
+  /** Returns whether a trade, whose order price may be unknown, fits an order that can work. */
+  private static boolean isFillWithinTerms(Row<OrderState> order, Value<ReportArguments> report) {
+    long price = report.getLong(ReportArguments.TRADE_PRICE);
+    long limitPrice = order.getLong(OrderState.LIMIT_PRICE);
+    boolean isBuy = report.getBoolean(ReportArguments.BUY);
+    return report.getEnum(ReportArguments.TYPE) == ReportType.TRADE
+        && price == report.getLong(ReportArguments.ORDER_PRICE)
+        && (order.getLong(LEAVES) > 0 || order.getBoolean(OrderState.DONE_FOR_DAY))
+        && report.getLong(ReportArguments.INSTRUMENT) == order.getLong(OrderState.INSTRUMENT)
+        && isBuy == (order.getInt(SIDE) > 0)
+        && limitPrice != 0
+        && (isBuy ? price <= limitPrice : price >= limitPrice);
   }
 
   private static void setVenueOrderId(Row<OrderState> order, Value<ReportArguments> report) {

@@ -218,12 +218,12 @@ public final class RiskModel {
     fillProcessor =
         Processor.of("risk.fill", 2, FillArguments.class, RiskResult.class, positions::applyFill);
     tradeProcessor =
-        Processor.of("risk.trade", 2, TradeArguments.class, RiskResult.class, trades::applyTrade);
+        Processor.of("risk.trade", 3, TradeArguments.class, RiskResult.class, trades::applyTrade);
     bustProcessor =
         Processor.of("risk.bust", 2, TradeArguments.class, RiskResult.class, trades::applyBust);
     reportProcessor =
         Processor.of(
-            "risk.report", 1, ReportArguments.class, ReportResult.class, reports::applyReport);
+            "risk.report", 2, ReportArguments.class, ReportResult.class, reports::applyReport);
     tables =
         List.of(
             Position.TABLE,

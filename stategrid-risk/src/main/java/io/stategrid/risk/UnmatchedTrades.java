@@ -4,6 +4,7 @@ import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Value;
 import io.stategrid.risk.ReportCopies.FirstReport;
+import java.lang.System.Logger.Level;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
@@ -15,9 +16,10 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Matches a call of the trade processor with a drop copy, whose execution id names another session.
- * Whichever is booked first leaves a row in {@link ReportCopies#TABLE} until its counterpart or its
- * original report arrives. The key has the ExecID, the instrument, the quantity and the price.
+ * Matches a call of the trade processor with a report whose execution id names another session.
+ * Whichever is booked first leaves a row in {@link ReportCopies#TABLE} until its counterpart or a
+ * second session's report arrives. The key has the ExecID, the instrument, the quantity and the
+ * price.
  */
 final class UnmatchedTrades {
   /** {@code SESSION/TradeDate/ExecID}, where the session and the ExecID may contain slashes. */
@@ -26,9 +28,8 @@ final class UnmatchedTrades {
   private UnmatchedTrades() {}
 
   /**
-   * Returns the update in which a drop copy has booked the trade, or else {@code sequence}. Without
-   * the same OrderID and day, the copy may be another trade, which halts the book unless both
-   * differ.
+   * Returns the update in which a report has booked the trade, or else {@code sequence}. Without
+   * the same OrderID and day, the report may be another trade, which halts the book.
    */
   static long claimTrade(ProcessorContext context, Value<TradeArguments> trade, long sequence) {
     Matcher id = parseId(StringKeys.copyKey(trade, TradeArguments.EXECUTION_ID));
@@ -39,14 +40,15 @@ final class UnmatchedTrades {
     Row<FirstReport> row =
         getRow(context, id, values.instrument(), values.quantity(), values.price());
     int tradeDay = parseDay(context, id.group(1));
-    long venueOrderId =
-        values.orderId().isEmpty()
-            ? 0
-            : OrderRows.getState(context, values.orderId()).getLong(OrderState.VENUE_ORDER_ID);
+    Row<OrderState> order =
+        values.orderId().isEmpty() ? null : OrderRows.getState(context, values.orderId());
+    long venueOrderId = order == null ? 0 : order.getLong(OrderState.VENUE_ORDER_ID);
+    boolean isReserved = order != null && order.getBoolean(OrderState.RESERVED);
     FirstReport copy = row.exists() ? row.get() : null;
     if (copy != null
-        && copy.dropCopy()
-        && (copy.tradeDay() == tradeDay || !copy.hasOtherOrderId(venueOrderId))) {
+        && (copy.dropCopy()
+            ? copy.tradeDay() == tradeDay || !copy.hasOtherOrderId(venueOrderId)
+            : copy.sessionId() != 0 && copy.canBeSameTrade(tradeDay, venueOrderId, isReserved))) {
       if (copy.tradeDay() == tradeDay && copy.hasOrderId(venueOrderId)) {
         row.delete();
         return copy.sequence();
@@ -55,9 +57,10 @@ final class UnmatchedTrades {
       if (limit.exists()) {
         limit.setBoolean(BookLimit.HALTED, true);
         BookRows.writeLimitSequence(limit, sequence);
+        logHalt(context.getRoutingKey(), values);
       }
     }
-    row.set(new FirstReport(0, tradeDay, false, false, sequence, 0, venueOrderId));
+    row.set(new FirstReport(0, tradeDay, false, isReserved, sequence, 0, venueOrderId));
     return sequence;
   }
 
@@ -74,6 +77,18 @@ final class UnmatchedTrades {
             report.getLong(ReportArguments.INSTRUMENT),
             report.getBoolean(ReportArguments.BUY) ? quantity : -quantity,
             report.getLong(ReportArguments.TRADE_PRICE));
+  }
+
+  /** Uses another thread, because a blocked log would block the member. */
+  private static void logHalt(long book, TradeArguments trade) {
+    Thread.startVirtualThread(() ->
+        System.getLogger(UnmatchedTrades.class.getName())
+            .log(
+                Level.ERROR,
+                "halting book="
+                    + book
+                    + ": a report with another execution id may have booked trade="
+                    + trade));
   }
 
   /** Returns null for an id of another form, and allocates only for that of a FIX session. */

@@ -23,7 +23,12 @@ public final class PositionWriter {
 
   /** Formats a fixed-point amount. With all four decimal places, it is never ambiguous. */
   public static String formatAmount(long amount) {
-    return BigDecimal.valueOf(amount, RiskModel.DECIMAL_PLACES).toPlainString();
+    return toDecimal(amount).toPlainString();
+  }
+
+  /** Converts a fixed-point {@code amount} to whole units. */
+  public static BigDecimal toDecimal(long amount) {
+    return BigDecimal.valueOf(amount, RiskModel.DECIMAL_PLACES);
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.stategrid.cli.operator;
 
 import static io.stategrid.cli.csv.PositionWriter.formatAmount;
+import static io.stategrid.cli.csv.PositionWriter.toDecimal;
 
 import io.stategrid.Grid;
 import io.stategrid.ReadStatus;
@@ -12,6 +13,7 @@ import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -102,12 +104,12 @@ public final class GetCommand extends ClusterCommand {
               .formatted(limit.unreconciledOrderCount())
           + ", or a gateway awaits reports";
     }
-    long exposure = exposureRow.getLong(BookExposure.EXPOSURE);
-    long unused = limit.limit() - Math.max(0, limit.used());
+    BigDecimal exposure = toDecimal(exposureRow.getLong(BookExposure.EXPOSURE));
+    BigDecimal unused = toDecimal(limit.limit()).subtract(toDecimal(Math.max(0, limit.used())));
     return "buy_headroom=%s sell_headroom=%s"
         .formatted(
-            formatAmount(unused - exposure - limit.openBuyAmount()),
-            formatAmount(unused + exposure - limit.openSellAmount()));
+            unused.subtract(exposure).subtract(toDecimal(limit.openBuyAmount())).toPlainString(),
+            unused.add(exposure).subtract(toDecimal(limit.openSellAmount())).toPlainString());
   }
 
   /** Returns a suffix for each instrument. Only a processor knows a mark's age. */

@@ -158,6 +158,20 @@ class ClusterCommandsTest {
   }
 
   @Test
+  void getShowsHeadroomAboveLargestAmount() {
+    Grid grid = cluster.members.getMember(0);
+    grid.update(RiskModel.CREATE_BOOK, BOOK, new AmountArguments(Long.MAX_VALUE));
+    grid.update(
+        OperatedCluster.MODEL.getTradeProcessor(),
+        BOOK,
+        new TradeArguments(7, 200, 1_0000, "e", ""));
+
+    cluster
+        .runCommand("get", BOOK)
+        .assertMatches(0, "buy_headroom=922337203685277.5807 sell_headroom=922337203685677.5807");
+  }
+
+  @Test
   void getExplainsWhyBookCannotTrade() {
     Grid grid = cluster.members.getMember(0);
     cluster.runCommand("get", BOOK).assertMatches(1, "rejected, because the book has no limit");

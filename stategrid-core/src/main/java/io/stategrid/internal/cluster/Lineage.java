@@ -105,7 +105,15 @@ record Lineage(
 
   /** Returns whether a replica's directory that restarts with {@code startVersion} is old. */
   boolean isOldCopy(long startVersion) {
-    return startVersion > 0 && startVersion < savedVersion;
+    return isOldCopy(startVersion, 0);
+  }
+
+  /**
+   * The same for a directory whose previous process has reported that it synced {@code
+   * reportedVersion}.
+   */
+  boolean isOldCopy(long startVersion, long reportedVersion) {
+    return startVersion > 0 && startVersion < Math.max(savedVersion, reportedVersion);
   }
 
   /** Returns the predecessor of {@code version}, or version 0 if its term is not listed. */

@@ -80,6 +80,9 @@ final class OldDirectoryCheck {
         holder == null || holder.memberId() == replica.memberId()
             ? null
             : detector.findHeartbeat(holder.memberId());
-    return heartbeat != null && lineage.isOldCopy(heartbeat.startVersion());
+    // An absent replica of any partition keeps the lineage's savedVersion from rising.
+    Heartbeat predecessor = detector.findHeartbeat(replica.memberId());
+    long reportedVersion = predecessor == null ? 0 : predecessor.savedVersion();
+    return heartbeat != null && lineage.isOldCopy(heartbeat.startVersion(), reportedVersion);
   }
 }

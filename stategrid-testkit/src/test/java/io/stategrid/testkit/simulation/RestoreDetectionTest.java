@@ -17,9 +17,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
+import org.opentest4j.AssertionFailedError;
 
 /** A member with a later state reveals a restore, whatever the order of starts and messages. */
 class RestoreDetectionTest {
@@ -233,6 +236,67 @@ class RestoreDetectionTest {
       startOnBackups(grid, backups, Duration.ZERO);
 
       assertRollbackIsDetected(grid, replicas);
+    }
+  }
+
+  @Test
+  void currentVoterRevealsOldReplicasWhileAnotherPartitionIsUnavailable() {
+    assertRestoreIsDetectedDuringOutage(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the state has one savedVersion, which an absent replica keeps from rising",
+      withExceptions = AssertionFailedError.class)
+  void restartedVoterRevealsOldReplicasWhileAnotherPartitionIsUnavailable() {
+    assertRestoreIsDetectedDuringOutage(true);
+  }
+
+  private void assertRestoreIsDetectedDuringOutage(boolean haveVotersRestarted) {
+    try (CounterCluster grid = createCluster(1, 7)) {
+      grid.addVoterProcesses();
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      List<SimulatedProcess> nonReplicas = grid.getNonReplicas();
+      grid.getPrimary().getClusterStatus().partitions().stream()
+          .map(partition ->
+              Stream.of(partition.primaryMemberId(), partition.backupMemberIds().getFirst())
+                  .map(grid.cluster::findProcess)
+                  .toList())
+          .filter(nonReplicas::containsAll)
+          .findFirst()
+          .orElseThrow()
+          .forEach(SimulatedProcess::kill);
+      grid.cluster.runFor(Duration.ofSeconds(20));
+      List<SimulatedProcess> replicas = grid.getReplicas();
+      var backups = copyDisks(grid, replicas);
+      updateAndAgeBackups(grid);
+      List<SimulatedProcess> restartedVoters = haveVotersRestarted ? grid.getVoters() : List.of();
+      replicas.forEach(SimulatedProcess::kill);
+      restartedVoters.forEach(SimulatedProcess::kill);
+
+      startOnBackups(grid, backups, Duration.ZERO);
+      restartedVoters.stream().filter(voter -> !voter.isRunning()).forEach(SimulatedProcess::start);
+
+      assertRollbackIsDetected(grid, replicas);
+    }
+  }
+
+  @Test
+  void oneOldDirectoryIsNoRollbackAfterLongAbsenceOfOtherReplicas() {
+    try (CounterCluster grid = createCluster(1, 7)) {
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      List<SimulatedProcess> replicas = grid.getReplicas();
+      var backups = copyDisks(grid, replicas.subList(2, 3));
+      grid.assertIncrementReturns(grid.getPrimary(), 1);
+      replicas.subList(0, 2).forEach(SimulatedProcess::kill);
+      grid.cluster.runFor(BACKUP_AGE);
+      replicas.getLast().kill();
+
+      startOnBackups(grid, backups, Duration.ZERO);
+      replicas.subList(0, 2).forEach(SimulatedProcess::start);
+
+      grid.cluster.awaitHealth();
+      grid.assertEveryCopyHolds(1);
     }
   }
 

@@ -10,5 +10,9 @@
 - **Fix:** None. Set `net.core.wmem_max` as the manual says; members warn below 4 MiB.
 - **Untried:** After `EAGAIN`, limiting the datagrams to addresses that have been silent. A peer may answer from another address, and a
   long message needs all its datagrams. A second socket for silent peers would change the port to which they reply.
+  A further socket on the same port (`SO_REUSEPORT`, with a filter that gives all input to the first) would not, but no test without
+  network namespaces would reach it.
+- **Traffic:** In the simulator, an idle member sends the two hosts about 2,000 packets per second until their removal. That fills the buffer in about
+  0.3 s, so a limit that starts when a member is shown as down would come too late.
 - **Test:** `SecondCrashTest.packetsToTwoDeadHostsFitIntoDefaultSendBuffer` is expected to fail. It counts simulated packets, since
   the kernel's part needs network namespaces.

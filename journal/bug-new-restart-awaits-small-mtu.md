@@ -11,4 +11,5 @@
 - **Wrong guess:** That dropping long packets suffices on real processes. With 240 partitions the host was removed, presumably since its heartbeats
   were long too, and restarts worked. It had to lose its roles to packet loss first.
 - **Test:** `DegradedHostTest.votersRestartWhileThirdVoterDropsLongPackets`, which was expected to fail, and `oneVoterRestartsBesideDegradedHost`.
+  `votersRestartBesideSmallMtuWithStateAbove64KiB` is expected to fail.
   On real processes, a restart had not joined after 20 s before the fix (1 run). With it, 6 restarts in 2 runs joined in 2.0 to 3.2 s.

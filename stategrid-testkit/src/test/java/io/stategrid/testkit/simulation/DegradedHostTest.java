@@ -12,6 +12,7 @@ import io.stategrid.MemberProblem;
 import io.stategrid.Outcome;
 import io.stategrid.PartitionInfo;
 import io.stategrid.Row;
+import io.stategrid.Table;
 import io.stategrid.internal.protocol.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,12 +20,14 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** A host that still answers heartbeats, but whose link or disk cannot do an owner's work. */
@@ -287,6 +290,19 @@ class DegradedHostTest {
   }
 
   @Test
+  void votersRestartBesideSmallMtuWithHundredsOfTables() {
+    restartBesideSmallMtu(300);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N123: a cluster state above 64 KiB is not sent in short packets",
+      withExceptions = AssertionError.class)
+  void votersRestartBesideSmallMtuWithStateAbove64KiB() {
+    restartBesideSmallMtu(1_000);
+  }
+
+  @Test
   void clusterOfThreeSurvivesCrashJustAfterAnotherLinkWasRepaired() {
     try (CounterCluster grid = new CounterCluster(3)) {
       grid.cluster.runFor(Duration.ofSeconds(1));
@@ -496,6 +512,18 @@ class DegradedHostTest {
       CounterCluster.dropMessages(degraded);
 
       grid.assertIncrementReturns(others.getFirst(), 1);
+    }
+  }
+
+  private static void restartBesideSmallMtu(int tableCount) {
+    List<Table<CounterCluster.Counter>> tables =
+        IntStream.range(0, tableCount)
+            .mapToObj(index -> Table.of("t%059d".formatted(index), CounterCluster.Counter.class))
+            .toList();
+    try (CounterCluster grid =
+        new CounterCluster(1, 3, builder -> tables.forEach(builder::addTable))) {
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      restartAndAwaitJoin(grid, degradeHostAndAssertUpdatesApply(grid, LinkFault.SMALL_MTU, 0));
     }
   }
 

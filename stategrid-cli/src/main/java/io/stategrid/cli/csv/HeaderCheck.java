@@ -55,11 +55,11 @@ final class HeaderCheck {
   private static final Pattern CURRENCY_MULTIPLE =
       Pattern.compile(
           """
-          (?ix) (?:\\bin\\h+|\\()
+          (?ix) (?:\\bin\\h+ | \\((?=(?:(?:%1$s)\\h?%2$s | %2$s\\h?(?:%1$s))\\))) (?!all|top)
           (?: (?<prefix>%1$s) \\h? %2$s (?!\\h+(?:rows|lines|records|positions|books)\\b)
             | %2$s \\h* (?:(?<suffix>%1$s)|[),]|$))
           """
-              .formatted("\\p{L}++|\\p{Sc}", "1(?:[,.'\\h]?000)++(?![,.']?\\d)"));
+              .formatted("\\p{L}++|\\p{Sc}", "1(?:(?:,\\h|[,.'\\h])?000)++(?![,.']?\\d)"));
 
   /** Says what the figures are stated in. Like a column, that is understood or refused. */
   private static final Pattern UNIT_STATEMENT =
@@ -199,7 +199,7 @@ final class HeaderCheck {
     if (factor.find()) {
       throw createUnitError(factor.group());
     }
-    checkCurrencyMultiples(String.join(",", fields));
+    checkCurrencyMultiples(String.join(", ", fields));
     // A file name is no sentence, so statements are read as written.
     for (Matcher statement = UNIT_STATEMENT.matcher(String.join(" ", rawFields));
         statement.find(); ) {

@@ -92,6 +92,8 @@ class PositionReaderTest {
         "in 1 000 EUR",
         "in 1\u202f000 \u20ac",
         "in 1'000",
+        "in CHF 1'000,31.12.2026",
+        "in 1'000,2027-01-08",
         "in CHF 1'000 31.12.2026",
         "in CHF 1,000",
         "in Euro 1.000.000",
@@ -247,6 +249,12 @@ class PositionReaderTest {
         "Positions in USD 1000 rows",
         "Positions in USD,1000",
         "Positions in RUI 1000",
+        "Positions in top 1000 stocks",
+        "US equities (Top 1000)",
+        "Positions in all 1000 accounts",
+        "Positions of books (1000, 1001, 1002)",
+        "Default limit (USD 1,000,000 per book)",
+        "Rasmore Capital (1000000)",
         "All values in EUR Page 1 of 1"
       })
   void readsFileBelowTitleWithoutScale(String title) throws IOException {

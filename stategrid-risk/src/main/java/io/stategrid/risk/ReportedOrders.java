@@ -235,28 +235,17 @@ final class ReportedOrders {
         && (type == ReportType.STATUS || Math.absExact(price) > order.getLong(OrderState.PRICE))) {
       if (isStatus || price != report.getLong(ReportArguments.TRADE_PRICE)) {
         OrderRows.changePrice(order, price);
-      } else if (type == ReportType.TRADE && isForOrder(order, report)) {
-        applyTradePrice(order, price);
+      } else if (type == ReportType.TRADE
+          && isForOrder(order, report)
+          && order.getLong(OrderState.LIMIT_PRICE) != 0) {
+        // The order may have this price now, or still its stored limit price.
+        order.setLong(OrderState.PRICE, Math.absExact(price));
       }
     }
     order.setBoolean(OrderState.DONE_FOR_DAY, report.getBoolean(ReportArguments.DONE_FOR_DAY));
     if (!isStatusReply(report)) {
       order.setInt(
           REPORT_DAY, Math.max(order.getInt(REPORT_DAY), report.getInt(ReportArguments.TRADE_DAY)));
-    }
-  }
-
-  /**
-   * Reserves a limit order at {@code price}, which may be its new price. Only a worse price
-   * replaces the limit price, because a better one may be a price improvement.
-   */
-  private static void applyTradePrice(Row<OrderState> order, long price) {
-    long limitPrice = order.getLong(OrderState.LIMIT_PRICE);
-    if (limitPrice != 0) {
-      order.setLong(OrderState.PRICE, Math.absExact(price));
-      OrderRows.changePrice(
-          order,
-          order.getInt(SIDE) > 0 ? Math.max(price, limitPrice) : Math.min(price, limitPrice));
     }
   }
 

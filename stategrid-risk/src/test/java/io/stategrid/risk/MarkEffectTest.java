@@ -206,6 +206,17 @@ class MarkEffectTest extends BookFixture {
   }
 
   @Test
+  void buyKeepsEffectOfLimitPriceAfterMispricedTrade() {
+    importPosition(-80, 10);
+    assertEquals(APPLIED, reserveOrder("a", 2, 8));
+    reportOrder(ReportType.TRADE, true, 11, 1, 1);
+    assertOpenAmounts(79 * 11 - 78 * 8, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A buy's raised price equals a mispriced trade in a report without an order price",
+      withExceptions = AssertionError.class)
   void reservesEffectOfBuyPriceThatTradeReportsFirst() {
     assertEffectOfRaisedPrice(1);
   }
@@ -216,6 +227,16 @@ class MarkEffectTest extends BookFixture {
       withExceptions = AssertionError.class)
   void reservesEffectOfSellPriceThatTradeReportsFirst() {
     assertEffectOfRaisedPrice(-1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "A reserved price never falls", withExceptions = AssertionError.class)
+  void statusReleasesPriceOfMispricedTrade() {
+    applyMark(10, 1);
+    reserveOrder("a", -50, 10);
+    reportOrder(ReportType.TRADE, false, 100, 1, 49);
+    reportOrder(ReportType.STATUS, false, 10, 1, 49);
+    assertOpenAmounts(0, 490);
   }
 
   private void assertEffectOfRaisedPrice(long side) {

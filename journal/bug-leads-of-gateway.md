@@ -18,3 +18,6 @@ They come from independent model-run testing. Those that name no test were judge
 | A restart adopts stored orders as sent. | The message store does not show whether an order was transmitted, so a reset then halts its book. No limit is passed. |
 | A venue keeps rejecting the required status request of an open order. | Its book stays suspended, since a report may be missing. `CLOSE_ORDER` ends that. |
 | A killed gateway's reservation commits after its successor's scan. | Not reproduced. It would stay reserved until the next start or `CLOSE_ORDER`, and passes no limit. |
+| A Pending Replace with a higher `Price` is rejected. | Untried. That price stays the order's limit price until its next status, so a sell's effect on an unticked mark may be reserved too low. |
+| The alias row of an open order with a new `OrderID` expires after 7 days. | Untried. After a restart, its next report may start a second order. |
+| A `BusinessMessageReject` answers the status request for an order that was accepted and then rejected. | Untried. It stays reserved until `CLOSE_ORDER`, and passes no limit. |

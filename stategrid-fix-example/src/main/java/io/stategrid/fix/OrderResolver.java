@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.ClOrdID;
+import quickfix.field.ExecType;
 import quickfix.field.OrigClOrdID;
 
 /**
@@ -193,7 +194,7 @@ final class OrderResolver {
         !state.clientOrderId().isEmpty()
             && !state.clientOrderId().equals(report.fields().findValue(ClOrdID.FIELD));
     boolean isResumed =
-        state.doneForDay()
+        (state.doneForDay() || state.leavesQuantity() > 0)
             && !state.reserved()
             && isIdEqual
             && !isRenamed
@@ -221,12 +222,13 @@ final class OrderResolver {
     return isCompatible;
   }
 
-  private static boolean canStartOrder(VenueReport report, StoredState stored) {
-    // A renewal may have a new OrderID, and an unfilled order has no trades to keep apart.
-    if (report.isLeg()
-        || (stored.state().doneForDay()
-            && stored.state().tradeSequence() == 0
-            && stored.state().bookedQuantity() == 0)) {
+  private boolean canStartOrder(VenueReport report, StoredState stored) {
+    // A renewal may have a new OrderID.
+    boolean isRenewal =
+        stored.state().doneForDay()
+            && report.fields().getCode(ExecType.FIELD) == ExecType.RESTATED
+            && getOrder(stored).getRequestedId().equals(report.fields().findValue(ClOrdID.FIELD));
+    if (report.isLeg() || isRenewal) {
       return false;
     }
     if (report.isFirstReport()) {

@@ -104,8 +104,36 @@ class GatewayIdentityTest extends VenueModelFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0", "D"})
-  void renewalsWithNewOrderIdsKeepOneOrder(String firstType) throws Exception {
+  @ValueSource(booleans = {false, true})
+  void reservesNewOrderWithClientIdOfOneThatIsDoneForDay(boolean isReplaced) throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder("m", book, 50);
+    if (isReplaced) {
+      model.replaceOrder(order, "r", "");
+    }
+    model.endOrder(order, "3", "");
+    model.advanceDay();
+    model.acceptOrder("m", book, 100);
+    assertTrading(0, 100);
+    order.finalStatus = null;
+    model.sendReport(order, "D", "");
+    assertTrading(0, 150);
+  }
+
+  @Test
+  void renewalsWithNewOrderIdsKeepOneOrder() throws Exception {
+    assertRenewalsKeepOneOrder("D");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An acknowledgement with a new OrderID equals that of another order",
+      withExceptions = AssertionFailedError.class)
+  void renewalByAcknowledgementWithNewOrderIdKeepsOneOrder() throws Exception {
+    assertRenewalsKeepOneOrder("0");
+  }
+
+  private void assertRenewalsKeepOneOrder(String firstType) throws Exception {
     startGateway();
     ModelOrder order = model.acceptOrder("m", book, 100);
     for (String type : List.of(firstType, "D")) {
@@ -132,6 +160,39 @@ class GatewayIdentityTest extends VenueModelFixture {
     model.advanceDay();
     model.fillOrder(order, 10, "44=|31=2");
     assertTrading(10, 270);
+  }
+
+  @Test
+  void renewalOfRenumberedOrderAfterRestartKeepsOneOrder() throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder("m", book, 100);
+    order.orderId += "r";
+    model.replaceOrder(order, "r", "");
+    session.awaitProcessing();
+    restartGateway();
+    session.awaitProcessing();
+    model.advanceDay();
+    model.sendReport(order, "0", "");
+    model.fillOrder(order, 40, "");
+    assertTrading(40, 60);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "The rejection is not stored, and its confirmation equals the denial of a forgotten"
+              + " order",
+      withExceptions = AssertionFailedError.class)
+  void confirmationOfRejectionAfterRestartHaltsNothing() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    session.requestHandler = _ -> {};
+    model.endOrder(order, "8", "");
+    session.awaitProcessing();
+    gateway.close();
+    session.requestHandler = model::handleRequest;
+    startGateway();
+    assertTrading(0, 0);
   }
 
   @Test

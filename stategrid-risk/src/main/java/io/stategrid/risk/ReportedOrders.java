@@ -232,15 +232,9 @@ final class ReportedOrders {
     long price = report.getLong(ReportArguments.ORDER_PRICE);
     boolean isStatus = type == ReportType.STATUS || type == ReportType.DELAYED_STATUS;
     if (price != 0
+        && (isStatus || price != report.getLong(ReportArguments.TRADE_PRICE))
         && (type == ReportType.STATUS || Math.absExact(price) > order.getLong(OrderState.PRICE))) {
-      if (isStatus || price != report.getLong(ReportArguments.TRADE_PRICE)) {
-        OrderRows.changePrice(order, price);
-      } else if (type == ReportType.TRADE
-          && isForOrder(order, report)
-          && order.getLong(OrderState.LIMIT_PRICE) != 0) {
-        // The order may have this price now, or still its stored limit price.
-        order.setLong(OrderState.PRICE, Math.absExact(price));
-      }
+      OrderRows.changePrice(order, price);
     }
     order.setBoolean(OrderState.DONE_FOR_DAY, report.getBoolean(ReportArguments.DONE_FOR_DAY));
     if (!isStatusReply(report)) {

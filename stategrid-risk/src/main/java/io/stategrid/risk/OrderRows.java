@@ -97,7 +97,7 @@ final class OrderRows {
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     if (!limit.exists()) {
       // A write would create the book, with a limit of 0.
-      UnreservedOrders.recordOrder(context, order);
+      UnreservedOrders.recordOrder(context, orderId, order);
       return false;
     }
     long missingQuantity = Math.subtractExact(order.getLong(CUMULATIVE), order.getLong(BOOKED));

@@ -108,7 +108,8 @@ final class ReportProcessor {
       OrderRows.saveState(context, StringKeys.copyKey(report, ReportArguments.ORDER_ID), order);
       BookRows.writeLimitSequence(limit, sequence);
     } else if (status == RiskStatus.APPLIED) {
-      UnreservedOrders.recordOrder(context, order);
+      UnreservedOrders.recordOrder(
+          context, StringKeys.copyKey(report, ReportArguments.ORDER_ID), order);
     }
     Row<OrderState> savedOrder =
         OrderRows.getState(context, StringKeys.copyKey(report, ReportArguments.ORDER_ID));

@@ -50,6 +50,7 @@ class UnreservedOrderTest extends BookFixture {
     applyMark(10, 1);
     applyTrade("x", "", 80, 10);
     closeOrder("a");
+    book.advanceTime(Duration.ofDays(8));
     assertEquals(UNKNOWN_BOOK, reserveOrder("b", 1, 10));
     createBook();
     assertEquals(APPLIED, reserveAmount(LIMIT));
@@ -72,6 +73,15 @@ class UnreservedOrderTest extends BookFixture {
     book.putRecord(BookLimit.TABLE, BookLimit.KEY, null);
     createBook();
     assertEquals(APPLIED, reserveAmount(LIMIT));
+  }
+
+  @Test
+  void createsLimitAfterEndedOrderWithoutHaltOrScan() {
+    reportOrder(ReportType.STATUS, true, 10, 0, 90);
+    applyTrade("x", "a", 90, 10);
+    createBook();
+    assertEquals(0, book.getListedRowCount());
+    assertEquals(APPLIED, reserveAmount(100));
   }
 
   private void createBook() {

@@ -8,4 +8,4 @@
 - **Failed attempt:** The first pattern took "top 1000" and "all 1000" for currencies, and refused longer text in parentheses.
 - **What remains:** "CHF 1'000" without "in", "in CHF 1'000.00", "in CHF 1'000 Positions", and the spellings "Fr.", "US$" and "Swiss francs" still pass.
   "Desk 7 M EUR" passes, because it equally states an amount of 7 million. It is free text, as in [bug 35](bug-035-misread-files.md).
-- **Test:** `PositionReaderTest.refusesScaleAboveHeader`, `readsFileBelowTitleWithoutScale`.
+- **Test:** `PositionReaderTest.refusesScaleAboveHeader`, `readsFileBelowTitleWithoutScale`; `refusesCurrencyMultipleWithoutPreposition` is expected to fail.

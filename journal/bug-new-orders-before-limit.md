@@ -12,4 +12,4 @@
   Reading every order state blocked the primary for over 500 ms in a retest with 1,000,000 orders, so the limit was rejected.
 - **Cost:** Creating the limit of a book that has traded without orders visits the keys of its partition's closed orders once.
 - **What remains:** If an earlier release received the order, it halts nothing, and counts as an order only for 7 days.
-- **Test:** `UnreservedOrderTest`.
+- **Test:** `UnreservedOrderTest`; `haltsNewBookWithWorkingOrderThatEarlierReleaseStored` is expected to fail.

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The book receives executions and reports before it has a limit. */
 class UnreservedOrderTest extends BookFixture {
@@ -82,6 +83,18 @@ class UnreservedOrderTest extends BookFixture {
     createBook();
     assertEquals(0, book.getListedRowCount());
     assertEquals(APPLIED, reserveAmount(100));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a scan of all order states finds that order",
+      withExceptions = AssertionError.class)
+  void haltsNewBookWithWorkingOrderThatEarlierReleaseStored() {
+    reportOrder(ReportType.STATUS, true, 10, 0, 90);
+    book.putRecord(BookValuation.TABLE, "a", null);
+    book.putRecord(BookValuation.TABLE, BookValuation.KEY, null);
+    createBook();
+    assertEquals(HALTED, reserveOrder("b", 90, 10));
   }
 
   private void createBook() {

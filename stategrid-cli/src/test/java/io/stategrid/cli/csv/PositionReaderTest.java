@@ -107,6 +107,14 @@ class PositionReaderTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Bug 35: without a preposition, a scale equals an amount",
+      withExceptions = AssertionError.class)
+  void refusesCurrencyMultipleWithoutPreposition() {
+    refusesScaleAboveHeader("CHF 1'000");
+  }
+
+  @Test
   void refusesFileThatEndsWithinRow() throws IOException {
     String text = HEADER + "1,7,100,10.0000,5000.0000\n2,7,100,12";
     assertError(text, "line 3: the file ends within this row");

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,9 @@ final class FailoverPlanner {
    * than a short pause of the primary.
    */
   private static final long LAST_BACKUP_DELAY_NS = 100_000_000;
+
+  /** A proposed set whose backups need no long snapshot opens within this time. */
+  private static final long LOADING_BACKUP_TIMEOUT_NS = 250_000_000;
 
   private static final long SUPERSEDE_DELAY_NS = 20_000_000;
   private static final long STALL_TIMEOUT_NS = 3_000_000_000L;
@@ -145,8 +149,15 @@ final class FailoverPlanner {
         suspectedMemberIds.add(newest.primary().memberId());
       }
     }
-    return repaired == null && isMemberResponsive(newest.primary())
-        ? replaceBackups(partitionId, assignment, newest, delayNs)
+    if (repaired != null || !isMemberResponsive(newest.primary())) {
+      return repaired;
+    }
+    repaired = replaceBackups(partitionId, assignment, newest, delayNs);
+    return repaired == null
+            && proposalCount > 0
+            && proposalCount < MAX_STALLED_PROPOSAL_COUNT
+            && proposalAgeNs >= LOADING_BACKUP_TIMEOUT_NS
+        ? addCaughtUpLearner(partitionId, assignment, newest)
         : repaired;
   }
 
@@ -306,6 +317,32 @@ final class FailoverPlanner {
       suspectedMemberIds.addAll(accusedIds);
     }
     return repaired;
+  }
+
+  /**
+   * Extends a proposed set that waits for its backups by a learner that has caught up, such as a
+   * backup that was replaced during a pause. Returns null if there is no such learner or no need.
+   */
+  private @Nullable Assignment addCaughtUpLearner(
+      int partitionId, Assignment assignment, ReplicaSet newest) {
+    Predicate<ReplicaId> isCaughtUp = id -> reports.isCaughtUp(partitionId, newest, id);
+    if (newest.acceptLoss()
+        || newest.backups().stream().filter(isCaughtUp).count() >= newest.requiredAcks()
+        || !newest.getReplicas().stream().allMatch(this::isMemberResponsive)
+        || !canFence(partitionId, assignment)) {
+      return null;
+    }
+    List<Member> replicas = new ArrayList<>();
+    newest.getReplicas().forEach(id -> replicas.add(state.getMemberByNodeId(id.nodeId())));
+    for (ReplicaId learner : assignment.learners()) {
+      Member member = keepIfUsable(state.findMember(learner.memberId()));
+      if (member != null && member.state() == MemberState.UP && isCaughtUp.test(learner)) {
+        ReplicaSet.addOnNewHost(replicas, member, state.requiredBackups() + 2);
+      }
+    }
+    return replicas.size() > newest.getReplicas().size()
+        ? proposeSet(partitionId, assignment, newest, replicas, List.of(), false)
+        : null;
   }
 
   /** Completes {@code replicas} to the required number, if possible, and proposes them. */

@@ -96,7 +96,10 @@ final class OrderResolver {
               : findRenumberedOrder(report, originalKey, originals);
       // An acknowledgement with a new OrderID starts an order. Its original ends separately.
       boolean isNewOrder = resolution == null && report.isFirstReport() && !report.isExecution();
-      if (original != null && !(isNewOrder && report.hasOtherOrderId(original))) {
+      if (original != null
+          && !(isNewOrder
+              && report.hasOtherOrderId(original)
+              && !key.id().equals(original.clientOrderId))) {
         // With another OrderID, this may also be the end of an order that was never reported.
         boolean isAmbiguous = resolution == null && report.isOrderEnded();
         original.isEndReported |= isAmbiguous;

@@ -91,7 +91,9 @@ final class ReportHandler {
       // The spread's own total has no booked trades to be compared with.
       boolean isSpreadReply = !report.isLeg() && (isLegRequested || report.hasLegRequestId());
       if (report.isExecution() || (legs.isEmpty() && !isSpreadReply)) {
-        applyToNamedOrder(report, resolution, book, wasRequested);
+        if (order == null || !repeatOutdatedRequest(report, order, requestedOrder)) {
+          applyToNamedOrder(report, resolution, book, wasRequested);
+        }
       }
       if (requestedOrder != null && wasRequested && !isLegRequested) {
         repeatAmbiguousRequest(report, requestedOrder, order);
@@ -219,23 +221,39 @@ final class ReportHandler {
     if (order == null) {
       return;
     }
-    if (consumeOutdatedRequest(report, order)) {
-      requests.requireStatus(order);
-      return;
-    }
     applyReport(report, order, resolution, wasRequested);
     if (report.isSummary() && !order.isOwn) {
       legOrders.releaseOrders(report, order);
     }
   }
 
-  /** Returns whether the report answers a request whose ClOrdID has been replaced since. */
-  private static boolean consumeOutdatedRequest(VenueReport report, TrackedOrder order) {
+  /**
+   * Returns whether the report answers a request whose ClOrdID has been replaced since.
+   *
+   * @param requestedOrder another object than {@code order} if that was reopened after the request
+   */
+  private boolean repeatOutdatedRequest(
+      VenueReport report, TrackedOrder order, @Nullable TrackedOrder requestedOrder) {
+    if (requestedOrder == null || report.isExecution()) {
+      return false;
+    }
     String clientOrderId = report.fields().findValue(ClOrdID.FIELD);
-    return report.isStatusReply()
-        && !report.isExecution()
-        && order.requestedClientIds.remove(clientOrderId)
-        && !order.getRequestedId().equals(clientOrderId);
+    boolean isExpected =
+        requestedOrder.getStatusRequestId().equals(order.getStatusRequestId())
+            && requestedOrder.requestedClientIds.remove(clientOrderId);
+    if (clientOrderId == null || clientOrderId.equals(order.getRequestedId())) {
+      return false;
+    }
+    if (isExpected) {
+      requests.requireStatus(order);
+      return true;
+    }
+    // An earlier process may have sent the request.
+    if (report.isOrderDenied() && order.isRenamed() && !clientOrderId.equals("NONE")) {
+      requests.requireStatusLater(order);
+      return true;
+    }
+    return false;
   }
 
   private void applyReport(
@@ -327,7 +345,7 @@ final class ReportHandler {
     }
     boolean hasNewPrice =
         (result.status() == RiskStatus.APPLIED || isResultLost)
-            && updateLimitPrice(report, order, arguments.orderPrice());
+            && updateLimitPrice(report, order, arguments);
     boolean isAmbiguous =
         (resolution.isAmbiguous() && !report.isStatusReply())
             || (isResultLost && report.canBeUncertain())
@@ -336,8 +354,10 @@ final class ReportHandler {
     confirmResult(report, order, result, isAmbiguous, wasRequested);
   }
 
-  /** Returns whether the report's Price differs from the order's previous one. */
-  private static boolean updateLimitPrice(VenueReport report, TrackedOrder order, long price) {
+  /** Returns whether the report shows that the order's price has changed. */
+  private boolean updateLimitPrice(
+      VenueReport report, TrackedOrder order, ReportArguments arguments) {
+    long price = arguments.orderPrice();
     if (report.isLeg()
         || order.key.isLegKey()
         || !report.fields().hasTag(Price.FIELD)
@@ -345,6 +365,16 @@ final class ReportHandler {
       return false;
     }
     long previousPrice = order.limitPrice;
+    if (report.isExecution()
+        && price == arguments.tradePrice()
+        && previousPrice != 0
+        && (order.isBuy ? price < previousPrice : price > previousPrice)) {
+      // Some venues repeat LastPx in Price, so a price improvement must not suspend the book.
+      if (report.hasLeaves()) {
+        requests.requestStatus(order);
+      }
+      return false;
+    }
     order.limitPrice = price;
     return previousPrice != 0 && price != previousPrice;
   }

@@ -92,7 +92,8 @@ final class SessionHandler extends ApplicationAdapter implements SequenceGuard.L
       Path messageLog = Path.of(logPrefix + ".messages.log");
       StoreMigration.migrateLoggedBooks(messageLog, books);
       StoreMigration.migrateLoggedOrders(messageLog, session, closedOrders);
-      new WorkingOrderMigration(risk, books, closedOrders).migrateOrders(messageLog, session);
+      new WorkingOrderMigration(risk, books, closedOrders)
+          .migrateOrders(messageLog, session, sessionId);
       StoreMigration.migrateLastMessage(messageLog, sessionId, session.getExpectedNumber(), probe);
     }
     received =

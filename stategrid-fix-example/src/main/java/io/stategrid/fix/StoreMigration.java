@@ -2,6 +2,7 @@ package io.stategrid.fix;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,7 +70,12 @@ final class StoreMigration {
     }
     Map<ClosedOrderLog.Entry, LocalDate> lastDays = new LinkedHashMap<>();
     long firstDay = ClosedOrderLog.getFirstRetainedDay();
-    forEachLoggedReport(messageLog, session, report -> addLoggedOrder(report, firstDay, lastDays));
+    forEachLoggedReport(
+        messageLog,
+        session,
+        0,
+        Long.MAX_VALUE,
+        report -> addLoggedOrder(report, firstDay, lastDays));
     lastDays.forEach((entry, day) -> closedOrders.addEntry(day, entry.book(), entry.key()));
     closedOrders.writeEntries();
   }
@@ -83,27 +89,25 @@ final class StoreMigration {
     }
     try (Stream<String> lines = Files.lines(messageLog, ISO_8859_1)) {
       lines
-          .filter(line -> line.endsWith("\u0001"))
-          .filter(line ->
-              sessionId
-                  .getTargetCompID()
-                  .equals(MessageUtils.getStringField(line, SenderCompID.FIELD)))
-          .filter(line ->
-              !MsgType.SEQUENCE_RESET.equals(MessageUtils.getStringField(line, MsgType.FIELD)))
+          .filter(line -> isCountedVenueMessage(line, sessionId))
           .filter(line -> parseNumber(line) > 0 && parseNumber(line) < expectedNumber)
           .reduce((_, later) -> later)
           .ifPresent(line -> probe.storeMessage(parseNumber(line), line));
     }
   }
 
-  /** Passes each ExecutionReport and NewOrderSingle to {@code action}, oldest first. */
-  static void forEachLoggedReport(Path messageLog, FixSession session, Consumer<VenueReport> action)
+  /** Passes each ExecutionReport and NewOrderSingle in a range of lines to {@code action}. */
+  static void forEachLoggedReport(
+      Path messageLog,
+      FixSession session,
+      long startIndex,
+      long endIndex,
+      Consumer<VenueReport> action)
       throws IOException {
-    if (!Files.exists(messageLog)) {
-      return;
-    }
     try (Stream<String> lines = Files.lines(messageLog, ISO_8859_1)) {
       lines
+          .limit(endIndex)
+          .skip(startIndex)
           .filter(line -> line.contains("\u000135=8\u0001") || line.contains("\u000135=D\u0001"))
           .forEach(line -> {
             try {
@@ -113,6 +117,23 @@ final class StoreMigration {
             }
           });
     }
+  }
+
+  /** Returns the index of the last line at which the venue's numbers fell, or 0. */
+  static long findSequenceStart(Path messageLog, SessionID sessionId) throws IOException {
+    long startIndex = 0;
+    int previousNumber = 0;
+    try (BufferedReader reader = Files.newBufferedReader(messageLog, ISO_8859_1)) {
+      String line;
+      for (long index = 0; (line = reader.readLine()) != null; index++) {
+        if (isCountedVenueMessage(line, sessionId) && !line.contains("\u000143=Y\u0001")) {
+          int number = parseNumber(line);
+          startIndex = number < previousNumber ? index : startIndex;
+          previousNumber = number;
+        }
+      }
+    }
+    return startIndex;
   }
 
   static LocalDate parseSendingDay(VenueReport report) {
@@ -127,6 +148,12 @@ final class StoreMigration {
     if (book != null && day.toEpochDay() >= firstDay) {
       lastDays.put(new ClosedOrderLog.Entry(book, report.getOrderKey()), day);
     }
+  }
+
+  private static boolean isCountedVenueMessage(String line, SessionID sessionId) {
+    return line.endsWith("\u0001")
+        && sessionId.getTargetCompID().equals(MessageUtils.getStringField(line, SenderCompID.FIELD))
+        && !MsgType.SEQUENCE_RESET.equals(MessageUtils.getStringField(line, MsgType.FIELD));
   }
 
   private static int parseNumber(String line) {

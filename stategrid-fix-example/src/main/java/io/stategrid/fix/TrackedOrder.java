@@ -103,6 +103,12 @@ final class TrackedOrder {
     return order;
   }
 
+  /** Returns whether a replacement has changed the ClOrdID. */
+  boolean isRenamed() {
+    String id = clientOrderId;
+    return id != null && !id.equals(key.id()) && !key.isQualifiedKeyOf(id);
+  }
+
   /** Returns the OrdStatusReqID of a status request. */
   String getStatusRequestId() {
     return key.formatRequestId(book);

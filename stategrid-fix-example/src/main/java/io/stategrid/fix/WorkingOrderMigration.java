@@ -4,6 +4,7 @@ import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.ReportArguments;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -12,10 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import quickfix.SessionID;
 import quickfix.field.CumQty;
 import quickfix.field.ExecTransType;
 import quickfix.field.ExecType;
 import quickfix.field.LeavesQty;
+import quickfix.field.MsgSeqNum;
 import quickfix.field.OrdStatus;
 import quickfix.field.OrigClOrdID;
 import quickfix.field.TimeInForce;
@@ -49,8 +52,19 @@ final class WorkingOrderMigration {
     this.closedOrders = closedOrders;
   }
 
-  void migrateOrders(Path messageLog, FixSession session) throws IOException {
-    StoreMigration.forEachLoggedReport(messageLog, session, this::addReport);
+  void migrateOrders(Path messageLog, FixSession session, SessionID sessionId) throws IOException {
+    if (!Files.exists(messageLog)) {
+      return;
+    }
+    int expectedNumber = session.getExpectedNumber();
+    long startIndex = StoreMigration.findSequenceStart(messageLog, sessionId);
+    StoreMigration.forEachLoggedReport(messageLog, session, 0, startIndex, this::addReport);
+    StoreMigration.forEachLoggedReport(
+        messageLog,
+        session,
+        startIndex,
+        Long.MAX_VALUE,
+        report -> addProcessedReport(report, expectedNumber));
     orders.forEach((key, order) -> {
       try {
         Long book = order.book();
@@ -61,6 +75,17 @@ final class WorkingOrderMigration {
         LOGGER.log(Level.WARNING, "cannot migrate report=" + order.report() + ": " + exception);
       }
     });
+  }
+
+  /** A message is logged on arrival. An {@code expectedNumber} of 1 follows a later reset. */
+  private void addProcessedReport(VenueReport report, int expectedNumber) {
+    int number = Integer.parseInt(report.fields().getValue(MsgSeqNum.FIELD));
+    if (number < expectedNumber || expectedNumber == 1 || !report.fields().hasTag(ExecType.FIELD)) {
+      addReport(report);
+    } else if (number == expectedNumber && report.isExecution()) {
+      // It may be booked, and with a stored lower total its resend would count as another trade.
+      removeOrder(firstKeys.getOrDefault(report.getOrderKey(), report.getOrderKey()));
+    }
   }
 
   private void addReport(VenueReport report) {

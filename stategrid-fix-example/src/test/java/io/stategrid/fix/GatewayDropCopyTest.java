@@ -228,6 +228,19 @@ class GatewayDropCopyTest extends VenueModelFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The foreign fill equals a copy of the call's trade without CopyMsgIndicator",
+      withExceptions = AssertionFailedError.class)
+  void equalTradeAtOtherVenueHaltsNothing() throws Exception {
+    grid.update(
+        MODEL.getTradeProcessor(),
+        book,
+        new TradeArguments(INSTRUMENT, 100, PRICE, "FIX.4.4:APP->OTHER/20270108/t", ""));
+    model.fillOrder(model.acceptOrder("m", book, 100), 100, "17=t|75=20270108");
+    assertTrading(200, 100);
+  }
+
+  @Test
   void bustReversesQuantityThatOnlyOtherSessionHasCorrected() throws Exception {
     sendReport(createExecution("F", 90, "17=t|32=90"), session, copySession);
     sendReport(createExecution("G", 10, "17=c|19=t|32=10"), session);

@@ -195,6 +195,61 @@ class GatewayIdentityTest extends VenueModelFixture {
     assertTrading(0, 0);
   }
 
+  /** Each reply to the replaced ClOrdID arrives {@code replyCount} times, as after a restart. */
+  @ParameterizedTest
+  @CsvSource({"1, 37=NONE|39=8|103=5", "2, 37=NONE|39=8|103=5", "1, 39=3"})
+  void statusOfReplacedClientIdReleasesNoRenewedOrder(int replyCount, String overrides)
+      throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder("m", book, 100);
+    model.endOrder(order, "3", "");
+    session.awaitProcessing();
+    session.requestHandler =
+        request -> {
+          if (!request.get(11).equals("m")) {
+            model.handleRequest(request);
+          } else if (order.finalStatus != null) {
+            order.finalStatus = null;
+            model.sendReport(order, "D", "");
+            model.replaceOrder(order, "r", "");
+            for (int index = 0; index < replyCount; index++) {
+              model.sendReport(order, "I", "11=m|151=0|790=" + request.get(790) + "|" + overrides);
+            }
+          }
+        };
+    session.sendMessage("0", "", _ -> "");
+    assertTrading(0, 100);
+  }
+
+  @Test
+  void priceImprovementInPriceSuspendsNothing() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    session.requestHandler = _ -> {};
+    model.fillOrder(order, 10, "44=0.98|31=0.98");
+    model.fillOrder(order, 10, "44=0.99|31=0.99");
+    assertTrading(20, 80);
+  }
+
+  @Test
+  void renewalWithOriginalClientIdAndNewOrderIdKeepsOneOrder() throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder("m", book, 100);
+    model.replaceOrder(order, "r", "");
+    model.sendReport(order, "0", "37=renewed|41=m");
+    assertTrading(0, 100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The report equals that of a venue which cancels the original afterwards",
+      withExceptions = AssertionFailedError.class)
+  void acknowledgementOfReplacementReleasesOriginal() throws Exception {
+    startGateway();
+    model.sendReport(model.acceptOrder("m", book, 100), "0", "37=replaced|11=r|41=m");
+    assertTrading(0, 100);
+  }
+
   @Test
   void fillsWithoutNewPriceRequestNoStatus() throws Exception {
     startGateway();

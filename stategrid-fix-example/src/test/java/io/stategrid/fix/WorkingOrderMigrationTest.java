@@ -10,6 +10,7 @@ import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.TradeArguments;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -116,6 +117,26 @@ class WorkingOrderMigrationTest extends VenueModelFixture {
     assertTrading(40, 60);
   }
 
+  /** The first unprocessed message is the fill, or an earlier restatement. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsNoUnprocessedReportAsBooked(boolean isFillFirst) throws Exception {
+    startGateway();
+    gateway.close();
+    Files.delete(directory.resolve("fix/store/FIX.4.4-GATEWAY-VENUE" + book + ".received"));
+    Files.delete(getMessageLog());
+    ModelOrder earlierOrder = model.createOrder("previous-sequence", book, 5);
+    logMessage(1000, model.createReport(earlierOrder, "0", ""));
+    ModelOrder order = model.createOrder("m", book, 100);
+    logReport(order, "0", "");
+    if (!isFillFirst) {
+      logMessage(session.getNextNumber(), model.sendReport(order, "D", ""));
+    }
+    logMessage(session.getNextNumber(), model.fillOrder(order, 40, ""));
+    startGateway();
+    assertTrading(40, 65);
+  }
+
   private void bookTrade(ModelOrder order) {
     order.filledQuantity = 40;
     grid.update(
@@ -145,12 +166,16 @@ class WorkingOrderMigrationTest extends VenueModelFixture {
   }
 
   private void logReport(ModelOrder order, String type, String overrides) throws IOException {
-    String fields = session.formatFields("8", 2, false, model.createReport(order, type, overrides));
-    Files.writeString(
-        Files.createDirectories(directory.resolve("fix/log"))
-            .resolve("FIX.4.4-GATEWAY-VENUE" + book + ".messages.log"),
-        SocketVenue.frameMessage(fields) + "\n",
-        CREATE,
-        APPEND);
+    logMessage(2, model.createReport(order, type, overrides));
+  }
+
+  private void logMessage(int number, String report) throws IOException {
+    String fields = session.formatFields("8", number, false, report);
+    Files.writeString(getMessageLog(), SocketVenue.frameMessage(fields) + "\n", CREATE, APPEND);
+  }
+
+  private Path getMessageLog() throws IOException {
+    return Files.createDirectories(directory.resolve("fix/log"))
+        .resolve("FIX.4.4-GATEWAY-VENUE" + book + ".messages.log");
   }
 }

@@ -10,7 +10,8 @@
   instead of 490 reserved after such a fill's correction.
 - **Rejected:** A component in `ReportArguments` that says whether the venue gave an order price. A primary of the previous release would reject
   ordinary fills during a deploy, so it needs a new processor version.
-- **What remains:** Another caller of the report processor must apply a status report with the new price itself.
+- **What remains:** Another caller of the report processor must apply a status report with the new price itself. The gateway misses it too
+  if that fill has no `Price`: a retest reached 1,164 under a limit of 1,000, as on `b2d5a27`.
 - **Test:** In `MarkEffectTest`, `buyKeepsEffectOfLimitPriceAfterMispricedTrade` and `keepsReservedPriceAfterMispricedTrade` exclude the attempts.
   `tradeRaisesReservedPriceOfLimitOrder`, `reservesEffectOfBuyPriceThatTradeReportsFirst` and `reservesEffectOfSellPriceThatTradeReportsFirst`
   are expected to fail.

@@ -12,4 +12,6 @@
   Reading every order state blocked the primary for over 500 ms in a retest with 1,000,000 orders, so the limit was rejected.
 - **Cost:** Creating the limit of a book that has traded without orders visits the keys of its partition's closed orders once.
 - **What remains:** If an earlier release received the order, it halts nothing, and counts as an order only for 7 days.
-- **Test:** `UnreservedOrderTest`; `haltsNewBookWithWorkingOrderThatEarlierReleaseStored` is expected to fail.
+  `CLOSE_ORDER` and `ACCEPT_ORDER_QUANTITY` do not know an order without a reservation, so its book still starts halted.
+  `import` does not name such a book, and its repetition fails if the file says that the book is not halted.
+- **Test:** `UnreservedOrderTest`; `haltsNewBookWithWorkingOrderThatEarlierReleaseStored` and `haltsNoNewBookWhoseOrderWasClosed` are expected to fail.

@@ -167,7 +167,7 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [158](bug-158-small-faults.md) | fixed | Small faults. | `LogHandlerTest.recordNamesClassThatLogged`, `LoopbackCheckTest` |
 | [K12](bug-k12-old-primary-without-required-backup.md) | partly fixed | With `required_backups=0`, an old primary directory won over a running backup. Without a running backup, no member can know. | `StorageFaultCasesTest.oldDirectoryOfPrimaryWithoutRequiredBackupsYieldsToItsBackups`; `oldDirectoryOfOnlyMemberServesNoOldValue` (expected to fail) |
 | [K50](bug-k50-abandoned-call-unmapped.md) | fixed | An abandoned call could read unmapped rows. | `AbandonedCallTest` |
-| [K61](bug-k61-epochs-after-many-recoveries.md) | open | The 1,024th recovery of the voters makes the coordinator fail. | See its file (expected to fail) |
+| [K61](bug-k61-epochs-after-many-recoveries.md) | partly fixed | The 1,024th recovery of the voters made the coordinator fail. It is now refused, which leaves the limit. | `VoterRecoveryTest`; `ClusterStateTest` (expected to fail) |
 | K83 | fixed | Two tests needed fixed ports and depended on the date. | `UpgradeTest`, `FirstCatalogTest` |
 | N1 | fixed | A crash during `accept-loss` erased partitions whose last disk was intact. | `OutageCasesTest.acceptedLossWaitsForLastReplicaThatCrashes` |
 | N2 | fixed | A crash during `accept-loss` erased partitions whose last disk was intact. | `OutageCasesTest.acceptedLossWaitsForLastReplicaThatCrashes` |
@@ -291,18 +291,27 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N120](bug-new-copy-without-frames.md) | fixed | A member that received no frames reported no problem. | `CutLinkTest.copyThatReceivesNoFramesIsReported` |
 | [N121](bug-new-delayed-sample-extends-retention.md) | fixed | One delayed clock sample extended a retention. | `PartitionTimeTest.delayedSampleDoesNotShortenElapsedTimeThatAnotherHostProves` |
 | [N122](bug-new-dead-hosts-fill-send-buffer.md) | open | Packets to two dead hosts fill a small send buffer. | `SecondCrashTest.packetsToTwoDeadHostsFitIntoDefaultSendBuffer` (expected to fail) |
-| [N123](bug-new-uniform-loss-moves-roles.md) | open | With three hosts, a voter's restart waits while another voter's link drops long packets. A fix caused a worse outage, and was undone. | `DegradedHostTest.votersRestartWhileThirdVoterDropsLongPackets` (expected to fail) |
+| [N123](bug-new-restart-awaits-small-mtu.md) | partly fixed | With three hosts, a voter's restart waited while another voter's link dropped long packets. Remains: a cluster state above 64 KiB. | `DegradedHostTest.votersRestartWhileThirdVoterDropsLongPackets`; `votersRestartBesideSmallMtuWithStateAbove64KiB` (expected to fail) |
 | [N124](bug-new-upgrade-reset-skips-closed-orders.md) | partly fixed | A reset did not check the orders that an old gateway had closed. Remains: those of `f4c13b4`. | `GatewayUpgradeTest.resetChecksClosedOrderThatOnlyMessageLogNames`; `resetChecksClosedOrderWithoutStoredState` (expected to fail) |
 | [N125](bug-new-upgrade-replaced-order-reserved-twice.md) | open | An order that was replaced before the upgrade can be reserved twice. | `GatewayUpgradeTest.reservesOrderThatWasReplacedWithoutAliasOnce` (expected to fail) |
 | [N126](bug-new-logout-lock-order.md) | fixed | A Logout for fallen sequence numbers could deadlock the gateway. | `SequenceGuardTest` |
 | [N127](bug-new-departed-member-admitted-again.md) | fixed | A delayed heartbeat admitted a member that had left. | `MemberPlanningTest.removedMemberIsAdmittedAgainOnlyByLaterHeartbeat` |
-| [N128](bug-new-refused-start-hides-old-copies.md) | partly fixed | A refused start made old copies look current. Copies of 75 s still passed in 1 of 3 runs, under overload; the cause is not proven. | `RestoreDetectionTest.refusedStartDoesNotChangeWhetherDirectoriesAreOld` |
-| [N129](bug-new-undo-of-partial-restore.md) | partly fixed | The advice for undoing a restore that a voter revealed was wrong. After a failover on the old copies, `accept-loss` can still keep their rows. | `RestoreDetectionTest.undoneRestoreThatVoterRevealedKeepsUpdates`; `undoneRestoreKeepsUpdatesAfterFailoverOnOldCopies` (expected to fail) |
-| [N130](bug-new-waiting-member-names-wrong-voter.md) | fixed | A waiting member named a former voter as absent. It now says that the voters may have changed, and refers to `status`. | `RestoreDetectionTest.waitingMemberWithOutdatedStateSaysThatVotersMayHaveChanged` |
+| [N128](bug-new-refused-start-hides-old-copies.md) | fixed | A refused start, an election or an overloaded coordinator made old copies look current. | `RestoreDetectionTest.refusedStartDoesNotChangeWhetherDirectoriesAreOld`, `currentVoterRevealsOldReplicasAfterRecentElection`, `currentVoterRevealsOldReplicasAfterSlowCoordinator` |
+| [N129](bug-new-undo-of-partial-restore.md) | fixed | After a restore was undone, `accept-loss` could keep the rows of the old copies. | `RestoreDetectionTest.undoneRestoreThatVoterRevealedKeepsUpdates`, `undoneRestoreKeepsUpdatesAfterFailoverOnOldCopies` |
+| [N130](bug-new-waiting-member-names-wrong-voter.md) | fixed | A waiting member named a former voter as absent. | `RestoreDetectionTest.waitingMemberWithOutdatedStateNamesOnlyCurrentVoters` |
 | [N131](bug-new-slow-joiner-endless-handoff.md) | fixed | A joiner with slow syncs caused endless handoffs. No release has this bug. | `SlowJoinerTest` |
 | [N132](bug-new-hidden-opposite-effect.md) | fixed | Other orders hid an order's effect on the mark, and its fill passed the limit. | `MarkEffectTest.checksSellWhoseEffectEqualSellHides`, `checksSellWhoseEffectValueOfBuysHides` |
-| [N133](bug-new-tick-ends-after-grant.md) | open | A fill passes the limit if the tick has ended since the grant. | `MarkEffectTest.fillStaysWithinLimitIfTickExpiresAfterGrant` (expected to fail) |
-| [N134](bug-new-slow-joiner-endless-handoff.md) | open | Beside a slow disk, a `close` can pause updates for 3 s. The cause is unknown. | None |
-| [N135](bug-new-leave-before-vote-moves.md) | open | A restarted voter can leave before its predecessor's vote has moved. | None |
+| [N133](bug-new-tick-ends-after-grant.md) | open | A fill passes the limit if the tick has ended since the grant. Two fixes were worse, and were undone. | `MarkEffectTest.fillStaysWithinLimitIfTickExpiresAfterGrant` (expected to fail) |
+| [N134](bug-new-close-ends-during-slow-election.md) | fixed | A closing coordinator exited with its roles if its successor's election took over 1 s. | `DepartureTest` |
+| [N135](bug-new-leave-before-vote-moves.md) | fixed | A member on a voter's moved directory could leave before that vote had moved. | `DepartureTest.movedVoterLeavesOnlyAfterItsPredecessorsVoteHasMoved` |
+| [N136](bug-new-unavailable-partition-hides-restore.md) | partly fixed | An unavailable partition hid the restore of others. Remains: the coordinator changes before the copies start. | `RestoreDetectionTest.currentVoterRevealsOldReplicasWhileAnotherPartitionIsUnavailable`; `restartedVoterRevealsOldReplicasWhileAnotherPartitionIsUnavailable` (expected to fail) |
+| [N137](bug-new-degraded-host-never-regains-vote.md) | fixed | One of three hosts with a degraded link never regained its vote, so one crash stopped the cluster. | `DegradedHostTest.degradedHostOfThreeRegainsItsVoteAfterPause`, `degradedHostOfThreeRegainsItsVoteAfterRestart` |
+| [N138](bug-new-moved-directory-has-two-votes.md) | fixed | A directory that had moved to another host held two votes. | `VoterPlacementTest.directoryThatMovesToAnotherHostDoesNotHoldTwoVotes` |
+| [N139](bug-new-backup-pause-during-reload.md) | fixed | A short pause of the last backup stopped a large partition for 9 s. | `SecondCrashTest.updatesResumeSoonAfterPauseOfLastBackupWhileNewBackupLoads` |
+| [N140](bug-new-orders-before-limit.md) | partly fixed | A book that got its limit late ignored its earlier orders. Remains: orders that an earlier release received, and a needless halt after `CLOSE_ORDER`. | `UnreservedOrderTest`; `haltsNewBookWithWorkingOrderThatEarlierReleaseStored`, `haltsNoNewBookWhoseOrderWasClosed` (expected to fail) |
+| [N141](bug-new-fill-reports-raised-price.md) | partly fixed | A new order price that a fill reported first was not reserved. [The gateway now asks for it](bug-new-fill-reports-new-price.md). Remains: a fill without `Price`, and other callers. | `GatewayIdentityTest.reservesPriceThatFillReportsFirst`; `MarkEffectTest.tradeRaisesReservedPriceOfLimitOrder` (expected to fail) |
+| [N142](bug-new-grouped-scale.md) | partly fixed | An import ignored the scale "in CHF 1'000". Some other spellings still pass. | `PositionReaderTest.refusesScaleAboveHeader`; `refusesCurrencyMultipleWithoutPreposition` (expected to fail) |
+| [N143](bug-new-repeated-load-reported-as-fill.md) | fixed | After a network cut, an import reported fills that did not exist. | `RepeatedImportTest.loadWithUnknownOutcomeIsNotReportedAsFill` |
+| [N144](bug-new-get-headroom-overflow.md) | fixed | `get` showed a negative headroom for the largest limit. | `ClusterCommandsTest.getShowsHeadroomAboveLargestAmount` |
 
 The other K numbers that were examined have no fix. Their own files, and [this table](bug-k-without-fix.md), say why.

@@ -97,6 +97,17 @@ class UnreservedOrderTest extends BookFixture {
     assertEquals(HALTED, reserveOrder("b", 90, 10));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "CLOSE_ORDER ends only an order with a reservation",
+      withExceptions = AssertionError.class)
+  void haltsNoNewBookWhoseOrderWasClosed() {
+    reportOrder(ReportType.STATUS, true, 10, 0, 90);
+    closeOrder("a");
+    createBook();
+    assertEquals(APPLIED, reserveOrder("b", 90, 10));
+  }
+
   private void createBook() {
     book.update(RiskModel.CREATE_BOOK, new AmountArguments(LIMIT));
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.ClOrdID;
-import quickfix.field.ExecType;
 import quickfix.field.OrigClOrdID;
 
 /**
@@ -225,13 +224,8 @@ final class OrderResolver {
     return isCompatible;
   }
 
-  private boolean canStartOrder(VenueReport report, StoredState stored) {
-    // A renewal may have a new OrderID.
-    boolean isRenewal =
-        stored.state().doneForDay()
-            && report.fields().getCode(ExecType.FIELD) == ExecType.RESTATED
-            && getOrder(stored).getRequestedId().equals(report.fields().findValue(ClOrdID.FIELD));
-    if (report.isLeg() || isRenewal) {
+  private static boolean canStartOrder(VenueReport report, StoredState stored) {
+    if (report.isLeg()) {
       return false;
     }
     if (report.isFirstReport()) {

@@ -370,7 +370,9 @@ final class ReportHandler {
         && previousPrice != 0
         && (order.isBuy ? price < previousPrice : price > previousPrice)) {
       // Some venues repeat LastPx in Price, so a price improvement must not suspend the book.
-      if (report.hasLeaves()) {
+      if (report.hasLeaves() && Math.abs(price) > Math.abs(previousPrice)) {
+        requests.requireStatus(order);
+      } else if (report.hasLeaves()) {
         requests.requestStatus(order);
       }
       return false;

@@ -121,6 +121,34 @@ class GatewayIdentityTest extends VenueModelFixture {
   }
 
   @Test
+  void reservesTwoRenewedOrdersWithOneClientId() throws Exception {
+    startGateway();
+    List<ModelOrder> orders =
+        List.of(model.acceptOrder("m", book, 50), model.acceptOrder("m", book, 50));
+    orders.forEach(order -> model.endOrder(order, "3", ""));
+    model.advanceDay();
+    for (ModelOrder order : orders) {
+      order.finalStatus = null;
+      order.orderId += "n";
+      model.sendReport(order, "D", "");
+    }
+    assertTrading(0, 100);
+  }
+
+  @Test
+  void orderWaitsForStatusOfSellWithRaisedPrice() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", -100);
+    session.requestHandler = _ -> {};
+    model.fillOrder(order, 10, "44=9|31=9");
+    session.awaitProcessing();
+    assertEquals(RiskStatus.UNRECONCILED, submitOrder("b", -500));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "With a new OrderID, the renewal may be that of another order with the ClOrdID",
+      withExceptions = AssertionFailedError.class)
   void renewalsWithNewOrderIdsKeepOneOrder() throws Exception {
     assertRenewalsKeepOneOrder("D");
   }

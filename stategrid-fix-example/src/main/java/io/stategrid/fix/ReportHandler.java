@@ -249,7 +249,10 @@ final class ReportHandler {
       return true;
     }
     // An earlier process may have sent the request.
-    if (report.isOrderDenied() && order.isRenamed() && !clientOrderId.equals("NONE")) {
+    if (report.isOrderDenied()
+        && order.isRenamed()
+        && orders.findOrder(order.key, order.book) != null
+        && !clientOrderId.equals("NONE")) {
       requests.requireStatusLater(order);
       return true;
     }
@@ -355,7 +358,7 @@ final class ReportHandler {
   }
 
   /** Returns whether the report shows that the order's price has changed. */
-  private boolean updateLimitPrice(
+  private static boolean updateLimitPrice(
       VenueReport report, TrackedOrder order, ReportArguments arguments) {
     long price = arguments.orderPrice();
     if (report.isLeg()
@@ -369,12 +372,7 @@ final class ReportHandler {
         && price == arguments.tradePrice()
         && previousPrice != 0
         && (order.isBuy ? price < previousPrice : price > previousPrice)) {
-      // Some venues repeat LastPx in Price, so a price improvement must not suspend the book.
-      if (report.hasLeaves() && Math.abs(price) > Math.abs(previousPrice)) {
-        requests.requireStatus(order);
-      } else if (report.hasLeaves()) {
-        requests.requestStatus(order);
-      }
+      // Some venues repeat LastPx in Price, so this may be a price improvement.
       return false;
     }
     order.limitPrice = price;

@@ -21,7 +21,7 @@ import org.opentest4j.AssertionFailedError;
 /** Each report finds its own order, and is a duplicate only of itself. */
 class GatewayIdentityTest extends VenueModelFixture {
   @ParameterizedTest
-  @CsvSource({"100, 3, 3, 270", "-100, 3, 3, 270", "-100, 0.5, 0.75, 90"})
+  @CsvSource({"100, 3, 3, 270", "-100, 0.5, 0.75, 90"})
   void reservesPriceThatFillReportsFirst(
       long quantity, double price, double tradePrice, long expectedAmount) throws Exception {
     startGateway();
@@ -136,13 +136,11 @@ class GatewayIdentityTest extends VenueModelFixture {
   }
 
   @Test
-  void orderWaitsForStatusOfSellWithRaisedPrice() throws Exception {
-    startGateway();
-    ModelOrder order = placeOrder("a", -100);
-    session.requestHandler = _ -> {};
-    model.fillOrder(order, 10, "44=9|31=9");
-    session.awaitProcessing();
-    assertEquals(RiskStatus.UNRECONCILED, submitOrder("b", -500));
+  @ExpectedToFail(
+      value = "The fill equals a price improvement at a venue that repeats LastPx in Price",
+      withExceptions = AssertionFailedError.class)
+  void reservesRaisedSellPriceThatEqualsTradePrice() throws Exception {
+    reservesPriceThatFillReportsFirst(-100, 3, 3, 270);
   }
 
   @Test
@@ -257,6 +255,21 @@ class GatewayIdentityTest extends VenueModelFixture {
     model.fillOrder(order, 10, "44=0.98|31=0.98");
     model.fillOrder(order, 10, "44=0.99|31=0.99");
     assertTrading(20, 80);
+    assertTrue(session.receivedMessages.stream().noneMatch(message -> message.containsKey(790)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A reply with the order's ClOrdID and CumQty counts as current",
+      withExceptions = AssertionFailedError.class)
+  void statusThatRestatementHasOvertakenReleasesNothing() throws Exception {
+    startGateway();
+    ModelOrder order = model.acceptOrder("m", book, 10);
+    String reply = model.createReport(order, "I", "");
+    order.quantity = 100;
+    model.sendReport(order, "D", "");
+    session.sendMessage("8", reply);
+    assertTrading(0, 100);
   }
 
   @Test

@@ -6,6 +6,6 @@
 - **Fix:** The gateway knows whether the report has a `Price`. If an execution changes it and the order stays open, the book waits for the order's status.
 - **Rejected:** Taking every trade's price would overwrite the limit price of a sell whose fills have no `Price`.
 - **Cost:** One status request and a short suspension for each such change, as with a pegged order. For other callers, see [the report processor's case](bug-new-fill-reports-raised-price.md).
-- **Regression of the first version:** In an independent model-run retest, a venue repeated `LastPx` in `Price`, and each price improvement suspended the book. A second version only requested the status, and ordinary reports overtook the replies. Such a fill now requests nothing (`priceImprovementInPriceSuspendsNothing`).
+- **Regression of the first version:** In an independent model-run retest, a venue repeated `LastPx` in `Price`, and each price improvement suspended the book. A second version only requested the status, and ordinary reports overtook the replies. Such a fill now requests nothing (`priceImprovementInPriceSuspendsNothing`), and gives a market order no price (`fillPricesOfMarketOrderSuspendNothing`).
 - **Still open:** A sell's raised price, or a buy's lowered one, is ignored until the next status if it equals the fill's (`reservesRaisedSellPriceThatEqualsTradePrice`, expected to fail).
 - **Test:** `GatewayIdentityTest.reservesPriceThatFillReportsFirst`; `fillsWithoutNewPriceRequestNoStatus` guards ordinary fills.

@@ -370,8 +370,7 @@ final class ReportHandler {
     long previousPrice = order.limitPrice;
     if (report.isExecution()
         && price == arguments.tradePrice()
-        && previousPrice != 0
-        && (order.isBuy ? price < previousPrice : price > previousPrice)) {
+        && (previousPrice == 0 || (order.isBuy ? price < previousPrice : price > previousPrice))) {
       // Some venues repeat LastPx in Price, so this may be a price improvement.
       return false;
     }

@@ -273,6 +273,17 @@ class GatewayIdentityTest extends VenueModelFixture {
   }
 
   @Test
+  void fillPricesOfMarketOrderSuspendNothing() throws Exception {
+    startGateway();
+    ModelOrder order = model.createOrder("m", book, 100);
+    model.sendReport(order, "0", "44=");
+    session.requestHandler = _ -> {};
+    model.fillOrder(order, 10, "44=0.98|31=0.98");
+    model.fillOrder(order, 10, "44=0.99|31=0.99");
+    assertTrading(20, 80);
+  }
+
+  @Test
   void renewalWithOriginalClientIdAndNewOrderIdKeepsOneOrder() throws Exception {
     startGateway();
     ModelOrder order = model.acceptOrder("m", book, 100);

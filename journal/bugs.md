@@ -313,5 +313,6 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N142](bug-new-grouped-scale.md) | partly fixed | An import ignored the scale "in CHF 1'000". Some other spellings still pass. | `PositionReaderTest.refusesScaleAboveHeader`; `refusesCurrencyMultipleWithoutPreposition` (expected to fail) |
 | [N143](bug-new-repeated-load-reported-as-fill.md) | fixed | After a network cut, an import reported fills that did not exist. | `RepeatedImportTest.loadWithUnknownOutcomeIsNotReportedAsFill` |
 | [N144](bug-new-get-headroom-overflow.md) | fixed | `get` showed a negative headroom for the largest limit. | `ClusterCommandsTest.getShowsHeadroomAboveLargestAmount` |
+| [N145](bug-new-adoption-over-lossy-link.md) | fixed | A failover fetched uncommitted entries over the lossy link that had caused it. | `DegradedHostTest.failoverDoesNotAwaitUncommittedEntriesBehindLossyLink` |
 
 The other K numbers that were examined have no fix. Their own files, and [this table](bug-k-without-fix.md), say why.

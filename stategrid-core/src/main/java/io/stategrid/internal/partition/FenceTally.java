@@ -37,6 +37,12 @@ final class FenceTally {
     activeEpoch = assignment.active() == null ? 0 : assignment.active().epoch();
   }
 
+  private FenceTally(FenceTally original) {
+    olderSets = original.olderSets;
+    activeEpoch = original.activeEpoch;
+    replies.addAll(original.replies);
+  }
+
   /** Adds a member's first reply. {@code nowNs} must have been read after it arrived. */
   void add(FenceReply reply, long nowNs) {
     if (findReply(reply.memberId()) == null) {
@@ -73,6 +79,13 @@ final class FenceTally {
   /** Returns whether the proof depends on a restarted replica. */
   boolean isColdStart() {
     return olderSets.stream().anyMatch(set -> getLiveFenceTimeNs(set) == NEVER);
+  }
+
+  /** Returns whether running replicas fence every older set without {@code reply}. */
+  boolean isFencedWithout(FenceReply reply) {
+    FenceTally others = new FenceTally(this);
+    others.replies.remove(reply);
+    return !others.isColdStart() && others.getOpenTimeNs() != NEVER;
   }
 
   private long getLiveFenceTimeNs(ReplicaSet set) {

@@ -309,6 +309,8 @@ final class Partition implements LogSource {
       updatePrimary(primary, state);
     } else if (current.hasLostSource()) {
       startRecovery(promisedEpoch).inheritAwaitedNodes(current);
+    } else if (current.hasSlowRedundantSource()) {
+      startRecovery(promisedEpoch).deferSource(current);
     }
   }
 

@@ -50,6 +50,7 @@ final class Recovery {
   private long openTimeNs;
   private @Nullable FenceReply source;
   private long backupChunkCount;
+  private long slowSourceId;
 
   Recovery(
       MemberContext context,
@@ -74,6 +75,11 @@ final class Recovery {
     awaitedNodeIds.addAll(previous.awaitedNodeIds);
   }
 
+  /** Gives the other replicas time to prove the log without the source of {@code previous}. */
+  void deferSource(Recovery previous) {
+    slowSourceId = Objects.requireNonNull(previous.source).memberId();
+  }
+
   ReplicaSet getSet() {
     return set;
   }
@@ -84,6 +90,9 @@ final class Recovery {
   }
 
   void onReply(FenceReply reply) {
+    if (reply.memberId() == slowSourceId && getAgeNs() < UNPROVEN_DELAY_NS) {
+      return; // Equal to a lost reply, and the fence is repeated.
+    }
     tally.add(reply, context.readClockNs());
     openTimeNs = Math.min(openTimeNs, tally.getOpenTimeNs());
   }
@@ -158,6 +167,19 @@ final class Recovery {
   /** Returns whether the replica that has the best log has stopped answering. */
   boolean hasLostSource() {
     return source != null && follower.isSourceSilentFor(ADOPTION_TIMEOUT_NS);
+  }
+
+  /**
+   * Returns whether the adoption has timed out on entries that are not committed, such as those of
+   * a replaced primary behind a lossy link.
+   */
+  boolean hasSlowRedundantSource() {
+    return source != null
+        && getAgeNs() > ADOPTION_TIMEOUT_NS
+        && !set.acceptLoss()
+        && !set.hasMember(source.memberId())
+        && !follower.isLoadingSnapshot()
+        && tally.isFencedWithout(source);
   }
 
   void collectReports(ReportSink sink) {

@@ -65,6 +65,32 @@ class DegradedHostTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void failoverDoesNotAwaitUncommittedEntriesBehindLossyLink(long seed) {
+    try (CounterCluster grid = new CounterCluster(seed, 5, _ -> {})) {
+      SimulatedProcess degraded = grid.getPrimary();
+      SimulatedProcess caller = grid.getReplicas().getLast();
+      grid.assertIncrementReturns(caller, 1);
+      Predicate<Packet> isDegraded = packet -> packet.crossesBoundaryOf(degraded.getHost());
+      // The old primary's fence reply arrives before the other backup's.
+      var delay =
+          grid.cluster
+              .getNetwork()
+              .delayPackets(isDegraded.negate().and(Packet::isRemote), 3_000_000);
+      var rule = dropSegments(grid, 0.2, isDegraded.and(packet -> packet.length() > 1_500));
+      for (int rowKey = 100; rowKey < 350; rowKey++) {
+        grid.submitWrite(degraded, rowKey, new CounterCluster.Counter(1, "x".repeat(15_000)));
+      }
+      grid.cluster.runUntil(() -> !grid.getReplicas().contains(degraded), CounterCluster.TIMEOUT);
+
+      assertIncrementWithin(grid, caller, 2, Duration.ofSeconds(1));
+      rule.remove();
+      delay.remove();
+      grid.assertEveryCopyHolds(2);
+    }
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"LOSS_OF_FRAGMENTS", "SMALL_MTU"})
   void longUpdatesBypassForwarderWithDegradedLink(LinkFault fault) {
     try (CounterCluster grid =

@@ -9,6 +9,9 @@
   restart, the old rows are still served, if the copies are from that outage or the 70 s before it. Shown in the simulator.
 - **Failed attempt:** Leaving absent replicas out of the minimum. It revealed that restore too, but current directories that returned after 66 s
   counted as old, and stopped the cluster.
+- **Regression of the first version:** An independent retest restored the owners at new addresses, and `accept-loss` did not reopen the cluster.
+  The coordinator keeps the heartbeats of a moved directory's predecessor, so it detected the same restore again. It now ignores them
+  after the detection (`acceptedRestoreAtNewAddressesOpens`).
 - **Not built:** A version for each absent replica in the state. It changes the cluster record and the protocol.
 - **Cost:** None.
 - **Test:** `RestoreDetectionTest.currentVoterRevealsOldReplicasWhileAnotherPartitionIsUnavailable` and

@@ -3,6 +3,7 @@ package io.stategrid.internal.cluster;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects that all replicas of a partition have restarted on old copies of their directories, while
@@ -56,7 +57,10 @@ final class OldDirectoryCheck {
       ClusterState state, long previousVersion, FailureDetector detector) {
     return state.assignments().stream()
         .flatMap(assignment -> assignment.getSetReplicas().stream())
-        .map(replica -> detector.findHeartbeat(replica.memberId()))
+        .map(replica ->
+            findSuccessor(replica, state) == null
+                ? detector.findHeartbeat(replica.memberId())
+                : null)
         .mapToLong(heartbeat ->
             heartbeat == null ? previousVersion : getSavedVersion(heartbeat, previousVersion))
         .min()
@@ -75,14 +79,19 @@ final class OldDirectoryCheck {
 
   private static boolean hasRestartedOnOldCopy(
       ReplicaId replica, Lineage lineage, ClusterState state, FailureDetector detector) {
-    Member holder = state.findHolder(replica.nodeId());
-    Heartbeat heartbeat =
-        holder == null || holder.memberId() == replica.memberId()
-            ? null
-            : detector.findHeartbeat(holder.memberId());
+    Member successor = findSuccessor(replica, state);
+    Heartbeat heartbeat = successor == null ? null : detector.findHeartbeat(successor.memberId());
     // An absent replica of any partition keeps the lineage's savedVersion from rising.
+    // That version is 0 once a restore has been detected.
     Heartbeat predecessor = detector.findHeartbeat(replica.memberId());
-    long reportedVersion = predecessor == null ? 0 : predecessor.savedVersion();
+    long reportedVersion =
+        predecessor == null || lineage.savedVersion() == 0 ? 0 : predecessor.savedVersion();
     return heartbeat != null && lineage.isOldCopy(heartbeat.startVersion(), reportedVersion);
+  }
+
+  /** Returns the later process that runs on the directory of {@code replica}, at any address. */
+  private static @Nullable Member findSuccessor(ReplicaId replica, ClusterState state) {
+    Member holder = state.findHolder(replica.nodeId());
+    return holder == null || holder.memberId() == replica.memberId() ? null : holder;
   }
 }

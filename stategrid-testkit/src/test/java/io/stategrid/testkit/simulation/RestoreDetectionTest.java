@@ -373,6 +373,27 @@ class RestoreDetectionTest {
   }
 
   @CartesianTest
+  void acceptedRestoreAtNewAddressesOpens(@Values(longs = {1, 2, 3}) long seed) {
+    try (CounterCluster grid = createCluster(seed, 3)) {
+      grid.addVoterProcesses();
+      grid.cluster.runFor(Duration.ofSeconds(5));
+      List<SimulatedProcess> replicas = grid.getReplicas();
+      grid.assertIncrementReturns(grid.getPrimary(), 1);
+      var backups = copyDisks(grid, replicas);
+      grid.cluster.runFor(BACKUP_AGE);
+      grid.getVoters().forEach(voter -> seeds.add(voter.getAddress()));
+      replicas.forEach(SimulatedProcess::kill);
+      replicas.forEach(SimulatedProcess::moveToNewAddress);
+      startOnBackups(grid, backups, Duration.ZERO);
+      assertRollbackIsDetected(grid, replicas);
+
+      grid.acceptLoss(grid.cluster.getRunningProcesses());
+
+      grid.assertEveryCopyHolds(1);
+    }
+  }
+
+  @CartesianTest
   void acceptedRestoreOpensAfterRestoredReplicaHasFailed(@Values(ints = {0, 1, 2}) int index) {
     try (CounterCluster grid = createCluster(1, 5)) {
       grid.cluster.runFor(Duration.ofSeconds(5));

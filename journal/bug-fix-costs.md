@@ -34,5 +34,21 @@ The same method, with each of the three runs. No run had a violation; in one of 
 
 ## `21d5fc9`
 
-[The manual](../docs/performance.md#this-version) has each run. Against `1d28820`, the median update p50 rose from 5.9 to 7.8 ms, reads fell by 8%,
+| | `21d5fc9` | `1d28820` | Target |
+| --- | --- | --- | --- |
+| Reads/s, millions | 16.7, 17.6, 19.7 | 18.5, 19.1, 19.1 | 20 |
+| Read p99 | 12.8 ms, 131 us, 39 us | 2.3 us, 4.2 ms, 16 ms | 50 us |
+| Local reads, % | 98.7, 99.1, 99.1 | 99.2, 98.8, 98.8 | |
+| Update p50, ms | 9.4, 7.8, 6.2 | 5.9, 5.9, 4.8 | |
+| Update p99, ms | 207, 32, 43 | 34, 71, 70 | |
+| Cores, load generator included | 30.9, 30.4, 29.9 | 30.4, 29.9, 29.7 | |
+| Resident memory, GiB | 21.0 | 19.4 | |
+| Failovers without a fault | 1, 0, 8 | 0, 0, 0 | |
+
+Against `1d28820`, the median update p50 rose from 5.9 to 7.8 ms, reads fell by 8%,
 memory grew by 8%, and the agents allocate 418 bytes for each update instead of 66. The p99 ranges overlap.
+
+## `36e5f1e`
+
+[The manual](../docs/performance.md#this-version) has each run. Against `1d28820`, the median update p50 rose from 4.5 to 7.9 ms, reads fell by 11%,
+and memory grew by 8%. No run had a violation. In the first pair, 155,474 updates were not applied, against 13,278.

@@ -274,7 +274,7 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N103](bug-new-foreign-order-after-own-rejection.md) | fixed | A foreign order with a rejected order's `ClOrdID` went to the wrong book. | `GatewayIdentityTest.booksForeignOrderWithClientIdOfRejectedOneInItsAccount` |
 | [N104](bug-new-late-fill-closes-working-order.md) | fixed | A late last fill released an order that had been increased. | `GatewayIdentityTest.lateLastFillLeavesIncreasedOrderReserved` |
 | [N105](bug-new-foreign-spread-legs-lost.md) | partly fixed | A foreign spread was released before its legs, whose loss went unnoticed. Remains: surplus legs hide lost ones, and a lost bust of one leg. | `GatewayForeignSpreadTest.refusesOrdersWhileLegsOfSummaryAreLost`; `detectsLostLegsAfterSurplusLegs`, `detectsLostBustOfOneLeg` (expected to fail) |
-| [N106](bug-new-drop-copy-applies-twice.md) | partly fixed | With a drop copy session, a trade or bust applied twice. Remains: a call under the copy session's id. | `GatewayDropCopyTest`; `tradeProcessorWithIdOfCopySessionBooksNoReportedTrade` (expected to fail) |
+| [N106](bug-new-drop-copy-applies-twice.md) | partly fixed | With a drop copy session, a trade or bust applied twice. Remains: a call with another price. | `GatewayDropCopyTest`; `tradeProcessorWithOtherPriceBooksNoCopiedTrade`, `equalTradeAtOtherVenueHaltsNothing` (expected to fail) |
 | [N107](bug-new-daily-ids-release-working-order.md) | fixed | A foreign order with the ids of an earlier day's replaced or busted order was not reserved. | `GatewayIdentityTest.reservesForeignOrderWithIdsOfOneThatWasReplacedOnPreviousDay` |
 | [N108](bug-new-status-request-without-order-id.md) | partly fixed | A newer order's status ended the check of an older one, so a lost bust went unnoticed. Remains: a venue that ignores the request's `OrderID`. | `GatewayResetTest.detectsLostReportOfOrderWhoseClientIdNewerOrderHas`; `detectsLostBustOfOlderOrderIfVenueIgnoresOrderId` (expected to fail) |
 | [N109](bug-new-check-restarts-at-each-logon.md) | fixed | The check of closed orders began again at each logon. | `GatewayResetTest.checkOfClosedOrdersContinuesAfterEachLogon` |
@@ -293,7 +293,7 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N122](bug-new-dead-hosts-fill-send-buffer.md) | open | Packets to two dead hosts fill a small send buffer. | `SecondCrashTest.packetsToTwoDeadHostsFitIntoDefaultSendBuffer` (expected to fail) |
 | [N123](bug-new-restart-awaits-small-mtu.md) | partly fixed | With three hosts, a voter's restart waited while another voter's link dropped long packets. Remains: a cluster state above 64 KiB. | `DegradedHostTest.votersRestartWhileThirdVoterDropsLongPackets`; `votersRestartBesideSmallMtuWithStateAbove64KiB` (expected to fail) |
 | [N124](bug-new-upgrade-reset-skips-closed-orders.md) | partly fixed | A reset did not check the orders that an old gateway had closed. Remains: those of `f4c13b4`. | `GatewayUpgradeTest.resetChecksClosedOrderThatOnlyMessageLogNames`; `resetChecksClosedOrderWithoutStoredState` (expected to fail) |
-| [N125](bug-new-upgrade-replaced-order-reserved-twice.md) | open | An order that was replaced before the upgrade can be reserved twice. | `GatewayUpgradeTest.reservesOrderThatWasReplacedWithoutAliasOnce` (expected to fail) |
+| [N125](bug-new-upgrade-replaced-order-reserved-twice.md) | partly fixed | An order that was replaced before the upgrade was reserved twice. Remains: no message log, or a later report that `1d28820` booked. | `WorkingOrderMigrationTest.reservesReplacedOrderOnce`; `releasesSecondReservationOfReplacedOrder` (expected to fail) |
 | [N126](bug-new-logout-lock-order.md) | fixed | A Logout for fallen sequence numbers could deadlock the gateway. | `SequenceGuardTest` |
 | [N127](bug-new-departed-member-admitted-again.md) | fixed | A delayed heartbeat admitted a member that had left. | `MemberPlanningTest.removedMemberIsAdmittedAgainOnlyByLaterHeartbeat` |
 | [N128](bug-new-refused-start-hides-old-copies.md) | fixed | A refused start, an election or an overloaded coordinator made old copies look current. | `RestoreDetectionTest.refusedStartDoesNotChangeWhetherDirectoriesAreOld`, `currentVoterRevealsOldReplicasAfterRecentElection`, `currentVoterRevealsOldReplicasAfterSlowCoordinator` |
@@ -314,5 +314,13 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N143](bug-new-repeated-load-reported-as-fill.md) | fixed | After a network cut, an import reported fills that did not exist. | `RepeatedImportTest.loadWithUnknownOutcomeIsNotReportedAsFill` |
 | [N144](bug-new-get-headroom-overflow.md) | fixed | `get` showed a negative headroom for the largest limit. | `ClusterCommandsTest.getShowsHeadroomAboveLargestAmount` |
 | [N145](bug-new-adoption-over-lossy-link.md) | fixed | A failover fetched uncommitted entries over the lossy link that had caused it. | `DegradedHostTest.failoverDoesNotAwaitUncommittedEntriesBehindLossyLink` |
+| [N146](bug-new-restart-awaits-narrow-link.md) | open | With three hosts, a voter's restart stops updates for up to 16 s if another voter's link has 1 Mbit/s. | None |
+| [N147](bug-new-status-of-replaced-id-releases-order.md) | partly fixed | The status of a replaced `ClOrdID` halted the book or released a working order. Remains: a restatement that overtakes a status reply. | `GatewayIdentityTest.statusOfReplacedClientIdReleasesNothing`; `statusThatRestatementHasOvertakenReleasesNothing` (expected to fail) |
+| [N148](bug-new-renewed-foreign-order-splits.md) | partly fixed | A replaced foreign order that resumed after done for day became two. Remains: a new `OrderID` at each renewal. | `GatewayIdentityTest.replacedForeignOrderResumesAfterDoneForDay`; `renewalsWithNewOrderIdsKeepOneOrder` (expected to fail) |
+| [N149](bug-new-changed-order-not-reserved.md) | partly fixed | A replacement with another `Account`, or reported as a new order, was not reserved. The original now stays reserved if the venue never ends it. | `GatewayIdentityTest.haltsBothBooksIfReplacementChangesAccount`, `reservesReplacementThatIsReportedAsNewOrder`; `acknowledgementOfReplacementReleasesOriginal` (expected to fail) |
+| [N150](bug-new-first-fill-lowers-reserved-price.md) | fixed | A first fill without `Price` on a later day replaced a foreign order's price. | `GatewayIdentityTest.firstFillOnLaterDayKeepsLimitPrice` |
+| [N151](bug-new-restart-forgets-order-state.md) | partly fixed | After a restart, a renewal split an order and a resent fill was booked twice. Remains: a halt after an accepted order's rejection. | `GatewayIdentityTest.renewalOfRenumberedOrderAfterRestartKeepsOneOrder`; `confirmationOfRejectionAfterRestartHaltsNothing` (expected to fail) |
+| [N152](bug-new-equal-keys-miss-status-check.md) | fixed | An open order missed the status check if another book had one with its key, so a lost fill went unnoticed. | `GatewayIdentityTest.detectsLostFillOfOpenOrdersWithEqualKeysInTwoBooks` |
+| [N153](bug-new-upgrade-leaves-orders-unreserved.md) | fixed | Foreign, renewed and reopened orders of `f4c13b4` stayed unreserved. The fix needs the message log, which the upgrade steps keep. | `WorkingOrderMigrationTest.reservesWorkingForeignOrder` |
 
 The other K numbers that were examined have no fix. Their own files, and [this table](bug-k-without-fix.md), say why.

@@ -314,7 +314,7 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N143](bug-new-repeated-load-reported-as-fill.md) | fixed | After a network cut, an import reported fills that did not exist. | `RepeatedImportTest.loadWithUnknownOutcomeIsNotReportedAsFill` |
 | [N144](bug-new-get-headroom-overflow.md) | fixed | `get` showed a negative headroom for the largest limit. | `ClusterCommandsTest.getShowsHeadroomAboveLargestAmount` |
 | [N145](bug-new-adoption-over-lossy-link.md) | fixed | A failover fetched uncommitted entries over the lossy link that had caused it. | `DegradedHostTest.failoverDoesNotAwaitUncommittedEntriesBehindLossyLink` |
-| [N146](bug-new-restart-awaits-narrow-link.md) | open | With three hosts, a voter's restart stops updates for up to 16 s if another voter's link has 1 Mbit/s. | None |
+| [N146](bug-new-restart-awaits-narrow-link.md) | open | With three hosts, a voter's restart stops updates for up to 16 s if another voter's link has 1 Mbit/s. | `DegradedHostTest.voterRestartsQuicklyBesideLinkOfOneMegabit` (expected to fail) |
 | [N147](bug-new-status-of-replaced-id-releases-order.md) | partly fixed | The status of a replaced `ClOrdID` halted the book or released a working order. Remains: a restatement that overtakes a status reply. | `GatewayIdentityTest.statusOfReplacedClientIdReleasesNothing`; `statusThatRestatementHasOvertakenReleasesNothing` (expected to fail) |
 | [N148](bug-new-renewed-foreign-order-splits.md) | partly fixed | A replaced foreign order that resumed after done for day became two. Remains: a new `OrderID` at each renewal. | `GatewayIdentityTest.replacedForeignOrderResumesAfterDoneForDay`; `renewalsWithNewOrderIdsKeepOneOrder` (expected to fail) |
 | [N149](bug-new-changed-order-not-reserved.md) | partly fixed | A replacement with another `Account`, or reported as a new order, was not reserved. The original now stays reserved if the venue never ends it. | `GatewayIdentityTest.haltsBothBooksIfReplacementChangesAccount`, `reservesReplacementThatIsReportedAsNewOrder`; `acknowledgementOfReplacementReleasesOriginal` (expected to fail) |

@@ -304,6 +304,40 @@ class DegradedHostTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "N146: the restart needs the vote behind the saturated link",
+      withExceptions = AssertionError.class)
+  void voterRestartsQuicklyBesideLinkOfOneMegabit() {
+    try (CounterCluster grid = startThreeHostsWithLongState()) {
+      List<SimulatedProcess> others =
+          degradeHostAndAssertUpdatesApply(grid, LinkFault.RISING_DELAY, 2);
+      SimulatedProcess degraded = grid.cluster.getProcesses().getLast();
+      long[] queueEndNs = {0};
+      grid.cluster
+          .getNetwork()
+          .dropPackets(packet -> {
+            long nowNs = grid.cluster.getScheduler().getNowNs();
+            boolean isQueued = packet.isRemote() && degraded.equals(packet.target());
+            boolean isQueueFull = queueEndNs[0] - nowNs > 100_000_000;
+            if (isQueued && !isQueueFull) {
+              queueEndNs[0] = Math.max(queueEndNs[0], nowNs) + 8_000L * packet.length();
+            }
+            return isQueued && isQueueFull;
+          });
+      for (int rowKey = 100; rowKey < 300; rowKey++) {
+        grid.submitWrite(
+            others.getLast(), rowKey, new CounterCluster.Counter(1, "x".repeat(15_000)));
+        grid.cluster.runFor(Duration.ofMillis(10));
+      }
+
+      others.getFirst().kill();
+      others.getFirst().start();
+
+      grid.cluster.runUntil(others.getFirst()::isReady, Duration.ofSeconds(5));
+    }
+  }
+
+  @Test
   void firstHostWithSmallMtuDelaysNoUpdatesWithLongState() {
     try (CounterCluster grid = startThreeHostsWithLongState()) {
       degradeHostAndAssertUpdatesApply(grid, LinkFault.SMALL_MTU, 0);

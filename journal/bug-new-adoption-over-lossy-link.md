@@ -11,3 +11,6 @@
 - **Wrong guess:** The test's first version found stale copies afterwards. Its own delay of 3 ms caused that, also without the trigger.
 - **Cost:** The replaced primary loads a snapshot in that case. An adoption by snapshot is not interrupted.
 - **Test:** `DegradedHostTest.failoverDoesNotAwaitUncommittedEntriesBehindLossyLink`. Without the fix, its update ends as `UNKNOWN`.
+- **On real processes:** An independent retest reached the new path 185 times, and its 15 histories had no violation.
+- **Untried leads:** The 500 ms count from the start of the recovery, so a slow fence can cost a healthy source a snapshot. If the deferred source
+  is a healthy former backup, the next attempt can choose the lossy primary.

@@ -322,5 +322,6 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N151](bug-new-restart-forgets-order-state.md) | partly fixed | After a restart, a renewal split an order and a resent fill was booked twice. Remains: a halt after an accepted order's rejection. | `GatewayIdentityTest.renewalOfRenumberedOrderAfterRestartKeepsOneOrder`; `confirmationOfRejectionAfterRestartHaltsNothing` (expected to fail) |
 | [N152](bug-new-equal-keys-miss-status-check.md) | fixed | An open order missed the status check if another book had one with its key, so a lost fill went unnoticed. | `GatewayIdentityTest.detectsLostFillOfOpenOrdersWithEqualKeysInTwoBooks` |
 | [N153](bug-new-upgrade-leaves-orders-unreserved.md) | fixed | Foreign, renewed and reopened orders of `f4c13b4` stayed unreserved. The fix needs the message log, which the upgrade steps keep. | `WorkingOrderMigrationTest.reservesWorkingForeignOrder` |
+| [N154](bug-new-moderate-loss-keeps-roles.md) | open | A host that loses 20% of its jumbo frames keeps its roles, so a burst stalls updates for up to 10 s. | `DegradedHostTest.rolesLeaveHostThatLosesOneInFiveJumboFrames` (expected to fail) |
 
 The other K numbers that were examined have no fix. Their own files, and [this table](bug-k-without-fix.md), say why.

@@ -64,6 +64,26 @@ class DegradedHostTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "N154: about half of the link's probes still succeed",
+      withExceptions = AssertionError.class)
+  void rolesLeaveHostThatLosesOneInFiveJumboFrames() {
+    try (CounterCluster grid = new CounterCluster(5)) {
+      SimulatedProcess degraded = grid.getPrimary();
+      RandomGenerator random = grid.cluster.splitRandom();
+      grid.cluster
+          .getNetwork()
+          .dropPackets(packet ->
+              packet.isRemote()
+                  && degraded.equals(packet.source())
+                  && packet.length() > 1_500
+                  && random.nextDouble() > Math.pow(0.8, Math.ceilDiv(packet.length(), 9_000)));
+
+      grid.cluster.runUntil(() -> !grid.getReplicas().contains(degraded), Duration.ofSeconds(4));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void failoverDoesNotAwaitUncommittedEntriesBehindLossyLink(long seed) {

@@ -18,6 +18,9 @@
     <module>stategrid-testkit</module>
     <module>stategrid-micrometer</module>
     <module>stategrid-cli</module>
+    <module>stategrid-scenario</module>
+    <module>stategrid-system-tests</module>
+    <module>stategrid-distribution</module>
     <module>stategrid-fix-example</module>
     <module>stategrid-acceptance</module>
     <module>stategrid-benchmarks</module>
@@ -50,6 +53,21 @@
       <dependency>
         <groupId>io.stategrid</groupId>
         <artifactId>stategrid-testkit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.stategrid</groupId>
+        <artifactId>stategrid-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.stategrid</groupId>
+        <artifactId>stategrid-scenario</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.stategrid</groupId>
+        <artifactId>stategrid-system-tests</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -22,7 +22,6 @@
       <!-- The operator commands, which run as processes. -->
       <groupId>io.stategrid</groupId>
       <artifactId>stategrid-cli</artifactId>
-      <version>${project.version}</version>
       <scope>runtime</scope>
     </dependency>
     <dependency>

@@ -34,8 +34,7 @@
     </dependency>
     <dependency>
       <groupId>io.stategrid</groupId>
-      <artifactId>stategrid-cli</artifactId>
-      <version>${project.version}</version>
+      <artifactId>stategrid-scenario</artifactId>
     </dependency>
     <dependency>
       <groupId>com.hazelcast</groupId>

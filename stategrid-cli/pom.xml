@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>stategrid-cli</artifactId>
-  <description>The scenario runner and operator commands.</description>
+  <description>The operator commands.</description>
 
   <properties>
     <!-- This module is a program, not a library. -->
@@ -30,10 +30,6 @@
     </dependency>
     <dependency>
       <groupId>io.stategrid</groupId>
-      <artifactId>stategrid-testkit</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.stategrid</groupId>
       <artifactId>stategrid-micrometer</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -41,10 +37,6 @@
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
       <version>${micrometer.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -61,21 +53,14 @@
       <artifactId>fastcsv</artifactId>
       <version>4.4.0</version>
     </dependency>
+    <dependency>
+      <groupId>io.stategrid</groupId>
+      <artifactId>stategrid-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
-    <resources>
-      <resource>
-        <directory>src/main/resources</directory>
-      </resource>
-      <resource>
-        <directory>../scenarios</directory>
-        <targetPath>scenarios</targetPath>
-        <includes>
-          <include>small.yaml</include>
-        </includes>
-      </resource>
-    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
@@ -96,34 +81,4 @@
       </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <profile>
-      <id>release</id>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-assembly-plugin</artifactId>
-            <version>3.7.1</version>
-            <configuration>
-              <finalName>stategrid-${project.version}</finalName>
-              <appendAssemblyId>false</appendAssemblyId>
-              <tarLongFileMode>posix</tarLongFileMode>
-              <descriptors>
-                <descriptor>src/assembly/archive.xml</descriptor>
-              </descriptors>
-            </configuration>
-            <executions>
-              <execution>
-                <phase>package</phase>
-                <goals>
-                  <goal>single</goal>
-                </goals>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>

@@ -46,7 +46,7 @@
     </dependency>
     <dependency>
       <groupId>io.stategrid</groupId>
-      <artifactId>stategrid-testkit</artifactId>
+      <artifactId>stategrid-system-tests</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -11,20 +11,12 @@
   </parent>
 
   <artifactId>stategrid-testkit</artifactId>
-  <description>Deterministic simulation, fault injection and history checking.</description>
+  <description>A cluster inside a test's JVM, on real or simulated time.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.stategrid</groupId>
       <artifactId>stategrid-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.stategrid</groupId>
-      <artifactId>stategrid-risk</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
     </dependency>
   </dependencies>
 </project>

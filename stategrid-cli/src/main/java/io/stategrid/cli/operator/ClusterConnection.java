@@ -5,7 +5,6 @@ import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.MemberInfo;
 import io.stategrid.Table;
-import io.stategrid.cli.launcher.FileTrees;
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.CatalogChange;
 import io.stategrid.internal.cluster.CreationStatus;

@@ -6,7 +6,6 @@ import io.stategrid.Outcome;
 import io.stategrid.UpdateResult;
 import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.PositionFile;
-import io.stategrid.cli.workload.LoadWindow;
 import io.stategrid.risk.BookClaim;
 import io.stategrid.risk.BookLoad;
 import io.stategrid.risk.ImportState;

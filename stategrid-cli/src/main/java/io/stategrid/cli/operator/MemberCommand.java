@@ -4,7 +4,7 @@ import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.TerminationCause;
-import io.stategrid.cli.Main;
+import io.stategrid.cli.RootCommand;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.internal.platform.Platforms;
@@ -61,7 +61,7 @@ public final class MemberCommand implements Callable<Integer> {
       awaitReady(grid, output);
       TerminationCause cause = termination.join();
       output.println("Stopped: " + cause);
-      return cause == TerminationCause.FAILED ? Main.EXIT_FAILURE : 0;
+      return cause == TerminationCause.FAILED ? RootCommand.EXIT_FAILURE : 0;
     }
   }
 

@@ -5,7 +5,6 @@ import io.stategrid.GridException;
 import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.BookState;
 import io.stategrid.cli.csv.PositionFile;
-import io.stategrid.cli.workload.LoadWindow;
 import io.stategrid.risk.BookArguments;
 import io.stategrid.risk.BookLoad;
 import io.stategrid.risk.LoadArguments;

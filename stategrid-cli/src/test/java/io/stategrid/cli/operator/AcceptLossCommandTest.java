@@ -1,7 +1,6 @@
 package io.stategrid.cli.operator;
 
 import io.stategrid.GridConfig;
-import io.stategrid.cli.launcher.FileTrees;
 import io.stategrid.cli.operator.OperatedCluster.Result;
 import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.internal.platform.Platforms;

@@ -3,7 +3,6 @@ package io.stategrid.cli.operator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.TerminationCause;
-import io.stategrid.cli.launcher.FileTrees;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.RiskModel;

@@ -8,7 +8,6 @@ import io.stategrid.Outcome;
 import io.stategrid.ReadStatus;
 import io.stategrid.TerminationCause;
 import io.stategrid.UpdateResult;
-import io.stategrid.cli.launcher.FileTrees;
 import io.stategrid.cli.operator.OperatedCluster.Result;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.HaltArguments;

@@ -9,6 +9,7 @@ import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.cli.Main;
+import io.stategrid.cli.RootCommand;
 import io.stategrid.cli.csv.PositionWriter;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.testkit.cluster.TestCluster;
@@ -50,7 +51,7 @@ final class EnvironmentTest {
   void commandFailsIfItsOutputIsNotWritten() throws Exception {
     ProcessBuilder builder = TestProcesses.createJvm(Main.class, "--help");
     assertEquals(
-        Main.EXIT_FAILURE, builder.redirectOutput(new File("/dev/full")).start().waitFor());
+        RootCommand.EXIT_FAILURE, builder.redirectOutput(new File("/dev/full")).start().waitFor());
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.stategrid.Outcome;
 import io.stategrid.Table;
 import io.stategrid.UpdateResult;
 import io.stategrid.cli.Main;
+import io.stategrid.cli.RootCommand;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionReader;
 import io.stategrid.risk.AmountArguments;
@@ -138,7 +139,7 @@ final class RepeatedImportTest {
           throw new IllegalStateException("the import is interrupted");
         };
     assertEquals(
-        Main.EXIT_FAILURE,
+        RootCommand.EXIT_FAILURE,
         runImport("Overwritten:", interruption, writeFile("1,7,100,10,500000", "2,7,1,10,80")));
 
     cluster
@@ -406,7 +407,7 @@ final class RepeatedImportTest {
             () -> cluster.runCommand("import", other, "--name=D").assertMatches(1),
             writeFile("1,7,50,10,5000"));
 
-    assertEquals(Main.EXIT_FAILURE, exitCode);
+    assertEquals(RootCommand.EXIT_FAILURE, exitCode);
     assertFalse(ImportState.awaitCompletion(grid, "D", Duration.ofMillis(100)));
   }
 
@@ -441,7 +442,7 @@ final class RepeatedImportTest {
             writeFile("1,7,100,1,9000"));
 
     cluster.runCommand("get", 1, 7).assertMatches(0, "limit: 6000.0000", "mark_price=12.0000");
-    assertEquals(Main.EXIT_FAILURE, exitCode);
+    assertEquals(RootCommand.EXIT_FAILURE, exitCode);
     assertTrue(ImportState.awaitCompletion(grid, name, Duration.ofSeconds(10)));
   }
 

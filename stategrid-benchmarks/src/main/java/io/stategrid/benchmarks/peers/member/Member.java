@@ -2,7 +2,7 @@ package io.stategrid.benchmarks.peers.member;
 
 import io.stategrid.benchmarks.peers.adapter.GridAdapter;
 import io.stategrid.benchmarks.peers.adapter.MemberSpec;
-import io.stategrid.cli.workload.ZipfSampler;
+import io.stategrid.scenario.workload.ZipfSampler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;

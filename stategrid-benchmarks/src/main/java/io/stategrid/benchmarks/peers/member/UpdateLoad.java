@@ -2,7 +2,7 @@ package io.stategrid.benchmarks.peers.member;
 
 import io.stategrid.benchmarks.peers.adapter.GridAdapter;
 import io.stategrid.benchmarks.peers.adapter.Updater;
-import io.stategrid.cli.workload.ZipfSampler;
+import io.stategrid.scenario.workload.ZipfSampler;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;

@@ -1,5 +1,0 @@
-/** Measures a scenario run second by second, and writes {@code report.json} and its HTML page. */
-@NullMarked
-package io.stategrid.cli.report;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The data set, the key samplers and the arrival times: pure functions of a scenario. */
-@NullMarked
-package io.stategrid.cli.workload;
-
-import org.jspecify.annotations.NullMarked;

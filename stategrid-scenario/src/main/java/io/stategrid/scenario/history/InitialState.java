@@ -1,0 +1,18 @@
+package io.stategrid.scenario.history;
+
+/**
+ * The data set as it was loaded, with every book counter and used amount at 0. Positions are
+ * numbered densely, and those of one book are contiguous. Implementations are thread-safe.
+ */
+public interface InitialState {
+  int getBookCount();
+
+  /** Returns the first position of {@code book}, or the position count for {@code bookCount}. */
+  int getFirstPosition(int book);
+
+  long getQuantity(int position);
+
+  long getMarkPrice(int position);
+
+  long getLimit(int book);
+}

@@ -1,0 +1,61 @@
+package io.stategrid.scenario.history;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+
+/**
+ * For each key, the highest counter that any thread of one process has read or written there,
+ * shifted left, with bit 0 set if it came from the process's own update. A read must return at
+ * least the floor that was loaded before it started.
+ */
+final class VersionFloors {
+  /** The highest book counter that a floor can hold. */
+  static final int MAX_SEQUENCE = Integer.MAX_VALUE >> 1;
+
+  private static final int OWN_WRITE = 1;
+  private static final VarHandle ELEMENT = MethodHandles.arrayElementVarHandle(int[].class);
+
+  private final int[] floors;
+  private boolean isShared;
+
+  VersionFloors(int keyCount) {
+    floors = new int[keyCount];
+  }
+
+  static int getSequence(int floor) {
+    return floor >> 1;
+  }
+
+  static boolean isOwnWrite(int floor) {
+    return (floor & OWN_WRITE) != 0;
+  }
+
+  /** Makes later changes atomic. Call it before a second thread starts to use the floors. */
+  void enableSharing() {
+    isShared = true;
+  }
+
+  int getFloor(int key) {
+    return (int) ELEMENT.getAcquire(floors, key);
+  }
+
+  void recordRead(int key, int sequence) {
+    raiseFloor(key, sequence << 1);
+  }
+
+  void recordOwnWrite(int key, int sequence) {
+    raiseFloor(key, sequence << 1 | OWN_WRITE);
+  }
+
+  private void raiseFloor(int key, int floor) {
+    for (int current = getFloor(key); current < floor; current = getFloor(key)) {
+      if (!isShared) {
+        floors[key] = floor;
+        return;
+      }
+      if (ELEMENT.compareAndSet(floors, key, current, floor)) {
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.stategrid.scenario.injection;
+
+import io.stategrid.internal.clock.Clock;
+import io.stategrid.internal.platform.DatagramEndpoint;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+
+/** Drops and delays datagrams as a {@link FaultInjector} says. Only a delay allocates. */
+final class FaultyEndpoint implements DatagramEndpoint {
+  /** Like a router's queue, the delay queue drops what does not fit. */
+  private static final long MAX_DELAYED_BYTE_COUNT = 64 << 20;
+
+  private final DatagramEndpoint delegate;
+  private final FaultInjector faults;
+  private final Clock clock;
+  private final RandomGenerator random;
+  private final ArrayDeque<DelayedDatagram> delayedDatagrams = new ArrayDeque<>();
+  private final DatagramHandler filter = this::filterDatagram;
+  private DatagramHandler handler = (_, _, _) -> {};
+  private long delayedByteCount;
+
+  FaultyEndpoint(
+      DatagramEndpoint delegate, FaultInjector faults, Clock clock, RandomGenerator random) {
+    this.delegate = delegate;
+    this.faults = faults;
+    this.clock = clock;
+    this.random = random;
+  }
+
+  @Override
+  public InetSocketAddress getLocalAddress() {
+    return delegate.getLocalAddress();
+  }
+
+  @Override
+  public void send(
+      InetSocketAddress target, byte[] head, int headLength, byte[] body, int bodyLength) {
+    double lossRate = faults.getLossRate();
+    if (faults.blocksTarget(target) || (lossRate > 0 && random.nextDouble() < lossRate)) {
+      return;
+    }
+    long delayNs = faults.getDelayNs();
+    if (delayNs == 0 && delayedDatagrams.isEmpty()) {
+      delegate.send(target, head, headLength, body, bodyLength);
+    } else if (delayedByteCount < MAX_DELAYED_BYTE_COUNT) {
+      byte[] bytes = Arrays.copyOf(head, headLength + bodyLength);
+      System.arraycopy(body, 0, bytes, headLength, bodyLength);
+      delayedDatagrams.add(new DelayedDatagram(clock.getTimeNs() + delayNs, target, bytes));
+      delayedByteCount += bytes.length;
+    }
+  }
+
+  @Override
+  public void flush() {
+    while (getRemainingDelayNs() <= 0) {
+      DelayedDatagram datagram = delayedDatagrams.remove();
+      delayedByteCount -= datagram.bytes.length;
+      delegate.send(datagram.target, datagram.bytes, datagram.bytes.length, datagram.bytes, 0);
+    }
+    delegate.flush();
+  }
+
+  @Override
+  public int receive(DatagramHandler handler, int limit) {
+    if (getRemainingDelayNs() <= 0) {
+      flush();
+    }
+    this.handler = handler;
+    return delegate.receive(filter, limit);
+  }
+
+  @Override
+  public void close() {
+    delegate.close();
+  }
+
+  private long getRemainingDelayNs() {
+    DelayedDatagram next = delayedDatagrams.peek();
+    return next == null ? Long.MAX_VALUE : next.releaseTimeNs - clock.getTimeNs();
+  }
+
+  private void filterDatagram(InetSocketAddress source, DirectBuffer buffer, int length) {
+    if (!faults.blocksSource(source)) {
+      handler.onDatagram(source, buffer, length);
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record DelayedDatagram(long releaseTimeNs, InetSocketAddress target, byte[] bytes) {}
+}

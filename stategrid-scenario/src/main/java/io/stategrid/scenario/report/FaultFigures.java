@@ -1,0 +1,93 @@
+package io.stategrid.scenario.report;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Computes one entry of the report's {@code faults}. */
+final class FaultFigures {
+  /** How long after a fault's end an outage still counts for it, unless another fault starts. */
+  private static final long RECOVERY_WINDOW_NS = 5 * Timeline.SECOND_NS;
+
+  /** Faults that start within this time of each other are simultaneous. */
+  private static final long SIMULTANEOUS_NS = 50_000_000;
+
+  private FaultFigures() {}
+
+  /** Returns the figures by their names in {@code report.json}. A time may be infinite. */
+  static Map<String, Object> compute(
+      RunDescription run, FaultOccurrence fault, RunMetrics metrics) {
+    long nextStartNs =
+        run.faults().stream()
+            .mapToLong(FaultOccurrence::startNs)
+            .filter(startNs -> startNs > fault.startNs() + SIMULTANEOUS_NS)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    long windowEndNs = Math.clamp(nextStartNs, fault.endNs(), fault.endNs() + RECOVERY_WINDOW_NS);
+    long unwritableNs = 0;
+    long unreadableNs = 0;
+    for (Outage outage : metrics.getOutages()) {
+      if (outage.endNs() > fault.startNs()
+          && outage.startNs() < windowEndNs
+          && !belongsToNextFault(outage, fault, nextStartNs)
+          && !fault.hitProcessIndexes().contains(outage.processIndex())
+          && !isOfHitProcess(outage, run.faults())) {
+        long durationNs = outage.endNs() - Math.max(outage.startNs(), fault.startNs());
+        if (outage.isUpdate()) {
+          unwritableNs = Math.max(unwritableNs, durationNs);
+        } else {
+          unreadableNs = Math.max(unreadableNs, durationNs);
+        }
+      }
+    }
+    Map<String, Object> figures = new LinkedHashMap<>();
+    figures.put("action", fault.action());
+    figures.put("target", fault.target());
+    figures.put("scope", fault.scope());
+    figures.put("at_ms", toMilliseconds(fault.startNs() - run.timeline().startNs()));
+    figures.put("duration_ms", toMilliseconds(fault.endNs() - fault.startNs()));
+    figures.put("processes", fault.hitProcessIndexes());
+    figures.put("unwritable_ms", toMilliseconds(unwritableNs));
+    figures.put("unreadable_ms", toMilliseconds(unreadableNs));
+    figures.put(
+        "backups_restored_ms",
+        fault.backupsRestoredNs() == FaultOccurrence.NEVER
+            ? Double.POSITIVE_INFINITY
+            : toMilliseconds(Math.max(0, fault.backupsRestoredNs() - fault.startNs())));
+    return figures;
+  }
+
+  /** Returns the longest outage after the warm-up, whatever its cause. */
+  static double findLongestOutageMs(RunDescription run, RunMetrics metrics, boolean isUpdate) {
+    int warmupCount =
+        (int) run.timeline().phases().stream().takeWhile(Timeline.Phase::isWarmup).count();
+    long measuredFromNs = run.timeline().getPhaseStartNs(warmupCount);
+    return toMilliseconds(
+        metrics.getOutages().stream()
+            .filter(outage -> outage.isUpdate() == isUpdate && outage.endNs() > measuredFromNs)
+            .filter(outage -> !isOfHitProcess(outage, run.faults()))
+            .mapToLong(Outage::getDurationNs)
+            .max()
+            .orElse(0));
+  }
+
+  /** The calls that were in flight when the next fault struck started slightly before it. */
+  private static boolean belongsToNextFault(
+      Outage outage, FaultOccurrence fault, long nextStartNs) {
+    return outage.endNs() > nextStartNs
+        && outage.startNs()
+            > Math.max(nextStartNs, fault.endNs() + SIMULTANEOUS_NS) - SIMULTANEOUS_NS;
+  }
+
+  private static boolean isOfHitProcess(Outage outage, List<FaultOccurrence> faults) {
+    return faults.stream()
+        .anyMatch(fault ->
+            fault.startNs() <= outage.endNs()
+                && outage.startNs() <= fault.endNs()
+                && fault.hitProcessIndexes().contains(outage.processIndex()));
+  }
+
+  private static double toMilliseconds(long durationNs) {
+    return Math.round(durationNs / 1e3) / 1e3;
+  }
+}

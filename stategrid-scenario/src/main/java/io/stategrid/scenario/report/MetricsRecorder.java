@@ -1,0 +1,199 @@
+package io.stategrid.scenario.report;
+
+import io.stategrid.internal.config.Capacities;
+import io.stategrid.scenario.history.UpdateKind;
+import io.stategrid.scenario.report.Timeline.Interval;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures the calls of one load thread. Times are {@link System#nanoTime} values. Recording a call
+ * allocates nothing and does no I/O.
+ *
+ * <p>A call is counted in the second in which it ends, but its latency belongs to the phase in
+ * which it was due. Every update and every forwarded or refused read is timed. From 100,000 reads
+ * per second, a random 1 in 2 to 1 in 32 of the local reads is timed, with the matching weight,
+ * which leaves at least 50,000 samples per second.
+ */
+public final class MetricsRecorder implements AutoCloseable {
+  private static final long NOT_TIMED = Long.MIN_VALUE;
+  private static final long MIN_TIMED_READS_PER_SECOND = 50_000;
+  private static final int MAX_SAMPLING_WEIGHT = 32;
+
+  private final Path path;
+  private final int processIndex;
+  private final Timeline timeline;
+  private final List<Interval> intervals;
+  private final MetricsWriter writer;
+  private final OutageTracker readOutages;
+  private final OutageTracker updateOutages;
+  private final boolean[] hasHotKey = new boolean[Capacities.MAX_PARTITION_COUNT];
+  private Measurements current = new Measurements();
+  private int intervalIndex;
+  private long intervalEndNs;
+  private long phaseStartNs = Long.MIN_VALUE;
+  private int localReadWeight = 1;
+  private long randomState = 1;
+  private boolean isClosed;
+
+  private MetricsRecorder(
+      Path path, int processIndex, Timeline timeline, @Nullable ProcessSampler sampler) {
+    this.path = path;
+    this.processIndex = processIndex;
+    this.timeline = timeline;
+    intervals = timeline.computeIntervals();
+    intervalEndNs = intervals.getFirst().endNs();
+    try {
+      Files.createDirectories(path.resolveSibling(""));
+      writer = new MetricsWriter(new MetricsFile(path, processIndex), intervals, sampler);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write the metrics file " + path, e);
+    }
+    readOutages = new OutageTracker(processIndex, false, writer::addOutage);
+    updateOutages = new OutageTracker(processIndex, true, writer::addOutage);
+  }
+
+  /**
+   * Starts recording into a new file in {@code metricsDirectory}.
+   *
+   * @param sampler called from a background thread, ten times per second
+   */
+  public static MetricsRecorder open(
+      Path metricsDirectory,
+      int processIndex,
+      int incarnation,
+      Timeline timeline,
+      ProcessSampler sampler) {
+    String name = "process-" + processIndex + "-" + incarnation + MetricsFile.SUFFIX;
+    return new MetricsRecorder(metricsDirectory.resolve(name), processIndex, timeline, sampler);
+  }
+
+  /** Starts recording the calls of another thread of the same process, into a file of its own. */
+  public MetricsRecorder openReader(int readerIndex) {
+    Path readerPath = path.resolveSibling("reader-" + readerIndex + "-of-" + path.getFileName());
+    return new MetricsRecorder(readerPath, processIndex, timeline, null);
+  }
+
+  /** Moves on to the second that contains {@code nowNs}. Call it once per duty cycle. */
+  public void advanceTime(long nowNs) {
+    readOutages.advanceTime(nowNs);
+    updateOutages.advanceTime(nowNs);
+    if (nowNs >= intervalEndNs) {
+      double readRate = current.getReadCount() / intervals.get(intervalIndex).getDurationSeconds();
+      long weight = (long) (readRate / MIN_TIMED_READS_PER_SECOND);
+      localReadWeight = Integer.highestOneBit(Math.clamp(weight, 1, MAX_SAMPLING_WEIGHT));
+      current = writer.exchangeMeasurements(intervalIndex, current);
+      while (nowNs >= intervalEndNs) {
+        intervalEndNs = intervals.get(++intervalIndex).endNs();
+      }
+      phaseStartNs = timeline.getPhaseStartNs(intervals.get(intervalIndex).phaseIndex());
+    }
+  }
+
+  /** Counts calls that have become due. */
+  public void recordOffered(long updateCount, long readCount) {
+    current.addCount(Count.OFFERED_UPDATES, updateCount);
+    current.addCount(Count.OFFERED_READS, readCount);
+  }
+
+  /** Records how long after its scheduled time the generator reached a call. */
+  public void recordGeneratorLag(long lagNs) {
+    current.recordLatency(Latency.GENERATOR_LAG, lagNs, 1);
+  }
+
+  /** Returns a token for {@link #recordLocalRead} or {@link #recordReadMiss}. */
+  public long beginRead() {
+    randomState = randomState * 6364136223846793005L + 1442695040888963407L;
+    return ((randomState >>> 48) & (localReadWeight - 1)) == 0 ? System.nanoTime() : NOT_TIMED;
+  }
+
+  public void recordLocalRead(long token, int partitionId) {
+    if (token != NOT_TIMED) {
+      current.recordLatency(Latency.READ, System.nanoTime() - token, localReadWeight);
+    }
+    current.addCount(Count.LOCAL_READS, 1);
+    if (readOutages.isFailing(partitionId)) {
+      long nowNs = System.nanoTime();
+      readOutages.recordSuccess(partitionId, nowNs, nowNs);
+    }
+  }
+
+  /** Notes that the local copy had no answer, and returns the read's start time. */
+  public long recordReadMiss(long token, int partitionId) {
+    long startNs = token != NOT_TIMED ? token : System.nanoTime();
+    readOutages.recordFailure(partitionId, startNs);
+    return startNs;
+  }
+
+  public void recordForwardedRead(long startNs, int partitionId, long nowNs) {
+    current.addCount(Count.FORWARDED_READS, 1);
+    current.recordLatency(getReadLatency(startNs), nowNs - startNs, 1);
+    readOutages.recordSuccess(partitionId, nowNs, nowNs);
+  }
+
+  public void recordRefusedRead(long startNs) {
+    current.addCount(Count.REFUSED_READS, 1);
+    current.recordLatency(getReadLatency(startNs), Measurements.INFINITE_NS, 1);
+  }
+
+  /**
+   * Records the end of an update.
+   *
+   * @param isAcknowledged true if it was applied or rejected; otherwise its latency is infinite
+   */
+  public void recordUpdate(
+      UpdateKind kind,
+      long scheduledNs,
+      long nowNs,
+      int partitionId,
+      boolean isAcknowledged,
+      boolean isHotKey) {
+    hasHotKey[partitionId] |= isHotKey;
+    long latencyNs = isAcknowledged ? nowNs - scheduledNs : Measurements.INFINITE_NS;
+    boolean isLate = scheduledNs < phaseStartNs;
+    current.recordLatency(Latency.getForUpdate(kind, isLate), latencyNs, 1);
+    if (!isLate) {
+      Latency coldLatency =
+          hasHotKey[partitionId] ? Latency.NEIGHBOUR_UPDATE : Latency.OTHER_UPDATE;
+      current.recordLatency(isHotKey ? Latency.HOT_KEY_UPDATE : coldLatency, latencyNs, 1);
+    }
+    if (isAcknowledged) {
+      current.addCount(Count.ACKNOWLEDGED_UPDATES, 1);
+      updateOutages.recordSuccess(partitionId, scheduledNs, nowNs);
+    } else {
+      current.addCount(Count.FAILED_UPDATES, 1);
+      updateOutages.recordFailure(partitionId, scheduledNs);
+    }
+  }
+
+  /** Counts an update that is too late to submit. It also needs {@link #recordUpdate}. */
+  public void recordDroppedUpdate() {
+    current.addCount(Count.DROPPED_UPDATES, 1);
+  }
+
+  /** Counts an attempt to submit an update that the session has refused. */
+  public void recordBackPressure() {
+    current.addCount(Count.REFUSED_SUBMISSIONS, 1);
+  }
+
+  /** Writes what is left. Call it when the load has drained, since open outages end here. */
+  @Override
+  public void close() {
+    if (!isClosed) {
+      isClosed = true;
+      long nowNs = System.nanoTime();
+      readOutages.close(nowNs);
+      updateOutages.close(nowNs);
+      current = writer.exchangeMeasurements(intervalIndex, current);
+      writer.close();
+    }
+  }
+
+  private Latency getReadLatency(long startNs) {
+    return startNs < phaseStartNs ? Latency.LATE_READ : Latency.READ;
+  }
+}

@@ -1,0 +1,65 @@
+package io.stategrid.scenario.report;
+
+import io.stategrid.scenario.history.CheckResult;
+import io.stategrid.scenario.history.ViolationKind;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Everything that the reports show. */
+record RunFigures(
+    RunDescription run,
+    RunMetrics metrics,
+    CheckResult result,
+    List<Map<String, Object>> phases,
+    List<Map<String, Object>> minutes,
+    List<Map<String, Object>> faults) {
+
+  static RunFigures compute(RunDescription run, RunMetrics metrics, CheckResult result) {
+    return new RunFigures(
+        run,
+        metrics,
+        result,
+        IntStream.range(0, run.timeline().phases().size())
+            .mapToObj(phaseIndex -> PhaseFigures.compute(run.timeline(), phaseIndex, metrics))
+            .toList(),
+        PhaseFigures.computeMinutes(run.timeline(), metrics),
+        run.faults().stream().map(fault -> FaultFigures.compute(run, fault, metrics)).toList());
+  }
+
+  /** Returns the content of {@code report.json}, in which a number may be infinite. */
+  Map<String, Object> buildTree() {
+    Map<String, Object> violations = new LinkedHashMap<>();
+    Map<String, Object> examples = new LinkedHashMap<>();
+    for (ViolationKind kind : ViolationKind.values()) {
+      violations.put(kind.getLabel(), result.violations().getCount(kind));
+      if (result.violations().getCount(kind) > 0) {
+        examples.put(kind.getLabel(), result.violations().getExamples(kind));
+      }
+    }
+    Map<String, Object> checked = new LinkedHashMap<>();
+    checked.put("updates", result.coverage().updateCount());
+    checked.put("reads", result.coverage().readCount());
+    checked.put("staleness_samples", result.coverage().stalenessSampleCount());
+    checked.put("unknown_updates", result.coverage().unknownCount());
+    checked.put("not_applied_updates", result.coverage().notAppliedCount());
+    checked.put("failed_updates", result.coverage().failedCount());
+    checked.put("clock_error_us", result.clockErrorNs() / 1e3);
+    checked.put("notes", result.notes());
+
+    Map<String, Object> tree = new LinkedHashMap<>();
+    tree.put("format_version", 1);
+    tree.put("name", run.name());
+    tree.put("violations", violations);
+    tree.put("violation_examples", examples);
+    tree.put("checked", checked);
+    tree.put("phases", phases);
+    tree.put("minutes", minutes);
+    tree.put("faults", faults);
+    tree.put("longest_unwritable_ms", FaultFigures.findLongestOutageMs(run, metrics, true));
+    tree.put("longest_unreadable_ms", FaultFigures.findLongestOutageMs(run, metrics, false));
+    tree.put("counters", metrics.getCounters());
+    return tree;
+  }
+}

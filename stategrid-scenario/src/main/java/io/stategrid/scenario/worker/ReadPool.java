@@ -1,0 +1,68 @@
+package io.stategrid.scenario.worker;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * One read for local use, and a bounded set of forwarded reads in flight. A read that misses keeps
+ * its rows and another takes its role, so a miss never holds up the reads behind it.
+ */
+final class ReadPool {
+  private final Supplier<Read> readFactory;
+  private final int maxForwardedCount;
+
+  /** The forwarded reads, then the local one at {@link #forwardedCount}, then the free ones. */
+  private final List<Read> reads = new ArrayList<>();
+
+  private int forwardedCount;
+  private Read localRead;
+
+  /** Receives the end of a forwarded read; an answer is already in the history. */
+  interface Listener {
+    void onForwardingEnded(Read read, boolean isAnswered);
+  }
+
+  ReadPool(Supplier<Read> readFactory, int maxForwardedCount) {
+    this.readFactory = readFactory;
+    this.maxForwardedCount = maxForwardedCount;
+    localRead = readFactory.get();
+    reads.add(localRead);
+  }
+
+  Read getLocalRead() {
+    return localRead;
+  }
+
+  int getForwardedCount() {
+    return forwardedCount;
+  }
+
+  boolean isFull() {
+    return forwardedCount >= maxForwardedCount;
+  }
+
+  /** Forwards the local read, which has missed. The pool must not be full. */
+  void forwardLocalRead(long tag) {
+    localRead.forwardRead(tag);
+    if (++forwardedCount == reads.size()) {
+      reads.add(readFactory.get());
+    }
+    localRead = reads.get(forwardedCount);
+  }
+
+  void pollForwardedReads(Listener listener) {
+    for (int index = forwardedCount - 1; index >= 0; index--) {
+      Read read = reads.get(index);
+      if (read.hasForwardingEnded()) {
+        boolean isAnswered = read.hasForwardedAnswer();
+        if (isAnswered) {
+          read.recordAnswer();
+        }
+        listener.onForwardingEnded(read, isAnswered);
+        reads.set(index, reads.set(--forwardedCount, read));
+        localRead = read;
+      }
+    }
+  }
+}

@@ -1,0 +1,317 @@
+package io.stategrid.scenario.worker;
+
+import io.stategrid.Grid;
+import io.stategrid.GridConfig;
+import io.stategrid.GridException;
+import io.stategrid.internal.node.EmbeddedGrid;
+import io.stategrid.internal.platform.Platforms;
+import io.stategrid.risk.RiskModel;
+import io.stategrid.scenario.definition.Phase;
+import io.stategrid.scenario.definition.Scenario;
+import io.stategrid.scenario.fault.FaultPlan;
+import io.stategrid.scenario.fault.LinkFaults;
+import io.stategrid.scenario.history.HistoryRecorder;
+import io.stategrid.scenario.injection.FaultInjector;
+import io.stategrid.scenario.report.MetricsRecorder;
+import io.stategrid.scenario.report.ProcessSampler;
+import io.stategrid.scenario.report.Timeline;
+import io.stategrid.scenario.worker.Event.Stage;
+import io.stategrid.scenario.workload.ArrivalSchedule;
+import io.stategrid.scenario.workload.CompilerWarmUp;
+import io.stategrid.scenario.workload.DataSet;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The main class of a worker process. The main thread joins the grid and executes the launcher's
+ * long commands in order; a control thread executes the others at once.
+ */
+public final class Worker {
+  private static final System.Logger LOGGER = System.getLogger(Worker.class.getName());
+
+  /** Read before any thread is pinned, since the JVM reports the cores of the calling thread. */
+  static final int MACHINE_CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+  private static final int FAILURE_EXIT_CODE = 2;
+
+  /** Longer than a duplicate fill can be delayed, and short enough to bound memory in long runs. */
+  private static final Duration MIN_EXECUTION_RETENTION = Duration.ofSeconds(60);
+
+  /** A session holds this much of the peak rate, so that a failover causes no back pressure. */
+  private static final long IN_FLIGHT_WINDOW_NS = 1_000_000_000L;
+
+  private static final int MIN_UPDATES_IN_FLIGHT = 4096;
+
+  private final ControlChannel channel;
+  private final WorkerSpec spec;
+  private final Scenario scenario;
+  private final FaultPlan plan;
+  private final DataSet dataSet;
+  private final RiskModel model;
+  private final GridConfig config;
+  private final @Nullable ThreadPlacer placer;
+  private final FaultInjector faultInjector;
+  private final BlockingQueue<Command> longCommands = new LinkedBlockingQueue<>();
+  private volatile @Nullable Reporter reporter;
+  private volatile boolean isStopRequested;
+
+  private Worker(ControlChannel channel, WorkerSpec spec) {
+    this.channel = channel;
+    this.spec = spec;
+    scenario = spec.scenario();
+    plan = new FaultPlan(scenario);
+    dataSet = new DataSet(scenario);
+    placer = ThreadPlacer.create(spec);
+    Map<String, String> settings = new LinkedHashMap<>();
+    settings.put("poll_when_pinned", Boolean.toString(placer != null && placer.isPinning()));
+    settings.putAll(spec.gridSettings());
+    GridConfig.Builder builder = WorkerSpec.createConfigBuilder(settings);
+    model = new RiskModel(computeExecutionRetention(builder.build()));
+    config = model.registerWith(builder).addTable(Reporter.MARKERS).build();
+    faultInjector = new FaultInjector(spec.clockOffsetNs());
+    applyLinkFaults(spec.linkFaults());
+  }
+
+  /** Runs a worker; the only argument is the path of the launcher's control socket. */
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    Signals.requestKillOnParentExit();
+    ControlChannel channel =
+        new ControlChannel(SocketChannel.open(UnixDomainSocketAddress.of(arguments[0])));
+    Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
+      LOGGER.log(Level.ERROR, "thread " + thread.getName() + " failed", error);
+      channel.send(new Event.Failed(error.toString(), false));
+      Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
+    });
+    new Worker(channel, channel.receive(WorkerSpec.class)).runUntilStopped();
+    System.exit(0);
+  }
+
+  /** Returns the phases of a scenario whose first one starts at a {@link System#nanoTime}. */
+  public static Timeline createTimeline(Scenario scenario, long startNs) {
+    return new Timeline(
+        startNs,
+        scenario.phases().stream()
+            .map(phase -> new Timeline.Phase(phase.durationNs(), phase.isWarmup()))
+            .toList());
+  }
+
+  private void runUntilStopped() throws InterruptedException {
+    Thread.ofPlatform().name("control").daemon().start(this::receiveCommands);
+    try (HistoryRecorder history = openHistory()) {
+      EmbeddedGrid grid;
+      try {
+        grid = EmbeddedGrid.start(config, faultInjector.wrapPlatform(Platforms.openNative(config)));
+        if (!spec.isRejoining()) {
+          grid.requestCreation();
+        }
+        if (placer != null) {
+          placer.start(grid);
+        }
+        grid.awaitReady();
+      } catch (GridException e) {
+        LOGGER.log(Level.ERROR, "cannot join the cluster", e);
+        if (spec.isRejoining()) {
+          history.recordUnavailable(0);
+        }
+        channel.send(new Event.Failed(String.valueOf(e.getMessage()), spec.isRejoining()));
+        return;
+      }
+      if (executeCommands(createCaller(grid, history))) {
+        grid.close();
+      }
+    }
+  }
+
+  /** Returns whether the launcher asked for a graceful leave. */
+  private boolean executeCommands(Caller caller) throws InterruptedException {
+    int hotBook = dataSet.getBook(dataSet.getHotPosition(0));
+    Reporter newReporter = new Reporter(spec, caller.grid(), channel, hotBook);
+    reporter = newReporter;
+    Observers.startRequested(caller.grid(), hotBook);
+    Stage stage = Stage.JOINED;
+    while (true) {
+      LOGGER.log(Level.INFO, "Reached stage " + stage);
+      channel.send(new Event.StageReached(stage));
+      switch (longCommands.take()) {
+        case Command.LoadData() -> {
+          new DataLoader(caller.grid(), scenario, dataSet).loadShare(spec.processIndex());
+          stage = Stage.LOADED;
+        }
+        case Command.RunLoad(long startNs) -> {
+          runLoad(caller, newReporter, startNs);
+          stage = Stage.DRAINED;
+        }
+        case Command.RunFinalCheck(boolean isAuditor) -> {
+          new FinalCheck(caller, isAuditor).runCheck();
+          stage = Stage.CHECKED;
+        }
+        case Command command -> {
+          newReporter.logStatistics("the stop");
+          return ((Command.Stop) command).isGraceful();
+        }
+      }
+    }
+  }
+
+  private void runLoad(Caller caller, Reporter loadReporter, long startNs)
+      throws InterruptedException {
+    for (FaultPlan.Occurrence occurrence : plan.getOccurrences()) {
+      caller.history().addFaultWindow(startNs + occurrence.startNs(), startNs + occurrence.endNs());
+    }
+    try (ReaderThreads readers =
+        new ReaderThreads(spec, caller, placer, config.getMaxForwardedReads())) {
+      LoadLoop warmUpLoop = warmUpCompiler(caller, readers, startNs);
+      CallCounts counts = new CallCounts();
+      loadReporter.scheduleLoadReports(startNs, counts);
+      GarbageProducer.startThread(scenario, startNs);
+      runPhases(
+          scenario, Path.of(spec.metricsDirectory()), caller, readers, counts, startNs, warmUpLoop);
+    }
+  }
+
+  /** Runs the compiler's warm-up if it can end in time, and returns its loop. */
+  private @Nullable LoadLoop warmUpCompiler(
+      Caller caller, ReaderThreads readers, long firstPhaseStartNs) throws InterruptedException {
+    long leadNs = spec.compilerWarmUpNs();
+    long startNs = System.nanoTime();
+    if (leadNs == 0 || firstPhaseStartNs - startNs < leadNs) {
+      return null;
+    }
+    System.gc(); // Moves what start-up has allocated out of the young generation.
+    Scenario warmUp = CompilerWarmUp.createScenario(scenario, leadNs);
+    Path unusedMetrics = Path.of(spec.historyRingDirectory(), "warm-up-metrics");
+    return runPhases(warmUp, unusedMetrics, caller, readers, new CallCounts(), startNs, null);
+  }
+
+  private LoadLoop runPhases(
+      Scenario load,
+      Path metricsDirectory,
+      Caller caller,
+      ReaderThreads readers,
+      CallCounts counts,
+      long startNs,
+      @Nullable LoadLoop previousLoop)
+      throws InterruptedException {
+    try (MetricsRecorder metrics =
+        MetricsRecorder.open(
+            metricsDirectory,
+            spec.processIndex(),
+            spec.incarnation(),
+            createTimeline(load, startNs),
+            new ProcessSampler(
+                caller.grid()::getStatistics,
+                Path.of(Objects.requireNonNull(spec.gridSettings().get("data_directory")))))) {
+      LoadLoop loop =
+          new LoadLoop(spec, load, caller, metrics, counts, readers, startNs, config.isBusySpin());
+      if (previousLoop != null) {
+        loop.continueFrom(previousLoop);
+      }
+      readers.startLoad(load, metrics, counts, startNs, () -> isStopRequested);
+      loop.runLoad(() -> isStopRequested);
+      readers.awaitLoad();
+      return loop;
+    }
+  }
+
+  private void receiveCommands() {
+    try {
+      while (true) {
+        Command command = channel.receive(Command.class);
+        Reporter joinedReporter = reporter;
+        switch (command) {
+          case Command.SetLinkFaults(LinkFaults faults) -> applyLinkFaults(faults);
+          case Command.SetObserver(boolean isObserver) when joinedReporter != null ->
+              joinedReporter.setObserver(isObserver);
+          case Command.ExchangeMarkers exchange when joinedReporter != null ->
+              joinedReporter.exchangeMarkers(exchange);
+          case Command.Stop _ when joinedReporter == null -> System.exit(0);
+          default -> {
+            isStopRequested = command instanceof Command.Stop;
+            longCommands.add(command);
+          }
+        }
+      }
+    } catch (IOException e) {
+      LOGGER.log(Level.ERROR, "the launcher has gone: " + e);
+      Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
+    }
+  }
+
+  private void applyLinkFaults(LinkFaults faults) {
+    faultInjector.setBlockedPeers(
+        getAddresses(faults.blockedSources()), getAddresses(faults.blockedTargets()));
+    List<Integer> siblings = plan.getProcessesOnHost(plan.getHostIndex(spec.processIndex()));
+    faultInjector.setRingsBlocked(
+        !Collections.disjoint(siblings, faults.blockedSources()),
+        !Collections.disjoint(siblings, faults.blockedTargets()));
+    faultInjector.setLossRate(faults.lossRate());
+    faultInjector.setDelay(Duration.ofNanos(faults.delayNs()));
+  }
+
+  private List<InetSocketAddress> getAddresses(Set<Integer> processes) {
+    return processes.stream().map(spec.addresses()::get).toList();
+  }
+
+  private HistoryRecorder openHistory() {
+    HistoryRecorder history =
+        HistoryRecorder.openFile(
+            Path.of(spec.historyDirectory()),
+            Path.of(spec.historyRingDirectory()),
+            spec.processIndex(),
+            spec.incarnation(),
+            scenario.topology().getProcessCount(),
+            dataSet);
+    if (scenario.historySampling() > 1) {
+      history.enableSampling(scenario.historySampling());
+    }
+    int hotKeyCount =
+        scenario.phases().stream().map(Phase::hotKeys).mapToInt(List::size).max().orElseThrow();
+    history.setHotPositions(IntStream.range(0, hotKeyCount).map(dataSet::getHotPosition).toArray());
+    return history;
+  }
+
+  private Caller createCaller(Grid grid, HistoryRecorder history) {
+    ArrivalSchedule schedule = ArrivalSchedule.createForUpdates(scenario, spec.processIndex());
+    long peakCount =
+        IntStream.range(0, scenario.phases().size())
+            .mapToLong(scenario::getPhaseStartNs)
+            .map(startNs ->
+                schedule.countArrivals(startNs + IN_FLIGHT_WINDOW_NS)
+                    - schedule.countArrivals(startNs))
+            .max()
+            .orElseThrow();
+    int maxInFlight =
+        Math.clamp(peakCount, MIN_UPDATES_IN_FLIGHT, HistoryRecorder.MAX_OPEN_UPDATES);
+    return new Caller(
+        grid,
+        dataSet,
+        history,
+        new UpdateSubmitter(grid.openSession(maxInFlight), maxInFlight, history, dataSet, model),
+        new ReadPool(() -> new Read(grid, history, dataSet), config.getMaxForwardedReads()));
+  }
+
+  /** A duplicate may be held up by the update timeout, and by a pause or cut of its process. */
+  private Duration computeExecutionRetention(GridConfig settings) {
+    long longestFaultNs =
+        plan.getOccurrences().stream()
+            .mapToLong(occurrence -> occurrence.endNs() - occurrence.startNs())
+            .max()
+            .orElse(0);
+    return MIN_EXECUTION_RETENTION.plus(settings.getUpdateTimeout()).plusNanos(longestFaultNs);
+  }
+}

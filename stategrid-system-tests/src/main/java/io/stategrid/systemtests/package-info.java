@@ -1,0 +1,5 @@
+/** The command that runs seeded simulations. */
+@NullMarked
+package io.stategrid.systemtests;
+
+import org.jspecify.annotations.NullMarked;

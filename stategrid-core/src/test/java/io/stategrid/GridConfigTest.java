@@ -132,7 +132,7 @@ class GridConfigTest {
 
   @Test
   void manualDescribesEverySetting() throws IOException {
-    String manual = Files.readString(Path.of("../docs/configuration.md"));
+    String manual = Files.readString(Path.of("../docs/guide/configuration.md"));
     for (Setting<?> setting : Setting.ALL) {
       assertTrue(manual.contains("| `" + setting.name() + "` |"), setting.name());
     }

@@ -1,4 +1,6 @@
-/** An example FIX 4.4 order gateway, on the public API and the risk model. See docs/risk.md. */
+/**
+ * An example FIX 4.4 order gateway, on the public API and the risk model. See docs/guide/risk.md.
+ */
 @NullMarked
 package io.stategrid.fix;
 

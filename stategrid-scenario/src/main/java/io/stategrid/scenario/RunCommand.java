@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
     footer = "Exits with 0 if no promise was violated, 1 if one was, and 2 if the run failed.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class RunCommand extends RunnerCommand {
-  @Parameters(paramLabel = "FILE", description = "The scenario; see docs/scenarios.md.")
+  @Parameters(paramLabel = "FILE", description = "The scenario; see docs/internals/scenarios.md.")
   Path file;
 
   @Option(

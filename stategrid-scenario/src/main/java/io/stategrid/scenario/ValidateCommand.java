@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "validate", description = "Checks a scenario file and prints what it describes.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class ValidateCommand extends RunnerCommand {
-  @Parameters(paramLabel = "FILE", description = "The scenario; see docs/scenarios.md.")
+  @Parameters(paramLabel = "FILE", description = "The scenario; see docs/internals/scenarios.md.")
   Path file;
 
   @Override

@@ -43,7 +43,7 @@ class DocumentationExamplesTest {
   void compilesExamples(String page, @TempDir Path directory) throws IOException {
     List<String> blocks =
         JAVA_BLOCK
-            .matcher(Files.readString(Path.of("..", "docs", page + ".md")))
+            .matcher(Files.readString(Path.of("..", "docs", "guide", page + ".md")))
             .results()
             .map(result -> result.group(1))
             .toList();

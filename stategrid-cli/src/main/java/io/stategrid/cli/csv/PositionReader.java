@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and validates a whole position file. See journal/position-files.md. */
+/** Reads and validates a whole position file. See journal/decisions/position-files.md. */
 public final class PositionReader {
   private static final long MAX_FILE_LENGTH = 2L << 30;
   private static final int MAX_LISTED_ERROR_COUNT = 50;

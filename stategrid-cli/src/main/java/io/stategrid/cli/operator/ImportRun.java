@@ -22,7 +22,7 @@ final class ImportRun {
   /** A longer time between two loads may have been a pause, in which another run has completed. */
   private static final long CHECK_INTERVAL_NS = 200_000_000;
 
-  /** Batches of 128 positions. See journal/position-files.md for other values. */
+  /** Batches of 128 positions. See journal/decisions/position-files.md for other values. */
   private static final int MAX_IN_FLIGHT = 256;
 
   private static final int MAX_ATTEMPTS = 3;

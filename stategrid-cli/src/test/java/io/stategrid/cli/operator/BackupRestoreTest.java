@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the steps of "Backup and restore" in docs/operations.md. */
+/** Runs the steps of "Backup and restore" in docs/operations/operations.md. */
 @Timeout(180)
 final class BackupRestoreTest {
   private static final int MEMBER_COUNT = 3;

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Runs the shell loop of docs/operations.md, which replaces the old build of {@link
+ * Runs the shell loop of docs/operations/operations.md, which replaces the old build of {@link
  * DeployedApplication} with the new one in two JVMs on each of three hosts.
  */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -91,7 +91,7 @@ class DeployLoopTest {
   }
 
   private void runDeployLoop() throws IOException, InterruptedException {
-    String manual = Files.readString(Path.of("..", "docs", "operations.md"));
+    String manual = Files.readString(Path.of("..", "docs", "operations", "operations.md"));
     int start = manual.indexOf("for host in ");
     String loop = manual.substring(start, manual.indexOf("```", start));
     Path launcher =

@@ -8,7 +8,7 @@ import java.util.Map;
 /**
  * Chooses for how long an accusation must persist before the coordinator acts on it. The delay is 0
  * in a healthy cluster. In an overloaded one, a silent member is more often late than dead, and
- * replacing it would add to the load. See journal/false-failover.md.
+ * replacing it would add to the load. See journal/decisions/false-failover.md.
  *
  * <p>Two signs show an overload: the primaries of several hosts report pauses of their own, or many
  * suspected members prove to be alive. Only the second covers a congested network.

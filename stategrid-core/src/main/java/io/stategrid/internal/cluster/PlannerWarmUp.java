@@ -12,7 +12,7 @@ import java.util.List;
  * Plans the start and a failover of an imaginary cluster, once per JVM, and discards the result.
  *
  * <p>A new coordinator's first plan is on the path of a failover. Loading and linking the planners
- * there added 18 to 30 ms; see journal/placement.md.
+ * there added 18 to 30 ms; see journal/decisions/placement.md.
  */
 final class PlannerWarmUp {
   private static final int HOST_COUNT = 4;

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /**
  * Relieves saturated owners by making their backups the primaries. No data moves, because a
  * saturated owner has no time to send snapshots. A successor that saturates in turn passes
- * partitions on to its own backups. See journal/saturation.md.
+ * partitions on to its own backups. See journal/decisions/saturation.md.
  *
  * <p>Partitions leave in quick steps while the saturation lasts, and return in slow ones while
  * their owner's load is light. Only a lightly loaded member receives one, so nothing moves when the

@@ -63,7 +63,8 @@ public record Capacities(
   public record Requests(int queueCapacity, int cycleBudgetBytes) {}
 
   /**
-   * Sizes and intervals of the disk log. journal/disk-log.md has the measurements behind them.
+   * Sizes and intervals of the disk log. journal/decisions/disk-log.md has the measurements behind
+   * them.
    *
    * @param segmentLength the length of a segment file; part of the format
    * @param ringCapacity the length of the staging ring, a power of two

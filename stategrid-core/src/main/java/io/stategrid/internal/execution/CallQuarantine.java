@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a defective processor from blocking one owner after another. It knows the calls that block
  * other members, from their {@link CallWatchdog}s. A primary runs no identical call, and no call at
- * all of a processor that blocks two members. See journal/long-calls.md.
+ * all of a processor that blocks two members. See journal/decisions/long-calls.md.
  */
 public final class CallQuarantine implements ProblemSource {
   /** One would let a single bad argument stop every call of its processor. */

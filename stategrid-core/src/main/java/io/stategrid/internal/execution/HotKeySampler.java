@@ -10,7 +10,7 @@ import org.agrona.collections.Long2LongCounterMap;
 /**
  * Estimates the most updated routing keys by counting one request in 64. That bounds the counted
  * keys of a window by the update rate. The other requests cost a decrement and a branch. See
- * journal/operator-commands.md.
+ * journal/decisions/operator-commands.md.
  */
 final class HotKeySampler {
   static final long WINDOW_NS = 2_000_000_000;

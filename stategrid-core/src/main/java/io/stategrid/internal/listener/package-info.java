@@ -1,5 +1,6 @@
 /**
- * Change subscriptions and version waits, on top of the local copies. See journal/listeners.md.
+ * Change subscriptions and version waits, on top of the local copies. See
+ * journal/decisions/listeners.md.
  *
  * <pre>
  * agent:      PartitionCopy -> PartitionFeed (until released) -> SubscriptionWriter

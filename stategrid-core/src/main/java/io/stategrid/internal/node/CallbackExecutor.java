@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * one batch per duty cycle, because waking a thread costs more than a completion does.
  *
  * <p>Callbacks may block, also on each other. The pool adds a few threads for them, and tasks that
- * still wait too long get a virtual thread each. See journal/callback-threads.md.
+ * still wait too long get a virtual thread each. See journal/decisions/callback-threads.md.
  */
 final class CallbackExecutor implements Executor {
   static final int MAX_THREAD_COUNT = 16;

@@ -8,9 +8,9 @@ import io.stategrid.internal.protocol.MemberContext;
 /**
  * Chooses how the agent waits between duty cycles. It normally sleeps. With {@code
  * poll_when_pinned}, a primary that is executing requests and has been pinned to one core polls
- * instead. That halves the update latency on a fast network (journal/polling.md). It is off by
- * default because it starves any other thread on that core; turn it on when the core is reserved
- * for the agent.
+ * instead. That halves the update latency on a fast network (journal/decisions/polling.md). It is
+ * off by default because it starves any other thread on that core; turn it on when the core is
+ * reserved for the agent.
  */
 final class IdlePolicy {
   /** Each duty cycle sends a packet to each neighbour for which anything is waiting. */

@@ -19,7 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  *
  * <p>The writer raises claimedPosition before it overwrites bytes and publishedPosition afterwards.
  * A reader copies a record and then checks claimedPosition, as with a seqlock. It uses nothing that
- * it has read, not even a length, to advance before that check; see journal/transport.md.
+ * it has read, not even a length, to advance before that check; see journal/decisions/transport.md.
  */
 public final class BroadcastRing {
   /** The smallest capacity that holds the longest message. */

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Readers map files read-only.
  */
 public final class FileHostRings implements HostRings {
-  /** About 20 ms of the fastest change stream; see journal/transport.md. */
+  /** About 20 ms of the fastest change stream; see journal/decisions/transport.md. */
   private static final int RING_CAPACITY = 8 << 20;
 
   private static final System.Logger LOGGER = MemberLogger.of(FileHostRings.class);

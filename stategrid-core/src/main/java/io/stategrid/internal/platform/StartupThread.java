@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /**
  * Runs a member's start-up on a thread that has the cores, scheduling policy and niceness of the
  * process. A thread inherits these from its creator, and an application may join from a thread that
- * it has pinned. See journal/thread-scheduling.md.
+ * it has pinned. See journal/decisions/thread-scheduling.md.
  */
 public final class StartupThread {
   private static final Logger LOGGER = MemberLogger.of(StartupThread.class);

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Detects the misuse of a reusable object that the application holds, before a call returns a wrong
- * result. See journal/shared-objects.md.
+ * result. See journal/decisions/shared-objects.md.
  *
  * <p>A <em>borrowed</em> object is valid on one thread while it is lent. Any other object may pass
  * between threads, and many may read it at once. Each call on it is atomic: if a write overlaps

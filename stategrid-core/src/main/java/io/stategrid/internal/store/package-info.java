@@ -16,7 +16,7 @@
  *       meets a write in progress takes that record and does not wait.
  * </ol>
  *
- * <p>The options that were measured are in {@code journal/store-layout.md}.
+ * <p>The options that were measured are in {@code journal/decisions/store-layout.md}.
  */
 @NullMarked
 package io.stategrid.internal.store;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One process per host, chosen by {@link RelayElection}, exchanges packets with the neighbours
  * of a {@link HostLayout}. Their heads carry the heartbeats that {@link Router} needs and the
- * samples of {@link ClockBounds}. The reasons are in journal/transport.md.
+ * samples of {@link ClockBounds}. The reasons are in journal/decisions/transport.md.
  */
 public final class HostTransport implements Transport {
   /** A longer sample comes from a pause of either side, and must not stretch every retry timer. */

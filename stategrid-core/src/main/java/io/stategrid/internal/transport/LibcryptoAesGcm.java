@@ -18,7 +18,8 @@ import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The implementation of OpenSSL 3, which allocates nothing on the heap; see journal/transport.md.
+ * The implementation of OpenSSL 3, which allocates nothing on the heap; see
+ * journal/decisions/transport.md.
  */
 final class LibcryptoAesGcm implements AesGcm {
   private static final int CONTROL_GET_TAG = 0x10;

@@ -16,7 +16,7 @@ import javax.crypto.spec.PBEKeySpec;
 
 /**
  * Stretches a cluster secret with PBKDF2-HMAC-SHA512, so that testing a guess against a recorded
- * packet is slow. The cluster name is the salt. See journal/encryption.md.
+ * packet is slow. The cluster name is the salt. See journal/decisions/encryption.md.
  */
 final class MasterKeys {
   static final int KEY_LENGTH = 32;

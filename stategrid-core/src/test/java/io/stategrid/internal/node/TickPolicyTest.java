@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Checks the intervals that docs/configuration.md states. */
+/** Checks the intervals that docs/guide/configuration.md states. */
 final class TickPolicyTest {
   @ParameterizedTest
   @CsvSource({

@@ -23,7 +23,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
-/** Reads and validates scenario files. docs/scenarios.md describes the format. */
+/** Reads and validates scenario files. docs/internals/scenarios.md describes the format. */
 public final class ScenarioParser {
   private static final int MAX_HOSTS = 1000;
   private static final int MAX_PROCESSES_PER_HOST = 64;

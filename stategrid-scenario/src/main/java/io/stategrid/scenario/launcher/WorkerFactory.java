@@ -58,7 +58,7 @@ final class WorkerFactory {
   /** The read checks keep the last version of every key on the heap. */
   private static final long HEAP_BYTES_PER_KEY = 16;
 
-  /** journal/scenario-runner.md gives the reasons for these. */
+  /** journal/decisions/scenario-runner.md gives the reasons for these. */
   private static final List<String> JVM_OPTIONS =
       List.of(
           "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Production nodes on simulated clocks, sockets, shared memory and disks. Everything runs on the
  * calling thread, and only inside the methods that run or await something; equal seeds and equal
- * calls give identical runs. See docs/simulation.md.
+ * calls give identical runs. See docs/internals/simulation.md.
  */
 public final class SimulatedCluster implements AutoCloseable {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);

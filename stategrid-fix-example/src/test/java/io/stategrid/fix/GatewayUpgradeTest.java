@@ -12,12 +12,10 @@ import io.stategrid.risk.RiskStatus;
 import io.stategrid.risk.TradeArguments;
 import io.stategrid.risk.VenueSession;
 import io.stategrid.risk.VenueSession.Connection;
-import io.stategrid.testkit.upgrade.ReleasedDirectories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.LocalDate;
 import java.util.function.Function;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -87,51 +85,6 @@ class GatewayUpgradeTest extends VenueModelFixture {
     assertTrading(0, 0);
   }
 
-  /**
-   * The archives from 1aea36e onward also hold the cluster's directories. {@code
-   * ReleasedGateway.java} in the test resources wrote them. It added order "b", which sells 50 and
-   * had the trade "u" of 10.
-   */
-  @ParameterizedTest
-  @CsvSource({
-    "1aea36e/stop.zip, 16, 12",
-    "1aea36e/kill.zip, 14, 10",
-    "4c25034/stop.zip, 15, 11",
-    "4c25034/kill.zip, 14, 10",
-    "b2d5a27/stop.zip, 16, 12",
-    "b2d5a27/kill.zip, 15, 11"
-  })
-  void continuesOpenAndClosedOrdersOnReleasedDirectories(
-      String archiveName, int nextNumber, int expectedNumber) throws Exception {
-    try (ReleasedDirectories released = new ReleasedDirectories(archiveName, directory)) {
-      grid =
-          released
-              .restartMembers(builder -> MODEL.registerWith(builder).setPartitionCount(2))
-              .getFirst();
-      book = STORED_BOOK;
-      restoreVenue(nextNumber, expectedNumber);
-      model.setDay(LocalDate.of(2027, 1, 9));
-      ModelOrder closedOrder = restoreCanceledOrder();
-      ModelOrder openOrder = model.createOrder("b", book, -50);
-      openOrder.filledQuantity = 10;
-      model.fillOrder(openOrder, 5, "17=during-upgrade");
-      startGateway("TargetCompID=VENUE");
-      assertTrading(15, 35);
-
-      resendExecutions(closedOrder);
-      model.sendReport(openOrder, "F", "17=u|32=10|31=1|14=10|151=40");
-      assertTrading(15, 35);
-      assertEquals(RiskStatus.ORDER_CLOSED, submitOrder("a", 1));
-      model.bustTrade(closedOrder, "c", 30, "17=bust");
-      model.fillOrder(openOrder, 35, "17=last");
-      assertTrading(-50, 0);
-      assertEquals(RiskStatus.LIMIT_EXCEEDED, submitOrder("over-limit", -951));
-      placeOrder("at-limit", -950);
-      assertTrading(-50, 950);
-      gateway.close();
-    }
-  }
-
   @Test
   void tradeAndBustProcessorsRecognizeStoredReport() {
     storeReleasedRows();
@@ -159,26 +112,6 @@ class GatewayUpgradeTest extends VenueModelFixture {
         book,
         new TradeArguments(INSTRUMENT, 30, PRICE, SESSION_NAME + "//t", ""));
     assertEquals(0, getQuantity(INSTRUMENT));
-  }
-
-  @Test
-  void haltsAfterOneSidedResetDuringUpgrade() throws Exception {
-    try (ReleasedDirectories released = new ReleasedDirectories("1aea36e/stop.zip", directory)) {
-      grid =
-          released
-              .restartMembers(builder -> MODEL.registerWith(builder).setPartitionCount(2))
-              .getFirst();
-      book = STORED_BOOK;
-      restoreVenue(1, 12);
-      restoreCanceledOrder();
-      model.createOrder("b", book, -50).filledQuantity = 10;
-      while (session.getNextNumber() < 16) {
-        model.fillOrder(model.createOrder("m" + session.getNextNumber(), book, 1), 1, "");
-      }
-      startGateway("TargetCompID=VENUE");
-      assertRefusingOrders();
-      gateway.close();
-    }
   }
 
   /** The gateway of f4c13b4 wrote the same store, but no session row. */

@@ -2,7 +2,7 @@
 
 Independent model-run testing of `1d28820` found the bugs 1 to 158. The K numbers are limits that its manual admitted. The N numbers
 were found while these were fixed, some of them in the fixes; their files are named `bug-new-*`. A partly fixed or open bug is in
-the README's [known issues](../../README.md#known-issues). The journal of the rewrite that was not shipped names no bug of `1d28820`
+the [known issues](../../docs/operations/known-issues.md). The journal of the rewrite that was not shipped names no bug of `1d28820`
 beyond 92, 122 and K56. Four of the testers' reproductions [had to change](changed-reproductions.md).
 
 | Bug | State | What happened, or still happens | Test |

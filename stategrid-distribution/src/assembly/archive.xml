@@ -17,7 +17,9 @@
       <includes>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>scenarios/**</include>
       </includes>
     </fileSet>

@@ -17,7 +17,8 @@ import org.agrona.BitUtil;
  * only when this object is unreachable, so a thread that holds it can never fault.
  *
  * <p>The whole range is readable, but only its used part is writable: {@code mlockall} gives memory
- * to every writable page, and maps the others to the kernel's zero page.
+ * to every writable page, and maps the others to the kernel's zero page. Only that part
+ * is included in a core dump, because {@code gcore} copies every readable page.
  */
 final class AnonymousMapping {
   static final long HUGE_PAGE_LENGTH = 2L << 20;
@@ -34,6 +35,8 @@ final class AnonymousMapping {
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_NOHUGEPAGE = 15;
+  private static final int MADV_DONTDUMP = 16;
+  private static final int MADV_DODUMP = 17;
   private static final int MADV_POPULATE_WRITE = 23;
 
   private static final MethodHandle MMAP =
@@ -78,6 +81,7 @@ final class AnonymousMapping {
     this.address = BitUtil.align(start, HUGE_PAGE_LENGTH);
     this.length = length;
     adviseRange(start, mappedLength, useHugePages ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+    adviseRange(start, mappedLength, MADV_DONTDUMP);
   }
 
   /** Returns the first address, which is aligned to a huge page. */
@@ -124,6 +128,7 @@ final class AnonymousMapping {
     } finally {
       Reference.reachabilityFence(segment);
     }
+    adviseRange(address + oldLength, newLength - oldLength, MADV_DODUMP);
     writableLength = newLength;
     return true;
   }

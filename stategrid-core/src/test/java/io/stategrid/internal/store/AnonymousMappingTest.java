@@ -5,6 +5,8 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -49,17 +51,31 @@ final class AnonymousMappingTest {
         (int) lock.invokeExact(mapping.getAddress(), LockedProcess.LENGTH) == 0,
         "mlock is refused");
     try {
-      assertEquals("Rss: 0 kB", readResidentSize(mapping.getAddress()));
+      // Unlike mincore, Rss does not count the kernel's shared zero page.
+      assertEquals("Rss: 0 kB", readMappingField(mapping.getAddress(), "Rss:"));
     } finally {
       Reference.reachabilityFence(mapping);
     }
   }
 
-  /** Unlike {@code mincore}, this does not count the kernel's shared zero page. */
-  private static String readResidentSize(long startAddress) throws IOException {
+  @Test
+  void coreDumpIncludesOnlyWritablePart() throws IOException {
+    long writableLength = 32L << 20;
+    AnonymousMapping mapping = new AnonymousMapping(4 * writableLength, false);
+    try {
+      assertTrue(mapping.tryMakeWritable(writableLength));
+      long address = mapping.getAddress();
+      assertFalse(readMappingField(address, "VmFlags:").contains(" dd"));
+      assertTrue(readMappingField(address + writableLength, "VmFlags:").contains(" dd"));
+    } finally {
+      Reference.reachabilityFence(mapping);
+    }
+  }
+
+  private static String readMappingField(long startAddress, String prefix) throws IOException {
     return Files.readAllLines(Path.of("/proc/self/smaps")).stream()
         .dropWhile(line -> !line.startsWith(Long.toHexString(startAddress) + "-"))
-        .filter(line -> line.startsWith("Rss:"))
+        .filter(line -> line.startsWith(prefix))
         .findFirst()
         .orElseThrow()
         .replaceAll(" +", " ");

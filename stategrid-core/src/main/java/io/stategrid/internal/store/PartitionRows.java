@@ -1,6 +1,5 @@
 package io.stategrid.internal.store;
 
-import java.util.List;
 import org.agrona.DirectBuffer;
 
 /** The tables of one partition. All writes to them pass through the pool's {@link WriteBatch}. */
@@ -24,12 +23,7 @@ public abstract sealed class PartitionRows permits CopyRows, ReplicaRows {
 
   /** Returns the sum of the {@link RowCharge}s of these rows. */
   long getChargedBytes() {
-    List<RowTable> allTables = tables.getTables();
-    long byteCount = 0;
-    for (int index = 0; index < allTables.size(); index++) {
-      byteCount += allTables.get(index).getRowBytes();
-    }
-    return byteCount;
+    return tables.getRowBytes();
   }
 
   TableSet getTables() {

@@ -16,6 +16,7 @@ final class RowTable {
   static final int END_POSITION = 1 << MAX_DEPTH;
 
   private final MemoryPool pool;
+  private final TableSet tableSet;
   private final int tableId;
   private final SweepState sweepState = new SweepState();
 
@@ -23,7 +24,6 @@ final class RowTable {
   private volatile long directory;
 
   private volatile long structureVersion;
-  private long rowBytes;
 
   /** The progress of a table's incremental sweep; see {@link RowSweeper}. Writer thread only. */
   static final class SweepState {
@@ -36,7 +36,8 @@ final class RowTable {
     long passMinVersion = Long.MAX_VALUE;
   }
 
-  RowTable(MemoryPool pool, int tableId) {
+  RowTable(MemoryPool pool, TableSet tableSet, int tableId) {
+    this.tableSet = tableSet;
     this.pool = pool;
     this.tableId = tableId;
     long offset = pool.allocate(Long.BYTES);
@@ -56,10 +57,6 @@ final class RowTable {
 
   int getTableId() {
     return tableId;
-  }
-
-  long getRowBytes() {
-    return rowBytes;
   }
 
   SweepState getSweepState() {
@@ -127,8 +124,7 @@ final class RowTable {
     int byteCount =
         RowCharge.computeBytes(keyLength, valueLength)
             - RowCharge.computeBytes(keyLength, previousLength);
-    rowBytes += byteCount;
-    pool.addRowBytes(byteCount);
+    tableSet.addRowBytes(byteCount);
   }
 
   /** Frees all memory. The caller has made the table unreachable for new reads. */
@@ -141,7 +137,6 @@ final class RowTable {
       position = getRangeEnd(segment, position);
     }
     pool.free(directory);
-    pool.addRowBytes(-rowBytes);
   }
 
   /** Frees {@code segment}, and the blocks that a copy with {@code newStride} does not need. */

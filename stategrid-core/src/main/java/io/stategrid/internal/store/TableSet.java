@@ -1,5 +1,7 @@
 package io.stategrid.internal.store;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.BitUtil;
@@ -8,13 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables of one partition, by id. Any thread may look one up; the rest is for the writer. */
 final class TableSet {
+  private static final VarHandle ELEMENT = MethodHandles.arrayElementVarHandle(RowTable[].class);
+  private static final int MIN_ELEMENTS_PER_TABLE = 4;
+
   private final MemoryPool pool;
   private final List<RowTable> tables = new ArrayList<>();
 
-  /** Copy-on-write, with linear probing. At least one element is null. */
+  /** Uses linear probing, and is replaced only to grow. At least one element is null. */
   private volatile @Nullable RowTable[] tablesById = new RowTable[1];
 
   private volatile boolean closed;
+  private long rowBytes;
 
   TableSet(MemoryPool pool) {
     this.pool = pool;
@@ -22,7 +28,13 @@ final class TableSet {
 
   @Nullable RowTable findTable(int tableId) {
     @Nullable RowTable[] current = tablesById;
-    return current[findIndex(current, tableId)];
+    int mask = current.length - 1;
+    for (int index = Hashing.hash(tableId, mask); ; index = (index + 1) & mask) {
+      RowTable table = (RowTable) ELEMENT.getAcquire(current, index);
+      if (table == null || table.getTableId() == tableId) {
+        return table;
+      }
+    }
   }
 
   RowTable getOrCreateTable(int tableId) {
@@ -33,6 +45,16 @@ final class TableSet {
   /** Returns the live list of tables, in order of creation. */
   List<RowTable> getTables() {
     return tables;
+  }
+
+  /** Returns the sum of the {@link RowCharge}s of all tables. */
+  long getRowBytes() {
+    return rowBytes;
+  }
+
+  void addRowBytes(long byteCount) {
+    rowBytes += byteCount;
+    pool.addRowBytes(byteCount);
   }
 
   boolean isClosed() {
@@ -50,29 +72,34 @@ final class TableSet {
     tablesById = new RowTable[1];
     if (!pool.isClosed()) {
       tables.forEach(RowTable::free);
+      addRowBytes(-rowBytes);
     }
     tables.clear();
   }
 
   private RowTable createTable(int tableId) {
     requireOpen();
-    RowTable created = new RowTable(pool, tableId);
+    RowTable created = new RowTable(pool, this, tableId);
     tables.add(created);
-    @Nullable RowTable[] next = new RowTable[BitUtil.findNextPositivePowerOfTwo(4 * tables.size())];
-    for (RowTable table : tables) {
-      next[findIndex(next, table.getTableId())] = table;
+    int minLength = MIN_ELEMENTS_PER_TABLE * tables.size();
+    if (minLength <= tablesById.length) {
+      insertTable(tablesById, created);
+    } else {
+      @Nullable RowTable[] next = new RowTable[BitUtil.findNextPositivePowerOfTwo(minLength)];
+      for (RowTable table : tables) {
+        insertTable(next, table);
+      }
+      tablesById = next;
     }
-    tablesById = next;
     return created;
   }
 
-  private static int findIndex(@Nullable RowTable[] elements, int tableId) {
+  private static void insertTable(@Nullable RowTable[] elements, RowTable table) {
     int mask = elements.length - 1;
-    for (int index = Hashing.hash(tableId, mask); ; index = (index + 1) & mask) {
-      RowTable table = elements[index];
-      if (table == null || table.getTableId() == tableId) {
-        return index;
-      }
+    int index = Hashing.hash(table.getTableId(), mask);
+    while (elements[index] != null) {
+      index = (index + 1) & mask;
     }
+    ELEMENT.setRelease(elements, index, table);
   }
 }

@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableRingBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the {@link Platform} of a real process. */
 public final class Platforms {
@@ -90,29 +91,37 @@ public final class Platforms {
               .formatted(system, architecture));
     }
     JvmOptions.checkExports();
-    requireBoundedRing();
+    try {
+      if (!isRingBounded()) {
+        throw createAgronaError("an older version", null);
+      }
+    } catch (LinkageError cause) {
+      throw createAgronaError("a version that does not link on this JDK (" + cause + ")", cause);
+    }
   }
 
   /**
    * The application's dependencies can select an older Agrona, whose full ring accepts a message
    * that fits neither of its two free parts, and so fails a member under overload.
    */
-  private static void requireBoundedRing() {
+  private static boolean isRingBounded() {
     ExpandableRingBuffer ring = new ExpandableRingBuffer(128, 128, false);
     DirectBuffer message = new UnsafeBuffer(new byte[56]);
     ring.append(message, 0, 48);
     ring.append(message, 0, 48);
     ring.consume((_, _, _, _) -> true, 1);
-    boolean isRefused;
     try {
-      isRefused = !ring.append(message, 0, 56);
+      return !ring.append(message, 0, 56);
     } catch (IndexOutOfBoundsException _) {
-      isRefused = false;
+      return false;
     }
-    if (!isRefused) {
-      throw new GridException(
-          "StateGrid needs Agrona 2.6.1 or later, but the class path has an older version; manage"
-              + " the version of org.agrona:agrona in the application's build");
-    }
+  }
+
+  private static GridException createAgronaError(String actualVersion, @Nullable Throwable cause) {
+    return new GridException(
+        "StateGrid needs Agrona 2.6.1 or later, but the class path has "
+            + actualVersion
+            + "; manage the version of org.agrona:agrona in the application's build",
+        cause);
   }
 }

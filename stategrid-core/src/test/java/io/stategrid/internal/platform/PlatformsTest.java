@@ -6,10 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.internal.clock.Clock;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class PlatformsTest {
   @Test
@@ -41,6 +43,14 @@ class PlatformsTest {
         "target/old-libraries/agrona.jar:",
         "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
         "Agrona 2.6.1");
+  }
+
+  @Test
+  void agronaThatDoesNotLinkIsRefused(@TempDir Path directory)
+      throws IOException, InterruptedException {
+    Files.createFile(Files.createDirectories(directory.resolve("org/agrona")).resolve("UnsafeApi.class"));
+    assertRuntimeRefused(
+        directory + ":", "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED", "Agrona 2.6.1");
   }
 
   private static void assertRuntimeRefused(

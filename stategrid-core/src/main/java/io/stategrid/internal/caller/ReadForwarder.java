@@ -104,6 +104,8 @@ public final class ReadForwarder {
   private final int maxReadCount;
   private final long timeoutNs;
   private final SubmissionQueue<PendingRead> submissions;
+  private final BlockingCallQueue<PendingRead> blockedReads =
+      new BlockingCallQueue<>(read -> read.answer.isDone(), read -> refuseRead(read.answer));
   private final Consumer<PendingRead> submissionHandler = this::addRead;
   private final AtomicInteger readCount = new AtomicInteger();
   private final LongAdder refusedCount = new LongAdder();
@@ -138,6 +140,29 @@ public final class ReadForwarder {
    */
   public CompletableFuture<ReadStatus> submit(
       long routingKey, Row<?>[] rows, Executor oversizedReadExecutor) {
+    PendingRead read = createRead(routingKey, rows, oversizedReadExecutor);
+    if (!trySubmit(read)) {
+      refuseRead(read.answer);
+    }
+    return read.answer;
+  }
+
+  /**
+   * Starts a read as {@link #submit} does, for a thread that waits for the answer. At the limit of
+   * reads in flight it is queued, so the caller must {@linkplain #refuseRead end it} at its timeout.
+   */
+  public CompletableFuture<ReadStatus> submitBlocking(
+      long routingKey, Row<?>[] rows, Executor oversizedReadExecutor) {
+    PendingRead read = createRead(routingKey, rows, oversizedReadExecutor);
+    if (maxReadCount == 0) {
+      refuseRead(read.answer);
+    } else if (!blockedReads.isEmpty() || !trySubmit(read)) {
+      blockedReads.addCall(read);
+    }
+    return read.answer;
+  }
+
+  private PendingRead createRead(long routingKey, Row<?>[] rows, Executor oversizedReadExecutor) {
     boolean areRowsCopied = areCopied(rows);
     if (rows.length == 0 || (rows.length > MAX_ROW_COUNT && !areRowsCopied)) {
       throw new IllegalArgumentException(
@@ -146,12 +171,15 @@ public final class ReadForwarder {
               + " of a read without a local copy must be between 1 and "
               + MAX_ROW_COUNT);
     }
-    PendingRead read = new PendingRead(routingKey, rows, areRowsCopied, oversizedReadExecutor);
-    if (readCount.incrementAndGet() > maxReadCount || !submissions.offer(read)) {
-      readCount.decrementAndGet();
-      refuseRead(read.answer);
+    return new PendingRead(routingKey, rows, areRowsCopied, oversizedReadExecutor);
+  }
+
+  private boolean trySubmit(PendingRead read) {
+    if (readCount.incrementAndGet() <= maxReadCount && submissions.offer(read)) {
+      return true;
     }
-    return read.answer;
+    readCount.decrementAndGet();
+    return false;
   }
 
   /** Ends a read as UNAVAILABLE, unless it has ended. Any thread may call this. */
@@ -196,7 +224,7 @@ public final class ReadForwarder {
   }
 
   public void doWork() {
-    if (readCount.get() == 0) {
+    if (readCount.get() == 0 && blockedReads.isEmpty()) {
       return;
     }
     for (int count = answeredReads.size(); count > 0; count--) {
@@ -213,7 +241,8 @@ public final class ReadForwarder {
     }
     rowBudget = Math.max(MIN_ROWS_PER_DUTY_CYCLE, rowBudget);
     for (long count = rowBudget; count > 0 && rowBudget > 0; count--) {
-      if (submissions.drain(submissionHandler, 1) == 0) {
+      boolean isAdmitted = tryAdmitBlockedRead();
+      if (submissions.drain(submissionHandler, 1) == 0 && !isAdmitted) {
         break;
       }
     }
@@ -230,6 +259,7 @@ public final class ReadForwarder {
     answeredReads.forEach(read -> completeRead(read, ReadStatus.UNAVAILABLE));
     answeredReads.clear();
     submissions.close();
+    blockedReads.close();
   }
 
   /** Validates that the rest of a result is {@code rowCount} rows or none; returns their offset. */
@@ -245,6 +275,19 @@ public final class ReadForwarder {
           "a read result of length=" + length + " does not hold rowCount=" + rowCount + " rows");
     }
     return offset;
+  }
+
+  private boolean tryAdmitBlockedRead() {
+    if (blockedReads.isEmpty()) {
+      return false;
+    }
+    PendingRead read = readCount.incrementAndGet() <= maxReadCount ? blockedReads.pollCall() : null;
+    if (read == null) {
+      readCount.decrementAndGet();
+      return false;
+    }
+    addRead(read);
+    return true;
   }
 
   private void addRead(PendingRead read) {

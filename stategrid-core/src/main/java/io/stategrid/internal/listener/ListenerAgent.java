@@ -4,6 +4,7 @@ import io.stategrid.GridException;
 import io.stategrid.Subscription;
 import io.stategrid.Table;
 import io.stategrid.VersionToken;
+import io.stategrid.internal.caller.BlockingCallQueue;
 import io.stategrid.internal.caller.GuardedThread;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.Partitioner;
@@ -23,10 +24,13 @@ import java.util.stream.IntStream;
 import org.agrona.BitUtil;
 import org.agrona.collections.ArrayListUtil;
 
-/** Serves the subscriptions and version waits of one member. Without any, it costs one branch. */
+/** Serves the subscriptions and version waits of one member. */
 public final class ListenerAgent {
-  /** Bounds the agent's work for each change, and both queues. */
-  private static final int MAX_CLIENT_COUNT = 4096;
+  /** Bounds the agent's work for each change. */
+  private static final int MAX_SUBSCRIPTION_COUNT = 4096;
+
+  /** Bounds the agent's work in each duty cycle. Further waits stay in their queue. */
+  private static final int MAX_ACTIVE_WAIT_COUNT = 4096;
 
   private static final int MAX_BUFFER_SIZE = 1 << 30;
 
@@ -37,12 +41,12 @@ public final class ListenerAgent {
   private final TableFilter tableFilter;
   private final PartitionFeed[] feeds;
   private final Queue<SubscriptionChannel> newChannels = new ConcurrentLinkedQueue<>();
-  private final Queue<VersionWait> newWaits = new ConcurrentLinkedQueue<>();
+  private final BlockingCallQueue<VersionWait> newWaits = new BlockingCallQueue<>(VersionWait::isDone, VersionWait::cancel);
   private final ArrayList<SubscriptionWriter> writers = new ArrayList<>();
   private final ArrayList<VersionWait> waits = new ArrayList<>();
 
-  /** Subscriptions plus version waits, including the queued ones. */
-  private final AtomicInteger clientCount = new AtomicInteger();
+  /** Includes the queued subscriptions. */
+  private final AtomicInteger subscriptionCount = new AtomicInteger();
 
   private volatile boolean isClosed;
 
@@ -75,11 +79,15 @@ public final class ListenerAgent {
         routingKey.isPresent()
             ? List.of(Partitioner.getPartitionId(routingKey.getAsLong(), feeds.length))
             : IntStream.range(0, feeds.length).boxed().toList();
-    requireClientCount(clientCount.get() + 1); // Before the buffer is allocated.
+    requireSubscriptionCount(subscriptionCount.get() + 1); // Before the buffer is allocated.
     SubscriptionChannel channel =
         new SubscriptionChannel(
             table, routingKey, partitionIds, BitUtil.findNextPositivePowerOfTwo(bufferSize));
-    addClient(newChannels, channel);
+    subscriptionCount.updateAndGet(count -> requireSubscriptionCount(count + 1));
+    newChannels.add(channel);
+    if (isClosed) {
+      detachQueuedChannels();
+    }
     return new SubscriptionReader<>(channel, localReader, table, () -> isClosed);
   }
 
@@ -90,15 +98,16 @@ public final class ListenerAgent {
   public CompletableFuture<Boolean> awaitVersion(VersionToken token) {
     CompletableFuture<Boolean> future = new CompletableFuture<>();
     int partitionId = Partitioner.getPartitionId(token.routingKey(), feeds.length);
-    addClient(
-        newWaits,
+    newWaits.addCall(
         new VersionWait(context, subscriber.getCopy(partitionId), token.version(), future));
     return future;
   }
 
   public void doWork() {
-    if (clientCount.get() != 0) {
+    if (!waits.isEmpty() || !newWaits.isEmpty()) {
       serveWaits();
+    }
+    if (subscriptionCount.get() != 0) {
       serveSubscriptions();
     }
   }
@@ -106,6 +115,7 @@ public final class ListenerAgent {
   /** Ends every subscription, and every later wait. Any thread may call this. */
   public void abandon() {
     isClosed = true;
+    newWaits.close();
   }
 
   /** Ends every subscription and wait, now and from now on. */
@@ -114,43 +124,31 @@ public final class ListenerAgent {
     writers.forEach(writer -> writer.getChannel().detachAgent());
     writers.clear();
     waits.forEach(VersionWait::cancel);
-    cancelQueuedClients();
-  }
-
-  private <C> void addClient(Queue<C> queue, C client) {
-    clientCount.updateAndGet(count -> requireClientCount(count + 1));
-    queue.add(client);
-    if (isClosed) {
-      cancelQueuedClients();
-    }
+    detachQueuedChannels();
   }
 
   /** Returns {@code count} unless it exceeds the limit. */
-  private int requireClientCount(int count) {
-    if (count > MAX_CLIENT_COUNT && !isClosed) {
+  private int requireSubscriptionCount(int count) {
+    if (count > MAX_SUBSCRIPTION_COUNT && !isClosed) {
       throw new GridException(
-          "this member has reached limit=" + MAX_CLIENT_COUNT + " of subscriptions and waits");
+          "this member has reached limit=" + MAX_SUBSCRIPTION_COUNT + " of subscriptions");
     }
     return count;
   }
 
-  private void cancelQueuedClients() {
+  private void detachQueuedChannels() {
     for (SubscriptionChannel channel; (channel = newChannels.poll()) != null; ) {
       channel.detachAgent();
-    }
-    for (VersionWait wait; (wait = newWaits.poll()) != null; ) {
-      wait.cancel();
     }
   }
 
   private void serveWaits() {
-    for (VersionWait wait; (wait = newWaits.poll()) != null; ) {
+    for (VersionWait wait; waits.size() < MAX_ACTIVE_WAIT_COUNT && (wait = newWaits.pollCall()) != null; ) {
       waits.add(wait);
     }
     for (int i = waits.size() - 1; i >= 0; i--) {
       if (waits.get(i).tryComplete(context.getNowNs())) {
         ArrayListUtil.fastUnorderedRemove(waits, i);
-        clientCount.decrementAndGet();
       }
     }
   }
@@ -173,7 +171,7 @@ public final class ListenerAgent {
         writer.getChannel().partitionIds.forEach(id -> feeds[id].removeWriter(writer));
         writer.getChannel().detachAgent();
         ArrayListUtil.fastUnorderedRemove(writers, i);
-        clientCount.decrementAndGet();
+        subscriptionCount.decrementAndGet();
       } else {
         writer.doWork(feeds);
       }

@@ -51,6 +51,10 @@ final class VersionWait {
     return future.isDone();
   }
 
+  boolean isDone() {
+    return future.isDone();
+  }
+
   void cancel() {
     future.complete(false);
   }

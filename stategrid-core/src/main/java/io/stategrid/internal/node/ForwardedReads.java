@@ -27,7 +27,7 @@ final class ForwardedReads {
   /** Waits for the answer, and copies it to {@code rows} on this thread. */
   ReadStatus read(long routingKey, Row<?>[] rows) {
     DetachedRows detached = new DetachedRows(rows, false);
-    ReadStatus status = calls.await(submit(routingKey, detached));
+    ReadStatus status = calls.await(createCall(forwarder.submitBlocking(routingKey, detached.getCopies(), callbacks)));
     detached.copyBack(status);
     return status;
   }
@@ -36,7 +36,7 @@ final class ForwardedReads {
   CompletableFuture<ReadStatus> readAsync(long routingKey, Row<?>[] rows) {
     DetachedRows detached = new DetachedRows(rows, true);
     ReadFuture future = new ReadFuture(detached);
-    Call<ReadStatus> call = submit(routingKey, detached);
+    Call<ReadStatus> call = createCall(forwarder.submit(routingKey, detached.getCopies(), callbacks));
     Semaphore permits = calls.getFuturePermits();
     if (call.answer().isDone() || !permits.tryAcquire()) {
       forwarder.refuseRead(call.answer());
@@ -46,10 +46,8 @@ final class ForwardedReads {
     return future;
   }
 
-  private Call<ReadStatus> submit(long routingKey, DetachedRows rows) {
+  private Call<ReadStatus> createCall(CompletableFuture<ReadStatus> answer) {
     long deadlineNs = System.nanoTime() + timeoutNs;
-    CompletableFuture<ReadStatus> answer =
-        forwarder.submit(routingKey, rows.getCopies(), callbacks);
     return new Call<>(
         answer, deadlineNs, "read_timeout has passed", _ -> forwarder.refuseRead(answer));
   }

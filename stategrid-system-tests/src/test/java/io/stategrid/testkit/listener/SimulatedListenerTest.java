@@ -4,11 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Durability;
-import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
@@ -230,19 +228,20 @@ final class SimulatedListenerTest {
   }
 
   @Test
-  void refusesWaitsBeyondTheLimitUntilOthersHaveEnded() {
+  void queuesWaitsBeyondTheLimitUntilOthersHaveEnded() {
     startCluster(1);
     ListenerAgent agent = reader.getNode().getListenerAgent();
     VersionToken futureToken = new VersionToken(0, 1000);
     List<CompletableFuture<Boolean>> waits =
         IntStream.range(0, 4096).mapToObj(_ -> agent.awaitVersion(futureToken)).toList();
 
-    GridException refusal =
-        assertThrows(GridException.class, () -> agent.awaitVersion(futureToken).cancel(false));
+    cluster.runFor(Duration.ofMillis(500));
+    CompletableFuture<Boolean> queuedWait = agent.awaitVersion(new VersionToken(0, 0));
+    cluster.runFor(Duration.ofMillis(100));
 
-    assertTrue(refusal.toString().contains("limit=4096"), refusal::toString);
+    assertFalse(queuedWait.isDone());
     assertFalse(cluster.awaitResult(waits.getLast()));
-    assertTrue(cluster.awaitResult(agent.awaitVersion(new VersionToken(0, 0))));
+    assertTrue(cluster.awaitResult(queuedWait));
   }
 
   private void startCluster(long seed) {

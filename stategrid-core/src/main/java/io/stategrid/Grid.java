@@ -48,7 +48,8 @@ public interface Grid extends AutoCloseable {
   /**
    * Reads as {@link #read} does. The rows belong to the grid until the future completes in any way,
    * including a timeout or a cancellation. If one is changed before that, the future fails with an
-   * {@link IllegalStateException}.
+   * {@link IllegalStateException}. It never blocks, so beyond {@link
+   * GridConfig#getMaxForwardedReads} it ends as {@code UNAVAILABLE}, where {@link #read} waits.
    */
   CompletableFuture<ReadStatus> readAsync(long routingKey, Row<?>... rows);
 
@@ -84,6 +85,8 @@ public interface Grid extends AutoCloseable {
    * @param bufferSize in bytes, at least {@link Subscription#MIN_BUFFER_SIZE}; it is rounded up to
    *     a power of two
    * @throws IllegalArgumentException if this member does not copy the table
+   * @throws GridException if this member has 4,096 subscriptions, or the JVM has no direct memory
+   *     left for the buffer
    */
   <T> Subscription<T> subscribe(Table<T> table, long routingKey, int bufferSize);
 

@@ -149,7 +149,8 @@ public final class ReadForwarder {
 
   /**
    * Starts a read as {@link #submit} does, for a thread that waits for the answer. At the limit of
-   * reads in flight it is queued, so the caller must {@linkplain #refuseRead end it} at its timeout.
+   * reads in flight it is queued, so the caller must {@linkplain #refuseRead end it} at its
+   * timeout.
    */
   public CompletableFuture<ReadStatus> submitBlocking(
       long routingKey, Row<?>[] rows, Executor oversizedReadExecutor) {

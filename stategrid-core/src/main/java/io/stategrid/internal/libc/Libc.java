@@ -9,6 +9,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SegmentAllocator;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.charset.Charset;
@@ -63,6 +64,7 @@ public final class Libc {
     OPENAT(257, 56),
     PPOLL(271, 73),
     PRCTL(157, 167),
+    READ(0, 63),
     RECVMMSG(299, 243),
     SCHED_GETAFFINITY(204, 123),
     SCHED_GETATTR(315, 275),
@@ -82,7 +84,7 @@ public final class Libc {
   }
 
   private final MemorySegment callState =
-      Arena.ofAuto().allocate(Linker.Option.captureStateLayout());
+      NativeMemory.ALLOCATOR.allocate(Linker.Option.captureStateLayout());
 
   @SuppressWarnings("restricted")
   public static MethodHandle findFunction(
@@ -130,9 +132,9 @@ public final class Libc {
   }
 
   /** Returns the zero-terminated name under which the JDK passes {@code path} to the kernel. */
-  public static MemorySegment encodePath(Arena arena, Path path) {
+  public static MemorySegment encodePath(SegmentAllocator allocator, Path path) {
     Charset charset = Charset.forName(System.getProperty("sun.jnu.encoding"));
-    return arena.allocateFrom(
+    return allocator.allocateFrom(
         ValueLayout.JAVA_BYTE, (path.toAbsolutePath() + "\0").getBytes(charset));
   }
 

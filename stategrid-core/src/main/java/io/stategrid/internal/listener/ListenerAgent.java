@@ -41,7 +41,8 @@ public final class ListenerAgent {
   private final TableFilter tableFilter;
   private final PartitionFeed[] feeds;
   private final Queue<SubscriptionChannel> newChannels = new ConcurrentLinkedQueue<>();
-  private final BlockingCallQueue<VersionWait> newWaits = new BlockingCallQueue<>(VersionWait::isDone, VersionWait::cancel);
+  private final BlockingCallQueue<VersionWait> newWaits =
+      new BlockingCallQueue<>(VersionWait::isDone, VersionWait::cancel);
   private final ArrayList<SubscriptionWriter> writers = new ArrayList<>();
   private final ArrayList<VersionWait> waits = new ArrayList<>();
 
@@ -143,7 +144,8 @@ public final class ListenerAgent {
   }
 
   private void serveWaits() {
-    for (VersionWait wait; waits.size() < MAX_ACTIVE_WAIT_COUNT && (wait = newWaits.pollCall()) != null; ) {
+    for (VersionWait wait;
+        waits.size() < MAX_ACTIVE_WAIT_COUNT && (wait = newWaits.pollCall()) != null; ) {
       waits.add(wait);
     }
     for (int i = waits.size() - 1; i >= 0; i--) {

@@ -1,5 +1,6 @@
 package io.stategrid.internal.listener;
 
+import io.stategrid.GridException;
 import io.stategrid.Table;
 import io.stategrid.internal.stream.PinnedVersion;
 import java.nio.ByteBuffer;
@@ -47,7 +48,15 @@ final class SubscriptionChannel {
     this.routingKey = routingKey;
     this.partitionIds = partitionIds;
     int length = bufferSize + RingBufferDescriptor.TRAILER_LENGTH;
-    memory = ByteBuffer.allocateDirect(length);
+    try {
+      memory = ByteBuffer.allocateDirect(length);
+    } catch (OutOfMemoryError cause) {
+      throw new GridException(
+          "the JVM has no direct memory left for a subscription with bufferSize="
+              + bufferSize
+              + "; close other subscriptions, or raise -XX:MaxDirectMemorySize",
+          cause);
+    }
     ring = new OneToOneRingBuffer(new UnsafeBuffer(memory));
   }
 

@@ -27,7 +27,9 @@ final class ForwardedReads {
   /** Waits for the answer, and copies it to {@code rows} on this thread. */
   ReadStatus read(long routingKey, Row<?>[] rows) {
     DetachedRows detached = new DetachedRows(rows, false);
-    ReadStatus status = calls.await(createCall(forwarder.submitBlocking(routingKey, detached.getCopies(), callbacks)));
+    ReadStatus status =
+        calls.await(
+            createCall(forwarder.submitBlocking(routingKey, detached.getCopies(), callbacks)));
     detached.copyBack(status);
     return status;
   }
@@ -36,7 +38,8 @@ final class ForwardedReads {
   CompletableFuture<ReadStatus> readAsync(long routingKey, Row<?>[] rows) {
     DetachedRows detached = new DetachedRows(rows, true);
     ReadFuture future = new ReadFuture(detached);
-    Call<ReadStatus> call = createCall(forwarder.submit(routingKey, detached.getCopies(), callbacks));
+    Call<ReadStatus> call =
+        createCall(forwarder.submit(routingKey, detached.getCopies(), callbacks));
     Semaphore permits = calls.getFuturePermits();
     if (call.answer().isDone() || !permits.tryAcquire()) {
       forwarder.refuseRead(call.answer());

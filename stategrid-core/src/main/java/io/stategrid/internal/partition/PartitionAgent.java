@@ -95,7 +95,7 @@ public final class PartitionAgent {
             context,
             nodeId,
             storage,
-            new FetchScheduler(),
+            new FetchScheduler(rowMemory),
             new LeasePolicy(context),
             hostClocks,
             retentions,

@@ -4,7 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.stategrid.internal.libc.Libc;
 import io.stategrid.internal.libc.Libc.SystemCall;
-import java.lang.foreign.Arena;
+import io.stategrid.internal.libc.NativeMemory;
 import java.lang.foreign.MemorySegment;
 
 /** Sleeps in {@code ppoll} and a timer slack of 1 us instead of 50 us. For one thread. */
@@ -14,7 +14,8 @@ final class Sleeper {
   private static final long TIMER_SLACK_NS = 1000;
 
   private final Libc libc = new Libc();
-  private final MemorySegment timespec = Arena.ofAuto().allocate(2 * Long.BYTES, Long.BYTES);
+  private final MemorySegment timespec =
+      NativeMemory.ALLOCATOR.allocate(2 * Long.BYTES, Long.BYTES);
 
   private Sleeper() {
     libc.invoke(SystemCall.PRCTL, PR_SET_TIMERSLACK, TIMER_SLACK_NS, 0, 0, 0);

@@ -17,8 +17,8 @@ import org.agrona.BitUtil;
  * only when this object is unreachable, so a thread that holds it can never fault.
  *
  * <p>The whole range is readable, but only its used part is writable: {@code mlockall} gives memory
- * to every writable page, and maps the others to the kernel's zero page. Only that part
- * is included in a core dump, because {@code gcore} copies every readable page.
+ * to every writable page, and maps the others to the kernel's zero page. Only that part is included
+ * in a core dump, because {@code gcore} copies every readable page.
  */
 final class AnonymousMapping {
   static final long HUGE_PAGE_LENGTH = 2L << 20;

@@ -20,7 +20,7 @@ public final class CopyMemory {
     return pool.getMapping();
   }
 
-  MemoryPool getPool() {
+  public MemoryPool getPool() {
     return pool;
   }
 

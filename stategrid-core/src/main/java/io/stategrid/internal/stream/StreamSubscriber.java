@@ -34,13 +34,14 @@ public final class StreamSubscriber {
   private final WriteBatch writeBatch;
   private final PartitionCopy[] copies;
   private final ReadLeadMonitor readLeadMonitor;
-  private final FetchScheduler fetchScheduler = new FetchScheduler();
+  private final FetchScheduler fetchScheduler;
   private final Long2ObjectHashMap<FrameAgeMonitor> monitors = new Long2ObjectHashMap<>();
   private final List<Section> sections = new ArrayList<>();
 
   public StreamSubscriber(MemberContext context, CopyMemory memory, LocalReader reader) {
     this.context = context;
     this.reader = reader;
+    fetchScheduler = new FetchScheduler(memory.getPool());
     writeBatch = memory.getWriteBatch();
     copies = new PartitionCopy[context.getConfig().getPartitionCount()];
     Arrays.setAll(copies, id -> new PartitionCopy(context, id, memory, reader, fetchScheduler));

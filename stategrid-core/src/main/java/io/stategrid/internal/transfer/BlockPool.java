@@ -1,14 +1,14 @@
 package io.stategrid.internal.transfer;
 
-import java.nio.ByteBuffer;
+import io.stategrid.internal.store.MemoryPool;
 import java.util.ArrayDeque;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The memory that the {@link RangeBuffer}s of a group of followers share. It is off the heap: a
- * collector that copied it would pause a member that is already behind.
+ * collector that copied it would pause a member that is already behind. It is no direct buffer,
+ * because the application can exhaust the JVM's limit for those.
  */
 final class BlockPool {
   /** Exceeds any section. */
@@ -17,13 +17,18 @@ final class BlockPool {
   private static final int MAX_BLOCK_COUNT = 256;
 
   private final ArrayDeque<MutableDirectBuffer> freeBlocks = new ArrayDeque<>();
+  private final MemoryPool memory;
   private int blockCount;
+
+  BlockPool(MemoryPool memory) {
+    this.memory = memory;
+  }
 
   /** Returns null if all blocks are in use. */
   @Nullable MutableDirectBuffer tryAcquireBlock() {
     if (freeBlocks.isEmpty() && blockCount < MAX_BLOCK_COUNT) {
       blockCount++;
-      return new UnsafeBuffer(ByteBuffer.allocateDirect(BLOCK_LENGTH));
+      return memory.allocateBuffer(BLOCK_LENGTH);
     }
     return freeBlocks.pollLast();
   }

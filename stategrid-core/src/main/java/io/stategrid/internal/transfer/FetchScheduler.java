@@ -1,5 +1,6 @@
 package io.stategrid.internal.transfer;
 
+import io.stategrid.internal.store.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,10 +18,15 @@ public final class FetchScheduler {
 
   private static final int MAX_CATCH_UP_COUNT = 9;
 
-  private final BlockPool blockPool = new BlockPool();
+  private final BlockPool blockPool;
   private final List<LogFollower> catchingUp = new ArrayList<>();
   private final ArrayDeque<LogFollower> waiting = new ArrayDeque<>();
   private final List<LogFollower> outstanding = new ArrayList<>();
+
+  /** Buffers the entries that arrive after a gap in {@code memory}. */
+  public FetchScheduler(MemoryPool memory) {
+    blockPool = new BlockPool(memory);
+  }
 
   BlockPool getBlockPool() {
     return blockPool;

@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 final class BlockingCallQueueTest {
   private final List<Integer> endedCalls = new ArrayList<>();
   private final List<Integer> closedCalls = new ArrayList<>();
-  private final BlockingCallQueue<Integer> queue = new BlockingCallQueue<>(endedCalls::contains, closedCalls::add);
+  private final BlockingCallQueue<Integer> queue =
+      new BlockingCallQueue<>(endedCalls::contains, closedCalls::add);
 
   @Test
   void endedCallsDoNotAccumulateWithoutAgent() {

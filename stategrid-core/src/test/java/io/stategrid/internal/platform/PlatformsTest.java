@@ -48,7 +48,8 @@ class PlatformsTest {
   @Test
   void agronaThatDoesNotLinkIsRefused(@TempDir Path directory)
       throws IOException, InterruptedException {
-    Files.createFile(Files.createDirectories(directory.resolve("org/agrona")).resolve("UnsafeApi.class"));
+    Files.createFile(
+        Files.createDirectories(directory.resolve("org/agrona")).resolve("UnsafeApi.class"));
     assertRuntimeRefused(
         directory + ":", "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED", "Agrona 2.6.1");
   }

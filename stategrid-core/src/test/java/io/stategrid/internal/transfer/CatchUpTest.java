@@ -18,8 +18,6 @@ import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.storage.SnapshotCursor;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.transport.Transport;
-import java.lang.management.BufferPoolMXBean;
-import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -43,9 +41,10 @@ class CatchUpTest {
   private static final int PARTITION_COUNT = 512;
 
   @AutoClose private final MemoryPool pool = new MemoryPool(Capacities.STANDARD, 0);
+  @AutoClose private final MemoryPool gapMemory = new MemoryPool(Capacities.SMALL, 0);
   private final LogTail log = new LogMemory(pool).createLog(0, 0);
   private final ArrayDeque<byte[]> messages = new ArrayDeque<>();
-  private final FetchScheduler scheduler = new FetchScheduler();
+  private final FetchScheduler scheduler = new FetchScheduler(gapMemory);
   private final List<LogFollower> followers = new ArrayList<>();
   private final MemberContext context = createContext();
   private final FetchServer server =
@@ -150,15 +149,14 @@ class CatchUpTest {
   }
 
   @Test
-  void followersWithGapsShareOneBudgetOfDirectMemory() {
+  void followersWithGapsShareOneMemoryBudget() {
     IntStream.range(0, PARTITION_COUNT).forEach(_ -> addFollower());
     appendEntries(1);
-    long startBytes = getDirectMemoryBytes();
 
     pushEntries(100);
 
-    long usedBytes = getDirectMemoryBytes() - startBytes;
-    assertTrue(usedBytes < 20 << 20, "usedBytes=" + usedBytes);
+    long usedBytes = gapMemory.getAllocatedByteCount();
+    assertTrue(usedBytes > 0 && usedBytes < 20 << 20, "usedBytes=" + usedBytes);
   }
 
   /** A round of all followers takes 43 round trips, which is over 400 ms. */
@@ -257,13 +255,6 @@ class CatchUpTest {
               return method.getName().equals("getRoundTripNs") ? (Object) 0L : null;
             });
     return new MemberContext(MEMBER_ID, config, () -> nowNs, (Transport) transport);
-  }
-
-  private static long getDirectMemoryBytes() {
-    return ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
-        .filter(bean -> bean.getName().equals("direct"))
-        .mapToLong(BufferPoolMXBean::getTotalCapacity)
-        .sum();
   }
 
   /** Serves the one log for every partition, and snapshots of empty chunks. */

@@ -71,21 +71,11 @@ class UpgradeTest {
     "1d28820/process_crash-kill, fsync",
     "1d28820/fsync-stop, fsync",
     "1d28820/fsync-kill, process_crash",
-    "1aea36e/process_crash-stop, fsync",
-    "1aea36e/process_crash-close, fsync",
-    "1aea36e/process_crash-kill, fsync",
-    "1aea36e/fsync-stop, fsync",
-    "1aea36e/fsync-kill, process_crash",
-    "4c25034/process_crash-stop, fsync",
-    "4c25034/process_crash-close, fsync",
-    "4c25034/process_crash-kill, fsync",
-    "4c25034/fsync-stop, fsync",
-    "4c25034/fsync-kill, process_crash",
-    "b2d5a27/process_crash-stop, fsync",
-    "b2d5a27/process_crash-close, fsync",
-    "b2d5a27/process_crash-kill, fsync",
-    "b2d5a27/fsync-stop, fsync",
-    "b2d5a27/fsync-kill, process_crash"
+    "f50aa4d8/process_crash-stop, fsync",
+    "f50aa4d8/process_crash-close, fsync",
+    "f50aa4d8/process_crash-kill, fsync",
+    "f50aa4d8/fsync-stop, fsync",
+    "f50aa4d8/fsync-kill, process_crash"
   })
   void findsEveryRowOrderAndExecutionIdAndContinuesToTrade(String archiveName, String durability)
       throws Exception {

@@ -53,6 +53,16 @@ public interface ProcessorContext {
   }
 
   /**
+   * Returns a value that changes whenever an operator accepts a loss in any partition of the
+   * cluster, before a partition that may have lost updates runs its next one. Failovers and
+   * restarts keep it. Store it in a row and compare it for equality, to find out that updates may
+   * be missing since. It is 0 until the first accepted loss, and its values have no order.
+   */
+  default long getLossEpoch() {
+    return 0;
+  }
+
+  /**
    * Returns the wall clock of the primary's host, in milliseconds since the Unix epoch. It is for
    * dates; it can be wrong, and can step in either direction. It is constant during a call.
    */

@@ -91,7 +91,7 @@ final class ClusterPlanner {
     updateRestartWait(state, isRestarted, nowNs);
     Set<Integer> acceptedIds = isAwaitingRestarts ? Set.of() : findAcceptedPartitionIds(state);
     if (state.isRolledBack() && acceptedIds.size() == state.assignments().size()) {
-      state = state.withRollbackSource("");
+      state = state.withRollbackSource("").withNewLossEpoch(localMemberId + state.version());
     }
     ReportIndex reports = new ReportIndex(state, detector);
     placement.updateTargets(state, voters, detector, reports);
@@ -100,6 +100,9 @@ final class ClusterPlanner {
     List<Assignment> assignments = new ArrayList<>(state.assignments());
 
     boolean isUrgent = repairPartitions(assignments, failover, acceptedIds, nowNs);
+    if (failover.hasAcceptedLoss()) {
+      state = state.withNewLossEpoch(localMemberId + state.version());
+    }
     failover.getSuspectedMemberIds().forEach(detector::addSuspicion);
     if (!isUrgent && !isAwaitingRestarts && !placement.getTargets().isEmpty()) {
       migratePartitions(state, assignments, reports, voters, nowNs);

@@ -24,7 +24,8 @@ import org.agrona.collections.Long2LongHashMap;
  * count | formerCluster* (absent in format version 2)
  * (1 | member identity)* | 0
  * (state | callerId | formerNodeId (absent in format version 2)) for each member
- * lineage | rollbackSource (both absent before format version 4)
+ * lineage | rollbackSource (both absent before format version 5)
+ * lossEpoch (absent before format version 6)
  * nextCallerId | isStopping u8 | isStopped u8 | falseSuspicionScore | count | weight*
  * partitionCount | assignment*
  * savedVersion | count | restoredMemberId* of the lineage (absent before format version 5)
@@ -32,7 +33,7 @@ import org.agrona.collections.Long2LongHashMap;
  *
  * assignment: hasActive u8 | set? | count | set* | count | replica* | isUnproven u8 | (epoch | index)?
  * set:        epoch | replica | count | replica* | requiredAcks | acceptLoss u8
- *             | (count | awaitedNodeId i64*)? (absent before format version 4)
+ *             | (count | awaitedNodeId i64*)? (absent before format version 5)
  * replica:    member index + 1, or 0 | memberId i64 | nodeId i64
  * </pre>
  *
@@ -52,8 +53,9 @@ record ClusterRecord(
     int falseSuspicionScore,
     List<Integer> partitionWeights,
     Lineage lineage) {
-  private static final int FORMAT_VERSION = 5;
-  private static final int LINEAGE_FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 6;
+  private static final int LINEAGE_FORMAT_VERSION = 5;
+  private static final int UNRELEASED_FORMAT_VERSION = 4;
   private static final int OLDEST_FORMAT_VERSION = 2;
   private static final List<Ownership> OWNERSHIPS = List.of(Ownership.values());
   private static final List<MemberState> MEMBER_STATES = List.of(MemberState.values());
@@ -136,7 +138,7 @@ record ClusterRecord(
           .writeVarint(member.formerNodeId());
     }
     lineage.write(writer);
-    writer.writeString(state.rollbackSource());
+    writer.writeString(state.rollbackSource()).writeVarint(state.lossEpoch());
     writer.writeVarint(state.nextCallerId()).writeBoolean(state.isStopping());
     writer.writeBoolean(isStopped).writeVarint(falseSuspicionScore);
     writer.writeList(partitionWeights, weight -> writer.writeVarint(weight));
@@ -157,6 +159,9 @@ record ClusterRecord(
   static ClusterRecord decode(Proposal proposal, Catalog knownCatalog) {
     WireReader reader = new WireReader(proposal.value());
     int formatVersion = reader.readFormatVersion(OLDEST_FORMAT_VERSION, FORMAT_VERSION);
+    if (formatVersion == UNRELEASED_FORMAT_VERSION) {
+      throw new WireFormatException("no release has written formatVersion=" + formatVersion);
+    }
     boolean isOldestFormat = formatVersion == OLDEST_FORMAT_VERSION;
     long clusterId = reader.readLong();
     int requiredBackups = reader.readInt();
@@ -179,6 +184,7 @@ record ClusterRecord(
     boolean hasLineage = formatVersion >= LINEAGE_FORMAT_VERSION;
     Lineage lineage = hasLineage ? Lineage.read(reader) : Lineage.EMPTY;
     String rollbackSource = hasLineage ? reader.readString() : "";
+    long lossEpoch = formatVersion > LINEAGE_FORMAT_VERSION ? reader.readVarint() : 0;
     int nextCallerId = reader.readInt();
     boolean isStopping = reader.readBoolean();
     boolean isStopped = reader.readBoolean();
@@ -186,7 +192,7 @@ record ClusterRecord(
     List<Integer> partitionWeights = reader.readList(reader::readInt);
     List<Assignment> assignments =
         reader.readList(() -> readAssignment(reader, formatVersion, members));
-    if (formatVersion > LINEAGE_FORMAT_VERSION) {
+    if (hasLineage) {
       lineage = lineage.withDirectories(reader.readVarint(), reader.readList(reader::readLong));
     }
     if (!rollbackSource.isEmpty() && reader.hasRemaining()) {
@@ -212,7 +218,8 @@ record ClusterRecord(
             members,
             assignments,
             catalog,
-            rollbackSource),
+            rollbackSource,
+            lossEpoch),
         isStopped,
         falseSuspicionScore,
         partitionWeights,

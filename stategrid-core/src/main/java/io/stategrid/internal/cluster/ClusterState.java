@@ -4,6 +4,7 @@ import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.consensus.ReplicatedRegister;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ public final class ClusterState {
   private final List<Assignment> assignments;
   private final Catalog catalog;
   private final String rollbackSource;
+  private final long lossEpoch;
   private final Long2ObjectHashMap<Member> membersById = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<Member> membersByNodeId = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<Member> movedMembersByFormerId = new Long2ObjectHashMap<>();
@@ -35,7 +37,7 @@ public final class ClusterState {
       List<Member> members,
       List<Assignment> assignments,
       Catalog catalog) {
-    this(version, requiredBackups, isStopping, nextCallerId, members, assignments, catalog, "");
+    this(version, requiredBackups, isStopping, nextCallerId, members, assignments, catalog, "", 0);
   }
 
   ClusterState(
@@ -46,7 +48,9 @@ public final class ClusterState {
       List<Member> members,
       List<Assignment> assignments,
       Catalog catalog,
-      String rollbackSource) {
+      String rollbackSource,
+      long lossEpoch) {
+    this.lossEpoch = lossEpoch;
     this.rollbackSource = rollbackSource;
     this.version = version;
     this.requiredBackups = requiredBackups;
@@ -114,6 +118,11 @@ public final class ClusterState {
     return rollbackSource;
   }
 
+  /** Returns a random value that each accepted loss replaces, or 0 before the first one. */
+  public long lossEpoch() {
+    return lossEpoch;
+  }
+
   /** Returns the member with {@code memberId}; null if it was removed or has restarted. */
   public @Nullable Member findMember(long memberId) {
     return membersById.get(memberId);
@@ -176,7 +185,8 @@ public final class ClusterState {
             members,
             newAssignments,
             catalog,
-            rollbackSource);
+            rollbackSource,
+            lossEpoch);
   }
 
   ClusterState withMembers(List<Member> newMembers) {
@@ -188,12 +198,35 @@ public final class ClusterState {
         newMembers,
         assignments,
         catalog,
-        rollbackSource);
+        rollbackSource,
+        lossEpoch);
   }
 
   ClusterState withRollbackSource(String source) {
     return new ClusterState(
-        version, requiredBackups, isStopping, nextCallerId, members, assignments, catalog, source);
+        version,
+        requiredBackups,
+        isStopping,
+        nextCallerId,
+        members,
+        assignments,
+        catalog,
+        source,
+        lossEpoch);
+  }
+
+  /** Records an accepted loss. No other loss, in any history, may have the same {@code seed}. */
+  ClusterState withNewLossEpoch(long seed) {
+    return new ClusterState(
+        version,
+        requiredBackups,
+        isStopping,
+        nextCallerId,
+        members,
+        assignments,
+        catalog,
+        rollbackSource,
+        new SplittableRandom(seed).nextLong(1, Long.MAX_VALUE));
   }
 
   /** Returns whether everything but the version is equal. */
@@ -204,7 +237,8 @@ public final class ClusterState {
         && members.equals(other.members)
         && assignments.equals(other.assignments)
         && catalog.equals(other.catalog)
-        && rollbackSource.equals(other.rollbackSource);
+        && rollbackSource.equals(other.rollbackSource)
+        && lossEpoch == other.lossEpoch;
   }
 
   @Override

@@ -51,6 +51,7 @@ final class FailoverPlanner {
   private final Set<Long> suspectedMemberIds = new LinkedHashSet<>();
   private final Set<Long> accusedMemberIds = new LinkedHashSet<>();
   private boolean hasPendingAccusation;
+  private boolean hasAcceptedLoss;
   private int failoverCount;
 
   FailoverPlanner(
@@ -164,9 +165,17 @@ final class FailoverPlanner {
   /** Returns {@code assignment} with a set that accepts its loss, or null if none is in doubt. */
   @Nullable Assignment planLossAcceptance(
       int partitionId, Assignment assignment, ReplicaSet newest) {
-    return Availability.describePossibleLoss(state, assignment) == null
-        ? null
-        : replacePrimary(partitionId, assignment, newest, true);
+    Assignment accepted =
+        Availability.describePossibleLoss(state, assignment) == null
+            ? null
+            : replacePrimary(partitionId, assignment, newest, true);
+    hasAcceptedLoss |= accepted != null;
+    return accepted;
+  }
+
+  /** Returns whether this plan lets a partition open without proof. */
+  boolean hasAcceptedLoss() {
+    return hasAcceptedLoss;
   }
 
   /**

@@ -60,7 +60,8 @@ final class MembershipPlanner {
         members,
         state.assignments(),
         catalogPlanner.getCatalog(),
-        state.rollbackSource());
+        state.rollbackSource(),
+        state.lossEpoch());
   }
 
   private Member updateMember(Member member) {

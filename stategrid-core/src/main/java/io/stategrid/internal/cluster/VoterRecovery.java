@@ -106,7 +106,7 @@ public final class VoterRecovery {
         new ClusterRecord(
             new SplittableRandom(seed).nextLong() | 1,
             formerClusters,
-            state,
+            state.withNewLossEpoch(seed),
             record.isStopped(),
             0,
             record.partitionWeights(),

@@ -35,6 +35,11 @@ final class ContextHandle extends AccessGuard implements ProcessorContext {
   }
 
   @Override
+  public long getLossEpoch() {
+    return getInvocation().getLossEpoch();
+  }
+
+  @Override
   public long getWallTimeMs() {
     return getInvocation().getWallTimeMs();
   }

@@ -66,6 +66,7 @@ final class Invocation implements ProcessorContext {
   private long routingKey;
   private long partitionTimeMs;
   private long wallTimeMs;
+  private long lossEpoch;
   private boolean isRejected;
   private boolean hasWideCall;
   private volatile boolean isAborted;
@@ -243,6 +244,15 @@ final class Invocation implements ProcessorContext {
   @Override
   public long getLastRebootTimeMs() {
     return getSource().getTime().getLastRebootTimeMs();
+  }
+
+  void setLossEpoch(long lossEpoch) {
+    this.lossEpoch = lossEpoch;
+  }
+
+  @Override
+  public long getLossEpoch() {
+    return lossEpoch;
   }
 
   @Override

@@ -125,6 +125,7 @@ public final class ProcessorRunner {
   public void onClusterState(ClusterState state) {
     watchdog.setMembers(state.members());
     quarantine.onClusterState(state);
+    invocation.setLossEpoch(state.lossEpoch());
   }
 
   /** Lets the current write batch load the rows that a request will probably access. */

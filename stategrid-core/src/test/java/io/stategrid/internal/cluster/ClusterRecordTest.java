@@ -14,7 +14,7 @@ final class ClusterRecordTest {
     long version = 3_000_000;
     Lineage lineage = new Lineage(List.of(), 1, new Lineage.StateId(7, 20)).withTerm(9, version);
     ClusterState state =
-        new ClusterState(version, 1, false, 1, List.of(), List.of(), Catalog.EMPTY, "h4");
+        new ClusterState(version, 1, false, 1, List.of(), List.of(), Catalog.EMPTY, "h4", 0);
     ClusterRecord record = ClusterRecord.createFirst(1, state).withLineage(lineage, state);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 7400);
     Member sender =

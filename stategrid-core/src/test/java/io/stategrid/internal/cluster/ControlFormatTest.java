@@ -131,7 +131,8 @@ final class ControlFormatTest {
     return new ClusterRecord(
         -5,
         List.of(new FormerCluster(-7, List.of(8L), List.of(FakeCluster.createAddress(9)))),
-        new ClusterState(77, 1, true, memberCount, members, assignments, Catalog.EMPTY, "a member"),
+        new ClusterState(
+            77, 1, true, memberCount, members, assignments, Catalog.EMPTY, "a member", 99),
         true,
         3,
         Collections.nCopies(assignments.size(), 40_000),

@@ -86,7 +86,6 @@ final class LimitProcessors {
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     RiskStatus status = checkExistence(limit);
     limit.setInt(BookLimit.MAX_MARK_AGE_SECONDS, maxAgeSeconds);
-    OpenAmounts.applyMaxMarkAge(context, limit);
     BookRows.finishLimitUpdate(context, status, limit, result);
   }
 

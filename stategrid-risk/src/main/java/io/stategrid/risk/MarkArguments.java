@@ -8,7 +8,7 @@ import io.stategrid.Schema;
  * A tick for one position.
  *
  * @param instrument the position's row key
- * @param price the new fixed-point mark price
+ * @param price the new fixed-point mark price; 0 invalidates the mark and keeps the last price
  * @param markTime the tick's time or sequence number at its source, not negative; always 0 if ticks
  *     have none
  */

@@ -19,75 +19,71 @@ final class Marks {
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     Row<Position> position = context.getRow(Position.TABLE, arguments.get().instrument());
     RiskStatus status =
-        getValidPrice(context, position, limit) == 0
-            ? RiskStatus.NO_VALID_MARK
-            : RiskStatus.APPLIED;
+        hasValidMark(context, position, limit) ? RiskStatus.APPLIED : RiskStatus.NO_VALID_MARK;
     BookRows.finishUpdate(context, status, BookRows.getExposureRow(context), limit, result);
   }
 
-  /** Returns the mark price, or 0 if it is missing or has reached the book's maximum age. */
-  static long getValidPrice(
+  /** Returns whether a tick or an import has set the mark price within the book's maximum age. */
+  static boolean hasValidMark(
       ProcessorContext context, Row<Position> position, Row<BookLimit> limit) {
-    return isExpired(context, position.getInt(Position.MARK_WRITE_SECONDS), limit)
-        ? 0
-        : position.getLong(Position.MARK_PRICE);
+    return (position.getBoolean(Position.TICKED) || position.getBoolean(Position.IMPORTED))
+        && position.getLong(Position.MARK_PRICE) != 0
+        && !isExpired(context, position, limit);
   }
 
-  /** Returns whether a mark that was written at {@code writeSeconds} has the book's maximum age. */
-  static boolean isExpired(ProcessorContext context, int writeSeconds, Row<BookLimit> limit) {
-    int maxAgeSeconds = limit.getInt(BookLimit.MAX_MARK_AGE_SECONDS);
-    return !isYoungerThan(
-        context, writeSeconds, maxAgeSeconds == 0 ? DEFAULT_MAX_AGE_SECONDS : maxAgeSeconds);
-  }
-
-  /** Returns whether the mark is a valid tick, which a trade's price does not replace. */
   static boolean hasValidTick(
       ProcessorContext context, Row<Position> position, Row<BookLimit> limit) {
-    return position.getBoolean(Position.TICKED) && getValidPrice(context, position, limit) != 0;
+    return position.getBoolean(Position.TICKED) && hasValidMark(context, position, limit);
   }
 
   /**
-   * Returns whether the position has a newer tick than {@code markTime}. A timestamp never halves,
-   * so a value that has, and is followed by nothing newer, belongs to a restarted sequence.
+   * Returns whether the position has a newer tick than {@code markTime}, even one of 0. A timestamp
+   * never halves, so a value that has, and is followed by nothing newer, belongs to a restarted
+   * sequence.
    */
   static boolean isLateTick(
       ProcessorContext context, Row<Position> position, Row<BookLimit> limit, long markTime) {
     long newestMarkTime = position.getLong(Position.MARK_TIME);
     return markTime < newestMarkTime
-        && hasValidTick(context, position, limit)
-        && (markTime > newestMarkTime / 2 || hasRecentTick(context, position, limit));
-  }
-
-  /** Returns whether the mark is a valid tick of a feed that is running. */
-  static boolean hasRecentTick(
-      ProcessorContext context, Row<Position> position, Row<BookLimit> limit) {
-    return hasRecentTick(context, position, limit, 0);
+        && !isExpired(context, position, limit)
+        && (markTime > newestMarkTime / 2
+            || isYoungerThan(context, position, FEED_TIMEOUT_SECONDS));
   }
 
   /** Returns whether the mark is a valid tick of a feed that ran {@code elapsedSeconds} ago. */
   static boolean hasRecentTick(
       ProcessorContext context, Row<Position> position, Row<BookLimit> limit, int elapsedSeconds) {
     return hasValidTick(context, position, limit)
-        && isYoungerThan(
-            context,
-            position.getInt(Position.MARK_WRITE_SECONDS),
-            (int) Math.min(Integer.MAX_VALUE, (long) FEED_TIMEOUT_SECONDS + elapsedSeconds));
+        && isYoungerThan(context, position, (long) FEED_TIMEOUT_SECONDS + elapsedSeconds);
   }
 
-  /** Records that the mark price was written now. */
-  static void resetAge(ProcessorContext context, Row<Position> position, boolean isTick) {
+  /**
+   * Records that a tick or an import has published {@code price} now, and returns the position's
+   * new mark price. A price of 0 invalidates the mark, and keeps the last price.
+   */
+  static long recordMark(
+      ProcessorContext context, Row<Position> position, long price, boolean isTick) {
     position.setInt(Position.MARK_WRITE_SECONDS, getTimeSeconds(context));
-    position.setBoolean(Position.TICKED, isTick);
+    position.setBoolean(Position.TICKED, price != 0 && isTick);
+    position.setBoolean(Position.IMPORTED, price != 0 && !isTick);
+    if (price == 0) {
+      return position.getLong(Position.MARK_PRICE);
+    }
+    position.setLong(Position.MARK_SEQUENCE, 0);
+    return price;
   }
 
-  /** Makes the mark price invalid until its next write. */
-  static void clearAge(Row<Position> position) {
-    position.setInt(Position.MARK_WRITE_SECONDS, 0);
-    position.setBoolean(Position.TICKED, false);
+  private static boolean isExpired(
+      ProcessorContext context, Row<Position> position, Row<BookLimit> limit) {
+    int maxAgeSeconds = limit.getInt(BookLimit.MAX_MARK_AGE_SECONDS);
+    return !isYoungerThan(
+        context, position, maxAgeSeconds == 0 ? DEFAULT_MAX_AGE_SECONDS : maxAgeSeconds);
   }
 
   /** A row without a write time reads as 0. Nothing has measured a reboot of every host. */
-  private static boolean isYoungerThan(ProcessorContext context, int writeSeconds, int ageSeconds) {
+  private static boolean isYoungerThan(
+      ProcessorContext context, Row<Position> position, long ageSeconds) {
+    int writeSeconds = position.getInt(Position.MARK_WRITE_SECONDS);
     int elapsedSeconds = getTimeSeconds(context) - writeSeconds;
     long rebootTimeMs = context.getLastRebootTimeMs();
     boolean hasUnknownAge =

@@ -71,33 +71,16 @@ final class OrderMigration {
    */
   static long computeOpenAmount(ProcessorContext context, int direction) {
     Map<Long, List<OpenOrder>> ordersByInstrument = readOrders(context);
-    Map<Long, Row<OrderTotals>> totalsRows =
-        listRows(context, OrderTotals.TABLE, ordersByInstrument.keySet());
     Map<Long, Row<Position>> positions =
         listRows(context, Position.TABLE, ordersByInstrument.keySet());
     long sum = 0;
     for (Map.Entry<Long, List<OpenOrder>> orders : ordersByInstrument.entrySet()) {
       long instrument = orders.getKey();
-      Row<OrderTotals> totals =
-          totalsRows.computeIfAbsent(instrument, _ -> OrderTotals.TABLE.newRow());
-      long amount;
-      if (isMigrated(totals)) {
-        boolean isExpired =
-            Marks.isExpired(
-                context,
-                totals.getInt(OrderTotals.MARK_WRITE_SECONDS),
-                BookRows.getLimitRow(context));
-        amount = OpenAmounts.getAmount(totals, !isExpired, direction);
-      } else {
-        PriceLevels levels =
-            PriceLevels.loadLevels(context, instrument, totals.getInt(OrderTotals.LEVEL_COUNT));
-        findMissingLevels(orders.getValue(), levels)
-            .forEach((key, quantity) -> levels.appendLevel(quantity, key.price(), 0));
-        Row<Position> position =
-            positions.computeIfAbsent(instrument, _ -> Position.TABLE.newRow());
-        amount = OpenAmounts.computeAmount(context, totals, position, levels, direction);
-      }
-      sum = Math.addExact(sum, amount);
+      PriceLevels levels = PriceLevels.loadLevels(context, instrument, 0);
+      orders.getValue().forEach(order -> levels.appendLevel(order.quantity(), order.price()));
+      Row<Position> position = positions.get(instrument);
+      long markPrice = position == null ? 0 : position.getLong(Position.MARK_PRICE);
+      sum = Math.addExact(sum, levels.computeAmount(markPrice, direction));
     }
     return sum;
   }
@@ -138,15 +121,6 @@ final class OrderMigration {
         && context.hasRows(TradeProcessors.READ_ONLY_TABLE)) {
       limit.setBoolean(BookLimit.HAS_ORDERS, true);
     }
-  }
-
-  /**
-   * Returns whether version 2 has reserved orders in the instrument since it last had none. That
-   * version stored only the greater of an order's price and the mark.
-   */
-  static boolean hasUnknownPrices(Row<OrderTotals> totals) {
-    return totals.getLong(OrderTotals.BUY_AMOUNT) != 0
-        || totals.getLong(OrderTotals.SELL_AMOUNT) != 0;
   }
 
   static boolean isPending(ProcessorContext context, Row<BookLimit> limit) {
@@ -216,7 +190,7 @@ final class OrderMigration {
             limit,
             OpenAmounts.getOpenAmountField(Long.signum(quantity)),
             -Math.abs(quantity) * price);
-        levels.addOrder(context, quantity, price, 0);
+        levels.addOrder(context, quantity, price);
         storedCount++;
       }
     }

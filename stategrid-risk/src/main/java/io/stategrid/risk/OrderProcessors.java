@@ -38,19 +38,9 @@ final class OrderProcessors {
             ? LimitProcessors.checkBook(context, limit)
             : RiskStatus.UNKNOWN_ORDER;
     if (status == RiskStatus.APPLIED) {
-      Row<Position> position = context.getRow(Position.TABLE, order.getLong(OrderState.INSTRUMENT));
-      long markPrice = Marks.getValidPrice(context, position, limit);
-      int side = order.getInt(OrderState.SIDE);
-      if (!hasBoundedValue(side, order.getLong(OrderState.LIMIT_PRICE), markPrice)) {
-        status = RiskStatus.NO_VALID_MARK;
-      } else {
-        int direction = getDirection(side, markPrice);
-        // Before the migration, the instrument's price levels may be incomplete.
-        boolean isOnBothSides =
-            OrderMigration.isPending(context, limit)
-                || OpenAmounts.raisesAmount(context, order, -direction);
-        status = checkLimit(context, limit, direction, isOnBothSides);
-      }
+      status =
+          checkValue(
+              context, limit, order.getLong(OrderState.INSTRUMENT), order.getInt(OrderState.SIDE));
     }
     BookRows.finishLimitUpdate(context, status, limit, result);
   }
@@ -82,16 +72,6 @@ final class OrderProcessors {
     finishOrderUpdate(context, orderId, order, result);
   }
 
-  /** Without a valid mark, only a buy's positive limit price bounds the value of its fills. */
-  private static boolean hasBoundedValue(long quantity, long price, long markPrice) {
-    return markPrice != 0 || (quantity > 0 && price > 0);
-  }
-
-  /** Returns 1 if an order's fill increases the exposure, and otherwise -1. */
-  private static int getDirection(long quantity, long markPrice) {
-    return (quantity > 0) == (markPrice >= 0) ? 1 : -1;
-  }
-
   private static void finishOrderUpdate(
       ProcessorContext context,
       CharSequence orderId,
@@ -115,32 +95,22 @@ final class OrderProcessors {
     long instrument = arguments.getLong(OrderArguments.INSTRUMENT);
     long quantity = arguments.getLong(OrderArguments.QUANTITY);
     long price = arguments.getLong(OrderArguments.PRICE);
-    Row<Position> position = context.getRow(Position.TABLE, instrument);
-    long markPrice = Marks.getValidPrice(context, position, limit);
-    if (!hasBoundedValue(quantity, price, markPrice)) {
-      return RiskStatus.NO_VALID_MARK;
-    }
-    int direction = getDirection(quantity, markPrice);
-    OpenAmounts.revalueOrders(context, position, limit, limit.getLong(BookLimit.SEQUENCE));
-    long oppositeAmount = OpenAmounts.getCountedAmount(context, limit, -direction);
     OrderRows.initializeState(context, order, instrument, quantity > 0, price);
     order.setBoolean(OrderState.RESERVED, true);
     order.setLong(OrderState.LEAVES, Math.absExact(quantity));
     OrderRows.saveState(context, orderId, order);
-
-    // Through the mark that its fill sets, an order can also move the exposure the other way.
-    boolean isOnBothSides =
-        OpenAmounts.getCountedAmount(context, limit, -direction) > oppositeAmount
-            || (!OrderMigration.isPending(context, limit)
-                && OpenAmounts.raisesAmount(
-                    context, OrderRows.getState(context, orderId), -direction));
-    return checkLimit(context, limit, direction, isOnBothSides);
+    return checkValue(context, limit, instrument, Long.signum(quantity));
   }
 
-  private static RiskStatus checkLimit(
-      ProcessorContext context, Row<BookLimit> limit, int direction, boolean isOnBothSides) {
+  /** Checks the mark of a reserved order, and the limit on the side that its fills move to. */
+  private static RiskStatus checkValue(
+      ProcessorContext context, Row<BookLimit> limit, long instrument, int side) {
+    Row<Position> position = context.getRow(Position.TABLE, instrument);
+    if (!Marks.hasValidMark(context, position, limit)) {
+      return RiskStatus.NO_VALID_MARK;
+    }
+    int direction = side * Long.signum(position.getLong(Position.MARK_PRICE));
     return LimitProcessors.isWithinLimit(context, limit, direction)
-            && (!isOnBothSides || LimitProcessors.isWithinLimit(context, limit, -direction))
         ? RiskStatus.APPLIED
         : RiskStatus.LIMIT_EXCEEDED;
   }

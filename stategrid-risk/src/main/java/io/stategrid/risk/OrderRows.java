@@ -50,9 +50,7 @@ final class OrderRows {
   /** Describes an order that has no trades yet, and values it at its price or at the mark. */
   static void initializeState(
       ProcessorContext context, Row<OrderState> order, long instrument, boolean isBuy, long price) {
-    long markPrice =
-        Marks.getValidPrice(
-            context, context.getRow(Position.TABLE, instrument), BookRows.getLimitRow(context));
+    long markPrice = context.getRow(Position.TABLE, instrument).getLong(Position.MARK_PRICE);
     order.setLong(INSTRUMENT, instrument);
     order.setInt(SIDE, isBuy ? 1 : -1);
     // A price of 0 would hide the order from OpenAmounts.hasOpenAmount.
@@ -156,14 +154,8 @@ final class OrderRows {
       OrderMigration.migrateInstrument(context, limit, instrument, oldPrice);
     }
     OpenAmounts.removeReservation(
-        context,
-        oldInstrument,
-        reservation.getLong(OpenOrder.QUANTITY),
-        oldPrice,
-        order.getLong(OrderState.RESERVED_LIMIT_PRICE));
-    long limitPrice = order.getLong(OrderState.LIMIT_PRICE);
-    order.setLong(OrderState.RESERVED_LIMIT_PRICE, limitPrice);
-    OpenAmounts.addReservation(context, instrument, quantity, order.getLong(PRICE), limitPrice);
+        context, oldInstrument, reservation.getLong(OpenOrder.QUANTITY), oldPrice);
+    OpenAmounts.addReservation(context, instrument, quantity, order.getLong(PRICE));
     OpenAmounts.deleteEmptyTotals(context, oldInstrument);
   }
 
@@ -183,8 +175,6 @@ final class OrderRows {
     target.setInt(OrderState.MISSING_LEG_COUNT, source.getInt(OrderState.MISSING_LEG_COUNT));
     target.setLong(OrderState.SUMMARY_QUANTITY, source.getLong(OrderState.SUMMARY_QUANTITY));
     target.setLong(OrderState.LIMIT_PRICE, source.getLong(OrderState.LIMIT_PRICE));
-    target.setLong(
-        OrderState.RESERVED_LIMIT_PRICE, source.getLong(OrderState.RESERVED_LIMIT_PRICE));
     target.setLong(OrderState.VENUE_ORDER_ID, source.getLong(OrderState.VENUE_ORDER_ID));
     target.setInt(OrderState.REPORT_DAY, source.getInt(OrderState.REPORT_DAY));
     target.setBoolean(OrderState.DONE_FOR_DAY, source.getBoolean(OrderState.DONE_FOR_DAY));

@@ -97,8 +97,6 @@ public record OrderState(
   static final IntField<OrderState> MISSING_LEG_COUNT = SCHEMA.getIntField("missingLegCount");
   static final LongField<OrderState> SUMMARY_QUANTITY = SCHEMA.getLongField("summaryQuantity");
   static final LongField<OrderState> LIMIT_PRICE = SCHEMA.getLongField("limitPrice");
-  static final LongField<OrderState> RESERVED_LIMIT_PRICE =
-      SCHEMA.getLongField("reservedLimitPrice");
   static final LongField<OrderState> VENUE_ORDER_ID = SCHEMA.getLongField("venueOrderId");
   static final IntField<OrderState> REPORT_DAY = SCHEMA.getIntField("reportDay");
   static final BooleanField<OrderState> DONE_FOR_DAY = SCHEMA.getBooleanField("doneForDay");

@@ -17,13 +17,13 @@ import io.stategrid.Table;
  * @param increaseAmount this row's part of {@link BookLimit#openBuyAmount}
  * @param decreaseAmount this row's part of {@link BookLimit#openSellAmount}
  * @param negativeMarkBuyAmount unused
- * @param markPrice the position's last mark other than 0 since the row was created, or 0
+ * @param markPrice unused
  * @param levelCount the number of {@link PriceLevels}; 0 until {@link OrderMigration} has run
- * @param markWriteSeconds the position's {@link Position#markWriteSeconds}
- * @param validIncreaseAmount the {@code increaseAmount} while that time is within the maximum age
- * @param validDecreaseAmount the {@code decreaseAmount} while it is
- * @param expiredIncreaseAmount the {@code increaseAmount} afterwards
- * @param expiredDecreaseAmount the {@code decreaseAmount} afterwards
+ * @param markWriteSeconds unused
+ * @param validIncreaseAmount unused
+ * @param validDecreaseAmount unused
+ * @param expiredIncreaseAmount unused
+ * @param expiredDecreaseAmount unused
  * @param partlyMigrated whether {@link OrderMigration} has stored only some of the levels
  */
 record OrderTotals(
@@ -50,14 +50,6 @@ record OrderTotals(
   static final LongField<OrderTotals> SELL_AMOUNT = SCHEMA.getLongField("sellAmount");
   static final LongField<OrderTotals> INCREASE = SCHEMA.getLongField("increaseAmount");
   static final LongField<OrderTotals> DECREASE = SCHEMA.getLongField("decreaseAmount");
-  static final LongField<OrderTotals> MARK_PRICE = SCHEMA.getLongField("markPrice");
   static final IntField<OrderTotals> LEVEL_COUNT = SCHEMA.getIntField("levelCount");
-  static final IntField<OrderTotals> MARK_WRITE_SECONDS = SCHEMA.getIntField("markWriteSeconds");
-  static final LongField<OrderTotals> VALID_INCREASE = SCHEMA.getLongField("validIncreaseAmount");
-  static final LongField<OrderTotals> VALID_DECREASE = SCHEMA.getLongField("validDecreaseAmount");
-  static final LongField<OrderTotals> EXPIRED_INCREASE =
-      SCHEMA.getLongField("expiredIncreaseAmount");
-  static final LongField<OrderTotals> EXPIRED_DECREASE =
-      SCHEMA.getLongField("expiredDecreaseAmount");
   static final BooleanField<OrderTotals> PARTLY_MIGRATED = SCHEMA.getBooleanField("partlyMigrated");
 }

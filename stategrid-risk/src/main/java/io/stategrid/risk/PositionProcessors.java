@@ -39,9 +39,12 @@ final class PositionProcessors {
     if (markTime < 0) {
       throw new IllegalArgumentException("markTime=" + markTime + " must not be negative");
     }
-    RiskStatus status = RiskStatus.LATE_TICK;
-    if (!Marks.isLateTick(context, position, limit, markTime)) {
-      status = RiskStatus.APPLIED;
+    RiskStatus status = RiskStatus.APPLIED;
+    if (!exposure.exists() && !limit.exists()) {
+      status = RiskStatus.UNKNOWN_BOOK;
+    } else if (Marks.isLateTick(context, position, limit, markTime)) {
+      status = RiskStatus.LATE_TICK;
+    } else {
       PositionRows.applyTick(
           context,
           position,
@@ -80,8 +83,8 @@ final class PositionProcessors {
     } else if (!position.exists()) {
       status = RiskStatus.UNKNOWN_POSITION;
     } else {
-      PositionRows.addQuantity(
-          context, position, quantity, BookRows.getSequence(exposure, limit) + 1);
+      PositionRows.addTrade(
+          context, position, quantity, 0, BookRows.getSequence(exposure, limit) + 1);
       execution.setLong(LEG, leg);
     }
     BookRows.reportPosition(position, result);

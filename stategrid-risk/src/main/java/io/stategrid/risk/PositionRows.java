@@ -20,84 +20,57 @@ final class PositionRows {
     if (!position.exists()) {
       position.setBoolean(Position.MARK_ONLY, true);
     }
-    writePosition(position, exposure, position.getLong(Position.QUANTITY), price, sequence);
-    position.setLong(Position.MARK_SEQUENCE, 0);
-    Marks.resetAge(context, position, true);
+    long markPrice = Marks.recordMark(context, position, price, true);
+    writePosition(position, exposure, position.getLong(Position.QUANTITY), markPrice, sequence);
     OpenAmounts.revalueOrders(context, position, limit, sequence);
     migrateOrders(context, limit, sequence);
     OrderMigration.migrateOrderFlag(context, limit);
   }
 
-  /** Adds a traded {@code quantity} to a position at its mark price. */
-  static void addQuantity(
-      ProcessorContext context, Row<Position> position, long quantity, long sequence) {
-    addQuantity(context, position, quantity, position.getLong(Position.MARK_PRICE), sequence);
-  }
-
-  /** Adds a trade, whose price becomes the mark unless it is 0 or the position has a valid tick. */
+  /**
+   * Adds a signed {@code quantity} at the position's last mark. A bust adds the negated quantity,
+   * and a correction is a bust and a trade.
+   *
+   * @param price the trade's, or 0. It values a position that has never had a mark until that
+   *     position is flat, but is no valid mark.
+   */
   static void addTrade(
       ProcessorContext context, Row<Position> position, long quantity, long price, long sequence) {
-    if (price == 0 || Marks.hasValidTick(context, position, BookRows.getLimitRow(context))) {
-      addQuantity(context, position, quantity, sequence);
-    } else {
-      Marks.resetAge(context, position, false);
-      addQuantity(context, position, quantity, price, sequence);
-    }
-    if (position.getLong(Position.MARK_PRICE) == price && !position.getBoolean(Position.TICKED)) {
-      position.setLong(Position.MARK_SEQUENCE, sequence);
-    }
-  }
-
-  /** Subtracts a busted trade. Its price values a position that has none, but is no valid mark. */
-  static void subtractTrade(
-      ProcessorContext context, Row<Position> position, long quantity, long price, long sequence) {
+    long oldQuantity = position.getLong(Position.QUANTITY);
     long markPrice = position.getLong(Position.MARK_PRICE);
-    if (markPrice == 0) {
-      Marks.clearAge(position);
+    boolean needsPrice =
+        markPrice == 0 || (oldQuantity == 0 && position.getLong(Position.MARK_SEQUENCE) != 0);
+    if (needsPrice && price != 0) {
+      markPrice = price;
+      position.setLong(Position.MARK_SEQUENCE, sequence);
+      // Earlier releases stored a tick of 0 as the mark price.
+      position.setBoolean(Position.TICKED, false);
     }
-    addQuantity(
-        context,
-        position,
-        Math.negateExact(quantity),
-        markPrice == 0 ? price : markPrice,
-        sequence);
-  }
-
-  /**
-   * Changes the quantity of a trade. Its new price replaces only a mark that the trade itself has
-   * set, and renews no age.
-   *
-   * @param tradeSequence the update that booked the trade
-   */
-  static void correctTrade(
-      ProcessorContext context,
-      Row<Position> position,
-      long quantityChange,
-      long price,
-      long tradeSequence,
-      long sequence) {
-    if (price != 0
-        && tradeSequence != 0
-        && position.getLong(Position.MARK_SEQUENCE) == tradeSequence) {
-      addQuantity(context, position, quantityChange, price, sequence);
-    } else {
-      subtractTrade(context, position, Math.negateExact(quantityChange), price, sequence);
-    }
+    Row<BookExposure> exposure = BookRows.getExposureRow(context);
+    writePosition(position, exposure, Math.addExact(oldQuantity, quantity), markPrice, sequence);
+    position.setBoolean(Position.MARK_ONLY, false);
+    // With the time, two clusters that have booked equal quantities differ.
+    long fillChecksum =
+        RiskModel.computeChecksum(
+            position.getInt(Position.FILL_CHECKSUM), context.getPartitionTimeMs(), sequence);
+    position.setInt(Position.FILL_CHECKSUM, (int) fillChecksum | 1);
+    exposure.setBoolean(BookExposure.UNTRADED, false);
+    OpenAmounts.revalueOrders(context, position, BookRows.getLimitRow(context), sequence);
   }
 
   /** Sets a position to a file's values. The mark's age and the order of ticks start again. */
   static void importPosition(
       ProcessorContext context, Row<Position> position, long quantity, long price, long sequence) {
     Row<BookLimit> limit = BookRows.getLimitRow(context);
-    boolean isSamePrice = position.getLong(Position.MARK_PRICE) == price;
-    boolean isTick = isSamePrice && Marks.hasValidTick(context, position, limit);
-    if (!position.exists() || !isSamePrice || position.getLong(Position.QUANTITY) != quantity) {
-      writePosition(position, BookRows.getExposureRow(context), quantity, price, sequence);
+    long oldPrice = position.getLong(Position.MARK_PRICE);
+    boolean isNew = !position.exists();
+    boolean isTick = oldPrice == price && Marks.hasValidTick(context, position, limit);
+    long markPrice = Marks.recordMark(context, position, price, isTick);
+    if (isNew || markPrice != oldPrice || position.getLong(Position.QUANTITY) != quantity) {
+      writePosition(position, BookRows.getExposureRow(context), quantity, markPrice, sequence);
     }
     position.setBoolean(Position.MARK_ONLY, false);
     position.setLong(Position.MARK_TIME, 0);
-    position.setLong(Position.MARK_SEQUENCE, 0);
-    Marks.resetAge(context, position, isTick);
     OpenAmounts.revalueOrders(context, position, limit, sequence);
   }
 
@@ -116,25 +89,6 @@ final class PositionRows {
       OrderMigration.migrateOrders(context, limit);
       BookRows.writeLimitSequence(limit, sequence);
     }
-  }
-
-  private static void addQuantity(
-      ProcessorContext context,
-      Row<Position> position,
-      long quantity,
-      long markPrice,
-      long sequence) {
-    Row<BookExposure> exposure = BookRows.getExposureRow(context);
-    long newQuantity = Math.addExact(position.getLong(Position.QUANTITY), quantity);
-    writePosition(position, exposure, newQuantity, markPrice, sequence);
-    position.setBoolean(Position.MARK_ONLY, false);
-    // With the time, two clusters that have booked equal quantities differ.
-    long fillChecksum =
-        RiskModel.computeChecksum(
-            position.getInt(Position.FILL_CHECKSUM), context.getPartitionTimeMs(), sequence);
-    position.setInt(Position.FILL_CHECKSUM, (int) fillChecksum | 1);
-    exposure.setBoolean(BookExposure.UNTRADED, false);
-    OpenAmounts.revalueOrders(context, position, BookRows.getLimitRow(context), sequence);
   }
 
   private static void writePosition(

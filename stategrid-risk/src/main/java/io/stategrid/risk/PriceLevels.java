@@ -16,8 +16,8 @@ final class PriceLevels {
   /**
    * Consecutive levels. The row key is {@code INSTRUMENT/CHUNK_INDEX}.
    *
-   * @param levels the signed quantity, {@link OrderState#price} and {@link OrderState#limitPrice}
-   *     of each level, as little-endian longs
+   * @param levels the signed quantity, {@link OrderState#price} and an unused value of each level,
+   *     as little-endian longs
    */
   @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
   record Chunk(byte[] levels) {}
@@ -63,82 +63,79 @@ final class PriceLevels {
     return buffer.getLong(index * LEVEL_LENGTH + Long.BYTES);
   }
 
-  long getLimitPrice(int index) {
-    return buffer.getLong(index * LEVEL_LENGTH + 2 * Long.BYTES);
+  /**
+   * Returns by how much the orders can increase ({@code direction} 1) or decrease (-1) the
+   * exposure. Each counts at the greater of its price and the magnitude of {@code markPrice}.
+   */
+  long computeAmount(long markPrice, int direction) {
+    int side = markPrice < 0 ? -direction : direction;
+    long sum = 0;
+    for (int index = 0; index < levelCount; index++) {
+      long quantity = Math.max(0, getQuantity(index) * side);
+      long price = Math.max(getPrice(index), Math.absExact(markPrice));
+      sum = Math.addExact(sum, Math.multiplyExact(quantity, price));
+    }
+    return sum;
   }
 
   /** Adds an order's signed {@code quantity}, unless it is 0, and stores the change. */
-  void addOrder(ProcessorContext context, long quantity, long price, long limitPrice) {
+  void addOrder(ProcessorContext context, long quantity, long price) {
     if (quantity == 0) {
       return;
     }
-    int index = findLevel(quantity, price, limitPrice);
+    int index = findLevel(quantity, price);
     if (index == levelCount) {
       setLevelCount(levelCount + 1);
-      storeLevel(context, index, quantity, price, limitPrice);
+      storeLevel(context, index, quantity, price);
     } else {
-      storeLevel(context, index, Math.addExact(getQuantity(index), quantity), price, limitPrice);
+      storeLevel(context, index, Math.addExact(getQuantity(index), quantity), price);
     }
   }
 
   /** Adds a level for a valuation, and does not store it. */
-  void appendLevel(long quantity, long price, long limitPrice) {
+  void appendLevel(long quantity, long price) {
     setLevelCount(levelCount + 1);
-    writeLevel(levelCount - 1, quantity, price, limitPrice);
+    writeLevel(levelCount - 1, quantity, price);
   }
 
-  /** Removes the levels on the side of {@code quantity} for a valuation, and stores nothing. */
-  void excludeSide(long quantity) {
-    int keptCount = 0;
-    for (int index = 0; index < levelCount; index++) {
-      if ((getQuantity(index) > 0) != (quantity > 0)) {
-        writeLevel(keptCount++, getQuantity(index), getPrice(index), getLimitPrice(index));
+  /** Reverses {@link #addOrder}. Format version 4 stored several levels with one price. */
+  void removeOrder(ProcessorContext context, long quantity, long price) {
+    long remainder = quantity;
+    while (remainder != 0) {
+      int index = findLevel(remainder, price);
+      if (index == levelCount) {
+        throw new IllegalStateException(
+            "instrument=%d has no open order with quantity=%d and price=%d"
+                .formatted(instrument, quantity, price));
       }
+      if (Math.abs(getQuantity(index)) > Math.abs(remainder)) {
+        storeLevel(context, index, getQuantity(index) - remainder, price);
+        return;
+      }
+      remainder -= getQuantity(index);
+      int lastIndex = --levelCount;
+      storeLevel(context, index, getQuantity(lastIndex), getPrice(lastIndex));
+      storeChunk(context, lastIndex);
     }
-    levelCount = keptCount;
-  }
-
-  /** Reverses {@link #addOrder}. */
-  void removeOrder(ProcessorContext context, long quantity, long price, long limitPrice) {
-    if (quantity == 0) {
-      return;
-    }
-    int index = findLevel(quantity, price, limitPrice);
-    if (index == levelCount) {
-      throw new IllegalStateException(
-          "instrument=%d has no open order with quantity=%d, price=%d and limitPrice=%d"
-              .formatted(instrument, quantity, price, limitPrice));
-    }
-    if (getQuantity(index) != quantity) {
-      storeLevel(context, index, getQuantity(index) - quantity, price, limitPrice);
-      return;
-    }
-    int lastIndex = --levelCount;
-    storeLevel(
-        context, index, getQuantity(lastIndex), getPrice(lastIndex), getLimitPrice(lastIndex));
-    storeChunk(context, lastIndex);
   }
 
   /** Returns {@link #levelCount} if there is no such level on the side of {@code quantity}. */
-  private int findLevel(long quantity, long price, long limitPrice) {
+  private int findLevel(long quantity, long price) {
     for (int index = 0; index < levelCount; index++) {
-      if ((getQuantity(index) > 0) == (quantity > 0)
-          && getPrice(index) == price
-          && getLimitPrice(index) == limitPrice) {
+      if ((getQuantity(index) > 0) == (quantity > 0) && getPrice(index) == price) {
         return index;
       }
     }
     return levelCount;
   }
 
-  private void storeLevel(
-      ProcessorContext context, int index, long quantity, long price, long limitPrice) {
-    writeLevel(index, quantity, price, limitPrice);
+  private void storeLevel(ProcessorContext context, int index, long quantity, long price) {
+    writeLevel(index, quantity, price);
     storeChunk(context, index);
   }
 
-  private void writeLevel(int index, long quantity, long price, long limitPrice) {
-    buffer.position(index * LEVEL_LENGTH).putLong(quantity).putLong(price).putLong(limitPrice);
+  private void writeLevel(int index, long quantity, long price) {
+    buffer.position(index * LEVEL_LENGTH).putLong(quantity).putLong(price).putLong(0);
   }
 
   private void storeChunk(ProcessorContext context, int levelIndex) {

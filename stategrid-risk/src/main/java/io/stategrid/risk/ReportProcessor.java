@@ -516,17 +516,16 @@ final class ReportProcessor {
             quantity);
     if (report.getEnum(ReportArguments.TYPE) == ReportType.BUST) {
       // The bust processor records nothing if it gets the id of a correction.
-      PositionRows.subtractTrade(
-          context, position, oldQuantity == 0 ? 0 : bookedQuantity, price, sequence);
+      PositionRows.addTrade(
+          context,
+          position,
+          oldQuantity == 0 ? 0 : Math.negateExact(bookedQuantity),
+          price,
+          sequence);
       return true;
     }
-    PositionRows.correctTrade(
-        context,
-        position,
-        Math.subtractExact(quantity, oldQuantity),
-        price,
-        trade.getLong(SEQUENCE),
-        sequence);
+    PositionRows.addTrade(context, position, Math.negateExact(oldQuantity), price, sequence);
+    PositionRows.addTrade(context, position, quantity, price, sequence);
     // The amendment that this session has missed may be the newer one.
     return bookedQuantity == oldQuantity;
   }

@@ -26,11 +26,11 @@ public final class RiskModel {
 
   /**
    * Sets a position's mark price, and revalues the exposure and the open orders, unless it has a
-   * newer tick. Creates a missing position.
+   * newer tick. Creates a missing position, but is rejected for an unknown book.
    */
   public static final Processor<MarkArguments, RiskResult> MARK =
       Processor.of(
-              "risk.mark", 2, MarkArguments.class, RiskResult.class, PositionProcessors::applyMark)
+              "risk.mark", 3, MarkArguments.class, RiskResult.class, PositionProcessors::applyMark)
           .withLowPriority();
 
   /**
@@ -80,21 +80,21 @@ public final class RiskModel {
 
   /**
    * Reserves an order's value, at the greater magnitude of its price and the mark, on the side to
-   * which it moves the exposure. Without a valid tick, it also reserves what its price as the mark
-   * would add on either side. It is rejected if the book is halted or unreconciled, or if the limit
-   * counter plus the exposure after fills of the open orders could exceed the limit on such a side.
+   * which it moves the exposure. It is rejected if the book is halted or unreconciled, if the
+   * instrument has no valid mark in this book, or if the limit counter plus the exposure after
+   * fills of the open orders could exceed the limit on that side.
    */
   public static final Processor<OrderArguments, RiskResult> RESERVE_ORDER =
       Processor.of(
           "risk.reserve_order",
-          2,
+          3,
           OrderArguments.class,
           RiskResult.class,
           OrderProcessors::reserveOrder);
 
   /**
-   * Applies only if a reserved order's book accepts orders, and is still within its limit on each
-   * side that the order raises. Use it before sending an order that has waited. It changes no
+   * Applies only if a reserved order's book accepts orders, and is still within its limit on the
+   * order's side, at a valid mark. Use it before sending an order that has waited. It changes no
    * reservation.
    */
   public static final Processor<IdArguments, RiskResult> CHECK_ORDER =

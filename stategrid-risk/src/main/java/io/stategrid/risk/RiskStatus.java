@@ -21,7 +21,10 @@ public enum RiskStatus {
    * both sides of a cross.
    */
   UNKNOWN_TRADE,
-  /** The mark is missing, 0 or too old, and the order is not a buy at a positive price. */
+  /**
+   * No tick or import has given the instrument a price in this book, or the last one is 0 or too
+   * old.
+   */
   NO_VALID_MARK,
   /**
    * The booked quantity of one of the book's orders differs from its venue's, or the book has a

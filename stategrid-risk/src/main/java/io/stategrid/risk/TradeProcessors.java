@@ -131,8 +131,12 @@ final class TradeProcessors {
       long sequence = BookRows.getSequence(exposure, limit) + 1;
       long bookedQuantity =
           ReportCopies.replaceQuantity(context, instrument, trade.getLong(SEQUENCE), quantity, 0);
-      PositionRows.subtractTrade(
-          context, position, bookedQuantity, arguments.getLong(TradeArguments.PRICE), sequence);
+      PositionRows.addTrade(
+          context,
+          position,
+          Math.negateExact(bookedQuantity),
+          arguments.getLong(TradeArguments.PRICE),
+          sequence);
       addToOrder(context, arguments, instrument, quantity, true, sequence);
       trade.setLong(INSTRUMENT, instrument);
       trade.setLong(QUANTITY, quantity);

@@ -27,8 +27,10 @@ class AllocationTest implements ProcessorContext {
     getRow(BookLimit.TABLE, BookLimit.KEY).setLong(BookLimit.LIMIT, Long.MAX_VALUE);
     Value<OrderArguments> order = OrderArguments.SCHEMA.newValue();
     order.set(new OrderArguments(7, 1, 1, "a"));
-    runProcessor(RiskModel.RESERVE_ORDER, order);
     Value<MarkArguments> mark = MarkArguments.SCHEMA.newValue();
+    mark.setLong(MarkArguments.PRICE, 1);
+    runProcessor(RiskModel.MARK, mark);
+    runProcessor(RiskModel.RESERVE_ORDER, order);
     Value<FillArguments> fill = FillArguments.SCHEMA.newValue();
     fill.setLong(FillArguments.QUANTITY, 1);
     Value<AmountArguments> amount = AmountArguments.SCHEMA.newValue();

@@ -12,7 +12,7 @@ import net.jqwik.api.Property;
 
 /**
  * Trades at random against a venue that keeps its own positions, prices and working orders, and
- * computes the worst case from those alone.
+ * computes the worst case from those alone. A fill has any price, even beyond its order's.
  */
 class LimitPropertyTest {
   private static final int STEP_COUNT = 400;
@@ -29,18 +29,6 @@ class LimitPropertyTest {
   @Property(tries = 200, seed = "1")
   void exposureStaysWithinLimitAtConstantMarks(@ForAll long seed) {
     Venue venue = new Venue(seed, false);
-    for (int step = 0; step < STEP_COUNT; step++) {
-      venue.runStep();
-      assertTrue(Math.abs(venue.getExposure()) <= BookFixture.LIMIT);
-    }
-    venue.cancelAllOrders();
-  }
-
-  @Property(tries = 200, seed = "1")
-  void exposureStaysWithinLimitWhileFillsSetMarks(@ForAll long seed) {
-    Venue venue = new Venue(seed, false);
-    // The ticks expire, so each fill's price becomes the mark.
-    venue.advanceTime(12);
     for (int step = 0; step < STEP_COUNT; step++) {
       venue.runStep();
       assertTrue(Math.abs(venue.getExposure()) <= BookFixture.LIMIT);
@@ -73,7 +61,7 @@ class LimitPropertyTest {
     private final long[] quantities = new long[3];
     private final long[] marks = new long[quantities.length];
     private final long[] markHours = new long[quantities.length];
-    private final boolean[] hasTick = new boolean[quantities.length];
+    private final boolean[] isPriced = new boolean[quantities.length];
     private final List<Order> orders = new ArrayList<>();
     private final List<Fill> fills = new ArrayList<>();
     private final List<ReportArguments> reports = new ArrayList<>();
@@ -81,27 +69,30 @@ class LimitPropertyTest {
     private long used;
     private int idCount;
 
-    /** With moving marks, prices also expire, reach 0 and change sign, and trades are busted. */
+    /**
+     * Marks always expire and are invalidated. With moving marks, prices also change, even in sign,
+     * and trades are busted.
+     */
     Venue(long seed, boolean hasMovingMarks) {
       random = new Random(seed);
       this.hasMovingMarks = hasMovingMarks;
       if (!hasMovingMarks) {
-        publishTick(0, 7);
-        publishTick(1, 30);
-        publishTick(2, -12);
+        publishMark(0, 7);
+        publishMark(1, 30);
+        publishMark(2, -12);
       }
     }
 
     void runStep() {
-      switch (random.nextInt(hasMovingMarks ? 12 : 9)) {
+      switch (random.nextInt(12)) {
         case 0, 1, 2 -> submitOrder();
         case 3, 4, 5 -> fillOrder();
         case 6 -> cancelOrder();
         case 7 -> changeAmount();
         case 8 -> resendReport();
-        case 9 -> publishTick(random.nextInt(marks.length), random.nextInt(-10, 30));
+        case 9 -> publishRandomMark();
         case 10 -> bustFill();
-        default -> advanceTime(random.nextInt(4));
+        default -> advanceTime(random.nextInt(6));
       }
       long exposure = 0;
       for (int instrument = 0; instrument < marks.length; instrument++) {
@@ -132,15 +123,14 @@ class LimitPropertyTest {
           updateBook(
               RiskModel.RESERVE_ORDER,
               new OrderArguments(instrument, quantity, order.price, order.id));
-      boolean isPriced = hasValidMark(instrument) || (quantity > 0 && order.price > 0);
-      assertEquals(!isPriced, status == RiskStatus.NO_VALID_MARK);
+      assertEquals(!hasValidMark(instrument), status == RiskStatus.NO_VALID_MARK);
       orders.add(order);
       int direction = getDirection(order);
       if (status == RiskStatus.APPLIED) {
         assertTrue(computeWorstCase(direction, false) <= LIMIT);
         return;
       }
-      if (!hasMovingMarks && hour == 0) {
+      if (!hasMovingMarks && hasValidMark(instrument)) {
         assertTrue(computeWorstCase(direction, true) > LIMIT, "rejected an order that fits");
       }
       orders.removeLast();
@@ -162,12 +152,9 @@ class LimitPropertyTest {
     private long computeWorstCase(int direction, boolean isAtLimitPrice) {
       long total = used + direction * getExposure();
       for (Order order : orders) {
-        boolean isValid = hasValidMark(order.instrument);
-        // Without a valid mark, a buy counts at its price, and a sell at the last mark.
-        boolean usesMark = isValid || order.side < 0;
         if (getDirection(order) == direction) {
-          long markValue = usesMark ? Math.abs(marks[order.instrument]) : 0;
-          long priceValue = isAtLimitPrice || !usesMark ? Math.abs(order.price) : 0;
+          long markValue = Math.abs(marks[order.instrument]);
+          long priceValue = isAtLimitPrice ? Math.abs(order.price) : 0;
           total += order.leavesQuantity * Math.max(markValue, priceValue);
         }
       }
@@ -175,24 +162,33 @@ class LimitPropertyTest {
     }
 
     private int getDirection(Order order) {
-      return (hasValidMark(order.instrument) || order.side < 0) && marks[order.instrument] < 0
-          ? -order.side
-          : order.side;
+      return marks[order.instrument] < 0 ? -order.side : order.side;
     }
 
     private boolean hasValidMark(int instrument) {
-      return marks[instrument] != 0 && hour - markHours[instrument] < 12;
+      return isPriced[instrument] && hour - markHours[instrument] < 12;
     }
 
-    private void publishTick(int instrument, long price) {
-      updateBook(RiskModel.MARK, new MarkArguments(instrument, price, ++idCount));
-      setMark(instrument, price, true);
+    private void publishRandomMark() {
+      int instrument = random.nextInt(marks.length);
+      long price = hasMovingMarks ? random.nextInt(-10, 30) : marks[instrument];
+      publishMark(instrument, random.nextInt(6) == 0 ? 0 : price);
     }
 
-    private void setMark(int instrument, long price, boolean isTick) {
-      marks[instrument] = price;
+    /** Publishes a tick or an import. */
+    private void publishMark(int instrument, long price) {
+      if (random.nextBoolean()) {
+        updateBook(RiskModel.MARK, new MarkArguments(instrument, price, ++idCount));
+      } else {
+        PositionBatch batch = new PositionBatch(0);
+        batch.addPosition(instrument, quantities[instrument], price);
+        book.update(RiskModel.RELOAD_POSITIONS, batch.takeArguments());
+      }
+      isPriced[instrument] = price != 0;
       markHours[instrument] = hour;
-      hasTick[instrument] = isTick;
+      if (price != 0) {
+        marks[instrument] = price;
+      }
     }
 
     private void fillOrder() {
@@ -202,14 +198,11 @@ class LimitPropertyTest {
       Order order = orders.get(random.nextInt(orders.size()));
       long quantity = random.nextLong(1, order.leavesQuantity + 1);
       changeFilledQuantity(order, quantity);
-      if (order.price != 0 && !(hasTick[order.instrument] && hasValidMark(order.instrument))) {
-        setMark(order.instrument, order.price, false);
-      }
       fills.add(new Fill(order, quantity, sendReport(ReportType.TRADE, order, quantity, "")));
     }
 
     private void bustFill() {
-      if (fills.isEmpty() || marks[fills.getLast().order.instrument] == 0) {
+      if (fills.isEmpty() || !hasMovingMarks) {
         return;
       }
       Fill fill = fills.getLast();
@@ -253,7 +246,7 @@ class LimitPropertyTest {
               order.side > 0,
               false,
               quantity,
-              order.price,
+              random.nextInt(-100, 400),
               0,
               order.price,
               ReportArguments.UNREPORTED,

@@ -2,73 +2,78 @@ package io.stategrid.risk;
 
 import static io.stategrid.risk.RiskStatus.APPLIED;
 import static io.stategrid.risk.RiskStatus.LIMIT_EXCEEDED;
-import static io.stategrid.risk.RiskStatus.NO_VALID_MARK;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open orders follow the mark, and reserve what their own fills can do to it. */
+/** Open orders and fills are valued at the mark, which no trade changes. */
 class MarkEffectTest extends BookFixture {
   @Test
-  void reservesRevaluationOfPosition() {
-    importPosition(80, 10);
-    assertEquals(APPLIED, reserveOrder("a", 1, 12));
-    assertOpenAmounts(81 * 12 - 800, 0);
-    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "b", 29));
-    assertEquals(APPLIED, reserveAtTick(OTHER_INSTRUMENT, "b", 28));
-    closeOrder("a");
-    assertOpenAmounts(28, 0);
+  void fillKeepsImportedMarkThatIncludesMultiplier() {
+    importPosition(9, 2 * 50);
+    assertEquals(APPLIED, reserveOrder("a", -1, 2));
+    reportOrder(ReportType.TRADE, false, 2, 1, 0);
+    assertEquals(800, getExposure());
+    assertEquals(LIMIT_EXCEEDED, reserveOrder("b", 3, 2));
+    assertEquals(APPLIED, reserveOrder("b", 2, 2));
   }
 
   @Test
-  void checksSellThatRaisesMarkOnBuySide() {
-    importPosition(80, 10);
-    assertEquals(LIMIT_EXCEEDED, reserveOrder("a", -1, 14));
-    assertEquals(APPLIED, reserveOrder("a", -1, 12));
-    assertOpenAmounts(79 * 12 - 800, 12);
+  void bustedPriceLeavesNoMark() {
+    importPosition(90, 10);
+    applyTrade("x", "", 1, 1);
+    updateBook(MODEL.getBustProcessor(), new TradeArguments(INSTRUMENT, 1, 1, "x", ""));
+    assertEquals(900, getExposure());
+    assertEquals(LIMIT_EXCEEDED, reserveOrder("a", 11, 1));
+    assertEquals(APPLIED, reserveOrder("a", 10, 1));
   }
 
-  /** Each of two equal orders adds nothing to the other's effect, but neither has been sent. */
   @ParameterizedTest
-  @CsvSource({"12, 1, LIMIT_EXCEEDED", "12, 2, LIMIT_EXCEEDED", "10, 2, APPLIED"})
-  void checksStoredSellThatRaisesMarkOnBuySide(
-      long price, int orderCount, RiskStatus expectedStatus) {
+  @ValueSource(booleans = {false, true})
+  void fillStaysWithinLimitIfTickExpiresAfterGrant(boolean isReplacedByImport) {
     importPosition(80, 10);
-    for (int index = 0; index < orderCount; index++) {
-      assertEquals(APPLIED, reserveOrder("a" + index, -1, price));
+    applyMark(10, 1);
+    assertEquals(APPLIED, reserveOrder("a", -1, 14));
+    book.advanceTime(Duration.ofHours(13));
+    if (isReplacedByImport) {
+      importPosition(80, 10);
     }
-    assertEquals(APPLIED, reserveOrder("buy", 1, 10));
-    IdArguments orderId = new IdArguments("a0");
-    assertEquals(APPLIED, updateBook(RiskModel.CHECK_ORDER, orderId));
-    applyTrade("x", "", 20, 10);
-    assertEquals(expectedStatus, updateBook(RiskModel.CHECK_ORDER, orderId));
+    applyTrade("x", "a", -1, 14);
+    assertEquals(790, getExposure());
   }
 
-  @Test
-  void checksSellWhoseEffectEqualSellHides() {
-    importPosition(80, 10);
-    assertEquals(APPLIED, reserveOrder("a", -1, 12));
-    updateBook(RiskModel.SET_LIMIT, new AmountArguments(900));
-    assertEquals(LIMIT_EXCEEDED, reserveOrder("b", -1, 12));
-    assertEquals(APPLIED, reserveOrder("b", -1, 10));
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void reservationCoversFillsAtUnreportedHigherPrice(int side) {
+    importPosition(0, 5);
+    assertEquals(APPLIED, reserveOrder("a", side * 100L, 5));
+    reportOrder(ReportType.TRADE, side > 0, 9, 1, 99);
+    assertEquals(APPLIED, reserveOrder("b", side * 100L, 5));
+    applyTrade("x", "a", side * 99L, 9);
+    applyTrade("y", "b", side * 100L, 9);
+    assertEquals(side * LIMIT, getExposure());
   }
 
+  /** Format 4 kept orders with one reserved price apart by their limit prices. */
   @Test
-  void checksSellWhoseEffectValueOfBuysHides() {
-    updateBook(RiskModel.SET_LIMIT, new AmountArguments(2010));
-    importPosition(-100, 10);
-    updateBook(MODEL.getTradeProcessor(), new TradeArguments(OTHER_INSTRUMENT, 100, 10, "x", ""));
-    assertEquals(APPLIED, reserveOrder("buy", 201, 1));
-    applyTrade("y", "buy", 1, 1);
-    // The other 200 at 1, and then this sell, would give an exposure of 2,900.
-    assertEquals(LIMIT_EXCEEDED, reserveOrder("sell", -1, 19));
-    assertEquals(APPLIED, reserveOrder("sell", -1, 1));
+  void releasesStoredLevelsWithEqualPrice() {
+    applyMark(10, 1);
+    reserveOrder("a", 3, 10);
+    reserveOrder("b", 5, 11);
+    ByteBuffer levels = ByteBuffer.allocate(48).order(ByteOrder.LITTLE_ENDIAN);
+    levels.asLongBuffer().put(new long[] {3, 10, 8, 5, 10, 9});
+    book.putRecord(PriceLevels.TABLE, INSTRUMENT + "/0", new PriceLevels.Chunk(levels.array()));
+    book.putRecord(OpenOrder.TABLE, "b", new OpenOrder(INSTRUMENT, 5, 10));
+    closeOrder("b");
+    assertOpenAmounts(30, 0);
+    closeOrder("a");
+    assertOpenAmounts(0, 0);
   }
 
   @Test
@@ -80,20 +85,6 @@ class MarkEffectTest extends BookFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "N133: an order under a valid tick reserves no effect on the mark",
-      withExceptions = AssertionError.class)
-  void fillStaysWithinLimitIfTickExpiresAfterGrant() {
-    importPosition(80, 10);
-    applyMark(10, 1);
-    if (reserveOrder("a", -1, 14) == APPLIED) {
-      book.advanceTime(Duration.ofHours(13));
-      applyTrade("x", "a", -1, 14);
-    }
-    assertTrue(getExposure() <= LIMIT, "exposure=" + getExposure());
-  }
-
-  @Test
   void grantsPassiveSellUnderTickPastLimit() {
     importPosition(80, 10);
     applyMark(13, 1);
@@ -101,80 +92,10 @@ class MarkEffectTest extends BookFixture {
   }
 
   @Test
-  void rejectsBuysOnceTickOfGrantedSellHasExpired() {
-    importPosition(80, 10);
-    applyMark(10, 1);
-    assertEquals(APPLIED, reserveOrder("a", -1, 14));
-    book.advanceTime(Duration.ofHours(13));
-    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "b", 200));
-    applyTrade("x", "a", -1, 14);
-    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "b", 200));
-    assertEquals(APPLIED, reserveOrder("c", -10, 14));
-  }
-
-  @Test
-  void checksBuyThatLowersMarkOfHedge() {
-    importPosition(-200, 10);
-    updateBook(MODEL.getTradeProcessor(), new TradeArguments(OTHER_INSTRUMENT, 250, 10, "x", ""));
-    assertEquals(LIMIT_EXCEEDED, reserveOrder("a", 1, 7));
-    assertEquals(APPLIED, reserveOrder("a", 1, 8));
-  }
-
-  @Test
-  void checksPriceWithOtherSignThanMark() {
-    importPosition(80, 10);
-    assertEquals(LIMIT_EXCEEDED, reserveOrder("a", 1, -13));
-    assertEquals(APPLIED, reserveOrder("a", 1, -12));
-  }
-
-  @Test
-  void countsOtherOrdersAtPriceOfLastFill() {
-    assertEquals(APPLIED, reserveOrder("a", 100, 5));
-    assertEquals(LIMIT_EXCEEDED, reserveOrder("b", 1, 10));
-  }
-
-  @Test
   void grantsReducingOrderPastLimit() {
     importPosition(200, 10);
     assertEquals(APPLIED, reserveOrder("a", -50, 10));
     assertEquals(APPLIED, reserveOrder("b", -50, 9));
-  }
-
-  @Test
-  void followsFillOfPosition() {
-    importPosition(10, 10);
-    reserveOrder("a", 1, 12);
-    updateBook(MODEL.getFillProcessor(), new FillArguments(INSTRUMENT, 70, 1));
-    assertOpenAmounts(81 * 12 - 800, 0);
-  }
-
-  @Test
-  void countsRevaluationOnceTickHasExpired() {
-    importPosition(80, 10);
-    applyMark(10, 1);
-    reserveOrder("a", 1, 12);
-    assertOpenAmounts(12, 0);
-    book.advanceTime(Duration.ofHours(12));
-    assertEquals(LIMIT_EXCEEDED, reserveAmount(29));
-    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "b", 29));
-    assertEquals(APPLIED, reserveAtTick(OTHER_INSTRUMENT, "b", 28));
-  }
-
-  @Test
-  void countsMoreExpiredTicksThanOneUpdateRevalues() {
-    for (long instrument = 100; instrument < 300; instrument++) {
-      reserveAtTick(instrument, "low" + instrument, 1);
-      updateBook(
-          RiskModel.RESERVE_ORDER, new OrderArguments(instrument, 1, 2, "high" + instrument));
-    }
-    assertOpenAmounts(200 * 3, 0);
-    book.advanceTime(Duration.ofHours(12));
-    for (int round = 0; round < 4; round++) {
-      assertEquals(LIMIT_EXCEEDED, reserveAmount(201));
-      assertEquals(APPLIED, reserveAmount(200));
-      reserveAmount(-200);
-    }
-    assertOpenAmounts(200 * 4, 0);
   }
 
   @Test
@@ -188,63 +109,12 @@ class MarkEffectTest extends BookFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An order price that equals the trade's may stand for none",
-      withExceptions = AssertionError.class)
-  void tradeRaisesReservedPriceOfLimitOrder() {
-    applyMark(5, 1);
-    reserveOrder("a", 100, 5);
-    reportOrder(ReportType.TRADE, true, 9, 1, 99);
-    assertOpenAmounts(99 * 9, 0);
-  }
-
-  @Test
-  void sellKeepsEffectOfLimitPriceAfterPriceImprovement() {
-    importPosition(80, 10);
-    assertEquals(APPLIED, reserveOrder("a", -2, 10));
-    reportOrder(ReportType.TRADE, false, 12, 1, 1);
-    assertOpenAmounts(0, 79 * 12 - 78 * 10);
-  }
-
-  @Test
-  void buyKeepsEffectOfLimitPriceAfterMispricedTrade() {
-    importPosition(-80, 10);
-    assertEquals(APPLIED, reserveOrder("a", 2, 8));
-    reportOrder(ReportType.TRADE, true, 11, 1, 1);
-    assertOpenAmounts(79 * 11 - 78 * 8, 0);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A buy's raised price equals a mispriced trade in a report without an order price",
-      withExceptions = AssertionError.class)
-  void reservesEffectOfBuyPriceThatTradeReportsFirst() {
-    assertEffectOfRaisedPrice(1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A sell's raised price equals a price improvement in a report without an order price",
-      withExceptions = AssertionError.class)
-  void reservesEffectOfSellPriceThatTradeReportsFirst() {
-    assertEffectOfRaisedPrice(-1);
-  }
-
-  @Test
   void keepsReservedPriceAfterMispricedTrade() {
     applyMark(10, 1);
     reserveOrder("a", -50, 10);
     reportOrder(ReportType.TRADE, false, 100, 1, 49);
     reportOrder(ReportType.STATUS, false, 10, 1, 49);
     assertOpenAmounts(0, 490);
-  }
-
-  private void assertEffectOfRaisedPrice(long side) {
-    importPosition(80, 10);
-    reserveOrder("a", 2 * side, 10);
-    reportOrder(ReportType.TRADE, side > 0, 12, 1, 1);
-    applyTrade("x", "", -side, 10);
-    assertEquals((80 + side) * 12 - 800, getLimit().openBuyAmount());
   }
 
   @Test
@@ -264,28 +134,5 @@ class MarkEffectTest extends BookFixture {
     }
     assertOpenAmounts(0, 0);
     assertNull(book.getRecord(PriceLevels.TABLE, INSTRUMENT + "/0"));
-  }
-
-  @Test
-  void changeOfMaxMarkAgeRevaluesOrders() {
-    applyMark(10, 1);
-    book.advanceTime(Duration.ofHours(12));
-    reserveOrder("a", 100, 5);
-    assertOpenAmounts(500, 0);
-    updateBook(RiskModel.SET_MAX_MARK_AGE, new MarkAgeArguments(86_400));
-    assertOpenAmounts(1000, 0);
-    updateBook(RiskModel.SET_MAX_MARK_AGE, new MarkAgeArguments(60));
-    assertOpenAmounts(500, 0);
-  }
-
-  @Test
-  void bustAfterTickAtZeroSetsNoValidMark() {
-    applyMark(200, 1);
-    applyTrade("x", "", 10, 1);
-    applyMark(0, 2);
-    updateBook(MODEL.getBustProcessor(), new TradeArguments(INSTRUMENT, 10, 1, "x", ""));
-    assertEquals(NO_VALID_MARK, reserveOrder("a", -1000, 1));
-    applyTrade("y", "", -2, 200);
-    assertEquals(-400, getExposure());
   }
 }

@@ -47,7 +47,7 @@ class OrderMigrationTest extends BookFixture {
   }
 
   @Test
-  void orderOfVersion2MayHaveAnyPriceBelowItsReservedOne() {
+  void orderOfVersion2CountsAtItsReservedPrice() {
     importPosition(-50, 10);
     // Version 2 stores a buy at 5 or at -10 with the mark of 10 as its price.
     book.putRecord(OpenOrder.TABLE, "stored", new OpenOrder(INSTRUMENT, 1, 10));
@@ -57,14 +57,11 @@ class OrderMigrationTest extends BookFixture {
         new OrderTotals(1, 10, 0, 0, 10, 0, 0, 10, 0, 0, 0, 0, 0, 0, false));
     storeLimit(10, 1);
 
-    // Both fills would give an exposure of 1,250 - 49 * 5.
-    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "a", 1250));
-    // At -10, they would give 511 + 49 * 10.
-    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "a", 511));
-    assertEquals(APPLIED, reserveAtTick(OTHER_INSTRUMENT, "a", 510));
-    applyMark(10, 1);
-    assertEquals(APPLIED, reserveAtTick(OTHER_INSTRUMENT, "b", 490));
-    assertOpenAmounts(1010, 0);
+    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "a", 1491));
+    assertEquals(APPLIED, reserveAtTick(OTHER_INSTRUMENT, "a", 1490));
+    applyTrade("x", "stored", 1, -10);
+    assertEquals(-490, getExposure());
+    assertOpenAmounts(1490, 0);
   }
 
   @Test
@@ -77,6 +74,7 @@ class OrderMigrationTest extends BookFixture {
 
   @Test
   void checksLimitOfLargeBookBeforeItIsMigrated() {
+    applyMark(1, 1);
     updateBook(RiskModel.MARK, new MarkArguments(299, 5, 1));
     for (long instrument = 100; instrument < 500; instrument++) {
       book.putRecord(OpenOrder.TABLE, "order" + instrument, new OpenOrder(instrument, 1, 2));

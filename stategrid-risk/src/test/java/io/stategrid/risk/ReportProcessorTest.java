@@ -256,18 +256,6 @@ class ReportProcessorTest extends BookFixture {
     assertReconciled(30);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"", "a"})
-  void correctionReplacesMarkThatTradeProcessorHasSet(String orderId) {
-    reserveOrder("a", 100, 2);
-    tradePrice = 2;
-    applyTrade("stored/1", orderId, 100, 2);
-    applyReport(ReportType.TRADE, "1", "", 100, 100, 0);
-    tradePrice = 9;
-    applyReport(ReportType.CORRECTION, "2", "1", 100, 100, 0);
-    assertEquals(900, getExposure());
-  }
-
   @Test
   void secondCorrectionWithSameIdReplacesPriceOnce() {
     tradePrice = 1;
@@ -295,18 +283,13 @@ class ReportProcessorTest extends BookFixture {
   }
 
   @Test
-  void correctionReplacesOnlyMarkOfItsOwnTrade() {
-    tradePrice = 10;
-    applyReport(ReportType.TRADE, "1", "", 10, 10, 0);
+  void correctionKeepsMark() {
+    importPosition(0, 5);
     tradePrice = 20;
-    applyReport(ReportType.TRADE, "2", "", 10, 20, 0);
+    applyReport(ReportType.TRADE, "1", "", 10, 10, 0);
     tradePrice = 21;
-    applyReport(ReportType.CORRECTION, "3", "2", 10, 20, 0);
-    assertEquals(20 * 21, getExposure());
-    applyReport(ReportType.CORRECTION, "4", "1", 9, 19, 0);
-    tradePrice = 10;
-    applyReport(ReportType.CORRECTION, "5", "1", 8, 18, 0);
-    assertEquals(18 * 21, getExposure());
+    applyReport(ReportType.CORRECTION, "2", "1", 9, 9, 0);
+    assertEquals(9 * 5, getExposure());
   }
 
   @Test
@@ -316,6 +299,16 @@ class ReportProcessorTest extends BookFixture {
     tradePrice = 0;
     applyStatus(0, 100);
     assertOpenAmounts(1000, 0);
+  }
+
+  /** Imports a mark of 1 if the instrument has none, so that the order can be granted. */
+  @Override
+  RiskStatus reserveOrder(String orderId, long quantity, long price) {
+    Position position = book.getRecord(Position.TABLE, INSTRUMENT);
+    if (position == null || position.markSequence() != 0) {
+      importPosition(0, 1);
+    }
+    return super.reserveOrder(orderId, quantity, price);
   }
 
   private void assertReconciled(long expectedQuantity) {

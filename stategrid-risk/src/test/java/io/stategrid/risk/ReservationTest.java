@@ -30,6 +30,7 @@ class ReservationTest extends BookFixture {
 
   @Test
   void amountsAndOrdersShareOneLimit() {
+    applyMark(1, 1);
     assertEquals(APPLIED, reserveOrder("a", 600, 1));
     assertEquals(LIMIT_EXCEEDED, reserveAmount(401));
     applyTrade("x", "a", 600, 1);
@@ -57,6 +58,7 @@ class ReservationTest extends BookFixture {
 
   @Test
   void storedNegativeCounterGrantsNoHeadroom() {
+    applyMark(1, 1);
     book.putRecord(
         BookLimit.TABLE,
         BookLimit.KEY,
@@ -67,6 +69,7 @@ class ReservationTest extends BookFixture {
 
   @Test
   void rejectsReservationAfterItsClose() {
+    applyMark(1, 1);
     assertEquals(UNKNOWN_ORDER, closeOrder("a"));
     assertEquals(ORDER_CLOSED, reserveOrder("a", 10, 1));
     reserveOrder("b", 10, 1);
@@ -77,6 +80,7 @@ class ReservationTest extends BookFixture {
 
   @Test
   void rejectsReservationAfterItsTrade() {
+    applyMark(1, 1);
     applyTrade("x", "a", 10, 1);
     assertEquals(ORDER_CLOSED, reserveOrder("a", 10, 1));
     reserveOrder("b", 10, 1);
@@ -87,6 +91,7 @@ class ReservationTest extends BookFixture {
 
   @Test
   void tradeInOtherInstrumentOrOnOtherSideReleasesNothing() {
+    applyMark(1, 1);
     reserveOrder("a", 10, 1);
     applyTrade("x", "a", -4, 1);
     updateBook(MODEL.getTradeProcessor(), new TradeArguments(OTHER_INSTRUMENT, 4, 1, "y", "a"));

@@ -18,12 +18,9 @@ import io.stategrid.Limits;
 import io.stategrid.Processor;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -132,9 +129,9 @@ class RiskModelTest {
   @Test
   void tradeConvertsReservationToExposureOnce() {
     reserveOrder("a", -10, 21);
-    assertEquals(new RiskResult(APPLIED, 2, 6, 22, 132, 0), applyTrade("x", "a", INSTRUMENT, -4));
+    assertEquals(new RiskResult(APPLIED, 2, 6, 20, 120, 0), applyTrade("x", "a", INSTRUMENT, -4));
     assertEquals(DUPLICATE, applyTrade("x", "a", INSTRUMENT, -4).status());
-    assertEquals(6 * 22, getLimit().openSellAmount());
+    assertEquals(6 * 21, getLimit().openSellAmount());
     assertEquals(-3, applyTrade("y", "a", INSTRUMENT, -9).quantity());
     assertEquals(0, getLimit().openSellAmount());
     assertNull(book.getRecord(OpenOrder.TABLE, "a"));
@@ -158,7 +155,7 @@ class RiskModelTest {
   void bustAndTradeCancelInEitherOrder() {
     reserveOrder("a", 5, 20);
     assertEquals(new RiskResult(APPLIED, 2, 5, 20, 100, 0), applyBust("x", 5));
-    assertEquals(new RiskResult(APPLIED, 3, 10, 22, 220, 0), applyTrade("x", "a", INSTRUMENT, 5));
+    assertEquals(new RiskResult(APPLIED, 3, 10, 20, 200, 0), applyTrade("x", "a", INSTRUMENT, 5));
     assertEquals(0, getLimit().openBuyAmount());
     assertEquals(DUPLICATE, applyTrade("x", "a", INSTRUMENT, 5).status());
     assertEquals(DUPLICATE, applyBust("x", 5).status());
@@ -192,7 +189,6 @@ class RiskModelTest {
     book = createBook();
     Random random = new Random(seed);
     List<String> orderIds = IntStream.range(0, 23).mapToObj(index -> "order" + index).toList();
-    Map<String, Long> limitPrices = new HashMap<>();
     long appliedCount = 0;
     for (int step = 0; step < 200; step++) {
       String orderId = orderIds.get(step / 10 + random.nextInt(3));
@@ -203,14 +199,7 @@ class RiskModelTest {
             case 0 -> applyMark(random.nextInt(1, 40), random.nextInt(step + 1)).status();
             case 1 -> applyFill(quantity, executionId).status();
             case 2 -> reserveAmount(10 * quantity).status();
-            case 3 -> {
-              long price = random.nextInt(1, 40);
-              RiskStatus orderStatus = reserveOrder(orderId, quantity, price);
-              if (orderStatus == APPLIED) {
-                limitPrices.put(orderId, price);
-              }
-              yield orderStatus;
-            }
+            case 3 -> reserveOrder(orderId, quantity, random.nextInt(1, 40));
             case 4 -> closeOrder(orderId);
             case 5 -> applyTrade("e" + executionId, orderId, INSTRUMENT, quantity).status();
             default -> applyBust("e" + executionId, quantity).status();
@@ -222,8 +211,8 @@ class RiskModelTest {
       BookLimit limit = getLimit();
       assertEquals(appliedCount, Math.max(exposure.sequence(), limit.sequence()));
       assertEquals(position.quantity() * position.markPrice(), exposure.exposure());
-      assertEquals(computeOpenAmount(limitPrices, 1, position), limit.openBuyAmount());
-      assertEquals(computeOpenAmount(limitPrices, -1, position), limit.openSellAmount());
+      assertEquals(computeOpenAmount(orderIds, 1, position), limit.openBuyAmount());
+      assertEquals(computeOpenAmount(orderIds, -1, position), limit.openSellAmount());
       assertEquals(
           RiskModel.computeChecksum(position.quantity(), position.markPrice(), position.sequence()),
           position.checksum());
@@ -236,26 +225,13 @@ class RiskModelTest {
     }
   }
 
-  /** Without a tick, it also lets each order be filled last, after all others on one side. */
-  private long computeOpenAmount(Map<String, Long> limitPrices, int sign, Position position) {
-    Map<String, OpenOrder> orders = new HashMap<>();
-    limitPrices
-        .keySet()
-        .forEach(id -> orders.compute(id, (_, _) -> book.getRecord(OpenOrder.TABLE, id)));
-    long quantity = position.quantity();
-    long amount = 0;
-    for (OpenOrder order : orders.values()) {
-      if (Long.signum(order.quantity()) == sign) {
-        quantity += order.quantity();
-        amount += Math.abs(order.quantity()) * Math.max(order.price(), position.markPrice());
-      }
-    }
-    for (String orderId : position.ticked() ? Set.<String>of() : orders.keySet()) {
-      long lastFill = Long.signum(orders.get(orderId).quantity()) == sign ? 0 : -sign;
-      long value = (quantity + lastFill) * limitPrices.get(orderId);
-      amount = Math.max(amount, sign * (value - position.quantity() * position.markPrice()));
-    }
-    return amount;
+  private long computeOpenAmount(List<String> orderIds, int sign, Position position) {
+    return orderIds.stream()
+        .map(orderId -> book.getRecord(OpenOrder.TABLE, orderId))
+        .filter(order -> order != null && Long.signum(order.quantity()) == sign)
+        .mapToLong(
+            order -> Math.abs(order.quantity()) * Math.max(order.price(), position.markPrice()))
+        .sum();
   }
 
   private static InMemoryBook createBook() {

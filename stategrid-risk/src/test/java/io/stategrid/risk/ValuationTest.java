@@ -10,6 +10,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ValuationTest extends BookFixture {
   @Test
@@ -64,33 +66,27 @@ class ValuationTest extends BookFixture {
   }
 
   @Test
-  void openSellKeepsValueOfExpiredMark() {
+  void openOrdersKeepValueOfInvalidMark() {
     applyMark(1, 1);
-    reserveOrder("a", -500, 1);
+    reserveOrder("sell", -500, 1);
+    reserveOrder("buy", 400, 1);
     applyMark(2, 2);
     book.advanceTime(Duration.ofHours(12));
-    assertEquals(APPLIED, reserveOrder("b", 10, 1));
-    assertOpenAmounts(10, 1000);
+    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "a", 201));
+    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "a", -1));
     applyMark(0, 3);
-    assertOpenAmounts(10, 1000);
+    assertOpenAmounts(800, 1000);
   }
 
   @Test
-  void openBuyCountsOnBothSidesAfterItsNegativeMarkExpires() {
+  void buyIsFilledOnSellSideAfterItsNegativeMarkExpires() {
     applyMark(-5, 1);
     reserveOrder("a", 100, 6);
-    book.advanceTime(Duration.ofHours(11));
-    applyMark(-5, 2);
-    book.advanceTime(Duration.ofHours(11));
+    book.advanceTime(Duration.ofHours(12));
+    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "b", -401));
     assertEquals(APPLIED, reserveAtTick(OTHER_INSTRUMENT, "b", 1000));
-    closeOrder("b");
-    book.advanceTime(Duration.ofHours(1));
-    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "c", 401));
-    assertEquals(APPLIED, reserveOrder("d", 1, 5));
-    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "e", -401));
-    closeOrder("a");
-    closeOrder("d");
-    assertEquals(APPLIED, reserveAtTick(OTHER_INSTRUMENT, "f", 1000));
+    applyTrade("x", "a", 100, 6);
+    assertEquals(-500, getExposure());
   }
 
   @Test
@@ -145,41 +141,74 @@ class ValuationTest extends BookFixture {
   }
 
   @Test
-  void acceptsOnlyPositivelyPricedBuysWithoutMark() {
+  void rejectsBothSidesWithoutMark() {
     assertEquals(NO_VALID_MARK, reserveOrder("a", -1, 10));
-    assertEquals(NO_VALID_MARK, reserveOrder("a", 1, 0));
-    assertEquals(NO_VALID_MARK, reserveOrder("a", 1, -10));
-    assertEquals(APPLIED, reserveOrder("a", 100, 10));
-    assertOpenAmounts(1000, 0);
+    assertEquals(NO_VALID_MARK, reserveOrder("b", 1, 10));
+    assertOpenAmounts(0, 0);
+    applyMark(10, 1);
+    assertEquals(APPLIED, reserveOrder("a", -1, 10));
+    assertEquals(APPLIED, reserveOrder("b", 1, 10));
+    book.advanceTime(Duration.ofHours(12));
+    assertEquals(NO_VALID_MARK, updateBook(RiskModel.CHECK_ORDER, new IdArguments("a")));
+    assertEquals(NO_VALID_MARK, updateBook(RiskModel.CHECK_ORDER, new IdArguments("b")));
   }
 
   @Test
-  void zeroMarkIsInvalidAndTakesTradePrice() {
-    applyMark(0, 1);
-    assertEquals(NO_VALID_MARK, reserveOrder("a", -1, 10));
-    assertEquals(APPLIED, reserveOrder("a", 90, 10));
-    applyTrade("x", "a", 90, 10);
+  void tickOfZeroInvalidatesMarkAndKeepsExposure() {
+    importPosition(90, 10);
+    assertEquals(APPLIED, applyMark(0, 5));
     assertEquals(900, getExposure());
-    assertEquals(LIMIT_EXCEEDED, reserveOrder("b", 90, 10));
+    assertEquals(LIMIT_EXCEEDED, reserveAtTick(OTHER_INSTRUMENT, "a", 101));
+    assertEquals(LATE_TICK, applyMark(10, 4));
+    assertEquals(NO_VALID_MARK, reserveOrder("a", 1, 10));
+    applyMark(10, 6);
+    assertEquals(APPLIED, reserveOrder("a", 1, 10));
   }
 
   @Test
-  void orderCountsRevaluationThatItsFillCauses() {
-    importPosition(90, 0);
-    assertEquals(LIMIT_EXCEEDED, reserveOrder("a", 11, 10));
-    assertEquals(APPLIED, reserveOrder("a", 10, 10));
-    applyTrade("x", "a", 10, 10);
-    assertEquals(1000, getExposure());
+  void importedPriceOfZeroInvalidatesMarkAndKeepsExposure() {
+    importPosition(90, 10);
+    PositionBatch batch = new PositionBatch(0);
+    batch.addPosition(INSTRUMENT, 90, 0);
+    book.update(RiskModel.RELOAD_POSITIONS, batch.takeArguments());
+    assertEquals(900, getExposure());
+    assertEquals(NO_VALID_MARK, reserveOrder("a", 1, 10));
   }
 
   @Test
-  void positionWithoutTickTakesEachNonZeroTradePrice() {
+  void tickCreatesNoBook() {
+    InMemoryBook unknownBook = new InMemoryBook();
+    RiskResult result = unknownBook.update(RiskModel.MARK, new MarkArguments(INSTRUMENT, 10, 1));
+    assertEquals(RiskStatus.UNKNOWN_BOOK, result.status());
+    assertNull(unknownBook.getRecord(Position.TABLE, INSTRUMENT));
+    assertNull(unknownBook.getRecord(BookExposure.TABLE, BookExposure.KEY));
+  }
+
+  /** Format 2 stored a trade's price without a {@code markSequence}, and format 4 with one. */
+  @ParameterizedTest
+  @CsvSource({"5, false, 0", "5, false, 3", "0, true, 0"})
+  void storedTradePriceOrTickOfZeroIsInvalid(long price, boolean isTick, long markSequence) {
+    int seconds = Marks.getTimeSeconds(book);
+    book.putRecord(
+        Position.TABLE,
+        INSTRUMENT,
+        new Position(
+            0, price, 0, 0, 0, new byte[0], seconds, isTick, false, 0, markSequence, false));
+    assertEquals(NO_VALID_MARK, reserveOrder("a", -1, 5));
+    applyTrade("x", "", 1, 5);
+    assertEquals(NO_VALID_MARK, reserveOrder("a", -1, 5));
+    importPosition(1, 5);
+    assertEquals(APPLIED, reserveOrder("a", -1, 5));
+  }
+
+  @Test
+  void positionWithoutMarkIsValuedAtItsOpeningTrade() {
     applyTrade("open", "", 10, 5);
     applyTrade("close", "", -10, 5);
-    applyTrade("x", "", 100, 10);
-    assertEquals(1000, getExposure());
-    applyTrade("free", "", 10, 0);
-    assertEquals(1100, getExposure());
+    applyTrade("x", "", 50, 10);
+    applyTrade("erroneous", "", 10, 1);
+    assertEquals(600, getExposure());
+    assertEquals(NO_VALID_MARK, reserveOrder("a", -1, 10));
   }
 
   @Test
@@ -213,9 +242,9 @@ class ValuationTest extends BookFixture {
     assertEquals(APPLIED, reserveOrder("a", -1, 1));
     book.advanceTime(Duration.ofSeconds(1));
     assertEquals(NO_VALID_MARK, reserveOrder("b", -1, 1));
-    assertEquals(APPLIED, reserveOrder("c", 100, 10));
-    applyTrade("y", "c", 100, 10);
-    assertEquals(1000, getExposure());
+    applyTrade("y", "", 100, 10);
+    assertEquals(500, getExposure());
+    assertEquals(NO_VALID_MARK, reserveOrder("b", 1, 1));
   }
 
   @Test

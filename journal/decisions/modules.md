@@ -1,7 +1,7 @@
 # Modules
 
 **Problem.** The README's example loaded 25 jars, among them 22,400 lines of scenario runner and testkit, and `TestCluster` brought the risk
-model and the history checker into every user's tests. `stategrid-cli` had 15,900 lines, of which the operator commands were about 6,500.
+model and the history checker into every user's tests. `stategrid-cli` had 15,900 lines, of which the operator commands were about 6,200.
 
 **Choice.** The runner, its fault injector and its checker moved to `stategrid-scenario`. The seeded simulation, its oracle and all tests of whole
 clusters moved to `stategrid-system-tests`. The testkit now depends on the core alone. The launcher selects a module by the command's name,

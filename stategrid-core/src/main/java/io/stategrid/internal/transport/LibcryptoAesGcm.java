@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The implementation of OpenSSL 3, which allocates nothing on the heap; see
+ * The implementation of OpenSSL, which allocates nothing on the heap; see
  * journal/decisions/transport.md.
  */
 final class LibcryptoAesGcm implements AesGcm {

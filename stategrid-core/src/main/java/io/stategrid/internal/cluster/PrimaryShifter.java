@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
  *
  * <p>Partitions leave in quick steps while the saturation lasts, and return in slow ones while
  * their owner's load is light. Only a lightly loaded member receives one, so nothing moves when the
- * whole cluster is overloaded.
+ * whole cluster is overloaded. A light load does not show how much capacity is spare, so a member
+ * is filled only to the share that it would have among half of the owners.
  */
 final class PrimaryShifter {
   private static final long SHIFT_INTERVAL_NS = 250_000_000;
@@ -47,6 +48,10 @@ final class PrimaryShifter {
   private final Map<Integer, Shift> shifts = new TreeMap<>();
   private final Map<Long, SaturationBackoff> backoffs = new HashMap<>();
   private final Map<Long, Long> nextReturnTimesNs = new HashMap<>();
+
+  /** The number of further shifts that each node id may receive in the current call. */
+  private final Map<Long, Integer> allowances = new HashMap<>();
+
   private List<List<Long>> targets = List.of();
   private long nextStepNs;
 
@@ -78,6 +83,7 @@ final class PrimaryShifter {
         .removeIf(entry ->
             targets.isEmpty()
                 || !entry.getValue().appliesTo(targets.get(entry.getKey()), isHealthy));
+    computeAllowances();
     deferHandoffs(state, isHealthy, nowNs);
     if (nowNs >= nextStepNs) {
       updateShifts(state, reports, isHealthy, nowNs);
@@ -87,6 +93,28 @@ final class PrimaryShifter {
         .toList();
   }
 
+  private void computeAllowances() {
+    allowances.clear();
+    targets.forEach(target -> target.forEach(nodeId -> allowances.put(nodeId, 0)));
+    int minOwnerCount = Math.max(2, Math.ceilDiv(allowances.size(), 2));
+    allowances.replaceAll((_, _) -> Math.ceilDiv(targets.size(), minOwnerCount));
+    targets.forEach(target -> allowances.merge(target.getFirst(), -1, Integer::sum));
+    shifts.values().forEach(this::reduceAllowance);
+  }
+
+  private int getAllowance(long nodeId) {
+    return allowances.getOrDefault(nodeId, 0);
+  }
+
+  private void reduceAllowance(Shift shift) {
+    allowances.put(shift.primaryNodeId(), getAllowance(shift.primaryNodeId()) - 1);
+  }
+
+  private void addShift(int partitionId, Shift shift) {
+    shifts.put(partitionId, shift);
+    reduceAllowance(shift);
+  }
+
   /** New targets even out the counts, and so would refill an owner that was just relieved. */
   private void deferHandoffs(ClusterState state, LongPredicate isHealthy, long nowNs) {
     for (int partitionId = 0; partitionId < targets.size(); partitionId++) {
@@ -94,8 +122,11 @@ final class PrimaryShifter {
       ReplicaSet newest = state.assignments().get(partitionId).getNewest();
       if (newest != null && hasBackoff(target.getFirst(), nowNs)) {
         Shift shift = new Shift(target.getFirst(), newest.primary().nodeId());
-        if (shift.primaryNodeId() != shift.ownerNodeId() && shift.appliesTo(target, isHealthy)) {
-          shifts.putIfAbsent(partitionId, shift);
+        if (shift.primaryNodeId() != shift.ownerNodeId()
+            && shift.appliesTo(target, isHealthy)
+            && !shifts.containsKey(partitionId)
+            && getAllowance(shift.primaryNodeId()) > 0) {
+          addShift(partitionId, shift);
         }
       }
     }
@@ -157,12 +188,13 @@ final class PrimaryShifter {
       long ownerNodeId = targets.get(partitionId).getFirst();
       long successor =
           findSuccessors(partitionId, owned.get(i).active(), reports, isEligible).stream()
+              .filter(nodeId -> nodeId == ownerNodeId || getAllowance(nodeId) > 0)
               .min(Comparator.comparingLong(nodeId -> estimateLoad(nodeId, state, reports)))
               .orElse(NO_NODE);
       if (successor == ownerNodeId) {
         shifts.remove(partitionId);
       } else if (successor != NO_NODE) {
-        shifts.put(partitionId, new Shift(ownerNodeId, successor));
+        addShift(partitionId, new Shift(ownerNodeId, successor));
       }
       remainingCount -= successor == NO_NODE ? 0 : 1;
     }

@@ -70,7 +70,8 @@ final class Libcrypto {
     }
     LOGGER.log(
         System.Logger.Level.WARNING,
-        "{0}, so encryption uses the JDK, which allocates about 3 KB of heap for each packet; install OpenSSL 3 or 4",
+        "{0}, so encryption uses the JDK, which allocates about 3 KB of heap for each packet;"
+            + " install OpenSSL 3 or 4",
         String.join(" and ", errors));
     return null;
   }

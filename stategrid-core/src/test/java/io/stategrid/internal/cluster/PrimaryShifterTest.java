@@ -106,6 +106,14 @@ final class PrimaryShifterTest {
   }
 
   @Test
+  void onlyLightOwnerReceivesAtMostHalfOfAllPrimaries() {
+    cluster.processes.forEach(process -> process.capacity = 500);
+    owner.capacity = 100_000;
+
+    assertEquals(12, measurePeakPrimaryCount(10_000));
+  }
+
+  @Test
   void movesNothingToBusyBackups() {
     List<ReplicaSet> initialSets = cluster.getNewestSets();
     cluster.processes.forEach(process -> process.capacity = 7_000);

@@ -20,9 +20,10 @@ final class LibcryptoTest {
     List<LogRecord> records = new ArrayList<>();
     logger.setFilter(record -> !records.add(record));
     try {
-      assertNull(Libcrypto.findLibrary(name -> {
-        throw new IllegalArgumentException(name);
-      }));
+      assertNull(
+          Libcrypto.findLibrary(name -> {
+            throw new IllegalArgumentException(name);
+          }));
     } finally {
       logger.setFilter(null);
     }

@@ -3,8 +3,10 @@ package io.stategrid;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The end of one update of an {@link UpdateSession}. Valid only during the handler's call, and on
- * its thread; otherwise it throws an {@link IllegalStateException}.
+ * The end of one update of an {@link UpdateSession}. The caller owns it. One that a handler
+ * receives never changes. One from {@link UpdateSession#newCompletion} changes only when it is
+ * passed to {@link UpdateSession#poll(Completion)}. Like a {@link Value}, that one is for one
+ * thread at a time, and it throws an {@link IllegalStateException} until a poll has filled it.
  */
 public interface Completion {
   /** Returns the id that was submitted with the update. */

@@ -21,7 +21,22 @@ public interface UpdateSession extends AutoCloseable {
    */
   boolean tryPut(long routingKey, Row<?> row, long correlationId);
 
-  /** Passes the waiting completions to {@code handler}, and returns their number. */
+  /** Creates an empty target for {@link #poll(Completion)}, of this or any other session. */
+  Completion newCompletion();
+
+  /**
+   * Moves the next completion to {@code target}. It allocates only if the result is longer than any
+   * that {@code target} has held.
+   *
+   * @return false if none is waiting; {@code target} is then unchanged
+   * @throws IllegalArgumentException unless {@code target} is from {@link #newCompletion}
+   */
+  boolean poll(Completion target);
+
+  /**
+   * Passes the waiting completions to {@code handler}, and returns their number. It allocates each
+   * one, so the handler may keep it.
+   */
   int poll(CompletionHandler handler);
 
   /** Returns the number of submitted updates whose completions have not been polled. */

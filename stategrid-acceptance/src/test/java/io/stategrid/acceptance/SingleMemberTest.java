@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
-import io.stategrid.CompletionHandler;
+import io.stategrid.Completion;
 import io.stategrid.Grid;
 import io.stategrid.GridAdmin;
 import io.stategrid.GridConfig;
@@ -141,11 +141,14 @@ class SingleMemberTest {
       Value<Writes> arguments = WRITE.getArgumentSchema().newValue();
       arguments.set(new Writes(1, 10));
       Value<Writes> result = WRITE.getResultSchema().newValue();
-      CompletionHandler handler = completion -> completion.copyResultTo(result);
+      Completion completion = session.newCompletion();
       long allocatedBytes = 0;
       for (int round = 0; round < 2; round++) { // The first round loads classes and fills pools.
         long startBytes = threads.getCurrentThreadAllocatedBytes();
-        for (int count = 0; count < callCount; count += session.poll(handler)) {
+        for (int count = 0; count < callCount; ) {
+          for (; session.poll(completion); count++) {
+            completion.copyResultTo(result);
+          }
           grid.tryRead(0, row);
           if (!session.trySubmit(WRITE, 0, arguments, 0)) {
             LockSupport.parkNanos(100_000);

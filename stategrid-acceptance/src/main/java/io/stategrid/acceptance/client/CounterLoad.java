@@ -71,11 +71,14 @@ final class CounterLoad {
   void runOverload() {
     long endNs = System.nanoTime() + Client.OVERLOAD_DURATION.toNanos();
     try (UpdateSession session = grid.openSession(MAX_IN_FLIGHT)) {
+      Completion completion = session.newCompletion();
       while (System.nanoTime() < endNs || session.getInFlightCount() > 0) {
         if (System.nanoTime() < endNs) {
           fillSession(session);
         }
-        session.poll(this::countOutcome);
+        while (session.poll(completion)) {
+          countOutcome(completion);
+        }
         for (int key : keys) {
           checkCounter(key, grid.tryRead(key, row), false);
         }

@@ -1,7 +1,6 @@
 package io.stategrid.benchmarks.api;
 
 import io.stategrid.Completion;
-import io.stategrid.CompletionHandler;
 import io.stategrid.GridException;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
@@ -24,13 +23,14 @@ import org.openjdk.jmh.annotations.State;
  */
 @State(Scope.Thread)
 @SuppressWarnings("NullAway.Init") // JMH calls openSession.
-public class NonBlockingApiBenchmark extends ClusterBenchmark implements CompletionHandler {
+public class NonBlockingApiBenchmark extends ClusterBenchmark {
   private static final int WINDOW = 4096;
 
   private final Row<Entry> row = LoadedCluster.ENTRIES.newRow();
   private final Value<Target> arguments = LoadedCluster.INCREMENT.getArgumentSchema().newValue();
   private final Value<Counter> result = LoadedCluster.INCREMENT.getResultSchema().newValue();
   private UpdateSession session;
+  private Completion completion;
 
   /** Shows how many reads were refused, because those are faster than an answer. */
   @State(Scope.Thread)
@@ -43,6 +43,7 @@ public class NonBlockingApiBenchmark extends ClusterBenchmark implements Complet
   @Setup
   public void openSession(LoadedCluster cluster) {
     session = cluster.getGrid().openSession(WINDOW);
+    completion = session.newCompletion();
     row.set(cluster.getEntry());
   }
 
@@ -84,17 +85,13 @@ public class NonBlockingApiBenchmark extends ClusterBenchmark implements Complet
     LockSupport.parkNanos(1_000_000);
   }
 
-  @Override
-  public void onCompletion(Completion completion) {
-    LoadedCluster.requireApplied(completion.getOutcome());
-    if (completion.hasResult()) {
-      completion.copyResultTo(result);
-    }
-  }
-
   private void pollSession() {
-    if (session.poll(this) == 0) {
-      Thread.onSpinWait();
+    while (session.poll(completion)) {
+      LoadedCluster.requireApplied(completion.getOutcome());
+      if (completion.hasResult()) {
+        completion.copyResultTo(result);
+      }
     }
+    Thread.onSpinWait();
   }
 }

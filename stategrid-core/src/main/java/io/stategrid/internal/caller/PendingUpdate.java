@@ -1,23 +1,16 @@
 package io.stategrid.internal.caller;
 
-import io.stategrid.Completion;
-import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.Row;
 import io.stategrid.Value;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.execution.ProcessorRunner;
-import io.stategrid.internal.log.EntryKind;
 import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.schema.ValueBuffer;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import org.agrona.BitUtil;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,19 +19,8 @@ import org.jspecify.annotations.Nullable;
  * completing thread own it in turn, and pass it through queues. One array holds the arguments and
  * then the result.
  */
-public abstract class PendingUpdate implements Completion {
-  private static final int INITIAL_CAPACITY = 16;
-  private static final int MAX_UNTRIMMED_CAPACITY = 256;
-
-  private byte[] payload = new byte[INITIAL_CAPACITY];
-  private int payloadLength;
-  private @Nullable Processor<?, ?> processor;
+public abstract class PendingUpdate extends CompletionData {
   private long routingKey;
-  private long correlationId;
-  private Outcome outcome = Outcome.UNKNOWN;
-  private boolean hasResult;
-  private long version;
-  private @Nullable String localError;
 
   // Agent state.
   long deadlineNs;
@@ -123,7 +105,7 @@ public abstract class PendingUpdate implements Completion {
 
   /** Loads fields from both ends of this object, and returns a meaningless word. */
   final long loadFields() {
-    return routingKey + releaseTimeNs + (bounds == null ? 0 : 1);
+    return correlationId + releaseTimeNs + (bounds == null ? 0 : 1);
   }
 
   /** Loads both ends of the payload, and returns a meaningless word. */
@@ -141,87 +123,9 @@ public abstract class PendingUpdate implements Completion {
         .putBytes(payload, payloadLength);
   }
 
-  /** Records the committed result of log entry {@code index}. */
-  final void setResult(byte kind, long index, DirectBuffer buffer, int offset, int length) {
-    outcome = kind == EntryKind.APPLIED ? Outcome.APPLIED : Outcome.REJECTED;
-    hasResult = kind != EntryKind.FAILED;
-    version = index;
-    localError = null;
-    setPayloadLength(length);
-    buffer.getBytes(offset, payload, 0, length);
-  }
-
-  /** Ends the update without a result. */
+  @Override
   public final void setFailure(Outcome outcome, String error) {
-    this.outcome = outcome;
-    hasResult = false;
-    version = 0;
-    localError = error;
+    super.setFailure(outcome, error);
     bounds = null;
-  }
-
-  @Override
-  public final long getCorrelationId() {
-    return correlationId;
-  }
-
-  @Override
-  public final Outcome getOutcome() {
-    return outcome;
-  }
-
-  @Override
-  public final long getVersion() {
-    return version;
-  }
-
-  @Override
-  public final boolean hasResult() {
-    return hasResult && processor != null;
-  }
-
-  @Override
-  public final <R> void copyResultTo(Value<R> target) {
-    if (!hasResult || processor == null) {
-      throw new GridException("the update has no result: outcome=" + outcome + ", " + getError());
-    }
-    ValueBuffer<R> value = (ValueBuffer<R>) target;
-    Class<?> resultType = processor.getResultSchema().getRecordType();
-    if (value.getSchema().getRecordType() != resultType) {
-      throw new IllegalArgumentException(
-          "target has type=%s, but processor %s returns type=%s"
-              .formatted(
-                  value.getSchema().getRecordType().getName(),
-                  processor.getName(),
-                  resultType.getName()));
-    }
-    value.fill(payload, payloadLength);
-  }
-
-  @Override
-  public final @Nullable String getError() {
-    if (hasResult || localError != null) {
-      return localError;
-    }
-    String operation =
-        processor == null
-            ? "the write"
-            : "processor " + processor.getName() + " version " + processor.getVersion();
-    return operation + " failed: " + new String(payload, 0, payloadLength, StandardCharsets.UTF_8);
-  }
-
-  /** Frees the space of long arguments. The agent calls it once the update has its outcome. */
-  protected final void trimPayload() {
-    payloadLength = localError == null ? payloadLength : 0;
-    if (payload.length > Math.max(MAX_UNTRIMMED_CAPACITY, 2 * payloadLength)) {
-      payload = Arrays.copyOf(payload, Math.max(INITIAL_CAPACITY, payloadLength));
-    }
-  }
-
-  private void setPayloadLength(int length) {
-    if (length > payload.length) {
-      payload = new byte[BitUtil.findNextPositivePowerOfTwo(length)];
-    }
-    payloadLength = length;
   }
 }

@@ -1,12 +1,12 @@
 package io.stategrid.internal.caller;
 
+import io.stategrid.Completion;
 import io.stategrid.CompletionHandler;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.Row;
 import io.stategrid.UpdateSession;
 import io.stategrid.Value;
-import io.stategrid.internal.schema.HandleRing;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,7 +26,7 @@ public final class PooledSession implements UpdateSession {
   private final class SessionUpdate extends PendingUpdate {
     final int index;
 
-    /** It has been submitted, and its handler has not been called yet. */
+    /** It has been submitted, and no poll has taken it yet. */
     boolean isOutstanding;
 
     SessionUpdate(int index) {
@@ -46,7 +46,6 @@ public final class PooledSession implements UpdateSession {
   /** A stack, so that a light load reuses a few updates that stay in the cache. */
   private final SessionUpdate[] freeUpdates;
 
-  private final HandleRing<CompletionHandle> handles;
   private final UnsafeBuffer encoder = new UnsafeBuffer();
   private final UpdateBatch completedBatch = new UpdateBatch();
   private final Consumer<PendingUpdate> batchAdder = completedBatch::add;
@@ -54,6 +53,9 @@ public final class PooledSession implements UpdateSession {
 
   /** Replaces {@link #completions} once the member has failed. */
   private @Nullable ArrayDeque<PendingUpdate> finalCompletions;
+
+  /** The next completion while a poll copies it, so that a failed copy loses nothing. */
+  private @Nullable SessionUpdate uncopiedUpdate;
 
   private int freeCount;
   private volatile boolean isClosed;
@@ -69,7 +71,6 @@ public final class PooledSession implements UpdateSession {
     Arrays.setAll(updates, SessionUpdate::new);
     freeUpdates = updates.clone();
     freeCount = maxInFlight;
-    handles = new HandleRing<>(() -> new CompletionHandle(updates));
   }
 
   @Override
@@ -103,10 +104,37 @@ public final class PooledSession implements UpdateSession {
   }
 
   @Override
+  public Completion newCompletion() {
+    return new CompletionBuffer();
+  }
+
+  @Override
+  public boolean poll(Completion target) {
+    if (!(target instanceof CompletionBuffer buffer)) {
+      throw new IllegalArgumentException("target must come from UpdateSession.newCompletion()");
+    }
+    boolean isNested = isActiveThread();
+    if (!tryBeginPoll(isNested)) {
+      return false;
+    }
+    try {
+      SessionUpdate update = peekCompletion();
+      if (update == null) {
+        return false;
+      }
+      buffer.copyContent(update);
+      uncopiedUpdate = null;
+      freeUpdates[freeCount++] = update;
+      return true;
+    } finally {
+      exit(isNested);
+    }
+  }
+
+  @Override
   public int poll(CompletionHandler handler) {
     boolean isNested = isActiveThread();
-    if ((completions.isEmpty() && completedBatch.isEmpty() && !agent.isAbandoned())
-        || !tryEnter(isNested)) {
+    if (!tryBeginPoll(isNested)) {
       return 0;
     }
     try {
@@ -146,6 +174,11 @@ public final class PooledSession implements UpdateSession {
     }
   }
 
+  private boolean tryBeginPoll(boolean isNested) {
+    boolean isEmpty = completions.isEmpty() && completedBatch.isEmpty() && uncopiedUpdate == null;
+    return (!isEmpty || agent.isAbandoned()) && tryEnter(isNested);
+  }
+
   private boolean tryBeginSubmission(boolean isNested) {
     GuardedThread.checkCallingThread();
     if (isClosed) {
@@ -176,26 +209,31 @@ public final class PooledSession implements UpdateSession {
   }
 
   private boolean deliverNext(CompletionHandler handler) {
-    CompletionHandle handle = handles.lend();
-    SessionUpdate update = null;
-    try {
-      update = (SessionUpdate) removeCompletion();
-      if (update != null) {
-        update.isOutstanding = false;
-        handle.setIndex(update.index);
-        handler.onCompletion(handle);
-      }
-    } finally {
-      handle.revoke();
-      if (update != null) {
-        freeUpdates[freeCount++] = update;
-      }
+    SessionUpdate update = peekCompletion();
+    if (update == null) {
+      return false;
     }
-    return update != null;
+    CompletionData completion = new CompletionData();
+    completion.copyContent(update);
+    uncopiedUpdate = null;
+    try {
+      handler.onCompletion(completion);
+    } finally {
+      freeUpdates[freeCount++] = update;
+    }
+    return true;
   }
 
-  private @Nullable PendingUpdate removeCompletion() {
-    return agent.isAbandoned() ? getFinalCompletions().poll() : removeDelivered();
+  /** Returns the same update until the caller clears {@link #uncopiedUpdate}. */
+  private @Nullable SessionUpdate peekCompletion() {
+    if (uncopiedUpdate == null) {
+      uncopiedUpdate =
+          (SessionUpdate) (agent.isAbandoned() ? getFinalCompletions().poll() : removeDelivered());
+      if (uncopiedUpdate != null) {
+        uncopiedUpdate.isOutstanding = false;
+      }
+    }
+    return uncopiedUpdate;
   }
 
   private @Nullable PendingUpdate removeDelivered() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public abstract class AccessGuard {
   // The parts of an object, as bits. A component has one of the higher bits.
   static final int KEY = 1;
-  static final int READ_RESULT = 2;
+  protected static final int READ_RESULT = 2;
   static final int CONTENT = ~KEY;
   static final int ALL_PARTS = -1;
 
@@ -47,9 +47,6 @@ public abstract class AccessGuard {
   private int pendingParts;
 
   private volatile @Nullable Handover handover;
-
-  /** The application has used this borrowed object outside its call, and so has kept it. */
-  private boolean isKept;
 
   protected AccessGuard(boolean isBorrowed) {
     this.isBorrowed = isBorrowed;
@@ -101,7 +98,7 @@ public abstract class AccessGuard {
    * Starts to replace the content with a result. {@link #endFill} must follow. It may be repeated
    * before that.
    */
-  final void beginFill() {
+  protected final void beginFill() {
     beginGuardedWrite(KEY, CONTENT);
   }
 
@@ -133,7 +130,7 @@ public abstract class AccessGuard {
   }
 
   /** Ends a fill after which {@code parts} are still to be used. */
-  final void endFill(int parts) {
+  protected final void endFill(int parts) {
     pendingParts = (pendingParts | READ_RESULT) & parts;
     endGuardedWrite();
   }
@@ -157,15 +154,6 @@ public abstract class AccessGuard {
     OWNER_ID.set(this, NO_OWNER);
   }
 
-  /** Lends this borrowed object to the current thread, unless the application may still use it. */
-  final boolean tryLend() {
-    if (isKept || (long) OWNER_ID.get(this) != NO_OWNER) {
-      return false;
-    }
-    OWNER_ID.set(this, getThreadId());
-    return true;
-  }
-
   /** Lends a new borrowed object to the current thread, and returns it. */
   protected static <H extends AccessGuard> H lend(H handle) {
     OWNER_ID.set(handle, getThreadId());
@@ -176,7 +164,7 @@ public abstract class AccessGuard {
   protected final void requireLent() {
     // A plain load suffices: only this thread stores its own id, and only it revokes that.
     if ((long) OWNER_ID.get(this) != getThreadId()) {
-      throw markKept();
+      throw createLifetimeError();
     }
   }
 
@@ -198,7 +186,7 @@ public abstract class AccessGuard {
 
   private long beginSharedUse(long threadId, int usedParts, int stillPendingParts) {
     if (isBorrowed) {
-      throw markKept();
+      throw createLifetimeError();
     }
     long stamp = getStamp();
     Handover current = handover;
@@ -235,7 +223,7 @@ public abstract class AccessGuard {
 
   private void beginSharedWrite(long threadId, int usedParts, int parts) {
     if (isBorrowed) {
-      throw markKept();
+      throw createLifetimeError();
     }
     if (ownerId == NO_OWNER && OWNER_ID.compareAndSet(this, NO_OWNER, threadId)) {
       beginOwnerWrite();
@@ -288,8 +276,7 @@ public abstract class AccessGuard {
             .formatted(getTypeName()));
   }
 
-  private IllegalStateException markKept() {
-    isKept = true;
+  private IllegalStateException createLifetimeError() {
     return new IllegalStateException(
         "this %s is valid only during the call that received it, and on that thread; copy its content instead"
             .formatted(getTypeName()));

@@ -1,6 +1,6 @@
 package io.stategrid.scenario.worker;
 
-import io.stategrid.CompletionHandler;
+import io.stategrid.Completion;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.UpdateSession;
@@ -81,13 +81,14 @@ final class UpdateSubmitter {
 
   /** Returns a task that passes the waiting completions to {@code listener} each time it runs. */
   Runnable createPoller(Listener listener) {
-    CompletionHandler handler =
-        completion -> {
-          int slot = (int) completion.getCorrelationId();
-          Outcome outcome = history.completeUpdate(slot, completion);
-          listener.onUpdateEnded(updates[slot], scheduledTimesNs[slot], outcome);
-        };
-    return () -> session.poll(handler);
+    Completion completion = session.newCompletion();
+    return () -> {
+      for (int count = session.getInFlightCount(); count > 0 && session.poll(completion); count--) {
+        int slot = (int) completion.getCorrelationId();
+        Outcome outcome = history.completeUpdate(slot, completion);
+        listener.onUpdateEnded(updates[slot], scheduledTimesNs[slot], outcome);
+      }
+    };
   }
 
   int getInFlightCount() {

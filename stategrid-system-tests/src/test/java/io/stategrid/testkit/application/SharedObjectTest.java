@@ -28,7 +28,6 @@ import io.stategrid.UpdateResult;
 import io.stategrid.UpdateSession;
 import io.stategrid.Value;
 import io.stategrid.internal.node.EmbeddedGrid;
-import io.stategrid.internal.schema.HandleRing;
 import io.stategrid.testkit.application.Counters.Count;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -54,8 +53,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A reusable object that is shared between threads, or kept after its call, works or throws. */
 @Timeout(120)
@@ -253,18 +250,18 @@ final class SharedObjectTest {
     startThread(() -> row.setKey(0)).join();
     Value<Count> amount = ADD.getArgumentSchema().newValue();
     UpdateSession session = grid.openSession(64);
-    CompletionHandler handler =
-        completion -> {
+    Completion completion = session.newCompletion();
+    long routingKey = lastRoutingKey.incrementAndGet();
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    // The first rounds load classes and grow the buffers, and compilations allocate too.
+    waitUntil(() -> {
+      long startCount = threads.getCurrentThreadAllocatedBytes();
+      for (int count = 0; count < 256; ) {
+        for (; session.poll(completion); count++) {
           if (completion.hasResult()) {
             completion.copyResultTo(amount);
           }
-        };
-    long routingKey = lastRoutingKey.incrementAndGet();
-    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    // The first rounds load classes and create the handles, and compilations allocate too.
-    waitUntil(() -> {
-      long startCount = threads.getCurrentThreadAllocatedBytes();
-      for (int count = 0; count < 256; count += session.poll(handler)) {
+        }
         amount.setLong(VALUE, 0);
         row.setKey(0).setLong(VALUE, 0);
         session.trySubmit(ADD, routingKey, amount, 0);
@@ -316,22 +313,6 @@ final class SharedObjectTest {
             }
           });
     }
-  }
-
-  @Test
-  void keptCompletionThrowsAlsoDuringTheNextHandlerCall() {
-    UpdateSession session = grid.openSession(1);
-    List<Completion> completions = new ArrayList<>();
-    for (long id = 0; id < 100; id++) {
-      assertTrue(session.tryPut(0, COUNTS.newRow(), id));
-      pollAll(
-          session,
-          completion -> {
-            completions.forEach(old -> assertThrows(IllegalStateException.class, old::getOutcome));
-            completions.add(completion);
-          });
-    }
-    assertThrows(IllegalStateException.class, completions.getLast()::getCorrelationId);
   }
 
   @Test
@@ -395,7 +376,7 @@ final class SharedObjectTest {
   @Test
   void rowThatProcessorHasKeptThrowsAfterAnyNumberOfCalls() {
     long routingKey = lastRoutingKey.incrementAndGet();
-    for (int distance = 1; distance <= 2 * HandleRing.CAPACITY; distance++) {
+    for (int distance = 1; distance <= 64; distance++) {
       misuse.set(_ -> {});
       grid.update(keep, routingKey, new Count(1));
       Kept first = kept.get();
@@ -407,26 +388,6 @@ final class SharedObjectTest {
           Outcome.REJECTED,
           grid.update(keep, routingKey, new Count(2)).outcome(),
           "distance=" + distance);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Bug 15: a session must not allocate, so it lends each Completion again",
-      withExceptions = AssertionFailedError.class)
-  void keptCompletionThrowsAfterAnyNumberOfHandlerCalls() {
-    UpdateSession session = grid.openSession(1);
-    List<Completion> completions = new ArrayList<>();
-    for (long id = 0; id <= HandleRing.CAPACITY; id++) {
-      assertTrue(session.tryPut(0, COUNTS.newRow(), id));
-      pollAll(
-          session,
-          completion -> {
-            if (completions.size() == HandleRing.CAPACITY) {
-              assertThrows(IllegalStateException.class, completions.getFirst()::getCorrelationId);
-            }
-            completions.add(completion);
-          });
     }
   }
 

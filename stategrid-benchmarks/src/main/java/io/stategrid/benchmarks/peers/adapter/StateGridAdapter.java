@@ -239,8 +239,9 @@ public final class StateGridAdapter implements GridAdapter {
   }
 
   /** Submits and polls on the caller's thread, which sleeps between polls instead of spinning. */
-  private static final class SessionUpdater implements Updater, CompletionHandler {
+  private static final class SessionUpdater implements Updater {
     private final UpdateSession session;
+    private final Completion completion;
     private final Listener listener;
     private final Value<Count> arguments = INCREMENT.getArgumentSchema().newValue();
     private final Value<Count> result = INCREMENT.getResultSchema().newValue();
@@ -248,6 +249,7 @@ public final class StateGridAdapter implements GridAdapter {
     SessionUpdater(UpdateSession session, Listener listener) {
       this.session = session;
       this.listener = listener;
+      completion = session.newCompletion();
       arguments.setLong(VALUE, 1);
     }
 
@@ -258,11 +260,14 @@ public final class StateGridAdapter implements GridAdapter {
 
     @Override
     public int poll() {
-      return session.poll(this);
+      int count = 0;
+      for (; session.poll(completion); count++) {
+        reportCompletion();
+      }
+      return count;
     }
 
-    @Override
-    public void onCompletion(Completion completion) {
+    private void reportCompletion() {
       Outcome outcome = completion.getOutcome();
       if (outcome == Outcome.APPLIED) {
         completion.copyResultTo(result);

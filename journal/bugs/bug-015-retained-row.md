@@ -7,10 +7,10 @@
 
 **Cause.** Handles came from a ring of 31, or 1,021 for listeners, and a kept handle was valid again on its next turn.
 
-**Fix.** A processor's context, arguments, result and rows, and a listener's rows, are new objects for each call. **A `Completion`
-still comes from a ring**, so one that is kept, and first used 31 completions later, shows that update. It can write nothing.
+**Fix.** A processor's context, arguments, result and rows, and a listener's rows, are new objects for each call. A `Completion`
+kept its ring at first, and now [belongs to the caller](../decisions/caller-owned-completion.md).
 
-**Other options.** For `Completion` no fix keeps both promises. `UpdateSession` promises not to allocate, so it has finitely many
+**Other options.** Within `poll(handler)`, no fix keeps both promises. `UpdateSession` promises not to allocate, so it has finitely many
 handles and must pass one of them again. From then on, the kept reference and the new one are the same object, and no check can
 tell their uses apart. A longer ring only moves the distance.
 
@@ -18,4 +18,4 @@ tell their uses apart. A longer ring only moves the distance.
 change.
 
 **Test.** `SharedObjectTest.rowThatProcessorHasKeptThrowsAfterAnyNumberOfCalls`;
-`keptCompletionThrowsAfterAnyNumberOfHandlerCalls` is expected to fail.
+`CompletionTest.retainedCompletionKeepsItsUpdate`.

@@ -1,7 +1,7 @@
 # Valuing orders, and the age of marks
 
 Bugs [58](../bugs/bug-058-mark-effect-not-reserved.md) and [73](../bugs/bug-073-orders-at-mixed-prices.md) replaced the totals, the check of a fill's
-revaluation and the handling of an expiry that are described here.
+revaluation and the handling of an expiry that are described here. Since [trades never set marks](trades-never-set-marks.md), the last two no longer exist.
 
 **Problem.** With no failure, orders passed the limit. A sell of 1,000,000 at 0.01 against a mark of 200 was granted under a limit of
 1,000,000, and left an exposure of -200,000,000. With a mark of 0, 50 fills of 900,000 were granted. The cause was the same each time: a

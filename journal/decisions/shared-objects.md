@@ -50,6 +50,7 @@ flags for submitting and polling would need a queue of free updates in place of 
 A flag for "inside the call" fails for the commonest mistake: a row that was kept from the last call is the same object as this call's.
 A scan allocates a handle for each row. The other paths must not allocate, and take turns through a ring of 31 handles, or 1,021 for a
 listener. A handle that is used late is never lent again. A misuse passes only if the handle's first late use falls on its own turn.
+That happened ([bug 15](../bugs/bug-015-retained-row.md)), so the rings are gone; see [the caller owns its completion](caller-owned-completion.md).
 
 | A processor with 3 rows and 18 accesses, without the store | ns for each call |
 | --- | --- |

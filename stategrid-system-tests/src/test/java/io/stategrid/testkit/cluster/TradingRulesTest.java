@@ -94,6 +94,7 @@ class TradingRulesTest {
   @Test
   void reservationRemainsAndBustAppliesAfterRetention() throws InterruptedException {
     startCluster(Duration.ofSeconds(1));
+    updateBook(RiskModel.MARK, new MarkArguments(INSTRUMENT, 10, 0));
     reserveOrder("a", 10);
     updateBook(model.getTradeProcessor(), createTrade("x", 30));
     // A trade of quantity 0 with a later id is a duplicate until both ids have expired.
@@ -123,7 +124,7 @@ class TradingRulesTest {
   }
 
   @Test
-  void changeOfMaxMarkAgeRevaluesOnlyOwnBook() throws InterruptedException {
+  void changeOfMaxMarkAgeAppliesOnlyToOwnBook() throws InterruptedException {
     startCluster(RiskModel.DEFAULT_EXECUTION_RETENTION);
     for (long book = BOOK; book < BOOK + 300; book++) {
       grid.update(RiskModel.CREATE_BOOK, book, new AmountArguments(1000));
@@ -132,11 +133,12 @@ class TradingRulesTest {
     }
     Thread.sleep(Duration.ofSeconds(2));
     for (long book = BOOK; book < BOOK + 300; book++) {
-      grid.update(RiskModel.RESERVE_ORDER, book, new OrderArguments(book, 10, 5, "a"));
-      assertEquals(50, getLimit(book).openBuyAmount());
-    }
-    for (long book = BOOK; book < BOOK + 300; book++) {
+      OrderArguments order = new OrderArguments(book, 10, 5, "a");
+      assertEquals(
+          RiskStatus.NO_VALID_MARK,
+          grid.update(RiskModel.RESERVE_ORDER, book, order).value().status());
       grid.update(RiskModel.SET_MAX_MARK_AGE, book, new MarkAgeArguments(3600));
+      grid.update(RiskModel.RESERVE_ORDER, book, order);
       assertEquals(200, getLimit(book).openBuyAmount());
     }
   }

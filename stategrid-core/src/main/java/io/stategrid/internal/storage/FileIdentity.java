@@ -2,8 +2,8 @@ package io.stategrid.internal.storage;
 
 import io.stategrid.internal.libc.Libc;
 import io.stategrid.internal.libc.Libc.SystemCall;
+import io.stategrid.internal.libc.NativeMemory;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
@@ -26,10 +26,9 @@ final class FileIdentity {
   private final long inode;
 
   FileIdentity(Path path) throws IOException {
-    Arena arena = Arena.ofAuto();
     this.path = path;
-    pathName = Libc.encodePath(arena, path);
-    status = arena.allocate(STATUS_LENGTH, Long.BYTES);
+    pathName = Libc.encodePath(NativeMemory.ALLOCATOR, path);
+    status = NativeMemory.ALLOCATOR.allocate(STATUS_LENGTH, Long.BYTES);
     if (!readStatus()) {
       throw new FileLostException(path + " was deleted");
     }

@@ -1,6 +1,7 @@
 package io.stategrid.internal.storage;
 
 import io.stategrid.GridException;
+import io.stategrid.internal.libc.NativeMemory;
 import io.stategrid.internal.logging.MemberLogger;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -64,8 +65,8 @@ final class StagingRing {
 
   /** Creates an empty ring that ends with this process. */
   static StagingRing createPrivate(int capacity, long position) {
-    return initializeRing(
-        new StagingRing(ByteBuffer.allocateDirect(getMemoryLength(capacity)), null), position);
+    ByteBuffer memory = NativeMemory.ALLOCATOR.allocate(getMemoryLength(capacity), Long.BYTES).asByteBuffer();
+    return initializeRing(new StagingRing(memory, null), position);
   }
 
   private static StagingRing initializeRing(StagingRing ring, long position) {

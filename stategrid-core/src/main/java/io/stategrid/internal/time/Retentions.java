@@ -3,10 +3,12 @@ package io.stategrid.internal.time;
 import io.stategrid.Table;
 import io.stategrid.internal.catalog.Catalog;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 
 /**
  * The tables that can have {@link ExpiryMarks}, each with a stable index. While a table has no
@@ -16,17 +18,13 @@ public final class Retentions {
   /** The retention of a table for which none is in force. */
   static final long NONE = 0;
 
-  private int[] tableIds;
-  private long[] retentionsMs;
+  private final IntArrayList tableIds = new IntArrayList();
+  private final LongArrayList retentionsMs = new LongArrayList();
+  private final Int2IntHashMap indexesByTableId = new Int2IntHashMap(-1);
   private int changeCount;
 
   public Retentions(List<Table<?>> declaredTables) {
-    tableIds =
-        declaredTables.stream()
-            .filter(table -> table.getRetention() != null)
-            .mapToInt(Table::getId)
-            .toArray();
-    retentionsMs = new long[tableIds.length];
+    declaredTables.stream().filter(table -> table.getRetention() != null).forEach(table -> addTable(table.getId()));
   }
 
   /**
@@ -42,21 +40,21 @@ public final class Retentions {
 
   /** Puts the retentions of {@code retentionsByTableId} in force, and no others. */
   void setRetentions(Map<Integer, Duration> retentionsByTableId) {
-    Arrays.fill(retentionsMs, NONE);
+    retentionsMs.replaceAll(_ -> NONE);
     new TreeMap<>(retentionsByTableId).forEach(this::setRetention);
     changeCount++;
   }
 
   int getTableCount() {
-    return tableIds.length;
+    return tableIds.size();
   }
 
   int getTableId(int tableIndex) {
-    return tableIds[tableIndex];
+    return tableIds.getInt(tableIndex);
   }
 
   long getRetentionMs(int tableIndex) {
-    return retentionsMs[tableIndex];
+    return retentionsMs.getLong(tableIndex);
   }
 
   int getChangeCount() {
@@ -65,24 +63,19 @@ public final class Retentions {
 
   /** Returns the index of {@code tableId}, or -1 if its rows never expire. */
   int findTableIndex(int tableId) {
-    for (int tableIndex = 0; tableIndex < tableIds.length; tableIndex++) {
-      if (tableIds[tableIndex] == tableId) {
-        return tableIndex;
-      }
-    }
-    return -1;
+    return indexesByTableId.get(tableId);
   }
 
   private void setRetention(int tableId, Duration retention) {
     addTable(tableId);
-    retentionsMs[findTableIndex(tableId)] = retention.plusNanos(999_999).toMillis();
+    retentionsMs.setLong(findTableIndex(tableId), retention.plusNanos(999_999).toMillis());
   }
 
   private void addTable(int tableId) {
     if (findTableIndex(tableId) < 0) {
-      tableIds = Arrays.copyOf(tableIds, tableIds.length + 1);
-      retentionsMs = Arrays.copyOf(retentionsMs, tableIds.length);
-      tableIds[tableIds.length - 1] = tableId;
+      indexesByTableId.put(tableId, tableIds.size());
+      tableIds.addInt(tableId);
+      retentionsMs.addLong(NONE);
     }
   }
 }

@@ -126,9 +126,13 @@ public final class Libc {
   /** Returns a descriptor or the negated error number. A new file is private to the user. */
   public int openFile(Path file, int flags) {
     try (Arena arena = Arena.ofConfined()) {
-      long name = encodePath(arena, file).address();
-      return invoke(SystemCall.OPENAT, AT_FDCWD, name, flags | O_CLOEXEC, OWNER_READ_WRITE, 0);
+      return openFile(encodePath(arena, file), flags);
     }
+  }
+
+  /** Opens the file with the zero-terminated path {@code name} in the same way. */
+  public int openFile(MemorySegment name, int flags) {
+    return invoke(SystemCall.OPENAT, AT_FDCWD, name.address(), flags | O_CLOEXEC, OWNER_READ_WRITE, 0);
   }
 
   /** Returns the zero-terminated name under which the JDK passes {@code path} to the kernel. */

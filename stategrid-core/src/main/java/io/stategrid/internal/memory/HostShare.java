@@ -6,13 +6,14 @@ import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageType;
 import java.util.Arrays;
+import org.agrona.collections.LongHashSet;
 
 /**
  * Divides a host's budget for rows among its members. Each keeps what it uses, and gets an equal
  * part of the rest, so a process that joins takes nothing that another one needs.
  *
  * <pre>
- * ROW_USAGE: rowBytes i64
+ * ROW_USAGE: rowBytes i64, processId i64, overheadBytes i64
  * </pre>
  */
 final class HostShare {
@@ -23,6 +24,8 @@ final class HostShare {
     final long memberId;
     boolean isOlder;
     long rowBytes;
+    long processId;
+    long overheadBytes;
 
     Neighbor(long memberId) {
       this.memberId = memberId;
@@ -30,11 +33,14 @@ final class HostShare {
   }
 
   private final MemberContext context;
+  private final long processId;
+  private final LongHashSet countedProcessIds = new LongHashSet();
   private Neighbor[] neighbors = {};
   private long sentBytes;
   private long sendTimeNs;
 
-  HostShare(MemberContext context) {
+  HostShare(MemberContext context, long processId) {
+    this.processId = processId;
     this.context = context;
   }
 
@@ -55,22 +61,37 @@ final class HostShare {
 
   /** Handles ROW_USAGE. */
   void onUsage(long memberId, MessageReader reader) {
-    long rowBytes = Math.clamp(reader.getLong(), 0, Long.MAX_VALUE >> Short.SIZE);
+    long rowBytes = readByteCount(reader);
+    long senderProcessId = reader.getLong();
+    long overheadBytes = readByteCount(reader);
     for (Neighbor neighbor : neighbors) {
       if (neighbor.memberId == memberId) {
         neighbor.rowBytes = rowBytes;
+        neighbor.processId = senderProcessId;
+        neighbor.overheadBytes = overheadBytes;
       }
     }
   }
 
-  void announceUsage(long rowBytes) {
+  /** Returns what the other processes of this host's members use besides rows. */
+  long sumNeighborOverheadBytes() {
+    countedProcessIds.clear();
+    countedProcessIds.add(processId);
+    long sumBytes = 0;
+    for (Neighbor neighbor : neighbors) {
+      sumBytes += countedProcessIds.add(neighbor.processId) ? neighbor.overheadBytes : 0;
+    }
+    return sumBytes;
+  }
+
+  void announceUsage(long rowBytes, long overheadBytes) {
     long intervalNs =
         rowBytes == sentBytes ? REPEAT_INTERVAL_NS : RowMemoryMonitor.ANNOUNCEMENT_INTERVAL_NS;
     if (context.getNowNs() - sendTimeNs >= intervalNs) {
       sendTimeNs = context.getNowNs();
       sentBytes = rowBytes;
       for (Neighbor neighbor : neighbors) {
-        context.getWriter().begin(MessageType.ROW_USAGE).putLong(rowBytes).send(neighbor.memberId);
+        context.getWriter().begin(MessageType.ROW_USAGE).putLong(rowBytes).putLong(processId).putLong(overheadBytes).send(neighbor.memberId);
       }
     }
   }
@@ -95,6 +116,10 @@ final class HostShare {
       sumBytes += neighbor.isOlder ? neighbor.rowBytes : 0;
     }
     return sumBytes;
+  }
+
+  private static long readByteCount(MessageReader reader) {
+    return Math.clamp(reader.getLong(), 0, Long.MAX_VALUE >> Short.SIZE);
   }
 
   private Neighbor findNeighbor(Member member, Member self) {

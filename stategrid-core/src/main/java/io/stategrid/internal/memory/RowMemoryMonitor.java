@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * been committed, so a full owner asks every primary's {@link GrowthGate} to commit no more. A
  * member without replicas must not stop the others: it fails alone, well beyond its limit.
  *
+ * <p>The default limit is half of the memory that the <em>overhead</em> leaves, which is everything
+ * that the members' processes use besides rows. See journal/decisions/process-memory.md.
+ *
  * <pre>
  * ROW_MEMORY: isFull u8
  * </pre>
@@ -50,6 +53,10 @@ public final class RowMemoryMonitor implements ProblemSource {
   private final @Nullable Long configuredLimitBytes;
   private final long[] nextLogTimesNs = new long[Usage.values().length];
   private final HostShare hostShare;
+  private long overheadBytes;
+  private long hostOverheadBytes;
+  private long reservedBytes;
+  private long nextSampleNs;
   private boolean isOwner = true;
   private Usage usage = Usage.NORMAL;
   private int remainingAnnouncementCount;
@@ -59,7 +66,7 @@ public final class RowMemoryMonitor implements ProblemSource {
     this.context = context;
     this.pool = pool;
     this.machine = machine;
-    hostShare = new HostShare(context);
+    hostShare = new HostShare(context, machine.getProcessId());
     configuredLimitBytes = context.getConfig().getMaxRowMemory();
   }
 
@@ -81,8 +88,12 @@ public final class RowMemoryMonitor implements ProblemSource {
    */
   public void doWork() {
     long nowNs = context.getNowNs();
+    if (nowNs >= nextSampleNs) {
+      nextSampleNs = nowNs + ANNOUNCEMENT_INTERVAL_NS;
+      sampleOverhead();
+    }
     long limitBytes = getLimitBytes();
-    hostShare.announceUsage(pool.getRowBytes());
+    hostShare.announceUsage(pool.getRowBytes(), overheadBytes);
     if (!isOwner && pool.getRowBytes() > limitBytes + limitBytes / 2 && !isDueToNewerMember()) {
       throw new GridException(describeUsage() + ", so this member stops. " + describeRemedy());
     }
@@ -115,18 +126,41 @@ public final class RowMemoryMonitor implements ProblemSource {
     consumer.accept("off_heap_bytes", pool.getFootprintByteCount());
   }
 
+  /** New rows reuse the pool's gaps, and the duplicate rows of a reload are temporary. */
+  private void sampleOverhead() {
+    long gapBytes = pool.getFootprintByteCount() - pool.getAllocatedByteCount();
+    long rowBytes = pool.getRowBytes() + pool.getDuplicateRowBytes();
+    overheadBytes = Math.max(0, machine.readResidentBytes() - gapBytes - rowBytes);
+    reservedBytes = machine.getReservedBytes();
+    hostOverheadBytes = overheadBytes + hostShare.sumNeighborOverheadBytes();
+  }
+
+  private long getHostBudgetBytes() {
+    return Math.max(0, machine.getHostBytes() - hostOverheadBytes) / 2;
+  }
+
+  /**
+   * An owner cannot give up rows when its heap grows later, so its maximum heap counts in advance.
+   * A maximum that exceeds the container must still leave room for some rows.
+   */
+  private long getContainerBudgetBytes() {
+    long containerBytes = machine.getContainerBytes();
+    long minOverheadBytes = isOwner ? Math.min(reservedBytes, containerBytes / 16 * 15) : 0;
+    return Math.max(0, containerBytes - Math.max(overheadBytes, minOverheadBytes)) / 2;
+  }
+
   /** The last quarter of the pool is for the replicas that a failure adds, and for free slots. */
   private long getLimitBytes() {
     long limitBytes =
         configuredLimitBytes != null
             ? configuredLimitBytes
-            : hostShare.computeShare(machine.getHostBytes() / 2, pool.getRowBytes());
+            : hostShare.computeShare(getHostBudgetBytes(), pool.getRowBytes());
     return capLimit(limitBytes);
   }
 
   private long capLimit(long limitBytes) {
     long containerBytes =
-        configuredLimitBytes != null ? Long.MAX_VALUE : machine.getContainerBytes() / 2;
+        configuredLimitBytes != null ? Long.MAX_VALUE : getContainerBudgetBytes();
     return Math.min(
         Math.min(limitBytes, containerBytes), pool.getCapacities().poolLength() / 4 * 3);
   }
@@ -136,7 +170,7 @@ public final class RowMemoryMonitor implements ProblemSource {
     long ownLimitBytes = capLimit(Long.MAX_VALUE / 2);
     return configuredLimitBytes == null
         && pool.getRowBytes() <= ownLimitBytes + ownLimitBytes / 2
-        && pool.getRowBytes() + hostShare.sumOlderRowBytes() <= machine.getHostBytes() / 4 * 3;
+        && pool.getRowBytes() + hostShare.sumOlderRowBytes() <= getHostBudgetBytes() / 2 * 3;
   }
 
   private Usage classifyUsage(long limitBytes) {
@@ -185,6 +219,7 @@ public final class RowMemoryMonitor implements ProblemSource {
 
   private String describeRemedy() {
     return "Delete rows, or restart this member with a higher max_row_memory"
-        + (isOwner ? "" : " or fewer copied_tables");
+        + (isOwner ? "" : " or fewer copied_tables")
+ + (configuredLimitBytes != null ? "" : ". The default is half of the memory that the process, including its heap (-Xmx), leaves");
   }
 }

@@ -7,4 +7,16 @@ public interface MachineMemory {
 
   /** Returns the memory limit of this process's container, or else the host's memory. */
   long getContainerBytes();
+
+  /** Returns an id that the members of one process share. */
+  long getProcessId();
+
+  /**
+   * Returns the memory that this process uses and the kernel cannot reclaim, including its rows. It
+   * allocates nothing. Agent thread only.
+   */
+  long readResidentBytes();
+
+  /** Returns what this process is expected to use besides its rows once its heap is at its maximum. */
+  long getReservedBytes();
 }

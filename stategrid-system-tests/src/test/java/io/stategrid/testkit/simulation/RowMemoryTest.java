@@ -119,6 +119,36 @@ class RowMemoryTest {
   }
 
   @Test
+  void defaultLimitExcludesOverheadOfEveryProcessOfHost() {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      grid.addVoterProcesses();
+      List<SimulatedProcess> processes = grid.getPrimary().getHost().getProcesses();
+      for (SimulatedProcess process : processes) {
+        process.getMemory().setHostBytes(200 * MIB);
+        process.getMemory().setResidentBytes(60 * MIB);
+      }
+      grid.cluster.runFor(Duration.ofMillis(1500));
+
+      assertEquals(20 * MIB, getStatistic(processes.getFirst(), "row_memory_limit_bytes"), MIB);
+    }
+  }
+
+  @Test
+  void defaultLimitInContainerExcludesLargerOfMaximumHeapAndResidentMemory() {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      SimulatedProcess owner = grid.getPrimary();
+      owner.getMemory().setContainerBytes(200 * MIB);
+      owner.getMemory().setReservedBytes(100 * MIB);
+      grid.cluster.runFor(Duration.ofMillis(200));
+      assertEquals(50 * MIB, getStatistic(owner, "row_memory_limit_bytes"));
+
+      owner.getMemory().setResidentBytes(180 * MIB);
+      grid.cluster.runFor(Duration.ofMillis(200));
+      assertEquals(10 * MIB, getStatistic(owner, "row_memory_limit_bytes"), MIB);
+    }
+  }
+
+  @Test
   void processWithoutRowsLeavesNeighborWhatItUses() {
     try (SimulatedCluster shared =
         new SimulatedCluster(1, (_, builder) -> builder.addTable(UNCOPIED))) {

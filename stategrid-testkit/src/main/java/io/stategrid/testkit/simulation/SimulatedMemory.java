@@ -8,6 +8,9 @@ public final class SimulatedMemory implements MachineMemory {
 
   private final SimulatedProcess process;
   private long hostBytes = AMPLE_BYTES;
+  private long containerBytes = AMPLE_BYTES;
+  private long residentBytes;
+  private long reservedBytes;
   private boolean isExhausted;
 
   SimulatedMemory(SimulatedProcess process) {
@@ -23,6 +26,18 @@ public final class SimulatedMemory implements MachineMemory {
     this.hostBytes = hostBytes;
   }
 
+  public void setContainerBytes(long containerBytes) {
+    this.containerBytes = containerBytes;
+  }
+
+  public void setResidentBytes(long residentBytes) {
+    this.residentBytes = residentBytes;
+  }
+
+  public void setReservedBytes(long reservedBytes) {
+    this.reservedBytes = reservedBytes;
+  }
+
   @Override
   public long getHostBytes() {
     return hostBytes;
@@ -30,6 +45,21 @@ public final class SimulatedMemory implements MachineMemory {
 
   @Override
   public long getContainerBytes() {
-    return isExhausted && process.isRunning() ? 2 * process.getNode().getRowBytes() : AMPLE_BYTES;
+    return isExhausted && process.isRunning() ? 2 * process.getNode().getRowBytes() : containerBytes;
+  }
+
+  @Override
+  public long getProcessId() {
+    return process.getHost().getProcesses().indexOf(process) + 1L;
+  }
+
+  @Override
+  public long readResidentBytes() {
+    return residentBytes;
+  }
+
+  @Override
+  public long getReservedBytes() {
+    return reservedBytes;
   }
 }

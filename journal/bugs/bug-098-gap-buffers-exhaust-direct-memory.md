@@ -6,4 +6,4 @@
 - **Fix:** the buffers take blocks of 64 KiB from a pool of 16 MiB, one for all copies and one for all replicas, and return them
   when they are empty. What does not fit is fetched again.
 - **Cost:** with gaps in over 256 partitions at once, some entries are sent twice.
-- **Test:** `CatchUpTest.followersWithGapsShareOneBudgetOfDirectMemory`.
+- **Test:** `CatchUpTest.followersWithGapsShareOneMemoryBudget`.

@@ -13,7 +13,7 @@ A backup or a copy cannot refuse a committed entry, so only the primary can enfo
 | How primaries learn of it | The cluster state needs a coordinator and a consensus round. | A broadcast every 100 ms while full, which lapses after 2 s. The overshoot was 0.2 MiB at a limit of 200 MiB. |
 | What is metered | Allocated bytes fall only when a segment is below 44% full, so deleting a third of the rows would free nothing. | A charge for each row, equal to its mean cost. 200 MiB of 48-byte rows had allocated 210 MiB. Allocated bytes at 1.25 times the limit are a second condition. |
 | What is refused | Refusing every insert also blocks an update that deletes as much as it adds. | An update whose net charge is positive on a full owner. It is computed only while one is full. |
-| The default | A fixed size is wrong on most machines, and a fraction of the machine is wrong with ten members on it. | Half of the member's share of the host, or of its container. |
+| The default | A fixed size is wrong on most machines, and a fraction of the machine is wrong with ten members on it. | Half of the member's share of the host, or of its container. It later came to [exclude the processes' other memory](process-memory.md). |
 
 The limit is not enforced at a start, so a member always comes back with its rows, and they can be deleted.
 

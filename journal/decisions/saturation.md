@@ -58,6 +58,25 @@ In `medium-long.yaml`, one run each, the worst minute's update p99 fell from ove
 0.25% to none. The runs were hours apart on a machine whose speed varies, so that is not a controlled comparison. The price was
 about 12 primary changes a minute.
 
+## Bounding a successor's share
+
+In a cold start at 5,000 updates/s on four shared cores, the one owner with a quota of one CPU received 55 and 60 of 60 primaries.
+By reading, the likely cause is that a process with under four cores has a tick of 2 ms instead of 0.25 ms. It is late less often,
+so it reports a light load while the others report saturation. A punctual tick does not measure spare capacity.
+
+| Option | Result |
+| --- | --- |
+| Remove the relief | Not tried: the figures above show refused updates without it. |
+| Report capacity, or compare ticks | Not built: a second signal, which the CPU quota of a shared host would also falsify. |
+| A successor receives at most half of its own share | Too tight. In two tests with four owners, a saturated owner kept 4 and 6 partitions instead of 3, because two impaired owners need both others to double their share. |
+| **A successor is filled to its share among half of the owners, and at least two** | 30 of 60 with three owners. The only light one of four owners gets 12 of 24 (`PrimaryShifterTest.onlyLightOwnerReceivesAtMostHalfOfAllPrimaries`). |
+
+If most owners look saturated, the cause is common to them, and concentrating the primaries cannot help. The price is that two
+owners with equal shares no longer relieve each other. A failover and the avoidance of a slow host are not bounded.
+
+The bound was checked only in tests. On three cores, with `-XX:ActiveProcessorCount=1` in place of the quota, the unbounded
+version moved nothing either.
+
 ## What is left
 
 - New targets, after a leave or a change of weights, refill a relieved owner if its backoff has ended, or if the present primary

@@ -132,7 +132,8 @@ public final class Libc {
 
   /** Opens the file with the zero-terminated path {@code name} in the same way. */
   public int openFile(MemorySegment name, int flags) {
-    return invoke(SystemCall.OPENAT, AT_FDCWD, name.address(), flags | O_CLOEXEC, OWNER_READ_WRITE, 0);
+    return invoke(
+        SystemCall.OPENAT, AT_FDCWD, name.address(), flags | O_CLOEXEC, OWNER_READ_WRITE, 0);
   }
 
   /** Returns the zero-terminated name under which the JDK passes {@code path} to the kernel. */

@@ -91,7 +91,13 @@ final class HostShare {
       sendTimeNs = context.getNowNs();
       sentBytes = rowBytes;
       for (Neighbor neighbor : neighbors) {
-        context.getWriter().begin(MessageType.ROW_USAGE).putLong(rowBytes).putLong(processId).putLong(overheadBytes).send(neighbor.memberId);
+        context
+            .getWriter()
+            .begin(MessageType.ROW_USAGE)
+            .putLong(rowBytes)
+            .putLong(processId)
+            .putLong(overheadBytes)
+            .send(neighbor.memberId);
       }
     }
   }

@@ -159,8 +159,7 @@ public final class RowMemoryMonitor implements ProblemSource {
   }
 
   private long capLimit(long limitBytes) {
-    long containerBytes =
-        configuredLimitBytes != null ? Long.MAX_VALUE : getContainerBudgetBytes();
+    long containerBytes = configuredLimitBytes != null ? Long.MAX_VALUE : getContainerBudgetBytes();
     return Math.min(
         Math.min(limitBytes, containerBytes), pool.getCapacities().poolLength() / 4 * 3);
   }
@@ -220,6 +219,9 @@ public final class RowMemoryMonitor implements ProblemSource {
   private String describeRemedy() {
     return "Delete rows, or restart this member with a higher max_row_memory"
         + (isOwner ? "" : " or fewer copied_tables")
- + (configuredLimitBytes != null ? "" : ". The default is half of the memory that the process, including its heap (-Xmx), leaves");
+        + (configuredLimitBytes != null
+            ? ""
+            : ". The default is half of the memory that the process, including its heap (-Xmx),"
+                  + " leaves");
   }
 }

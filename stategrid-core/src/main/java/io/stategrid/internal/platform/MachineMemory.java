@@ -17,6 +17,8 @@ public interface MachineMemory {
    */
   long readResidentBytes();
 
-  /** Returns what this process is expected to use besides its rows once its heap is at its maximum. */
+  /**
+   * Returns what this process is expected to use besides its rows once its heap is at its maximum.
+   */
   long getReservedBytes();
 }

@@ -28,7 +28,8 @@ public final class SystemMemory implements MachineMemory {
   private static final long PAGE_LENGTH = UnsafeApi.pageSize();
 
   private final Libc libc = new Libc();
-  private final MemorySegment statisticsPath = Libc.encodePath(NativeMemory.ALLOCATOR, Path.of("/proc/self/statm"));
+  private final MemorySegment statisticsPath =
+      Libc.encodePath(NativeMemory.ALLOCATOR, Path.of("/proc/self/statm"));
   private final MemorySegment statistics = NativeMemory.ALLOCATOR.allocate(256);
   private final UnsafeBuffer text = new UnsafeBuffer(statistics.asByteBuffer());
   private final long hostBytes = readHostBytes();
@@ -56,7 +57,8 @@ public final class SystemMemory implements MachineMemory {
   public long readResidentBytes() {
     int descriptor = libc.openFile(statisticsPath, Libc.O_RDONLY);
     if (descriptor >= 0) {
-      int length = libc.invoke(SystemCall.READ, descriptor, statistics.address(), text.capacity(), 0, 0);
+      int length =
+          libc.invoke(SystemCall.READ, descriptor, statistics.address(), text.capacity(), 0, 0);
       libc.closeDescriptor(descriptor);
       if (length > 0) {
         residentBytes = parseAnonymousPageCount() * PAGE_LENGTH + RING_BYTES;
@@ -70,7 +72,9 @@ public final class SystemMemory implements MachineMemory {
     return Math.min(Runtime.getRuntime().maxMemory(), hostBytes) + NON_HEAP_BYTES;
   }
 
-  /** The second field counts the resident pages, and the third those of them that belong to files. */
+  /**
+   * The second field counts the resident pages, and the third those of them that belong to files.
+   */
   private long parseAnonymousPageCount() {
     int residentOffset = findNextField(0);
     int fileOffset = findNextField(residentOffset);

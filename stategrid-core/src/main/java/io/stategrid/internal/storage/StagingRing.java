@@ -65,7 +65,8 @@ final class StagingRing {
 
   /** Creates an empty ring that ends with this process. */
   static StagingRing createPrivate(int capacity, long position) {
-    ByteBuffer memory = NativeMemory.ALLOCATOR.allocate(getMemoryLength(capacity), Long.BYTES).asByteBuffer();
+    ByteBuffer memory =
+        NativeMemory.ALLOCATOR.allocate(getMemoryLength(capacity), Long.BYTES).asByteBuffer();
     return initializeRing(new StagingRing(memory, null), position);
   }
 

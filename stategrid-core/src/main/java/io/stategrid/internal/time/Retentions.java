@@ -24,7 +24,9 @@ public final class Retentions {
   private int changeCount;
 
   public Retentions(List<Table<?>> declaredTables) {
-    declaredTables.stream().filter(table -> table.getRetention() != null).forEach(table -> addTable(table.getId()));
+    declaredTables.stream()
+        .filter(table -> table.getRetention() != null)
+        .forEach(table -> addTable(table.getId()));
   }
 
   /**

@@ -15,7 +15,9 @@ final class SystemMemoryTest {
       arena.allocate(length).fill((byte) 1);
 
       long residentBytes = memory.readResidentBytes();
-      assertTrue(residentBytes > length && residentBytes < memory.getHostBytes(), "residentBytes=" + residentBytes);
+      assertTrue(
+          residentBytes > length && residentBytes < memory.getHostBytes(),
+          "residentBytes=" + residentBytes);
     }
   }
 

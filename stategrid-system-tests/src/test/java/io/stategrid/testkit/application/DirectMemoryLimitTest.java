@@ -27,12 +27,14 @@ final class DirectMemoryLimitTest {
   @Test
   @Timeout(120)
   void subscriptionIsRefusedAndMemberKeepsSavingUpdates(@TempDir Path directory) throws Exception {
-    Counters.runJvm(DirectMemoryLimitTest.class, directory, "-XX:MaxDirectMemorySize=" + LIMIT_BYTES);
+    Counters.runJvm(
+        DirectMemoryLimitTest.class, directory, "-XX:MaxDirectMemorySize=" + LIMIT_BYTES);
   }
 
   static void main(String[] arguments) {
     try (EmbeddedGrid grid =
-        Counters.startMember(Counters.createConfig(Path.of(arguments[0])).setDurability(Durability.FSYNC).build())) {
+        Counters.startMember(
+            Counters.createConfig(Path.of(arguments[0])).setDurability(Durability.FSYNC).build())) {
       GridException refusal = assertThrows(GridException.class, () -> subscribeBeyondLimit(grid));
       assertTrue(refusal.toString().contains("MaxDirectMemorySize"), refusal::toString);
       ByteBuffer remainder = ByteBuffer.allocateDirect(LIMIT_BYTES - (int) getDirectMemoryBytes());
@@ -57,6 +59,8 @@ final class DirectMemoryLimitTest {
   private static long getDirectMemoryBytes() {
     return ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
         .filter(bean -> bean.getName().equals("direct"))
-        .findFirst().orElseThrow().getTotalCapacity();
+        .findFirst()
+        .orElseThrow()
+        .getTotalCapacity();
   }
 }

@@ -45,7 +45,9 @@ public final class SimulatedMemory implements MachineMemory {
 
   @Override
   public long getContainerBytes() {
-    return isExhausted && process.isRunning() ? 2 * process.getNode().getRowBytes() : containerBytes;
+    return isExhausted && process.isRunning()
+        ? 2 * process.getNode().getRowBytes()
+        : containerBytes;
   }
 
   @Override

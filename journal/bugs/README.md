@@ -104,7 +104,7 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [95](bug-095-catch-up-never-ends.md) | fixed | A follower never caught up with a hot partition. | `CatchUpTest` |
 | [96](bug-096-takeover-restarts.md) | fixed | Takeovers by snapshot restarted without end. | `CatchUpTest.sourceIsSilentOnlyIfRequestsHaveBeenSent` |
 | [97](bug-097-second-crash.md) | open | If a large book's next primary crashes while its new backups still load, it stops until one has loaded and saved it: about 4 s for 1,000,000 rows. Nothing is lost. Tried: faster transfers for takeovers; committing earlier would break required_backups. | `SecondCrashTest` (expected to fail) |
-| [98](bug-098-gap-buffers-exhaust-direct-memory.md) | fixed | Gap buffers exhausted direct memory. | `CatchUpTest.followersWithGapsShareOneBudgetOfDirectMemory` |
+| [98](bug-098-gap-buffers-exhaust-direct-memory.md) | fixed | Gap buffers exhausted direct memory. | `CatchUpTest.followersWithGapsShareOneMemoryBudget` |
 | [99](bug-099-subscription-exhausts-heap.md) | fixed | A subscription buffered other tables' writes until the heap was full. | `SubscriptionMemoryTest` |
 | [100](bug-100-descriptor-burst.md) | fixed | A second without free descriptors ended every member. | `LogHandlerTest.errorOfHandlerDoesNotReachThreadThatLogs` |
 | [101](bug-101-failover-at-thread-limit.md) | fixed | At the thread limit, the coordinator's crash ended every member. | `SystemResolverTest` |

@@ -2,6 +2,7 @@ package io.stategrid.risk;
 
 import io.stategrid.BooleanField;
 import io.stategrid.DecimalPlaces;
+import io.stategrid.EnumField;
 import io.stategrid.IntField;
 import io.stategrid.LongField;
 import io.stategrid.Schema;
@@ -26,6 +27,9 @@ import io.stategrid.Table;
  *     RiskModel#DEFAULT_MAX_MARK_AGE}
  * @param negativeMarkBuyAmount unused; a stored component cannot be removed
  * @param negativeMarkSeconds unused
+ * @param stage whether the open amounts and {@code hasOrders} are valid
+ * @param hasSources whether a {@link Reconciler} has registered a source of the book
+ * @param hasKnownHistory false if release f50aa4d8 or an earlier one has stored the book
  */
 public record BookLimit(
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long limit,
@@ -39,7 +43,21 @@ public record BookLimit(
     int unreconciledOrderCount,
     int maxMarkAgeSeconds,
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long negativeMarkBuyAmount,
-    int negativeMarkSeconds) {
+    int negativeMarkSeconds,
+    Stage stage,
+    boolean hasSources,
+    boolean hasKnownHistory) {
+  /** How far a book is reconciled after an upgrade, or after orders that preceded its limit. */
+  public enum Stage {
+    /** An earlier release stored the row. If the book has had orders, it rejects reservations. */
+    UNCHECKED,
+    /** The book rejects an amount that fits only if it has never had an order. */
+    ORDERS_UNKNOWN,
+    /** The open amounts lack some orders, so the book rejects reservations. */
+    REBUILDING,
+    CURRENT
+  }
+
   public static final Table<BookLimit> TABLE = Table.of("risk.limits", BookLimit.class);
   public static final Schema<BookLimit> SCHEMA = TABLE.getSchema();
   public static final LongField<BookLimit> LIMIT = SCHEMA.getLongField("limit");
@@ -51,9 +69,52 @@ public record BookLimit(
   public static final BooleanField<BookLimit> HALTED = SCHEMA.getBooleanField("halted");
   public static final IntField<BookLimit> UNRECONCILED_ORDER_COUNT =
       SCHEMA.getIntField("unreconciledOrderCount");
+  static final EnumField<BookLimit, Stage> STAGE = SCHEMA.getEnumField("stage", Stage.class);
+  static final BooleanField<BookLimit> HAS_SOURCES = SCHEMA.getBooleanField("hasSources");
+  static final BooleanField<BookLimit> HAS_KNOWN_HISTORY =
+      SCHEMA.getBooleanField("hasKnownHistory");
   static final BooleanField<BookLimit> HAS_ORDERS = SCHEMA.getBooleanField("hasOrders");
   static final IntField<BookLimit> MAX_MARK_AGE_SECONDS = SCHEMA.getIntField("maxMarkAgeSeconds");
 
   /** The row key. */
   public static final long KEY = 0;
+
+  /** Creates a row as release f50aa4d8 stored it. */
+  public BookLimit(
+      long limit,
+      long used,
+      long sequence,
+      long checksum,
+      long openBuyAmount,
+      long openSellAmount,
+      boolean halted,
+      boolean hasOrders,
+      int unreconciledOrderCount,
+      int maxMarkAgeSeconds,
+      long negativeMarkBuyAmount,
+      int negativeMarkSeconds) {
+    this(
+        limit,
+        used,
+        sequence,
+        checksum,
+        openBuyAmount,
+        openSellAmount,
+        halted,
+        hasOrders,
+        unreconciledOrderCount,
+        maxMarkAgeSeconds,
+        negativeMarkBuyAmount,
+        negativeMarkSeconds,
+        Stage.UNCHECKED,
+        false,
+        false);
+  }
+
+  /**
+   * Returns whether the book has had an order, or an earlier release may have left no trace of one.
+   */
+  public boolean mayHaveOrders() {
+    return hasOrders || stage == Stage.ORDERS_UNKNOWN || (stage == Stage.UNCHECKED && sequence > 0);
+  }
 }

@@ -43,6 +43,33 @@ final class BookRows {
             limit.getLong(BookLimit.LIMIT), limit.getLong(BookLimit.USED), sequence));
   }
 
+  /** Completes a change of the limit row, unless the book has none. */
+  static void incrementSequence(ProcessorContext context) {
+    Row<BookLimit> limit = getLimitRow(context);
+    if (limit.exists()) {
+      writeLimitSequence(limit, getSequence(getExposureRow(context), limit) + 1);
+    }
+  }
+
+  /** Halts the book, unless it has no limit. The caller writes the sequence. */
+  static void haltBook(ProcessorContext context) {
+    Row<BookLimit> limit = getLimitRow(context);
+    if (limit.exists()) {
+      limit.setBoolean(BookLimit.HALTED, true);
+    }
+  }
+
+  static void addUnreconciledCount(Row<BookLimit> limit, int change) {
+    limit.setInt(
+        BookLimit.UNRECONCILED_ORDER_COUNT,
+        limit.getInt(BookLimit.UNRECONCILED_ORDER_COUNT) + change);
+  }
+
+  static boolean mayHaveTrades(ProcessorContext context) {
+    Row<BookExposure> exposure = getExposureRow(context);
+    return exposure.exists() && !exposure.getBoolean(BookExposure.UNTRADED);
+  }
+
   /** Ends an update that changes the limit row if {@code status} is {@code APPLIED}. */
   static void finishLimitUpdate(
       ProcessorContext context, RiskStatus status, Row<BookLimit> limit, Value<RiskResult> result) {

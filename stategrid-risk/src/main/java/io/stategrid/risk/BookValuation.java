@@ -6,11 +6,11 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 
 /**
- * Exists once {@link OrderMigration} has finished with a book. A book without a limit has it only
- * after an order.
+ * Records that a book without a limit has had a trade or an order. f50aa4d8 also wrote it for each
+ * book whose {@link BookLimit#hasOrders} it had decided.
  *
  * @param oldestMarkSeconds unused; a stored component cannot be removed
- * @param outdated see {@link UnreservedOrders}
+ * @param outdated whether the book has had an order
  */
 record BookValuation(int oldestMarkSeconds, boolean outdated) {
   static final Table<BookValuation> TABLE =
@@ -23,7 +23,8 @@ record BookValuation(int oldestMarkSeconds, boolean outdated) {
     return context.getRow(TABLE, KEY);
   }
 
-  static void resetRow(ProcessorContext context, boolean isOutdated) {
-    getRow(context).setBoolean(OUTDATED, isOutdated);
+  static void recordActivity(ProcessorContext context, boolean hasOrder) {
+    Row<BookValuation> row = getRow(context);
+    row.setBoolean(OUTDATED, hasOrder || row.getBoolean(OUTDATED));
   }
 }

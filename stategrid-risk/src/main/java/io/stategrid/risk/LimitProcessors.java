@@ -46,12 +46,11 @@ final class LimitProcessors {
     long used = Math.addExact(getUsedAmount(limit), amount);
     RiskStatus status = amount > 0 ? checkBook(context, limit) : checkExistence(limit);
     if (status == RiskStatus.APPLIED) {
-      OrderMigration.migrateOrderFlag(context, limit);
       limit.setLong(BookLimit.USED, used);
       if (used < 0) {
         status = RiskStatus.EXCESS_RELEASE;
-      } else if (amount > 0 && !isAmountWithinLimit(context, limit)) {
-        status = RiskStatus.LIMIT_EXCEEDED;
+      } else if (amount > 0) {
+        status = checkAmount(context, limit);
       }
     }
     if (status != RiskStatus.APPLIED) {
@@ -91,14 +90,18 @@ final class LimitProcessors {
 
   /** Returns {@code APPLIED} if the book accepts reservations, and otherwise why it does not. */
   static RiskStatus checkBook(ProcessorContext context, Row<BookLimit> limit) {
+    if (!limit.exists()) {
+      return RiskStatus.UNKNOWN_BOOK;
+    }
     if (limit.getBoolean(BookLimit.HALTED)) {
       return RiskStatus.HALTED;
     }
-    if (limit.getInt(BookLimit.UNRECONCILED_ORDER_COUNT) != 0) {
+    if (limit.getInt(BookLimit.UNRECONCILED_ORDER_COUNT) != 0
+        || !BookUpgrade.hasValidAmounts(context, limit)
+        || !BookSources.hasValidLease(context, limit)) {
       return RiskStatus.UNRECONCILED;
     }
-    OrderMigration.migrateOrders(context, limit);
-    return checkExistence(limit);
+    return RiskStatus.APPLIED;
   }
 
   /**
@@ -109,7 +112,7 @@ final class LimitProcessors {
     long worstExposure =
         Math.addExact(
             Math.multiplyExact(exposure, direction),
-            OpenAmounts.computeOpenAmount(context, limit, direction));
+            limit.getLong(OpenAmounts.getOpenAmountField(direction)));
     return Math.addExact(getUsedAmount(limit), worstExposure) <= limit.getLong(BookLimit.LIMIT);
   }
 
@@ -122,10 +125,16 @@ final class LimitProcessors {
   }
 
   /** An amount has no side, so in a book with orders it must fit on both. */
-  private static boolean isAmountWithinLimit(ProcessorContext context, Row<BookLimit> limit) {
-    return limit.getBoolean(BookLimit.HAS_ORDERS)
-        ? isWithinLimit(context, limit, 1) && isWithinLimit(context, limit, -1)
-        : getUsedAmount(limit) <= limit.getLong(BookLimit.LIMIT);
+  private static RiskStatus checkAmount(ProcessorContext context, Row<BookLimit> limit) {
+    boolean hasOrders = limit.getBoolean(BookLimit.HAS_ORDERS);
+    if (getUsedAmount(limit) > limit.getLong(BookLimit.LIMIT)) {
+      return RiskStatus.LIMIT_EXCEEDED;
+    }
+    if ((hasOrders || limit.getEnum(BookLimit.STAGE) == BookLimit.Stage.ORDERS_UNKNOWN)
+        && !(isWithinLimit(context, limit, 1) && isWithinLimit(context, limit, -1))) {
+      return hasOrders ? RiskStatus.LIMIT_EXCEEDED : RiskStatus.UNRECONCILED;
+    }
+    return RiskStatus.APPLIED;
   }
 
   /** Stored data can have a negative counter, from a repeated release. It grants no headroom. */

@@ -105,7 +105,6 @@ final class LoadProcessors {
     }
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     long sequence = BookRows.getSequence(exposure, BookRows.getLimitRow(context));
-    OrderMigration.migrateOrderFlag(context, BookRows.getLimitRow(context));
     int createdCount = 0;
     int differingCount = 0;
     int tickedCount = 0;
@@ -154,8 +153,7 @@ final class LoadProcessors {
       ProcessorContext context, Row<BookLimit> limit, Value<LoadResult> result) {
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     BookRows.writeLimitSequence(limit, BookRows.getSequence(exposure, limit));
-    UnreservedOrders.applyToNewLimit(context, limit);
-    BookValuation.resetRow(context, false);
+    BookUpgrade.initializeLimit(context, limit);
     if (!exposure.exists()) {
       BookRows.writeExposure(exposure, 0, 0);
     }

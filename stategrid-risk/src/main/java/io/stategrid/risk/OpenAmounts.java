@@ -61,12 +61,6 @@ final class OpenAmounts {
         || limit.getLong(BookLimit.OPEN_SELL_AMOUNT) != 0;
   }
 
-  static long computeOpenAmount(ProcessorContext context, Row<BookLimit> limit, int direction) {
-    return OrderMigration.isPending(context, limit)
-        ? OrderMigration.computeOpenAmount(context, direction)
-        : limit.getLong(getOpenAmountField(direction));
-  }
-
   static LongField<BookLimit> getOpenAmountField(int direction) {
     return direction > 0 ? BookLimit.OPEN_BUY_AMOUNT : BookLimit.OPEN_SELL_AMOUNT;
   }

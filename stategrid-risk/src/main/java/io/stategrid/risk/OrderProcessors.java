@@ -57,6 +57,12 @@ final class OrderProcessors {
           RiskStatus.UNKNOWN_ORDER, BookRows.getExposureRow(context), limit, result);
       return;
     }
+    if (order.getLong(OrderState.LEAVES) > 0
+        && order.getBoolean(OrderState.ACKNOWLEDGED)
+        && !BookSources.findOwner(BookSources.listNames(context), orderId.toString()).isEmpty()) {
+      BookRows.finishLimitUpdate(context, RiskStatus.ORDER_WORKING, limit, result);
+      return;
+    }
     order.setLong(OrderState.LEAVES, 0);
     finishOrderUpdate(context, orderId, order, result);
   }
@@ -66,9 +72,7 @@ final class OrderProcessors {
     CharSequence orderId = StringKeys.copyKey(arguments, IdArguments.ID);
     Row<OrderState> order = OrderRows.getState(context, orderId);
     order.setLong(OrderState.BOOKED, order.getLong(OrderState.CUMULATIVE));
-    order.setInt(OrderState.MISSING_LEG_COUNT, 0);
-    order.setLong(OrderState.SUMMARY_QUANTITY, 0);
-    OrderRows.setAveragePrice(order, 0);
+    SpreadLegs.releaseSummaries(context, orderId, order);
     finishOrderUpdate(context, orderId, order, result);
   }
 
@@ -77,12 +81,13 @@ final class OrderProcessors {
       CharSequence orderId,
       Row<OrderState> order,
       Value<RiskResult> result) {
-    boolean isApplied = OrderRows.isOpen(order) && OrderRows.saveState(context, orderId, order);
-    BookRows.finishLimitUpdate(
-        context,
-        isApplied ? RiskStatus.APPLIED : RiskStatus.UNKNOWN_ORDER,
-        BookRows.getLimitRow(context),
-        result);
+    RiskStatus status = OrderRows.isOpen(order) ? RiskStatus.APPLIED : RiskStatus.UNKNOWN_ORDER;
+    if (status == RiskStatus.APPLIED) {
+      OrderRows.saveState(context, orderId, order);
+      BookRows.incrementSequence(context);
+    }
+    BookRows.finishUpdate(
+        context, status, BookRows.getExposureRow(context), BookRows.getLimitRow(context), result);
   }
 
   /** Writes the reservation and then checks the totals, since a rejection discards the writes. */

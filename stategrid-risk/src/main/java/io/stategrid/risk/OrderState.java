@@ -24,24 +24,27 @@ import java.time.Duration;
  * @param counted whether {@code bookedQuantity} covers the order's whole history
  * @param acknowledged whether the venue has reported the order as accepted
  * @param unreconciled whether the order counts in {@link BookLimit#unreconciledOrderCount}
- * @param fixedValue whether the order was stored without a state, in format version 1
- * @param tradeDay the epoch day of the newest reported trade, or 0
+ * @param fixedValue unused
+ * @param tradeDay unused
  * @param missingLegCount the legs of a spread's summaries that are not booked; negative while legs
  *     are ahead of their summary
  * @param summaryQuantity the quantity of those summaries, which stays reserved
- * @param limitPrice the signed fixed-point price at which a fill is expected; 0 if it is unknown
- * @param reservedLimitPrice the {@code limitPrice} with which the order counts in the open amounts
- * @param venueOrderId the {@link ReportArguments#venueOrderId} that goes with this row's id, or 0
- * @param reportDay the epoch day of the newest report, other than a status reply, or 0
- * @param doneForDay whether the order has stopped working, but may be renewed
- * @param restarted whether the row has described an earlier order with the same ids
+ * @param limitPrice unused
+ * @param reservedLimitPrice unused
+ * @param venueOrderId the {@linkplain OrderReport#computeDigest digest} of the venue's id, or 0
+ * @param reportDay unused
+ * @param doneForDay unused
+ * @param restarted unused
  * @param clientOrderId the id by which the venue knows the order, if it is not part of the row key
- * @param aliasedOrderId in a closed row whose {@code side} is 0, the order that this id also names
- * @param averagePrice the {@link ReportArguments#averagePrice} of the newest execution, or 0
- * @param tradeSequence the book's update counter at the order's newest reported trade, or 0
- * @param priceMismatch whether a status reply had another {@code averagePrice}, while that trade
- *     had set the position's mark
- * @param legsOverdue whether a status reply has arrived before the missing legs
+ * @param aliasedOrderId unused
+ * @param averagePrice unused
+ * @param tradeSequence unused
+ * @param priceMismatch unused
+ * @param legsOverdue unused
+ * @param valued whether the order counts in the limit row
+ * @param statementId its source's statement id at its last report, listing or omission
+ * @param updateTimeMs the wall time of its reservation or its newest live report
+ * @param reportTimeMs the venue's time of that report, or 0
  */
 public record OrderState(
     long instrument,
@@ -69,7 +72,11 @@ public record OrderState(
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long averagePrice,
     long tradeSequence,
     boolean priceMismatch,
-    boolean legsOverdue) {
+    boolean legsOverdue,
+    boolean valued,
+    long statementId,
+    long updateTimeMs,
+    long reportTimeMs) {
   /** How long a closed order is remembered. */
   public static final Duration CLOSED_RETENTION = Duration.ofDays(7);
 
@@ -92,19 +99,12 @@ public record OrderState(
   static final BooleanField<OrderState> COUNTED = SCHEMA.getBooleanField("counted");
   static final BooleanField<OrderState> ACKNOWLEDGED = SCHEMA.getBooleanField("acknowledged");
   static final BooleanField<OrderState> UNRECONCILED = SCHEMA.getBooleanField("unreconciled");
-  static final BooleanField<OrderState> FIXED_VALUE = SCHEMA.getBooleanField("fixedValue");
-  static final IntField<OrderState> TRADE_DAY = SCHEMA.getIntField("tradeDay");
   static final IntField<OrderState> MISSING_LEG_COUNT = SCHEMA.getIntField("missingLegCount");
   static final LongField<OrderState> SUMMARY_QUANTITY = SCHEMA.getLongField("summaryQuantity");
-  static final LongField<OrderState> LIMIT_PRICE = SCHEMA.getLongField("limitPrice");
   static final LongField<OrderState> VENUE_ORDER_ID = SCHEMA.getLongField("venueOrderId");
-  static final IntField<OrderState> REPORT_DAY = SCHEMA.getIntField("reportDay");
-  static final BooleanField<OrderState> DONE_FOR_DAY = SCHEMA.getBooleanField("doneForDay");
-  static final BooleanField<OrderState> RESTARTED = SCHEMA.getBooleanField("restarted");
+  static final BooleanField<OrderState> VALUED = SCHEMA.getBooleanField("valued");
+  static final LongField<OrderState> STATEMENT_ID = SCHEMA.getLongField("statementId");
+  static final LongField<OrderState> UPDATE_TIME_MS = SCHEMA.getLongField("updateTimeMs");
+  static final LongField<OrderState> REPORT_TIME_MS = SCHEMA.getLongField("reportTimeMs");
   static final BytesField<OrderState> CLIENT_ORDER_ID = SCHEMA.getBytesField("clientOrderId");
-  static final BytesField<OrderState> ALIASED_ORDER_ID = SCHEMA.getBytesField("aliasedOrderId");
-  static final LongField<OrderState> AVERAGE_PRICE = SCHEMA.getLongField("averagePrice");
-  static final LongField<OrderState> TRADE_SEQUENCE = SCHEMA.getLongField("tradeSequence");
-  static final BooleanField<OrderState> PRICE_MISMATCH = SCHEMA.getBooleanField("priceMismatch");
-  static final BooleanField<OrderState> LEGS_OVERDUE = SCHEMA.getBooleanField("legsOverdue");
 }

@@ -1,6 +1,5 @@
 package io.stategrid.risk;
 
-import io.stategrid.BooleanField;
 import io.stategrid.DecimalPlaces;
 import io.stategrid.IntField;
 import io.stategrid.LongField;
@@ -11,20 +10,20 @@ import io.stategrid.Table;
  * The value of the open orders of one instrument, which is the row key.
  *
  * @param buyQuantity unused; a stored component cannot be removed
- * @param buyAmount the buys that format version 2 has counted here; see {@link OrderMigration}
+ * @param buyAmount the buys that format version 2 has counted here
  * @param sellQuantity unused
  * @param sellAmount as {@code buyAmount}, for the sells
  * @param increaseAmount this row's part of {@link BookLimit#openBuyAmount}
  * @param decreaseAmount this row's part of {@link BookLimit#openSellAmount}
  * @param negativeMarkBuyAmount unused
  * @param markPrice unused
- * @param levelCount the number of {@link PriceLevels}; 0 until {@link OrderMigration} has run
+ * @param levelCount the number of {@link PriceLevels}
  * @param markWriteSeconds unused
  * @param validIncreaseAmount unused
  * @param validDecreaseAmount unused
  * @param expiredIncreaseAmount unused
  * @param expiredDecreaseAmount unused
- * @param partlyMigrated whether {@link OrderMigration} has stored only some of the levels
+ * @param partlyMigrated unused
  */
 record OrderTotals(
     long buyQuantity,
@@ -46,10 +45,7 @@ record OrderTotals(
       Table.ofReplicasOnly("risk.order_totals", OrderTotals.class);
 
   private static final Schema<OrderTotals> SCHEMA = TABLE.getSchema();
-  static final LongField<OrderTotals> BUY_AMOUNT = SCHEMA.getLongField("buyAmount");
-  static final LongField<OrderTotals> SELL_AMOUNT = SCHEMA.getLongField("sellAmount");
   static final LongField<OrderTotals> INCREASE = SCHEMA.getLongField("increaseAmount");
   static final LongField<OrderTotals> DECREASE = SCHEMA.getLongField("decreaseAmount");
   static final IntField<OrderTotals> LEVEL_COUNT = SCHEMA.getIntField("levelCount");
-  static final BooleanField<OrderTotals> PARTLY_MIGRATED = SCHEMA.getBooleanField("partlyMigrated");
 }

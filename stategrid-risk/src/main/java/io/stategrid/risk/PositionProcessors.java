@@ -19,10 +19,17 @@ final class PositionProcessors {
 
   private static final LongField<Execution> LEG = Schema.of(Execution.class).getLongField("leg");
 
+  /** For a processor that does not know the retention: any declared one is at least this long. */
+  static final Table<Execution> READ_ONLY_TABLE = createTable(Duration.ofMillis(1));
+
   private final Table<Execution> executionTable;
 
   PositionProcessors(Duration executionRetention) {
-    executionTable = Table.ofReplicasOnly("risk.executions", Execution.class, executionRetention);
+    executionTable = createTable(executionRetention);
+  }
+
+  private static Table<Execution> createTable(Duration retention) {
+    return Table.ofReplicasOnly("risk.executions", Execution.class, retention);
   }
 
   Table<Execution> getExecutionTable() {

@@ -23,8 +23,6 @@ final class PositionRows {
     long markPrice = Marks.recordMark(context, position, price, true);
     writePosition(position, exposure, position.getLong(Position.QUANTITY), markPrice, sequence);
     OpenAmounts.revalueOrders(context, position, limit, sequence);
-    migrateOrders(context, limit, sequence);
-    OrderMigration.migrateOrderFlag(context, limit);
   }
 
   /**
@@ -54,6 +52,9 @@ final class PositionRows {
         RiskModel.computeChecksum(
             position.getInt(Position.FILL_CHECKSUM), context.getPartitionTimeMs(), sequence);
     position.setInt(Position.FILL_CHECKSUM, (int) fillChecksum | 1);
+    if (exposure.getBoolean(BookExposure.UNTRADED) && !BookRows.getLimitRow(context).exists()) {
+      BookValuation.recordActivity(context, false);
+    }
     exposure.setBoolean(BookExposure.UNTRADED, false);
     OpenAmounts.revalueOrders(context, position, BookRows.getLimitRow(context), sequence);
   }
@@ -82,13 +83,6 @@ final class PositionRows {
     writePosition(position, exposure, quantity, position.getLong(Position.MARK_PRICE), sequence);
     position.setBoolean(Position.MARK_ONLY, false);
     OpenAmounts.revalueOrders(context, position, limit, sequence);
-  }
-
-  private static void migrateOrders(ProcessorContext context, Row<BookLimit> limit, long sequence) {
-    if (OrderMigration.isPending(context, limit)) {
-      OrderMigration.migrateOrders(context, limit);
-      BookRows.writeLimitSequence(limit, sequence);
-    }
   }
 
   private static void writePosition(

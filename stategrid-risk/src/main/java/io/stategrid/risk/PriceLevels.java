@@ -92,31 +92,24 @@ final class PriceLevels {
     }
   }
 
-  /** Adds a level for a valuation, and does not store it. */
-  void appendLevel(long quantity, long price) {
-    setLevelCount(levelCount + 1);
-    writeLevel(levelCount - 1, quantity, price);
-  }
-
-  /** Reverses {@link #addOrder}. Format version 4 stored several levels with one price. */
+  /** Reverses {@link #addOrder}. */
   void removeOrder(ProcessorContext context, long quantity, long price) {
-    long remainder = quantity;
-    while (remainder != 0) {
-      int index = findLevel(remainder, price);
-      if (index == levelCount) {
-        throw new IllegalStateException(
-            "instrument=%d has no open order with quantity=%d and price=%d"
-                .formatted(instrument, quantity, price));
-      }
-      if (Math.abs(getQuantity(index)) > Math.abs(remainder)) {
-        storeLevel(context, index, getQuantity(index) - remainder, price);
-        return;
-      }
-      remainder -= getQuantity(index);
-      int lastIndex = --levelCount;
-      storeLevel(context, index, getQuantity(lastIndex), getPrice(lastIndex));
-      storeChunk(context, lastIndex);
+    if (quantity == 0) {
+      return;
     }
+    int index = findLevel(quantity, price);
+    if (index == levelCount) {
+      throw new IllegalStateException(
+          "instrument=%d has no open order with quantity=%d and price=%d"
+              .formatted(instrument, quantity, price));
+    }
+    if (getQuantity(index) != quantity) {
+      storeLevel(context, index, getQuantity(index) - quantity, price);
+      return;
+    }
+    int lastIndex = --levelCount;
+    storeLevel(context, index, getQuantity(lastIndex), getPrice(lastIndex));
+    storeChunk(context, lastIndex);
   }
 
   /** Returns {@link #levelCount} if there is no such level on the side of {@code quantity}. */

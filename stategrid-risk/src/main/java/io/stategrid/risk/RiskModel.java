@@ -58,8 +58,9 @@ public final class RiskModel {
           "risk.set_halted", 1, HaltArguments.class, RiskResult.class, LimitProcessors::setHalted);
 
   /**
-   * Makes a book reject reservations as {@link RiskStatus#UNRECONCILED}, until each session that
-   * has suspended it has resumed it. It changes no halt. Safe to repeat.
+   * Makes a book reject reservations as {@link RiskStatus#UNRECONCILED}, by suspending one of its
+   * sources; or removes that source without a statement. It needs no limit, and changes no halt.
+   * Safe to repeat.
    */
   public static final Processor<SuspensionArguments, RiskResult> SET_SUSPENDED =
       Processor.of(
@@ -199,10 +200,14 @@ public final class RiskModel {
   public static final Processor<BookLoad, LoadResult> LOAD_BOOK =
       Processor.of("risk.load_book", 1, BookLoad.class, LoadResult.class, ImportFence::loadBook);
 
+  static final Processor<SourceStep, SourceState> CHANGE_SOURCE =
+      Processor.of(
+          "risk.change_source", 1, SourceStep.class, SourceState.class, SourceProcessor::applyStep);
+
   private final Processor<FillArguments, RiskResult> fillProcessor;
   private final Processor<TradeArguments, RiskResult> tradeProcessor;
   private final Processor<TradeArguments, RiskResult> bustProcessor;
-  private final Processor<ReportArguments, ReportResult> reportProcessor;
+  private final Processor<OrderReport, ReportOutcome> reportProcessor;
   private final List<Table<?>> tables;
 
   /** Creates a model that remembers execution ids for 7 days. */
@@ -214,7 +219,10 @@ public final class RiskModel {
   public RiskModel(Duration executionRetention) {
     PositionProcessors positions = new PositionProcessors(executionRetention);
     TradeProcessors trades = new TradeProcessors(executionRetention);
-    ReportProcessor reports = new ReportProcessor(executionRetention, trades.getTradeTable());
+    StoredExecutions stored = new StoredExecutions(trades.getTradeTable(), executionRetention);
+    ReportProcessor reports =
+        new ReportProcessor(
+            new ReportedExecutions(trades.getTradeTable(), executionRetention, stored));
     fillProcessor =
         Processor.of("risk.fill", 2, FillArguments.class, RiskResult.class, positions::applyFill);
     tradeProcessor =
@@ -223,7 +231,7 @@ public final class RiskModel {
         Processor.of("risk.bust", 2, TradeArguments.class, RiskResult.class, trades::applyBust);
     reportProcessor =
         Processor.of(
-            "risk.report", 2, ReportArguments.class, ReportResult.class, reports::applyReport);
+            "risk.order_report", 1, OrderReport.class, ReportOutcome.class, reports::applyReport);
     tables =
         List.of(
             Position.TABLE,
@@ -237,16 +245,15 @@ public final class RiskModel {
             PriceLevels.TABLE,
             BookValuation.TABLE,
             SpreadLegs.TABLE,
-            ForeignLegs.TABLE,
-            ReportCopies.TABLE,
-            VenueSession.TABLE,
-            VenueSession.Book.TABLE,
+            BookSource.TABLE,
+            ImportCutoff.TABLE,
+            BookSources.Lease.TABLE,
             ImportState.TABLE,
             ImportFence.TABLE,
             LimitProcessors.AMOUNT_TABLE,
             positions.getExecutionTable(),
             trades.getTradeTable(),
-            reports.getReportTable());
+            stored.getReportTable());
   }
 
   /** Returns the processor that adds a quantity to an existing position, once per execution id. */
@@ -272,17 +279,23 @@ public final class RiskModel {
     return bustProcessor;
   }
 
-  /**
-   * Returns the processor that applies a venue's report once: it books the trade, the bust or the
-   * correction, and makes the order's reservation cover the quantity that can still be filled. The
-   * book refuses reservations while an order's booked quantity differs from the reported one.
-   */
+  /** No member registers this processor; use a {@link Reconciler}. */
   public Processor<ReportArguments, ReportResult> getReportProcessor() {
+    return Processor.of(
+        "risk.report",
+        2,
+        ReportArguments.class,
+        ReportResult.class,
+        (context, _, _) -> context.reject());
+  }
+
+  Processor<OrderReport, ReportOutcome> getOrderReportProcessor() {
     return reportProcessor;
   }
 
   /** Adds every table and processor to {@code builder}, and returns it. */
   public GridConfig.Builder registerWith(GridConfig.Builder builder) {
+    RetiredTables.TABLES.forEach(builder::addTable);
     tables.forEach(builder::addTable);
     List.of(
             MARK,
@@ -304,6 +317,7 @@ public final class RiskModel {
             ADVANCE_IMPORT,
             CLAIM_BOOK,
             LOAD_BOOK,
+            CHANGE_SOURCE,
             fillProcessor,
             tradeProcessor,
             bustProcessor,

@@ -27,8 +27,8 @@ public enum RiskStatus {
    */
   NO_VALID_MARK,
   /**
-   * The booked quantity of one of the book's orders differs from its venue's, or the book has a
-   * {@link BookSuspension}.
+   * The book is not known to match its venues: it has a {@link BookSuspension}, an expired lease or
+   * an order with unbooked fills, or awaits its reconciliation after an upgrade or a loss.
    */
   UNRECONCILED,
   /** A release is greater than the limit counter, so it has been applied before. */
@@ -37,6 +37,10 @@ public enum RiskStatus {
   ORDER_CLOSED,
   /** The execution id was booked with another quantity. This trade is not booked. */
   EXECUTION_ID_REUSED,
-  /** A rejection names an order that its venue has accepted. The order stays reserved. */
-  ORDER_WORKING
+  /** A rejection or a close names an order that its venue has accepted. It stays reserved. */
+  ORDER_WORKING,
+  /** The execution id or the order id is a FIX gateway's, which alone books it. */
+  GATEWAY_ID,
+  /** The source has been suspended, or has begun another statement, since this one. */
+  STALE_STATEMENT
 }

@@ -5,7 +5,6 @@ import static io.stategrid.risk.OrderState.MISSING_LEG_COUNT;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
-import io.stategrid.Value;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -41,41 +40,38 @@ final class SpreadLegs {
       Table.ofReplicasOnly("risk.spread_legs", Spread.class, OrderState.CLOSED_RETENTION);
 
   private static final int LEG_LENGTH = 3 * Long.BYTES + Integer.BYTES + 1;
-  private static final Spread EMPTY_SPREAD = new Spread(0, 0, 0, 0, false, new byte[0]);
 
   private SpreadLegs() {}
 
-  static void addTrade(
-      ProcessorContext context, Row<OrderState> order, Value<ReportArguments> report) {
-    boolean isLeg = report.getBoolean(ReportArguments.LEG);
-    if (!(isLeg || report.getBoolean(ReportArguments.SUMMARY))
-        || report.getEnum(ReportArguments.TYPE) != ReportType.TRADE) {
+  static void addTrade(ProcessorContext context, Row<OrderState> order, OrderReport report) {
+    if (!(report.leg() || report.isSummary())
+        || report.type() != ReportType.TRADE
+        || order.getInt(OrderState.SIDE) == 0) {
       return;
     }
-    if (!order.getBoolean(OrderState.RESERVED)) {
-      ForeignLegs.addTrade(context, order, report.get());
-      return;
-    }
-    Row<Spread> row = StringKeys.getRow(context, TABLE, report, ReportArguments.ORDER_ID);
-    int missingCount = order.getInt(MISSING_LEG_COUNT);
-    if (missingCount != 0 && !row.exists()) {
-      // Format version 2 stored only a count of reports.
-      missingCount += isLeg ? -1 : report.getInt(ReportArguments.LEG_COUNT);
-    } else {
-      Spread spread = row.exists() ? row.get() : EMPTY_SPREAD;
-      boolean isAccepted = spread.incomplete() && missingCount == 0;
-      missingCount = storeTrade(row, isAccepted ? EMPTY_SPREAD : spread, report.get());
-    }
+    Row<Spread> row = context.getRow(TABLE, report.orderId());
+    int missingCount = storeTrade(row, row.get(), report);
     long quantity =
         Math.addExact(
-            order.getLong(OrderState.SUMMARY_QUANTITY),
-            isLeg ? 0 : report.getLong(ReportArguments.TRADE_QUANTITY));
+            order.getLong(OrderState.SUMMARY_QUANTITY), report.leg() ? 0 : report.tradeQuantity());
     order.setInt(MISSING_LEG_COUNT, missingCount);
     order.setLong(OrderState.SUMMARY_QUANTITY, missingCount > 0 ? quantity : 0);
+    order.setBoolean(OrderState.COUNTED, false); // A statement need not list the summaries.
+  }
+
+  /** Stops waiting for the legs of earlier summaries. */
+  static void releaseSummaries(
+      ProcessorContext context, CharSequence orderId, Row<OrderState> order) {
+    order.setInt(MISSING_LEG_COUNT, 0);
+    order.setLong(OrderState.SUMMARY_QUANTITY, 0);
+    Row<Spread> row = context.getRow(TABLE, orderId);
+    if (row.exists()) {
+      row.delete();
+    }
   }
 
   /** Returns the number of incomplete legs. */
-  private static int storeTrade(Row<Spread> row, Spread spread, ReportArguments trade) {
+  private static int storeTrade(Row<Spread> row, Spread spread, OrderReport trade) {
     Map<LegKey, Leg> legs = decodeLegs(spread.legs());
     if (trade.leg()) {
       legs.merge(

@@ -5,13 +5,25 @@ import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.Value;
+import java.util.regex.Pattern;
 
 /** Builds string keys without allocating. Each call overwrites the previous call's key. */
 final class StringKeys {
   // Several grids in one JVM run the same processors, each on its own thread.
   private static final ThreadLocal<StringBuilder> KEY = ThreadLocal.withInitial(StringBuilder::new);
 
+  private static final Pattern SESSION_PREFIX = Pattern.compile("FIXT?\\.[0-9]\\.[0-9]:");
+
   private StringKeys() {}
+
+  /** Returns whether {@code id} starts with a FIX session's name. Other ids allocate nothing. */
+  static boolean isGatewayId(CharSequence id) {
+    return id.length() > 2
+        && id.charAt(0) == 'F'
+        && id.charAt(1) == 'I'
+        && id.charAt(2) == 'X'
+        && SESSION_PREFIX.matcher(id).lookingAt();
+  }
 
   static <T, A> Row<T> getRow(
       ProcessorContext context, Table<T> table, Value<A> arguments, BytesField<A> keyField) {

@@ -1,6 +1,7 @@
 package io.stategrid.risk;
 
 import io.stategrid.BooleanField;
+import io.stategrid.BytesField;
 import io.stategrid.IntField;
 import io.stategrid.LongField;
 import io.stategrid.ProcessorContext;
@@ -18,10 +19,15 @@ final class TradeProcessors {
    * StringKeys#appendLeg} extends for each leg but the first.
    *
    * @param hasLegs whether further legs share the execution id
-   * @param reportHash identifies the report processor's row of this trade; 0 if it has none
-   * @param uncounted whether the trade processor booked it without an order
-   * @param orderHash identifies the order for which the trade processor booked it, or is 0
-   * @param sequence the book's update counter when it was booked, or 0
+   * @param reportHash unused
+   * @param uncounted unused
+   * @param orderHash the low bits of a reported trade's {@link OrderReport#venueOrderId}
+   * @param sequence unused
+   * @param timeMs the venue's time of the execution; 0 unless a source has reported it
+   * @param reportedQuantity the signed quantity of that report
+   * @param amendmentTimeMs the venue's time of the newest bust or correction, or 0
+   * @param statementId the source's statement id at a live trade, until a statement lists it
+   * @param tradeId for a correction, the venue's id of its trade
    */
   record Trade(
       long instrument,
@@ -32,17 +38,24 @@ final class TradeProcessors {
       int reportHash,
       boolean uncounted,
       int orderHash,
-      long sequence) {}
+      long sequence,
+      long timeMs,
+      long reportedQuantity,
+      long amendmentTimeMs,
+      long statementId,
+      String tradeId) {}
 
   private static final Schema<Trade> SCHEMA = Schema.of(Trade.class);
   static final LongField<Trade> INSTRUMENT = SCHEMA.getLongField("instrument");
   static final LongField<Trade> QUANTITY = SCHEMA.getLongField("quantity");
   static final BooleanField<Trade> BOOKED = SCHEMA.getBooleanField("booked");
   static final BooleanField<Trade> BUSTED = SCHEMA.getBooleanField("busted");
-  static final BooleanField<Trade> UNCOUNTED = SCHEMA.getBooleanField("uncounted");
-  static final IntField<Trade> REPORT_HASH = SCHEMA.getIntField("reportHash");
+  static final LongField<Trade> TIME_MS = SCHEMA.getLongField("timeMs");
+  static final LongField<Trade> REPORTED_QUANTITY = SCHEMA.getLongField("reportedQuantity");
+  static final LongField<Trade> AMENDMENT_TIME_MS = SCHEMA.getLongField("amendmentTimeMs");
+  static final LongField<Trade> STATEMENT_ID = SCHEMA.getLongField("statementId");
   static final IntField<Trade> ORDER_HASH = SCHEMA.getIntField("orderHash");
-  static final LongField<Trade> SEQUENCE = SCHEMA.getLongField("sequence");
+  static final BytesField<Trade> TRADE_ID = SCHEMA.getBytesField("tradeId");
   private static final BooleanField<Trade> HAS_LEGS = SCHEMA.getBooleanField("hasLegs");
 
   /** For a processor that does not know the retention: any declared one is at least this long. */
@@ -64,10 +77,12 @@ final class TradeProcessors {
 
   void applyTrade(
       ProcessorContext context, Value<TradeArguments> arguments, Value<RiskResult> result) {
+    if (rejectGatewayId(context, arguments, result)) {
+      return;
+    }
     long instrument = arguments.getLong(TradeArguments.INSTRUMENT);
     long quantity = arguments.getLong(TradeArguments.QUANTITY);
     Row<Trade> trade = getLeg(context, arguments, quantity);
-    ReportMigration.migrateTrade(context, arguments, trade);
     Row<Position> position = context.getRow(Position.TABLE, instrument);
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
@@ -80,23 +95,11 @@ final class TradeProcessors {
     } else {
       long sequence = BookRows.getSequence(exposure, limit) + 1;
       addToOrder(context, arguments, instrument, quantity, false, sequence);
-      long tradeSequence = UnmatchedTrades.claimTrade(context, arguments, sequence);
-      if (tradeSequence == sequence) {
-        PositionRows.addTrade(
-            context, position, quantity, arguments.getLong(TradeArguments.PRICE), sequence);
-      } else {
-        BookRows.writeExposure(exposure, exposure.getLong(BookExposure.EXPOSURE), sequence);
-      }
+      PositionRows.addTrade(
+          context, position, quantity, arguments.getLong(TradeArguments.PRICE), sequence);
       trade.setLong(INSTRUMENT, instrument);
       trade.setLong(QUANTITY, quantity);
       trade.setBoolean(BOOKED, true);
-      trade.setBoolean(UNCOUNTED, arguments.getLength(TradeArguments.ORDER_ID) == 0);
-      trade.setInt(
-          ORDER_HASH,
-          trade.getBoolean(UNCOUNTED)
-              ? 0
-              : TradeMirror.computeHash(StringKeys.copyKey(arguments, TradeArguments.ORDER_ID)));
-      trade.setLong(SEQUENCE, tradeSequence);
     }
     BookRows.reportPosition(position, result);
     BookRows.finishUpdate(context, status, exposure, limit, result);
@@ -108,13 +111,15 @@ final class TradeProcessors {
    */
   void applyBust(
       ProcessorContext context, Value<TradeArguments> arguments, Value<RiskResult> result) {
+    if (rejectGatewayId(context, arguments, result)) {
+      return;
+    }
     Row<Trade> trade = getBustedLeg(context, arguments);
     if (trade == null) {
       BookRows.finishLimitUpdate(
           context, RiskStatus.UNKNOWN_TRADE, BookRows.getLimitRow(context), result);
       return;
     }
-    ReportMigration.migrateTrade(context, arguments, trade);
     long instrument =
         trade.exists() ? trade.getLong(INSTRUMENT) : arguments.getLong(TradeArguments.INSTRUMENT);
     long quantity =
@@ -129,12 +134,10 @@ final class TradeProcessors {
       status = RiskStatus.UNKNOWN_TRADE;
     } else {
       long sequence = BookRows.getSequence(exposure, limit) + 1;
-      long bookedQuantity =
-          ReportCopies.replaceQuantity(context, instrument, trade.getLong(SEQUENCE), quantity, 0);
       PositionRows.addTrade(
           context,
           position,
-          Math.negateExact(bookedQuantity),
+          Math.negateExact(quantity),
           arguments.getLong(TradeArguments.PRICE),
           sequence);
       addToOrder(context, arguments, instrument, quantity, true, sequence);
@@ -144,6 +147,19 @@ final class TradeProcessors {
     }
     BookRows.reportPosition(position, result);
     BookRows.finishUpdate(context, status, exposure, limit, result);
+  }
+
+  /** A gateway is the only writer of its executions, so a second one could book them twice. */
+  private static boolean rejectGatewayId(
+      ProcessorContext context, Value<TradeArguments> arguments, Value<RiskResult> result) {
+    boolean isGatewayId =
+        StringKeys.isGatewayId(StringKeys.copyKey(arguments, TradeArguments.EXECUTION_ID))
+            || StringKeys.isGatewayId(StringKeys.copyKey(arguments, TradeArguments.ORDER_ID));
+    if (isGatewayId) {
+      BookRows.finishLimitUpdate(
+          context, RiskStatus.GATEWAY_ID, BookRows.getLimitRow(context), result);
+    }
+    return isGatewayId;
   }
 
   private Row<Trade> getLeg(

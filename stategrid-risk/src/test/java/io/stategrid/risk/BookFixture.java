@@ -3,6 +3,8 @@ package io.stategrid.risk;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.Processor;
+import java.time.Duration;
+import java.util.stream.Stream;
 
 /** An empty book with limit 1000, and its updates. */
 abstract class BookFixture {
@@ -11,7 +13,12 @@ abstract class BookFixture {
   static final long OTHER_INSTRUMENT = 8;
   static final long LIMIT = 1000;
 
+  static final String SOURCE = "FIX.4.4:GATEWAY->VENUE";
+  static final String TRADE_DATE = "20270115";
+  static final long BOOK = 1;
+
   final InMemoryBook book = new InMemoryBook();
+  final Reconciler reconciler = createReconciler(SOURCE);
 
   BookFixture() {
     book.update(RiskModel.CREATE_BOOK, new AmountArguments(LIMIT));
@@ -57,30 +64,75 @@ abstract class BookFixture {
         new TradeArguments(INSTRUMENT, quantity, price, executionId, orderId));
   }
 
-  /** Applies a status reply or the first trade of order "a", whose price is also the trade's. */
-  void reportOrder(
-      ReportType type, boolean isBuy, long price, long filledQuantity, long leavesQuantity) {
-    ReportArguments report =
-        new ReportArguments(
-            type,
-            INSTRUMENT,
-            isBuy,
-            false,
-            filledQuantity,
-            price,
-            0,
-            price,
-            ReportArguments.UNREPORTED,
-            filledQuantity,
-            leavesQuantity,
-            "a",
-            type == ReportType.TRADE ? "report" : "",
-            "",
-            "",
-            "",
-            false,
-            0);
-    assertEquals(RiskStatus.APPLIED, book.update(MODEL.getReportProcessor(), report).status());
+  final Reconciler createReconciler(String source) {
+    return new Reconciler(book.createGrid(() -> {}), MODEL, source);
+  }
+
+  /** Describes a buy at price 1, a millisecond after the previous event. */
+  OrderReport.Builder createReport(ReportType type, String orderId) {
+    book.advanceTime(Duration.ofMillis(1));
+    return OrderReport.builder(type, INSTRUMENT, true)
+        .setOrder(SOURCE + "/" + orderId)
+        .setVenueOrderId(orderId)
+        .setOrderPrice(1)
+        .setTimeMs(book.getWallTimeMs());
+  }
+
+  OrderReport createStatus(String orderId, long cumulativeQuantity, long leavesQuantity) {
+    return createReport(ReportType.STATUS, orderId)
+        .setTotals(cumulativeQuantity, leavesQuantity)
+        .build();
+  }
+
+  OrderReport createTrade(String orderId, String executionId, long quantity) {
+    return createReport(ReportType.TRADE, orderId)
+        .setExecution(TRADE_DATE, executionId, quantity, 1)
+        .build();
+  }
+
+  /** Amends a trade of order "a". */
+  OrderReport createAmendment(
+      ReportType type, String executionId, String referenceId, long quantity) {
+    return createReport(type, "a")
+        .setExecution(TRADE_DATE, executionId, quantity, 1)
+        .setReferenceId(referenceId)
+        .build();
+  }
+
+  ReportOutcome applyReport(OrderReport report) {
+    return reconciler.applyReport(BOOK, report);
+  }
+
+  ReportOutcome applyReport(OrderReport report, long cumulativeQuantity, long leavesQuantity) {
+    return applyReport(report.toBuilder().setTotals(cumulativeQuantity, leavesQuantity).build());
+  }
+
+  Statement createStatement(OrderReport... entries) {
+    return new Statement(
+        book.getWallTimeMs(),
+        Stream.of(entries).filter(entry -> !entry.isExecution()).toList(),
+        Stream.of(entries).filter(OrderReport::isExecution).toList());
+  }
+
+  StatementResult applyStatement(OrderReport... entries) {
+    return reconciler.applyStatement(
+        BOOK, reconciler.beginStatement(BOOK), createStatement(entries));
+  }
+
+  void reconcileBook(OrderReport... entries) {
+    StatementResult result = applyStatement(entries);
+    assertEquals(RiskStatus.APPLIED, result.status(), result.detail());
+  }
+
+  RiskStatus confirmBook(boolean hasOrders) {
+    return Reconciler.confirmBook(book.createGrid(() -> {}), BOOK, hasOrders).status();
+  }
+
+  /** Asserts the greatest amount that the book grants, and reserves nothing. */
+  void assertHeadroom(long expectedAmount) {
+    assertEquals(RiskStatus.LIMIT_EXCEEDED, reserveAmount(expectedAmount + 1));
+    assertEquals(RiskStatus.APPLIED, reserveAmount(expectedAmount));
+    reserveAmount(-expectedAmount);
   }
 
   BookLimit getLimit() {

@@ -1,9 +1,15 @@
 package io.stategrid.risk;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.Grid;
+import io.stategrid.Limits;
+import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
+import io.stategrid.UpdateResult;
 import io.stategrid.Value;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -12,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Runs processors on the rows of one routing key, and keeps their writes unless they fail. */
@@ -25,6 +32,7 @@ final class InMemoryBook implements ProcessorContext {
   private boolean isRejected;
   private int listedRowCount;
   private long lastRebootTimeMs = Long.MIN_VALUE;
+  private long lossEpoch;
   private long timeMs = 1_800_000_000_000L;
 
   <A, R> R update(Processor<A, R> processor, A arguments) {
@@ -37,9 +45,44 @@ final class InMemoryBook implements ProcessorContext {
     listedRowCount = 0;
     processor.getFunction().process(this, argumentValue, result);
     if (!isRejected) {
+      int length =
+          writtenRows.entrySet().stream()
+              .mapToInt(entry ->
+                  7
+                      + Math.max(8, entry.getKey().key().toString().length())
+                      + measureRow(entry.getValue()))
+              .sum();
+      assertTrue(length <= Limits.MAX_UPDATE_LENGTH, "length=" + length);
       writtenRows.forEach((key, row) -> storeRecord(key, row.exists() ? row.get() : null));
     }
     return result.get();
+  }
+
+  /** Returns a grid whose updates run on this book after {@code interceptor}, which may throw. */
+  @SuppressWarnings("unchecked") // The caller passes the processor's own arguments.
+  Grid createGrid(Runnable interceptor) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          interceptor.run();
+          Object value = update((Processor<Object, Object>) arguments[0], arguments[2]);
+          UpdateResult<Object> result =
+              new UpdateResult<>(isRejected ? Outcome.REJECTED : Outcome.APPLIED, value, 0, null);
+          return method.getName().equals("update")
+              ? result
+              : CompletableFuture.completedFuture(result);
+        };
+    return (Grid)
+        Proxy.newProxyInstance(Grid.class.getClassLoader(), new Class<?>[] {Grid.class}, handler);
+  }
+
+  /** Returns an action that accepts the loss of every later update. */
+  Runnable createBackup() {
+    Map<RowKey, Object> backup = Map.copyOf(records);
+    return () -> {
+      records.clear();
+      records.putAll(backup);
+      lossEpoch++;
+    };
   }
 
   /** Returns the committed record, or null. */
@@ -145,6 +188,14 @@ final class InMemoryBook implements ProcessorContext {
     isRejected = true;
   }
 
+  /** Returns an upper bound of the encoded length of a row whose strings are short. */
+  private static int measureRow(Row<?> row) {
+    if (!row.exists()) {
+      return 0;
+    }
+    return row.get() instanceof PriceLevels.Chunk chunk ? 8 + chunk.levels().length : 300;
+  }
+
   private void storeRecord(RowKey key, Object record) {
     records.compute(key, (_, _) -> record);
     writeTimesMs.put(key, timeMs);
@@ -162,6 +213,8 @@ final class InMemoryBook implements ProcessorContext {
     Row<T> row = table.newRow();
     if (key instanceof Long number) {
       row.setKey(number);
+    } else {
+      row.setKey((String) key);
     }
     if (record != null) {
       row.set(table.getSchema().getRecordType().cast(record));

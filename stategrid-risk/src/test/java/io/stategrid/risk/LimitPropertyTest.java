@@ -53,7 +53,7 @@ class LimitPropertyTest {
     }
   }
 
-  private record Fill(Order order, long quantity, ReportArguments report) {}
+  private record Fill(Order order, long quantity, OrderReport report) {}
 
   private static final class Venue extends BookFixture {
     private final Random random;
@@ -64,7 +64,7 @@ class LimitPropertyTest {
     private final boolean[] isPriced = new boolean[quantities.length];
     private final List<Order> orders = new ArrayList<>();
     private final List<Fill> fills = new ArrayList<>();
-    private final List<ReportArguments> reports = new ArrayList<>();
+    private final List<OrderReport> reports = new ArrayList<>();
     private long hour;
     private long used;
     private int idCount;
@@ -76,6 +76,9 @@ class LimitPropertyTest {
     Venue(long seed, boolean hasMovingMarks) {
       random = new Random(seed);
       this.hasMovingMarks = hasMovingMarks;
+      reconciler.beginStatement(BOOK);
+      // A statement from a file starts no lease, which the steps of several hours would end.
+      reconciler.applyPastStatement(BOOK, book.getWallTimeMs(), List.of(), List.of());
       if (!hasMovingMarks) {
         publishMark(0, 7);
         publishMark(1, 30);
@@ -118,7 +121,8 @@ class LimitPropertyTest {
     private void submitOrder() {
       int instrument = random.nextInt(marks.length);
       long quantity = random.nextLong(1, 40) * (random.nextBoolean() ? 1 : -1);
-      Order order = new Order("order" + ++idCount, instrument, quantity, random.nextInt(-10, 40));
+      Order order =
+          new Order(SOURCE + "/" + ++idCount, instrument, quantity, random.nextInt(-10, 40));
       RiskStatus status =
           updateBook(
               RiskModel.RESERVE_ORDER,
@@ -208,7 +212,7 @@ class LimitPropertyTest {
       Fill fill = fills.getLast();
       fills.clear();
       changeFilledQuantity(fill.order, -fill.quantity);
-      sendReport(ReportType.BUST, fill.order, fill.quantity, fill.report.reportId());
+      sendReport(ReportType.BUST, fill.order, fill.quantity, fill.report.executionId());
     }
 
     private void changeFilledQuantity(Order order, long quantity) {
@@ -231,36 +235,26 @@ class LimitPropertyTest {
 
     private void resendReport() {
       if (!reports.isEmpty()) {
-        ReportArguments report = reports.get(random.nextInt(reports.size()));
-        assertEquals(
-            RiskStatus.DUPLICATE, book.update(MODEL.getReportProcessor(), report).status());
+        OrderReport report = reports.get(random.nextInt(reports.size()));
+        assertEquals(RiskStatus.DUPLICATE, applyReport(report).status());
       }
     }
 
-    private ReportArguments sendReport(
+    private OrderReport sendReport(
         ReportType type, Order order, long quantity, String referenceId) {
-      ReportArguments report =
-          new ReportArguments(
-              type,
-              order.instrument,
-              order.side > 0,
-              false,
-              quantity,
-              random.nextInt(-100, 400),
-              0,
-              order.price,
-              ReportArguments.UNREPORTED,
-              order.filledQuantity,
-              order.leavesQuantity,
-              order.id,
-              "report" + ++idCount,
-              referenceId,
-              "",
-              "",
-              false,
-              0);
-      assertEquals(RiskStatus.APPLIED, book.update(MODEL.getReportProcessor(), report).status());
-      reports.add(report);
+      OrderReport report =
+          OrderReport.builder(type, order.instrument, order.side > 0)
+              .setOrder(order.id)
+              .setOrderPrice(order.price)
+              .setTotals(order.filledQuantity, order.leavesQuantity)
+              .setExecution(TRADE_DATE, "report" + ++idCount, quantity, random.nextInt(-100, 400))
+              .setReferenceId(referenceId)
+              .setTimeMs(book.getWallTimeMs() + idCount)
+              .build();
+      assertEquals(RiskStatus.APPLIED, applyReport(report).status());
+      if (report.isExecution()) {
+        reports.add(report);
+      }
       return report;
     }
   }

@@ -5,8 +5,6 @@ import static io.stategrid.risk.RiskStatus.LIMIT_EXCEEDED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +16,7 @@ class MarkEffectTest extends BookFixture {
   void fillKeepsImportedMarkThatIncludesMultiplier() {
     importPosition(9, 2 * 50);
     assertEquals(APPLIED, reserveOrder("a", -1, 2));
-    reportOrder(ReportType.TRADE, false, 2, 1, 0);
+    applyTrade("x", "a", -1, 2);
     assertEquals(800, getExposure());
     assertEquals(LIMIT_EXCEEDED, reserveOrder("b", 3, 2));
     assertEquals(APPLIED, reserveOrder("b", 2, 2));
@@ -53,27 +51,11 @@ class MarkEffectTest extends BookFixture {
   void reservationCoversFillsAtUnreportedHigherPrice(int side) {
     importPosition(0, 5);
     assertEquals(APPLIED, reserveOrder("a", side * 100L, 5));
-    reportOrder(ReportType.TRADE, side > 0, 9, 1, 99);
+    applyTrade("w", "a", side, 9);
     assertEquals(APPLIED, reserveOrder("b", side * 100L, 5));
     applyTrade("x", "a", side * 99L, 9);
     applyTrade("y", "b", side * 100L, 9);
     assertEquals(side * LIMIT, getExposure());
-  }
-
-  /** Format 4 kept orders with one reserved price apart by their limit prices. */
-  @Test
-  void releasesStoredLevelsWithEqualPrice() {
-    applyMark(10, 1);
-    reserveOrder("a", 3, 10);
-    reserveOrder("b", 5, 11);
-    ByteBuffer levels = ByteBuffer.allocate(48).order(ByteOrder.LITTLE_ENDIAN);
-    levels.asLongBuffer().put(new long[] {3, 10, 8, 5, 10, 9});
-    book.putRecord(PriceLevels.TABLE, INSTRUMENT + "/0", new PriceLevels.Chunk(levels.array()));
-    book.putRecord(OpenOrder.TABLE, "b", new OpenOrder(INSTRUMENT, 5, 10));
-    closeOrder("b");
-    assertOpenAmounts(30, 0);
-    closeOrder("a");
-    assertOpenAmounts(0, 0);
   }
 
   @Test
@@ -112,8 +94,7 @@ class MarkEffectTest extends BookFixture {
   void keepsReservedPriceAfterMispricedTrade() {
     applyMark(10, 1);
     reserveOrder("a", -50, 10);
-    reportOrder(ReportType.TRADE, false, 100, 1, 49);
-    reportOrder(ReportType.STATUS, false, 10, 1, 49);
+    applyTrade("x", "a", -1, 100);
     assertOpenAmounts(0, 490);
   }
 

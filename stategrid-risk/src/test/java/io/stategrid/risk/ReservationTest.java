@@ -101,6 +101,7 @@ class ReservationTest extends BookFixture {
   @Test
   void storedOrderReleasesExactlyWhatItReserved() {
     storeOrderWithoutState("stored", -100, 2);
+    confirmBook(false);
     assertEquals(LIMIT_EXCEEDED, reserveAmount(801));
     applyMark(5, 1);
     reserveOrder("new", -10, 1);

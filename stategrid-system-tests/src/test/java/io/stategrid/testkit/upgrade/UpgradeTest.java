@@ -21,8 +21,7 @@ import io.stategrid.risk.ImportState;
 import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.Position;
-import io.stategrid.risk.ReportArguments;
-import io.stategrid.risk.ReportType;
+import io.stategrid.risk.Reconciler;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskResult;
 import io.stategrid.risk.RiskStatus;
@@ -151,34 +150,18 @@ class UpgradeTest {
       assertStatus(RiskStatus.DUPLICATE, grid, model.getTradeProcessor(), book, busted);
       assertStatus(RiskStatus.DUPLICATE, grid, model.getBustProcessor(), book, busted);
       assertStatus(RiskStatus.DUPLICATE, grid, model.getFillProcessor(), book, fill);
-      ReportArguments resend =
-          new ReportArguments(
-              ReportType.TRADE,
-              instrument,
-              quantity > 0,
-              false,
-              40,
-              price,
-              0,
-              price,
-              100,
-              40,
-              60,
-              trade.orderId(),
-              "resend-" + instrument,
-              "",
-              trade.executionId(),
-              "",
-              false,
-              0);
-      assertEquals(
-          RiskStatus.DUPLICATE,
-          grid.update(model.getReportProcessor(), book, resend).value().status());
     }
   }
 
   private void continueTrading(Grid grid, long book) {
     boolean isHalted = book == HALTED_BOOK;
+    assertStatus(
+        isHalted ? RiskStatus.HALTED : RiskStatus.UNRECONCILED,
+        grid,
+        RiskModel.RESERVE,
+        book,
+        new AmountArguments(1));
+    assertEquals(RiskStatus.APPLIED, Reconciler.confirmBook(grid, book, false).status());
     assertStatus(RiskStatus.APPLIED, grid, model.getTradeProcessor(), book, createNewTrade());
     assertStatus(RiskStatus.APPLIED, grid, RiskModel.CLOSE_ORDER, book, new IdArguments("order-2"));
     assertStatus(

@@ -1,0 +1,61 @@
+package io.stategrid.risk;
+
+import io.stategrid.BooleanField;
+import io.stategrid.LongField;
+import io.stategrid.Schema;
+import io.stategrid.Table;
+
+/**
+ * The only writer of some of a book's orders and executions. The row key is its name.
+ *
+ * @param suspended whether the book may differ from the source's venue
+ * @param statementId rises with each suspension, each new statement and each new cutoff
+ * @param begun whether {@code statementId} belongs to a statement
+ * @param writerId the process whose live reports are in order
+ * @param cursorMs the {@link Statement#cursorMs} of the last complete statement, or 0
+ * @param cutoffMs the book's cutoff when this row was last checked
+ * @param cutoffStatementId the {@code statementId} at which that cutoff took effect
+ * @param lossEpoch the partition's loss epoch when this row was last checked
+ * @param leaseExpiryMs the partition time at which the source counts as suspended
+ * @param createTimeMs the wall time of the source's registration
+ * @param upgraded whether an earlier release may have booked or imported its executions
+ * @param suspendTimeMs the wall time of the last event after which a report may be missing
+ * @param fileTimeMs the time of the current statement if it is from a file, and otherwise 0
+ * @param unlistedCount the number of live trades that no statement has listed
+ * @param dueCount the number of those that precede the current statement
+ */
+record BookSource(
+    boolean suspended,
+    long statementId,
+    boolean begun,
+    long writerId,
+    long cursorMs,
+    long cutoffMs,
+    long cutoffStatementId,
+    long lossEpoch,
+    long leaseExpiryMs,
+    long createTimeMs,
+    boolean upgraded,
+    long suspendTimeMs,
+    long fileTimeMs,
+    long unlistedCount,
+    long dueCount) {
+  static final Table<BookSource> TABLE = Table.ofReplicasOnly("risk.sources", BookSource.class);
+
+  private static final Schema<BookSource> SCHEMA = TABLE.getSchema();
+  static final BooleanField<BookSource> SUSPENDED = SCHEMA.getBooleanField("suspended");
+  static final LongField<BookSource> STATEMENT_ID = SCHEMA.getLongField("statementId");
+  static final BooleanField<BookSource> BEGUN = SCHEMA.getBooleanField("begun");
+  static final LongField<BookSource> WRITER_ID = SCHEMA.getLongField("writerId");
+  static final LongField<BookSource> CURSOR_MS = SCHEMA.getLongField("cursorMs");
+  static final LongField<BookSource> CUTOFF_MS = SCHEMA.getLongField("cutoffMs");
+  static final LongField<BookSource> CUTOFF_STATEMENT_ID = SCHEMA.getLongField("cutoffStatementId");
+  static final LongField<BookSource> LOSS_EPOCH = SCHEMA.getLongField("lossEpoch");
+  static final LongField<BookSource> LEASE_EXPIRY_MS = SCHEMA.getLongField("leaseExpiryMs");
+  static final LongField<BookSource> CREATE_TIME_MS = SCHEMA.getLongField("createTimeMs");
+  static final BooleanField<BookSource> UPGRADED = SCHEMA.getBooleanField("upgraded");
+  static final LongField<BookSource> SUSPEND_TIME_MS = SCHEMA.getLongField("suspendTimeMs");
+  static final LongField<BookSource> FILE_TIME_MS = SCHEMA.getLongField("fileTimeMs");
+  static final LongField<BookSource> UNLISTED_COUNT = SCHEMA.getLongField("unlistedCount");
+  static final LongField<BookSource> DUE_COUNT = SCHEMA.getLongField("dueCount");
+}

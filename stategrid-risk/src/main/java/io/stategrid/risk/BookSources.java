@@ -1,0 +1,225 @@
+package io.stategrid.risk;
+
+import static io.stategrid.risk.BookSource.CUTOFF_MS;
+import static io.stategrid.risk.BookSource.LEASE_EXPIRY_MS;
+import static io.stategrid.risk.BookSource.LOSS_EPOCH;
+import static io.stategrid.risk.BookSource.STATEMENT_ID;
+import static io.stategrid.risk.BookSource.SUSPENDED;
+import static io.stategrid.risk.BookSource.SUSPEND_TIME_MS;
+
+import io.stategrid.LongField;
+import io.stategrid.ProcessorContext;
+import io.stategrid.Row;
+import io.stategrid.Table;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Registers, suspends and resumes the sources of a book. */
+final class BookSources {
+  /**
+   * Lets a reservation check all sources with one lookup, because neither the end of a lease nor an
+   * accepted loss writes a row.
+   *
+   * @param expiryMs the earliest {@link BookSource#leaseExpiryMs}
+   * @param lossEpoch the {@link BookSource#lossEpoch} of every source
+   */
+  record Lease(long expiryMs, long lossEpoch) {
+    static final Table<Lease> TABLE = Table.ofReplicasOnly("risk.source_leases", Lease.class);
+    static final LongField<Lease> EXPIRY_MS = TABLE.getSchema().getLongField("expiryMs");
+    static final LongField<Lease> EPOCH = TABLE.getSchema().getLongField("lossEpoch");
+    static final long KEY = 0;
+  }
+
+  private BookSources() {}
+
+  static boolean hasValidLease(ProcessorContext context, Row<BookLimit> limit) {
+    if (!limit.getBoolean(BookLimit.HAS_SOURCES)) {
+      return true;
+    }
+    Row<Lease> lease = context.getRow(Lease.TABLE, Lease.KEY);
+    return context.getPartitionTimeMs() < lease.getLong(Lease.EXPIRY_MS)
+        && context.getLossEpoch() == lease.getLong(Lease.EPOCH);
+  }
+
+  /** Returns the source's current row. A new source is suspended. */
+  static Row<BookSource> getSource(ProcessorContext context, String name) {
+    Row<BookSource> source = context.getRow(BookSource.TABLE, name);
+    if (!source.exists()) {
+      checkName(name);
+      // f50aa4d8 stored only the names of the sessions that had suspended a book.
+      for (String storedName : getSuspension(context).get().listSessions()) {
+        registerSource(context, storedName);
+      }
+      registerSource(context, name);
+      saveSources(context);
+    } else if (refreshSource(context, source)) {
+      saveSources(context);
+    }
+    return source;
+  }
+
+  static void checkName(String name) {
+    if (!name.lines().toList().equals(List.of(name))) {
+      throw new IllegalArgumentException("source=" + name + " must be one line that is not empty");
+    }
+  }
+
+  /** Suspends the source, or removes it without a statement. */
+  static void setSuspended(ProcessorContext context, String name, boolean isSuspended) {
+    Row<BookSource> source = getSource(context, name);
+    if (isSuspended) {
+      suspendSource(context, source, context.getWallTimeMs());
+    } else {
+      source.delete();
+      saveSources(context);
+    }
+  }
+
+  /**
+   * Suspends the source, and invalidates its running statement.
+   *
+   * @param timeMs the wall time that a statement from a file must cover, or 0
+   */
+  static void suspendSource(ProcessorContext context, Row<BookSource> source, long timeMs) {
+    markSuspended(context, source, timeMs);
+    saveSources(context);
+  }
+
+  static void suspendAllSources(ProcessorContext context, long timeMs) {
+    if (context.getRow(Lease.TABLE, Lease.KEY).exists()) {
+      for (String name : listNames(context)) {
+        markSuspended(context, context.getRow(BookSource.TABLE, name), timeMs);
+      }
+      saveSources(context);
+    }
+  }
+
+  static void resumeSource(ProcessorContext context, Row<BookSource> source, boolean hasLease) {
+    source.setBoolean(SUSPENDED, false);
+    source.setLong(
+        LEASE_EXPIRY_MS,
+        hasLease
+            ? context.getPartitionTimeMs() + Reconciler.LEASE_DURATION.toMillis()
+            : Long.MAX_VALUE);
+    saveSources(context);
+  }
+
+  /**
+   * Returns {@code APPLIED} for the running statement, and {@code DUPLICATE} once it is complete.
+   */
+  static RiskStatus checkStatement(Row<BookSource> source, long statementId) {
+    if (!source.getBoolean(BookSource.BEGUN) || source.getLong(STATEMENT_ID) != statementId) {
+      return RiskStatus.STALE_STATEMENT;
+    }
+    return source.getBoolean(SUSPENDED) ? RiskStatus.APPLIED : RiskStatus.DUPLICATE;
+  }
+
+  /** Returns the names in ascending order. */
+  static List<String> listNames(ProcessorContext context) {
+    List<String> names = new ArrayList<>();
+    context.forEachRow(BookSource.TABLE, source -> names.add(source.getStringKey()));
+    names.sort(null);
+    return names;
+  }
+
+  /** Returns the longest of the sorted {@code names} that qualifies {@code orderId}, or "". */
+  static String findOwner(List<String> names, String orderId) {
+    for (String name : names.reversed()) {
+      if (hasPrefix(orderId, name)) {
+        return name;
+      }
+    }
+    return "";
+  }
+
+  static boolean hasPrefix(String orderId, String name) {
+    return orderId.startsWith(name)
+        && (orderId.startsWith("/", name.length()) || orderId.startsWith("#", name.length()));
+  }
+
+  private static void registerSource(ProcessorContext context, String name) {
+    Row<BookSource> source = context.getRow(BookSource.TABLE, name);
+    if (!source.exists()) {
+      source.setLong(BookSource.CREATE_TIME_MS, context.getWallTimeMs());
+      source.setBoolean(BookSource.UPGRADED, BookUpgrade.isUpgraded(context));
+      source.setLong(LOSS_EPOCH, context.getLossEpoch());
+      markSuspended(context, source, 0);
+    }
+  }
+
+  /** Applies a loss, an expiry and a new cutoff. Returns whether there was any. */
+  private static boolean refreshSource(ProcessorContext context, Row<BookSource> source) {
+    long statementId = source.getLong(STATEMENT_ID);
+    if (source.getLong(LOSS_EPOCH) != context.getLossEpoch()) {
+      source.setLong(LOSS_EPOCH, context.getLossEpoch());
+      markSuspended(context, source, context.getWallTimeMs());
+    }
+    long overdueMs = context.getPartitionTimeMs() - source.getLong(LEASE_EXPIRY_MS);
+    if (overdueMs >= 0) {
+      markSuspended(context, source, context.getWallTimeMs() - overdueMs);
+    }
+    long cutoffMs = ImportCutoff.getTimeMs(context);
+    if (cutoffMs < source.getLong(CUTOFF_MS)) {
+      // No statement may have listed the executions between the two cutoffs.
+      source.setLong(BookSource.CURSOR_MS, 0);
+      markSuspended(context, source, 0);
+    }
+    if (cutoffMs != source.getLong(CUTOFF_MS)) {
+      // The position file settles every earlier difference.
+      advanceStatementId(context, source);
+      source.setLong(CUTOFF_MS, cutoffMs);
+      source.setLong(BookSource.CUTOFF_STATEMENT_ID, source.getLong(STATEMENT_ID));
+      source.setLong(BookSource.UNLISTED_COUNT, 0);
+    }
+    return statementId != source.getLong(STATEMENT_ID);
+  }
+
+  private static void markSuspended(ProcessorContext context, Row<BookSource> source, long timeMs) {
+    source.setBoolean(SUSPENDED, true);
+    source.setLong(LEASE_EXPIRY_MS, Long.MAX_VALUE);
+    source.setLong(SUSPEND_TIME_MS, Math.max(source.getLong(SUSPEND_TIME_MS), timeMs));
+    advanceStatementId(context, source);
+  }
+
+  /** With the time, an id is not issued again after an accepted loss or a source's removal. */
+  private static void advanceStatementId(ProcessorContext context, Row<BookSource> source) {
+    source.setLong(
+        STATEMENT_ID,
+        Math.max(source.getLong(STATEMENT_ID) + 1, context.getPartitionTimeMs() * 1000));
+    source.setBoolean(BookSource.BEGUN, false);
+  }
+
+  /** Derives the {@link Lease}, the {@link BookSuspension} and their part of the limit row. */
+  private static void saveSources(ProcessorContext context) {
+    List<String> names = listNames(context);
+    List<String> suspendedNames = new ArrayList<>();
+    long expiryMs = Long.MAX_VALUE;
+    for (String name : names) {
+      Row<BookSource> source = context.getRow(BookSource.TABLE, name);
+      refreshSource(context, source);
+      expiryMs = Math.min(expiryMs, source.getLong(LEASE_EXPIRY_MS));
+      if (source.getBoolean(SUSPENDED)) {
+        suspendedNames.add(name);
+      }
+    }
+    context.getRow(Lease.TABLE, Lease.KEY).set(new Lease(expiryMs, context.getLossEpoch()));
+    Row<BookSuspension> suspension = getSuspension(context);
+    int countChange = (suspendedNames.isEmpty() ? 0 : 1) - (suspension.exists() ? 1 : 0);
+    if (!suspendedNames.isEmpty()) {
+      suspension.set(new BookSuspension(String.join("\n", suspendedNames)));
+    } else if (suspension.exists()) {
+      suspension.delete();
+    }
+    Row<BookLimit> limit = BookRows.getLimitRow(context);
+    if (limit.exists()
+        && (countChange != 0 || limit.getBoolean(BookLimit.HAS_SOURCES) == names.isEmpty())) {
+      limit.setBoolean(BookLimit.HAS_SOURCES, !names.isEmpty());
+      BookRows.addUnreconciledCount(limit, countChange);
+      BookRows.incrementSequence(context);
+    }
+  }
+
+  static Row<BookSuspension> getSuspension(ProcessorContext context) {
+    return context.getRow(BookSuspension.TABLE, BookSuspension.KEY);
+  }
+}

@@ -1,0 +1,250 @@
+package io.stategrid.risk;
+
+import io.stategrid.Grid;
+import io.stategrid.GridException;
+import io.stategrid.ReadStatus;
+import io.stategrid.Row;
+import io.stategrid.UpdateResult;
+import io.stategrid.risk.SourceStep.Kind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+
+/**
+ * The client of one source: the only writer of a venue's orders and executions. A book grants
+ * reservations only while none of its sources is suspended, and only a statement resumes a source.
+ *
+ * <p>Thread-safe. Each method throws a {@link GridException} unless the grid has confirmed its
+ * updates, and is safe to repeat.
+ */
+public final class Reconciler {
+  /** A source is suspended this long after its last statement or {@link #renewLeases}. */
+  public static final Duration LEASE_DURATION = Duration.ofSeconds(20);
+
+  private static final int MAX_IN_FLIGHT = 256;
+
+  private final Grid grid;
+  private final RiskModel model;
+  private final String source;
+  private final long writerId = ThreadLocalRandom.current().nextLong() | 1;
+
+  /**
+   * Creates the writer of {@code source}. From its first suspension or statement on, the reports of
+   * any other instance count as late.
+   */
+  public Reconciler(Grid grid, RiskModel model, String source) {
+    BookSources.checkName(source);
+    this.grid = grid;
+    this.model = model;
+    this.source = source;
+  }
+
+  /**
+   * Registers and suspends the source, and invalidates its running statement. Call it whenever a
+   * report may be missing. The book needs no limit.
+   */
+  public SourceState suspendBook(long book) {
+    return applyStep(grid, book, createStep(Kind.SUSPEND));
+  }
+
+  /** Calls {@link #suspendBook} for many books at once. */
+  public Map<Long, SourceState> suspendBooks(Collection<Long> books) {
+    return applySteps(books, Kind.SUSPEND);
+  }
+
+  /** Suspends every source of the book, as after a drop copy that matches no execution. */
+  public SourceState suspendAllSources(long book) {
+    return applyStep(grid, book, createStep(Kind.SUSPEND_ALL));
+  }
+
+  /** Returns the source's state. It is an update, which also stores an expiry or a loss. */
+  public SourceState getState(long book) {
+    return applyStep(grid, book, createStep(Kind.CHECK));
+  }
+
+  /** Calls {@link #getState} for many books at once. */
+  public Map<Long, SourceState> getStates(Collection<Long> books) {
+    return applySteps(books, Kind.CHECK);
+  }
+
+  /** Works as {@link #getStates}, and confirms that every report so far has been applied. */
+  public Map<Long, SourceState> renewLeases(Collection<Long> books) {
+    return applySteps(books, Kind.RENEW);
+  }
+
+  /** Suspends the source for a new statement. Ask the venue only after this has returned. */
+  public SourceState beginStatement(long book) {
+    return applyStep(grid, book, createStep(Kind.BEGIN));
+  }
+
+  /** Calls {@link #beginStatement} for many books at once. */
+  public Map<Long, SourceState> beginStatements(Collection<Long> books) {
+    return applySteps(books, Kind.BEGIN);
+  }
+
+  /**
+   * Books the missing executions, replaces the source's orders, and resumes it. An order with a
+   * live report since {@code begun} keeps that report's state.
+   *
+   * @param begun the result of {@link #beginStatement}
+   */
+  public StatementResult applyStatement(long book, SourceState begun, Statement statement) {
+    return applyStatement(book, begun, statement, writerId);
+  }
+
+  private StatementResult applyStatement(
+      long book, SourceState begun, Statement statement, long senderId) {
+    long statementId = begun.statementId();
+    StatementEntries entries =
+        new StatementEntries(
+            begun.cutoffMs(),
+            reports ->
+                applyAll(
+                    reports,
+                    report ->
+                        grid.updateAsync(
+                            model.getOrderReportProcessor(),
+                            book,
+                            report.withSender(source, senderId, statementId))));
+    StatementResult result = entries.applyEntries(statement);
+    if (result.status() != RiskStatus.APPLIED && result.status() != RiskStatus.HALTED) {
+      return result;
+    }
+    StatementResult completion =
+        completeBook(
+            grid,
+            book,
+            new SourceStep(Kind.COMPLETE, source, senderId, statementId, statement.cursorMs(), ""));
+    return completion.status() == RiskStatus.APPLIED && result.status() == RiskStatus.HALTED
+        ? new StatementResult(result.status(), result.detail(), completion.releasedOrderIds())
+        : completion;
+  }
+
+  /**
+   * Begins and applies a statement that was produced at {@code asOfMs}, such as a file. It keeps
+   * the orders that have changed since, and is stale if the source has been suspended since. It
+   * starts no lease, and does not replace the source's writer.
+   */
+  public StatementResult applyPastStatement(
+      long book, long asOfMs, List<OrderReport> orders, List<OrderReport> executions) {
+    Statement statement = new Statement(asOfMs, orders, executions);
+    SourceState begun = applyStep(grid, book, new SourceStep(Kind.BEGIN, source, 0, 0, asOfMs, ""));
+    return begun.status() == RiskStatus.APPLIED
+        ? applyStatement(book, begun, statement, 0)
+        : new StatementResult(begun.status(), begun.detail(), List.of());
+  }
+
+  /** Applies a live report. One that is outside the venue contract suspends the source. */
+  public ReportOutcome applyReport(long book, OrderReport report) {
+    return grid.update(
+            model.getOrderReportProcessor(), book, report.withSender(source, writerId, 0))
+        .getValueOrThrow();
+  }
+
+  /** Submits {@link #applyReport} without waiting for the outcome. */
+  public CompletableFuture<UpdateResult<ReportOutcome>> submitReport(
+      long book, OrderReport report) {
+    return grid.updateAsync(
+        model.getOrderReportProcessor(), book, report.withSender(source, writerId, 0));
+  }
+
+  /**
+   * Returns the source's open orders by id, except those that f4c13b4 has stored and nothing has
+   * changed since. The grid must copy {@link OpenOrder#TABLE}.
+   */
+  public Map<String, OrderState> listOpenOrders(long book) {
+    List<Row<OrderState>> rows = new ArrayList<>();
+    grid.scan(book, OpenOrder.TABLE)
+        .forEachRow(
+            OpenOrder.TABLE,
+            (_, order) -> {
+              if (BookSources.hasPrefix(order.getStringKey(), source)) {
+                rows.add(OrderState.OPEN_TABLE.newRow().setKey(order.getStringKey()));
+              }
+            });
+    Iterator<ReadStatus> statuses = awaitAll(rows, row -> grid.readAsync(book, row)).iterator();
+    Map<String, OrderState> ordersById = new LinkedHashMap<>();
+    for (Row<OrderState> row : rows) {
+      // The batch may have exceeded max_forwarded_reads.
+      if (statuses.next() == ReadStatus.UNAVAILABLE
+          && grid.read(book, row) == ReadStatus.UNAVAILABLE) {
+        throw new GridException("cannot read the orders of book=" + book);
+      }
+      if (row.exists()) {
+        ordersById.put(row.getStringKey(), row.get());
+      }
+    }
+    return ordersById;
+  }
+
+  /**
+   * Resumes an upgraded book whose orders an application writes: it keeps them, and rebuilds their
+   * totals. It resumes no source, and changes no other book's reservations.
+   *
+   * @param hasOrders whether the limit must cover the exposure, even if no stored row shows an
+   *     order
+   */
+  public static StatementResult confirmBook(Grid grid, long book, boolean hasOrders) {
+    Kind kind = hasOrders ? Kind.CONFIRM_WITH_ORDERS : Kind.CONFIRM;
+    return completeBook(grid, book, new SourceStep(kind, "", 0, 0, 0, ""));
+  }
+
+  /** Settles each order in its own update, so no book exceeds the length of one. */
+  private static StatementResult completeBook(Grid grid, long book, SourceStep step) {
+    List<String> releasedIds = new ArrayList<>();
+    SourceState state = applyStep(grid, book, step);
+    for (; state.hasRemainingWork(); state = applyStep(grid, book, step)) {
+      if (!state.detail().isEmpty()) {
+        applyAll(
+                List.of(state.detail().split(SourceState.ID_SEPARATOR, -1)),
+                id -> grid.updateAsync(RiskModel.CHANGE_SOURCE, book, step.createOrderStep(id)))
+            .stream()
+            .filter(result -> result.status() == RiskStatus.APPLIED && !result.detail().isEmpty())
+            .forEach(result -> releasedIds.add(result.detail()));
+      }
+    }
+    return new StatementResult(state.status(), state.detail(), releasedIds);
+  }
+
+  private SourceStep createStep(Kind kind) {
+    return new SourceStep(kind, source, writerId, 0, 0, "");
+  }
+
+  private Map<Long, SourceState> applySteps(Collection<Long> books, Kind kind) {
+    List<Long> bookList = List.copyOf(books);
+    Iterator<SourceState> states =
+        applyAll(
+                bookList, book -> grid.updateAsync(RiskModel.CHANGE_SOURCE, book, createStep(kind)))
+            .iterator();
+    Map<Long, SourceState> statesByBook = new LinkedHashMap<>();
+    bookList.forEach(book -> statesByBook.put(book, states.next()));
+    return statesByBook;
+  }
+
+  private static SourceState applyStep(Grid grid, long book, SourceStep step) {
+    return grid.update(RiskModel.CHANGE_SOURCE, book, step).getValueOrThrow();
+  }
+
+  private static <T, R> List<R> applyAll(
+      List<T> items, Function<T, CompletableFuture<UpdateResult<R>>> submitter) {
+    return awaitAll(items, submitter).stream().map(UpdateResult::getValueOrThrow).toList();
+  }
+
+  private static <T, R> List<R> awaitAll(
+      List<T> items, Function<T, CompletableFuture<R>> submitter) {
+    return items.stream()
+        .map(submitter)
+        .gather(Gatherers.windowFixed(MAX_IN_FLIGHT))
+        .flatMap(List::stream)
+        .map(CompletableFuture::join)
+        .toList();
+  }
+}

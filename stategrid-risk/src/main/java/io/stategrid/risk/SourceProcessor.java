@@ -1,0 +1,132 @@
+package io.stategrid.risk;
+
+import static io.stategrid.risk.BookSource.CURSOR_MS;
+import static io.stategrid.risk.BookSource.SUSPENDED;
+import static io.stategrid.risk.BookSource.WRITER_ID;
+
+import io.stategrid.ProcessorContext;
+import io.stategrid.Row;
+import io.stategrid.Value;
+import java.time.Instant;
+import java.util.List;
+
+/** Applies the steps of a {@link Reconciler}. Each is safe to repeat. */
+final class SourceProcessor {
+  private SourceProcessor() {}
+
+  static void applyStep(
+      ProcessorContext context, Value<SourceStep> arguments, Value<SourceState> result) {
+    SourceStep step = arguments.get();
+    result.set(step.source().isEmpty() ? confirmBook(context, step) : changeSource(context, step));
+  }
+
+  private static SourceState changeSource(ProcessorContext context, SourceStep step) {
+    Row<BookSource> source = BookSources.getSource(context, step.source());
+    switch (step.kind()) {
+      case RENEW -> {
+        if (!source.getBoolean(SUSPENDED) && source.getLong(WRITER_ID) == step.writerId()) {
+          BookSources.resumeSource(context, source, true);
+        }
+      }
+      case SUSPEND -> {
+        source.setLong(WRITER_ID, step.writerId());
+        BookSources.suspendSource(context, source, context.getWallTimeMs());
+      }
+      case SUSPEND_ALL -> BookSources.suspendAllSources(context, context.getWallTimeMs());
+      case BEGIN -> {
+        return beginStatement(context, source, step);
+      }
+      case SETTLE_ORDER, COMPLETE -> {
+        return continueStatement(context, source, step);
+      }
+      case CHECK, CONFIRM, CONFIRM_WITH_ORDERS -> {}
+    }
+    return createState(source, RiskStatus.APPLIED, false, "");
+  }
+
+  private static SourceState beginStatement(
+      ProcessorContext context, Row<BookSource> source, SourceStep step) {
+    long requiredTimeMs =
+        Math.max(source.getLong(BookSource.SUSPEND_TIME_MS), source.getLong(CURSOR_MS));
+    if (step.writerId() != 0) {
+      source.setLong(WRITER_ID, step.writerId());
+    } else if (step.timeMs() < requiredTimeMs) {
+      String detail =
+          "the statement's time=%s precedes the source's last suspension or statement at %s"
+              .formatted(Instant.ofEpochMilli(step.timeMs()), Instant.ofEpochMilli(requiredTimeMs));
+      return createState(source, RiskStatus.STALE_STATEMENT, false, detail);
+    }
+    BookSources.suspendSource(context, source, 0);
+    source.setBoolean(BookSource.BEGUN, true);
+    source.setLong(BookSource.FILE_TIME_MS, step.timeMs());
+    source.setLong(BookSource.DUE_COUNT, source.getLong(BookSource.UNLISTED_COUNT));
+    return createState(source, RiskStatus.APPLIED, false, "");
+  }
+
+  private static SourceState continueStatement(
+      ProcessorContext context, Row<BookSource> source, SourceStep step) {
+    RiskStatus status = BookSources.checkStatement(source, step.statementId());
+    if (status == RiskStatus.STALE_STATEMENT) {
+      return createState(source, status, false, "the source has changed during the statement");
+    }
+    if (status == RiskStatus.DUPLICATE) {
+      return createState(source, RiskStatus.APPLIED, false, "");
+    }
+    if (step.kind() == SourceStep.Kind.SETTLE_ORDER) {
+      boolean isReleased = StatementOrders.settleOrder(context, source, step);
+      return createState(source, status, false, isReleased ? step.orderId() : "");
+    }
+    List<String> orderIds = List.of();
+    if (!BookUpgrade.deleteStoredTotals(context)
+        || !(orderIds = StatementOrders.listUnsettledOrders(context, step.source())).isEmpty()) {
+      return createState(source, status, true, String.join(SourceState.ID_SEPARATOR, orderIds));
+    }
+    long omittedCount = ReportedExecutions.countOmittedTrades(context, source, step.source());
+    if (omittedCount > 0) {
+      String detail = "the statement omits tradeCount=%d that are booked".formatted(omittedCount);
+      return createState(source, RiskStatus.UNRECONCILED, false, detail);
+    }
+    String difference = StatementOrders.describeDifference(context, step.source());
+    if (!difference.isEmpty()) {
+      return createState(source, RiskStatus.UNRECONCILED, false, difference);
+    }
+    source.setLong(CURSOR_MS, Math.max(1, step.timeMs()));
+    BookSources.resumeSource(context, source, step.writerId() != 0);
+    // The orders of a gateway that has not started yet keep the book unreconciled.
+    return createState(source, status, false, BookUpgrade.finishRebuild(context, true));
+  }
+
+  private static SourceState confirmBook(ProcessorContext context, SourceStep step) {
+    Row<BookSource> noSource = BookSource.TABLE.newRow();
+    if (!BookRows.getLimitRow(context).exists()) {
+      return createState(noSource, RiskStatus.UNKNOWN_BOOK, false, "the book has no limit");
+    }
+    if (step.kind() == SourceStep.Kind.SETTLE_ORDER) {
+      OrderRows.saveState(context, step.orderId(), OrderRows.getState(context, step.orderId()));
+      return createState(noSource, RiskStatus.APPLIED, false, "");
+    }
+    List<String> orderIds = List.of();
+    if (!BookUpgrade.deleteStoredTotals(context)
+        || !(orderIds = StatementOrders.listUnsettledOrders(context, "")).isEmpty()) {
+      return createState(
+          noSource, RiskStatus.APPLIED, true, String.join(SourceState.ID_SEPARATOR, orderIds));
+    }
+    String detail =
+        BookUpgrade.finishRebuild(context, step.kind() == SourceStep.Kind.CONFIRM_WITH_ORDERS);
+    return createState(
+        noSource, detail.isEmpty() ? RiskStatus.APPLIED : RiskStatus.UNRECONCILED, false, detail);
+  }
+
+  private static SourceState createState(
+      Row<BookSource> source, RiskStatus status, boolean hasRemainingWork, String detail) {
+    long cutoffMs = source.getLong(BookSource.CUTOFF_MS);
+    return new SourceState(
+        status,
+        source.getBoolean(SUSPENDED),
+        source.getLong(BookSource.STATEMENT_ID),
+        Math.max(source.getLong(CURSOR_MS), cutoffMs),
+        cutoffMs,
+        hasRemainingWork,
+        detail);
+  }
+}

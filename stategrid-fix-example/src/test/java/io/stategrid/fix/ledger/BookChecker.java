@@ -1,0 +1,121 @@
+package io.stategrid.fix.ledger;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.Grid;
+import io.stategrid.risk.AmountArguments;
+import io.stategrid.risk.BookExposure;
+import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.OpenOrder;
+import io.stategrid.risk.Position;
+import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.RiskStatus;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reserves and reads as any trading process does, and compares the rows with the ledger. */
+final class BookChecker {
+  /** No varying price or mark in these tests is greater. */
+  static final long MAX_PRICE = 11 * LedgerBook.UNIT;
+
+  private static final long MAX_STALENESS_NS = 1_000_000;
+
+  private final Grid grid;
+  private int grantCount;
+
+  BookChecker(Grid grid) {
+    this.grid = grid;
+  }
+
+  int getGrantCount() {
+    return grantCount;
+  }
+
+  /** Returns whether the book decides reservations by its limit, instead of refusing them all. */
+  boolean isGranting(LedgerBook book) {
+    RiskStatus status = reserveAmount(book, 1);
+    if (status == RiskStatus.APPLIED) {
+      reserveAmount(book, -1);
+    }
+    return status == RiskStatus.APPLIED || status == RiskStatus.LIMIT_EXCEEDED;
+  }
+
+  /**
+   * Asserts that the book refuses reservations or equals the ledger, and returns whether it grants
+   * them. No report may be in transit.
+   */
+  boolean checkBook(LedgerBook book) {
+    if (!isGranting(book)) {
+      return false;
+    }
+    grantCount++;
+    assertEqualsLedger(book);
+    return true;
+  }
+
+  void assertEqualsLedger(LedgerBook book) {
+    long startNs = System.nanoTime();
+    Await.waitUntil("a fresh read", () -> System.nanoTime() - startNs > MAX_STALENESS_NS);
+    String context = " of book=" + book.id;
+    assertEquals(
+        LedgerBook.INSTRUMENTS.stream().map(book::getQuantity).toList(),
+        readQuantities(book),
+        "the quantities" + context);
+    assertEquals(book.computeExposure(), readExposure(book), "the exposure" + context);
+    assertEquals(
+        book.getWorkingOrders().stream()
+            .map(order -> order.instrument + ":" + order.side * order.getLeavesQuantity())
+            .sorted()
+            .toList(),
+        readOpenOrders(book),
+        "the open orders (instrument:quantity)" + context);
+    BookLimit limit = grid.get(BookLimit.TABLE, book.id, BookLimit.KEY).getValueOrThrow();
+    assertEquals(book.limit, limit.limit(), "the limit" + context);
+    assertOpenAmount(book, 1, limit.openBuyAmount());
+    assertOpenAmount(book, -1, limit.openSellAmount());
+  }
+
+  List<Long> readQuantities(LedgerBook book) {
+    return LedgerBook.INSTRUMENTS.stream()
+        .map(instrument -> grid.get(Position.TABLE, book.id, instrument).getValueOrThrow())
+        .map(Position::quantity)
+        .toList();
+  }
+
+  long readExposure(LedgerBook book) {
+    return grid.get(BookExposure.TABLE, book.id, BookExposure.KEY).getValueOrThrow().exposure();
+  }
+
+  /** Returns {@code instrument:signedQuantity} for each reservation, sorted. */
+  List<String> readOpenOrders(LedgerBook book) {
+    List<String> orders = new ArrayList<>();
+    grid.scanTable(
+        OpenOrder.TABLE,
+        (routingKey, row) -> {
+          if (routingKey == book.id) {
+            orders.add(row.get().instrument() + ":" + row.get().quantity());
+          }
+        });
+    orders.sort(null);
+    return orders;
+  }
+
+  /** An order may keep the value that an earlier price or mark gave it. */
+  static long computeMaxOpenAmount(LedgerBook book, int side) {
+    return Math.max(book.sumOpenAmount(side, _ -> MAX_PRICE), book.computeMinOpenAmount(side));
+  }
+
+  private static void assertOpenAmount(LedgerBook book, int side, long amount) {
+    long minAmount = book.computeMinOpenAmount(side);
+    long maxAmount = computeMaxOpenAmount(book, side);
+    assertTrue(
+        minAmount <= amount && amount <= maxAmount,
+        "openAmount=%d of book=%d and side=%d must be from %d to %d"
+            .formatted(amount, book.id, side, minAmount, maxAmount));
+  }
+
+  private RiskStatus reserveAmount(LedgerBook book, long amount) {
+    return grid.update(RiskModel.RESERVE, book.id, new AmountArguments(amount)).value().status();
+  }
+}

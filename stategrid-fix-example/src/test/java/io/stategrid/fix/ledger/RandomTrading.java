@@ -1,0 +1,100 @@
+package io.stategrid.fix.ledger;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.fix.Order;
+import io.stategrid.risk.RiskStatus;
+import java.io.IOException;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+
+/** Seeded orders, ticks and venue events without a fault, each followed by a check of all books. */
+final class RandomTrading {
+  final TradingSystem system;
+  final RandomGenerator random;
+  final RandomMarket market;
+
+  RandomTrading(TradingSystem system, long seed) {
+    this.system = system;
+    random = new SplittableRandom(seed);
+    market = new RandomMarket(system, random);
+  }
+
+  /** For other seeds, set {@code -Dledger.firstSeed} and {@code -Dledger.seedCount}. */
+  static LongStream getSeeds(long defaultCount) {
+    long firstSeed = Long.getLong("ledger.firstSeed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("ledger.seedCount", defaultCount));
+  }
+
+  /** Asserts that no step suspends a book or causes a statement request. */
+  void runSteps(int stepCount) throws IOException {
+    int requestCount = system.venue.statementRequestCount;
+    for (int step = 0; step < stepCount; step++) {
+      switch (random.nextInt(8)) {
+        case 0, 1 -> submitOrder(0);
+        case 2 -> submitOrder(3);
+        case 3 ->
+            system.publishTick(market.drawBook(), market.drawInstrument(), market.drawPrice());
+        default -> market.runEvent();
+      }
+      assertTrue(system.checkBooks(), "a book refuses reservations without a fault");
+    }
+    assertEquals(requestCount, system.venue.statementRequestCount, "statement requests");
+  }
+
+  /**
+   * Submits an order while the reports of {@code eventCount} events are in transit. Its status must
+   * be right for the ledger before, between or after them.
+   */
+  void submitOrder(int eventCount) throws IOException {
+    LedgerBook book = market.drawBook();
+    Order order = drawOrder(book);
+    int side = Long.signum(order.quantity());
+    long maxAmount = book.computeAvailableAmount(side);
+    long certainAmount =
+        book.limit - side * book.computeExposure() - BookChecker.computeMaxOpenAmount(book, side);
+    for (int count = 0; count < eventCount; count++) {
+      market.runEvent();
+      maxAmount = Math.max(maxAmount, book.computeAvailableAmount(side));
+    }
+    system.venue.isRejectingOrders = random.nextInt(8) == 0;
+    RiskStatus status = system.submitOrder(book, order, maxAmount);
+    if (eventCount == 0 && TradingSystem.computeValue(book, order) <= certainAmount) {
+      assertNotEquals(RiskStatus.LIMIT_EXCEEDED, status, order + " fits");
+    }
+    system.venue.exchangeMessages();
+    system.venue.isRejectingOrders = false;
+    assertEquals(
+        status == RiskStatus.APPLIED,
+        system.venue.ledger.findOrder(order.clientOrderId()) != null,
+        "whether the venue has received " + order);
+  }
+
+  /** Ends each order, and asserts that each book then grants exactly what its limit allows. */
+  void assertLimitsAreUsable() throws IOException {
+    system.venue.ledger.getWorkingOrders().forEach(order -> system.venue.endOrder(order, "4"));
+    system.awaitResumption();
+    for (LedgerBook book : system.books) {
+      long quantity = book.computeAvailableAmount(1) / book.getMark(LedgerBook.FIRST_LEG);
+      if (quantity > 0) {
+        system.assertMaxBuyQuantity(book, LedgerBook.FIRST_LEG, quantity);
+      }
+    }
+  }
+
+  /** One order in four is the smallest that exceeds the limit. */
+  Order drawOrder(LedgerBook book) {
+    long instrument = market.drawInstrument();
+    long price = market.drawPrice();
+    long quantity = market.drawSignedQuantity();
+    if (random.nextInt(4) == 0) {
+      int side = Long.signum(quantity);
+      long availableAmount = Math.max(0, book.computeAvailableAmount(side));
+      quantity = side * (availableAmount / Math.max(price, book.getMark(instrument)) + 1);
+    }
+    return system.createOrder(book, instrument, quantity, price);
+  }
+}

@@ -125,13 +125,19 @@ final class StoredExecutions {
 
   /**
    * Returns whether an import of an earlier release, which stored no cutoff, may include an unknown
-   * execution. A live report is new unless it is resent.
+   * execution. One that is not resent is new if it follows the last write of its mark, which each
+   * import renewed.
    */
   static boolean mayBeImported(
       ProcessorContext context, Row<BookSource> source, OrderReport report) {
+    long markWriteSeconds =
+        Integer.toUnsignedLong(
+            context
+                .getRow(Position.TABLE, report.instrument())
+                .getInt(Position.MARK_WRITE_SECONDS));
     return source.getBoolean(BookSource.UPGRADED)
         && source.getLong(BookSource.CUTOFF_MS) == 0
-        && (report.resent() || report.isAmendment())
+        && (report.resent() || report.isAmendment() || report.timeMs() / 1000 <= markWriteSeconds)
         && precedesSource(source, report)
         && (BookRows.mayHaveTrades(context)
             || BookRows.getExposureRow(context).getLong(BookExposure.EXPOSURE) != 0);

@@ -124,6 +124,14 @@ abstract class BookFixture {
     assertEquals(RiskStatus.APPLIED, result.status(), result.detail());
   }
 
+  /** Records an import of a file whose cutoff is {@code age} ago. */
+  void setCutoff(Duration age) {
+    book.advanceTime(Duration.ofMillis(1));
+    long timeMs = book.getWallTimeMs();
+    book.putRecord(
+        ImportCutoff.TABLE, ImportCutoff.KEY, new ImportCutoff(timeMs - age.toMillis(), timeMs));
+  }
+
   RiskStatus confirmBook(boolean hasOrders) {
     return Reconciler.confirmBook(book.createGrid(() -> {}), BOOK, hasOrders).status();
   }

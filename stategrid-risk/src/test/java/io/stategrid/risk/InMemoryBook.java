@@ -179,6 +179,11 @@ final class InMemoryBook implements ProcessorContext {
   }
 
   @Override
+  public long getLossEpoch() {
+    return lossEpoch;
+  }
+
+  @Override
   public long getWallTimeMs() {
     return timeMs;
   }

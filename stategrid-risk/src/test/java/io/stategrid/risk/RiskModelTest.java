@@ -181,7 +181,7 @@ class RiskModelTest {
             .map(table -> table.getRetention())
             .filter(Objects::nonNull)
             .toList());
-    assertEquals(23, config.getProcessors().size());
+    assertEquals(24, config.getProcessors().size());
   }
 
   @Property(tries = 50, seed = "1")

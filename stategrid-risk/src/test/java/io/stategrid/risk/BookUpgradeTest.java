@@ -1,0 +1,192 @@
+package io.stategrid.risk;
+
+import static io.stategrid.risk.RiskStatus.APPLIED;
+import static io.stategrid.risk.RiskStatus.UNRECONCILED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.stategrid.GridConfig;
+import io.stategrid.Table;
+import io.stategrid.risk.StoredExecutions.Report;
+import io.stategrid.risk.TradeProcessors.Trade;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test stores rows as one of the releases f4c13b4, 1d28820 and f50aa4d8 did. */
+class BookUpgradeTest extends BookFixture {
+  private static final Table<Trade> TRADES = getTable("risk.trades");
+  private static final Table<Report> REPORTS = getTable("risk.reports");
+
+  @BeforeEach
+  void storeBook() {
+    importPosition(100, 1);
+    book.advanceTime(Duration.ofSeconds(5));
+    storeLimit(0, false, 0);
+  }
+
+  @Test
+  void rebuildsTotalsFromOrdersThatChangedSinceUpgrade() {
+    book.putRecord(OpenOrder.TABLE, "low", new OpenOrder(INSTRUMENT, 10, 1));
+    book.putRecord(OpenOrder.TABLE, "high", new OpenOrder(INSTRUMENT, 10, 30));
+    book.putRecord(OpenOrder.TABLE, "closed", new OpenOrder(INSTRUMENT, 9, 10));
+    book.putRecord(
+        OrderTotals.TABLE,
+        INSTRUMENT,
+        new OrderTotals(29, 400, 0, 0, 400, 0, 0, 1, 0, 0, 0, 0, 0, 0, false));
+    storeLimit(400, true, 0);
+    closeOrder("closed");
+    applyTrade("x", "high", 5, 30);
+    applyMark(2, 1);
+    assertEquals(UNRECONCILED, reserveAmount(1));
+    assertEquals(APPLIED, confirmBook(false));
+    assertHeadroom(LIMIT - 105 * 2 - 10 * 2 - 5 * 30);
+    closeOrder("low");
+    closeOrder("high");
+    assertOpenAmounts(0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2100})
+  void rebuildsLargeBookInUpdatesOfLegalLength(int instrumentCount) {
+    updateBook(RiskModel.SET_LIMIT, new AmountArguments(Long.MAX_VALUE));
+    for (int price = 1; price <= 2100; price++) {
+      updateBook(RiskModel.MARK, new MarkArguments(price % instrumentCount, 1, 1));
+      updateBook(
+          RiskModel.RESERVE_ORDER,
+          new OrderArguments(price % instrumentCount, 2, price, "order" + price));
+      book.putRecord(OrderState.OPEN_TABLE, "order" + price, null);
+    }
+    storeLimit(1, true, 0);
+    assertEquals(APPLIED, confirmBook(false));
+    assertOpenAmounts(2100 * 2101, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 900", "false, 1000"})
+  void refusesOnlyAmountThatDependsOnUntraceableOrder(boolean hasOrders, long expectedHeadroom) {
+    assertEquals(UNRECONCILED, reserveAmount(901));
+    assertEquals(APPLIED, reserveAmount(900));
+    reserveAmount(-900);
+    confirmBook(hasOrders);
+    assertHeadroom(expectedHeadroom);
+  }
+
+  @Test
+  void counterOfLastReleaseNeedsNoOperator() {
+    book.putRecord(BookValuation.TABLE, BookValuation.KEY, new BookValuation(0, false));
+    assertHeadroom(LIMIT);
+  }
+
+  @Test
+  void waitsForEachGatewayThatHasStoredOrderOrSuspension() {
+    String orderSource = "FIX.4.4:SECOND->VENUE";
+    book.putRecord(OpenOrder.TABLE, orderSource + "/a", new OpenOrder(INSTRUMENT, 10, 1));
+    book.putRecord(BookSuspension.TABLE, BookSuspension.KEY, new BookSuspension("third"));
+    storeLimit(10, true, 1);
+    assertEquals(UNRECONCILED, confirmBook(true));
+    for (String source : List.of(SOURCE, orderSource, "third")) {
+      assertEquals(UNRECONCILED, reserveAmount(1));
+      Reconciler gateway = createReconciler(source);
+      gateway.applyStatement(BOOK, gateway.beginStatement(BOOK), createStatement());
+    }
+    assertHeadroom(900);
+  }
+
+  @Test
+  void reservesOrderThatIsStoredUnderTwoIdsOnce() {
+    storeOrderWithoutState(SOURCE + "/a", 300, 1);
+    storeOrderWithoutState(SOURCE + "/replacement", 400, 1);
+    reconcileBook(createStatus("replacement", 100, 400));
+    assertHeadroom(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TRADE_DATE, ""})
+  void booksOnlyTradesThatFollowStoredOnes(String storedDate) {
+    OrderReport older = createTrade("a", "0", 1);
+    OrderReport stored = createTrade("a", "1", 100);
+    OrderReport newer = createTrade("a", "2", 7);
+    storeTrade(storedDate + "/1", 100, false);
+    assertEquals(UNRECONCILED, applyStatement(older, stored, newer).status());
+    reconcileBook(stored, newer);
+    assertHeadroom(893);
+  }
+
+  @Test
+  void refusesUnknownTradeThatEarlierImportMayInclude() {
+    OrderReport stored = createTrade("a", "1", 93);
+    OrderReport discarded = createTrade("a", "2", 7);
+    storeTrade(TRADE_DATE + "/1", 93, false);
+    importPosition(100, 1);
+    assertEquals(UNRECONCILED, applyStatement(stored, discarded).status());
+    assertEquals(100, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  void findsReportUnderFirstIdOfReplacedOrder() {
+    String key = UUID.nameUUIDFromBytes((SOURCE + "/a\u00017\u0001e").getBytes(UTF_8)).toString();
+    book.putRecord(
+        REPORTS, key, new Report(true, false, 100, 100, 0, "", false, false, false, 0, "", 0));
+    closeOrder(SOURCE + "/a");
+    reconcileBook(createTrade("replacement", "e", 100));
+    assertHeadroom(900);
+    reconcileBook(createAmendment(ReportType.BUST, "f", "e", 0));
+    assertHeadroom(LIMIT);
+  }
+
+  @Test
+  void joinsCorrectionThatIsStoredAsBustAndTrade() {
+    storeTrade(TRADE_DATE + "/1", 80, true);
+    storeTrade(TRADE_DATE + "/2", 100, false);
+    reconcileBook(createTrade("a", "1", 80), createAmendment(ReportType.CORRECTION, "2", "1", 100));
+    assertHeadroom(900);
+    applyReport(createAmendment(ReportType.BUST, "3", "1", 0), 0, 0);
+    assertHeadroom(LIMIT);
+  }
+
+  @Test
+  void booksStoredTradeAgainIfImportHasReplacedIt() {
+    storeTrade(TRADE_DATE + "/1", 30, false);
+    OrderReport trade = createTrade("a", "1", 30);
+    setCutoff(Duration.ofSeconds(1));
+    reconcileBook(trade);
+    reconcileBook(trade);
+    assertHeadroom(870);
+  }
+
+  @SuppressWarnings("unchecked") // The caller knows the table's record.
+  private static <T> Table<T> getTable(String name) {
+    return (Table<T>)
+        MODEL
+            .registerWith(GridConfig.builder())
+            .setDataDirectory(Path.of("data"))
+            .build()
+            .getTables()
+            .stream()
+            .filter(table -> table.getName().equals(name))
+            .findAny()
+            .orElseThrow();
+  }
+
+  private void storeTrade(String id, long quantity, boolean isBusted) {
+    book.putRecord(
+        TRADES,
+        SOURCE + "/" + id,
+        new Trade(INSTRUMENT, quantity, true, isBusted, false, 0, false, 0, 0, 0, 0, 0, 0, ""));
+  }
+
+  private void storeLimit(long openBuyAmount, boolean hasOrders, int unreconciledCount) {
+    book.putRecord(
+        BookLimit.TABLE,
+        BookLimit.KEY,
+        new BookLimit(
+            LIMIT, 0, 2, 0, openBuyAmount, 0, false, hasOrders, unreconciledCount, 0, 0, 0));
+  }
+}

@@ -1,0 +1,247 @@
+package io.stategrid.risk;
+
+import static io.stategrid.risk.RiskStatus.APPLIED;
+import static io.stategrid.risk.RiskStatus.DUPLICATE;
+import static io.stategrid.risk.RiskStatus.EXECUTION_ID_REUSED;
+import static io.stategrid.risk.RiskStatus.GATEWAY_ID;
+import static io.stategrid.risk.RiskStatus.HALTED;
+import static io.stategrid.risk.RiskStatus.ORDER_WORKING;
+import static io.stategrid.risk.RiskStatus.UNKNOWN_TRADE;
+import static io.stategrid.risk.RiskStatus.UNRECONCILED;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Live reports in a reconciled book, whose order "a" buys 100 at a mark of 1. */
+class ReportProcessorTest extends BookFixture {
+  @BeforeEach
+  void reserveFirstOrder() {
+    applyMark(1, 1);
+    reconcileBook();
+    reserveOrder(SOURCE + "/a", 100, 1);
+  }
+
+  @Test
+  void bustReopensFilledOrderOnce() {
+    OrderReport trade = createTrade("a", "1", 100);
+    OrderReport bust = createAmendment(ReportType.BUST, "2", "1", 0);
+    assertFalse(applyReport(trade, 100, 0).open());
+    assertTrue(applyReport(bust, 0, 100).open());
+    assertEquals(DUPLICATE, applyReport(bust, 0, 100).status());
+    assertEquals(DUPLICATE, applyReport(trade, 100, 0).status());
+    assertBook(0, 100);
+  }
+
+  @Test
+  void correctionMayNameTradeOrEarlierCorrection() {
+    applyReport(createTrade("a", "1", 30), 30, 70);
+    OrderReport first = createAmendment(ReportType.CORRECTION, "2", "1", 40);
+    applyReport(first, 40, 60);
+    applyReport(createAmendment(ReportType.CORRECTION, "3", "1", 50), 50, 50);
+    applyReport(createAmendment(ReportType.CORRECTION, "4", "3", 45), 45, 55);
+    assertEquals(DUPLICATE, applyReport(first, 40, 60).status());
+    assertBook(45, 55);
+    applyReport(createAmendment(ReportType.BUST, "5", "2", 40), 0, 100);
+    assertBook(0, 100);
+  }
+
+  @Test
+  void lostTradeSuspendsUntilStatement() {
+    OrderReport lost = createTrade("a", "1", 30);
+    OrderReport live = createTrade("a", "2", 20);
+    assertSuspended(APPLIED, applyReport(live, 50, 50));
+    assertOpenAmounts(80, 0);
+    reconcileBook(lost, live, createStatus("a", 50, 50));
+    assertBook(50, 50);
+  }
+
+  @Test
+  void bustOfLostCorrectionSuspendsUntilStatement() {
+    OrderReport trade = createTrade("a", "1", 30);
+    applyReport(trade, 30, 70);
+    OrderReport lost = createAmendment(ReportType.CORRECTION, "2", "1", 40);
+    OrderReport bust = createAmendment(ReportType.BUST, "3", "2", 40);
+    assertSuspended(UNKNOWN_TRADE, applyReport(bust, 0, 100));
+    reconcileBook(trade, lost, bust, createStatus("a", 0, 100));
+    assertBook(0, 100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CORRECTION, 20, 0", "CORRECTION, 20, 1", "BUST, 0, 0", "BUST, 0, 1"})
+  void lostCorrectionDoesNotReplaceNewerAmendment(ReportType type, long quantity, long delayMs) {
+    OrderReport trade = createTrade("a", "1", 30);
+    applyReport(trade, 30, 70);
+    OrderReport lost = createAmendment(ReportType.CORRECTION, "2", "1", 40);
+    OrderReport live =
+        createAmendment(type, "3", "1", quantity).toBuilder()
+            .setTimeMs(lost.timeMs() + delayMs)
+            .build();
+    applyReport(live, quantity, 10);
+    reconcileBook(trade, lost, live, createStatus("a", quantity, 10));
+    assertBook(quantity, 10);
+  }
+
+  @Test
+  void overtakenStatusReplyDoesNotLowerRestatedOrder() {
+    applyReport(createStatus("a", 0, 900));
+    assertSuspended(
+        APPLIED, applyReport(createReport(ReportType.DELAYED_STATUS, "a").build(), 0, 100));
+    assertOpenAmounts(900, 0);
+  }
+
+  @Test
+  void overtakenAcknowledgementChangesNothing() {
+    applyReport(createTrade("a", "1", 100), 100, 0);
+    applyReport(createReport(ReportType.DELAYED_STATUS, "a").build(), 0, 100);
+    assertBook(100, 0);
+  }
+
+  @Test
+  void replacementOfAnotherOrderDoesNotChangeOpenOrder() {
+    applyReport(createStatus("a", 0, 100));
+    assertSuspended(
+        APPLIED,
+        applyReport(createReport(ReportType.STATUS, "a").setVenueOrderId("other").build(), 0, 1));
+    assertOpenAmounts(100, 0);
+  }
+
+  @Test
+  void reportOfReplacedWriterLowersNothing() {
+    assertSuspended(APPLIED, createReconciler(SOURCE).applyReport(BOOK, createStatus("a", 0, 1)));
+    assertOpenAmounts(100, 0);
+  }
+
+  @Test
+  void executionIdIsUniqueForOneTradeDate() {
+    applyReport(createTrade("a", "1", 10), 10, 90);
+    applyReport(
+        createReport(ReportType.TRADE, "a").setExecution("20270116", "1", 10, 1).build(), 20, 80);
+    assertBook(20, 80);
+    assertSuspended(EXECUTION_ID_REUSED, applyReport(createTrade("a", "1", 5), 25, 75));
+  }
+
+  @Test
+  void reusedExecutionIdWithEqualQuantityNeverSettles() {
+    OrderReport first = createTrade("a", "1", 10);
+    OrderReport second = createTrade("foreign", "1", 10);
+    applyReport(first, 10, 90);
+    assertSuspended(DUPLICATE, applyReport(second, 10, 0));
+    assertEquals(UNRECONCILED, applyStatement(first, second).status());
+  }
+
+  @Test
+  void booksExecutionWithLongIdOnce() {
+    OrderReport trade = createTrade("a", "x".repeat(300), 10);
+    applyReport(trade, 10, 90);
+    assertEquals(DUPLICATE, applyReport(trade, 10, 90).status());
+    assertBook(10, 90);
+  }
+
+  @Test
+  void foreignOrderReusesIdsOfEndedOrder() {
+    applyReport(createTrade("foreign", "1", 10), 10, 0);
+    applyReport(createTrade("foreign", "2", 5), 5, 20);
+    assertBook(15, 120);
+  }
+
+  @Test
+  void rejectionAndCloseReleaseOnlyUnacknowledgedOrder() {
+    OrderReport rejection = createReport(ReportType.REJECTION, "a").build();
+    applyReport(rejection);
+    assertBook(0, 0);
+    applyReport(createReport(ReportType.DELAYED_STATUS, "a").build(), 0, 100);
+    assertEquals(ORDER_WORKING, closeOrder(SOURCE + "/a"));
+    assertSuspended(ORDER_WORKING, applyReport(rejection));
+    assertOpenAmounts(100, 0);
+  }
+
+  @Test
+  void summaryStaysReservedUntilItsLegsAreBooked() {
+    applyReport(createTrade("a", "1", 100).toBuilder().setSummary(2, 100).build(), 100, 0);
+    applyReport(createLeg("a", true));
+    assertOpenAmounts(100, 0);
+    applyReport(createLeg("a", false));
+    assertBook(0, 0);
+  }
+
+  @Test
+  void legWithoutParentIsBookedAndSuspends() {
+    assertSuspended(APPLIED, applyReport(createLeg("unknown", true)));
+    assertEquals(100, getQuantity(OTHER_INSTRUMENT));
+    assertOpenAmounts(100, 0);
+  }
+
+  @Test
+  void dropCopyIsOnlyCompared() {
+    OrderReport trade = createTrade("a", "1", 40);
+    OrderReport copy = trade.toBuilder().setCopy(true).build();
+    Reconciler copySession = createReconciler("FIX.4.4:COPY->VENUE");
+    assertEquals(UNKNOWN_TRADE, copySession.applyReport(BOOK, copy).status());
+    applyReport(trade, 40, 60);
+    assertEquals(DUPLICATE, copySession.applyReport(BOOK, copy).status());
+    assertBook(40, 60);
+  }
+
+  @Test
+  void unmarkedDropCopyHalts() {
+    OrderReport trade = createTrade("a", "1", 40);
+    applyReport(trade, 40, 60);
+    assertEquals(
+        HALTED,
+        createReconciler("copy")
+            .applyReport(BOOK, trade.toBuilder().setOrder("copy/a").build())
+            .status());
+    assertEquals(HALTED, reserveAmount(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FIX.4.4:OTHER->VENUE/20270114/1, ''", "manual, FIXT.1.1:GATEWAY->VENUE/a"})
+  void tradeAndBustProcessorsRefuseGatewayIds(String executionId, String orderId) {
+    TradeArguments trade = new TradeArguments(INSTRUMENT, 40, 2, executionId, orderId);
+    assertEquals(GATEWAY_ID, updateBook(MODEL.getTradeProcessor(), trade));
+    assertEquals(GATEWAY_ID, updateBook(MODEL.getBustProcessor(), trade));
+    assertEquals(APPLIED, applyTrade("FIXING-1", "", 5, 1));
+    assertBook(5, 100);
+  }
+
+  @Test
+  void orderWithoutPriceIsValuedAtMarkOrHalts() {
+    applyMark(2, 2);
+    applyReport(createReport(ReportType.STATUS, "foreign").setOrderPrice(0).build(), 0, 50);
+    assertOpenAmounts(300, 0);
+    assertEquals(
+        HALTED,
+        applyReport(
+                OrderReport.builder(ReportType.STATUS, OTHER_INSTRUMENT, true)
+                    .setOrder(SOURCE + "#9")
+                    .build(),
+                0,
+                50)
+            .status());
+  }
+
+  private OrderReport createLeg(String orderId, boolean isBuy) {
+    return OrderReport.builder(ReportType.TRADE, OTHER_INSTRUMENT, isBuy)
+        .setOrder(SOURCE + "/" + orderId)
+        .setExecution(TRADE_DATE, "1", 100, 1)
+        .setTimeMs(book.getWallTimeMs())
+        .setLeg(100)
+        .build();
+  }
+
+  private void assertSuspended(RiskStatus expectedStatus, ReportOutcome outcome) {
+    assertEquals(expectedStatus, outcome.status());
+    assertTrue(outcome.needsStatement());
+    assertEquals(UNRECONCILED, reserveAmount(1));
+  }
+
+  private void assertBook(long expectedQuantity, long expectedOpenAmount) {
+    assertEquals(expectedQuantity, getQuantity(INSTRUMENT));
+    assertHeadroom(LIMIT - expectedQuantity - expectedOpenAmount);
+  }
+}

@@ -1,0 +1,218 @@
+package io.stategrid.risk;
+
+import static io.stategrid.risk.RiskStatus.APPLIED;
+import static io.stategrid.risk.RiskStatus.HALTED;
+import static io.stategrid.risk.RiskStatus.STALE_STATEMENT;
+import static io.stategrid.risk.RiskStatus.UNRECONCILED;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.GridException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StatementTest extends BookFixture {
+  @BeforeEach
+  void reconcileEmptyBook() {
+    applyMark(1, 1);
+    reconcileBook();
+  }
+
+  @Test
+  void resumesOnlyAfterLastUpdateWhereverItsSenderFails() {
+    reserveOrder(SOURCE + "/unsent", 500, 1);
+    Statement statement =
+        createStatement(
+            createTrade("a", "1", 30),
+            createTrade("a", "2", 20),
+            createAmendment(ReportType.BUST, "3", "1", 30),
+            createStatus("a", 20, 80));
+    Runnable restoreBackup = book.createBackup();
+    for (int updateCount = 0; updateCount < 7; updateCount++) {
+      restoreBackup.run();
+      SourceState begun = reconciler.beginStatement(BOOK);
+      AtomicInteger remainingCount = new AtomicInteger(updateCount);
+      Reconciler failing =
+          new Reconciler(
+              book.createGrid(() -> {
+                if (remainingCount.getAndDecrement() == 0) {
+                  throw new GridException("the update has failed");
+                }
+              }),
+              MODEL,
+              SOURCE);
+      assertThrows(GridException.class, () -> failing.applyStatement(BOOK, begun, statement));
+      assertEquals(UNRECONCILED, reserveAmount(1));
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertEquals(APPLIED, reconciler.applyStatement(BOOK, begun, statement).status());
+        assertEquals(20, getQuantity(INSTRUMENT));
+        assertHeadroom(900);
+      }
+    }
+  }
+
+  @Test
+  void suspensionDuringStatementOutlastsIt() {
+    SourceState begun = reconciler.beginStatement(BOOK);
+    reconciler.suspendBook(BOOK);
+    assertEquals(
+        STALE_STATEMENT,
+        reconciler.applyStatement(BOOK, begun, createStatement(createTrade("a", "1", 5))).status());
+    assertEquals(5, getQuantity(INSTRUMENT));
+    assertEquals(UNRECONCILED, reserveAmount(1));
+  }
+
+  @Test
+  void statementOfReplacedWriterReleasesNothing() {
+    Reconciler zombie = createReconciler(SOURCE);
+    SourceState begun = zombie.beginStatement(BOOK);
+    reconcileBook(createStatus("a", 0, 100), createStatus("b", 0, 100));
+    assertEquals(
+        STALE_STATEMENT,
+        zombie.applyStatement(BOOK, begun, createStatement(createStatus("a", 0, 1))).status());
+    assertHeadroom(800);
+  }
+
+  @Test
+  void liveReportOvertakesStatement() {
+    SourceState begun = reconciler.beginStatement(BOOK);
+    Statement statement = createStatement(createStatus("a", 0, 100));
+    applyReport(createStatus("a", 0, 300));
+    applyReport(createStatus("b", 0, 50));
+    reconciler.applyStatement(BOOK, begun, statement);
+    assertHeadroom(650);
+  }
+
+  @Test
+  void eachSourceNeedsItsStatementAndKeepsItsOrders() {
+    Reconciler other = createReconciler(SOURCE + "/SUB");
+    SourceState begun = other.beginStatement(BOOK);
+    other.applyReport(BOOK, createStatus("SUB/a", 0, 100));
+    applyReport(createStatus("b", 0, 50));
+    assertEquals(List.of(SOURCE + "/b"), applyStatement().releasedOrderIds());
+    assertEquals(UNRECONCILED, reserveAmount(1));
+    other.applyStatement(BOOK, begun, createStatement());
+    reserveOrder("application", 10, 1);
+    reconcileBook();
+    assertHeadroom(890);
+  }
+
+  @Test
+  void acceptedLossSuspendsAndRestoresCursor() {
+    long cursorMs = reconciler.getState(BOOK).fromMs();
+    Runnable restoreBackup = book.createBackup();
+    OrderReport trade = createTrade("a", "1", 900);
+    reconcileBook(trade);
+    restoreBackup.run();
+    assertEquals(UNRECONCILED, reserveAmount(1));
+    assertTrue(reconciler.renewLeases(List.of(BOOK)).get(BOOK).needsStatement());
+    assertEquals(cursorMs, reconciler.getState(BOOK).fromMs());
+    reconcileBook(trade);
+    assertHeadroom(100);
+  }
+
+  @Test
+  void expiredLeaseNeedsStatement() {
+    for (int index = 0; index < 3; index++) {
+      reconciler.renewLeases(List.of(BOOK));
+      book.advanceTime(Reconciler.LEASE_DURATION.minusMillis(1));
+      assertHeadroom(LIMIT);
+    }
+    createReconciler(SOURCE).renewLeases(List.of(BOOK));
+    book.advanceTime(Duration.ofMillis(1));
+    assertEquals(UNRECONCILED, reserveOrder("a", 1, 1));
+    assertTrue(reconciler.renewLeases(List.of(BOOK)).get(BOOK).needsStatement());
+    updateBook(RiskModel.SET_SUSPENDED, new SuspensionArguments(SOURCE, false));
+    assertHeadroom(LIMIT);
+  }
+
+  @Test
+  void statementThatOmitsBookedTradeSettlesOnlyAfterCutoff() {
+    applyReport(createTrade("a", "1", 10), 10, 0);
+    assertEquals(UNRECONCILED, applyStatement().status());
+    setCutoff(Duration.ZERO);
+    reconcileBook();
+  }
+
+  @Test
+  void statementThatOmitsFillOfReservedOrderSettlesOnlyAfterCutoff() {
+    reserveOrder(SOURCE + "/a", 100, 1);
+    assertEquals(UNRECONCILED, applyStatement(createStatus("a", 40, 60)).status());
+    assertEquals(UNRECONCILED, applyStatement().status());
+    assertOpenAmounts(40, 0);
+    setCutoff(Duration.ZERO);
+    reconcileBook();
+    assertOpenAmounts(0, 0);
+  }
+
+  @Test
+  void settlesOrderWhoseFillsPrecedeEveryStatement() {
+    reconcileBook(createStatus("a", 40, 60));
+    OrderReport trade = createTrade("a", "1", 10);
+    assertFalse(applyReport(trade, 50, 50).needsStatement());
+    reconcileBook(trade, createStatus("a", 50, 50));
+    assertHeadroom(940);
+  }
+
+  @Test
+  void executionBeforeCutoffChangesOnlyItsOrder() {
+    reserveOrder(SOURCE + "/a", 100, 1);
+    OrderReport trade = createTrade("a", "1", 40);
+    importPosition(40, 1);
+    setCutoff(Duration.ZERO);
+    applyReport(trade, 40, 60);
+    assertHeadroom(900);
+    applyReport(createAmendment(ReportType.BUST, "2", "1", 0), 0, 60);
+    assertHeadroom(940);
+  }
+
+  @Test
+  void amendmentThatFileMayIncludeHalts() {
+    reconcileBook(createTrade("a", "1", 40));
+    book.advanceTime(Duration.ofSeconds(2));
+    OrderReport bust = createAmendment(ReportType.BUST, "2", "1", 40);
+    setCutoff(Duration.ofSeconds(1));
+    assertEquals(HALTED, applyStatement(bust).status());
+    assertEquals(HALTED, reserveAmount(1));
+  }
+
+  @Test
+  void tradeInFileCanBeBustedButNotCorrected() {
+    importPosition(40, 1);
+    setCutoff(Duration.ZERO);
+    reconcileBook(createAmendment(ReportType.BUST, "3", "1", 30));
+    assertHeadroom(990);
+    assertEquals(
+        UNRECONCILED, applyStatement(createAmendment(ReportType.CORRECTION, "4", "2", 5)).status());
+  }
+
+  @Test
+  void doesNotBookExpiredExecutionAgain() {
+    OrderReport trade = createTrade("a", "1", 40);
+    reconcileBook(trade);
+    book.advanceTime(Duration.ofDays(8));
+    assertEquals(UNRECONCILED, applyStatement(trade).status());
+    assertEquals(40, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  void fileMustFollowSuspensionAndKeepsLaterReports() {
+    book.advanceTime(Duration.ofSeconds(1));
+    reconciler.suspendBook(BOOK);
+    long asOfMs = book.getWallTimeMs();
+    applyReport(createTrade("a", "1", 10), 10, 90);
+    reconciler.beginStatement(BOOK);
+    Reconciler operator = createReconciler(SOURCE);
+    assertEquals(
+        STALE_STATEMENT,
+        operator.applyPastStatement(BOOK, asOfMs - 1, List.of(), List.of()).status());
+    assertEquals(APPLIED, operator.applyPastStatement(BOOK, asOfMs, List.of(), List.of()).status());
+    applyReport(createStatus("a", 10, 40));
+    assertHeadroom(950);
+  }
+}

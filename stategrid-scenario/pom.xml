@@ -47,6 +47,7 @@
         <targetPath>scenarios</targetPath>
         <includes>
           <include>small.yaml</include>
+          <include>budget-*.yaml</include>
         </includes>
       </resource>
     </resources>

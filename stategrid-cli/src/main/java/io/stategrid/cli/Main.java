@@ -35,6 +35,7 @@ import picocli.CommandLine.Command;
       "  demo          Trades through a paused primary and a host crash, and checks every promise.",
       "  run           Runs a scenario on this machine and checks every promise.",
       "  run-host      Runs one machine's share of a scenario. Start it on every machine.",
+      "  budget        Measures the CPU time of a read, an update and an idle process.",
       "  check         Merges the outputs of run-host, checks every promise and writes the"
           + " reports.",
       "  validate      Checks a scenario file and prints what it describes.",

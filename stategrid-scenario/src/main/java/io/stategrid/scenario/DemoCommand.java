@@ -2,12 +2,9 @@ package io.stategrid.scenario;
 
 import io.stategrid.scenario.launcher.ScenarioRunner;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,12 +34,23 @@ final class DemoCommand extends RunnerCommand {
         """);
     Path directory =
         outputDirectory != null ? outputDirectory : Files.createTempDirectory("stategrid-demo-");
-    return runner.runPacked(readScenario(), workerOptions.createRunOptions(directory, directory));
+    boolean isCorrect =
+        runner.runPacked(readScenario(), workerOptions.createRunOptions(directory, directory));
+    output.println(
+        """
+
+        How to read this:
+        - The figures leave out the first 4 s, a warm-up, and include both faults.
+        - A local read comes from the process's own memory. While a primary is being replaced, reads
+          of its keys wait instead of returning old values. If over 1% wait, p99 shows that wait.
+        - Unwritable and unreadable are the longest waits for any key in the surviving processes.
+        - An unknown update was in flight in a killed process, or timed out, so its caller got no
+          answer. The check proves that it was applied once or not at all.\
+        """);
+    return isCorrect;
   }
 
   static String readScenario() throws IOException {
-    try (InputStream input = DemoCommand.class.getResourceAsStream("/scenarios/small.yaml")) {
-      return new String(Objects.requireNonNull(input).readAllBytes(), StandardCharsets.UTF_8);
-    }
+    return readBundledScenario("small");
   }
 }

@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       RunCommand.class,
       RunHostCommand.class,
       CheckCommand.class,
+      BudgetCommand.class,
       ValidateCommand.class
     })
 public final class ScenarioMain extends RootCommand {

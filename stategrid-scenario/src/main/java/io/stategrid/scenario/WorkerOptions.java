@@ -6,6 +6,7 @@ import io.stategrid.scenario.launcher.RunOptions;
 import io.stategrid.scenario.worker.Observers;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,16 @@ final class WorkerOptions {
 
   /** Below this, as in a container with default settings, the rings go into ordinary files. */
   private static final long MIN_SHARED_MEMORY_BYTES = 1L << 30;
+
+  @Option(
+      names = "--tuned",
+      description = "Adds the settings and JVM options that the manual recommends.")
+  boolean isTuned;
+
+  @Option(
+      names = "--profile",
+      description = "Records each worker with JFR, into logs/process-N.jfr.")
+  boolean isProfiled;
 
   @Option(
       names = "--set",
@@ -58,6 +69,14 @@ final class WorkerOptions {
       settings.put("cluster_secret", secret);
     }
     List<String> allJvmOptions = new ArrayList<>(jvmOptions);
+    if (isProfiled) {
+      Collections.addAll(
+          allJvmOptions,
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:+DebugNonSafepoints",
+          "-XX:StartFlightRecording=settings=profile,filename="
+              + outputDirectory.resolve("logs/process-{process}.jfr"));
+    }
     for (String name : observerNames) {
       allJvmOptions.add(
           Observers.formatJvmOption(
@@ -69,7 +88,8 @@ final class WorkerOptions {
         getSharedMemoryDirectory(),
         settings,
         loadFactor,
-        allJvmOptions);
+        allJvmOptions,
+        isTuned);
   }
 
   private Path getSharedMemoryDirectory() {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.cli.Main;
 import io.stategrid.cli.RootCommand;
 import io.stategrid.scenario.definition.ScenarioParser;
 import java.io.IOException;
@@ -74,6 +75,16 @@ class RunCommandTest {
 
     JsonNode report = readReport();
     assertEquals(2, report.get("faults").size());
+    assertFalse(report.get("tuned").asBoolean());
+    assertEquals("[\"-Xms128m\",\"-Xmx1024m\"]", report.get("jvm_options").toString());
+    assertTrue(report.at("/phases/0/stale_reads_by_reason").has("late_copy"));
+    for (BudgetRow row : BudgetRow.values()) {
+      assertEquals(
+          row.getScenarioName(),
+          ScenarioParser.parseText(RunnerCommand.readBundledScenario(row.getScenarioName()))
+              .name());
+      assertTrue(row.formatFigures(List.of(report), 2).contains("busy cores"));
+    }
     assertTrue(report.at("/checked/updates").asLong() > 0);
     assertTrue(console.toString().contains("has joined"), console::toString);
     assertEquals(
@@ -150,7 +161,13 @@ class RunCommandTest {
   @ValueSource(strings = {"cluster_secret: @0123456789abcdef", "0123456789abcdef"})
   void syntaxErrorOfSettingsFileDoesNotPrintItsText(String text) throws IOException {
     Path settings = Files.writeString(directory.resolve("settings.yaml"), text);
-    assertEquals(RootCommand.EXIT_FAILURE, executeCommand("status", "--settings=" + settings));
+    PrintWriter writer = new PrintWriter(console, true);
+    assertEquals(
+        RootCommand.EXIT_FAILURE,
+        Main.createCommandLine()
+            .setOut(writer)
+            .setErr(writer)
+            .execute("status", "--settings=" + settings));
     assertTrue(console.toString().contains("line 1"), console::toString);
     assertFalse(console.toString().contains("0123456789"), console::toString);
   }

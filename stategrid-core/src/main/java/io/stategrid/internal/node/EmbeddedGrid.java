@@ -169,12 +169,12 @@ public final class EmbeddedGrid implements Grid {
 
   @Override
   public ReadStatus tryRead(long routingKey, Row<?> row) {
-    return node.countIfStale(node.tryRead(routingKey, row));
+    return node.countIfStale(routingKey, node.tryRead(routingKey, row));
   }
 
   @Override
   public ReadStatus tryRead(long routingKey, Row<?>[] rows) {
-    return node.countIfStale(node.tryRead(routingKey, rows));
+    return node.countIfStale(routingKey, node.tryRead(routingKey, rows));
   }
 
   @Override

@@ -42,6 +42,7 @@ import io.stategrid.internal.stream.ConflationPolicy;
 import io.stategrid.internal.stream.FramePacker;
 import io.stategrid.internal.stream.LocalReader;
 import io.stategrid.internal.stream.PartitionCopy;
+import io.stategrid.internal.stream.StaleReason;
 import io.stategrid.internal.stream.StreamSubscriber;
 import io.stategrid.internal.time.HostClocks;
 import io.stategrid.internal.transfer.LogFollower;
@@ -54,6 +55,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +92,8 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   private final RemovedMembers removedMembers = new RemovedMembers();
   private final ExitReporter exitReporter;
   private final FailureLatch failureLatch;
-  private final LongAdder staleReadCount = new LongAdder();
+  private final LongAdder[] staleReadCounts =
+      Stream.generate(LongAdder::new).limit(StaleReason.values().length).toArray(LongAdder[]::new);
   private boolean isAdmitted;
   private boolean wasReady;
   private volatile @Nullable GridException handoverFailure;
@@ -232,6 +235,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     rowMemoryMonitor.collectCounters(counters::put);
     runner.collectCounters(counters::put);
     collectReadCounters(counters::put);
+    counters.put("is_relay", transport.isRelay() ? 1L : 0L);
     counters.put("tick_interval_us", tickPolicy.getIntervalNs() / 1000);
     int primaryCount = partitions.getPrimaryCount();
     long releaseDelayNs = primaryCount == 0 ? -1 : partitions.getReleaseDelayPolicy().getDelayNs();
@@ -302,15 +306,21 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   }
 
   /** Counts a status that the application receives from {@code tryRead}, and returns it. */
-  ReadStatus countIfStale(ReadStatus status) {
+  ReadStatus countIfStale(long routingKey, ReadStatus status) {
     if (status == ReadStatus.STALE) {
-      staleReadCount.increment();
+      staleReadCounts[localReader.findStaleReason(routingKey).ordinal()].increment();
     }
     return status;
   }
 
   void collectReadCounters(ObjLongConsumer<String> consumer) {
-    consumer.accept("reads_stale", staleReadCount.sum());
+    long totalCount = 0;
+    for (StaleReason reason : StaleReason.values()) {
+      long count = staleReadCounts[reason.ordinal()].sum();
+      consumer.accept(reason.getCounterName(), count);
+      totalCount += count;
+    }
+    consumer.accept("reads_stale", totalCount);
     forwarder.collectCounters(consumer);
   }
 

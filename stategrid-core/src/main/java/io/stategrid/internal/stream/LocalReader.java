@@ -147,6 +147,25 @@ public final class LocalReader {
         && view.bounds.getHighNs(startNs) - stalenessNs > view.bounds.getLowNs(nowNs) + maxLeadNs;
   }
 
+  /** Diagnoses a read that has just returned STALE, so that a successful read pays nothing. */
+  public StaleReason findStaleReason(long routingKey) {
+    int partitionId = Partitioner.getPartitionId(routingKey, partitionCount);
+    CopyView view = views.getAcquire(partitionId);
+    if (view == null) {
+      return StaleReason.NO_COPY;
+    }
+    if (!view.bounds.isKnown()) {
+      return StaleReason.CLOCK_BOUNDS;
+    }
+    long nowNs = clock.getTimeNs();
+    if (view.bounds.getLowNs(nowNs) - stalenessNs > getClosedTimestampNs(partitionId)) {
+      return StaleReason.LATE_COPY;
+    }
+    return isFresh(partitionId, nowNs) && !isReleaseUncertain(partitionId, nowNs, nowNs)
+        ? StaleReason.OTHER
+        : StaleReason.CLOCK_BOUNDS;
+  }
+
   /** Returns how far the most delayed copy may be behind its primary. Agent thread only. */
   public long getMaxLagNs(long nowNs) {
     long lagNs = 0;

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param atNs time of the first occurrence, from the start of the first phase
  * @param durationNs how long the fault lasts; for kill and leave, the time until the restart. Null
  *     if the scenario gives none
- * @param count number of targets; for a split, the number of hosts on the target's side
+ * @param count number of targets; for a split, the number of hosts on the target's side, and for a
+ *     CPU load, of busy threads
  * @param lossRate share of packets that {@link Action#PACKET_LOSS} drops
- * @param latencyNs one-way time that {@link Action#DELAY} adds
+ * @param latencyNs one-way time that {@link Action#DELAY} adds, or the duration of a slow sync
+ * @param bitsPerSecond the limit of {@link Action#BANDWIDTH}
  */
 public record Fault(
     long atNs,
@@ -23,6 +25,7 @@ public record Fault(
     int count,
     double lossRate,
     long latencyNs,
+    long bitsPerSecond,
     long repeatEveryNs,
     int repeatTimes)
     implements Serializable {
@@ -39,7 +42,10 @@ public record Fault(
     PACKET_LOSS,
     DELAY,
     LEAVE,
-    JOIN
+    JOIN,
+    CPU_LOAD,
+    BANDWIDTH,
+    SLOW_DISK
   }
 
   /** How the target process is chosen at each occurrence. */
@@ -64,5 +70,10 @@ public record Fault(
     KEEP,
     EMPTY,
     OLD
+  }
+
+  /** Returns how many targets each occurrence has, unless it has all. */
+  public int getTargetCount() {
+    return action == Action.CPU_LOAD ? 1 : count;
   }
 }

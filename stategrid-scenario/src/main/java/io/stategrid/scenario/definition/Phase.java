@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param duplicateFills share of fills that are submitted again with the same execution id
  * @param markTimeoutNs how late a mark may be before its process drops it; 0 for the usual limit
  * @param allocation the garbage that each process produces beside its load
+ * @param hasBlockingUpdates whether one more thread makes blocking updates, one after the other
  */
 public record Phase(
     long durationNs,
@@ -32,7 +33,8 @@ public record Phase(
     double readAfterWrite,
     double duplicateFills,
     long markTimeoutNs,
-    @Nullable Allocation allocation)
+    @Nullable Allocation allocation,
+    boolean hasBlockingUpdates)
     implements Serializable {
 
   /** Returns this phase with every rate times {@code factor}, and the given duration and flag. */
@@ -56,7 +58,8 @@ public record Phase(
         readAfterWrite,
         duplicateFills,
         markTimeoutNs,
-        allocation);
+        allocation,
+        hasBlockingUpdates);
   }
 
   /** The rate at which a process allocates objects, and the size of those that it keeps alive. */

@@ -9,6 +9,7 @@ import java.util.Map;
  *
  * @param seed fixes the data set, the key choice and every random fault target
  * @param gridSettings grid settings by their snake-case names
+ * @param pacingNs the interval between the instants at which all processes make their calls, or 0
  * @param historySampling the history records one in this many updates
  */
 public record Scenario(
@@ -16,6 +17,7 @@ public record Scenario(
     long seed,
     Topology topology,
     Map<String, String> gridSettings,
+    long pacingNs,
     DataSpec data,
     List<Phase> phases,
     List<Fault> faults,
@@ -34,6 +36,7 @@ public record Scenario(
         seed,
         topology,
         gridSettings,
+        pacingNs,
         data,
         phases.stream()
             .map(phase -> phase.scaleLoad(factor, phase.durationNs(), phase.isWarmup()))

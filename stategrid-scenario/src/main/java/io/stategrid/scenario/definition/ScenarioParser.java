@@ -34,6 +34,8 @@ public final class ScenarioParser {
   private static final int MAX_HISTORY_SAMPLING = 65_536;
   private static final int MAX_ALLOCATION_MIB = 65_536;
   private static final long MAX_RATE = 10_000_000_000L;
+  private static final long MAX_PACING_NS = 1_000_000_000L;
+  private static final long MAX_MEGABITS = 1_000_000;
   private static final long MAX_SKEW = 10;
   private static final long MAX_MIX_WEIGHT = 1_000_000;
   private static final double ROUNDING_TOLERANCE = 1 + 1e-9;
@@ -75,7 +77,15 @@ public final class ScenarioParser {
   private static Scenario parseScenario(Fields fields) {
     fields
         .allowOnly(
-            "name", "seed", "topology", "grid", "data", "phases", "faults", "history_sampling")
+            "name",
+            "seed",
+            "topology",
+            "grid",
+            "pacing",
+            "data",
+            "phases",
+            "faults",
+            "history_sampling")
         .require("topology", "data", "phases");
     Topology topology = parseTopology(fields.getMapping("topology"));
     DataSpec data = parseData(fields.getMapping("data"));
@@ -84,11 +94,16 @@ public final class ScenarioParser {
     if (phases.isEmpty()) {
       throw fields.createError("phases", "a list of at least one phase");
     }
+    long pacingNs = fields.getDurationNs("pacing");
+    if (pacingNs > MAX_PACING_NS) {
+      throw fields.createError("pacing", "at most 1s");
+    }
     return new Scenario(
         fields.getText("name", "unnamed"),
         fields.getLong("seed", 1),
         topology,
         parseGridSettings(fields.getMapping("grid")),
+        pacingNs,
         data,
         phases,
         fields.getMappings("faults").stream().map(ScenarioParser::parseFault).toList(),
@@ -124,6 +139,7 @@ public final class ScenarioParser {
   }
 
   private static DataSpec parseData(Fields fields) {
+    refuseField(fields, "limit_utilization", "orders from an allowance");
     fields
         .allowOnly("books", "instruments", "positions", "book_size_skew", "padding_bytes")
         .require("books", "instruments", "positions");
@@ -143,6 +159,10 @@ public final class ScenarioParser {
   }
 
   private static Phase parsePhase(Fields fields, DataSpec data) {
+    refuseField(fields, "orders", "orders from an allowance");
+    if (fields.getLong("read_batch", 1) != 1) {
+      throw fields.createError("read_batch", "1, because this version has no batch reads");
+    }
     fields
         .allowOnly(
             "duration",
@@ -161,7 +181,9 @@ public final class ScenarioParser {
             "read_after_write",
             "duplicate_fills",
             "mark_timeout",
-            "allocation")
+            "allocation",
+            "read_batch",
+            "blocking_updates")
         .require("duration");
     double updatesPerSecond = fields.getNumber("updates_per_second", MAX_RATE);
     double[] updateShares = parseMix(fields, "update_mix", "mark", "fill", "reserve");
@@ -183,7 +205,14 @@ public final class ScenarioParser {
         fields.getNumber("read_after_write", 1),
         fields.getNumber("duplicate_fills", 1),
         fields.getPositiveDurationNs("mark_timeout"),
-        parseAllocation(fields));
+        parseAllocation(fields),
+        fields.getBoolean("blocking_updates"));
+  }
+
+  private static void refuseField(Fields fields, String name, String missingFeature) {
+    if (fields.hasField(name)) {
+      throw fields.createError(name, "absent, because this version has no " + missingFeature);
+    }
   }
 
   private static Phase.@Nullable Allocation parseAllocation(Fields phase) {
@@ -265,13 +294,21 @@ public final class ScenarioParser {
             "count",
             "rate",
             "latency",
+            "megabits",
             "repeat")
         .require("at", "action");
+    if (fields.getText("action", "").equalsIgnoreCase("halt")) {
+      throw fields.createError(
+          "action", "another action, because this version has no firm-wide halt");
+    }
+    long bitsPerSecond = Math.round(1e6 * fields.getNumber("megabits", MAX_MEGABITS));
     Action action = fields.getEnum("action", Action.KILL);
     if (action == Action.PACKET_LOSS) {
       fields.require("rate");
-    } else if (action == Action.DELAY) {
+    } else if (action == Action.DELAY || action == Action.SLOW_DISK) {
       fields.require("latency");
+    } else if (action == Action.BANDWIDTH && bitsPerSecond == 0) {
+      throw fields.require("megabits").createError("megabits", "above 0");
     }
     Fields repeat = fields.getMapping("repeat").allowOnly("every", "times");
     if (fields.hasField("repeat")) {
@@ -287,6 +324,7 @@ public final class ScenarioParser {
         fields.getInt("count", 1, 1, MAX_HOSTS),
         fields.getNumber("rate", 1),
         fields.getDurationNs("latency"),
+        bitsPerSecond,
         repeat.getPositiveDurationNs("every"),
         repeat.getInt("times", 1, 1, MAX_REPEAT_TIMES));
   }

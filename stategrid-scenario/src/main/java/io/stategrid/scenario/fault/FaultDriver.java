@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 
 /**
  * Starts and ends the faults of a scenario as time advances. Faults may overlap: a process is
- * paused while any pause holds it, and its link faults add up. Every machine of a run drives the
+ * paused while any pause holds it, and its I/O faults add up. Every machine of a run drives the
  * whole schedule, and its {@link ProcessControl} ignores the processes of other machines. Times
  * count from the start of the first phase.
  */
@@ -40,7 +40,7 @@ public final class FaultDriver {
 
   private record ResolvedFault(Occurrence occurrence, List<List<Integer>> targets) {}
 
-  private record ActiveFault(AppliedFault fault, Map<Integer, LinkFaults> linkFaults) {
+  private record ActiveFault(AppliedFault fault, Map<Integer, IoFaults> ioFaults) {
     Action getAction() {
       return fault.getOccurrence().fault().action();
     }
@@ -161,10 +161,10 @@ public final class FaultDriver {
             .filter(process -> action == Action.JOIN || running.contains(process))
             .sorted()
             .toList();
-    Map<Integer, LinkFaults> linkFaults = createLinkFaults(resolvedFault);
+    Map<Integer, IoFaults> ioFaults = createIoFaults(resolvedFault);
     // The clock is read last, so that the time to choose the target does not shorten the fault.
     AppliedFault fault = new AppliedFault(occurrence, hitProcesses, clock.getAsLong(), view);
-    ActiveFault activeFault = new ActiveFault(fault, linkFaults);
+    ActiveFault activeFault = new ActiveFault(fault, ioFaults);
     applied.add(fault);
     if (!occurrence.isPermanent()) {
       active.add(activeFault);
@@ -173,8 +173,9 @@ public final class FaultDriver {
       case KILL -> stopProcesses(hitProcesses, control::killProcess);
       case LEAVE -> stopProcesses(hitProcesses, control::requestLeave);
       case JOIN -> startProcesses(hitProcesses, Fault.Disk.KEEP);
+      case CPU_LOAD -> control.addBusyThreads(hitProcesses, occurrence.fault().count());
       case PAUSE -> updatePauses(hitProcesses);
-      default -> updateLinkFaults(activeFault.linkFaults().keySet());
+      default -> updateIoFaults(activeFault.ioFaults().keySet());
     }
     listener.accept(fault);
   }
@@ -186,8 +187,11 @@ public final class FaultDriver {
       case KILL, LEAVE ->
           startProcesses(hitProcesses, activeFault.fault().getOccurrence().fault().disk());
       case JOIN -> stopProcesses(hitProcesses, control::requestLeave);
+      case CPU_LOAD ->
+          control.addBusyThreads(
+              hitProcesses, -activeFault.fault().getOccurrence().fault().count());
       case PAUSE -> updatePauses(hitProcesses);
-      default -> updateLinkFaults(activeFault.linkFaults().keySet());
+      default -> updateIoFaults(activeFault.ioFaults().keySet());
     }
   }
 
@@ -209,22 +213,22 @@ public final class FaultDriver {
     }
   }
 
-  private void updateLinkFaults(Collection<Integer> processes) {
+  private void updateIoFaults(Collection<Integer> processes) {
     for (int process : processes) {
-      control.setLinkFaults(
+      control.setIoFaults(
           process,
           active.stream()
-              .map(fault -> fault.linkFaults().getOrDefault(process, LinkFaults.NONE))
-              .reduce(LinkFaults.NONE, LinkFaults::addFaults));
+              .map(fault -> fault.ioFaults().getOrDefault(process, IoFaults.NONE))
+              .reduce(IoFaults.NONE, IoFaults::addFaults));
     }
   }
 
   /** Both directions are applied in the target, so that no other machine has to take part. */
-  private Map<Integer, LinkFaults> createLinkFaults(ResolvedFault resolvedFault) {
+  private Map<Integer, IoFaults> createIoFaults(ResolvedFault resolvedFault) {
     Occurrence occurrence = resolvedFault.occurrence();
     Fault fault = occurrence.fault();
     List<Integer> allTargets = resolvedFault.targets().stream().flatMap(List::stream).toList();
-    Map<Integer, LinkFaults> faultsByProcess = new HashMap<>();
+    Map<Integer, IoFaults> faultsByProcess = new HashMap<>();
     for (List<Integer> target : resolvedFault.targets()) {
       Set<Integer> peers =
           switch (fault.action()) {
@@ -234,14 +238,13 @@ public final class FaultDriver {
                 getOtherProcesses(fault.target() == Fault.Target.ALL ? target : allTargets);
             default -> getOtherProcesses(target);
           };
-      LinkFaults faults =
+      IoFaults faults =
           switch (fault.action()) {
-            case KILL, LEAVE, JOIN, PAUSE -> LinkFaults.NONE;
-            case ISOLATE, CUT_LINK, SPLIT -> LinkFaults.blockPeers(peers, peers);
-            case ISOLATE_INBOUND -> LinkFaults.blockPeers(peers, Set.of());
-            case ISOLATE_OUTBOUND -> LinkFaults.blockPeers(Set.of(), peers);
-            case PACKET_LOSS -> new LinkFaults(Set.of(), Set.of(), fault.lossRate(), 0);
-            case DELAY -> new LinkFaults(Set.of(), Set.of(), 0, fault.latencyNs());
+            case KILL, LEAVE, JOIN, PAUSE, CPU_LOAD -> IoFaults.NONE;
+            case ISOLATE, CUT_LINK, SPLIT -> IoFaults.blockPeers(peers, peers);
+            case ISOLATE_INBOUND -> IoFaults.blockPeers(peers, Set.of());
+            case ISOLATE_OUTBOUND -> IoFaults.blockPeers(Set.of(), peers);
+            case PACKET_LOSS, DELAY, BANDWIDTH, SLOW_DISK -> IoFaults.createDegradation(fault);
           };
       target.forEach(process -> faultsByProcess.put(process, faults));
     }

@@ -1,6 +1,7 @@
 package io.stategrid.scenario.fault;
 
 import io.stategrid.scenario.definition.Fault;
+import java.util.List;
 
 /** The actions that faults consist of. Each does nothing for a process on another machine. */
 public interface ProcessControl {
@@ -14,6 +15,9 @@ public interface ProcessControl {
 
   void setPaused(int processIndex, boolean isPaused);
 
-  /** Replaces the link faults of a process, which also hold for its later incarnations. */
-  void setLinkFaults(int processIndex, LinkFaults faults);
+  /** Replaces the I/O faults of a process, which also hold for its later incarnations. */
+  void setIoFaults(int processIndex, IoFaults faults);
+
+  /** Starts busy threads on each machine that has one of the processes; stops them if negative. */
+  void addBusyThreads(List<Integer> processIndexes, int threadCount);
 }

@@ -55,7 +55,7 @@ final class TargetResolver {
             .filter(running::contains)
             .map(process -> getUnit(process, isPerHost))
             .distinct()
-            .limit(fault.target() == Fault.Target.ALL ? Long.MAX_VALUE : fault.count())
+            .limit(fault.target() == Fault.Target.ALL ? Long.MAX_VALUE : fault.getTargetCount())
             .toList();
     if (!units.isEmpty()) {
       roundRobinCursors.put(fault, units.getLast() + 1);

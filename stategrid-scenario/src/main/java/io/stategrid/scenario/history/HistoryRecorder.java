@@ -11,6 +11,7 @@ import io.stategrid.risk.RiskResult;
 import io.stategrid.risk.RiskStatus;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemNanoClock;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryRecorder implements AutoCloseable {
   /** The bound on updates without an outcome, and on the slots that identify them. */
   public static final int MAX_OPEN_UPDATES = 65536;
+
+  /** The bound on local reads that wait for {@link #checkLocalReads}. */
+  public static final int MAX_UNCHECKED_READS = 64;
 
   /** The records that all processes' rings hold together: a second at two million updates/s. */
   private static final int TOTAL_RING_CAPACITY = 1 << 21;
@@ -52,6 +56,12 @@ public final class HistoryRecorder implements AutoCloseable {
   private final VersionFloors floors;
   private final ReadCheck readCheck;
   private final Value<RiskResult> result = RiskResult.SCHEMA.newValue();
+
+  /** The answered local reads that are not yet checked, then the one in progress. */
+  private final ReadTicket[] localReads =
+      Stream.generate(ReadTicket::new).limit(MAX_UNCHECKED_READS).toArray(ReadTicket[]::new);
+
+  private int uncheckedCount;
   private int[] slotBooks = new int[64];
   private @Nullable BookSummaries summaries;
   private int samplingInterval = 1;
@@ -78,7 +88,7 @@ public final class HistoryRecorder implements AutoCloseable {
     this.sink = sink;
     this.clock = clock;
     this.sampler = sampler;
-    floors = sharedFloors != null ? sharedFloors : new VersionFloors(keys.getKeyCount());
+    floors = sharedFloors != null ? sharedFloors : new VersionFloors(keys);
     writer = new RecordWriter(sink);
     readCheck = new ReadCheck(keys, floors, writer, clock);
   }
@@ -117,6 +127,7 @@ public final class HistoryRecorder implements AutoCloseable {
    * @param readerCount the number of threads that share this process's read samples
    */
   public HistoryRecorder openReader(int readerIndex, int readerCount) {
+    checkLocalReads();
     floors.enableSharing();
     return new HistoryRecorder(
         keys, floors, sink.openReaderSink(readerIndex), clock, sampler.createShare(readerCount));
@@ -187,6 +198,7 @@ public final class HistoryRecorder implements AutoCloseable {
   public Outcome completeUpdate(int slot, Completion completion) {
     long endNs = clock.nanoTime();
     lastCompletionNs = endNs;
+    checkLocalReads();
     Outcome outcome = completion.getOutcome();
     UpdateStatus status =
         switch (outcome) {
@@ -241,20 +253,49 @@ public final class HistoryRecorder implements AutoCloseable {
     prefetchedSum = sum;
   }
 
-  /** Call this just before a read. A read that is refused needs no further call. */
-  public void beginRead(ReadTicket ticket, ReadKind kind, int book, int position) {
-    ticket.kind = kind;
-    ticket.book = book;
-    ticket.position = position;
-    readCheck.captureFloors(ticket);
-    ticket.isSampled = writer.isFinal() || sampler.sampleRead(kind, position);
-    if (ticket.isSampled) {
-      ticket.startNs = clock.nanoTime();
+  /** Call this just before a read of the local copy. One that is refused needs no further call. */
+  public void beginLocalRead(ReadKind kind, int book, int position) {
+    if (uncheckedCount == MAX_UNCHECKED_READS) {
+      checkLocalReads();
+    }
+    ReadTicket ticket = localReads[uncheckedCount];
+    ticket.setKeys(kind, book, position);
+    if (floors.isShared()) {
+      readCheck.captureFloors(ticket);
+    }
+    sampleRead(ticket, kind, position);
+  }
+
+  /**
+   * Takes the answer of the local read. Its check is deferred, unless other threads share the
+   * floors: their next reads must be compared with it.
+   */
+  public void completeLocalRead(
+      Row<Position> position, Row<BookExposure> exposure, Row<BookLimit> limit) {
+    takeAnswer(localReads[uncheckedCount++], position, exposure, limit);
+    if (floors.isShared()) {
+      checkLocalReads();
     }
   }
 
-  /** Call this just before a read is issued in a form that completes later. */
-  public void forwardRead(ReadTicket ticket) {
+  /**
+   * Runs the deferred checks in the order of their reads. Every other use of the floors calls this
+   * first, so each check finds the floors as they were when its read began.
+   */
+  public void checkLocalReads() {
+    for (int index = 0; index < uncheckedCount; index++) {
+      if (!floors.isShared()) {
+        readCheck.captureFloors(localReads[index]);
+      }
+      readCheck.checkRead(localReads[index]);
+    }
+    uncheckedCount = 0;
+  }
+
+  /** Moves the local read, which has missed, to {@code ticket}. Call it before forwarding. */
+  public void forwardLocalRead(ReadTicket ticket) {
+    ticket.continueRead(localReads[uncheckedCount]);
+    checkLocalReads();
     readCheck.captureFloors(ticket);
     ticket.isSampled |= sampler.sampleForwardedRead();
     if (ticket.isSampled) {
@@ -262,11 +303,28 @@ public final class HistoryRecorder implements AutoCloseable {
     }
   }
 
-  /** Checks a read that returned present or absent. Rows outside its kind are not accessed. */
-  public void completeRead(
+  private void takeAnswer(
       ReadTicket ticket, Row<Position> position, Row<BookExposure> exposure, Row<BookLimit> limit) {
+    if (ticket.isSampled) {
+      ticket.endNs = clock.nanoTime();
+    }
+    ticket.copyAnswer(position, exposure, limit);
     unwrittenReadCount++;
-    readCheck.checkRead(ticket, position, exposure, limit);
+  }
+
+  private void sampleRead(ReadTicket ticket, ReadKind kind, int position) {
+    ticket.isSampled = writer.isFinal() || sampler.sampleRead(kind, position);
+    if (ticket.isSampled) {
+      ticket.startNs = clock.nanoTime();
+    }
+  }
+
+  /** Checks a forwarded read that returned present or absent. */
+  public void completeForwardedRead(
+      ReadTicket ticket, Row<Position> position, Row<BookExposure> exposure, Row<BookLimit> limit) {
+    takeAnswer(ticket, position, exposure, limit);
+    checkLocalReads();
+    readCheck.checkRead(ticket);
   }
 
   /** Records that a key of {@code book} stayed unavailable to this caller after the last fault. */
@@ -289,6 +347,7 @@ public final class HistoryRecorder implements AutoCloseable {
   }
 
   void flushCounts() {
+    checkLocalReads();
     writer.writeCounts(unwrittenReadCount);
     unwrittenReadCount = 0;
   }

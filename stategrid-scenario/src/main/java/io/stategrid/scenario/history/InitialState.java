@@ -15,4 +15,9 @@ public interface InitialState {
   long getMarkPrice(int position);
 
   long getLimit(int book);
+
+  /** A permutation of the positions in which the most used come first; it only affects speed. */
+  default int getAccessRank(int position) {
+    return position;
+  }
 }

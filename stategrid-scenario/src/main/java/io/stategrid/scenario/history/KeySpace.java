@@ -4,10 +4,12 @@ import java.util.Arrays;
 
 /** Numbers all rows densely: the positions, then each book's exposure row and limit row. */
 final class KeySpace {
+  private final InitialState state;
   private final int[] firstPositions;
   private final int positionCount;
 
   KeySpace(InitialState state) {
+    this.state = state;
     firstPositions = new int[state.getBookCount() + 1];
     Arrays.setAll(firstPositions, state::getFirstPosition);
     positionCount = firstPositions[state.getBookCount()];
@@ -31,6 +33,11 @@ final class KeySpace {
 
   boolean isPosition(int key) {
     return key < positionCount;
+  }
+
+  /** Returns an index for tables by key, in which the most used keys share few cache lines. */
+  int getTableIndex(int key) {
+    return isPosition(key) ? state.getAccessRank(key) : key;
   }
 
   /** Returns the number of rows in {@code book}: its positions, its exposure and its limit. */

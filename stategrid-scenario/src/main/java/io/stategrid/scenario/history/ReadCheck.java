@@ -1,9 +1,5 @@
 package io.stategrid.scenario.history;
 
-import io.stategrid.Row;
-import io.stategrid.risk.BookExposure;
-import io.stategrid.risk.BookLimit;
-import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
 import org.agrona.concurrent.NanoClock;
 
@@ -23,73 +19,65 @@ final class ReadCheck {
 
   /** Calls that end after this, on any thread, are concurrent with the read. */
   void captureFloors(ReadTicket ticket) {
-    ReadKind kind = ticket.kind;
-    if (kind.hasPosition) {
+    if (ticket.hasPosition) {
       ticket.positionFloor = floors.getFloor(ticket.position);
     }
-    if (kind.hasExposure) {
+    if (ticket.hasExposure) {
       ticket.exposureFloor = floors.getFloor(keys.getExposureKey(ticket.book));
     }
-    if (kind.hasLimit) {
+    if (ticket.hasLimit) {
       ticket.limitFloor = floors.getFloor(keys.getLimitKey(ticket.book));
     }
   }
 
-  void checkRead(
-      ReadTicket ticket, Row<Position> position, Row<BookExposure> exposure, Row<BookLimit> limit) {
-    ReadKind kind = ticket.kind;
-    long positionSequence = kind.hasPosition ? position.getLong(Position.SEQUENCE) : 0;
-    long exposureSequence = kind.hasExposure ? exposure.getLong(BookExposure.SEQUENCE) : 0;
-    long limitSequence = kind.hasLimit ? limit.getLong(BookLimit.SEQUENCE) : 0;
-    if (ticket.isSampled) {
-      ticket.endNs = clock.nanoTime();
-      ticket.snapshotSequence =
-          (int) Math.max(positionSequence, Math.max(exposureSequence, limitSequence));
+  void checkRead(ReadTicket ticket) {
+    if (ticket.hasPosition) {
+      checkPosition(ticket);
     }
-    if (kind.hasPosition) {
-      long quantity = position.getLong(Position.QUANTITY);
-      long markPrice = position.getLong(Position.MARK_PRICE);
-      long checksum = RiskModel.computeChecksum(quantity, markPrice, positionSequence);
-      boolean isIntact = checksum == position.getLong(Position.CHECKSUM);
-      if (checkIntegrity(position, isIntact, ticket.position, positionSequence)) {
-        checkVersion(
-            ticket, ticket.position, ticket.positionFloor, positionSequence, quantity, markPrice);
-      }
+    if (ticket.hasExposure) {
+      checkExposure(ticket);
     }
-    if (kind.hasExposure) {
-      int key = keys.getExposureKey(ticket.book);
-      long amount = exposure.getLong(BookExposure.EXPOSURE);
-      long checksum = RiskModel.computeChecksum(amount, 0, exposureSequence);
-      boolean isIntact = checksum == exposure.getLong(BookExposure.CHECKSUM);
-      if (checkIntegrity(exposure, isIntact, key, exposureSequence)) {
-        checkVersion(ticket, key, ticket.exposureFloor, exposureSequence, amount, 0);
-        if (positionSequence > exposureSequence) {
-          reportViolation(ViolationKind.TORN, ticket.position, positionSequence, exposureSequence);
-        }
-      }
-    }
-    if (kind.hasLimit) {
-      checkLimit(ticket, limit, limitSequence);
+    if (ticket.hasLimit) {
+      checkLimit(ticket);
     }
   }
 
-  private void checkLimit(ReadTicket ticket, Row<BookLimit> row, long sequence) {
+  private void checkPosition(ReadTicket ticket) {
+    int key = ticket.position;
+    long sequence = ticket.positionSequence;
+    long checksum = RiskModel.computeChecksum(ticket.quantity, ticket.markPrice, sequence);
+    if (checkIntegrity(ticket.positionExists, checksum == ticket.positionChecksum, key, sequence)) {
+      checkVersion(ticket, key, ticket.positionFloor, sequence, ticket.quantity, ticket.markPrice);
+    }
+  }
+
+  private void checkExposure(ReadTicket ticket) {
+    int key = keys.getExposureKey(ticket.book);
+    long sequence = ticket.exposureSequence;
+    long checksum = RiskModel.computeChecksum(ticket.exposure, 0, sequence);
+    if (checkIntegrity(ticket.exposureExists, checksum == ticket.exposureChecksum, key, sequence)) {
+      checkVersion(ticket, key, ticket.exposureFloor, sequence, ticket.exposure, 0);
+      if (ticket.hasPosition && ticket.positionSequence > sequence) {
+        reportViolation(ViolationKind.TORN, ticket.position, ticket.positionSequence, sequence);
+      }
+    }
+  }
+
+  private void checkLimit(ReadTicket ticket) {
     int key = keys.getLimitKey(ticket.book);
-    long limit = row.getLong(BookLimit.LIMIT);
-    long used = row.getLong(BookLimit.USED);
-    long checksum = RiskModel.computeChecksum(limit, used, sequence);
-    if (checkIntegrity(row, checksum == row.getLong(BookLimit.CHECKSUM), key, sequence)) {
-      checkVersion(ticket, key, ticket.limitFloor, sequence, used, 0);
-      if (used > limit) {
+    long sequence = ticket.limitSequence;
+    long checksum = RiskModel.computeChecksum(ticket.limit, ticket.used, sequence);
+    if (checkIntegrity(ticket.limitExists, checksum == ticket.limitChecksum, key, sequence)) {
+      checkVersion(ticket, key, ticket.limitFloor, sequence, ticket.used, 0);
+      if (ticket.used > ticket.limit) {
         reportViolation(ViolationKind.LIMIT_EXCEEDED, key, sequence, sequence);
       }
     }
   }
 
-  private boolean checkIntegrity(Row<?> row, boolean isIntact, int key, long sequence) {
+  private boolean checkIntegrity(boolean exists, boolean isIntact, int key, long sequence) {
     if (!isIntact) {
-      reportViolation(
-          row.exists() ? ViolationKind.TORN : ViolationKind.LOST, key, sequence, sequence);
+      reportViolation(exists ? ViolationKind.TORN : ViolationKind.LOST, key, sequence, sequence);
     }
     return isIntact;
   }
@@ -110,7 +98,7 @@ final class ReadCheck {
       writer.writeRead(
           key,
           (int) sequence,
-          ticket.snapshotSequence,
+          ticket.getSnapshotSequence(),
           ticket.startNs,
           ticket.endNs,
           amount,

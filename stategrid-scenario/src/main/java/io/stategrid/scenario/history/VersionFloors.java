@@ -15,11 +15,13 @@ final class VersionFloors {
   private static final int OWN_WRITE = 1;
   private static final VarHandle ELEMENT = MethodHandles.arrayElementVarHandle(int[].class);
 
+  private final KeySpace keys;
   private final int[] floors;
   private boolean isShared;
 
-  VersionFloors(int keyCount) {
-    floors = new int[keyCount];
+  VersionFloors(KeySpace keys) {
+    this.keys = keys;
+    floors = new int[keys.getKeyCount()];
   }
 
   static int getSequence(int floor) {
@@ -35,8 +37,12 @@ final class VersionFloors {
     isShared = true;
   }
 
+  boolean isShared() {
+    return isShared;
+  }
+
   int getFloor(int key) {
-    return (int) ELEMENT.getAcquire(floors, key);
+    return loadFloor(keys.getTableIndex(key));
   }
 
   void recordRead(int key, int sequence) {
@@ -48,14 +54,19 @@ final class VersionFloors {
   }
 
   private void raiseFloor(int key, int floor) {
-    for (int current = getFloor(key); current < floor; current = getFloor(key)) {
+    int index = keys.getTableIndex(key);
+    for (int current = loadFloor(index); current < floor; current = loadFloor(index)) {
       if (!isShared) {
-        floors[key] = floor;
+        floors[index] = floor;
         return;
       }
-      if (ELEMENT.compareAndSet(floors, key, current, floor)) {
+      if (ELEMENT.compareAndSet(floors, index, current, floor)) {
         return;
       }
     }
+  }
+
+  private int loadFloor(int index) {
+    return (int) ELEMENT.getAcquire(floors, index);
   }
 }

@@ -3,14 +3,15 @@ package io.stategrid.scenario.injection;
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.clock.WallClock;
 import io.stategrid.internal.platform.Platform;
+import io.stategrid.internal.platform.Platforms;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Set;
 
 /**
- * Injects network faults and a clock offset into one real process, below its transport. Any thread
- * may change the rules at any time.
+ * Injects network faults, slow syncs and a clock offset into one real process, below its transport.
+ * Any thread may change the rules at any time.
  */
 public final class FaultInjector {
   private final long clockOffsetNs;
@@ -22,6 +23,8 @@ public final class FaultInjector {
   private volatile boolean areRingWritesBlocked;
   private volatile double lossRate;
   private volatile long delayNs;
+  private volatile long bitsPerSecond = Long.MAX_VALUE;
+  private volatile long syncDelayNs;
 
   /**
    * Creates an injector with no active fault.
@@ -49,7 +52,7 @@ public final class FaultInjector {
         new FaultyEndpoint(platform.endpoint(), this, clock, platform.random()),
         platform.resolver(),
         new FaultyRings(platform.rings(), this, clockOffsetNs),
-        platform.disk(),
+        new FaultyDisk(platform.disk(), this),
         platform.memory(),
         platform.failureLatch(),
         platform.capacities());
@@ -111,12 +114,27 @@ public final class FaultInjector {
     delayNs = delay.toNanos();
   }
 
+  /** Limits the outbound packets; {@code Long.MAX_VALUE} removes the limit. */
+  public void setBandwidth(long bitsPerSecond) {
+    if (bitsPerSecond <= 0) {
+      throw new IllegalArgumentException("bitsPerSecond=" + bitsPerSecond + " must be above 0");
+    }
+    this.bitsPerSecond = bitsPerSecond;
+  }
+
+  /** Adds {@code delay} to each sync of a file or of the data directory. */
+  public void setSyncDelay(Duration delay) {
+    syncDelayNs = delay.toNanos();
+  }
+
   /** Ends every fault. The clock offset stays. */
   public void clearFaults() {
     setIsolated(false);
     setBlockedPeers(Set.of(), Set.of());
     setLossRate(0);
     setDelay(Duration.ZERO);
+    setBandwidth(Long.MAX_VALUE);
+    setSyncDelay(Duration.ZERO);
   }
 
   boolean blocksSource(InetSocketAddress source) {
@@ -141,5 +159,20 @@ public final class FaultInjector {
 
   long getDelayNs() {
     return delayNs;
+  }
+
+  /** Returns the time that the link needs for a packet; 0 without a bandwidth limit. */
+  long getTransmissionNs(int byteCount) {
+    long limit = bitsPerSecond;
+    return limit == Long.MAX_VALUE ? 0 : byteCount * 8_000_000_000L / limit;
+  }
+
+  void delaySync() {
+    long remainingNs = syncDelayNs;
+    while (remainingNs > 0) {
+      long startNs = System.nanoTime();
+      Platforms.sleepNs(remainingNs);
+      remainingNs -= System.nanoTime() - startNs;
+    }
   }
 }

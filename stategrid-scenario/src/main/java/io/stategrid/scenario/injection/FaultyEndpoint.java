@@ -8,10 +8,13 @@ import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 
-/** Drops and delays datagrams as a {@link FaultInjector} says. Only a delay allocates. */
+/** Drops and delays datagrams as a {@link FaultInjector} says. Only a delayed one allocates. */
 final class FaultyEndpoint implements DatagramEndpoint {
   /** Like a router's queue, the delay queue drops what does not fit. */
   private static final long MAX_DELAYED_BYTE_COUNT = 64 << 20;
+
+  /** A link with a bandwidth limit drops the packets that would wait longer for it. */
+  private static final long MAX_QUEUEING_NS = 100_000_000;
 
   private final DatagramEndpoint delegate;
   private final FaultInjector faults;
@@ -21,6 +24,7 @@ final class FaultyEndpoint implements DatagramEndpoint {
   private final DatagramHandler filter = this::filterDatagram;
   private DatagramHandler handler = (_, _, _) -> {};
   private long delayedByteCount;
+  private long linkBusyUntilNs;
 
   FaultyEndpoint(
       DatagramEndpoint delegate, FaultInjector faults, Clock clock, RandomGenerator random) {
@@ -43,12 +47,18 @@ final class FaultyEndpoint implements DatagramEndpoint {
       return;
     }
     long delayNs = faults.getDelayNs();
-    if (delayNs == 0 && delayedDatagrams.isEmpty()) {
+    long transmissionNs = faults.getTransmissionNs(headLength + bodyLength);
+    if (delayNs == 0 && transmissionNs == 0 && delayedDatagrams.isEmpty()) {
       delegate.send(target, head, headLength, body, bodyLength);
     } else if (delayedByteCount < MAX_DELAYED_BYTE_COUNT) {
+      long nowNs = clock.getTimeNs();
+      if (transmissionNs > 0 && linkBusyUntilNs - nowNs > MAX_QUEUEING_NS) {
+        return;
+      }
+      linkBusyUntilNs = Math.max(linkBusyUntilNs, nowNs) + transmissionNs;
       byte[] bytes = Arrays.copyOf(head, headLength + bodyLength);
       System.arraycopy(body, 0, bytes, headLength, bodyLength);
-      delayedDatagrams.add(new DelayedDatagram(clock.getTimeNs() + delayNs, target, bytes));
+      delayedDatagrams.add(new DelayedDatagram(linkBusyUntilNs + delayNs, target, bytes));
       delayedByteCount += bytes.length;
     }
   }

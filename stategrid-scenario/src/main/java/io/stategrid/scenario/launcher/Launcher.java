@@ -14,6 +14,7 @@ import io.stategrid.scenario.fault.ClusterView;
 import io.stategrid.scenario.fault.FaultDriver;
 import io.stategrid.scenario.report.FaultOccurrence;
 import io.stategrid.scenario.report.RunDescription;
+import io.stategrid.scenario.report.WorkerSetup;
 import io.stategrid.scenario.worker.Command;
 import io.stategrid.scenario.worker.Event;
 import io.stategrid.scenario.worker.Event.Stage;
@@ -46,7 +47,8 @@ final class Launcher {
   private final RunDirectories directories;
   private final Synchronizer synchronizer;
   private final GridConfig config;
-  private final long compilerWarmUpNs;
+  private final long lightTradingNs;
+  private final WorkerSetup setup;
   private final ProgressPrinter printer;
   private final WorkerPool workers;
   private final FaultDriver faults;
@@ -91,7 +93,8 @@ final class Launcher {
     this.synchronizer = synchronizer;
     WorkerFactory factory = new WorkerFactory(scenario, layout, directories, options);
     config = factory.validateSettings();
-    compilerWarmUpNs = factory.getCompilerWarmUpNs();
+    lightTradingNs = factory.getLightTradingNs();
+    setup = factory.describeSetup();
     printer = new ProgressPrinter(output, scenario);
     workers =
         new WorkerPool(
@@ -117,7 +120,11 @@ final class Launcher {
       Long earlierStartNs = synchronizer.findEarlierStartNs(this);
       if (earlierStartNs == null) {
         loadData();
-        startNs = synchronizer.agreeOnStartNs(this, compilerWarmUpNs);
+        if (lightTradingNs > 0) {
+          printer.printLine(
+              "Light trading for %d s".formatted(Duration.ofNanos(lightTradingNs).toSeconds()));
+        }
+        startNs = synchronizer.agreeOnStartNs(this, lightTradingNs);
       } else {
         startNs = earlierStartNs;
         hasRejoined = true;
@@ -134,6 +141,7 @@ final class Launcher {
     return new RunDescription(
         scenario.name(),
         scenarioText,
+        setup,
         Worker.createTimeline(scenario, startNs),
         faults.getAppliedFaults().stream().map(this::describeFault).toList());
   }

@@ -10,7 +10,8 @@ import java.util.Map;
  * @param dataDirectory where the run creates a directory for its members' data
  * @param sharedMemoryDirectory where the run creates a directory for its rings
  * @param gridOverrides grid settings that replace the scenario's
- * @param jvmOptions further options for the workers' JVMs, which replace the defaults
+ * @param jvmOptions further options for the workers' JVMs
+ * @param isTuned whether to add the settings and JVM options that the manual recommends
  * @param loadFactor multiplies every rate of the scenario
  */
 public record RunOptions(
@@ -19,7 +20,8 @@ public record RunOptions(
     Path sharedMemoryDirectory,
     Map<String, String> gridOverrides,
     double loadFactor,
-    List<String> jvmOptions) {
+    List<String> jvmOptions,
+    boolean isTuned) {
 
   /** Makes the paths absolute. */
   public RunOptions {

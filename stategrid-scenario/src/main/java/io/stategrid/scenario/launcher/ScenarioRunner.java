@@ -85,7 +85,7 @@ public final class ScenarioRunner {
         writeReport(
             directories.getOutputDirectory(),
             run,
-            RunMetrics.load(directories.getMetricsDirectory()),
+            RunMetrics.load(directories.getMetricsDirectory(), run),
             result);
         return judgeRun(launcher, result);
       } finally {
@@ -140,7 +140,7 @@ public final class ScenarioRunner {
               run,
               new DataSet(scenario),
               loadHistories(directories),
-              RunMetrics.load(directories.getMetricsDirectory()),
+              RunMetrics.load(directories.getMetricsDirectory(), run),
               probe.stop(run.timeline().startNs()),
               launcher.hasRejoined() && !hasEarlierHistory
                   ? checkOptions.withMissingCallers()

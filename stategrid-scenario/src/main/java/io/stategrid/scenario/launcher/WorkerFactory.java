@@ -3,20 +3,17 @@ package io.stategrid.scenario.launcher;
 import static io.stategrid.internal.config.SettingParser.formatAddress;
 import static java.util.stream.Collectors.joining;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.stategrid.GridConfig;
 import io.stategrid.internal.config.SettingParser;
-import io.stategrid.scenario.definition.Phase;
 import io.stategrid.scenario.definition.Scenario;
 import io.stategrid.scenario.definition.ScenarioException;
-import io.stategrid.scenario.fault.LinkFaults;
-import io.stategrid.scenario.worker.CoreAssignment;
+import io.stategrid.scenario.fault.IoFaults;
+import io.stategrid.scenario.report.WorkerSetup;
 import io.stategrid.scenario.worker.Worker;
 import io.stategrid.scenario.worker.WorkerSpec;
-import io.stategrid.scenario.workload.CompilerWarmUp;
 import io.stategrid.scenario.workload.FastRandom;
+import io.stategrid.scenario.workload.LightTrading;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,72 +21,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 
 /** Derives each worker's grid settings and command line, and starts its JVM. */
 final class WorkerFactory {
   private static final long SEED_SALT = 8;
   private static final long MAX_CLOCK_OFFSET_NS = 1_000_000_000_000L;
-  private static final long BASE_HEAP_MIB = 128;
 
-  /** The heap can grow by this much beyond its initial size. */
-  private static final long HEAP_RESERVE_MIB = 896;
+  /** A spinning agent needs a core, and so do the load thread and the other threads. */
+  private static final int MIN_CORES_PER_SPINNING_PROCESS = 3;
 
-  /** All young generations of a machine together. A large one is rarely collected. */
-  private static final long MACHINE_YOUNG_MIB = 4096;
-
-  private static final long MIN_YOUNG_MIB = 32;
-
-  /** Heaps above this share of the memory are not pre-touched, since most of each stays unused. */
-  private static final double MAX_PRE_TOUCHED_SHARE = 0.25;
-
-  /** The heap has space for the objects that a phase allocates in this time. */
-  private static final long GARBAGE_SECONDS = 3;
-
-  /** An update costs about as much CPU time as this many reads, in all processes together. */
-  private static final int READS_PER_UPDATE = 20;
-
-  /** A load in reads per second and core that code from the first-tier compiler can carry. */
-  private static final int LIGHT_LOAD_PER_CORE = 200_000;
-
-  /** With more workers, cluster maintenance alone needs optimized code. */
-  private static final int MAX_LIGHT_PROCESS_COUNT = 32;
-
-  /** The read checks keep the last version of every key on the heap. */
-  private static final long HEAP_BYTES_PER_KEY = 16;
-
-  /** journal/decisions/scenario-runner.md gives the reasons for these. */
-  private static final List<String> JVM_OPTIONS =
-      List.of(
-          "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
-          "--enable-native-access=ALL-UNNAMED",
-          "-XX:+UseTransparentHugePages",
-          "-XX:PerMethodTrapLimit=0",
-          "-XX:PerBytecodeTrapLimit=0",
-          "-XX:-UseTypeSpeculation",
-          "-XX:MetaspaceSize=128m",
-          "-XX:MaxDirectMemorySize=1t",
-          "-XX:CICompilerCount=2",
-          "-XX:-UsePerfData",
-          "-XX:+ExitOnOutOfMemoryError",
-          "-Xlog:async",
-          "-Xlog:gc:stdout:time",
-          "-Djava.util.logging.SimpleFormatter.format=%1$tT.%1$tL %4$s %5$s%6$s%n");
-
-  /** Halves the CPU time of the optimizing compiler, and costs the load thread 7%. */
-  private static final List<String> PACKED_JVM_OPTIONS =
-      List.of(
-          "-XX:FreqInlineSize=60",
-          "-XX:InlineSmallCode=500",
-          "-XX:LoopOptsCount=5",
-          "-XX:LoopUnrollLimit=0",
-          "-XX:-UseLoopPredicate",
-          "-XX:-LoopUnswitching");
-
-  /** On a packed machine, the tick grows by this for each worker that shares a core. */
-  private static final long PACKED_TICK_US_PER_PROCESS = 1600;
-
-  private static final long MAX_TICK_US = 20_000;
+  /** Members on loopback need no secret, but would skip the encryption that users pay for. */
+  private static final String LOOPBACK_SECRET = "the secret of scenarios on loopback";
 
   private final Scenario scenario;
   private final MachineLayout layout;
@@ -114,8 +56,7 @@ final class WorkerFactory {
     }
   }
 
-  WorkerSpec createSpec(
-      int processIndex, int incarnation, boolean isRejoining, LinkFaults linkFaults) {
+  WorkerSpec createSpec(int processIndex, int incarnation, boolean isRejoining, IoFaults ioFaults) {
     int hostIndex = layout.plan().getHostIndex(processIndex);
     return new WorkerSpec(
         scenario,
@@ -125,23 +66,31 @@ final class WorkerFactory {
         createGridSettings(processIndex),
         layout.addresses(),
         new FastRandom(scenario.seed(), SEED_SALT, hostIndex).nextLong(MAX_CLOCK_OFFSET_NS),
-        linkFaults,
+        ioFaults,
         layout.getLocalProcesses().size(),
-        getCompilerWarmUpNs(),
+        getLightTradingNs(),
         directories.getHistoryDirectory().toString(),
         directories.getHistoryRingDirectory().toString(),
         directories.getMetricsDirectory().toString());
   }
 
   /** Returns a duration that is the same on all machines of a run. */
-  long getCompilerWarmUpNs() {
-    int coreCount = Runtime.getRuntime().availableProcessors();
-    int processCount = scenario.topology().getProcessCount();
-    boolean isOversubscribed =
-        layout.getLocalProcesses().size() >= processCount && processCount > coreCount;
-    return isOversubscribed && !isCompilationTooCostly()
-        ? CompilerWarmUp.getPackedLeadNs(scenario, coreCount)
-        : CompilerWarmUp.getLeadNs(scenario);
+  long getLightTradingNs() {
+    return layout.machineCount() == 1
+        ? LightTrading.getPackedLeadNs(scenario, Runtime.getRuntime().availableProcessors())
+        : LightTrading.getLeadNs(scenario);
+  }
+
+  /** Returns how the workers differ from a process with default settings. */
+  WorkerSetup describeSetup() {
+    return new WorkerSetup(
+        options.isTuned(),
+        createChosenSettings().entrySet().stream()
+            .filter(setting -> !setting.getKey().equals("cluster_secret"))
+            .map(Object::toString)
+            .sorted()
+            .toList(),
+        createJvmOptions());
   }
 
   /** Starts a JVM, which the kernel kills when the calling thread ends. */
@@ -151,16 +100,10 @@ final class WorkerFactory {
     Files.createDirectories(getHostMemoryDirectory(processIndex));
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(JVM_OPTIONS);
-    command.addAll(createHeapOptions());
-    if (isPacked()) {
-      command.addAll(PACKED_JVM_OPTIONS);
-    }
-    if (isCompilationTooCostly()) {
-      command.add("-XX:TieredStopAtLevel=1");
-    }
+    command.add("--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED");
+    command.add("--enable-native-access=ALL-UNNAMED");
     command.add("-XX:ErrorFile=" + logFile.resolveSibling("crash-%p.log"));
-    for (String option : options.jvmOptions()) {
+    for (String option : createJvmOptions()) {
       command.add(option.replace("{process}", Integer.toString(processIndex)));
     }
     command.add(Worker.class.getName());
@@ -173,64 +116,21 @@ final class WorkerFactory {
     return builder.start();
   }
 
-  /**
-   * A worker that allocates almost nothing is best served by the Serial collector, which has no
-   * barriers or threads. One that allocates heavily needs a collector without long pauses.
-   */
-  private List<String> createHeapOptions() {
-    long heapMib = BASE_HEAP_MIB + scenario.data().getKeyCount() * HEAP_BYTES_PER_KEY / (1 << 20);
-    long garbageMib =
-        scenario.phases().stream()
-            .map(Phase::allocation)
-            .filter(Objects::nonNull)
-            .mapToLong(allocation ->
-                2L * allocation.retainedMib() + GARBAGE_SECONDS * allocation.mibPerSecond())
-            .max()
-            .orElse(0);
-    long youngMib =
-        Math.clamp(MACHINE_YOUNG_MIB / layout.getLocalProcesses().size(), MIN_YOUNG_MIB, heapMib);
-    long initialMib = heapMib + youngMib + garbageMib;
-    List<String> heapOptions =
-        new ArrayList<>(
-            List.of("-Xms" + initialMib + "m", "-Xmx" + (initialMib + HEAP_RESERVE_MIB) + "m"));
-    long machineMib =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    if (initialMib * layout.getLocalProcesses().size() > MAX_PRE_TOUCHED_SHARE * machineMib) {
-      heapOptions.add("-XX:TrimNativeHeapInterval=10000"); // Returns the compilers' memory.
-    } else if (CompilerWarmUp.isHeavy(scenario)) {
-      heapOptions.add("-XX:+AlwaysPreTouch");
-    }
-    if (options.jvmOptions().stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      return heapOptions;
-    }
-    heapOptions.addAll(
-        garbageMib > 0
-            ? List.of(
-                "-XX:+UseZGC", "-XX:ConcGCThreads=1", "-XX:SoftMaxHeapSize=" + initialMib + "m")
-            : List.of("-XX:+UseSerialGC", "-XX:MaxTenuringThreshold=0", "-Xmn" + youngMib + "m"));
-    return heapOptions;
+  private List<String> createJvmOptions() {
+    return WorkerJvmOptions.createOptions(scenario, layout.getLocalProcesses().size(), options);
   }
 
-  /**
-   * The optimizing compiler takes several CPU seconds in each worker. With fewer cores than workers
-   * it starves a short run, and a light load does not need it.
-   */
-  private boolean isCompilationTooCostly() {
-    int coreCount = Runtime.getRuntime().availableProcessors();
-    double peakLoad =
-        scenario.phases().stream()
-            .mapToDouble(
-                phase -> phase.readsPerSecond() + READS_PER_UPDATE * phase.updatesPerSecond())
-            .max()
-            .orElseThrow();
-    return layout.getLocalProcesses().size() > coreCount
-        && layout.getLocalProcesses().size() <= MAX_LIGHT_PROCESS_COUNT
-        && peakLoad < (double) LIGHT_LOAD_PER_CORE * coreCount;
-  }
-
-  private boolean isPacked() {
-    return CoreAssignment.isPacked(
-        layout.getLocalProcesses().size(), Runtime.getRuntime().availableProcessors());
+  /** Returns the settings that come from the scenario and the command line. */
+  private Map<String, String> createChosenSettings() {
+    Map<String, String> settings = new LinkedHashMap<>();
+    if (options.isTuned()
+        && Runtime.getRuntime().availableProcessors()
+            >= MIN_CORES_PER_SPINNING_PROCESS * layout.getLocalProcesses().size()) {
+      settings.put("busy_spin", "true");
+    }
+    settings.putAll(scenario.gridSettings());
+    settings.putAll(options.gridOverrides());
+    return settings;
   }
 
   private Map<String, String> createGridSettings(int processIndex) {
@@ -250,15 +150,10 @@ final class WorkerFactory {
     assigned.put("initial_host_count", Integer.toString(scenario.topology().hostCount()));
     assigned.put("required_backups", Integer.toString(scenario.topology().requiredBackups()));
     Map<String, String> settings = new LinkedHashMap<>();
-    if (isPacked()) { // The grid cannot see that other hosts share its cores.
-      long tickUs =
-          PACKED_TICK_US_PER_PROCESS
-              * layout.getLocalProcesses().size()
-              / Runtime.getRuntime().availableProcessors();
-      settings.put("tick_interval", Math.min(tickUs, MAX_TICK_US) + "us");
+    if (layout.addresses().stream().allMatch(address -> address.getAddress().isLoopbackAddress())) {
+      settings.put("cluster_secret", LOOPBACK_SECRET);
     }
-    settings.putAll(scenario.gridSettings());
-    settings.putAll(options.gridOverrides());
+    settings.putAll(createChosenSettings());
     for (String name : settings.keySet()) {
       if (assigned.containsKey(name.toLowerCase(Locale.ROOT).replace('-', '_'))) {
         throw new IllegalArgumentException(

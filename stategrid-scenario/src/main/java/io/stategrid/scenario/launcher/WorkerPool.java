@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.stategrid.cli.RunException;
 import io.stategrid.cli.operator.FileTrees;
 import io.stategrid.scenario.definition.Fault.Disk;
-import io.stategrid.scenario.fault.LinkFaults;
+import io.stategrid.scenario.fault.IoFaults;
 import io.stategrid.scenario.fault.ProcessControl;
 import io.stategrid.scenario.worker.Command;
 import io.stategrid.scenario.worker.Event;
@@ -36,13 +36,14 @@ final class WorkerPool implements ProcessControl {
   private final BiConsumer<Integer, Event> eventHandler;
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final Map<Integer, WorkerProcess> workers = new ConcurrentSkipListMap<>();
-  private final Map<Integer, LinkFaults> linkFaults = new HashMap<>();
+  private final Map<Integer, IoFaults> ioFaults = new HashMap<>();
 
   /** The processes to start once they have exited and their directory is ready. */
   private final Map<Integer, Disk> pendingStarts = new HashMap<>();
 
   private final Set<Integer> processesWithBusyDisk = new HashSet<>();
   private final List<String> failures = new ArrayList<>();
+  private final BusyThreads busyThreads = new BusyThreads();
   private boolean isRejoining;
   private @Nullable Command loadCommand;
   private volatile boolean isClosed;
@@ -124,6 +125,7 @@ final class WorkerPool implements ProcessControl {
   /** Kills every worker, waits for their exits, and starts no more. */
   synchronized void killAll() {
     isClosed = true;
+    busyThreads.stopAll();
     workers.values().forEach(WorkerProcess::killProcess);
     workers.values().forEach(WorkerProcess::waitForExit);
   }
@@ -159,9 +161,16 @@ final class WorkerPool implements ProcessControl {
   }
 
   @Override
-  public void setLinkFaults(int processIndex, LinkFaults faults) {
-    linkFaults.put(processIndex, faults);
-    applyToWorker(processIndex, worker -> worker.sendCommand(new Command.SetLinkFaults(faults)));
+  public void setIoFaults(int processIndex, IoFaults faults) {
+    ioFaults.put(processIndex, faults);
+    applyToWorker(processIndex, worker -> worker.sendCommand(new Command.SetIoFaults(faults)));
+  }
+
+  @Override
+  public void addBusyThreads(List<Integer> processIndexes, int threadCount) {
+    if (processIndexes.stream().anyMatch(localProcesses::contains)) {
+      busyThreads.addThreads(threadCount);
+    }
   }
 
   private void applyToWorker(int processIndex, Consumer<WorkerProcess> action) {
@@ -220,7 +229,7 @@ final class WorkerPool implements ProcessControl {
     while (Files.exists(directories.getControlSocket(processIndex, incarnation))) {
       incarnation++;
     }
-    LinkFaults faults = linkFaults.getOrDefault(processIndex, LinkFaults.NONE);
+    IoFaults faults = ioFaults.getOrDefault(processIndex, IoFaults.NONE);
     workers.put(
         processIndex,
         WorkerProcess.startWorker(

@@ -16,7 +16,9 @@ enum Count {
   REFUSED_SUBMISSIONS,
   /** Partitions of which a member has become the primary. */
   PRIMARY_CHANGES,
+  /** What the grid's threads have allocated. */
   AGENT_ALLOCATED_BYTES,
+  APPLICATION_ALLOCATED_BYTES,
   /** A gauge that each process adds once per interval, as is the next. */
   RESIDENT_BYTES,
   DISK_BYTES,
@@ -25,6 +27,15 @@ enum Count {
   OWNER_ELAPSED_NS,
   NON_OWNER_CPU_NS,
   NON_OWNER_ELAPSED_NS,
+  /** The same in members that are neither a primary nor their host's relay. */
+  NO_ROLE_CPU_NS,
+  NO_ROLE_ELAPSED_NS,
   /** Primaries that the coordinator has replaced as failed. */
-  FAILOVERS
+  FAILOVERS,
+  /** A sample of the local reads, their CPU time, and that of drawing and checking them. */
+  CPU_TIMED_READS,
+  READ_CPU_NS,
+  READ_GENERATOR_CPU_NS,
+  /** The load threads' CPU time for drawing, submitting, polling and recording updates. */
+  UPDATE_CALLER_CPU_NS
 }

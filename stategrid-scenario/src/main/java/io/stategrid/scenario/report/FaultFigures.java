@@ -3,6 +3,7 @@ package io.stategrid.scenario.report;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.HdrHistogram.Histogram;
 
 /** Computes one entry of the report's {@code faults}. */
 final class FaultFigures {
@@ -14,7 +15,10 @@ final class FaultFigures {
 
   private FaultFigures() {}
 
-  /** Returns the figures by their names in {@code report.json}. A time may be infinite. */
+  /**
+   * Returns the figures by their names in {@code report.json}. A time may be infinite, and a figure
+   * without samples is NaN.
+   */
   static Map<String, Object> compute(
       RunDescription run, FaultOccurrence fault, RunMetrics metrics) {
     long nextStartNs =
@@ -54,6 +58,15 @@ final class FaultFigures {
         fault.backupsRestoredNs() == FaultOccurrence.NEVER
             ? Double.POSITIVE_INFINITY
             : toMilliseconds(Math.max(0, fault.backupsRestoredNs() - fault.startNs())));
+    figures.put("rejoin_ms", computeRejoinMs(fault, metrics));
+    Measurements others = metrics.getUnaffected().sumForFault(fault, run.timeline());
+    Histogram updates = others.getUpdateHistogram();
+    figures.put(
+        "others_local_read_share",
+        others.getReadCount() == 0 ? Double.NaN : others.getReadShare(Count.LOCAL_READS));
+    figures.put(
+        "others_update_p99_us",
+        updates.getTotalCount() == 0 ? Double.NaN : Measurements.getPercentileUs(updates, 99));
     return figures;
   }
 
@@ -69,6 +82,24 @@ final class FaultFigures {
             .mapToLong(Outage::getDurationNs)
             .max()
             .orElse(0));
+  }
+
+  /** Returns 0 without a restart, and infinity if a restarted process never read locally. */
+  private static double computeRejoinMs(FaultOccurrence fault, RunMetrics metrics) {
+    if (!fault.hasRestart()) {
+      return 0;
+    }
+    double rejoinMs = 0;
+    for (int processIndex : fault.hitProcessIndexes()) {
+      double processMs =
+          metrics.getFirstLocalReads().stream()
+              .filter(read -> read.processIndex() == processIndex && read.timeNs() >= fault.endNs())
+              .mapToDouble(read -> toMilliseconds(read.timeNs() - fault.endNs()))
+              .min()
+              .orElse(Double.POSITIVE_INFINITY);
+      rejoinMs = Math.max(rejoinMs, processMs);
+    }
+    return rejoinMs;
   }
 
   /** The calls that were in flight when the next fault struck started slightly before it. */

@@ -29,6 +29,11 @@ public record FaultOccurrence(
     hitProcessIndexes = List.copyOf(hitProcessIndexes.stream().distinct().sorted().toList());
   }
 
+  /** Returns whether the hit processes were started again at {@code endNs}. */
+  boolean hasRestart() {
+    return endNs > startNs && (action.equals("kill") || action.equals("leave"));
+  }
+
   FaultOccurrence shiftTimes(long offsetNs) {
     return new FaultOccurrence(
         action,

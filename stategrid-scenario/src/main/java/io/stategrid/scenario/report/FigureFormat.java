@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Locale;
 import java.util.Map;
+import java.util.StringJoiner;
 
 /** Formats figures for people, by the unit at the end of their names in {@code report.json}. */
 final class FigureFormat {
@@ -11,8 +12,14 @@ final class FigureFormat {
 
   static String formatFigure(Map<String, Object> figures, String name) {
     Object value = figures.get(name);
+    if (value instanceof Map<?, ?> parts) {
+      return formatParts(parts);
+    }
     if (!(value instanceof Number number)) {
       return String.valueOf(value);
+    }
+    if (Double.isNaN(number.doubleValue())) {
+      return "-";
     }
     if (name.endsWith("_us")) {
       return formatDuration(number.doubleValue());
@@ -28,6 +35,18 @@ final class FigureFormat {
     return value instanceof Long
         ? String.format(Locale.ROOT, "%,d", number.longValue())
         : formatNumber(number.doubleValue());
+  }
+
+  /** Lists the parts of a figure, without those that round to 0. */
+  private static String formatParts(Map<?, ?> parts) {
+    StringJoiner text = new StringJoiner(", ").setEmptyValue("none");
+    parts.forEach((name, part) -> {
+      double rounded = Math.round(100 * ((Number) part).doubleValue()) / 100.0;
+      if (rounded > 0) {
+        text.add(name + " " + formatNumber(rounded));
+      }
+    });
+    return text.toString();
   }
 
   /** Returns a figure's name as words, without the unit that its value shows. */

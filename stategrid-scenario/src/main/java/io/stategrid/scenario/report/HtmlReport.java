@@ -65,6 +65,7 @@ final class HtmlReport {
     }
     html.append("</head><body><main>");
     appendElement("h1", title);
+    appendElement("p", figures.run().setup().describe());
   }
 
   private void appendVerdict() {

@@ -20,7 +20,8 @@ enum Latency {
   LATE_FILL,
   LATE_RESERVE,
   RELEASE_DELAY,
-  GENERATOR_LAG;
+  GENERATOR_LAG,
+  BLOCKING_UPDATE;
 
   static Latency getForUpdate(UpdateKind kind, boolean isLate) {
     return switch (kind) {

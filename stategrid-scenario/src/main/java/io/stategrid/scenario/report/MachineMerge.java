@@ -77,7 +77,7 @@ public record MachineMerge(
                 FigureFormat.formatDuration(roundTripNs / 1e3)));
     RunDescription run = reference.run;
     return new MachineMerge(
-        new RunDescription(run.name(), run.scenarioText(), run.timeline(), faults),
+        new RunDescription(run.name(), run.scenarioText(), run.setup(), run.timeline(), faults),
         metrics,
         new CheckResult(result.violations(), result.coverage(), result.clockErrorNs(), notes));
   }

@@ -38,7 +38,7 @@ import java.util.zip.GZIPOutputStream;
  */
 public final class MachineOutput {
   static final int MAX_LENGTH = 950_000;
-  private static final String FORMAT = "stategrid-machine 3";
+  private static final String FORMAT = "stategrid-machine 4";
   private static final int MAX_METRICS_LENGTH = 200_000;
   private static final int MAX_OUTAGE_COUNT = 2000;
   private static final long FAULT_LAG_NS = 500_000_000;
@@ -174,6 +174,7 @@ public final class MachineOutput {
     byte[] scenario = run.scenarioText().getBytes(UTF_8);
     output.writeInt(scenario.length);
     output.write(scenario);
+    run.setup().writeTo(output);
     output.writeLong(run.timeline().startNs());
     output.writeInt(run.timeline().phases().size());
     for (Timeline.Phase phase : run.timeline().phases()) {
@@ -190,6 +191,7 @@ public final class MachineOutput {
     String name = input.readUTF();
     byte[] scenario = new byte[input.readInt()];
     input.readFully(scenario);
+    WorkerSetup setup = WorkerSetup.readFrom(input);
     long startNs = input.readLong();
     List<Timeline.Phase> phases = new ArrayList<>();
     for (int i = input.readInt(); i > 0; i--) {
@@ -200,6 +202,6 @@ public final class MachineOutput {
       faults.add(FaultOccurrence.readFrom(input));
     }
     return new RunDescription(
-        name, new String(scenario, UTF_8), new Timeline(startNs, phases), faults);
+        name, new String(scenario, UTF_8), setup, new Timeline(startNs, phases), faults);
   }
 }

@@ -5,6 +5,8 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 
 /** Counts and latency histograms of any set of processes and intervals. Not thread-safe. */
@@ -15,6 +17,8 @@ final class Measurements {
   private static final int SIGNIFICANT_DIGITS = 2;
 
   private final long[] counts = new long[Count.values().length];
+  private final long[] cpuTimesNs = new long[ThreadRole.values().length];
+  private final Map<String, Long> staleReadsByReason = new TreeMap<>();
   private final Histogram[] histograms = new Histogram[Latency.values().length];
 
   Measurements() {
@@ -27,6 +31,22 @@ final class Measurements {
 
   long getCount(Count count) {
     return counts[count.ordinal()];
+  }
+
+  void addCpuTime(ThreadRole role, long cpuNs) {
+    cpuTimesNs[role.ordinal()] += cpuNs;
+  }
+
+  long getCpuTimeNs(ThreadRole role) {
+    return cpuTimesNs[role.ordinal()];
+  }
+
+  void addStaleReads(String reason, long readCount) {
+    staleReadsByReason.merge(reason, readCount, Long::sum);
+  }
+
+  Map<String, Long> getStaleReadsByReason() {
+    return staleReadsByReason;
   }
 
   long getCompletedReadCount() {
@@ -80,6 +100,8 @@ final class Measurements {
   }
 
   void add(Measurements other) {
+    Arrays.setAll(cpuTimesNs, i -> cpuTimesNs[i] + other.cpuTimesNs[i]);
+    other.staleReadsByReason.forEach(this::addStaleReads);
     for (int i = 0; i < counts.length; i++) {
       counts[i] += other.counts[i];
     }
@@ -100,6 +122,8 @@ final class Measurements {
 
   void reset() {
     Arrays.fill(counts, 0);
+    Arrays.fill(cpuTimesNs, 0);
+    staleReadsByReason.clear();
     Arrays.stream(histograms).forEach(Histogram::reset);
   }
 
@@ -107,6 +131,10 @@ final class Measurements {
     for (long count : counts) {
       output.writeLong(count);
     }
+    for (long cpuNs : cpuTimesNs) {
+      output.writeLong(cpuNs);
+    }
+    MetricsFile.encodeCounters(output, staleReadsByReason);
     for (Histogram histogram : histograms) {
       ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
       int length = histogram.getTotalCount() == 0 ? 0 : histogram.encodeIntoByteBuffer(buffer);
@@ -120,6 +148,10 @@ final class Measurements {
     for (int i = 0; i < counts.length; i++) {
       counts[i] += input.readLong();
     }
+    for (int i = 0; i < cpuTimesNs.length; i++) {
+      cpuTimesNs[i] += input.readLong();
+    }
+    MetricsFile.decodeCounters(input).forEach(this::addStaleReads);
     for (Histogram histogram : histograms) {
       byte[] bytes = new byte[input.readInt()];
       input.readFully(bytes);

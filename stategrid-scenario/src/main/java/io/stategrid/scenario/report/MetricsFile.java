@@ -10,6 +10,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -22,14 +23,16 @@ import java.util.TreeMap;
  * record 1: intervalIndex i32, phaseIndex i32, Measurements
  * record 2: Outage
  * record 3: the grid's counters; the last such record counts
+ * record 4: FirstLocalRead
  * </pre>
  */
 final class MetricsFile implements AutoCloseable {
   static final String SUFFIX = ".metrics";
-  private static final String FORMAT = "stategrid-metrics 2";
+  private static final String FORMAT = "stategrid-metrics 3";
   private static final int MEASUREMENTS = 1;
   private static final int OUTAGE = 2;
   private static final int COUNTERS = 3;
+  private static final int FIRST_LOCAL_READ = 4;
 
   private final DataOutputStream output;
 
@@ -52,6 +55,11 @@ final class MetricsFile implements AutoCloseable {
     outage.writeTo(output);
   }
 
+  void writeFirstLocalRead(FirstLocalRead read) throws IOException {
+    output.writeByte(FIRST_LOCAL_READ);
+    read.writeTo(output);
+  }
+
   void writeCounters(Map<String, Long> counters) throws IOException {
     output.writeByte(COUNTERS);
     encodeCounters(output, counters);
@@ -67,7 +75,8 @@ final class MetricsFile implements AutoCloseable {
   }
 
   /** Adds the whole records of {@code file} to {@code metrics}. */
-  static void read(Path file, RunMetrics metrics) throws IOException {
+  static void read(Path file, RunDescription run, RunMetrics metrics) throws IOException {
+    List<Timeline.Interval> intervals = run.timeline().computeIntervals();
     Map<String, Long> counters = Map.of();
     Measurements measurements = new Measurements();
     try (DataInputStream input =
@@ -82,8 +91,13 @@ final class MetricsFile implements AutoCloseable {
             measurements.reset();
             measurements.addFrom(input);
             metrics.addMeasurements(processIndex, intervalIndex, phaseIndex, measurements);
+            metrics
+                .getUnaffected()
+                .addInterval(run, processIndex, intervals.get(intervalIndex), measurements);
           }
           case OUTAGE -> metrics.addOutage(Outage.readFrom(input));
+          case FIRST_LOCAL_READ ->
+              metrics.getFirstLocalReads().add(FirstLocalRead.readFrom(input, 0));
           case COUNTERS -> counters = decodeCounters(input);
           default -> throw new IOException(file + " has a record of unknown type=" + type);
         }

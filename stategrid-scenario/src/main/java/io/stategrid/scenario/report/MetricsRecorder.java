@@ -38,6 +38,7 @@ public final class MetricsRecorder implements AutoCloseable {
   private long phaseStartNs = Long.MIN_VALUE;
   private int localReadWeight = 1;
   private long randomState = 1;
+  private boolean hasReadLocally;
   private boolean isClosed;
 
   private MetricsRecorder(
@@ -73,8 +74,8 @@ public final class MetricsRecorder implements AutoCloseable {
   }
 
   /** Starts recording the calls of another thread of the same process, into a file of its own. */
-  public MetricsRecorder openReader(int readerIndex) {
-    Path readerPath = path.resolveSibling("reader-" + readerIndex + "-of-" + path.getFileName());
+  public MetricsRecorder openThread(String threadName) {
+    Path readerPath = path.resolveSibling(threadName + "-of-" + path.getFileName());
     return new MetricsRecorder(readerPath, processIndex, timeline, null);
   }
 
@@ -82,6 +83,10 @@ public final class MetricsRecorder implements AutoCloseable {
   public void advanceTime(long nowNs) {
     readOutages.advanceTime(nowNs);
     updateOutages.advanceTime(nowNs);
+    if (!hasReadLocally && current.getCount(Count.LOCAL_READS) > 0) {
+      hasReadLocally = true;
+      writer.setFirstLocalRead(new FirstLocalRead(processIndex, nowNs));
+    }
     if (nowNs >= intervalEndNs) {
       double readRate = current.getReadCount() / intervals.get(intervalIndex).getDurationSeconds();
       long weight = (long) (readRate / MIN_TIMED_READS_PER_SECOND);
@@ -168,6 +173,24 @@ public final class MetricsRecorder implements AutoCloseable {
       current.addCount(Count.FAILED_UPDATES, 1);
       updateOutages.recordFailure(partitionId, scheduledNs);
     }
+  }
+
+  /** Records the CPU time of some local reads, and that of drawing and checking them. */
+  public void recordReadCpuTime(int readCount, long readNs, long generatorNs) {
+    current.addCount(Count.CPU_TIMED_READS, readCount);
+    current.addCount(Count.READ_CPU_NS, readNs);
+    current.addCount(Count.READ_GENERATOR_CPU_NS, generatorNs);
+  }
+
+  /** Adds CPU time that this thread has spent on updates. */
+  public void recordUpdateCpuTime(long cpuNs) {
+    current.addCount(Count.UPDATE_CALLER_CPU_NS, cpuNs);
+  }
+
+  /** Records a blocking update, which counts in no other figure. */
+  public void recordBlockingUpdate(long latencyNs, boolean isApplied) {
+    current.recordLatency(
+        Latency.BLOCKING_UPDATE, isApplied ? latencyNs : Measurements.INFINITE_NS, 1);
   }
 
   /** Counts an update that is too late to submit. It also needs {@link #recordUpdate}. */

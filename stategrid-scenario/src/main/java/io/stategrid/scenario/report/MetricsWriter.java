@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class MetricsWriter {
   private final Queue<FinishedInterval> finishedIntervals = new ConcurrentLinkedQueue<>();
   private final Queue<Measurements> spareMeasurements = new ConcurrentLinkedQueue<>();
   private final Queue<Outage> outages = new ConcurrentLinkedQueue<>();
+  private final AtomicReference<@Nullable FirstLocalRead> firstLocalRead = new AtomicReference<>();
   private final CompletableFuture<Boolean> result = new CompletableFuture<>();
   private final Measurements samples = new Measurements();
   private final Thread thread;
@@ -48,6 +50,10 @@ final class MetricsWriter {
 
   void addOutage(Outage outage) {
     outages.add(outage);
+  }
+
+  void setFirstLocalRead(FirstLocalRead read) {
+    firstLocalRead.set(read);
   }
 
   void close() {
@@ -79,13 +85,18 @@ final class MetricsWriter {
   /** Attributes the time since {@code sinceNs} to the interval that contains {@code sinceNs}. */
   private void takeSample(long sinceNs, boolean isLast) throws IOException {
     Interval interval = intervals.get(sampleIntervalIndex);
+    long nowNs = System.nanoTime();
+    boolean hasIntervalEnded = isLast || nowNs >= interval.endNs();
     if (sampler != null && interval.startNs() <= sinceNs && sinceNs < interval.endNs()) {
-      sampler.sampleUsage(samples);
+      if (hasIntervalEnded) {
+        sampler.sampleUsage(samples);
+      } else {
+        sampler.samplePrimary(samples);
+      }
     } else if (sampler != null) {
       sampler.skipUsage();
     }
-    long nowNs = System.nanoTime();
-    if (isLast || nowNs >= interval.endNs()) {
+    if (hasIntervalEnded) {
       if (sampler != null) {
         sampler.sampleGauges(samples);
         file.writeCounters(sampler.getCounters());
@@ -109,6 +120,10 @@ final class MetricsWriter {
     }
     for (Outage outage = outages.poll(); outage != null; outage = outages.poll()) {
       file.writeOutage(outage);
+    }
+    FirstLocalRead read = firstLocalRead.getAndSet(null);
+    if (read != null) {
+      file.writeFirstLocalRead(read);
     }
     file.flush();
   }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 
 import io.stategrid.scenario.history.UpdateKind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -73,7 +74,10 @@ final class PhaseFigures {
     for (UpdateKind kind : UpdateKind.values()) {
       putUpdateKind(figures, kind, total);
     }
+    putPercentiles(figures, "blocking_update", total.getHistogram(Latency.BLOCKING_UPDATE));
+    figures.put("stale_reads_by_reason", total.getStaleReadsByReason());
     putResources(figures, total, phaseIntervals, seconds);
+    putCosts(figures, total, seconds);
     figures.put("owner_cpu_cores", divideCounts(total, Count.OWNER_CPU_NS, Count.OWNER_ELAPSED_NS));
     figures.put(
         "non_owner_cpu_cores",
@@ -137,6 +141,35 @@ final class PhaseFigures {
     figures.put("failovers", total.getCount(Count.FAILOVERS));
     figures.put("peak_resident_mib", findPeakMib(intervals, Count.RESIDENT_BYTES));
     figures.put("peak_disk_mib", findPeakMib(intervals, Count.DISK_BYTES));
+  }
+
+  private static void putCosts(Map<String, Object> figures, Measurements total, double seconds) {
+    Map<String, Double> coresByRole = new LinkedHashMap<>();
+    for (ThreadRole role : ThreadRole.values()) {
+      coresByRole.put(role.getLabel(), Math.round(total.getCpuTimeNs(role) / seconds / 1e6) / 1e3);
+    }
+    figures.put("cpu_cores_by_role", coresByRole);
+    figures.put("read_cpu_ns", divideCounts(total, Count.READ_CPU_NS, Count.CPU_TIMED_READS));
+    figures.put(
+        "read_generator_cpu_ns",
+        divideCounts(total, Count.READ_GENERATOR_CPU_NS, Count.CPU_TIMED_READS));
+    figures.put(
+        "update_cpu_ns",
+        sumPerUpdate(
+            total, Count.OWNER_CPU_NS, Count.NON_OWNER_CPU_NS, Count.UPDATE_CALLER_CPU_NS));
+    figures.put("update_caller_cpu_ns", sumPerUpdate(total, Count.UPDATE_CALLER_CPU_NS));
+    figures.put(
+        "allocated_bytes_per_update",
+        sumPerUpdate(total, Count.AGENT_ALLOCATED_BYTES, Count.APPLICATION_ALLOCATED_BYTES));
+    figures.put(
+        "no_role_cpu_cores", divideCounts(total, Count.NO_ROLE_CPU_NS, Count.NO_ROLE_ELAPSED_NS));
+  }
+
+  private static long sumPerUpdate(Measurements total, Count... counts) {
+    return Math.round(
+        Arrays.stream(counts)
+            .mapToDouble(count -> divideCounts(total, count, Count.ACKNOWLEDGED_UPDATES))
+            .sum());
   }
 
   private static long findPeakMib(List<Measurements> intervals, Count gauge) {

@@ -2,12 +2,12 @@ package io.stategrid.scenario.report;
 
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
+import io.stategrid.MemberProblem;
 import io.stategrid.MemberStatistics;
-import io.stategrid.internal.platform.ThreadScheduling;
+import io.stategrid.internal.stream.StaleReason;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
@@ -17,32 +17,37 @@ import java.util.function.Supplier;
 /** Samples the resources that a process and its member use. One thread may call it. */
 public final class ProcessSampler {
   private static final System.Logger LOG = System.getLogger(ProcessSampler.class.getName());
-  private static final String GRID_THREAD_PREFIX = "stategrid-";
-  private static final String RESIDENT_FIELD = "VmRSS:";
 
   /** Listing the data directory allocates, so its size is reused for this many intervals. */
   private static final int INTERVALS_PER_DISK_SAMPLE = 5;
 
+  /** Each sample of the mapped files takes milliseconds, so the processes take turns. */
+  private static final int INTERVALS_PER_MAPPING_SAMPLE = 10;
+
   private final Supplier<MemberStatistics> statisticsSupplier;
   private final Path dataDirectory;
+  private final ProcFiles procFiles = new ProcFiles();
+  private final long mappingSampleIndex =
+      ProcessHandle.current().pid() % INTERVALS_PER_MAPPING_SAMPLE;
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-  private final long[] gridThreadIds = findThreadIds(GRID_THREAD_PREFIX);
-  private final long[] agentThreadIds = findThreadIds(ThreadScheduling.AGENT_THREAD_NAME);
-  private Usage usage;
+  private final Measurements discarded = new Measurements();
+  private Usage usage = new Usage(0, 0, 0, 0);
   private Map<String, Long> counters = Map.of();
-  private int primaryCount = -1;
+  private int primaryCount;
   private int gaugeSampleCount;
   private long diskBytes;
+  private long sharedBytes = -1;
 
-  private record Usage(long timeNs, long cpuNs, long gridCpuNs, long agentAllocatedBytes) {}
+  private record Usage(
+      long timeNs, long cpuNs, long gridAllocatedBytes, long applicationAllocatedBytes) {}
 
   /** Creates a sampler for a member that has started. */
   public ProcessSampler(Supplier<MemberStatistics> statisticsSupplier, Path dataDirectory) {
     this.statisticsSupplier = statisticsSupplier;
     this.dataDirectory = dataDirectory;
-    usage = measureUsage();
+    sampleUsage(discarded);
   }
 
   /** Returns the grid's counters at the last sample. */
@@ -51,27 +56,48 @@ public final class ProcessSampler {
   }
 
   /** Discards the usage since the last sample. */
-  void skipUsage() {
-    usage = measureUsage();
+  void skipUsage() throws IOException {
+    if (sharedBytes < 0) {
+      sharedBytes = procFiles.readSharedBytes();
+    }
+    sampleUsage(discarded);
   }
 
-  /** Adds the usage since the last sample to {@code target}. */
+  /** Samples a primary's release delay within an interval. Other members are not woken for it. */
+  void samplePrimary(Measurements target) {
+    if (primaryCount > 0) {
+      sampleStatistics(target);
+    }
+  }
+
+  /** Adds the usage since the last sample to {@code target}, under the member's current role. */
   void sampleUsage(Measurements target) {
-    Usage previous = usage;
-    usage = measureUsage();
     sampleStatistics(target);
+    Usage previous = usage;
+    usage =
+        new Usage(
+            System.nanoTime(),
+            system.getProcessCpuTime(),
+            sumAllocatedBytes("stategrid-"),
+            sumAllocatedBytes("main") + sumAllocatedBytes("reader-"));
     target.addCount(Count.CPU_NS, usage.cpuNs() - previous.cpuNs());
     // The sums over threads decrease when a thread ends.
     target.addCount(
         Count.AGENT_ALLOCATED_BYTES,
-        Math.max(0, usage.agentAllocatedBytes() - previous.agentAllocatedBytes()));
-    boolean isOwner = primaryCount > 0;
+        Math.max(0, usage.gridAllocatedBytes() - previous.gridAllocatedBytes()));
     target.addCount(
-        isOwner ? Count.OWNER_CPU_NS : Count.NON_OWNER_CPU_NS,
-        Math.max(0, usage.gridCpuNs() - previous.gridCpuNs()));
-    target.addCount(
-        isOwner ? Count.OWNER_ELAPSED_NS : Count.NON_OWNER_ELAPSED_NS,
-        usage.timeNs() - previous.timeNs());
+        Count.APPLICATION_ALLOCATED_BYTES,
+        Math.max(0, usage.applicationAllocatedBytes() - previous.applicationAllocatedBytes()));
+    ThreadRole agentRole = getAgentRole();
+    long gridCpuNs = procFiles.sampleThreads(target, agentRole);
+    long elapsedNs = usage.timeNs() - previous.timeNs();
+    boolean isOwner = agentRole == ThreadRole.OWNER_AGENT;
+    target.addCount(isOwner ? Count.OWNER_CPU_NS : Count.NON_OWNER_CPU_NS, gridCpuNs);
+    target.addCount(isOwner ? Count.OWNER_ELAPSED_NS : Count.NON_OWNER_ELAPSED_NS, elapsedNs);
+    if (agentRole == ThreadRole.NO_ROLE_AGENT) {
+      target.addCount(Count.NO_ROLE_CPU_NS, gridCpuNs);
+      target.addCount(Count.NO_ROLE_ELAPSED_NS, elapsedNs);
+    }
   }
 
   /** Adds the current sizes to {@code target}. Call it once per interval. */
@@ -80,44 +106,49 @@ public final class ProcessSampler {
       diskBytes = sumFileLengths(dataDirectory.toFile());
     }
     target.addCount(Count.DISK_BYTES, diskBytes);
-    for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
-      if (line.startsWith(RESIDENT_FIELD)) {
-        target.addCount(Count.RESIDENT_BYTES, 1024 * Long.parseLong(line.replaceAll("\\D", "")));
-      }
+    if (sharedBytes < 0 || gaugeSampleCount % INTERVALS_PER_MAPPING_SAMPLE == mappingSampleIndex) {
+      sharedBytes = procFiles.readSharedBytes();
     }
+    target.addCount(Count.RESIDENT_BYTES, procFiles.readAnonymousBytes() + sharedBytes);
+  }
+
+  private ThreadRole getAgentRole() {
+    if (primaryCount > 0) {
+      return ThreadRole.OWNER_AGENT;
+    }
+    return counters.getOrDefault("is_relay", 0L) > 0
+        ? ThreadRole.RELAY_AGENT
+        : ThreadRole.NO_ROLE_AGENT;
   }
 
   private void sampleStatistics(Measurements target) {
     try {
       MemberStatistics statistics = statisticsSupplier.get();
-      if (!counters.isEmpty()) {
-        target.addCount(
-            Count.FAILOVERS, getFailoverCount(statistics.counters()) - getFailoverCount(counters));
-      }
+      statistics.counters().forEach((name, value) -> addCounterIncrease(target, name, value));
       counters = statistics.counters();
       if (statistics.releaseDelayNs() >= 0) {
         target.recordLatency(Latency.RELEASE_DELAY, statistics.releaseDelayNs(), 1);
       }
-      if (primaryCount >= 0) {
+      // A blocked agent reports no partitions, although it may keep them.
+      if (statistics.problems().stream()
+          .noneMatch(problem -> problem.kind() == MemberProblem.Kind.AGENT_BLOCKED)) {
         target.addCount(
             Count.PRIMARY_CHANGES, Math.max(0, statistics.primaryPartitionCount() - primaryCount));
+        primaryCount = statistics.primaryPartitionCount();
       }
-      primaryCount = statistics.primaryPartitionCount();
     } catch (RuntimeException e) {
       LOG.log(System.Logger.Level.DEBUG, "no statistics from a member that is leaving", e);
     }
   }
 
-  private static long getFailoverCount(Map<String, Long> counters) {
-    return counters.getOrDefault("cluster_failovers", 0L);
-  }
-
-  private Usage measureUsage() {
-    return new Usage(
-        System.nanoTime(),
-        system.getProcessCpuTime(),
-        Arrays.stream(threads.getThreadCpuTime(gridThreadIds)).sum(),
-        Arrays.stream(threads.getThreadAllocatedBytes(agentThreadIds)).sum());
+  private void addCounterIncrease(Measurements target, String name, long value) {
+    if (name.equals("cluster_failovers")) {
+      target.addCount(Count.FAILOVERS, value - counters.getOrDefault(name, 0L));
+    } else if (name.startsWith(StaleReason.COUNTER_PREFIX)) {
+      target.addStaleReads(
+          name.substring(StaleReason.COUNTER_PREFIX.length()),
+          value - counters.getOrDefault(name, 0L));
+    }
   }
 
   /** Uses {@link File}, for which a file that compaction has just deleted has length 0. */
@@ -128,12 +159,12 @@ public final class ProcessSampler {
         : Arrays.stream(children).mapToLong(ProcessSampler::sumFileLengths).sum();
   }
 
-  private static long[] findThreadIds(String namePrefix) {
+  private long sumAllocatedBytes(String threadNamePrefix) {
     ThreadGroup group = Objects.requireNonNull(Thread.currentThread().getThreadGroup());
     Thread[] found = new Thread[2 * group.activeCount()];
     return Arrays.stream(found, 0, group.enumerate(found))
-        .filter(thread -> thread.getName().startsWith(namePrefix))
-        .mapToLong(Thread::threadId)
-        .toArray();
+        .filter(thread -> thread.getName().startsWith(threadNamePrefix))
+        .mapToLong(thread -> threads.getThreadAllocatedBytes(thread.threadId()))
+        .sum();
   }
 }

@@ -51,6 +51,9 @@ record RunFigures(
     Map<String, Object> tree = new LinkedHashMap<>();
     tree.put("format_version", 1);
     tree.put("name", run.name());
+    tree.put("tuned", run.setup().isTuned());
+    tree.put("settings", run.setup().settings());
+    tree.put("jvm_options", run.setup().jvmOptions());
     tree.put("violations", violations);
     tree.put("violation_examples", examples);
     tree.put("checked", checked);

@@ -26,20 +26,23 @@ public final class RunMetrics {
 
   private final Map<Integer, Measurements> intervals = new TreeMap<>();
   private final Map<ProcessPhase, ReadCounts> readCounts = new LinkedHashMap<>();
+  private final List<FirstLocalRead> firstLocalReads = new ArrayList<>();
   private final List<Outage> outages = new ArrayList<>();
   private final Map<String, Long> counters = new TreeMap<>();
+
+  private final UnaffectedMeasurements unaffected = new UnaffectedMeasurements();
 
   RunMetrics() {}
 
   /** Reads what the {@linkplain MetricsRecorder recorders} wrote, including killed ones. */
-  public static RunMetrics load(Path metricsDirectory) {
+  public static RunMetrics load(Path metricsDirectory, RunDescription run) {
     RunMetrics metrics = new RunMetrics();
     if (!Files.exists(metricsDirectory)) {
       return metrics;
     }
     try (Stream<Path> files = Files.list(metricsDirectory)) {
       for (Path file : files.filter(f -> f.toString().endsWith(MetricsFile.SUFFIX)).toList()) {
-        MetricsFile.read(file, metrics);
+        MetricsFile.read(file, run, metrics);
       }
       return metrics;
     } catch (IOException e) {
@@ -50,6 +53,14 @@ public final class RunMetrics {
   /** Returns the sum over all processes in one of {@link Timeline#computeIntervals}. */
   Measurements getInterval(int intervalIndex) {
     return intervals.computeIfAbsent(intervalIndex, _ -> new Measurements());
+  }
+
+  UnaffectedMeasurements getUnaffected() {
+    return unaffected;
+  }
+
+  List<FirstLocalRead> getFirstLocalReads() {
+    return firstLocalReads;
   }
 
   List<Outage> getOutages() {
@@ -137,6 +148,11 @@ public final class RunMetrics {
       outage.writeTo(output);
     }
     MetricsFile.encodeCounters(output, counters);
+    unaffected.writeTo(output);
+    output.writeInt(firstLocalReads.size());
+    for (FirstLocalRead read : firstLocalReads) {
+      read.writeTo(output);
+    }
   }
 
   /** Adds another machine's summary, whose clock is {@code clockOffsetNs} behind this one's. */
@@ -155,5 +171,9 @@ public final class RunMetrics {
       outages.add(Outage.readFrom(input).shiftTimes(clockOffsetNs));
     }
     addCounters(MetricsFile.decodeCounters(input));
+    unaffected.addFrom(input);
+    for (int i = input.readInt(); i > 0; i--) {
+      firstLocalReads.add(FirstLocalRead.readFrom(input, clockOffsetNs));
+    }
   }
 }

@@ -1,6 +1,6 @@
 package io.stategrid.scenario.worker;
 
-import io.stategrid.scenario.fault.LinkFaults;
+import io.stategrid.scenario.fault.IoFaults;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +27,8 @@ public sealed interface Command extends Serializable {
   /** Write the history and exit; after a graceful leave of the cluster if {@code isGraceful}. */
   record Stop(boolean isGraceful) implements Command {}
 
-  /** Replace the link faults. */
-  record SetLinkFaults(LinkFaults faults) implements Command {}
+  /** Replace the I/O faults. */
+  record SetIoFaults(IoFaults faults) implements Command {}
 
   /** Start or stop sending {@link Event.ViewChanged}. */
   record SetObserver(boolean isObserver) implements Command {}

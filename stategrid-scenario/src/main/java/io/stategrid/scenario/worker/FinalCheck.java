@@ -108,9 +108,15 @@ final class FinalCheck {
             ? ReadKind.EXPOSURE
             : ReadKind.LIMIT;
     Read read = reads.getLocalRead();
-    read.beginRead(isPosition ? ReadKind.POSITION : bookKind, getBook(key), isPosition ? key : 0);
+    int position = isPosition ? key : 0;
+    read.beginRead(
+        isPosition ? ReadKind.POSITION : bookKind,
+        getBook(key),
+        position,
+        dataSet.getInstrument(position));
     if (read.tryLocalRead()) {
-      read.recordAnswer();
+      read.recordLocalAnswer();
+      caller.history().checkLocalReads();
       recordResult(pendingKeys, key, read.getBook(), true);
     } else if (isPosition && !isAuditor) {
       // Forwarding every key from every process would overload the primaries.

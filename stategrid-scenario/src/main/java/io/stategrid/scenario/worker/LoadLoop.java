@@ -1,7 +1,6 @@
 package io.stategrid.scenario.worker;
 
 import io.stategrid.Outcome;
-import io.stategrid.scenario.definition.Phase;
 import io.stategrid.scenario.definition.Scenario;
 import io.stategrid.scenario.history.ReadKind;
 import io.stategrid.scenario.history.UpdateKind;
@@ -11,7 +10,6 @@ import io.stategrid.scenario.workload.FastRandom;
 import io.stategrid.scenario.workload.Update;
 import io.stategrid.scenario.workload.UpdateGenerator;
 import java.util.Arrays;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -27,12 +25,6 @@ final class LoadLoop {
   static final long MAX_LAG_NS = 5_000_000_000L;
 
   private static final int MAX_UPDATES_PER_CYCLE = 1024;
-  private static final long MIN_PERIOD_NS = 100_000;
-  private static final long LOW_RATE_PERIOD_NS = 1_000_000;
-  private static final long MAX_PERIOD_NS = 5_000_000;
-
-  /** A wake-up costs up to 60 microseconds in a VM, so this limits them to 10% of the cores. */
-  private static final long WAKE_UPS_PER_CORE_SECOND = 1_600;
 
   /** How long a process that leaves gracefully waits for its calls in flight. */
   static final long LEAVE_DRAIN_TIMEOUT_NS = 2_000_000_000L;
@@ -42,7 +34,8 @@ final class LoadLoop {
   private final CallCounts counts;
   private final long startNs;
   private final long[] phaseEndsNs;
-  private final long periodNs;
+  private final CycleTimer timer;
+  private final CpuStopwatch stopwatch = new CpuStopwatch();
   private final int[] partitionIds;
   private final UpdateGenerator updateGenerator;
   private final ReadLoad readLoad;
@@ -61,8 +54,7 @@ final class LoadLoop {
       MetricsRecorder metrics,
       CallCounts counts,
       ReaderThreads readers,
-      long startNs,
-      boolean isBusySpin) {
+      long startNs) {
     this.caller = caller;
     this.metrics = metrics;
     this.counts = counts;
@@ -70,7 +62,7 @@ final class LoadLoop {
     int processIndex = spec.processIndex();
     phaseEndsNs = new long[scenario.phases().size()];
     Arrays.setAll(phaseEndsNs, index -> scenario.getPhaseStartNs(index + 1));
-    periodNs = isBusySpin ? 0 : Math.max(computePeriodNs(spec), getTickShareNs(caller));
+    timer = spec.createCycleTimer(startNs);
     partitionIds = caller.computePartitionIds();
     completionPoller = caller.updates().createPoller(this::onUpdateEnded);
     long beginNs = spec.getSkippedLoadNs(startNs);
@@ -97,7 +89,8 @@ final class LoadLoop {
         && (!isStopRequested.getAsBoolean() || System.nanoTime() < deadlineNs)) {
       long nowNs = System.nanoTime();
       pollCompletions(nowNs);
-      waitForNextCycle(nowNs);
+      readLoad.pollForwardedReads();
+      timer.waitForNextCycle(nowNs);
     }
   }
 
@@ -110,14 +103,17 @@ final class LoadLoop {
       offerDueCalls(phaseEndsNs[phaseIndex]);
       metrics.advanceTime(startNs + phaseEndsNs[phaseIndex++]);
     }
+    stopwatch.startIfSampled();
     pollCompletions(nowNs);
-    offerDueCalls(elapsedNs);
+    offerDueCalls(timer.getDueTimeNs(elapsedNs));
     boolean hasMoreUpdates = submitDueUpdates(nowNs);
+    metrics.recordUpdateCpuTime(stopwatch.takeElapsedNs() * CpuStopwatch.SAMPLING_INTERVAL);
+    readLoad.pollForwardedReads();
     boolean hasMoreReads = hasScheduledReads && readLoad.runDueReads(elapsedNs);
     if (hasMoreUpdates || hasMoreReads) {
       return false;
     }
-    waitForNextCycle(nowNs);
+    timer.waitForNextCycle(nowNs);
     return phaseIndex == phaseEndsNs.length && !hasNextUpdate;
   }
 
@@ -135,7 +131,6 @@ final class LoadLoop {
     caller.history().advanceTime(nowNs);
     metrics.advanceTime(nowNs);
     completionPoller.run();
-    readLoad.pollForwardedReads();
   }
 
   /** Returns true if it stopped at the batch limit, and not for back pressure or the schedule. */
@@ -193,32 +188,5 @@ final class LoadLoop {
         updateGenerator.addHeldReservation(update.getBook(), Math.abs(amount));
       }
     }
-  }
-
-  private void waitForNextCycle(long cycleStartNs) {
-    if (periodNs == 0) {
-      Thread.onSpinWait();
-    } else {
-      LockSupport.parkNanos(cycleStartNs + periodNs - System.nanoTime());
-    }
-  }
-
-  /** The agent takes calls once per tick, so waking much more often gains nothing. */
-  private static long getTickShareNs(Caller caller) {
-    long tickUs = caller.grid().getStatistics().counters().getOrDefault("tick_interval_us", 0L);
-    return Math.min(tickUs * 1000 * 2 / 5, MAX_PERIOD_NS);
-  }
-
-  /** Half of the interval between updates, within what the machine's cores can afford. */
-  private static long computePeriodNs(WorkerSpec spec) {
-    Scenario scenario = spec.scenario();
-    double updatesPerSecond =
-        scenario.phases().stream().mapToDouble(Phase::updatesPerSecond).max().orElseThrow()
-            / scenario.topology().getProcessCount();
-    double ratePeriodNs = Math.min(LOW_RATE_PERIOD_NS, 1e9 / updatesPerSecond / 2);
-    double affordablePeriodNs =
-        1e9 * spec.machineProcessCount() / (WAKE_UPS_PER_CORE_SECOND * Worker.MACHINE_CORE_COUNT);
-    return Math.clamp(
-        (long) Math.max(ratePeriodNs, affordablePeriodNs), MIN_PERIOD_NS, MAX_PERIOD_NS);
   }
 }

@@ -9,29 +9,29 @@ import io.stategrid.risk.Position;
 import io.stategrid.scenario.history.HistoryRecorder;
 import io.stategrid.scenario.history.ReadKind;
 import io.stategrid.scenario.history.ReadTicket;
-import io.stategrid.scenario.workload.DataSet;
 import java.util.concurrent.CompletableFuture;
 
 /** The reusable rows and state of one read, from its start to its entry in the history. */
 final class Read {
   private final Grid grid;
   private final HistoryRecorder history;
-  private final DataSet dataSet;
+
   private final ReadTicket ticket = new ReadTicket();
   private final Row<Position> positionRow = Position.TABLE.newRow();
   private final Row<BookExposure> exposureRow =
       BookExposure.TABLE.newRow().setKey(BookExposure.KEY);
   private final Row<BookLimit> limitRow = BookLimit.TABLE.newRow().setKey(BookLimit.KEY);
   private final Row<?>[][] rowsByKind = new Row<?>[ReadKind.values().length][];
-  private Row<?>[] rows = {};
+  private int kindIndex;
+  private int instrument;
   private int book;
   private long tag;
   private CompletableFuture<ReadStatus> forwardedStatus = new CompletableFuture<>();
 
-  Read(Grid grid, HistoryRecorder history, DataSet dataSet) {
+  Read(Grid grid, HistoryRecorder history) {
     this.grid = grid;
     this.history = history;
-    this.dataSet = dataSet;
+
     for (ReadKind kind : ReadKind.values()) {
       rowsByKind[kind.ordinal()] =
           switch (kind) {
@@ -43,24 +43,32 @@ final class Read {
     }
   }
 
-  /** Selects the rows; {@code position} is ignored by the kinds that read none. */
-  void beginRead(ReadKind kind, int book, int position) {
+  /** Selects the rows; the kinds that read no position ignore it and its instrument. */
+  void beginRead(ReadKind kind, int book, int position, int instrument) {
     this.book = book;
-    rows = rowsByKind[kind.ordinal()];
-    positionRow.setKey(dataSet.getInstrument(book, position));
-    history.beginRead(ticket, kind, book, position);
+    this.instrument = instrument;
+    kindIndex = kind.ordinal();
+    positionRow.setKey(instrument);
+    history.beginLocalRead(kind, book, position);
   }
 
   /** Returns whether the local copy has answered. */
   boolean tryLocalRead() {
+    Row<?>[] rows = rowsByKind[kindIndex];
     return isAnswer(rows.length == 1 ? grid.tryRead(book, rows[0]) : grid.tryRead(book, rows));
   }
 
-  /** Asks the primary; {@code tag} is any value that the caller needs with the answer. */
-  void forwardRead(long tag) {
+  /**
+   * Asks the primary for the rows of {@code missed}. The caller gets {@code tag} with the answer.
+   */
+  void forwardRead(Read missed, long tag) {
+    book = missed.book;
+    kindIndex = missed.kindIndex;
+    positionRow.setKey(missed.instrument);
+
     this.tag = tag;
-    history.forwardRead(ticket);
-    forwardedStatus = grid.readAsync(book, rows);
+    history.forwardLocalRead(ticket);
+    forwardedStatus = grid.readAsync(book, rowsByKind[kindIndex]);
   }
 
   boolean hasForwardingEnded() {
@@ -71,9 +79,14 @@ final class Read {
     return isAnswer(forwardedStatus.join());
   }
 
-  /** Checks and records the rows of a read that was answered. */
-  void recordAnswer() {
-    history.completeRead(ticket, positionRow, exposureRow, limitRow);
+  /** Takes the fields of the local copy's answer, which the history checks later. */
+  void recordLocalAnswer() {
+    history.completeLocalRead(positionRow, exposureRow, limitRow);
+  }
+
+  /** Checks and records the primary's answer. */
+  void recordForwardedAnswer() {
+    history.completeForwardedRead(ticket, positionRow, exposureRow, limitRow);
   }
 
   int getBook() {

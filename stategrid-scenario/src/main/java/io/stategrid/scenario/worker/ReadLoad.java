@@ -9,10 +9,17 @@ import io.stategrid.scenario.workload.ArrivalSchedule;
 import io.stategrid.scenario.workload.DataSet;
 import io.stategrid.scenario.workload.ReadGenerator;
 
-/** One thread's share of the open-loop reads of a process. Only a forwarded read allocates. */
+/**
+ * One thread's share of the open-loop reads of a process. Keys are drawn, read and checked in
+ * separate loops over a block, so that the runner's own cache misses overlap. The grid's rows are
+ * as cold as for any caller. Only a forwarded read allocates.
+ */
 final class ReadLoad {
-  /** Bounds the time between two polls for completions to about 50 microseconds. */
+  /** Bounds the time between two polls for completions. */
   private static final int MAX_READS_PER_CYCLE = 256;
+
+  private static final int BLOCK_LENGTH = HistoryRecorder.MAX_UNCHECKED_READS;
+  private static final ReadKind[] KINDS = ReadKind.values();
 
   private final DataSet dataSet;
   private final HistoryRecorder history;
@@ -23,8 +30,11 @@ final class ReadLoad {
   private final ReadGenerator generator;
   private final ArrivalSchedule schedule;
   private final ReadPool.Listener forwardingListener = this::onForwardingEnded;
-  private final ReadKind[] batchKinds = new ReadKind[MAX_READS_PER_CYCLE];
-  private final int[] batchPositions = new int[MAX_READS_PER_CYCLE];
+  private final CpuStopwatch stopwatch = new CpuStopwatch();
+  private final int[] kindIndexes = new int[BLOCK_LENGTH];
+  private final int[] positions = new int[BLOCK_LENGTH];
+  private final int[] books = new int[BLOCK_LENGTH];
+  private final int[] instruments = new int[BLOCK_LENGTH];
   private long dueCount;
   private long nextOrdinal;
 
@@ -69,27 +79,61 @@ final class ReadLoad {
     metrics.recordGeneratorLag(Math.max(0, elapsedNs - scheduledNs));
     generator.advanceTo(scheduledNs);
     nextOrdinal += count;
-    for (int index = 0; index < count; index++) {
-      batchKinds[index] = generator.drawRead();
-      batchPositions[index] = generator.getPosition();
-    }
-    // Only the checker's table is prefetched. The grid's rows are as cold as for any caller.
-    history.prefetchPositions(batchPositions, count);
-    for (int index = 0; index < count; index++) {
-      runRead(batchKinds[index], dataSet.getBook(batchPositions[index]), batchPositions[index]);
+    for (; count > 0; count -= BLOCK_LENGTH) {
+      runBlock(Math.min(count, BLOCK_LENGTH));
     }
     return nextOrdinal < dueCount;
   }
 
+  /** Makes and checks one read beside the schedule. */
   void runRead(ReadKind kind, int book, int position) {
+    startRead(kind, book, position, dataSet.getInstrument(book, position));
+    history.checkLocalReads();
+  }
+
+  private void runBlock(int count) {
+    boolean isTimed = stopwatch.startIfSampled();
+    drawKeys(count);
+    history.prefetchPositions(positions, count);
+    long drawNs = stopwatch.takeElapsedNs();
+    boolean areAllLocal = startReads(count);
+    long readNs = stopwatch.takeElapsedNs();
+    history.checkLocalReads();
+    if (isTimed && areAllLocal) {
+      metrics.recordReadCpuTime(count, readNs, drawNs + stopwatch.takeElapsedNs());
+    }
+  }
+
+  private void drawKeys(int count) {
+    for (int index = 0; index < count; index++) {
+      kindIndexes[index] = generator.drawRead().ordinal();
+      positions[index] = generator.getPosition();
+    }
+    for (int index = 0; index < count; index++) {
+      books[index] = dataSet.getBook(positions[index]);
+      instruments[index] = dataSet.getInstrument(books[index], positions[index]);
+    }
+  }
+
+  private boolean startReads(int count) {
+    boolean areAllLocal = true;
+    for (int index = 0; index < count; index++) {
+      areAllLocal &=
+          startRead(KINDS[kindIndexes[index]], books[index], positions[index], instruments[index]);
+    }
+    return areAllLocal;
+  }
+
+  /** Returns whether the local copy has answered; otherwise the read is forwarded or refused. */
+  private boolean startRead(ReadKind kind, int book, int position, int instrument) {
     Read read = reads.getLocalRead();
-    read.beginRead(kind, book, position);
+    read.beginRead(kind, book, position, instrument);
     long token = metrics.beginRead();
     if (read.tryLocalRead()) {
       metrics.recordLocalRead(token, partitionIds[book]);
-      read.recordAnswer();
+      read.recordLocalAnswer();
       counts.countCall(Kind.LOCAL_READ);
-      return;
+      return true;
     }
     long readStartNs = metrics.recordReadMiss(token, partitionIds[book]);
     if (reads.isFull()) {
@@ -97,6 +141,7 @@ final class ReadLoad {
     } else {
       reads.forwardLocalRead(readStartNs);
     }
+    return false;
   }
 
   void pollForwardedReads() {

@@ -5,18 +5,19 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * One read for local use, and a bounded set of forwarded reads in flight. A read that misses keeps
- * its rows and another takes its role, so a miss never holds up the reads behind it.
+ * One read for local use, and a bounded set of forwarded reads in flight. A miss continues in other
+ * rows, so it never holds up the reads behind it. The local rows thus stay with one thread, which
+ * makes their use cheaper.
  */
 final class ReadPool {
   private final Supplier<Read> readFactory;
   private final int maxForwardedCount;
 
-  /** The forwarded reads, then the local one at {@link #forwardedCount}, then the free ones. */
+  /** The forwarded reads, then the free ones. */
   private final List<Read> reads = new ArrayList<>();
 
+  private final Read localRead;
   private int forwardedCount;
-  private Read localRead;
 
   /** Receives the end of a forwarded read; an answer is already in the history. */
   interface Listener {
@@ -27,7 +28,6 @@ final class ReadPool {
     this.readFactory = readFactory;
     this.maxForwardedCount = maxForwardedCount;
     localRead = readFactory.get();
-    reads.add(localRead);
   }
 
   Read getLocalRead() {
@@ -44,11 +44,10 @@ final class ReadPool {
 
   /** Forwards the local read, which has missed. The pool must not be full. */
   void forwardLocalRead(long tag) {
-    localRead.forwardRead(tag);
-    if (++forwardedCount == reads.size()) {
+    if (forwardedCount == reads.size()) {
       reads.add(readFactory.get());
     }
-    localRead = reads.get(forwardedCount);
+    reads.get(forwardedCount++).forwardRead(localRead, tag);
   }
 
   void pollForwardedReads(Listener listener) {
@@ -57,11 +56,10 @@ final class ReadPool {
       if (read.hasForwardingEnded()) {
         boolean isAnswered = read.hasForwardedAnswer();
         if (isAnswered) {
-          read.recordAnswer();
+          read.recordForwardedAnswer();
         }
         listener.onForwardingEnded(read, isAnswered);
         reads.set(index, reads.set(--forwardedCount, read));
-        localRead = read;
       }
     }
   }

@@ -6,11 +6,8 @@ import io.stategrid.scenario.report.MetricsRecorder;
 import io.stategrid.scenario.workload.LoadShares;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The threads that take over a process's reads if their rate is too high for its load thread, and
@@ -20,19 +17,19 @@ final class ReaderThreads implements AutoCloseable {
   /** A checked read with cache misses takes up to 500 ns, so this leaves a thread 40% idle. */
   private static final double MAX_READS_PER_THREAD_SECOND = 1_200_000;
 
-  private static final long PERIOD_NS = 200_000;
+  /** The cores of a process that its agent and its load thread take. */
+  private static final int RESERVED_CORE_COUNT = 2;
 
   private final Caller caller;
   private final WorkerSpec spec;
   private final int readerCount;
   private final int shareCount;
-  private final IntConsumer threadPlacement;
+
   private final List<HistoryRecorder> histories;
   private final List<ReadPool> pools;
   private final List<Thread> threads = new ArrayList<>();
 
-  ReaderThreads(
-      WorkerSpec spec, Caller caller, @Nullable ThreadPlacer placer, int maxForwardedReads) {
+  ReaderThreads(WorkerSpec spec, Caller caller, int maxForwardedReads) {
     this.caller = caller;
     this.spec = spec;
     double peakRate =
@@ -43,10 +40,12 @@ final class ReaderThreads implements AutoCloseable {
             .max()
             .orElseThrow();
     int neededCount = (int) Math.ceil(peakRate / MAX_READS_PER_THREAD_SECOND);
-    readerCount =
-        placer == null || neededCount < 2 ? 0 : Math.min(neededCount, placer.getReaderCoreCount());
+    int spareCoreCount =
+        Runtime.getRuntime().availableProcessors() / spec.machineProcessCount()
+            - RESERVED_CORE_COUNT;
+    readerCount = neededCount < 2 ? 0 : Math.clamp(spareCoreCount, 0, neededCount);
     shareCount = readerCount > 0 && readerCount == neededCount ? readerCount : readerCount + 1;
-    threadPlacement = placer == null ? _ -> {} : placer::placeReaderThread;
+
     histories =
         IntStream.range(0, readerCount)
             .mapToObj(index -> caller.history().openReader(index, shareCount))
@@ -55,8 +54,7 @@ final class ReaderThreads implements AutoCloseable {
         histories.stream()
             .map(history ->
                 new ReadPool(
-                    () -> new Read(caller.grid(), history, caller.dataSet()),
-                    maxForwardedReads / shareCount))
+                    () -> new Read(caller.grid(), history), maxForwardedReads / shareCount))
             .toList();
   }
 
@@ -80,8 +78,7 @@ final class ReaderThreads implements AutoCloseable {
       int readerIndex = index;
       Runnable task =
           () -> {
-            threadPlacement.accept(readerIndex);
-            try (MetricsRecorder readerMetrics = metrics.openReader(readerIndex)) {
+            try (MetricsRecorder readerMetrics = metrics.openThread("reader-" + readerIndex)) {
               new Reader(scenario, readerIndex, readerMetrics, counts.addThread(), startNs)
                   .runLoad(isStopRequested);
             }
@@ -108,10 +105,12 @@ final class ReaderThreads implements AutoCloseable {
     private final ReadPool pool;
     private final MetricsRecorder metrics;
     private final ReadLoad load;
+    private final CycleTimer timer;
     private final long startNs;
 
     Reader(Scenario scenario, int index, MetricsRecorder metrics, CallCounts counts, long startNs) {
       this.scenario = scenario;
+      timer = spec.createCycleTimer(startNs);
       this.metrics = metrics;
       this.startNs = startNs;
       history = histories.get(index);
@@ -139,7 +138,8 @@ final class ReaderThreads implements AutoCloseable {
           }
           nowNs = System.nanoTime();
           // Reads that fell due during a pause count as offered in their own phase.
-          load.offerDueReads(Math.min(nowNs, phaseEndNs) - startNs);
+          load.offerDueReads(
+              nowNs < phaseEndNs ? timer.getDueTimeNs(nowNs - startNs) : phaseEndNs - startNs);
           runCycle(Math.min(nowNs, phaseEndNs), nowNs);
         } while (nowNs < phaseEndNs);
       }
@@ -161,7 +161,7 @@ final class ReaderThreads implements AutoCloseable {
       if (load.runDueReads(nowNs - startNs)) {
         return true;
       }
-      LockSupport.parkNanos(nowNs + PERIOD_NS - System.nanoTime());
+      timer.waitForNextCycle(nowNs);
       return false;
     }
   }

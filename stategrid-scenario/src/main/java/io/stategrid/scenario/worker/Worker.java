@@ -9,7 +9,7 @@ import io.stategrid.risk.RiskModel;
 import io.stategrid.scenario.definition.Phase;
 import io.stategrid.scenario.definition.Scenario;
 import io.stategrid.scenario.fault.FaultPlan;
-import io.stategrid.scenario.fault.LinkFaults;
+import io.stategrid.scenario.fault.IoFaults;
 import io.stategrid.scenario.history.HistoryRecorder;
 import io.stategrid.scenario.injection.FaultInjector;
 import io.stategrid.scenario.report.MetricsRecorder;
@@ -17,8 +17,8 @@ import io.stategrid.scenario.report.ProcessSampler;
 import io.stategrid.scenario.report.Timeline;
 import io.stategrid.scenario.worker.Event.Stage;
 import io.stategrid.scenario.workload.ArrivalSchedule;
-import io.stategrid.scenario.workload.CompilerWarmUp;
 import io.stategrid.scenario.workload.DataSet;
+import io.stategrid.scenario.workload.LightTrading;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
@@ -27,9 +27,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -44,9 +42,6 @@ import org.jspecify.annotations.Nullable;
 public final class Worker {
   private static final System.Logger LOGGER = System.getLogger(Worker.class.getName());
 
-  /** Read before any thread is pinned, since the JVM reports the cores of the calling thread. */
-  static final int MACHINE_CORE_COUNT = Runtime.getRuntime().availableProcessors();
-
   private static final int FAILURE_EXIT_CODE = 2;
 
   /** Longer than a duplicate fill can be delayed, and short enough to bound memory in long runs. */
@@ -57,6 +52,9 @@ public final class Worker {
 
   private static final int MIN_UPDATES_IN_FLIGHT = 4096;
 
+  /** The time between the light trading and the first phase, for its last calls to end. */
+  private static final long LIGHT_TRADING_DRAIN_NS = 800_000_000;
+
   private final ControlChannel channel;
   private final WorkerSpec spec;
   private final Scenario scenario;
@@ -64,7 +62,7 @@ public final class Worker {
   private final DataSet dataSet;
   private final RiskModel model;
   private final GridConfig config;
-  private final @Nullable ThreadPlacer placer;
+
   private final FaultInjector faultInjector;
   private final BlockingQueue<Command> longCommands = new LinkedBlockingQueue<>();
   private volatile @Nullable Reporter reporter;
@@ -76,20 +74,17 @@ public final class Worker {
     scenario = spec.scenario();
     plan = new FaultPlan(scenario);
     dataSet = new DataSet(scenario);
-    placer = ThreadPlacer.create(spec);
-    Map<String, String> settings = new LinkedHashMap<>();
-    settings.put("poll_when_pinned", Boolean.toString(placer != null && placer.isPinning()));
-    settings.putAll(spec.gridSettings());
-    GridConfig.Builder builder = WorkerSpec.createConfigBuilder(settings);
+    GridConfig.Builder builder = WorkerSpec.createConfigBuilder(spec.gridSettings());
     model = new RiskModel(computeExecutionRetention(builder.build()));
     config = model.registerWith(builder).addTable(Reporter.MARKERS).build();
     faultInjector = new FaultInjector(spec.clockOffsetNs());
-    applyLinkFaults(spec.linkFaults());
+    applyIoFaults(spec.ioFaults());
   }
 
   /** Runs a worker; the only argument is the path of the launcher's control socket. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Signals.requestKillOnParentExit();
+    System.setProperty("java.util.logging.SimpleFormatter.format", "%1$tT.%1$tL %4$s %5$s%6$s%n");
     ControlChannel channel =
         new ControlChannel(SocketChannel.open(UnixDomainSocketAddress.of(arguments[0])));
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
@@ -119,9 +114,7 @@ public final class Worker {
         if (!spec.isRejoining()) {
           grid.requestCreation();
         }
-        if (placer != null) {
-          placer.start(grid);
-        }
+
         grid.awaitReady();
       } catch (GridException e) {
         LOGGER.log(Level.ERROR, "cannot join the cluster", e);
@@ -149,7 +142,7 @@ public final class Worker {
       channel.send(new Event.StageReached(stage));
       switch (longCommands.take()) {
         case Command.LoadData() -> {
-          new DataLoader(caller.grid(), scenario, dataSet).loadShare(spec.processIndex());
+          new DataLoader(caller.grid(), scenario, dataSet, spec.processIndex()).loadShare();
           stage = Stage.LOADED;
         }
         case Command.RunLoad(long startNs) -> {
@@ -173,29 +166,28 @@ public final class Worker {
     for (FaultPlan.Occurrence occurrence : plan.getOccurrences()) {
       caller.history().addFaultWindow(startNs + occurrence.startNs(), startNs + occurrence.endNs());
     }
-    try (ReaderThreads readers =
-        new ReaderThreads(spec, caller, placer, config.getMaxForwardedReads())) {
-      LoadLoop warmUpLoop = warmUpCompiler(caller, readers, startNs);
+    try (ReaderThreads readers = new ReaderThreads(spec, caller, config.getMaxForwardedReads())) {
+      LoadLoop lightLoop = runLightTrading(caller, readers, startNs);
       CallCounts counts = new CallCounts();
       loadReporter.scheduleLoadReports(startNs, counts);
       GarbageProducer.startThread(scenario, startNs);
       runPhases(
-          scenario, Path.of(spec.metricsDirectory()), caller, readers, counts, startNs, warmUpLoop);
+          scenario, Path.of(spec.metricsDirectory()), caller, readers, counts, startNs, lightLoop);
     }
   }
 
-  /** Runs the compiler's warm-up if it can end in time, and returns its loop. */
-  private @Nullable LoadLoop warmUpCompiler(
+  /** Runs the light trading unless this worker started later, and returns its loop. */
+  private @Nullable LoadLoop runLightTrading(
       Caller caller, ReaderThreads readers, long firstPhaseStartNs) throws InterruptedException {
-    long leadNs = spec.compilerWarmUpNs();
-    long startNs = System.nanoTime();
-    if (leadNs == 0 || firstPhaseStartNs - startNs < leadNs) {
+    long leadNs = spec.lightTradingNs();
+    long startNs = firstPhaseStartNs - leadNs - LIGHT_TRADING_DRAIN_NS;
+    if (leadNs == 0 || spec.isRejoining()) {
       return null;
     }
-    System.gc(); // Moves what start-up has allocated out of the young generation.
-    Scenario warmUp = CompilerWarmUp.createScenario(scenario, leadNs);
-    Path unusedMetrics = Path.of(spec.historyRingDirectory(), "warm-up-metrics");
-    return runPhases(warmUp, unusedMetrics, caller, readers, new CallCounts(), startNs, null);
+
+    Scenario light = LightTrading.createScenario(scenario, leadNs);
+    Path unusedMetrics = Path.of(spec.historyRingDirectory(), "light-trading-metrics");
+    return runPhases(light, unusedMetrics, caller, readers, new CallCounts(), startNs, null);
   }
 
   private LoadLoop runPhases(
@@ -216,14 +208,21 @@ public final class Worker {
             new ProcessSampler(
                 caller.grid()::getStatistics,
                 Path.of(Objects.requireNonNull(spec.gridSettings().get("data_directory")))))) {
-      LoadLoop loop =
-          new LoadLoop(spec, load, caller, metrics, counts, readers, startNs, config.isBusySpin());
+      LoadLoop loop = new LoadLoop(spec, load, caller, metrics, counts, readers, startNs);
       if (previousLoop != null) {
         loop.continueFrom(previousLoop);
       }
       readers.startLoad(load, metrics, counts, startNs, () -> isStopRequested);
+      Thread blockingCaller =
+          load.equals(scenario)
+              ? BlockingCaller.startThread(
+                  spec, caller.grid(), metrics, startNs, () -> isStopRequested)
+              : null;
       loop.runLoad(() -> isStopRequested);
       readers.awaitLoad();
+      if (blockingCaller != null) {
+        blockingCaller.join();
+      }
       return loop;
     }
   }
@@ -234,7 +233,7 @@ public final class Worker {
         Command command = channel.receive(Command.class);
         Reporter joinedReporter = reporter;
         switch (command) {
-          case Command.SetLinkFaults(LinkFaults faults) -> applyLinkFaults(faults);
+          case Command.SetIoFaults(IoFaults faults) -> applyIoFaults(faults);
           case Command.SetObserver(boolean isObserver) when joinedReporter != null ->
               joinedReporter.setObserver(isObserver);
           case Command.ExchangeMarkers exchange when joinedReporter != null ->
@@ -252,7 +251,7 @@ public final class Worker {
     }
   }
 
-  private void applyLinkFaults(LinkFaults faults) {
+  private void applyIoFaults(IoFaults faults) {
     faultInjector.setBlockedPeers(
         getAddresses(faults.blockedSources()), getAddresses(faults.blockedTargets()));
     List<Integer> siblings = plan.getProcessesOnHost(plan.getHostIndex(spec.processIndex()));
@@ -261,6 +260,8 @@ public final class Worker {
         !Collections.disjoint(siblings, faults.blockedTargets()));
     faultInjector.setLossRate(faults.lossRate());
     faultInjector.setDelay(Duration.ofNanos(faults.delayNs()));
+    faultInjector.setBandwidth(faults.bitsPerSecond());
+    faultInjector.setSyncDelay(Duration.ofNanos(faults.syncDelayNs()));
   }
 
   private List<InetSocketAddress> getAddresses(Set<Integer> processes) {
@@ -302,7 +303,7 @@ public final class Worker {
         dataSet,
         history,
         new UpdateSubmitter(grid.openSession(maxInFlight), maxInFlight, history, dataSet, model),
-        new ReadPool(() -> new Read(grid, history, dataSet), config.getMaxForwardedReads()));
+        new ReadPool(() -> new Read(grid, history), config.getMaxForwardedReads()));
   }
 
   /** A duplicate may be held up by the update timeout, and by a pause or cut of its process. */

@@ -2,7 +2,7 @@ package io.stategrid.scenario.worker;
 
 import io.stategrid.GridConfig;
 import io.stategrid.scenario.definition.Scenario;
-import io.stategrid.scenario.fault.LinkFaults;
+import io.stategrid.scenario.fault.IoFaults;
 import java.io.Serializable;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -16,9 +16,9 @@ import java.util.Map;
  * @param isRejoining whether the load has begun, so that a failure to join is a violation
  * @param gridSettings all grid settings by their snake-case names
  * @param addresses the address of every process, by process index
- * @param linkFaults the faults that hold when it starts
+ * @param ioFaults the faults that hold when it starts
  * @param machineProcessCount the number of workers that share this machine's cores
- * @param compilerWarmUpNs the duration of the compiler's warm-up before the first phase
+ * @param lightTradingNs the duration of the light trading before the first phase
  */
 public record WorkerSpec(
     Scenario scenario,
@@ -28,9 +28,9 @@ public record WorkerSpec(
     Map<String, String> gridSettings,
     List<InetSocketAddress> addresses,
     long clockOffsetNs,
-    LinkFaults linkFaults,
+    IoFaults ioFaults,
     int machineProcessCount,
-    long compilerWarmUpNs,
+    long lightTradingNs,
     String historyDirectory,
     String historyRingDirectory,
     String metricsDirectory)
@@ -49,5 +49,12 @@ public record WorkerSpec(
    */
   long getSkippedLoadNs(long startNs) {
     return isRejoining ? Math.max(0, System.nanoTime() - startNs) : 0;
+  }
+
+  CycleTimer createCycleTimer(long startNs) {
+    return CycleTimer.create(
+        scenario,
+        startNs,
+        (double) machineProcessCount / Runtime.getRuntime().availableProcessors());
   }
 }

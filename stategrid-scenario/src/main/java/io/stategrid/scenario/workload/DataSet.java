@@ -25,6 +25,7 @@ public final class DataSet implements InitialState {
   private final int[] firstPositions;
   private final int[] firstInstruments;
   private final KeyPermutation hotPositions;
+  private final KeyPermutation accessRanks;
   private final long valueSeed;
 
   /** The book of every {@code 1 << guideShift}th position: the start of a short linear search. */
@@ -40,6 +41,7 @@ public final class DataSet implements InitialState {
     firstInstruments = random.ints(spec.bookCount(), 0, spec.instrumentCount()).toArray();
     hotPositions = new KeyPermutation(spec.positionCount(), random);
     valueSeed = random.nextLong();
+    accessRanks = PositionChooser.createPermutation(scenario, 0).createInverse();
     int meanBookSize = spec.positionCount() / spec.bookCount();
     guideShift = 31 - Integer.numberOfLeadingZeros(Math.max(1, meanBookSize / 2));
     guideBooks = new int[((spec.positionCount() - 1) >> guideShift) + 1];
@@ -96,6 +98,11 @@ public final class DataSet implements InitialState {
   /** Returns the position of the entry at an index of {@code hot_keys}, in every phase. */
   public int getHotPosition(int hotKeyIndex) {
     return hotPositions.getIndex(hotKeyIndex);
+  }
+
+  @Override
+  public int getAccessRank(int positionIndex) {
+    return accessRanks.getIndex(positionIndex);
   }
 
   @Override

@@ -24,7 +24,7 @@ final class PositionChooser {
             .map(phase ->
                 new ZipfSampler(scenario.data().positionCount(), skew.applyAsDouble(phase)))
             .toArray(ZipfSampler[]::new);
-    permutation = createPermutation(0);
+    permutation = createPermutation(scenario, 0);
   }
 
   /** Moves to a time, which must not decrease, and returns the index of its phase. */
@@ -39,7 +39,7 @@ final class PositionChooser {
         rotationNs = timeNs - (timeNs - phaseStartNs) % rotateEveryNs;
         validUntilNs = Math.min(validUntilNs, rotationNs + rotateEveryNs);
       }
-      permutation = createPermutation(rotationNs);
+      permutation = createPermutation(scenario, rotationNs);
     }
     return phaseIndex;
   }
@@ -48,7 +48,7 @@ final class PositionChooser {
     return permutation.getIndex(samplers[phaseIndex].getRank(randomBits));
   }
 
-  private KeyPermutation createPermutation(long rotationNs) {
+  static KeyPermutation createPermutation(Scenario scenario, long rotationNs) {
     return new KeyPermutation(
         scenario.data().positionCount(), new FastRandom(scenario.seed(), SEED_SALT, rotationNs));
   }

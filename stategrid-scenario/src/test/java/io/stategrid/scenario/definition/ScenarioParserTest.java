@@ -32,6 +32,7 @@ class ScenarioParserTest {
             """
             name: example
             seed: 7
+            pacing: 4ms
             topology: {hosts: 6, processes_per_host: 4, backups: 2}
             grid: {release_delay: 0, busy_spin: true}
             data: {books: 20, instruments: 80, positions: 1_000, book_size_skew: 0.5, padding_bytes: 9}
@@ -77,7 +78,8 @@ class ScenarioParserTest {
             0.01,
             0.001,
             20_000_000,
-            new Phase.Allocation(200, 64));
+            new Phase.Allocation(200, 64),
+            false);
     Fault expectedFault =
         new Fault(
             4 * SECOND_NS,
@@ -89,6 +91,7 @@ class ScenarioParserTest {
             2,
             0.1,
             250_000,
+            0,
             2 * SECOND_NS,
             10);
     assertEquals(
@@ -97,11 +100,37 @@ class ScenarioParserTest {
             7,
             new Topology(6, 4, 2),
             Map.of("release_delay", "0", "busy_spin", "true"),
+            4_000_000,
             new DataSpec(20, 80, 1000, 0.5, 9),
             List.of(expectedPhase),
             List.of(expectedFault),
             32),
         scenario);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          read_batch: 16          | kill      | no batch reads
+          orders: {per_second: 1} | kill      | no orders from an allowance
+          read_batch: 1           | halt      | no firm-wide halt
+          read_batch: 1           | bandwidth | missing field faults[0].megabits
+          read_batch: 1           | slow_disk | missing field faults[0].latency
+          """)
+  void namesMissingFeatureOrFaultParameter(
+      String phaseField, String action, String expectedMessage) {
+    String text =
+        TestScenarios.formatScenario(
+            TestScenarios.DEFAULT_DATA,
+            "{duration: 1s, " + phaseField + "}",
+            "{at: 0s, action: " + action + "}");
+    String message =
+        String.valueOf(
+            assertThrows(ScenarioException.class, () -> ScenarioParser.parseText(text))
+                .getMessage());
+    assertTrue(message.contains(expectedMessage), message);
   }
 
   @Test

@@ -29,7 +29,7 @@ class FaultDriverTest implements ProcessControl {
   private final List<String> actions = new ArrayList<>();
   private final Set<Integer> running = new HashSet<>();
   private final Set<Integer> paused = new HashSet<>();
-  private final Map<Integer, LinkFaults> linkFaults = new HashMap<>();
+  private final Map<Integer, IoFaults> ioFaults = new HashMap<>();
   private long nowNs;
 
   @ParameterizedTest
@@ -90,6 +90,27 @@ class FaultDriverTest implements ProcessControl {
   }
 
   @Test
+  void bandwidthAndSlowDiskOverlapAndEnd() {
+    FaultDriver driver =
+        createDriver(
+            "{at: 1s, action: bandwidth, target: coordinator, megabits: 10, duration: 2s}, {at: 1s,"
+                + " action: slow_disk, target: coordinator, latency: 4ms, duration: 2s}",
+            0);
+    runUntil(driver, 2);
+    assertEquals(new IoFaults(Set.of(), Set.of(), 0, 0, 10_000_000, 4_000_000), ioFaults.get(1));
+    runUntil(driver, 4);
+    assertEquals(IoFaults.NONE, ioFaults.get(1));
+  }
+
+  @Test
+  void cpuLoadHasOneTargetAndCountThreads() {
+    runUntil(
+        createDriver("{at: 1s, action: cpu_load, target: coordinator, count: 4, duration: 2s}", 0),
+        9);
+    assertEquals(List.of("1 4 threads at [1]", "3 -4 threads at [1]"), actions);
+  }
+
+  @Test
   void failoverAfterTheResolutionDoesNotChangeTheTarget() {
     FaultDriver driver = createDriver("{at: 2s, action: kill, target: hot_key_primary}", SECOND_NS);
     runUntil(driver, 1);
@@ -121,7 +142,7 @@ class FaultDriverTest implements ProcessControl {
   }
 
   @Test
-  void linkFaultsAddUpAndEndSeparately() {
+  void ioFaultsAddUpAndEndSeparately() {
     FaultDriver driver =
         createDriver(
             "{at: 1s, action: isolate_inbound, target: coordinator, scope: host, duration: 1s},"
@@ -129,26 +150,27 @@ class FaultDriverTest implements ProcessControl {
                 + " {at: 1s, action: packet_loss, target: all, rate: 0.5, duration: 2s}",
             0);
     runUntil(driver, 1);
-    assertEquals(new LinkFaults(Set.of(2, 3, 4, 5, 6, 7), Set.of(), 0.5, 5), linkFaults.get(1));
+    assertEquals(
+        new IoFaults(Set.of(2, 3, 4, 5, 6, 7), Set.of(), 0.5, 5, IoFaults.UNLIMITED, 0),
+        ioFaults.get(1));
     runUntil(driver, 2);
-    assertEquals(new LinkFaults(Set.of(), Set.of(), 0.5, 5), linkFaults.get(1));
+    assertEquals(new IoFaults(Set.of(), Set.of(), 0.5, 5, IoFaults.UNLIMITED, 0), ioFaults.get(1));
   }
 
   @Test
   void splitSeparatesWholeHostsFromAllOthers() {
     runUntil(createDriver("{at: 1s, action: split, target: hot_key_primary, count: 2}", 0), 1);
     Set<Integer> otherSide = new HashSet<>(ALL);
-    otherSide.removeAll(linkFaults.keySet());
-    assertTrue(linkFaults.keySet().containsAll(Set.of(2, 3)));
+    otherSide.removeAll(ioFaults.keySet());
+    assertTrue(ioFaults.keySet().containsAll(Set.of(2, 3)));
     assertEquals(4, otherSide.size());
-    assertEquals(
-        Set.of(LinkFaults.blockPeers(otherSide, otherSide)), Set.copyOf(linkFaults.values()));
+    assertEquals(Set.of(IoFaults.blockPeers(otherSide, otherSide)), Set.copyOf(ioFaults.values()));
   }
 
   @Test
   void cutLinkBlocksOneOtherHost() {
     runUntil(createDriver("{at: 1s, action: cut_link, target: hot_key_primary}", 0), 1);
-    List<Integer> hosts = linkFaults.get(2).blockedTargets().stream().map(p -> p / 2).toList();
+    List<Integer> hosts = ioFaults.get(2).blockedTargets().stream().map(p -> p / 2).toList();
     assertEquals(2, hosts.size());
     assertEquals(hosts.getFirst(), hosts.getLast());
     assertFalse(hosts.contains(1));
@@ -199,8 +221,8 @@ class FaultDriverTest implements ProcessControl {
     for (Fault.Target target : Fault.Target.values()) {
       for (Fault.Scope scope : Fault.Scope.values()) {
         String fault =
-            ("{at: 1s, action: %s, target: %s, scope: %s, duration: 3s, count: 2, rate: 0.1,"
-                    + " latency: 1ms, repeat: {every: 2s, times: 3}}")
+            ("{at: 1s, action: %s, target: %s, scope: %s, duration: 3s, count: 2, megabits: 1,"
+                    + " rate: 0.1, latency: 1ms, repeat: {every: 2s, times: 3}}")
                 .formatted(ScenarioParser.formatName(action), target, scope);
         FaultDriver driver = createDriver(fault, 0);
         runUntil(driver, 20);
@@ -209,7 +231,7 @@ class FaultDriverTest implements ProcessControl {
         assertFalse(driver.getAppliedFaults().getFirst().getHitProcesses().isEmpty(), fault);
         assertEquals(ALL, running, fault);
         assertEquals(Set.of(), paused, fault);
-        assertTrue(linkFaults.values().stream().allMatch(LinkFaults.NONE::equals), fault);
+        assertTrue(ioFaults.values().stream().allMatch(IoFaults.NONE::equals), fault);
       }
     }
   }
@@ -241,8 +263,13 @@ class FaultDriverTest implements ProcessControl {
   }
 
   @Override
-  public void setLinkFaults(int processIndex, LinkFaults faults) {
-    linkFaults.put(processIndex, faults);
+  public void setIoFaults(int processIndex, IoFaults faults) {
+    ioFaults.put(processIndex, faults);
+  }
+
+  @Override
+  public void addBusyThreads(List<Integer> processIndexes, int threadCount) {
+    recordAction(threadCount + " threads at " + processIndexes);
   }
 
   private void recordAction(String action) {

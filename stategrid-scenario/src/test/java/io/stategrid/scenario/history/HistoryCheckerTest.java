@@ -339,14 +339,31 @@ class HistoryCheckerTest {
   @Test
   void comparesForwardedReadOnlyWithCallsThatEndedBeforeIt() {
     first.beginRead(initialBook, ReadKind.POSITION, 0);
-    first.recorder.forwardRead(first.ticket);
+    first.recorder.forwardLocalRead(first.ticket);
     first.runUpdate(book, FILL);
-    first.completeRead();
+    first.completeForwardedRead();
     assertKinds(checkHistory());
     first.beginRead(initialBook, ReadKind.POSITION, 0);
-    first.recorder.forwardRead(first.ticket);
-    first.completeRead();
+    first.recorder.forwardLocalRead(first.ticket);
+    first.completeForwardedRead();
     assertKinds(checkHistory(), READ_YOUR_WRITES);
+  }
+
+  @Test
+  void comparesForwardedReadWithLocalReadWhoseCheckWasDeferred() {
+    second.runUpdate(book, FILL);
+    first.runRead(book, ReadKind.POSITION, 0);
+    first.beginRead(initialBook, ReadKind.POSITION, 0);
+    first.recorder.forwardLocalRead(first.ticket);
+    first.completeForwardedRead();
+    assertKinds(checkHistory(), NON_MONOTONIC);
+  }
+
+  @Test
+  void comparesDeferredReadOnlyWithEarlierWrites() {
+    first.runRead(initialBook, ReadKind.POSITION, 0);
+    first.runUpdate(book, FILL);
+    assertKinds(checkHistory());
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.stategrid.scenario.injection;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.failure.FailureLatch;
@@ -15,7 +16,9 @@ import io.stategrid.internal.platform.RingWriter;
 import io.stategrid.internal.platform.SystemMemory;
 import io.stategrid.internal.platform.SystemWallClock;
 import io.stategrid.internal.platform.UdpEndpoint;
+import io.stategrid.internal.storage.DiskFile;
 import io.stategrid.internal.storage.NativeDisk;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -101,6 +104,35 @@ class FaultInjectorTest {
     timeNs++;
     platform.endpoint().flush();
     assertEquals(List.of(1), receiveBytes(peer));
+  }
+
+  @Test
+  void bandwidthLimitSpacesPacketsAndDropsThoseBeyondItsQueue() {
+    faults.setBandwidth(100); // One byte takes 80 ms.
+    for (int value = 1; value <= 3; value++) {
+      sendByte(platform.endpoint(), peer, value);
+    }
+    assertEquals(0, peer.receive((_, _, _) -> {}, 1));
+    for (int value = 1; value <= 2; value++) {
+      timeNs += 80_000_000;
+      platform.endpoint().flush();
+      assertEquals(List.of(value), receiveBytes(peer));
+    }
+    timeNs += 80_000_000;
+    faults.clearFaults();
+    sendByte(platform.endpoint(), peer, 4);
+    assertEquals(List.of(4), receiveBytes(peer));
+  }
+
+  @Test
+  void slowDiskDelaysSyncsOfFilesAndOfTheDirectory() throws IOException {
+    faults.setSyncDelay(Duration.ofMillis(100));
+    try (DiskFile file = platform.disk().openFile("file")) {
+      long startNs = System.nanoTime();
+      file.sync();
+      platform.disk().syncDirectory();
+      assertTrue(System.nanoTime() - startNs >= 200_000_000);
+    }
   }
 
   @Test

@@ -115,7 +115,11 @@ class MachineMergeTest {
         hostIndex,
         2,
         new RunDescription(
-            "name", "scenario", new Timeline(startNs, List.of(phase)), List.of(fault)),
+            "name",
+            "scenario",
+            new WorkerSetup(false, List.of(), List.of()),
+            new Timeline(startNs, List.of(phase)),
+            List.of(fault)),
         STATE,
         history.getHistories(),
         metrics,

@@ -38,6 +38,64 @@ class RunReportTest {
   }
 
   @Test
+  void othersFiguresLeaveOutTheHitProcessAndTheFirstTwoSeconds() throws IOException {
+    faults.add(
+        new FaultOccurrence(
+            "cpu_load", "random", "process", getTimeNs(500), getTimeNs(3500), List.of(1), 0));
+    faults.add(
+        new FaultOccurrence(
+            "pause", "random", "process", getTimeNs(600), getTimeNs(900), List.of(1), 0));
+    try (MetricsRecorder other = openRecorder(0);
+        MetricsRecorder hit = openRecorder(1)) {
+      recordUpdate(other, 1600, 2400, true);
+      recordUpdate(other, 3000, 3004, true);
+      recordLocalReads(other, 3);
+      other.recordRefusedRead(getTimeNs(3004));
+      recordUpdate(hit, 2600, 3400, true);
+      recordLocalReads(hit, 100);
+    }
+    JsonNode figures = writeReport().get("faults");
+    assertEquals(0.75, figures.get(0).get("others_local_read_share").doubleValue());
+    assertEquals(4000, figures.get(0).get("others_update_p99_us").doubleValue(), 40);
+    assertTrue(figures.get(1).get("others_update_p99_us").isNull());
+  }
+
+  @Test
+  void rejoinEndsWhenEveryRestartedProcessReadsLocally() throws IOException {
+    faults.add(
+        new FaultOccurrence(
+            "kill", "random", "host", getTimeNs(500), getTimeNs(1000), List.of(0, 1), 0));
+    faults.add(
+        new FaultOccurrence(
+            "leave", "random", "process", getTimeNs(2000), getTimeNs(2500), List.of(1), 0));
+    addFault(3000, 3100, 0, 0);
+    for (int processIndex = 0; processIndex < 2; processIndex++) {
+      try (MetricsRecorder recorder = openRecorder(processIndex)) {
+        recordLocalReads(recorder, 1);
+        recorder.advanceTime(getTimeNs(1200 + 100L * processIndex));
+      }
+    }
+    JsonNode report = writeReport();
+    assertEquals(300, report.at("/faults/0/rejoin_ms").doubleValue());
+    assertTrue(report.at("/faults/1/rejoin_ms").isNull());
+    assertEquals(0, report.at("/faults/2/rejoin_ms").doubleValue());
+  }
+
+  @Test
+  void summaryOfManyFaultsIsShortAndKeepsTheLongestOutage() {
+    for (long startMs = 0; startMs < 3000; startMs += 60) {
+      addFault(startMs, startMs + 1, 1, 0);
+    }
+    try (MetricsRecorder recorder = openRecorder(0)) {
+      recordUpdate(recorder, 2950, 3250, true);
+    }
+    String summary = writeSummary();
+    assertTrue(summary.length() < 1500, summary);
+    assertTrue(summary.contains("unwritable 300 ms"), summary);
+    assertTrue(summary.endsWith("no violation"), summary);
+  }
+
+  @Test
   void countsUpdateWhenItEndsAndItsLatencyInThePhaseOfItsSchedule() throws IOException {
     try (MetricsRecorder recorder = openRecorder(0)) {
       recordUpdate(recorder, 1400, 1600, true);
@@ -119,7 +177,10 @@ class RunReportTest {
     long previousCount = 0;
     for (int length = 0; length <= bytes.length; length++) {
       Files.write(file, Arrays.copyOf(bytes, length));
-      long count = RunMetrics.load(directory).getInterval(0).getCount(Count.ACKNOWLEDGED_UPDATES);
+      long count =
+          RunMetrics.load(directory, describeRun())
+              .getInterval(0)
+              .getCount(Count.ACKNOWLEDGED_UPDATES);
       assertTrue(count >= previousCount, "length=" + length);
       previousCount = count;
     }
@@ -179,12 +240,21 @@ class RunReportTest {
     }
   }
 
-  private JsonNode writeReport() throws IOException {
-    RunReport.write(
+  private RunDescription describeRun() {
+    WorkerSetup setup = new WorkerSetup(true, List.of("<script>=1"), List.of("-Xmx1g"));
+    return new RunDescription("<script>name", "<script>text", setup, timeline, faults);
+  }
+
+  private String writeSummary() {
+    return RunReport.write(
         directory,
-        new RunDescription("<script>name", "<script>text", timeline, faults),
-        RunMetrics.load(directory),
+        describeRun(),
+        RunMetrics.load(directory, describeRun()),
         new CheckResult(new Violations(), new Coverage(0, 0, 0, 0, 0, 0), 0, List.of()));
+  }
+
+  private JsonNode writeReport() throws IOException {
+    writeSummary();
     return JsonMapper.shared().readTree(Files.readString(directory.resolve("report.json")));
   }
 }

@@ -97,4 +97,14 @@ class SamplerTest {
     assertArrayEquals(
         new int[] {40, 40, 20, 0}, IntStream.range(0, 4).map(dataSet::getBookSize).toArray());
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 1024, 1_996_000, 1_000_000_000})
+  void inversePermutationRestoresEveryRank(int size) {
+    KeyPermutation permutation = new KeyPermutation(size, new FastRandom(size));
+    KeyPermutation inverse = permutation.createInverse();
+    for (int rank = size - 1; rank >= 0; rank -= 1 + size / 100_000) {
+      assertEquals(rank, inverse.getIndex(permutation.getIndex(rank)));
+    }
+  }
 }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class CompilerWarmUpTest {
+class LightTradingTest {
   private static final String HEAVY_PHASE =
       """
       {duration: 1s, updates_per_second: 60000, reads_per_second: 1000, update_skew: 0.9,
@@ -20,22 +20,20 @@ class CompilerWarmUpTest {
       """;
 
   @ParameterizedTest
-  @CsvSource({"3999, 0, false", "4000, 5, false", "49999, 5, false", "50000, 10, true"})
-  void choosesDurationByUpdateRateOfFirstPhase(int rate, long expectedSeconds, boolean isHeavy) {
+  @CsvSource({"3999, 0", "4000, 5", "49999, 5", "50000, 10"})
+  void choosesDurationByUpdateRateOfFirstPhase(int rate, long expectedSeconds) {
     Scenario scenario =
         createWithPhases("{duration: 1s, updates_per_second: " + rate + "}, " + HEAVY_PHASE);
 
-    assertEquals(expectedSeconds * SECOND_NS, CompilerWarmUp.getLeadNs(scenario));
-    assertEquals(isHeavy, CompilerWarmUp.isHeavy(scenario));
+    assertEquals(expectedSeconds * SECOND_NS, LightTrading.getLeadNs(scenario));
   }
 
   @Test
   void extendsDurationForLargeCluster() {
     String text = formatScenario(DEFAULT_DATA, HEAVY_PHASE, "").replace("hosts: 4", "hosts: 100");
 
-    assertEquals(16 * SECOND_NS, CompilerWarmUp.getLeadNs(ScenarioParser.parseText(text)));
-    assertEquals(
-        75 * SECOND_NS, CompilerWarmUp.getPackedLeadNs(ScenarioParser.parseText(text), 32));
+    assertEquals(16 * SECOND_NS, LightTrading.getLeadNs(ScenarioParser.parseText(text)));
+    assertEquals(75 * SECOND_NS, LightTrading.getPackedLeadNs(ScenarioParser.parseText(text), 32));
   }
 
   @Test
@@ -51,6 +49,17 @@ class CompilerWarmUpTest {
             """);
 
     assertEquals(
-        expected, CompilerWarmUp.createScenario(ScenarioParser.parseText(text), 10 * SECOND_NS));
+        expected, LightTrading.createScenario(ScenarioParser.parseText(text), 10 * SECOND_NS));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"medium-day, 0", "medium-open, 0", "medium-daylight, 10"})
+  void skipsScenarioWithItsOwnLightPhase(String name, long expectedSeconds) {
+    String text =
+        "{name: %s, topology: {hosts: 3}, data: {books: 1, instruments: 9, positions: 9}, phases: [%s]}"
+            .formatted(name, HEAVY_PHASE);
+    Scenario scenario = ScenarioParser.parseText(text);
+    assertEquals(expectedSeconds * SECOND_NS, LightTrading.getLeadNs(scenario));
+    assertEquals(expectedSeconds * SECOND_NS, LightTrading.getLeadNs(scenario.scaleLoad(2)));
   }
 }

@@ -13,18 +13,33 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Derives from a committed state which partitions can serve, and explains those that cannot. */
-final class Availability {
+public final class Availability {
   private Availability() {}
+
+  /**
+   * Returns whether a replica on {@code hostName} that {@code assignment} does not name can be of
+   * no use: the partition has all its backups, even if that host counts as one that can hold them.
+   */
+  public static boolean isReplicaRedundant(
+      ClusterState state, Assignment assignment, String hostName) {
+    Set<String> hostNames = getOwnerHostNames(state);
+    hostNames.add(hostName);
+    return hasAllBackups(state, assignment, hostNames.size());
+  }
 
   /** Returns the number of hosts with a member that is up and may own partitions. */
   static int countOwnerHosts(ClusterState state) {
+    return getOwnerHostNames(state).size();
+  }
+
+  private static Set<String> getOwnerHostNames(ClusterState state) {
     Set<String> hostNames = new HashSet<>();
     for (Member member : state.members()) {
       if (member.state() == MemberState.UP && member.ownPartitions()) {
         hostNames.add(member.hostName());
       }
     }
-    return hostNames.size();
+    return hostNames;
   }
 
   /** Returns N, the number of backups that a partition should have on {@code hostCount} hosts. */
@@ -89,7 +104,6 @@ final class Availability {
     }
     long backupCount =
         newest.backups().stream().filter(backup -> isMemberRunning(state, backup)).count();
-    boolean isActive = assignment.proposed().isEmpty();
     String reason = describePossibleLoss(state, assignment);
     if (state.isRolledBack()) {
       reason =
@@ -109,19 +123,22 @@ final class Availability {
           "runningBackupCount=%d is below requiredBackups=%d"
               .formatted(backupCount, newest.requiredAcks());
     }
-    boolean hasAllBackups =
-        isActive
-            && reason == null
-            && isMemberRunning(state, newest.primary())
-            && backupCount >= getTargetBackupCount(state.requiredBackups(), hostCount);
     return new PartitionInfo(
         partitionId,
         newest.epoch(),
         newest.primary().memberId(),
         newest.backups().stream().map(ReplicaId::memberId).toList(),
-        isActive,
-        hasAllBackups,
+        assignment.proposed().isEmpty(),
+        reason == null && hasAllBackups(state, assignment, hostCount),
         reason);
+  }
+
+  private static boolean hasAllBackups(ClusterState state, Assignment assignment, int hostCount) {
+    ReplicaSet active = assignment.active();
+    return active != null
+        && hasRunningPrimary(state, assignment)
+        && active.backups().stream().filter(backup -> isMemberRunning(state, backup)).count()
+            >= getTargetBackupCount(state.requiredBackups(), hostCount);
   }
 
   /** Returns what accepting the partition's loss could drop, or null if nothing is in doubt. */
@@ -177,7 +194,8 @@ final class Availability {
         && isMemberRunning(state, active.primary());
   }
 
-  private static boolean isMemberRunning(ClusterState state, ReplicaId replica) {
+  /** Returns whether the very process that {@code replica} names is running. */
+  public static boolean isMemberRunning(ClusterState state, ReplicaId replica) {
     Member member = state.findMember(replica.memberId());
     return member != null && member.isRunning();
   }

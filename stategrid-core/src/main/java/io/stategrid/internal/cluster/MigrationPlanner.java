@@ -118,12 +118,16 @@ final class MigrationPlanner {
       if (isLearner || startCopy(active, member, isUrgent)) {
         learners.add(member.toReplicaId());
       }
-      if (isLearner
-          && isReadyForMove(partitionId, active, member, isUrgent)
-          && !detector.isQuarantinedAsBackup(member.memberId())) {
+      if (isLearner && isPromotable(partitionId, active, member, isUrgent)) {
         readyLearners.add(member);
       } else if (awaited.contains(member)) {
         isTargetReady = false;
+      }
+    }
+    for (Member member : listRetainedLearners(assignment, active, target)) {
+      learners.add(member.toReplicaId());
+      if (isPromotable(partitionId, active, member, isUrgent)) {
+        readyLearners.add(member);
       }
     }
     List<Member> next = isTargetReady ? orderTarget(partitionId, active, primary, awaited) : null;
@@ -151,6 +155,28 @@ final class MigrationPlanner {
         ReplicaSet.create(
             state.skipLostIds(active.epoch() + 1), next, state.requiredBackups(), false);
     return assignment.withProposal(set, learners);
+  }
+
+  /**
+   * Returns the learners outside {@code target} that stay until the partition has a spare backup. A
+   * former replica that returns catches up sooner than its replacement loads.
+   */
+  private List<Member> listRetainedLearners(
+      Assignment assignment, ReplicaSet active, List<Member> target) {
+    if (active.backups().size() > active.requiredAcks()) {
+      return List.of();
+    }
+    return assignment.learners().stream()
+        .map(learner -> state.findMemberByNodeId(learner.nodeId()))
+        .filter(member ->
+            member != null && !target.contains(member) && OwnerLayout.mayOwn(member, detector))
+        .toList();
+  }
+
+  private boolean isPromotable(
+      int partitionId, ReplicaSet active, Member learner, boolean isUrgent) {
+    return isReadyForMove(partitionId, active, learner, isUrgent)
+        && !detector.isQuarantinedAsBackup(learner.memberId());
   }
 
   /**

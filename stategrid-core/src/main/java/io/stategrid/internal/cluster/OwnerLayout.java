@@ -43,7 +43,9 @@ record OwnerLayout(
     voters.forEach(voter -> scores.put(voter.nodeId(), scores.get(voter.nodeId()) - 1));
     Map<String, List<Member>> membersByHost = new LinkedHashMap<>();
     for (Member member : state.members()) {
-      if (isEligible(member, detector) && (member.isRunning() || scores.get(member.nodeId()) > 0)) {
+      if (mayOwn(member, detector)
+          && !detector.isReplaceable(member.memberId())
+          && (member.isRunning() || scores.get(member.nodeId()) > 0)) {
         membersByHost.computeIfAbsent(member.hostName(), _ -> new ArrayList<>()).add(member);
       }
     }
@@ -61,13 +63,13 @@ record OwnerLayout(
         .toList();
   }
 
-  private static boolean isEligible(Member member, FailureDetector detector) {
+  /** Returns whether {@code member} may hold replicas as soon as it answers. */
+  static boolean mayOwn(Member member, FailureDetector detector) {
     long memberId = member.memberId();
     return member.ownPartitions()
         && member.hasCallerId()
         && member.state() != MemberState.LEAVING
         && detector.getLeaveDurationNs(memberId) < 0
-        && !detector.isReplaceable(memberId)
         && !detector.isImpaired(memberId);
   }
 

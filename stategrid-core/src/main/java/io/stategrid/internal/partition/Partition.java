@@ -1,8 +1,10 @@
 package io.stategrid.internal.partition;
 
 import io.stategrid.internal.cluster.Assignment;
+import io.stategrid.internal.cluster.Availability;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.Member;
+import io.stategrid.internal.cluster.ReplicaId;
 import io.stategrid.internal.cluster.ReplicaSet;
 import io.stategrid.internal.cluster.ReportKind;
 import io.stategrid.internal.cluster.ReportSink;
@@ -42,6 +44,7 @@ final class Partition implements LogSource {
   private boolean isAssigned;
   private boolean isRestartedReplica;
   private boolean mayDiscard;
+  private boolean isRedundant;
   private int promisedEpoch;
   private long promisedMemberId;
   private long issuedUntilNs;
@@ -101,7 +104,12 @@ final class Partition implements LogSource {
     if (active != null && active.epoch() > promisedEpoch) {
       promiseEpoch(active.epoch(), 0);
     }
-    discardIfUnassigned();
+    isRedundant =
+        !isAssigned
+            && replica.isAttached()
+            && self != null
+            && Availability.isReplicaRedundant(state, assignment, self.hostName());
+    releaseIfUnassigned();
     if (recovery != null && primary == null && recovery.getSet().epoch() < newest.epoch()) {
       context.increment(Counter.RECOVERIES_SUPERSEDED);
       promiseEpoch(promisedEpoch, 0);
@@ -120,7 +128,7 @@ final class Partition implements LogSource {
   /** Until the member has seen the partition served, its log may be the best that is left. */
   void allowDiscard() {
     mayDiscard = true;
-    discardIfUnassigned();
+    releaseIfUnassigned();
   }
 
   void onFence(long memberId, int epoch) {
@@ -258,13 +266,18 @@ final class Partition implements LogSource {
     }
   }
 
-  private void discardIfUnassigned() {
+  /**
+   * A replica that may be assigned again is kept, because it then needs only the missed entries.
+   */
+  private void releaseIfUnassigned() {
     if (mayDiscard
         && !isAssigned
         && isActiveEpoch()
-        && (replica.isAttached() || follower.isLoadingSnapshot())) {
+        && (isRedundant || follower.isLoadingSnapshot())) {
       promiseEpoch(promisedEpoch, 0);
-      replica.discard();
+      if (isRedundant) {
+        replica.discard();
+      }
     }
   }
 
@@ -321,7 +334,11 @@ final class Partition implements LogSource {
     }
     ReplicaSet newest = assignment.getNewest();
     boolean isNewest = newest != null && newest.epoch() == promisedEpoch;
-    current.getFollowers().setLearners(isNewest ? assignment.learners() : List.of());
+    List<ReplicaId> runningLearners =
+        assignment.learners().stream()
+            .filter(learner -> isNewest && Availability.isMemberRunning(state, learner))
+            .toList();
+    current.getFollowers().setLearners(runningLearners);
   }
 
   /** Returns whether this member is in a proposed set that may have to be replaced. */

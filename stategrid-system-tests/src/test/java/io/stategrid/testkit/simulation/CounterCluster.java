@@ -109,6 +109,15 @@ final class CounterCluster implements AutoCloseable {
     var _ = caller.getClient().writeAsync(KEY, row);
   }
 
+  /**
+   * Writes so many rows that an empty replica needs a snapshot, and increments the counter to 1.
+   */
+  void overflowLogTail(SimulatedProcess caller) {
+    Counter largeRow = new Counter(0, "x".repeat(8000));
+    IntStream.range(2, 150).forEach(key -> submitWrite(caller, key, largeRow));
+    assertIncrementReturns(caller, 1);
+  }
+
   List<CompletableFuture<UpdateResult<Counter>>> submitIncrements(
       SimulatedProcess caller, int count) {
     return IntStream.range(0, count).mapToObj(_ -> submit(caller, Ending.RETURN)).toList();

@@ -6,7 +6,6 @@ import io.stategrid.internal.protocol.MessageType;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
@@ -85,9 +84,7 @@ class SecondCrashTest {
   private static SimulatedProcess prepareLongSnapshots(CounterCluster grid) {
     List<SimulatedProcess> others = grid.getNonReplicas();
     SimulatedProcess caller = others.getFirst();
-    CounterCluster.Counter largeRow = new CounterCluster.Counter(0, "x".repeat(8000));
-    IntStream.range(2, 150).forEach(key -> grid.submitWrite(caller, key, largeRow));
-    grid.assertIncrementReturns(caller, 1);
+    grid.overflowLogTail(caller);
     others.forEach(process -> CounterCluster.dropMessages(process, MessageType.FETCH_CHUNK));
     return caller;
   }

@@ -63,7 +63,7 @@ public final class ExportCommand extends ClusterCommand {
     boolean hasHadOrders =
         stored.limit != null
             && stored.exposure != null
-            && OrderHistory.hasHadOrders(grid, stored.id, stored.limit, stored.exposure);
+            && OrderHistory.mayHaveOrders(grid, stored.id, stored.limit);
     book.setState(hasHadOrders ? stored.getState().withPastOrders() : stored.getState());
     stored.positionsByInstrument.forEach((instrument, position) ->
         book.addPosition(instrument, position.quantity(), position.markPrice()));

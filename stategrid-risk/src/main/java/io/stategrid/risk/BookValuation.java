@@ -9,7 +9,7 @@ import io.stategrid.Table;
  * Records that a book without a limit has had a trade or an order. f50aa4d8 also wrote it for each
  * book whose {@link BookLimit#hasOrders} it had decided.
  *
- * @param oldestMarkSeconds unused; a stored component cannot be removed
+ * @param oldestMarkSeconds 0 unless f50aa4d8 has written the row
  * @param outdated whether the book has had an order
  */
 record BookValuation(int oldestMarkSeconds, boolean outdated) {

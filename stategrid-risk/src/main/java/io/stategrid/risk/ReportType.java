@@ -2,14 +2,14 @@ package io.stategrid.risk;
 
 /** What a venue's report says about an order. */
 public enum ReportType {
-  /** The order's current quantities, without a trade. */
+  /** A replacement, a restatement, the order's end, or its entry in a statement. */
   STATUS,
-  /** The same, but possibly older than a report that has been applied. */
+  /** An acknowledgement, a pending report or a status reply. It lowers no reservation. */
   DELAYED_STATUS,
   TRADE,
-  /** Cancels the trade in {@link ReportArguments#referenceId}. */
+  /** Cancels the trade in {@link OrderReport#referenceId}. */
   BUST,
-  /** Replaces the quantity of the trade in {@link ReportArguments#referenceId}. */
+  /** Replaces the quantity of the trade in {@link OrderReport#referenceId}. */
   CORRECTION,
   /** One transmission of the order was refused. Another may have been accepted. */
   REJECTION

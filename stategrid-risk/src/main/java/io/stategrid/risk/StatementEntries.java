@@ -79,7 +79,13 @@ final class StatementEntries {
 
   private void recordStatus(OrderReport entry, RiskStatus status) {
     switch (status) {
-      case HALTED -> recordResult(status, describeEntry(entry, "may be in the position file"));
+      case HALTED ->
+          recordResult(
+              status,
+              describeEntry(
+                  entry,
+                  "has halted the book: it may be booked or imported already, or its order has no"
+                      + " price"));
       case EXECUTION_ID_REUSED -> recordConflict(entry, "names two executions");
       case UNKNOWN_TRADE ->
           recordConflict(
@@ -106,7 +112,8 @@ final class StatementEntries {
   }
 
   private static String describeEntry(OrderReport entry, String cause) {
-    return "executionId=%s of tradeDate=%s and instrument=%d %s"
-        .formatted(entry.executionId(), entry.tradeDate(), entry.instrument(), cause);
+    return "the entry with orderId=%s, executionId=%s, tradeDate=%s and instrument=%d %s"
+        .formatted(
+            entry.orderId(), entry.executionId(), entry.tradeDate(), entry.instrument(), cause);
   }
 }

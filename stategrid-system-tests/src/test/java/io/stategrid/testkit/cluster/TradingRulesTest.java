@@ -18,19 +18,19 @@ import io.stategrid.risk.MarkAgeArguments;
 import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.OrderArguments;
-import io.stategrid.risk.Position;
 import io.stategrid.risk.OrderReport;
+import io.stategrid.risk.Position;
 import io.stategrid.risk.Reconciler;
 import io.stategrid.risk.ReportType;
-import io.stategrid.risk.SourceState;
-import io.stategrid.risk.Statement;
-import java.util.List;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskResult;
 import io.stategrid.risk.RiskStatus;
+import io.stategrid.risk.SourceState;
+import io.stategrid.risk.Statement;
 import io.stategrid.risk.TradeArguments;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -81,24 +81,39 @@ class TradingRulesTest {
   }
 
   @Test
-void statementReplacesTenThousandOrdersAcrossFailover() {
-startCluster(RiskModel.DEFAULT_EXECUTION_RETENTION);
-updateBook(RiskModel.MARK, new MarkArguments(INSTRUMENT, 10, 0));
-Reconciler reconciler = new Reconciler(grid, model, "venue");
-List<OrderReport> orders = IntStream.range(0, 10_000).mapToObj(index -> OrderReport.builder(ReportType.STATUS, index % 100, true).setOrder("venue/" + index).setOrderPrice(1 + index % 7).setTotals(0, 1).build()).toList();
-SourceState begun = reconciler.beginStatement(BOOK);
-cluster.crash(primaryIndex);
-assertEquals(RiskStatus.UNRECONCILED, reserveOrder("a", 1));
-assertEquals(APPLIED, reconciler.applyStatement(BOOK, begun, new Statement(1, orders, List.of())).status());
-assertEquals(LIMIT_EXCEEDED, reserveOrder("a", 1));
-assertEquals(orders.size(), reconciler.listOpenOrders(BOOK).size());
+  void statementReplacesTenThousandOrdersAcrossFailover() {
+    startCluster(RiskModel.DEFAULT_EXECUTION_RETENTION);
+    updateBook(RiskModel.MARK, new MarkArguments(INSTRUMENT, 10, 0));
+    Reconciler reconciler = new Reconciler(grid, model, "venue");
+    List<OrderReport> orders =
+        IntStream.range(0, 10_000)
+            .mapToObj(index ->
+                OrderReport.builder(ReportType.STATUS, index % 100, true)
+                    .setOrder("venue/" + index)
+                    .setOrderPrice(1 + index % 7)
+                    .setTotals(0, 1)
+                    .build())
+            .toList();
+    SourceState begun = reconciler.beginStatement(BOOK);
+    cluster.crash(primaryIndex);
+    assertEquals(RiskStatus.UNRECONCILED, reserveOrder("a", 1));
+    assertEquals(
+        APPLIED,
+        reconciler.applyStatement(BOOK, begun, new Statement(1, orders, List.of())).status());
+    assertEquals(LIMIT_EXCEEDED, reserveOrder("a", 1));
+    assertEquals(orders.size(), reconciler.listOpenOrders(BOOK).size());
 
-Statement empty = new Statement(2, List.of(), List.of());
-assertEquals(orders.size(), reconciler.applyStatement(BOOK, reconciler.beginStatement(BOOK), empty).releasedOrderIds().size());
-assertEquals(APPLIED, reserveOrder("a", 100));
-}
+    Statement empty = new Statement(2, List.of(), List.of());
+    assertEquals(
+        orders.size(),
+        reconciler
+            .applyStatement(BOOK, reconciler.beginStatement(BOOK), empty)
+            .releasedOrderIds()
+            .size());
+    assertEquals(APPLIED, reserveOrder("a", 100));
+  }
 
-@Test
+  @Test
   void haltAndLimitStopOnlyReservations() {
     startCluster(RiskModel.DEFAULT_EXECUTION_RETENTION);
     updateBook(RiskModel.SET_HALTED, new HaltArguments(true));

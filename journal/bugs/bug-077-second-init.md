@@ -11,7 +11,7 @@
   admitted holder of a replica now checks. Other members do not, so a forgotten client cannot end a cluster that was created anew.
 - **What remains:** Both serve during the split. Erased seeds have the same files, settings and messages as those of a first
   installation, in which `init` must succeed. The other side sees only crashed hosts, which it must survive.
-- **Rejected:** A `cluster_id` setting that `init` refuses to run with. It would protect only those who set it.
+- **First rejected, later built:** A `cluster_id` setting that `init` refuses to run with. It would protect only those who set it, which is better than nobody; see [restored directories](../decisions/restored-directories.md).
 - **Cost:** As for bug 75.
 - **Test:** `SplitBrainTest.clusterOfSecondInitEndsOnceTheFirstReachesIt` and `clusterOfSecondInitEndsEvenIfTheFirstHasNoCoordinator`.
-  `onlyOneSideOfSplitServesAfterSecondInit` is expected to fail.
+  `configuredClusterIdPreventsSecondInitDuringSplit` covers the setting.

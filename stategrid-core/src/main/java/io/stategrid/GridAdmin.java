@@ -21,10 +21,11 @@ public final class GridAdmin {
    * <p>Call it once in a cluster's life, and <b>never from start-up code</b>: if every seed had
    * lost its data directory, that would create a second cluster.
    *
-   * @param config a member's configuration. Only the cluster name, secret, seeds and join timeout
-   *     are used; without seeds, the member at its advertised address is the only seed.
-   * @throws GridException if a seed, or a member that has contacted one, knows a cluster; if the
-   *     seeds' settings disagree; if the join timeout passes; or if this thread is interrupted
+   * @param config a member's configuration. Only the cluster name and id, secret, seeds and join
+   *     timeout are used; without seeds, the member at its advertised address is the only seed.
+   * @throws GridException if {@code config} has a cluster id; if a seed, or a member that has
+   *     contacted one, knows a cluster; if the seeds' settings disagree; if the join timeout
+   *     passes; or if this thread is interrupted
    */
   public static void createCluster(GridConfig config) {
     try (SeedConnection seeds = new SeedConnection(config, config.getJoinTimeout());

@@ -65,6 +65,14 @@ public final class GridConfig {
     return getValue(Setting.CLUSTER_NAME);
   }
 
+  /**
+   * Returns the id under which the cluster was created, or null. If it is set, the cluster is known
+   * to exist, so neither this configuration nor a seed that runs with it creates another.
+   */
+  public @Nullable String getClusterId() {
+    return findValue(values, Setting.CLUSTER_ID);
+  }
+
   /** Returns the secret that authenticates members, or null to allow only loopback addresses. */
   public @Nullable String getClusterSecret() {
     return findValue(values, Setting.CLUSTER_SECRET);
@@ -336,6 +344,10 @@ public final class GridConfig {
 
     public Builder setClusterName(String clusterName) {
       return setValue(Setting.CLUSTER_NAME, clusterName);
+    }
+
+    public Builder setClusterId(@Nullable String clusterId) {
+      return setValue(Setting.CLUSTER_ID, clusterId);
     }
 
     /** Ignores leading and trailing white space, as the commands do. */

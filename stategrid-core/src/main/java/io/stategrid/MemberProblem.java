@@ -39,7 +39,9 @@ public record MemberProblem(Kind kind, Severity severity, String message) {
     /** Every call of a processor is rejected, because its calls have blocked several members. */
     PROCESSOR_SUSPENDED,
     /** Some of the member's local copies have not caught up with their primaries for seconds. */
-    COPY_BEHIND
+    COPY_BEHIND,
+    /** The data directory has no current stamp, so a restored copy could pass for it. */
+    RESTORE_UNDETECTABLE
   }
 
   /** The effect of a problem, most severe first. */

@@ -34,6 +34,7 @@ record Setting<T>(
 
   static final Setting<String> CLUSTER_NAME =
       defineText("cluster_name", "stategrid", Identifiers::checkName);
+  static final Setting<String> CLUSTER_ID = defineText("cluster_id", null, Setting::checkClusterId);
   static final Setting<String> CLUSTER_SECRET =
       defineText("cluster_secret", null, Setting::checkSecret);
   static final Setting<String> HOST_NAME = defineText("host_name", null, Setting::checkHostName);
@@ -96,6 +97,7 @@ record Setting<T>(
   static final List<Setting<?>> ALL =
       List.of(
           CLUSTER_NAME,
+          CLUSTER_ID,
           CLUSTER_SECRET,
           HOST_NAME,
           BIND_ADDRESS,
@@ -207,6 +209,13 @@ record Setting<T>(
 
   private static boolean isAdaptive(String text) {
     return List.of("adaptive", "automatic", "auto").contains(text.strip().toLowerCase(Locale.ROOT));
+  }
+
+  private static void checkClusterId(String name, String clusterId) {
+    if (!clusterId.matches("\\p{XDigit}{1,16}")) {
+      throw createError(
+          name, clusterId, "be the hexadecimal clusterId that 'stategrid init' printed");
+    }
   }
 
   private static void checkSecret(String name, String secret) {

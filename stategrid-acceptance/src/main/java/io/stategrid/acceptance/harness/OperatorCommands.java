@@ -12,6 +12,7 @@ record OperatorCommands(ProcessCluster cluster, LoopbackAddresses addresses) {
   static final String CLUSTER_SECRET = "operator-test-on-loopback";
 
   private static final Pattern CONFIRMATION_CODE = Pattern.compile("--confirm (\\w+)");
+  private static final Pattern HOSTS_TO_FENCE = Pattern.compile("--fenced (\\S+)");
 
   /** A command has ended otherwise than the manual says. */
   static final class UnexpectedResultException extends RuntimeException {
@@ -49,14 +50,20 @@ record OperatorCommands(ProcessCluster cluster, LoopbackAddresses addresses) {
     Result result = runCommand("accept-loss");
     while (result.exitCode() != 0 && System.nanoTime() < deadlineNs) {
       Matcher code = CONFIRMATION_CODE.matcher(result.output());
-      result = code.find() ? confirmLoss(code.group(1)) : runCommand("accept-loss");
+      result =
+          code.find() ? confirmLoss(code.group(1), result.output()) : runCommand("accept-loss");
     }
     requireExitCode(result, 0);
   }
 
   /** A confirmation must succeed, unless the loss has changed and needs another code. */
-  private Result confirmLoss(String code) throws IOException, InterruptedException {
-    Result result = runCommand("accept-loss", "--confirm", code);
+  private Result confirmLoss(String code, String description)
+      throws IOException, InterruptedException {
+    Matcher hosts = HOSTS_TO_FENCE.matcher(description);
+    Result result =
+        hosts.find()
+            ? runCommand("accept-loss", "--confirm", code, "--fenced", hosts.group(1))
+            : runCommand("accept-loss", "--confirm", code);
     if (!CONFIRMATION_CODE.matcher(result.output()).find()) {
       requireExitCode(result, 0);
     }

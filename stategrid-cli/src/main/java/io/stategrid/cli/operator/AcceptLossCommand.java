@@ -40,6 +40,15 @@ public final class AcceptLossCommand extends ClusterCommand {
       description = "The code that this command printed. Without it, nothing changes.")
   @Nullable String confirmationCode;
 
+  @Option(
+      names = "--fenced",
+      paramLabel = "HOST",
+      split = ",",
+      description =
+          "Absent hosts whose members certainly cannot serve. Without a majority of the voters,"
+              + " each one must be named.")
+  List<String> fencedHosts = new ArrayList<>();
+
   @Override
   int execute(PrintWriter output) throws IOException, InterruptedException {
     try (ClusterConnection connection = openConnection()) {
@@ -139,7 +148,7 @@ public final class AcceptLossCommand extends ClusterCommand {
     if (!isConfirmed(recovery.describeLoss(), output)) {
       return null;
     }
-    RecoveryOrder order = recovery.createOrder();
+    RecoveryOrder order = recovery.createOrder(fencedHosts.stream().map(String::strip).toList());
     if (!waitUntil(
         () -> client.pollOrder(order, System.nanoTime()).isEmpty(), MESSAGE_POLL_INTERVAL)) {
       throw new GridException(

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Names every cause of failing updates, and every warning, that a survey has found. */
@@ -19,6 +20,9 @@ final class ClusterProblems {
    * that it is taken for a host that has been retired.
    */
   private static final Duration SILENT_MEMBER_TIMEOUT = Duration.ofHours(1);
+
+  private static final Pattern LOG_POSITION =
+      Pattern.compile("updates after epoch=\\d+ index=\\d+|the latest updates of epoch=\\d+");
 
   /**
    * One problem. The components are the JSON fields.
@@ -74,12 +78,18 @@ final class ClusterProblems {
     }
     if (!isAwaitingFirstCatalog(survey)) {
       for (String line :
-          PartitionReasons.groupReasons(survey.partitions(), PartitionInfo::unavailableReason)) {
+          PartitionReasons.groupReasons(survey.partitions(), ClusterProblems::summarizeReason)) {
         problems.add(new Problem("partitions_unavailable", true, null, line));
       }
     }
     problems.sort(Comparator.comparing(problem -> !problem.updatesFail()));
     return problems;
+  }
+
+  /** Omits the log position, which differs for each partition. {@code accept-loss} prints it. */
+  private static @Nullable String summarizeReason(PartitionInfo partition) {
+    String reason = partition.unavailableReason();
+    return reason == null ? null : LOG_POSITION.matcher(reason).replaceAll("the latest updates");
   }
 
   /** Replicas that only wait for their admission look absent, but no loss must be accepted. */
@@ -102,7 +112,7 @@ final class ClusterProblems {
             PartitionReasons.groupReasons(
                 survey.partitions(),
                 partition ->
-                    isNeeded.test(partition.partitionId()) ? partition.unavailableReason() : null));
+                    isNeeded.test(partition.partitionId()) ? summarizeReason(partition) : null));
     if (!survey.view().hasCoordinator()) {
       causes.add(describeMissingCoordinator(survey));
     }
@@ -125,7 +135,13 @@ final class ClusterProblems {
   private static Problem describeAbsence(ClusterSurvey survey, SurveyedMember member) {
     String name = member.formatName();
     return switch (member.contact()) {
-      case EXITED -> new Problem("member_exited", false, name, "the process has exited");
+      case EXITED -> new Problem("member_exited", false, name, "another member has its address");
+      case PORT_CLOSED ->
+          new Problem(
+              "member_exited",
+              false,
+              name,
+              "port closed: the process has exited, or a firewall rejects its packets");
       case RESTARTED ->
           new Problem(
               "member_restarted",

@@ -53,7 +53,8 @@ final class ClusterSurveyor {
     view = connection.fetchView();
   }
 
-  static ClusterSurvey surveyCluster(ClusterConnection connection) throws InterruptedException {
+  static ClusterSurvey surveyCluster(ClusterConnection connection, boolean includesClosedClients)
+      throws InterruptedException {
     ClusterSurveyor surveyor = new ClusterSurveyor(connection);
     long startNs = System.nanoTime();
     while (!surveyor.runRound()) {
@@ -63,7 +64,7 @@ final class ClusterSurveyor {
       }
       Thread.sleep(ROUND_INTERVAL);
     }
-    return surveyor.createSurvey();
+    return surveyor.createSurvey(includesClosedClients);
   }
 
   /** Returns whether a further round could not improve the result. */
@@ -161,7 +162,7 @@ final class ClusterSurveyor {
         .toList();
   }
 
-  private ClusterSurvey createSurvey() {
+  private ClusterSurvey createSurvey(boolean includesClosedClients) {
     // A member that answered earlier, and has been marked down since, failed during the survey.
     view.status().members().stream()
         .filter(member -> !member.isUp() && !roundAnswers.containsKey(member.address()))
@@ -181,7 +182,9 @@ final class ClusterSurveyor {
               closedAddresses));
     }
     for (RemovedMember member : listRemovedMembers()) {
-      if (!member.ownPartitions() && closedAddresses.contains(member.address())) {
+      if (!includesClosedClients
+          && !member.ownPartitions()
+          && closedAddresses.contains(member.address())) {
         continue; // A client that has exited is not missed.
       }
       members.add(
@@ -214,11 +217,10 @@ final class ClusterSurveyor {
       // A member with another data directory has been admitted at this address.
       contact = Contact.EXITED;
       answer = null;
+    } else if (answer == null && foreignAddresses.contains(address)) {
+      contact = Contact.EXITED;
     } else if (answer == null) {
-      contact =
-          closedAddresses.contains(address) || foreignAddresses.contains(address)
-              ? Contact.EXITED
-              : Contact.SILENT;
+      contact = closedAddresses.contains(address) ? Contact.PORT_CLOSED : Contact.SILENT;
     } else {
       contact = answer.memberId() == memberId ? Contact.ANSWERS : Contact.RESTARTED;
     }

@@ -30,6 +30,9 @@ public final class InitCommand extends ClusterCommand {
       return switch (status.kind()) {
         case CREATED -> {
           output.printf("Created cluster %s with %s.%n", clusterName, status.description());
+          output.println(
+              "Add that id as cluster_id to the settings, so that no later init can create a second"
+                  + " cluster.");
           yield 0;
         }
         case EXISTS -> {

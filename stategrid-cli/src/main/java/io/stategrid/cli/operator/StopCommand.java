@@ -5,6 +5,7 @@ import io.stategrid.PartitionInfo;
 import io.stategrid.cli.operator.MemberPoll.Answer;
 import io.stategrid.cli.operator.SurveyedMember.Contact;
 import io.stategrid.internal.cluster.OperatorCommand;
+import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.node.ExitReport;
 import io.stategrid.internal.platform.Platforms;
 import java.io.IOException;
@@ -20,13 +21,14 @@ import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code stategrid stop}. */
 @Command(
     name = "stop",
     description =
         "Stops every member cleanly. Exits with 1 unless each has confirmed that it has saved its"
-            + " replicas.")
+            + " replicas, has left, or is named in --assume-exited.")
 public final class StopCommand extends ClusterCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final long RECEIVE_INTERVAL_NS = 1_000_000;
@@ -34,10 +36,17 @@ public final class StopCommand extends ClusterCommand {
   private final Map<Long, ExitReport> reportsByMemberId = new HashMap<>();
   private final Set<Long> exitedMemberIds = new HashSet<>();
 
+  @Option(
+      names = "--assume-exited",
+      paramLabel = "HOST|ADDRESS",
+      split = ",",
+      description = "Members that do not answer, and whose processes you know to have exited.")
+  List<String> assumedExitedNames = new ArrayList<>();
+
   @Override
   int execute(PrintWriter output) throws IOException, InterruptedException {
     try (ClusterConnection connection = openConnection()) {
-      ClusterSurvey survey = connection.surveyCluster();
+      ClusterSurvey survey = connection.surveyAllMembers();
       if (!survey.view().hasCoordinator()) {
         throw new GridException(
             "the cluster has no coordinator, so nothing was stopped; see 'stategrid status'");
@@ -68,13 +77,6 @@ public final class StopCommand extends ClusterCommand {
         return EXIT_NEGATIVE;
       }
       output.println("Every running member has saved its replicas: the cluster has stopped.");
-      survey.members().stream()
-          .filter(member -> !hasReported(member))
-          .forEach(member ->
-              output.println(
-                  "  Seems to have exited earlier. If a firewall rejects its port, check that it"
-                      + " does not run: "
-                      + member.formatName()));
       return 0;
     }
   }
@@ -136,20 +138,15 @@ public final class StopCommand extends ClusterCommand {
     return reportsByMemberId.containsKey(member.memberId());
   }
 
-  /** If only the coordinator heard the member, its closed port may be a firewall's rejection. */
-  private boolean hasExited(SurveyedMember member, Set<InetSocketAddress> closedAddresses) {
-    return exitedMemberIds.contains(member.memberId())
-        || (closedAddresses.contains(member.address())
-            && (member.isRunning() || !member.isRecordedUp()));
+  private boolean isAssumedExited(SurveyedMember member) {
+    return assumedExitedNames.stream()
+        .map(String::strip)
+        .anyMatch(name ->
+            name.equals(member.hostName())
+                || name.equals(SettingParser.formatAddress(member.address())));
   }
 
   private List<String> listFailures(ClusterSurvey survey, List<SurveyedMember> members) {
-    Set<InetSocketAddress> closedAddresses =
-        MemberPoll.findClosedPorts(
-            members.stream()
-                .filter(member -> !hasReported(member))
-                .map(SurveyedMember::address)
-                .toList());
     List<String> failures = new ArrayList<>();
     for (SurveyedMember member : members) {
       ExitReport report = reportsByMemberId.get(member.memberId());
@@ -157,10 +154,11 @@ public final class StopCommand extends ClusterCommand {
         if (!report.error().isEmpty()) {
           failures.add(member.formatName() + ": " + report.error());
         }
-      } else if (!hasExited(member, closedAddresses)) {
-        failures.add("unconfirmed, and may still run: " + member.formatName());
-      } else if (member.isRunning()) {
-        failures.add("exited without confirming its last sync: " + member.formatName());
+      } else if (exitedMemberIds.contains(member.memberId())) {
+        failures.add("port closed without a confirmation of its last sync: " + member.formatName());
+      } else if (member.contact() == Contact.ANSWERS || !isAssumedExited(member)) {
+        String evidence = member.contact() == Contact.PORT_CLOSED ? "port closed, but " : "";
+        failures.add(evidence + "unconfirmed, and may still run: " + member.formatName());
       }
     }
     // Of an available partition, the members that ran have every acknowledged update.

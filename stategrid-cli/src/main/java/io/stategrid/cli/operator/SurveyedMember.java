@@ -38,8 +38,10 @@ record SurveyedMember(
     ANSWERS,
     /** Another process answers at the address, and has not been admitted in its stead. */
     RESTARTED,
-    /** No process has the address, or another member has, or one of another cluster. */
+    /** Another member has the address, or one of another cluster. */
     EXITED,
+    /** No process has the address, or a firewall rejects packets to it. */
+    PORT_CLOSED,
     /** The process is paused or blocked, or its host is down or cut off. */
     SILENT
   }

@@ -1,6 +1,7 @@
 package io.stategrid.cli.operator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.stategrid.TerminationCause;
 import io.stategrid.risk.AmountArguments;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,7 +27,7 @@ final class BackupRestoreTest {
   @TempDir Path directory;
 
   @Test
-  void restoresPositionsOrdersAndExecutionIds() throws IOException {
+  void restoresPositionsOrdersAndExecutionIds() throws IOException, InterruptedException {
     try (OperatedCluster cluster = new OperatedCluster(directory, MEMBER_COUNT)) {
       cluster.members.getMember(0).update(RiskModel.CREATE_BOOK, 1, new AmountArguments(1000_0000));
       cluster
@@ -49,7 +51,14 @@ final class BackupRestoreTest {
         FileTrees.deleteTree(dataDirectory);
         copyDirectory(directory.resolve("backup-" + index), dataDirectory);
       }
-      cluster.members.restartStoppedMembers();
+      CompletableFuture<Void> restart =
+          CompletableFuture.runAsync(
+              cluster.members::restartStoppedMembers, Thread.ofPlatform()::start);
+      String preview = cluster.waitForOutput("nothing in them is lost", "accept-loss").text();
+      assertFalse(restart.isDone());
+      String code = preview.substring(preview.lastIndexOf(' ')).strip();
+      cluster.runCommand("accept-loss", "--confirm", code).assertMatches(0, "available again");
+      restart.join();
 
       cluster.runCommand("status").assertMatches(0);
       cluster.runCommand("get", 1, 7).assertMatches(0, "quantity=10 ", "open_buys=40.0000");

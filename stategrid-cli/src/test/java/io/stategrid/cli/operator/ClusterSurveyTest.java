@@ -53,6 +53,14 @@ class ClusterSurveyTest {
   }
 
   @Test
+  void omitsLogPositionSoThatPartitionsShareOneLine() {
+    for (String loss : List.of("updates after epoch=2 index=17", "the latest updates of epoch=3")) {
+      unavailableReason = loss + " may be missing";
+      assertEquals(List.of("partition 0: the latest updates may be missing"), listFailures());
+    }
+  }
+
+  @Test
   void partitionThatCommitsNothingIsUnavailable() {
     isServed = false;
     String reason =
@@ -86,7 +94,8 @@ class ClusterSurveyTest {
 
   @Test
   void replicaCountsOnlyIfItsRecordedProcessAnswers() {
-    for (Contact contact : List.of(Contact.RESTARTED, Contact.EXITED, Contact.SILENT)) {
+    for (Contact contact :
+        List.of(Contact.RESTARTED, Contact.EXITED, Contact.PORT_CLOSED, Contact.SILENT)) {
       contacts.put(3L, contact);
       assertEquals(
           List.of(

@@ -26,8 +26,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 @Timeout(120)
 class FailedClusterCommandsTest {
@@ -43,8 +41,7 @@ class FailedClusterCommandsTest {
       }
       cluster
           .runCommand("status")
-          .assertMatches(
-              0, "4 members (1 down)", "host-3", "the process has exited", "Unavailable: none");
+          .assertMatches(0, "4 members (1 down)", "host-3", "port closed", "Unavailable: none");
 
       // To the others, a paused or blocked process is a socket that nobody reads.
       try (var _ = new DatagramSocket(cluster.members.getConfig(3).getBindAddress())) {
@@ -63,15 +60,23 @@ class FailedClusterCommandsTest {
     try (OperatedCluster cluster = new OperatedCluster(directory, 4)) {
       cluster.members.crash(3);
       cluster.waitForOutput("Unavailable: none", "status");
-      cluster.runCommand("stop").assertMatches(0, "check that it does not run: host-3");
+      cluster
+          .runCommand("stop", "--assume-exited", "host-9")
+          .assertMatches(1, "port closed", "may still run: host-3");
+    }
+  }
+
+  @Test
+  void stopSucceedsIfAbsentMemberIsAssumedToHaveExited() throws IOException, InterruptedException {
+    try (OperatedCluster cluster = new OperatedCluster(directory, 4)) {
+      cluster.members.crash(3);
+      cluster.waitForOutput("Unavailable: none", "status");
+      cluster.runCommand("stop", "--assume-exited", "host-3").assertMatches(0, "has stopped");
     }
   }
 
   /** A closed port mapping answers as a firewall's reject rule does. */
   @Test
-  @ExpectedToFail(
-      value = "A port that rejects packets cannot be told from that of a process that has exited",
-      withExceptions = AssertionFailedError.class)
   void stopFailsWhileMemberRunsBehindRejectedPort() throws IOException {
     try (OperatedCluster cluster = new OperatedCluster(directory)) {
       List<InetSocketAddress> addresses = TestProcesses.findFreeAddresses(2);

@@ -46,6 +46,7 @@ class InitCommandTest {
     runCommand(seeds, "status").assertMatches(1);
 
     startMember(1, seeds, 1);
+    runCommand(seeds, "init", "--set=cluster_id=1F").assertMatches(1, "cluster_id=1F");
     var concurrent = CompletableFuture.supplyAsync(() -> runCommand(seeds, "init"));
     List<Result> results =
         Stream.of(runCommand(seeds, "init"), concurrent.join())

@@ -179,7 +179,7 @@ public final class Availability {
             .distinct()
             .toList();
     if (absentReplicas.isEmpty()) {
-      return "%s: %s may be missing; every replica runs, but a log is damaged or was not synced, or several directories have moved. Accept the loss"
+      return "%s: %s may be missing; every replica runs, but a log is damaged or was not synced, or several directories have moved or were restored. Accept the loss"
           .formatted(OperatorView.POSSIBLE_LOSS_PREFIX, missing);
     }
     return "%s: %s may be missing; absentReplicas=%s. Start them, or accept the loss"

@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A directory that starts elsewhere may be a copy whose original still runs. It is
  * <em>moved</em>: it takes a new node id, so it displaces nobody. It also answers for its former
- * id, with less weight, until the cluster hears the original or no longer names it.
+ * id, with less weight, until the cluster hears the original or no longer names it. So does a
+ * directory that was restored from a copy, at any address.
  *
  * <p>The binding is saved around the voter's state, in the same atomic write:
  *
  * <pre>
- * formatVersion u8 | binding | hasFormer u8 | binding? | length varint | voter state
+ * formatVersion u8 | binding | hasFormer u8 | (binding | isRestored u8, since version 3)?
+ *     | length varint | voter state
  *     | startVersion varint (absent once the cluster has named the process)
  * binding: nodeId i64 | configured address, as text | resolved address
  * </pre>
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Version 1 is the voter's state alone; see {@link ClusterStateMigration}.
  */
 public final class NodeIdentity implements DurableRegister {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int OLDEST_FORMAT_VERSION = 1;
   private static final System.Logger LOGGER = MemberLogger.of(NodeIdentity.class);
 
@@ -60,6 +62,10 @@ public final class NodeIdentity implements DurableRegister {
   private final boolean hasNewNodeId;
   private Binding binding;
   private @Nullable Binding former;
+
+  /** The directory may be older than its former id's last vote, so it never regains that id. */
+  private boolean isRestored;
+
   private byte[] voterState = {};
   private long firstTicket;
   private long startVersion;
@@ -89,18 +95,19 @@ public final class NodeIdentity implements DurableRegister {
       throw createReadFailure(config, e);
     }
     Binding saved = binding;
-    if (register.isFromRecoveryCopy()) {
+    if (register.isFromCopy()) {
       // It may have forgotten a vote, so it has no more weight than a moved directory.
       binding = Binding.create(random.nextLong(1, Long.MAX_VALUE), address);
       former = former == null ? saved : former;
+      isRestored = true;
       LOGGER.log(
           Level.WARNING,
-          "dataDirectory={0} has lost both node files. It keeps its log, and joins as a moved"
-              + " directory does.",
+          "dataDirectory={0} is a copy, or has lost both node files, so it may lack later updates."
+              + " It keeps its log, and joins as a moved directory does.",
           config.getDataDirectory());
     } else if (saved.isAt(address)) {
       binding = Binding.create(saved.nodeId(), address);
-    } else if (former != null && former.isAt(address)) {
+    } else if (former != null && !isRestored && former.isAt(address)) {
       binding = Binding.create(former.nodeId(), address);
       former = null;
     } else {
@@ -141,6 +148,11 @@ public final class NodeIdentity implements DurableRegister {
   /** Returns whether the directory runs at another address than that of its former id. */
   boolean mayBeCopy() {
     return former != null && !former.address().equals(binding.address());
+  }
+
+  /** Returns whether the directory answers for its former id as a copy that may be old. */
+  boolean isRestored() {
+    return former != null && isRestored;
   }
 
   /** Returns whether this is the version 1 directory of a member that had left its cluster. */
@@ -200,6 +212,7 @@ public final class NodeIdentity implements DurableRegister {
     writer.writeBoolean(former != null);
     if (former != null) {
       former.write(writer);
+      writer.writeBoolean(isRestored);
     }
     writer.writeBytes(value);
     if (startVersion != 0) {
@@ -215,9 +228,11 @@ public final class NodeIdentity implements DurableRegister {
 
   private void decodeValue(byte[] savedValue) {
     WireReader reader = new WireReader(savedValue);
-    if (reader.readFormatVersion(OLDEST_FORMAT_VERSION, FORMAT_VERSION) == FORMAT_VERSION) {
+    int formatVersion = reader.readFormatVersion(OLDEST_FORMAT_VERSION, FORMAT_VERSION);
+    if (formatVersion > OLDEST_FORMAT_VERSION) {
       binding = Binding.read(reader);
       former = reader.readBoolean() ? Binding.read(reader) : null;
+      isRestored = former != null && formatVersion == FORMAT_VERSION && reader.readBoolean();
       voterState = reader.readBytes();
       startVersion = reader.hasRemaining() ? reader.readVarint() : 0;
       return;

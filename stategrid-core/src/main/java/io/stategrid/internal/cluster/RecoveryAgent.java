@@ -101,7 +101,10 @@ final class RecoveryAgent {
             SettingParser.formatAddress(voter.address()) + (isMoved ? " (moved)" : ""));
       }
     }
-    return OperatorView.describeQuorum(latest.voters().size())
+    return (identity.isRestored()
+            ? "the data directory was restored from a copy, and counts as moved; "
+            : "")
+        + OperatorView.describeQuorum(latest.voters().size())
         + (absentVoters.isEmpty()
             ? ""
             : ". The voters' directories at %s do not answer. Start them or, if they are lost, run 'stategrid accept-loss'"

@@ -43,6 +43,9 @@ final class SeedReporter {
     this.view = view;
     this.stateLoader = stateLoader;
     hasSyncedState = register.hasSyncedProposal();
+    if (config.getClusterId() != null) {
+      contactEvidence = "is configured with cluster_id=" + config.getClusterId();
+    }
   }
 
   /**

@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -72,8 +73,42 @@ public final class VoterRecovery {
     return members.stream().map(Member::nodeId).toList();
   }
 
-  /** Returns the order that carries out this recovery. */
-  public RecoveryOrder createOrder() {
+  /**
+   * Returns the hosts that could continue the old cluster beside the recovered one: without a
+   * majority, each host with a voter or an owner at whose recorded address no member answers. A
+   * voter that is no longer a member is named by its address.
+   */
+  public List<String> listHostsToFence() {
+    if (hasVoterMajority) {
+      return List.of();
+    }
+    Map<InetSocketAddress, String> namesByAddress = new HashMap<>();
+    for (Voter voter : base.getAllVoters()) {
+      namesByAddress.put(voter.address(), SettingParser.formatAddress(voter.address()));
+    }
+    for (Member member : record.state().members()) {
+      if (member.ownership() != Ownership.NONE || base.hasNode(member.nodeId())) {
+        namesByAddress.put(member.address(), member.hostName());
+      }
+    }
+    members.forEach(member -> namesByAddress.remove(member.address()));
+    return namesByAddress.values().stream().distinct().sorted().toList();
+  }
+
+  /**
+   * Returns the order that carries out this recovery.
+   *
+   * @throws GridException unless {@code fencedHosts} has each of {@link #listHostsToFence}
+   */
+  public RecoveryOrder createOrder(Collection<String> fencedHosts) {
+    List<String> unfencedHosts =
+        listHostsToFence().stream().filter(host -> !fencedHosts.contains(host)).toList();
+    if (!unfencedHosts.isEmpty()) {
+      throw new GridException(
+          ("nothing has changed: hosts=%s may still run the cluster behind a network partition."
+               + " Power them off or stop their members, and then name each in --fenced")
+              .formatted(unfencedHosts));
+    }
     List<Long> memberIds = members.stream().map(Member::memberId).toList();
     long term = reports.stream().mapToLong(RecoveryReport::term).max().orElseThrow();
     Ballot ballot = ReplicatedRegister.createBallotAfterLoss(base.ballot(), term);
@@ -161,6 +196,9 @@ public final class VoterRecovery {
           "The logs of %s are damaged, or were not synced before a power loss."
               .formatted(damagedMembers));
     }
+    if (members.stream().anyMatch(member -> member.formerNodeId() != 0)) {
+      lines.add("A copied or restored directory lacks every update since its copy was made.");
+    }
     if (record.state().isRolledBack()) {
       lines.add(
           "The cluster was restarted on old copies of its directories, as %s has revealed. Every update since those copies is given up."
@@ -176,6 +214,12 @@ public final class VoterRecovery {
                 + " cluster with a new id. No directory that is not listed can join it. Erase"
                 + " those, unless they are the originals of these copies: the old cluster can"
                 + " resume from them while it cannot reach this one.");
+    if (!listHostsToFence().isEmpty()) {
+      lines.add(
+          "If absent members still serve your applications, both clusters accept updates. Make sure"
+              + " that they cannot, and confirm that with --fenced "
+              + String.join(",", listHostsToFence()));
+    }
     if (!allowsRecovery(ReplicatedRegister.createBallotAfterLoss(base.ballot(), 0))) {
       lines.add(
           "The cluster's epochs allow no further recovery of the voters. After this one, export its"
@@ -271,7 +315,7 @@ public final class VoterRecovery {
             .anyMatch(node ->
                 members.stream()
                     .anyMatch(each ->
-                        each.nodeId() == node.nodeId() && each.address().equals(node.address())));
+                        each.answersFor(node.nodeId()) && each.address().equals(node.address())));
     return isOriginal ? recorded.stream().map(Voter::address).distinct().toList() : List.of();
   }
 

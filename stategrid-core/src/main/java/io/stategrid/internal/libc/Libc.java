@@ -74,7 +74,8 @@ public final class Libc {
     SETPRIORITY(141, 140),
     SETSOCKOPT(54, 208),
     SOCKET(41, 198),
-    STATFS(137, 43);
+    STATFS(137, 43),
+    STATX(332, 291);
 
     private final long number;
 

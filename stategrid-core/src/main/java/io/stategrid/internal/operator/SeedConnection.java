@@ -244,6 +244,11 @@ public final class SeedConnection implements AutoCloseable {
    * @param progressListener receives what the creation waits for, once a second
    */
   public CreationStatus createCluster(Transport transport, Consumer<String> progressListener) {
+    if (config.getClusterId() != null) {
+      return new CreationStatus(
+          CreationStatus.Kind.EXISTS,
+          "a cluster exists already: the settings have cluster_id=" + config.getClusterId());
+    }
     CreationClient client = new CreationClient(transport, seeds, random.nextLong());
     MutableLong nextReportNs = new MutableLong(getTimeNs() + PROGRESS_INTERVAL_NS);
     waitUntil(() -> {

@@ -33,6 +33,7 @@ public final class DataDirectory implements AutoCloseable {
   private final Deque<Closeable> resources = new ArrayDeque<>();
   private final MirroredFile nodeFile;
   private final MirroredFile manifestFile;
+  private final DirectoryStamp stamp;
   private final NodeRegister register;
   private @Nullable MemberLog log;
 
@@ -47,15 +48,18 @@ public final class DataDirectory implements AutoCloseable {
         nodeFile.getRecoveredValue() == null
             ? MirroredFile.read(disk, RecoveryCopy.FILE_NAME).getRecoveredValue()
             : null;
+    stamp = new DirectoryStamp(disk, settings.getCheckIntervalNs());
     register =
         new NodeRegister(
             nodeFile,
             copiedContent,
+            stamp,
             config.getClusterName(),
             settings.getCheckIntervalNs(),
             random);
     manifestFile = MirroredFile.read(disk, Manifest.FILE_NAME);
 
+    resources.push(stamp);
     resources.push(nodeFile);
     resources.push(manifestFile);
     resources.push(register);
@@ -137,6 +141,10 @@ public final class DataDirectory implements AutoCloseable {
     if (log != null) {
       StorageProblems problems = new StorageProblems(config);
       log.collectProblems(problems);
+      IOException stampFailure = stamp.getFailure();
+      if (stampFailure != null) {
+        problems.addStampFailure(stampFailure);
+      }
       problems.forEachProblem(consumer);
     }
   }
@@ -215,7 +223,9 @@ public final class DataDirectory implements AutoCloseable {
             .createRewriter(target, settings, getNodeId())
             .writeToSegments(random.nextLong(), rewrittenBatchCount::incrementAndGet);
     replaceValue(target, Manifest.FILE_NAME, manifest.encode());
-    replaceValue(target, NodeRegister.FILE_NAME, register.encodeContent());
+    DirectoryStamp targetStamp = new DirectoryStamp(target, settings.getCheckIntervalNs());
+    targetStamp.replaceFiles();
+    replaceValue(target, NodeRegister.FILE_NAME, register.encodeContent(targetStamp.isSaved()));
     if (!target.getName().equals(disk.getName())) {
       throw createCloseFailure(
           "another directory has taken its path; the replicas are saved in " + target.getName(),

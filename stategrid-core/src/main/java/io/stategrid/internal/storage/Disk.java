@@ -45,6 +45,12 @@ public interface Disk extends AutoCloseable {
   /** Returns a value that changes when an existing file is written or replaced. */
   long getFileVersion(String name) throws IOException;
 
+  /**
+   * Returns a value that an existing file keeps for life and that no copy of it has, or 0 if the
+   * file system records no birth times.
+   */
+  long getFileBirthId(String name) throws IOException;
+
   /** Gives a file a second name, which must not exist. It takes no space. */
   void linkFile(String name, String linkName) throws IOException;
 

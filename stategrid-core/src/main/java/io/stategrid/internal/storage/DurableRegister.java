@@ -8,10 +8,10 @@ public interface DurableRegister {
   byte @Nullable [] load();
 
   /**
-   * Returns whether that value comes from a copy that may lack later saves, because the files were
-   * lost.
+   * Returns whether that value comes from a copy that may lack later saves: the directory was
+   * restored from one, or has lost its node files.
    */
-  default boolean isFromRecoveryCopy() {
+  default boolean isFromCopy() {
     return false;
   }
 

@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class MirroredFile implements Closeable {
   private static final System.Logger LOGGER = MemberLogger.of(MirroredFile.class);
-  private static final int FORMAT_VERSION = 4;
-  private static final int MIN_FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 5;
+  private static final List<Integer> READABLE_VERSIONS = List.of(1, 2, 4, FORMAT_VERSION);
   private static final int VERSION_OFFSET = 4;
   private static final int SEQUENCE_OFFSET = 8;
   private static final int LENGTH_OFFSET = 16;
@@ -239,10 +239,10 @@ final class MirroredFile implements Closeable {
       return;
     }
     int version = content.getInt(VERSION_OFFSET);
-    if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
+    if (!READABLE_VERSIONS.contains(version)) {
       throw new GridException(
-          "file %s has formatVersion=%d, but this release reads only versions %d to %d"
-              .formatted(fileName, version, MIN_FORMAT_VERSION, FORMAT_VERSION));
+          "file %s has formatVersion=%d, but this release reads only versions %s"
+              .formatted(fileName, version, READABLE_VERSIONS));
     }
     oldestVersion = Math.min(oldestVersion, version);
     if (content.getLong(SEQUENCE_OFFSET) > sequenceNumber) {

@@ -167,6 +167,11 @@ public final class NativeDisk implements Disk {
   }
 
   @Override
+  public long getFileBirthId(String name) throws IOException {
+    return FileBirth.readId(getVerifiedDirectory().resolve(name));
+  }
+
+  @Override
   public void linkFile(String name, String linkName) throws IOException {
     Files.createLink(getVerifiedDirectory().resolve(linkName), directory.resolve(name));
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * nodeId i64 | name length i32 | cluster name, UTF-8 | value length i32, -1 if none | value
- *     | 1 u8, only while the value is the one from the {@link RecoveryCopy}
+ *     | flags u8 (before format version 5, absent if 0)
  * </pre>
  */
 final class NodeRegister extends RetryingTask implements DurableRegister, Closeable {
@@ -28,22 +28,30 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
   /** Long enough that the mirror's sync does not delay the next save of an election. */
   private static final long MIRROR_SYNC_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** The value is still the one from the {@link RecoveryCopy}, or from a restored directory. */
+  private static final int FROM_COPY_FLAG = 1;
+
+  /** A {@link DirectoryStamp} was synced, so a directory without a valid one is a copy. */
+  private static final int STAMPED_FLAG = 2;
+
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
   private record Request(long ticket, byte @Nullable [] value) {}
 
   private final MirroredFile file;
+  private final DirectoryStamp stamp;
   private final byte[] clusterName;
   private final long checkIntervalNs;
   private final long nodeId;
   private final byte @Nullable [] recoveredValue;
   private final boolean hasRecoveredIdentity;
-  private final boolean isFromRecoveryCopy;
+  private final boolean isFromCopy;
   private @Nullable RecoveryCopy recoveryCopy;
   private @Nullable DiskWorker worker;
   private volatile Request newestRequest;
   private volatile long savedTicket = -1;
   private volatile long stepCount;
   private boolean isMirrorSynced = true;
+  private boolean isStampRecorded;
   private long checkTimeNs;
 
   /**
@@ -53,11 +61,14 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
   NodeRegister(
       MirroredFile file,
       @Nullable ByteBuffer copiedContent,
+      DirectoryStamp stamp,
       String clusterName,
       long checkIntervalNs,
-      RandomGenerator random) {
+      RandomGenerator random)
+      throws IOException {
     super("saving the cluster register");
     this.file = file;
+    this.stamp = stamp;
     this.checkIntervalNs = checkIntervalNs;
     this.clusterName = clusterName.getBytes(UTF_8);
     ByteBuffer content = copiedContent == null ? file.getRecoveredValue() : copiedContent;
@@ -76,7 +87,10 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
       int valueLength = content.getInt();
       recoveredValue = valueLength < 0 ? null : readBytes(content, valueLength);
     }
-    isFromRecoveryCopy = copiedContent != null || (content != null && content.hasRemaining());
+    int flags = content != null && content.hasRemaining() ? content.get() : 0;
+    boolean isRestored = (flags & STAMPED_FLAG) != 0 && !stamp.isValid();
+    isStampRecorded = (flags & STAMPED_FLAG) != 0 && !isRestored;
+    isFromCopy = copiedContent != null || (flags & FROM_COPY_FLAG) != 0 || isRestored;
     newestRequest = new Request(0, recoveredValue);
   }
 
@@ -85,17 +99,25 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
    * background worker. From then on, an older release refuses the directory.
    */
   void start(Disk disk, SetAsideFiles setAside) throws IOException {
+    saveInitialValue(); // A copy must be recorded as one before it gets a valid stamp.
+    stamp.start();
+    if (stamp.isSaved() && !isStampRecorded) {
+      saveInitialValue();
+    }
+    recoveryCopy = new RecoveryCopy(disk, setAside);
+    worker = disk.startWorker("register", this);
+  }
+
+  private void saveInitialValue() throws IOException {
     try {
       writeRequest(newestRequest);
       file.syncMirror();
     } catch (IOException e) {
       // On a full disk the shorter copy cannot grow. The worker repeats the repair.
-      if (file.getRecoveredValue() == null || file.hasOlderVersion()) {
+      if (file.getRecoveredValue() == null || file.hasOlderVersion() || isFromCopy) {
         throw e;
       }
     }
-    recoveryCopy = new RecoveryCopy(disk, setAside);
-    worker = disk.startWorker("register", this);
   }
 
   long getNodeId() {
@@ -107,8 +129,8 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
   }
 
   @Override
-  public boolean isFromRecoveryCopy() {
-    return isFromRecoveryCopy;
+  public boolean isFromCopy() {
+    return isFromCopy;
   }
 
   /**
@@ -147,7 +169,7 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
   long tryStep(long nowNs) throws IOException {
     stepCount++;
     Request request = newestRequest;
-    boolean isSaving = request.ticket() != savedTicket || !file.isContentKnown();
+    boolean isSaving = needsWrite(request);
     if (isSaving) {
       writeRequest(request);
     }
@@ -174,7 +196,7 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
     }
     worker.stop();
     try (RecoveryCopy _ = recoveryCopy) {
-      if (newestRequest.ticket() != savedTicket || !file.isContentKnown()) {
+      if (needsWrite(newestRequest)) {
         writeRequest(newestRequest);
       }
       file.syncMirror();
@@ -188,21 +210,29 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
   private boolean tryUpdateRecoveryCopy(Request request) {
     return recoveryCopy != null
         && !recoveryCopy.isCurrent(request.ticket())
-        && recoveryCopy.tryWrite(request.ticket(), encodeRequest(request));
+        && recoveryCopy.tryWrite(request.ticket(), encodeRequest(request, false));
   }
 
   /** Returns the identity and the newest value, as the files hold them. */
-  ByteBuffer encodeContent() {
-    return encodeRequest(newestRequest);
+  ByteBuffer encodeContent(boolean isStamped) {
+    return encodeRequest(newestRequest, isStamped);
+  }
+
+  private boolean needsWrite(Request request) {
+    return request.ticket() != savedTicket
+        || !file.isContentKnown()
+        || (stamp.isSaved() && !isStampRecorded);
   }
 
   private void writeRequest(Request request) throws IOException {
     isMirrorSynced = false;
-    file.write(encodeRequest(request));
+    boolean isStamped = isStampRecorded || stamp.isSaved();
+    file.write(encodeRequest(request, isStamped));
+    isStampRecorded = isStamped;
     savedTicket = request.ticket();
   }
 
-  private ByteBuffer encodeRequest(Request request) {
+  private ByteBuffer encodeRequest(Request request, boolean isStamped) {
     byte[] value = request.value();
     int valueLength = value == null ? 0 : value.length;
     ByteBuffer content =
@@ -214,10 +244,9 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
     } else {
       content.putInt(value.length).put(value);
     }
-    if (isFromRecoveryCopy && request.ticket() == 0) {
-      content.put((byte) 1);
-    }
-    return content.flip();
+    int flags =
+        (isFromCopy && request.ticket() == 0 ? FROM_COPY_FLAG : 0) | (isStamped ? STAMPED_FLAG : 0);
+    return content.put((byte) flags).flip();
   }
 
   private static byte[] readBytes(ByteBuffer source, int length) {

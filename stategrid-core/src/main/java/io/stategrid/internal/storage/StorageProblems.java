@@ -65,6 +65,15 @@ final class StorageProblems {
             .formatted(SetAsideFiles.NAME_INFIX));
   }
 
+  void addStampFailure(IOException failure) {
+    if (problems.isEmpty()) {
+      addProblem(
+          Kind.RESTORE_UNDETECTABLE,
+          Severity.WARNING,
+          "has no current stamp, so a restored copy could pass for it: " + failure.getMessage());
+    }
+  }
+
   void addLowSpace(long capacity, long requiredCapacity) {
     addProblem(
         Kind.DISK_FULL,

@@ -187,7 +187,7 @@ final class FakeCluster {
       RecoveryClient client = new RecoveryClient(transport, seedAddresses);
       waitUntil(() -> client.pollReports(getTimeNs()) != null, 10_000);
       VoterRecovery recovery = new VoterRecovery(client.pollReports(getTimeNs()));
-      RecoveryOrder order = recovery.createOrder();
+      RecoveryOrder order = recovery.createOrder(recovery.listHostsToFence());
       waitUntil(() -> client.pollOrder(order, getTimeNs()).isEmpty(), 1_000);
       Node voter = runningByMemberId.get(order.proposal().voters().getFirst().memberId());
       waitUntil(

@@ -44,7 +44,7 @@ final class VoterRecoveryTest {
     List<ClusterAgent> agents = cluster.getRunning().stream().map(node -> node.agent).toList();
     RecoveryOrder order =
         new VoterRecovery(agents.stream().map(ClusterAgent::createRecoveryReport).toList())
-            .createOrder();
+            .createOrder(List.of());
     Proposal planned = order.proposal();
     Ballot ballot = planned.ballot();
     for (int count = 1; count < recoveryCount; count++) {

@@ -24,8 +24,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** One partition's expiry on a single host whose clocks the test sets. */
 class PartitionTimeTest {
@@ -148,10 +146,7 @@ class PartitionTimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "While the lower clock waits after a reboot, it dates no row",
-      withExceptions = AssertionFailedError.class)
-  void rowWrittenDuringSampleWaitAgesDuringFollowingStop() {
+  void rowWrittenDuringSampleWaitExpiresOneRetentionAfterFollowingStop() {
     setRetention(RETENTION);
     runFor(openEpoch(), Duration.ofSeconds(1), 0);
     rebootAfter(Duration.ZERO);
@@ -164,10 +159,11 @@ class PartitionTimeTest {
     PartitionTime time = openEpoch();
     runFor(time, Duration.ofSeconds(1));
 
+    assertTrue(countExpiredVersions(time) < LAST_INDEX);
+    runFor(time, RETENTION.plus(RETENTION.dividedBy(8)));
     assertEquals(LAST_INDEX, countExpiredVersions(time));
   }
 
-  /** Release 4c25034 advances the lower record, and does not know the record of the wait. */
   @Test
   void ignoresSampleWaitThatPrecedesLowerRecord() {
     setRetention(RETENTION);

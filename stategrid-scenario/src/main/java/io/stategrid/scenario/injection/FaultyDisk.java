@@ -63,6 +63,11 @@ record FaultyDisk(Disk delegate, FaultInjector faults) implements Disk {
   }
 
   @Override
+  public long getFileBirthId(String name) throws IOException {
+    return delegate.getFileBirthId(name);
+  }
+
+  @Override
   public void linkFile(String name, String linkName) throws IOException {
     delegate.linkFile(name, linkName);
   }

@@ -70,11 +70,11 @@ class DataDirectoryTest {
     try (StorageProcess process = machine.startProcess(config)) {
       assertEquals(7, process.getReplica(0).getLastIndex());
       assertArrayEquals(new byte[] {1}, process.directory.getClusterRegister().load());
-      assertTrue(process.directory.getClusterRegister().isFromRecoveryCopy());
+      assertTrue(process.directory.getClusterRegister().isFromCopy());
       process.saveRegister((byte) 2);
     }
 
-    assertFalse(machine.startProcess(config).directory.getClusterRegister().isFromRecoveryCopy());
+    assertFalse(machine.startProcess(config).directory.getClusterRegister().isFromCopy());
   }
 
   /**
@@ -201,9 +201,9 @@ class DataDirectoryTest {
   @ValueSource(strings = {"node-1", "manifest-0"})
   void refusesUnknownFormatVersion(String fileName) {
     machine.startProcess(config).close();
-    machine.setFormatVersion(5, fileName);
+    machine.setFormatVersion(6, fileName);
 
-    machine.assertRefusedUnchanged(config, fileName + " has formatVersion=5");
+    machine.assertRefusedUnchanged(config, fileName + " has formatVersion=6");
   }
 
   @Test
@@ -214,8 +214,8 @@ class DataDirectoryTest {
     machine.startProcess(config);
     machine.disk.losePower();
 
-    assertEquals(4, machine.readFile("node-0").getInt(4));
-    assertEquals(4, machine.readFile("node-1").getInt(4));
+    assertEquals(5, machine.readFile("node-0").getInt(4));
+    assertEquals(5, machine.readFile("node-1").getInt(4));
     assertEquals(7, machine.startProcess(config).getReplica(0).getLastIndex());
   }
 

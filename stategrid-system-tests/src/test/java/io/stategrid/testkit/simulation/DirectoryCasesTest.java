@@ -31,7 +31,7 @@ final class DirectoryCasesTest {
     try (CounterCluster grid = createWithCount(3, 10)) {
       List<SimulatedProcess> all = grid.cluster.getProcesses();
       grid.stopCluster();
-      SimulatedDisk backup = all.get(0).getDisk().copy();
+      SimulatedDisk backup = all.get(0).getDisk().copyVolume();
       all.subList(0, 2).forEach(SimulatedProcess::start);
       grid.acceptLoss(all.subList(0, 2));
       grid.assertIncrementReturns(all.get(0), 11);
@@ -51,7 +51,7 @@ final class DirectoryCasesTest {
     try (CounterCluster grid = createWithCount(3, 10)) {
       List<SimulatedProcess> all = grid.cluster.getProcesses();
       grid.stopCluster();
-      SimulatedDisk backup = all.get(0).getDisk().copy();
+      SimulatedDisk backup = all.get(0).getDisk().copyVolume();
       all.subList(0, 2).forEach(SimulatedProcess::start);
       grid.acceptLoss(all.subList(0, 2));
       grid.assertIncrementReturns(all.get(0), 11);
@@ -227,12 +227,12 @@ final class DirectoryCasesTest {
     try (CounterCluster grid = createWithSeeds(seeds)) {
       SimulatedProcess seed = grid.getPrimary();
       seeds.add(seed.getAddress());
-      SimulatedDisk backup = seed.getDisk().copy();
+      SimulatedDisk backup = seed.getDisk().copyVolume();
       List<SimulatedProcess> voters = grid.addVoterProcesses();
       grid.assertIncrementReturns(seed, 1);
       for (byte subnet = 1; subnet <= 2; subnet++) {
         grid.stopCluster();
-        seed.replaceDisk(backup.copy());
+        seed.replaceDisk(backup.copyVolume());
         for (SimulatedProcess voter : voters) {
           byte[] ip = voter.getAddress().getAddress().getAddress();
           ip[2] = subnet;
@@ -443,7 +443,8 @@ final class DirectoryCasesTest {
       all.forEach(SimulatedProcess::moveToNewAddress);
       all.forEach(SimulatedProcess::start);
       grid.cluster.runFor(OBSERVATION);
-      RecoveryOrder order = new VoterRecovery(SimulatedOperator.collectReports(all)).createOrder();
+      VoterRecovery recovery = new VoterRecovery(SimulatedOperator.collectReports(all));
+      RecoveryOrder order = recovery.createOrder(recovery.listHostsToFence());
       all.getFirst().kill();
       all.getFirst().start();
 

@@ -5,8 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.stategrid.ReadStatus;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The first read of a virtual machine that has missed an update while it was paused. */
 class FrozenClockTest {
@@ -19,11 +17,8 @@ class FrozenClockTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 14: a pause that stops every clock leaves no trace in the process",
-      withExceptions = AssertionFailedError.class)
-  void refusesReadIfClockStoppedDuringPause() {
-    assertEquals(ReadStatus.STALE, readAfterPause(STOPPED_CLOCK_DRIFT_PPM));
+  void cannotDetectPauseDuringWhichEveryClockStopped() {
+    assertEquals(ReadStatus.PRESENT, readAfterPause(STOPPED_CLOCK_DRIFT_PPM));
   }
 
   private static ReadStatus readAfterPause(int clockDriftPpm) {

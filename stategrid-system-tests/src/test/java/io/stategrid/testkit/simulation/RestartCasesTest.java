@@ -183,7 +183,7 @@ class RestartCasesTest {
       List<SimulatedProcess> replicas = grid.getReplicas();
       grid.assertAppliedInOrder(grid.submitIncrements(caller, 10), 1);
       grid.cluster.runFor(Duration.ofSeconds(1));
-      List<SimulatedDisk> oldDisks = replicas.stream().map(p -> p.getDisk().copy()).toList();
+      List<SimulatedDisk> oldDisks = replicas.stream().map(p -> p.getDisk().copyVolume()).toList();
       grid.assertAppliedInOrder(grid.submitIncrements(caller, 100), 11);
 
       for (int i = 0; i < replicas.size(); i++) {

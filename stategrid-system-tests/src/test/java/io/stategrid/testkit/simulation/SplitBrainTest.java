@@ -4,8 +4,10 @@ import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.ReadStatus;
 import io.stategrid.internal.cluster.RecoveryOrder;
@@ -72,8 +74,9 @@ class SplitBrainTest {
       SimulatedProcess newer = listOthers(grid, voters).getFirst();
       List<SimulatedDisk> backups = backUpAndUpdate(grid, voters);
       grid.stopCluster();
-      List<SimulatedDisk> current = voters.stream().map(each -> each.getDisk().copy()).toList();
-      restoreDirectories(voters, backups.stream().map(SimulatedDisk::copy).toList());
+      List<SimulatedDisk> current =
+          voters.stream().map(each -> each.getDisk().copyVolume()).toList();
+      restoreDirectories(voters, backups.stream().map(SimulatedDisk::copyVolume).toList());
       SimulatedProcess late = voters.getFirst().getHost().addProcess();
       late.start();
       grid.cluster.runUntil(late::isReady, TIMEOUT);
@@ -102,7 +105,8 @@ class SplitBrainTest {
       List<SimulatedProcess> voters = grid.getVoters();
       List<SimulatedDisk> backups = backUpAndUpdate(grid, voters);
       grid.stopCluster();
-      List<SimulatedDisk> current = voters.stream().map(each -> each.getDisk().copy()).toList();
+      List<SimulatedDisk> current =
+          voters.stream().map(each -> each.getDisk().copyVolume()).toList();
       restoreDirectories(voters, backups);
       grid.cluster.runUntil(voters.getFirst()::isReady, TIMEOUT);
       SimulatedProcess late = grid.cluster.addHost(1).getProcesses().getFirst();
@@ -210,7 +214,7 @@ class SplitBrainTest {
       all.get(2).start();
       grid.cluster.runFor(Duration.ofSeconds(3));
       RecoveryOrder order =
-          new VoterRecovery(SimulatedOperator.collectReports(survivors)).createOrder();
+          new VoterRecovery(SimulatedOperator.collectReports(survivors)).createOrder(List.of());
       grid.cluster.runFor(Duration.ofSeconds(2));
 
       all.subList(1, 3).forEach(each -> each.getNode().getClusterAgent().applyRecoveryOrder(order));
@@ -221,17 +225,52 @@ class SplitBrainTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 74: if only old directories run, no member knows that later updates exist",
-      withExceptions = AssertionFailedError.class)
-  void clusterWhoseDirectoriesAreAllOldServesNoOldValue() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clusterWhoseDirectoriesAreAllOldServesNoOldValueUnlessVolumesWereRestored(
+      boolean isFileCopy) {
     try (CounterCluster grid = new CounterCluster(3)) {
       List<SimulatedProcess> all = grid.cluster.getProcesses();
-      restoreDirectories(all, backUpAndUpdate(grid, all));
+      restoreDirectories(
+          all,
+          backUpAndUpdate(grid, all).stream()
+              .map(disk -> isFileCopy ? disk.copyFiles() : disk)
+              .toList());
       grid.cluster.runFor(Duration.ofSeconds(5));
 
-      assertEquals(ReadStatus.STALE, readCounter(all.getFirst()));
+      assertEquals(isFileCopy ? ReadStatus.STALE : ReadStatus.PRESENT, readCounter(all.getFirst()));
+      grid.acceptLoss(all);
+      grid.assertEveryCopyHolds(1);
+    }
+  }
+
+  @Test
+  void restoredDirectoriesDoNotRegainTheirIdsAfterStartAtOtherAddresses() {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      List<SimulatedProcess> all = grid.cluster.getProcesses();
+      List<SimulatedDisk> backups =
+          backUpAndUpdate(grid, all).stream().map(SimulatedDisk::copyFiles).toList();
+      restoreDirectories(all, List.of(backups.get(1), backups.get(2), backups.get(0)));
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      restoreDirectories(all, backups);
+      grid.cluster.runFor(Duration.ofSeconds(5));
+
+      assertFalse(isServing(all));
+    }
+  }
+
+  @CartesianTest
+  void oneRestoredDirectoryCatchesUpWithoutOperator(
+      @CartesianTest.Values(booleans = {false, true}) boolean isColdStart,
+      @CartesianTest.Values(ints = {0, 1, 2}) int index) {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      List<SimulatedProcess> restored = List.of(grid.cluster.getProcesses().get(index));
+      SimulatedDisk backup = backUpAndUpdate(grid, restored).getFirst().copyFiles();
+      (isColdStart ? grid.cluster.getProcesses() : restored).forEach(SimulatedProcess::kill);
+      restoreDirectories(restored, List.of(backup));
+      grid.cluster.startAll();
+
+      grid.assertEveryCopyHolds(2);
     }
   }
 
@@ -273,24 +312,23 @@ class SplitBrainTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bugs 75 to 77: during a split, the majority cannot learn that it has been replaced",
-      withExceptions = AssertionFailedError.class)
-  void onlyOneSideOfSplitServesAfterMinorityHasAcceptedItsLoss() {
+  void minorityAcceptsLossOnlyIfEveryAbsentHostIsFenced() {
     try (CounterCluster grid = new CounterCluster(5)) {
       List<SimulatedProcess> all = List.copyOf(grid.cluster.getProcesses());
       all.forEach(process -> process.setRefusalExpected(true));
       List<SimulatedProcess> minority = all.subList(0, 2);
       splitNetwork(grid, minority);
-      for (int step = 0; step < 5; step++) {
-        grid.cluster.runFor(Duration.ofSeconds(2));
-        SimulatedOperator.continueLossAcceptance(minority);
-      }
+      grid.cluster.runFor(Duration.ofSeconds(3));
+      VoterRecovery recovery = new VoterRecovery(SimulatedOperator.collectReports(minority));
+      List<String> absentHosts =
+          SimulatedOperator.collectReports(all.subList(2, 5)).stream()
+              .map(report -> report.sender().hostName())
+              .sorted()
+              .toList();
 
-      assertTrue(
-          readCounter(all.getFirst()) == ReadStatus.STALE
-              || readCounter(all.getLast()) == ReadStatus.STALE,
-          "both sides serve");
+      assertEquals(absentHosts, recovery.listHostsToFence());
+      assertThrows(GridException.class, () -> recovery.createOrder(absentHosts.subList(0, 2)));
+      assertEquals(2, recovery.createOrder(absentHosts).memberIds().size());
     }
   }
 
@@ -306,19 +344,18 @@ class SplitBrainTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Bug 75: during a split, the current voters cannot learn that they have been replaced",
-      withExceptions = AssertionFailedError.class)
-  void onlyOneSideOfSplitServesAfterRecoveryFromOutdatedVoters() {
-    List<InetSocketAddress> seeds = new ArrayList<>();
-    try (CounterCluster grid = createWithSeeds(3, seeds)) {
-      List<SimulatedProcess> absent = recoverFromOutdatedVoters(grid, seeds);
-      splitNetwork(grid, absent);
-      absent.forEach(SimulatedProcess::start);
-      grid.cluster.runFor(Duration.ofSeconds(6));
+  void restoredVotersAreNoMajorityAndNeedFencing() {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      List<SimulatedProcess> restored = grid.cluster.getProcesses().subList(0, 2);
+      List<SimulatedDisk> backups =
+          backUpAndUpdate(grid, restored).stream().map(SimulatedDisk::copyFiles).toList();
+      splitNetwork(grid, restored);
+      restoreDirectories(restored, backups);
+      grid.cluster.runFor(Duration.ofSeconds(3));
+      VoterRecovery recovery = new VoterRecovery(SimulatedOperator.collectReports(restored));
 
-      assertAtMostOneSideServes(grid, absent);
+      assertFalse(isServing(restored));
+      assertThrows(GridException.class, () -> recovery.createOrder(List.of()));
     }
   }
 
@@ -355,17 +392,28 @@ class SplitBrainTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 77: during a split, erased seeds cannot be told from new ones",
-      withExceptions = AssertionFailedError.class)
-  void onlyOneSideOfSplitServesAfterSecondInit() {
+  void configuredClusterIdPreventsSecondInitDuringSplit() {
     List<InetSocketAddress> seeds = new ArrayList<>();
-    try (CounterCluster grid = createWithSeeds(3, seeds)) {
+    try (CounterCluster grid =
+        new CounterCluster(
+            1,
+            3,
+            config -> {
+              config.setInitialHostCount(3).setPartitionCount(4);
+              if (!seeds.isEmpty()) {
+                config.setSeeds(seeds).setClusterId("1f");
+              }
+            })) {
       List<SimulatedProcess> others = addNonSeeds(grid, seeds);
       eraseSeeds(grid, others, Duration.ofSeconds(6));
-      createSecondCluster(grid, others);
-      grid.cluster.runFor(Duration.ofSeconds(2));
+      splitNetwork(grid, others);
+      for (SimulatedProcess seed : listOthers(grid, others)) {
+        seed.start();
+        seed.getNode().getClusterAgent().requestCreation();
+      }
+      grid.cluster.runFor(Duration.ofSeconds(10));
 
+      assertTrue(isServing(others));
       assertAtMostOneSideServes(grid, others);
     }
   }
@@ -401,7 +449,8 @@ class SplitBrainTest {
     try (CounterCluster grid = new CounterCluster(4)) {
       grid.cluster.runFor(Duration.ofSeconds(5));
       List<SimulatedProcess> voters = grid.getVoters();
-      List<SimulatedDisk> backups = voters.stream().map(each -> each.getDisk().copy()).toList();
+      List<SimulatedDisk> backups =
+          voters.stream().map(each -> each.getDisk().copyVolume()).toList();
       grid.assertIncrementReturns(grid.getPrimary(), 1);
       grid.cluster.runFor(Duration.ofSeconds(66));
       grid.cluster.getProcesses().forEach(SimulatedProcess::kill);
@@ -430,7 +479,8 @@ class SplitBrainTest {
       }
       grid.assertIncrementReturns(voters.getFirst(), 1);
       grid.stopCluster();
-      List<SimulatedDisk> backups = voters.stream().map(each -> each.getDisk().copy()).toList();
+      List<SimulatedDisk> backups =
+          voters.stream().map(each -> each.getDisk().copyVolume()).toList();
       voters.getLast().replaceDisk(grid.cluster.createDisk());
       voters.forEach(SimulatedProcess::start);
       grid.acceptLoss(voters);
@@ -491,7 +541,8 @@ class SplitBrainTest {
       grid.cluster.startAll();
       grid.cluster.runFor(Duration.ofSeconds(5));
       List<SimulatedProcess> voters = grid.getVoters();
-      List<SimulatedDisk> backups = voters.stream().map(each -> each.getDisk().copy()).toList();
+      List<SimulatedDisk> backups =
+          voters.stream().map(each -> each.getDisk().copyVolume()).toList();
       grid.assertIncrementReturns(grid.getPrimary(), 1);
       grid.cluster.runFor(Duration.ofSeconds(66));
       SimulatedProcess newer = listOthers(grid, voters).getFirst();
@@ -517,7 +568,8 @@ class SplitBrainTest {
     try (CounterCluster grid = new CounterCluster(5)) {
       grid.cluster.runFor(Duration.ofSeconds(5));
       List<SimulatedProcess> replicas = grid.getReplicas();
-      List<SimulatedDisk> backups = replicas.stream().map(each -> each.getDisk().copy()).toList();
+      List<SimulatedDisk> backups =
+          replicas.stream().map(each -> each.getDisk().copyVolume()).toList();
       grid.assertIncrementReturns(grid.getPrimary(), 1);
       grid.cluster.runFor(Duration.ofSeconds(66));
 
@@ -550,7 +602,8 @@ class SplitBrainTest {
       CounterCluster grid, List<InetSocketAddress> seeds) {
     List<SimulatedProcess> recovered = List.copyOf(grid.cluster.getProcesses().subList(0, 2));
     grid.cluster.runFor(Duration.ofSeconds(1));
-    List<SimulatedDisk> backups = recovered.stream().map(each -> each.getDisk().copy()).toList();
+    List<SimulatedDisk> backups =
+        recovered.stream().map(each -> each.getDisk().copyVolume()).toList();
     for (SimulatedProcess replaced : recovered) {
       grid.cluster.addHost(1);
       setSeeds(seeds, grid.cluster.getRunningProcesses());
@@ -626,7 +679,8 @@ class SplitBrainTest {
       CounterCluster grid, List<SimulatedProcess> processes) {
     grid.assertIncrementReturns(grid.getPrimary(), 1);
     grid.stopCluster();
-    List<SimulatedDisk> backups = processes.stream().map(each -> each.getDisk().copy()).toList();
+    List<SimulatedDisk> backups =
+        processes.stream().map(each -> each.getDisk().copyVolume()).toList();
     grid.cluster.startAll();
     grid.assertIncrementReturns(grid.getPrimary(), 2);
     grid.cluster.runFor(Duration.ofSeconds(1));

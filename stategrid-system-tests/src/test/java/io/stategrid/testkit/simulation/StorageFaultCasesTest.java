@@ -21,8 +21,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Clusters whose disks fail, or lose files, while the members run. */
 class StorageFaultCasesTest {
@@ -287,7 +285,7 @@ class StorageFaultCasesTest {
       SimulatedProcess primary = grid.getPrimary();
       grid.assertIncrementReturns(primary, 1);
       grid.cluster.runFor(Duration.ofSeconds(2));
-      SimulatedDisk oldDisk = primary.getDisk().copy();
+      SimulatedDisk oldDisk = primary.getDisk().copyVolume();
       grid.assertAppliedInOrder(grid.submitIncrements(primary, 49), 2);
       grid.cluster.runFor(Duration.ofSeconds(1));
 
@@ -301,15 +299,12 @@ class StorageFaultCasesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K12: without a running backup, no member knows that the directory is old",
-      withExceptions = AssertionFailedError.class)
   void oldDirectoryOfOnlyMemberServesNoOldValue() {
     try (CounterCluster grid = new CounterCluster(1, 1, config -> config.setRequiredBackups(0))) {
       SimulatedProcess primary = grid.getPrimary();
       grid.assertIncrementReturns(primary, 1);
       grid.cluster.runFor(Duration.ofSeconds(2));
-      SimulatedDisk oldDisk = primary.getDisk().copy();
+      SimulatedDisk oldDisk = primary.getDisk().copyFiles();
       grid.assertIncrementReturns(primary, 2);
 
       primary.kill();
@@ -320,6 +315,8 @@ class StorageFaultCasesTest {
       assertEquals(
           ReadStatus.STALE,
           primary.getClient().tryRead(CounterCluster.KEY, CounterCluster.newRow()));
+      grid.acceptLoss(List.of(primary));
+      grid.assertIncrementReturns(primary, 2);
     }
   }
 

@@ -18,6 +18,7 @@ import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.FillArguments;
 import io.stategrid.risk.IdArguments;
 import io.stategrid.risk.ImportState;
+import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.Position;
@@ -90,7 +91,7 @@ class UpgradeTest {
       Grid restarted = cluster.restartMembers(configurer).getFirst();
 
       getBooks().parallel().forEach(book -> assertExecutionIdsAreKnown(restarted, book));
-      getBooks().parallel().forEach(book -> assertContinuedTrades(restarted, book, archiveName));
+      getBooks().parallel().forEach(book -> assertContinuedTrades(restarted, book));
     }
   }
 
@@ -170,6 +171,7 @@ class UpgradeTest {
         RiskModel.RESERVE,
         book,
         new AmountArguments(LIMIT - 100_0000));
+    assertStatus(RiskStatus.APPLIED, grid, RiskModel.MARK, book, new MarkArguments(5, 50_0000, 1));
     assertStatus(
         isHalted ? RiskStatus.HALTED : RiskStatus.APPLIED,
         grid,
@@ -178,16 +180,13 @@ class UpgradeTest {
         new OrderArguments(5, 2, 50_0000, "order-3"));
   }
 
-  private void assertContinuedTrades(Grid grid, long book, String archiveName) {
+  private void assertContinuedTrades(Grid grid, long book) {
     assertStatus(RiskStatus.DUPLICATE, grid, model.getTradeProcessor(), book, createNewTrade());
     assertEquals(165 + book, getValue(grid.get(Position.TABLE, book, 1)).quantity());
     assertEquals(35, getValue(grid.get(OpenOrder.TABLE, book, "order-1")).quantity());
     BookLimit limit = getValue(grid.get(BookLimit.TABLE, book, BookLimit.KEY));
     assertEquals(35 * 10_0000 + (book == HALTED_BOOK ? 0 : 2 * 50_0000), limit.openBuyAmount());
-    // 1d28820 stored a buy at the mark like one at its negative, whose fill reverses the mark.
-    assertEquals(
-        archiveName.startsWith("1d28820") ? (2 * (165 + book) + 35) * 10_0000 : 0,
-        limit.openSellAmount());
+    assertEquals(0, limit.openSellAmount());
   }
 
   private static TradeArguments createNewTrade() {

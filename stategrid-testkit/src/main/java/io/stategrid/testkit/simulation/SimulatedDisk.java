@@ -25,6 +25,7 @@ public final class SimulatedDisk {
   boolean isSyncFailing;
   boolean keepsFailedPagesReadable;
   boolean isLocal = true;
+  boolean hasBirthTimes = true;
 
   /** The directory entries as of the last directory sync. */
   private final TreeMap<String, SimulatedFile> syncedFiles = new TreeMap<>();
@@ -34,6 +35,7 @@ public final class SimulatedDisk {
   private long maxLatencyNs = 500_000;
   private int operationsUntilKill = -1;
   private boolean isFull;
+  private long lastBirthId;
   private long capacity = Long.MAX_VALUE;
 
   public SimulatedDisk(Clock clock, RandomGenerator random) {
@@ -105,10 +107,20 @@ public final class SimulatedDisk {
     syncDirectory();
   }
 
-  /** Returns a backup of the files as they are now, without the staging memory. */
-  public SimulatedDisk copy() {
+  /** Returns new files with the current content, as {@code cp -a} creates them. */
+  public SimulatedDisk copyFiles() {
+    return copyWithBirthOffset(lastBirthId);
+  }
+
+  /** Returns a snapshot of the volume: its files keep their inodes and birth times. */
+  public SimulatedDisk copyVolume() {
+    return copyWithBirthOffset(0);
+  }
+
+  private SimulatedDisk copyWithBirthOffset(long birthOffset) {
     SimulatedDisk copy = new SimulatedDisk(clock, random);
-    files.forEach((name, file) -> copy.files.put(name, file.copy()));
+    copy.lastBirthId = lastBirthId + birthOffset;
+    files.forEach((name, file) -> copy.files.put(name, file.copy(file.birthId + birthOffset)));
     copy.syncDirectory();
     copy.setLatency(minLatencyNs, maxLatencyNs);
     return copy;
@@ -119,7 +131,7 @@ public final class SimulatedDisk {
    * process that starts on it has no sign that it is old.
    */
   public SimulatedDisk copyWithMemory() {
-    SimulatedDisk copy = copy();
+    SimulatedDisk copy = copyVolume();
     copy.bootId = bootId;
     stagingMemories.forEach((id, memory) ->
         copy.stagingMemories.put(
@@ -226,6 +238,11 @@ public final class SimulatedDisk {
     isLocal = false;
   }
 
+  /** Makes the file system one that records no birth times. */
+  public void disableBirthTimes() {
+    hasBirthTimes = false;
+  }
+
   /** Shortens or deletes a random file. Returns false if all files are empty. */
   public boolean truncateRandomFile() {
     String name = selectNonEmptyFile();
@@ -274,7 +291,7 @@ public final class SimulatedDisk {
   }
 
   SimulatedFile getOrCreateFile(String name) {
-    return files.computeIfAbsent(name, _ -> new SimulatedFile());
+    return files.computeIfAbsent(name, _ -> new SimulatedFile(++lastBirthId));
   }
 
   void syncDirectory() {

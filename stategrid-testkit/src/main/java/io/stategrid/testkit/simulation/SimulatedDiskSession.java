@@ -78,6 +78,12 @@ final class SimulatedDiskSession implements Disk {
   }
 
   @Override
+  public long getFileBirthId(String name) throws IOException {
+    beginDirectoryOperation();
+    return disk.hasBirthTimes ? Objects.requireNonNull(disk.files.get(name), name).birthId : 0;
+  }
+
+  @Override
   public Disk openReplacement() throws IOException {
     beginOperation();
     isDirectoryDeleted = false;

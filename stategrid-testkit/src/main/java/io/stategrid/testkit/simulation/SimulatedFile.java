@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 final class SimulatedFile {
   private static final int SECTOR_LENGTH = 512;
 
+  final long birthId;
   boolean isUnreadable;
   boolean isUnwritable;
 
@@ -21,6 +22,10 @@ final class SimulatedFile {
   private int dirtyStart = Integer.MAX_VALUE;
 
   private int dirtyEnd;
+
+  SimulatedFile(long birthId) {
+    this.birthId = birthId;
+  }
 
   int getLength() {
     return cachedLength;
@@ -105,8 +110,8 @@ final class SimulatedFile {
   }
 
   /** Returns a synced file with the cached content. */
-  SimulatedFile copy() {
-    SimulatedFile copy = new SimulatedFile();
+  SimulatedFile copy(long copyBirthId) {
+    SimulatedFile copy = new SimulatedFile(copyBirthId);
     copy.write(0, ByteBuffer.wrap(cachedBytes), cachedLength);
     copy.sync();
     return copy;

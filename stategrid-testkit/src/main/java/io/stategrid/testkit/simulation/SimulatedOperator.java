@@ -22,7 +22,8 @@ public final class SimulatedOperator {
   public static void continueLossAcceptance(List<SimulatedProcess> processes) {
     List<RecoveryReport> reports = collectReports(processes);
     if (reports.stream().noneMatch(RecoveryReport::hasCoordinator)) {
-      RecoveryOrder order = new VoterRecovery(reports).createOrder();
+      VoterRecovery recovery = new VoterRecovery(reports);
+      RecoveryOrder order = recovery.createOrder(recovery.listHostsToFence());
       processes.forEach(process -> getAgent(process).applyRecoveryOrder(order));
       return;
     }

@@ -207,12 +207,12 @@ final class CrashFaults {
 
   void copyDisk(SimulatedProcess process) {
     boolean hasLostData = processesWithLostData.contains(process);
-    // A copy of the files alone lacks the unsynced end of the log, and shows it.
+    // A copy of the files alone counts as moved, and lacks the unsynced end of the log.
     oldDisks.put(
         process,
         random.drawBoolean(0.7)
             ? new OldDisk(process.getDisk().copyWithMemory(), Damage.ROLLBACK, hasLostData)
-            : new OldDisk(process.getDisk().copy(), Damage.ROLLBACK_OR_LOSS, hasLostData));
+            : new OldDisk(process.getDisk().copyFiles(), Damage.ROLLBACK_OR_LOSS, hasLostData));
   }
 
   /** Starts a new recovery period. Every loss of data has been repaired. */

@@ -1,9 +1,11 @@
 package io.stategrid.fix;
 
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quickfix.DataDictionary;
 
@@ -13,6 +15,9 @@ import quickfix.DataDictionary;
  */
 final class FixFields {
   private static final char SEPARATOR = '\u0001';
+
+  /** The bounds keep the cost of rounding small. */
+  private static final Pattern DECIMAL = Pattern.compile("[-+]?[0-9.]{1,64}([eE][-+]?[0-9]{1,2})?");
 
   private final String text;
   private final Map<String, String> values = new HashMap<>();
@@ -42,20 +47,6 @@ final class FixFields {
     }
   }
 
-  private FixFields(FixFields source) {
-    text = source.text;
-    values.putAll(source.values);
-    ambiguousTags.addAll(source.ambiguousTags);
-  }
-
-  /** Returns a copy with another value of {@code tag}. A null {@code value} removes the field. */
-  FixFields replaceValue(int tag, @Nullable String value) {
-    FixFields copy = new FixFields(this);
-    copy.ambiguousTags.remove(Integer.toString(tag));
-    copy.values.compute(Integer.toString(tag), (_, _) -> value);
-    return copy;
-  }
-
   /**
    * Returns the tag's value, or null if it is absent or empty.
    *
@@ -75,6 +66,19 @@ final class FixFields {
       throw new IllegalArgumentException("tag=" + tag + " is missing");
     }
     return value;
+  }
+
+  BigDecimal getDecimal(int tag) {
+    String value = getValue(tag);
+    if (!DECIMAL.matcher(value).matches()) {
+      throw new IllegalArgumentException("tag=" + tag + " value=" + value + " must be a decimal");
+    }
+    return new BigDecimal(value);
+  }
+
+  /** Returns whether the tag's first value is {@code value}. */
+  boolean hasValue(int tag, String value) {
+    return value.equals(values.get(Integer.toString(tag)));
   }
 
   /** Returns the value of a one-character field, or 0 if it is absent or longer. */

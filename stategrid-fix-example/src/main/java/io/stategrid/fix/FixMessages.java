@@ -2,32 +2,47 @@ package io.stategrid.fix;
 
 import io.stategrid.risk.RiskModel;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import quickfix.Message;
 import quickfix.field.Account;
 import quickfix.field.ClOrdID;
-import quickfix.field.OrdStatusReqID;
+import quickfix.field.MassStatusReqID;
+import quickfix.field.MassStatusReqType;
 import quickfix.field.OrdType;
-import quickfix.field.OrderID;
 import quickfix.field.OrderQty;
 import quickfix.field.Price;
 import quickfix.field.SecurityID;
 import quickfix.field.SecurityIDSource;
 import quickfix.field.Side;
+import quickfix.field.SubscriptionRequestType;
 import quickfix.field.Symbol;
 import quickfix.field.TimeInForce;
+import quickfix.field.TradeDate;
+import quickfix.field.TradeRequestID;
+import quickfix.field.TradeRequestType;
 import quickfix.field.TransactTime;
 import quickfix.fix44.NewOrderSingle;
-import quickfix.fix44.OrderStatusRequest;
+import quickfix.fix44.OrderMassStatusRequest;
+import quickfix.fix44.TradeCaptureReportRequest;
 
 /** Builds the gateway's requests. Adapt it to the venue, together with {@link VenueReport}. */
 final class FixMessages {
+  private static final String MAX_TRADE_DATE = "99991231";
+
   private FixMessages() {}
 
   static Message createNewOrder(Order order) {
     Message message = new NewOrderSingle();
-    setOrderFields(
-        message, order.clientOrderId(), order.book(), order.instrument(), order.quantity() > 0);
-    message.setField(new TransactTime());
+    message.setField(new ClOrdID(order.clientOrderId()));
+    message.setField(new Account(Long.toString(order.book())));
+    message.setField(new Symbol("[N/A]"));
+    message.setField(new SecurityID(Long.toString(order.instrument())));
+    message.setField(new SecurityIDSource(SecurityIDSource.EXCHANGE_SYMBOL));
+    message.setField(new Side(order.quantity() > 0 ? Side.BUY : Side.SELL));
+    message.setField(new TransactTime(LocalDateTime.now(ZoneOffset.UTC)));
     message.setField(new OrdType(OrdType.LIMIT));
     message.setField(new TimeInForce(TimeInForce.DAY));
     message.setDecimal(OrderQty.FIELD, BigDecimal.valueOf(order.quantity()).abs());
@@ -35,38 +50,31 @@ final class FixMessages {
     return message;
   }
 
-  /** Reverses {@link #createNewOrder}. */
-  static Order parseNewOrder(FixFields message) {
-    long quantity = new BigDecimal(message.getValue(OrderQty.FIELD)).longValueExact();
-    return new Order(
-        message.getValue(ClOrdID.FIELD),
-        Long.parseLong(message.getValue(Account.FIELD)),
-        Long.parseLong(message.getValue(SecurityID.FIELD)),
-        message.getCode(Side.FIELD) == Side.BUY ? quantity : -quantity,
-        new BigDecimal(message.getValue(Price.FIELD))
-            .movePointRight(RiskModel.DECIMAL_PLACES)
-            .longValueExact());
+  static Message createMassStatusRequest(String requestId) {
+    return new OrderMassStatusRequest(
+        new MassStatusReqID(requestId),
+        new MassStatusReqType(MassStatusReqType.STATUS_FOR_ALL_ORDERS));
   }
 
-  static Message createStatusRequest(TrackedOrder order) {
-    Message message = new OrderStatusRequest();
-    setOrderFields(message, order.getRequestedId(), order.book, order.instrument, order.isBuy);
-    String orderId =
-        order.clientOrderId == null ? order.key.getReportedId() : order.requestedOrderId;
-    if (orderId != null) {
-      message.setField(new OrderID(orderId));
+  /** Requests the executions whose TransactTime is at least {@code fromMs}; 0 requests all. */
+  static Message createTradeRequest(String requestId, long fromMs) {
+    int type =
+        fromMs <= 0
+            ? TradeRequestType.ALL_TRADES
+            : TradeRequestType.MATCHED_TRADES_MATCHING_CRITERIA_PROVIDED_ON_REQUEST;
+    Message message =
+        new TradeCaptureReportRequest(new TradeRequestID(requestId), new TradeRequestType(type));
+    message.setField(new SubscriptionRequestType(SubscriptionRequestType.SNAPSHOT));
+    if (fromMs > 0) {
+      LocalDateTime from = LocalDateTime.ofInstant(Instant.ofEpochMilli(fromMs), ZoneOffset.UTC);
+      var start = new TradeCaptureReportRequest.NoDates();
+      start.set(new TradeDate(DateTimeFormatter.BASIC_ISO_DATE.format(from)));
+      start.set(new TransactTime(from));
+      message.addGroup(start);
+      var end = new TradeCaptureReportRequest.NoDates();
+      end.set(new TradeDate(MAX_TRADE_DATE));
+      message.addGroup(end);
     }
-    message.setField(new OrdStatusReqID(order.getStatusRequestId()));
     return message;
-  }
-
-  private static void setOrderFields(
-      Message message, String clientOrderId, long book, long instrument, boolean isBuy) {
-    message.setField(new ClOrdID(clientOrderId));
-    message.setField(new Account(Long.toString(book)));
-    message.setField(new Symbol("[N/A]"));
-    message.setField(new SecurityID(Long.toString(instrument)));
-    message.setField(new SecurityIDSource(SecurityIDSource.EXCHANGE_SYMBOL));
-    message.setField(new Side(isBuy ? Side.BUY : Side.SELL));
   }
 }

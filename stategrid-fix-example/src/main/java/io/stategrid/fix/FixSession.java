@@ -2,56 +2,45 @@ package io.stategrid.fix;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.LocalDate;
-import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.mina.core.filterchain.IoFilterAdapter;
+import org.apache.mina.core.session.IoSession;
 import org.jspecify.annotations.Nullable;
-import quickfix.ConfigError;
-import quickfix.DataDictionary;
 import quickfix.Message;
+import quickfix.MessageUtils;
 import quickfix.Session;
 import quickfix.SessionID;
-import quickfix.field.BeginSeqNo;
-import quickfix.field.EndSeqNo;
 import quickfix.field.MsgSeqNum;
-import quickfix.field.MsgType;
-import quickfix.field.SendingTime;
-import quickfix.fix44.ResendRequest;
+import quickfix.field.PossDupFlag;
 
-/** What the gateway needs of a QuickFIX/J session, which is created after its application. */
-final class FixSession {
-  private static final int READ_BATCH_SIZE = 10_000;
+/**
+ * What the gateway needs of a QuickFIX/J session, which is created after its application. As a
+ * filter, it sees each message before QuickFIX/J queues, rejects or drops it.
+ */
+final class FixSession extends IoFilterAdapter {
+  /** Keeps a mass status request from overtaking an order that has passed its last check. */
+  final Object requestLock = new Object();
 
-  private final SequenceGuard store;
-  private final DataDictionary dictionary;
+  private final AtomicInteger callbackCount = new AtomicInteger();
   private volatile @Nullable Session session;
-
-  FixSession(SequenceGuard store) throws ConfigError {
-    this.store = store;
-    dictionary = new DataDictionary("FIX44.xml");
-  }
+  private volatile int lastNumber;
 
   void bindSession(SessionID sessionId) {
     session = Session.lookupSession(sessionId);
   }
 
-  /** Stores the message, and returns whether it was also transmitted. */
+  @Override
+  public void messageReceived(NextFilter next, IoSession connection, Object message) {
+    if (message instanceof String text) {
+      recordArrival(text);
+    }
+    next.messageReceived(connection, message);
+  }
+
+  /** Returns whether the message was transmitted. It is never resent. */
   boolean sendMessage(Message message) {
     return getSession().send(message);
-  }
-
-  void sendHeartbeat() {
-    getSession().generateHeartbeat();
-  }
-
-  /** Asks for every message from the expected one on, if the session is logged on. */
-  void requestResend() {
-    if (isLoggedOn()) {
-      sendMessage(new ResendRequest(new BeginSeqNo(getExpectedNumber()), new EndSeqNo(0)));
-    }
   }
 
   /** QuickFIX/J connects again by itself. */
@@ -63,78 +52,68 @@ final class FixSession {
     }
   }
 
-  boolean isLoggingOut() {
-    return getSession().isLogoutSent();
-  }
-
   boolean isLoggedOn() {
-    return getSession().isLoggedOn();
+    return getSession().isLoggedOn() && !getSession().isLogoutSent();
   }
 
-  FixFields parseFields(String text) {
-    Session boundSession = session;
-    return new FixFields(
-        text, boundSession == null ? dictionary : boundSession.getDataDictionary());
+  boolean isWithinSchedule() {
+    return getSession().isSessionTime();
   }
 
-  /** Returns the outgoing message with {@code sequenceNumber}, or null if it is not stored. */
-  @Nullable FixFields findStoredMessage(int sequenceNumber) {
-    List<String> messages = readMessages(sequenceNumber, sequenceNumber);
-    return messages.isEmpty() ? null : parseFields(messages.getFirst());
+  FixFields parseFields(Message message) {
+    return new FixFields(message.toRawString(), getSession().getDataDictionary());
   }
 
-  /** Passes the stored orders from {@code firstNumber} on to {@code action}, oldest first. */
-  void forEachStoredOrder(int firstNumber, Consumer<StoredOrder> action) {
-    int endNumber;
-    try {
-      endNumber = store.getNextSenderMsgSeqNum();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-    for (int number = firstNumber; number < endNumber; number += READ_BATCH_SIZE) {
-      for (String text : readMessages(number, Math.min(number + READ_BATCH_SIZE, endNumber) - 1)) {
-        FixFields message = parseFields(text);
-        if (MsgType.ORDER_SINGLE.equals(message.findValue(MsgType.FIELD))) {
-          String day = message.getValue(SendingTime.FIELD).substring(0, 8);
-          action.accept(
-              new StoredOrder(
-                  Integer.parseInt(message.getValue(MsgSeqNum.FIELD)),
-                  LocalDate.parse(day, DateTimeFormatter.BASIC_ISO_DATE),
-                  FixMessages.parseNewOrder(message)));
-        }
-      }
-    }
+  /** Returns the MsgSeqNum of the venue's newest message, processed or not; or 0. */
+  int getLastNumber() {
+    return lastNumber;
+  }
+
+  /** Returns whether the messages up to an earlier {@link #getLastNumber} are processed. */
+  boolean hasProcessed(int sequenceNumber) {
+    // A reset lowers the last number.
+    return getExpectedNumber() > Math.min(sequenceNumber, lastNumber);
   }
 
   int getExpectedNumber() {
-    return store.getExpectedNumber();
+    return getSession().getExpectedTargetNum();
   }
 
   void setExpectedNumber(int sequenceNumber) {
     try {
-      store.setNextTargetMsgSeqNum(sequenceNumber);
+      getSession().setNextTargetMsgSeqNum(sequenceNumber);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
-  /** Returns when the store was created or last reset. */
-  long getSequenceStartMs() {
+  /** During {@code callback}, the session may be waiting for the grid instead of the venue. */
+  void runCallback(Runnable callback) {
+    callbackCount.incrementAndGet();
     try {
-      return store.getCreationTime().toInstant().toEpochMilli();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      callback.run();
+    } finally {
+      callbackCount.decrementAndGet();
     }
   }
 
-  private List<String> readMessages(int firstNumber, int lastNumber) {
-    List<String> messages = new ArrayList<>();
+  boolean isInCallback() {
+    return callbackCount.get() > 0;
+  }
+
+  private synchronized void recordArrival(String text) {
+    int number;
     try {
-      store.get(firstNumber, lastNumber, messages);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      number = Integer.parseInt(MessageUtils.getStringField(text, MsgSeqNum.FIELD));
+    } catch (NumberFormatException _) {
+      return; // QuickFIX/J disconnects, or the next message reveals a gap.
     }
-    return messages;
+    boolean isResent = "Y".equals(MessageUtils.getStringField(text, PossDupFlag.FIELD));
+    lastNumber = isResent ? Math.max(lastNumber, number) : number;
+    // QuickFIX/J would refuse each Logon of a venue that restarts at 1 without ResetSeqNumFlag.
+    if (number == 1 && MessageUtils.isLogon(text) && !isLoggedOn() && !isInCallback()) {
+      setExpectedNumber(1);
+    }
   }
 
   private Session getSession() {

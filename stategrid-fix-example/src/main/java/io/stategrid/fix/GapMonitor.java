@@ -1,7 +1,8 @@
 package io.stategrid.fix;
 
-import java.lang.System.Logger.Level;
-import java.util.concurrent.atomic.AtomicInteger;
+import quickfix.field.BeginSeqNo;
+import quickfix.field.EndSeqNo;
+import quickfix.fix44.ResendRequest;
 
 /**
  * Ends a sequence gap that makes no progress. QuickFIX/J requests a gap once, and then queues every
@@ -9,71 +10,39 @@ import java.util.concurrent.atomic.AtomicInteger;
  * this process is not held against the venue.
  */
 final class GapMonitor {
-  private static final int RESEND_POLL_COUNT = 5;
-  private static final int HALT_POLL_COUNT = 3 * RESEND_POLL_COUNT;
-
-  private static final System.Logger LOGGER = System.getLogger(GapMonitor.class.getName());
+  private static final int RESEND_POLL_COUNT = 3;
+  private static final int SKIP_POLL_COUNT = 8;
 
   private final FixSession session;
-  private final ReceivedNumbers received;
   private final SessionBooks books;
-  private final OrderTracker orders;
-  private final AtomicInteger callbackCount = new AtomicInteger();
   private int previousExpectedNumber;
-  private int previousLogonCount;
   private int stalledPollCount;
 
-  GapMonitor(
-      FixSession session, ReceivedNumbers received, SessionBooks books, OrderTracker orders) {
+  GapMonitor(FixSession session, SessionBooks books) {
     this.session = session;
-    this.received = received;
     this.books = books;
-    this.orders = orders;
   }
 
-  /** Until {@link #endCallback}, the session may be waiting for the grid instead of the venue. */
-  void beginCallback() {
-    callbackCount.incrementAndGet();
-  }
-
-  void endCallback() {
-    callbackCount.decrementAndGet();
-  }
-
-  boolean isInCallback() {
-    return callbackCount.get() > 0;
-  }
-
+  /** Runs once a second. */
   void pollGap() {
     int expectedNumber = session.getExpectedNumber();
-    int logonCount = received.getLogonCount();
-    boolean wasConnected = session.isLoggedOn() || logonCount != previousLogonCount;
-    previousLogonCount = logonCount;
-    if (expectedNumber != previousExpectedNumber || received.getLastNumber() < expectedNumber) {
+    int lastNumber = session.getLastNumber();
+    if (expectedNumber != previousExpectedNumber || lastNumber < expectedNumber) {
       previousExpectedNumber = expectedNumber;
       stalledPollCount = 0;
       return;
     }
-    if (!wasConnected || isInCallback() || ++stalledPollCount % RESEND_POLL_COUNT != 0) {
+    if (!session.isLoggedOn() || session.isInCallback()) {
       return;
     }
-    int resentNumber = received.takeFirstResentNumber();
-    if (stalledPollCount % HALT_POLL_COUNT != 0) {
-      LOGGER.log(Level.WARNING, "requesting MsgSeqNum=" + expectedNumber + " again");
-      session.requestResend();
-      return;
+    String cause = "the venue delivers no readable message with MsgSeqNum=" + expectedNumber;
+    if (++stalledPollCount == RESEND_POLL_COUNT) {
+      session.sendMessage(new ResendRequest(new BeginSeqNo(expectedNumber), new EndSeqNo(0)));
+    } else if (stalledPollCount >= SKIP_POLL_COUNT) {
+      // The statement after the next logon replaces the skipped messages.
+      books.suspendAllBooks(cause);
+      session.setExpectedNumber(lastNumber + 1);
+      session.closeConnection(cause);
     }
-    books.haltAllBooks("the venue delivers no readable message with MsgSeqNum=" + expectedNumber);
-    if (session.getExpectedNumber() != expectedNumber) {
-      return;
-    }
-    if (resentNumber <= expectedNumber) {
-      session.closeConnection("the gap at MsgSeqNum=" + expectedNumber + " makes no progress");
-      return;
-    }
-    // The venue has resent later messages, so waiting only keeps their fills from being booked.
-    session.setExpectedNumber(resentNumber);
-    session.requestResend();
-    orders.requestAllStatuses(Integer.MAX_VALUE);
   }
 }

@@ -3,18 +3,14 @@ package io.stategrid.fix;
 import io.stategrid.Grid;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
-import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import quickfix.ConfigError;
 import quickfix.FileLogFactory;
-import quickfix.Session;
+import quickfix.FileStoreFactory;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.SocketInitiator;
@@ -22,76 +18,80 @@ import quickfix.fix44.MessageFactory;
 
 /** One FIX 4.4 session whose orders are reserved, and whose fills are booked, in the grid. */
 public final class OrderGateway implements AutoCloseable {
-  /** These override the session's settings, because the other value loses or blocks reports. */
-  private static final Map<String, Boolean> REQUIRED_SETTINGS =
-      Map.of(
-          // A report that the grid has not acknowledged must not count as received.
-          Session.SETTING_REJECT_MESSAGE_ON_UNHANDLED_EXCEPTION, false,
-          // A fill has happened, however long it was queued and whatever other tags it has.
-          Session.SETTING_CHECK_LATENCY, false,
-          Session.SETTING_VALIDATE_INCOMING_MESSAGE, false,
-          Session.SETTING_VALIDATE_FIELDS_OUT_OF_ORDER, false,
-          Session.SETTING_REQUIRES_ORIG_SENDING_TIME, false,
-          // A message that cannot be parsed halts the books, instead of blocking later ones.
-          Session.SETTING_REJECT_GARBLED_MESSAGE, true,
-          Session.SETTING_VALIDATE_SEQUENCE_NUMBERS, true,
-          Session.SETTING_USE_DATA_DICTIONARY, true,
-          Session.SETTING_PERSIST_MESSAGES, true);
-
   private static final System.Logger LOGGER = System.getLogger(OrderGateway.class.getName());
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration STATEMENT_POLL_INTERVAL = Duration.ofMillis(10);
 
-  /** How long an order waits for the reports that arrived before it. */
-  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
-
-  private final RiskClient risk;
   private final SessionID sessionId;
-  private final SessionHandler handler;
-  private final ScheduledExecutorService pollExecutor =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("fix-poll").daemon().factory());
+  private final RiskClient risk;
+  private final SessionBooks books;
+  private final OrderSender sender;
   private final SocketInitiator initiator;
+
+  /** Has a thread for each task, because each may wait for the grid. */
+  private final ScheduledExecutorService pollExecutor =
+      Executors.newScheduledThreadPool(
+          3, Thread.ofPlatform().name("fix-poll-", 0).daemon().factory());
+
   private boolean isClosed;
 
   /**
-   * Connects in the background. After each logon it asks the venue about the orders that are still
-   * reserved, which releases those that an earlier process reserved but never sent. It closes
-   * itself once {@code grid} has terminated, because it can then book nothing.
+   * Suspends the session's books, and connects in the background. Each book resumes once it matches
+   * the venue's statement. The gateway closes itself once {@code grid} has terminated, because it
+   * can then book nothing.
    *
    * @param grid a member that has registered {@code model}
-   * @param settings exactly one initiator session, with FileStorePath and FileLogPath
+   * @param settings exactly one initiator session, with Books, FileStorePath and FileLogPath
    */
   public OrderGateway(Grid grid, RiskModel model, SessionSettings settings) throws ConfigError {
-    sessionId = getOnlySessionId(settings);
-    applyRequiredSettings(settings, sessionId);
+    GatewaySettings gatewaySettings = GatewaySettings.parseSettings(settings);
+    gatewaySettings.applyRequiredSettings(settings);
+    sessionId = gatewaySettings.sessionId();
     risk = new RiskClient(grid, model, sessionId.toString());
-    try {
-      handler = new SessionHandler(grid, risk, settings, sessionId);
-    } catch (IOException exception) {
-      throw new ConfigError(exception);
-    }
+    FixSession session = new FixSession();
+    OrderIndex orders = new OrderIndex(sessionId.toString());
+    books = new SessionBooks(risk, session, gatewaySettings.books());
+    DropCopyChecker copies = new DropCopyChecker(risk);
+    ReportHandler reports = new ReportHandler(risk, books, orders, copies);
+    StatementApplier applier = new StatementApplier(risk, books, orders);
+    StatementRequester statements =
+        new StatementRequester(risk, session, books, applier, gatewaySettings.statementTimeout());
+    SessionHandler handler = new SessionHandler(session, books, reports, statements);
+    sender = new OrderSender(risk, session, books, orders, reports);
     initiator =
         new SocketInitiator(
             handler,
-            _ -> handler.getStore(),
+            new FileStoreFactory(settings),
             settings,
             new FileLogFactory(settings),
             new MessageFactory());
     initiator.setIoFilterChainBuilder(chain -> {
       SerialWriteFilter.addToChain(chain);
-      chain.addLast("received-numbers", handler.getReceivedNumbers());
+      chain.addLast("arrivals", session);
     });
+    risk.retryAction(books::writeSuspensions);
+    risk.retryAction(() -> applier.loadOrders(books.getBooks()));
     initiator.start();
-    var _ = pollExecutor.scheduleWithFixedDelay(this::pollSession, 1, 1, TimeUnit.SECONDS);
+    GapMonitor gapMonitor = new GapMonitor(session, books);
+    scheduleTask(statements::pollStatement, STATEMENT_POLL_INTERVAL);
+    scheduleTask(handler::pollLeases, POLL_INTERVAL);
+    scheduleTask(
+        () -> {
+          gapMonitor.pollGap();
+          sender.clearEndedWaits();
+          copies.checkCopies();
+        },
+        POLL_INTERVAL);
+    var _ = grid.getTermination().thenRunAsync(this::close, Thread.ofPlatform().daemon()::start);
   }
 
   /**
-   * Reserves {@code order}, and sends it only if the result is {@code APPLIED}. While the session
-   * is logged out, the order is stored and stays reserved. The venue receives it after the logon,
-   * unless its book then refuses orders or is past its limit, or the sequence numbers were reset,
-   * which releases it.
+   * Reserves {@code order}, and sends it only if the result is {@code APPLIED}. It is sent once: if
+   * the venue does not receive it, the next statement releases it.
    *
-   * <p>The order first waits until the reports that have arrived are booked, and those in doubt are
-   * confirmed by the venue. After 5 s, the result is {@code UNRECONCILED}.
+   * <p>The order first waits until the session is logged on, the reports that have arrived are
+   * booked, and its book is reconciled. After 5 s, the result is {@code UNRECONCILED}. A book that
+   * is not in the setting Books gives {@code UNKNOWN_BOOK}.
    *
    * @throws java.io.UncheckedIOException if the message store cannot be written. The order was not
    *     sent, and is released.
@@ -99,47 +99,38 @@ public final class OrderGateway implements AutoCloseable {
    *     and is released once the grid answers.
    */
   public RiskStatus submitOrder(Order order) {
-    return handler.getOrders().submitOrder(order, REPORT_TIMEOUT);
+    return sender.submitOrder(order);
   }
 
-  /** Logs out. Open orders stay at the venue and stay reserved. */
+  /**
+   * Logs out, and suspends the session's books. Open orders stay at the venue and stay reserved.
+   */
   @Override
   public synchronized void close() {
     if (isClosed) {
       return;
     }
     isClosed = true;
+    sender.close();
     risk.stopRetries();
     pollExecutor.shutdown();
     initiator.stop();
-    handler.onLogout(sessionId);
-    handler.getOrders().close();
+    pollExecutor.close();
+    books.suspendAllBooks("the gateway is closed");
   }
 
-  static void applyRequiredSettings(SessionSettings settings, SessionID sessionId) {
-    REQUIRED_SETTINGS.forEach((name, value) -> settings.setBool(sessionId, name, value));
-  }
-
-  private void pollSession() {
-    try {
-      if (risk.isGridTerminated()) {
-        LOGGER.log(
-            Level.ERROR, "logging out of session=" + sessionId + ": the grid has terminated");
-        close();
-      } else {
-        handler.pollSession();
-      }
-    } catch (RuntimeException exception) {
-      LOGGER.log(Level.WARNING, "cannot poll session=" + sessionId, exception);
-    }
-  }
-
-  private static SessionID getOnlySessionId(SessionSettings settings) throws ConfigError {
-    List<SessionID> sessionIds = new ArrayList<>();
-    settings.sectionIterator().forEachRemaining(sessionIds::add);
-    if (sessionIds.size() != 1) {
-      throw new ConfigError("sessionCount=" + sessionIds.size() + " must be 1");
-    }
-    return sessionIds.getFirst();
+  private void scheduleTask(Runnable task, Duration interval) {
+    Runnable loggingTask =
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException exception) {
+            LOGGER.log(Level.WARNING, "cannot poll session=" + sessionId, exception);
+          }
+        };
+    long intervalMs = interval.toMillis();
+    var _ =
+        pollExecutor.scheduleWithFixedDelay(
+            loggingTask, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
   }
 }

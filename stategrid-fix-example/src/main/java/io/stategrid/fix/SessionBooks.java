@@ -1,165 +1,208 @@
 package io.stategrid.fix;
 
-import static io.stategrid.risk.VenueSession.ROUTING_KEY;
-
-import io.stategrid.Grid;
 import io.stategrid.GridException;
-import io.stategrid.Outcome;
-import io.stategrid.Table;
-import io.stategrid.UpdateResult;
-import io.stategrid.risk.RiskStatus;
-import io.stategrid.risk.VenueSession;
-import io.stategrid.risk.VenueSession.Connection;
+import io.stategrid.risk.SourceState;
 import java.lang.System.Logger.Level;
-import java.util.Collection;
-import java.util.List;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The books that a session has traded, and its {@link VenueSession} row. Both are in the grid, so
- * they outlive the process and its message store.
+ * The session's books, and which of them need a statement. The grid decides whether a book grants
+ * orders. This copy also stops the gateway's own orders before the grid has a suspension.
+ *
+ * <p>A book's generation counts its suspensions, so a decision that was based on one generation is
+ * void in the next. No lock is held during a grid call, because QuickFIX/J calls in with its own.
  */
 final class SessionBooks {
   private static final System.Logger LOGGER = System.getLogger(SessionBooks.class.getName());
+  private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(60);
 
-  private final Grid grid;
-  private final RiskClient risk;
-  private final Set<Long> books = ConcurrentHashMap.newKeySet();
-  private final AtomicInteger haltCount = new AtomicInteger();
-  private volatile VenueSession state;
+  /** Keeps the statement cursor well within the retention of execution ids. */
+  private static final Duration MAX_STATEMENT_AGE = Duration.ofHours(25);
 
-  /** Reads the session's rows. {@code initialState} applies if it has none. */
-  SessionBooks(Grid grid, RiskClient risk, VenueSession initialState) {
-    this.grid = grid;
-    this.risk = risk;
-    VenueSession storedState =
-        RiskClient.findValue(grid.get(VenueSession.TABLE, ROUTING_KEY, risk.getSessionName()));
-    state = storedState == null ? initialState : storedState;
-    for (int index = 0; index < state.bookCount(); index++) {
-      books.add(
-          grid.get(VenueSession.Book.TABLE, ROUTING_KEY, formatBookKey(index))
-              .getValueOrThrow()
-              .book());
+  private static final class BookState {
+    long generation = 1;
+    long writtenGeneration;
+    long resumedGeneration;
+
+    /** The newest MsgSeqNum at the last suspension. */
+    int lastNumber;
+
+    long retryDelayNs;
+    long failureTimeNs;
+    long cutoffMs;
+    @Nullable Long statementTimeNs;
+
+    boolean isSuspended() {
+      return resumedGeneration != generation;
     }
   }
 
-  VenueSession getState() {
-    return state;
+  private final RiskClient risk;
+  private final FixSession session;
+  private final Set<Long> books;
+  private final Map<Long, BookState> states = new HashMap<>();
+  private long sessionGeneration;
+
+  /** Each book starts suspended. */
+  SessionBooks(RiskClient risk, FixSession session, Set<Long> books) {
+    this.risk = risk;
+    this.session = session;
+    this.books = books;
+    books.forEach(book -> states.put(book, new BookState()));
   }
 
   Set<Long> getBooks() {
-    return Set.copyOf(books);
+    return books;
   }
 
-  /** Returns whether a halt is waiting for the grid. No order may be sent meanwhile. */
-  boolean isHalting() {
-    return haltCount.get() > 0;
+  synchronized long getGeneration(long book) {
+    return getState(book).generation;
   }
 
-  /** Makes one attempt to add a book. It joins a {@link #haltAllBooks} that is still in force. */
-  void addBook(long book) {
-    if (books.contains(book)) {
+  /** Returns whether the book is resumed, and still in {@code generation}. */
+  synchronized boolean isResumed(long book, long generation) {
+    return getGeneration(book) == generation && !getState(book).isSuspended();
+  }
+
+  /** Counts the calls of {@link #suspendAllBooks}. */
+  synchronized long getSessionGeneration() {
+    return sessionGeneration;
+  }
+
+  /** Follows an event of the session that may have lost any message, in either direction. */
+  void suspendAllBooks(String cause) {
+    suspendBooks(books, cause, true);
+  }
+
+  void suspendBooks(Set<Long> suspendedBooks, String cause) {
+    suspendBooks(suspendedBooks, cause, false);
+  }
+
+  /** Makes one attempt to tell the grid. The next {@link #writeSuspensions} repeats it. */
+  private void suspendBooks(Set<Long> suspendedBooks, String cause, boolean isSessionEvent) {
+    boolean wasAnyResumed = false;
+    synchronized (this) {
+      sessionGeneration += isSessionEvent ? 1 : 0;
+      for (long book : suspendedBooks) {
+        BookState state = getState(book);
+        wasAnyResumed |= !state.isSuspended();
+        state.generation++;
+        state.lastNumber = session.getLastNumber();
+      }
+    }
+    LOGGER.log(
+        wasAnyResumed ? Level.WARNING : Level.INFO,
+        "suspending books=" + (suspendedBooks.size() > 10 ? "all" : suspendedBooks) + ": " + cause);
+    try {
+      writeSuspensions();
+    } catch (GridException | IllegalStateException exception) {
+      LOGGER.log(Level.WARNING, "cannot write the suspension: " + exception.getMessage());
+    }
+  }
+
+  /** Writes the suspensions that the grid has not acknowledged. */
+  void writeSuspensions() {
+    Map<Long, Long> generations = findBooks(state -> state.writtenGeneration < state.generation);
+    if (generations.isEmpty()) {
       return;
     }
+    risk.getReconciler().suspendBooks(generations.keySet());
     synchronized (this) {
-      if (books.contains(book)) {
-        return;
-      }
-      boolean isHalted = isHaltInForce();
-      if (isHalted) {
-        LOGGER.log(Level.ERROR, "halting book=" + book + ": the session's books are halted");
-        risk.haltBooks(List.of(book));
-      }
-      putRow(
-          VenueSession.Book.TABLE, formatBookKey(state.bookCount()), new VenueSession.Book(book));
-      saveState(
-          new VenueSession(
-              state.connection(), state.sequenceStartMs(), isHalted, state.bookCount() + 1));
-      books.add(book);
+      generations.forEach((book, generation) -> {
+        BookState state = getState(book);
+        state.writtenGeneration = Math.max(state.writtenGeneration, generation);
+      });
     }
   }
 
-  /** Returns once the book is added, or false if the grid has no such book. */
-  boolean addExistingBook(long book) {
-    if (!books.contains(book)) {
-      if (risk.retryCall(() -> risk.checkBook(book)) == RiskStatus.UNKNOWN_BOOK) {
-        return false;
-      }
-      risk.retryAction(() -> addBook(book));
+  /** Also notices the books that the grid has suspended, or that an operator has resumed. */
+  void renewLeases() {
+    long nowNs = System.nanoTime();
+    Set<Long> agedBooks =
+        findBooks(state ->
+                !state.isSuspended()
+                    && state.statementTimeNs != null
+                    && nowNs - state.statementTimeNs > MAX_STATEMENT_AGE.toNanos())
+            .keySet();
+    if (!agedBooks.isEmpty() && session.isLoggedOn()) {
+      suspendBooks(agedBooks, "the last statement is older than " + MAX_STATEMENT_AGE);
     }
-    return true;
+    Map<Long, Long> resumedBooks = findBooks(state -> !state.isSuspended());
+    risk.getReconciler()
+        .renewLeases(books)
+        .forEach((book, source) -> adoptState(book, source, resumedBooks.containsKey(book)));
   }
 
-  /** Makes one attempt to end a {@link #haltAllBooks}, if one of its books has been resumed. */
-  void clearResolvedHalt() {
-    if (!state.halted()) {
-      return;
-    }
-    synchronized (this) {
-      if (state.halted() && !isHaltInForce()) {
-        saveState(
-            new VenueSession(
-                state.connection(), state.sequenceStartMs(), false, state.bookCount()));
-      }
-    }
+  /** Follows a refusal by the grid of a book that is resumed here. */
+  void refreshState(long book) {
+    adoptState(book, risk.getReconciler().getState(book), true);
   }
 
-  /** Returns once the row is saved. */
-  void setConnection(Connection connection, long sequenceStartMs) {
-    risk.retryAction(() -> {
-      synchronized (this) {
-        saveState(new VenueSession(connection, sequenceStartMs, state.halted(), state.bookCount()));
+  /** Returns the generation of each book whose statement can be requested now. */
+  Map<Long, Long> findDueBooks() {
+    long nowNs = System.nanoTime();
+    return findBooks(state ->
+        state.isSuspended()
+            && state.writtenGeneration == state.generation
+            && (state.retryDelayNs == 0 || nowNs - state.failureTimeNs >= state.retryDelayNs)
+            && session.hasProcessed(state.lastNumber));
+  }
+
+  /**
+   * Has no effect on orders if the book was suspended after {@code generation}.
+   *
+   * @param isVenueStatement false if an operator has resumed the book
+   */
+  synchronized void resumeBook(long book, long generation, boolean isVenueStatement) {
+    BookState state = getState(book);
+    state.resumedGeneration = generation;
+    state.retryDelayNs = 0;
+    state.statementTimeNs = isVenueStatement ? Long.valueOf(System.nanoTime()) : null;
+  }
+
+  /** Doubles the delay before the book's next statement. */
+  synchronized void delayStatement(long book) {
+    BookState state = getState(book);
+    state.failureTimeNs = System.nanoTime();
+    state.retryDelayNs =
+        Math.clamp(2 * state.retryDelayNs, MIN_RETRY_DELAY.toNanos(), MAX_RETRY_DELAY.toNanos());
+  }
+
+  synchronized void clearDelays() {
+    states.values().forEach(state -> state.retryDelayNs = 0);
+  }
+
+  /** {@code source} may be outdated, so it only makes the book due for another look. */
+  private synchronized void adoptState(long book, SourceState source, boolean wasResumed) {
+    BookState state = getState(book);
+    if (source.needsStatement() && wasResumed && !state.isSuspended()) {
+      LOGGER.log(Level.WARNING, "the grid has suspended book=" + book + ": " + source.detail());
+      state.writtenGeneration = ++state.generation;
+    }
+    if (!source.needsStatement() || source.cutoffMs() != state.cutoffMs) {
+      state.retryDelayNs = 0;
+    }
+    state.cutoffMs = source.cutoffMs();
+  }
+
+  private synchronized Map<Long, Long> findBooks(Predicate<BookState> filter) {
+    Map<Long, Long> generations = new HashMap<>();
+    states.forEach((book, state) -> {
+      if (filter.test(state)) {
+        generations.put(book, state.generation);
       }
     });
+    return generations;
   }
 
-  /** Returns once the books are halted. */
-  void haltBooks(Collection<Long> haltedBooks, String cause) {
-    LOGGER.log(Level.ERROR, "halting books=" + haltedBooks + ": " + cause);
-    runHalt(() -> risk.haltBooks(haltedBooks));
-  }
-
-  /** Also halts each book that is added before one of these has been resumed. */
-  void haltAllBooks(String cause) {
-    LOGGER.log(Level.ERROR, "halting all the session's books=" + books + ": " + cause);
-    runHalt(() -> {
-      synchronized (this) {
-        risk.haltBooks(books);
-        saveState(
-            new VenueSession(state.connection(), state.sequenceStartMs(), true, state.bookCount()));
-      }
-    });
-  }
-
-  /** If it throws, the gateway or the grid has stopped, and orders stay refused. */
-  private void runHalt(Runnable halt) {
-    haltCount.incrementAndGet();
-    risk.retryAction(halt);
-    haltCount.decrementAndGet();
-  }
-
-  private boolean isHaltInForce() {
-    return state.halted()
-        && books.stream().allMatch(book -> risk.checkBook(book) == RiskStatus.HALTED);
-  }
-
-  private void saveState(VenueSession newState) {
-    putRow(VenueSession.TABLE, risk.getSessionName(), newState);
-    state = newState;
-  }
-
-  private <T> void putRow(Table<T> table, String key, T value) {
-    UpdateResult<Void> result = grid.put(table, ROUTING_KEY, key, value);
-    if (result.outcome() != Outcome.APPLIED) {
-      throw new GridException(
-          "the put of key=%s has outcome=%s, error=%s"
-              .formatted(key, result.outcome(), result.error()));
-    }
-  }
-
-  private String formatBookKey(int index) {
-    return risk.getSessionName() + "/" + index;
+  private BookState getState(long book) {
+    return Objects.requireNonNull(states.get(book));
   }
 }

@@ -1,16 +1,14 @@
 package io.stategrid.fix;
 
-import static java.time.ZoneOffset.UTC;
-
+import io.stategrid.fix.VenueModel.ModelOrder;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.RiskModel;
-import java.time.LocalDateTime;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import quickfix.field.SendingTime;
 
 @Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class GatewayBurstTest extends GatewayFixture {
+class GatewayBurstTest extends VenueModelFixture {
   /** Above QuickFIX/J's queue of 10,000 with {@code -Dgateway.burstSize=20000}. */
   private static final int FILL_COUNT = Integer.getInteger("gateway.burstSize", 500);
 
@@ -18,16 +16,14 @@ class GatewayBurstTest extends GatewayFixture {
   @Test
   void booksEachFillOfOldBurstOnceWhenPrimaryCrashes() throws Exception {
     grid.update(RiskModel.SET_LIMIT, book, new AmountArguments(FILL_COUNT * PRICE));
-    VenueOrder order = sendOrder("a", FILL_COUNT);
-    venue.messageEditor =
-        message ->
-            message.getHeader().setField(new SendingTime(LocalDateTime.now(UTC).minusSeconds(200)));
+    startGateway();
+    ModelOrder order = placeOrder("a", FILL_COUNT);
+    session.sendingDelay = Duration.ofSeconds(200);
     for (int index = 0; index < FILL_COUNT; index++) {
-      venue.sendMessages(order.createFill("e" + index, 1));
+      model.fillOrder(order, 1, "");
     }
     waitUntil(() -> getQuantity(INSTRUMENT) > 10);
     cluster.crash(primaryIndex);
-    awaitProcessing();
     assertTrading(FILL_COUNT, 0);
   }
 }

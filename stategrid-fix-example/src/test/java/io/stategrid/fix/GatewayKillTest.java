@@ -6,11 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridConfig;
+import io.stategrid.risk.RiskStatus;
 import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,18 +18,14 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import quickfix.Message;
-import quickfix.field.ExecID;
-import quickfix.field.ExecType;
-import quickfix.field.MsgSeqNum;
 
 /** Ends a gateway's JVM with SIGKILL, and starts it again on the same files. */
 @Execution(ExecutionMode.SAME_THREAD)
-class GatewayKillTest extends TradingFixture {
+class GatewayKillTest extends VenueModelFixture {
   private static final int SIGKILL_EXIT_CODE = 128 + 9;
 
   private Path gridFile;
-  private Process gateway;
+  private Process process;
 
   @BeforeEach
   void writeGridProperties() throws IOException {
@@ -51,118 +47,97 @@ class GatewayKillTest extends TradingFixture {
 
   @AfterEach
   void destroyGateway() throws InterruptedException {
-    gateway.destroyForcibly().waitFor();
+    process.destroyForcibly().waitFor();
   }
 
   @ParameterizedTest
-  @CsvSource({"risk.report STARTED, 0, APPLIED", "risk.report APPLIED, 30, DUPLICATE"})
-  void booksResentFillOnce(String killEvent, long quantityAtKill, String resendStatus)
-      throws Exception {
-    startGateway(killEvent);
+  @CsvSource({"STARTED, 0", "APPLIED, 30"})
+  void booksResentFillOnce(String killStage, long quantityAtKill) throws Exception {
+    String killEvent = REPORT_PROCESSOR + " " + killStage;
+    session.orderHandler = _ -> model.fillOrder(model.createOrder("a", book, 100), 30, "");
+    startProcess(killEvent);
     writeOrder("a");
-    VenueOrder order = venue.takeOrder("a");
-    venue.sendMessages(order.createFill("1", 30));
     killGatewayAt(killEvent);
-    venue.sendMessages(order.createFill("2", 5));
+    model.fillOrder(model.findOrder("a"), 5, "");
     waitUntil(() -> getQuantity(INSTRUMENT) == quantityAtKill);
 
-    startGateway("none");
-    assertEquals("risk.report STARTED", readLineWithPrefix("risk.report"));
-    assertEquals("risk.report " + resendStatus, readLineWithPrefix("risk.report"));
-    venue.sendMessages(order.createCancellation());
-    waitUntil(() -> getReservedQuantity() == 0);
-    assertEquals(35, getQuantity(INSTRUMENT));
-    assertFalse(getLimit().halted());
-    gateway.getOutputStream().close();
-    assertEquals(0, gateway.waitFor());
+    startProcess("none");
+    assertTrading(35, 65);
+    process.getOutputStream().close();
+    assertEquals(0, process.waitFor());
   }
 
   @Test
   void releasesReservationOfOrderThatWasNeverSent() throws Exception {
-    startGateway("risk.reserve_order APPLIED");
+    startProcess("risk.reserve_order APPLIED");
     writeOrder("a");
     killGatewayAt("risk.reserve_order APPLIED");
     waitUntil(() -> getReservedQuantity() == 100);
 
-    startGateway("none");
-    VenueOrder order = new VenueOrder(venue.takeStatusRequest("a"));
-    venue.sendMessages(order.createRejection(ExecType.ORDER_STATUS));
-    waitUntil(() -> getReservedQuantity() == 0);
-    assertFalse(getLimit().halted());
+    startProcess("none");
+    assertTrading(0, 0);
+    assertEquals(0, countMessages("D"));
   }
 
   @Test
-  void endsLogonAttemptAtSigterm() throws Exception {
-    try (SocketVenue silentVenue = new SocketVenue("VENUE" + book)) {
-      silentVenue.isAnsweringLogon = false;
-      Files.writeString(
-          sessionFile,
-          "LogonTimeout=600\nSocketConnectPort=" + silentVenue.getPort() + "\n",
-          StandardOpenOption.APPEND);
-      startGateway("none");
-      waitUntil(() -> silentVenue.logonRequestCount > 0);
-      Path marker = directory.resolve("fix/store/FIX.4.4-GATEWAY-VENUE" + book + ".logon");
-      assertTrue(Files.exists(marker));
-      // Process.destroy would also end the input.
-      gateway.toHandle().destroy();
-      gateway.waitFor();
-      assertFalse(Files.exists(marker));
-    }
+  void killDuringUnansweredLogonHaltsNothing() throws Exception {
+    startProcess("none");
+    model.fillOrder(model.acceptOrder("m", book, 100), 100, "");
+    session.logOut();
+    session.isAnsweringLogon = false;
+    session.isAccepting = true;
+    waitUntil(() -> session.logonRequestCount > 1);
+    assertEquals(SIGKILL_EXIT_CODE, process.destroyForcibly().waitFor());
+    session.resetSequence();
+    session.isAnsweringLogon = true;
+
+    startProcess("none");
+    assertTrading(100, 0);
   }
 
-  /** QuickFIX/J rejects the first message by itself, and the gateway cannot book the second. */
-  @ParameterizedTest
-  @CsvSource({"453, many", "32, 0.5"})
-  void haltsAfterKillThatPrecededHalt(int tag, String value) throws Exception {
-    startGateway("risk.set_halted STARTED");
-    writeOrder("a");
-    VenueOrder order = venue.takeOrder("a");
-    Message fill = order.createFill("1", 30);
-    venue.messageEditor =
-        message -> {
-          if (message.getOptionalString(ExecID.FIELD).orElse("").equals("1")) {
-            message.setString(tag, value);
-          }
-        };
-    venue.sendMessages(fill);
+  @Test
+  void suspendsBooksAtSigterm() throws Exception {
+    startProcess("none");
+    // Process.destroy would also end the input.
+    process.toHandle().destroy();
+    process.waitFor();
+    assertEquals(RiskStatus.UNRECONCILED, reserveInOtherProcess());
+  }
+
+  @Test
+  void haltsAfterKillThatPrecededHalt() throws Exception {
+    startProcess("risk.set_halted STARTED");
+    model.fillOrder(model.acceptOrder("m", book, 100), 0, "32=0.5");
     killGatewayAt("risk.set_halted STARTED");
     assertFalse(getLimit().halted());
-    // The venue cannot parse the garbled message either, so it stores a copy that it garbles again.
-    venue
-        .getSession()
-        .getStore()
-        .set(fill.getHeader().getInt(MsgSeqNum.FIELD), createCopy(fill, tag));
-    venue.sendMessages(order.createFill("2", 5));
+    assertEquals(RiskStatus.UNRECONCILED, reserveInOtherProcess());
+    model.fillOrder(model.findOrder("m"), 5, "");
 
-    startGateway("none");
-    waitUntil(() -> getQuantity(INSTRUMENT) == 5);
+    startProcess("none");
+    assertEquals(5, getQuantity(INSTRUMENT));
     assertTrue(getLimit().halted());
   }
 
-  private static String createCopy(Message message, int omittedTag) {
-    Message copy = (Message) message.clone();
-    copy.removeField(omittedTag);
-    return copy.toString();
-  }
-
-  private void startGateway(String blockingEvent) throws IOException {
-    gateway =
-        TestProcesses.createJvm(SuspendingGateway.class, gridFile, sessionFile, blockingEvent)
+  private void startProcess(String blockingEvent) throws Exception {
+    process =
+        TestProcesses.createJvm(
+                SuspendingGateway.class, gridFile, writeSettings(session), blockingEvent)
             .start();
+    awaitReconciliation();
   }
 
   private void killGatewayAt(String event) throws Exception {
     readLineWithPrefix(event);
-    assertEquals(SIGKILL_EXIT_CODE, gateway.destroyForcibly().waitFor());
+    assertEquals(SIGKILL_EXIT_CODE, process.destroyForcibly().waitFor());
   }
 
   private void writeOrder(String id) throws IOException {
-    gateway.outputWriter().append(id + " " + book + " 7 100 1.00\n").flush();
+    process.outputWriter().append(id + " " + book + " 7 100 1.00\n").flush();
   }
 
   private String readLineWithPrefix(String prefix) throws IOException {
     while (true) {
-      String line = gateway.inputReader().readLine();
+      String line = process.inputReader().readLine();
       assertNotNull(line, "the gateway exited before a line with prefix=" + prefix);
       if (line.startsWith(prefix)) {
         return line;

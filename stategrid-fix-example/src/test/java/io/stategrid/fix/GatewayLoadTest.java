@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.stategrid.Grid;
 import io.stategrid.GridAdmin;
 import io.stategrid.PartitionInfo;
-import io.stategrid.fix.RandomMatcher.PositionKey;
+import io.stategrid.fix.VenueModel.ModelOrder;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
@@ -18,6 +18,7 @@ import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,9 +27,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -48,6 +50,10 @@ class GatewayLoadTest {
   private static final int GATEWAY_INDEX = MEMBER_COUNT;
   private static final int AUDITOR_INDEX = MEMBER_COUNT + 1;
 
+  private static final int ORDER_QUANTITY = 1000;
+
+  private record PositionKey(long book, long instrument) {}
+
   /** A member that runs until its input ends. */
   static final class Member {
     private Member() {}
@@ -62,19 +68,18 @@ class GatewayLoadTest {
   @TempDir Path directory;
   private final List<InetSocketAddress> addresses = TestProcesses.findFreeAddresses(5);
   private final Map<Integer, Process> processes = new HashMap<>();
-  private final ExecutorService executor = Executors.newSingleThreadExecutor();
   private final Random random = new Random(2);
-  private RandomMatcher matcher;
-  private Future<Void> matching;
+  private final Random venueRandom = new Random(1);
+  private VenueModel model;
+
   private Path sessionFile;
   private long lastOrderId;
 
-  /** The last order that was written to a gateway that is now dead. */
-  private long lastAbandonedOrderId;
+  /** The last order that the gateway has answered, or that a killed one was given. */
+  private final AtomicLong lastAnsweredOrderId = new AtomicLong();
 
   @AfterEach
   void destroyProcesses() throws InterruptedException {
-    executor.shutdownNow();
     for (Process process : processes.values()) {
       process.destroyForcibly().waitFor();
     }
@@ -86,7 +91,7 @@ class GatewayLoadTest {
       startMember(index);
     }
     GridAdmin.createCluster(GatewayMain.readConfig(writeGridProperties(AUDITOR_INDEX)));
-    try (TestVenue venue = new TestVenue("VENUE");
+    try (SocketVenue venue = new SocketVenue("VENUE");
         Grid auditor = GatewayMain.joinGrid(writeGridProperties(AUDITOR_INDEX))) {
       for (long book = 0; book < BOOK_COUNT; book++) {
         auditor
@@ -97,9 +102,12 @@ class GatewayLoadTest {
               RiskModel.MARK, book, new MarkArguments(instrument, TradingFixture.PRICE, 0));
         }
       }
-      sessionFile = venue.writeSessionFile(directory);
-      matcher = new RandomMatcher(venue);
-      matching = executor.submit(matcher::answerRequests);
+      sessionFile =
+          Files.writeString(
+              directory.resolve("session.cfg"),
+              venue.formatSettings(directory) + "Books=0-" + (BOOK_COUNT - 1) + "\n");
+      model = new VenueModel(venue);
+      venue.orderHandler = this::matchOrder;
       startGateway();
       for (int round = 0; round < ROUND_COUNT; round++) {
         int memberIndex = round % MEMBER_COUNT;
@@ -112,19 +120,21 @@ class GatewayLoadTest {
         sendOrders();
         waitUntil(() -> hasAllReplicas(auditor));
       }
-      waitUntil(() -> matcher.getLastOrderId() == lastOrderId);
-      waitUntil(() -> countOpenOrders(auditor) == 0);
+      waitUntil(() -> lastAnsweredOrderId.get() == lastOrderId);
+      venue.awaitProcessing();
+      waitUntil(() -> countOpenOrders(auditor) == 0 && areBooksReconciled(auditor));
+      List<ModelOrder> orders = model.getOrders();
+      assertEquals(orders.size(), orders.stream().map(order -> order.clientId).distinct().count());
       assertBooksEqualVenue(auditor);
     }
   }
 
   /** Returns with orders and reports in flight. */
   private void sendOrders() throws Exception {
-    for (int count = 0; count < ORDERS_PER_STEP; count++) {
-      waitUntil(() ->
-          lastOrderId - Math.max(lastAbandonedOrderId, matcher.getLastOrderId())
-              < MAX_PENDING_ORDER_COUNT);
-      int quantity = RandomMatcher.ORDER_QUANTITY * (random.nextBoolean() ? 1 : -1);
+    int expectedCount = model.getOrders().size() + ORDERS_PER_STEP;
+    while (model.getOrders().size() < expectedCount) {
+      waitUntil(() -> lastOrderId - lastAnsweredOrderId.get() < MAX_PENDING_ORDER_COUNT);
+      int quantity = ORDER_QUANTITY * (random.nextBoolean() ? 1 : -1);
       String line =
           "%d %d %d %d 1.00\n"
               .formatted(++lastOrderId, random.nextInt(BOOK_COUNT), random.nextInt(8), quantity);
@@ -146,7 +156,16 @@ class GatewayLoadTest {
           }
           exposures[(int) book] += row.get().quantity() * TradingFixture.PRICE;
         });
-    assertEquals(matcher.getQuantities(), quantities);
+    Map<PositionKey, Long> expectedQuantities = new HashMap<>();
+    for (ModelOrder order : model.getOrders()) {
+      expectedQuantities.merge(
+          new PositionKey(order.book, order.instrument),
+          order.side * order.filledQuantity,
+          Long::sum);
+    }
+    expectedQuantities.values().removeIf(quantity -> quantity == 0);
+    quantities.values().removeIf(quantity -> quantity == 0);
+    assertEquals(expectedQuantities, quantities);
     for (int book = 0; book < BOOK_COUNT; book++) {
       BookLimit limit = auditor.get(BookLimit.TABLE, book, BookLimit.KEY).getValueOrThrow();
       assertFalse(limit.halted());
@@ -172,9 +191,6 @@ class GatewayLoadTest {
 
   private void waitUntil(Callable<Boolean> condition) throws Exception {
     while (!condition.call()) {
-      if (matching.isDone()) {
-        matching.get();
-      }
       processes.forEach((index, process) -> assertTrue(process.isAlive(), "process " + index));
       Thread.sleep(1);
     }
@@ -185,12 +201,48 @@ class GatewayLoadTest {
   }
 
   private void startGateway() throws IOException {
-    lastAbandonedOrderId = lastOrderId;
-    processes.put(
-        GATEWAY_INDEX,
+    lastAnsweredOrderId.set(lastOrderId);
+    Process gateway =
         TestProcesses.createJvm(GatewayMain.class, writeGridProperties(GATEWAY_INDEX), sessionFile)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .start());
+            .start();
+    processes.put(GATEWAY_INDEX, gateway);
+    Thread.ofPlatform().daemon().start(() -> readAnswers(gateway));
+  }
+
+  private void readAnswers(Process gateway) {
+    try {
+      gateway
+          .inputReader()
+          .lines()
+          .map(Pattern.compile("^(?:not sent: line=)?([0-9]+) ")::matcher)
+          .filter(Matcher::find)
+          .forEach(answer ->
+              lastAnsweredOrderId.accumulateAndGet(Long.parseLong(answer.group(1)), Math::max));
+    } catch (UncheckedIOException _) {
+      // The kill has closed the stream.
+    }
+  }
+
+  /** Sends random fills, busts and corrections, and then cancels the order's remainder. */
+  private void matchOrder(Map<Integer, String> request) {
+    ModelOrder order = model.acceptRequest(request);
+    for (int count = venueRandom.nextInt(4); count > 0; count--) {
+      String tradeId = order.clientId + "-" + count;
+      long quantity = venueRandom.nextLong(1, ORDER_QUANTITY / 3);
+      model.fillOrder(order, quantity, "17=" + tradeId);
+      switch (venueRandom.nextInt(10)) {
+        case 0 -> model.bustTrade(order, tradeId, quantity, "");
+        case 1 -> model.correctTrade(order, tradeId, quantity, 7, "");
+        default -> {}
+      }
+    }
+    model.endOrder(order, "4", "");
+  }
+
+  private static boolean areBooksReconciled(Grid auditor) {
+    return LongStream.range(0, BOOK_COUNT)
+        .mapToObj(book -> auditor.get(BookLimit.TABLE, book, BookLimit.KEY).getValueOrThrow())
+        .allMatch(limit -> limit.unreconciledOrderCount() == 0);
   }
 
   private void killProcess(int index) throws InterruptedException {

@@ -3,19 +3,28 @@ package io.stategrid.fix;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.stategrid.Outcome;
+import io.stategrid.UpdateResult;
 import io.stategrid.fix.VenueModel.ModelOrder;
+import io.stategrid.risk.OrderReport;
+import io.stategrid.risk.Reconciler;
+import io.stategrid.risk.ReportType;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
 import io.stategrid.risk.SuspensionArguments;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** While the gateway knows that a position may be wrong, no process can reserve in its book. */
+/** No process can reserve in a book unless it is known to match the venue. */
 class GatewaySuspensionTest extends VenueModelFixture {
   @Test
   void orderWaitsForSuspensionsOfOtherSessions() throws Exception {
@@ -35,68 +44,115 @@ class GatewaySuspensionTest extends VenueModelFixture {
     assertEquals(RiskStatus.UNRECONCILED, submitOrder("b", 100));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refusesOtherProcessDuringGap(boolean isRestarted) throws Exception {
-    startGateway();
-    placeOrder("a", 100);
-    AtomicInteger gapNumber = new AtomicInteger();
-    session.resendHandler = gapNumber::set;
-    breakConnection();
-    model.fillOrder(model.createOrder("m", book, 500), 500, "");
-    session.isAccepting = true;
-    waitUntil(() -> gapNumber.get() > 0);
-    if (isRestarted) {
-      breakConnection();
-      restartGateway();
-    }
+  @Test
+  void refusesOtherProcessBeforeLogonAndAfterClose() throws Exception {
+    session.isAccepting = false;
+    gateway = createGateway(grid, session);
     assertEquals(RiskStatus.UNRECONCILED, reserveInOtherProcess());
-    session.resendHandler = number -> session.resendMessages(number, Integer.MAX_VALUE);
-    session.resendHandler.accept(gapNumber.get());
-    restoreConnection();
-    assertTrading(500, 100);
+    session.isAccepting = true;
+    awaitReconciliation();
     assertEquals(RiskStatus.APPLIED, reserveInOtherProcess());
+    gateway.close();
+    assertEquals(RiskStatus.UNRECONCILED, reserveInOtherProcess());
+  }
+
+  @Test
+  void violationSuspendsOnlyItsBookUntilStatement() throws Exception {
+    startGateway("StatementTimeout=1");
+    ModelOrder order = placeOrder("a", 100);
+    session.requestHandler = _ -> {};
+    model.omitReports(() -> model.fillOrder(order, 60, ""));
+    model.fillOrder(order, 10, "");
+    session.awaitProcessing();
+    assertEquals(RiskStatus.UNRECONCILED, reserveInOtherProcess());
+    assertEquals(
+        RiskStatus.APPLIED, gateway.submitOrder(new Order("b", otherBook, INSTRUMENT, 1, PRICE)));
+    session.requestHandler = model::answerRequest;
+    assertTrading(70, 30);
+    assertEquals(PRICE, getLimit(otherBook).openBuyAmount());
+  }
+
+  @Test
+  void leaseOfGatewayThatCannotReachGridExpires() throws Exception {
+    AtomicBoolean isReachable = new AtomicBoolean(true);
+    UpdateInterceptor interceptor =
+        (_, update) ->
+            isReachable.get() ? update.call() : new UpdateResult<>(Outcome.UNKNOWN, null, 0, null);
+    startGateway(interceptor.createMember(grid));
+    isReachable.set(false);
+    model.omitReports(() -> model.fillOrder(model.createOrder("m", book, 100), 40, ""));
+    waitUntil(() -> reserveInOtherProcess() == RiskStatus.UNRECONCILED);
+    isReachable.set(true);
+    waitUntil(() -> getQuantity(INSTRUMENT) > 0);
+    assertTrading(40, 60);
+  }
+
+  @Test
+  void noticesSuspensionByGrid() throws Exception {
+    startGateway();
+    model.createOrder("m", book, 100);
+    setSuspended(getSessionId().toString(), true);
+    assertTrading(0, 100);
+  }
+
+  @Test
+  void reservesOrderThatPrecedesItsBooksLimit() throws Exception {
+    long newBook = allocateBook();
+    startGateway("Books=" + book + "," + newBook);
+    model.acceptOrder("m", newBook, 900);
+    session.awaitProcessing();
+    initializeBook(newBook);
+    waitUntil(() -> getLimit(newBook).unreconciledOrderCount() == 0);
+    assertEquals(
+        RiskStatus.LIMIT_EXCEEDED,
+        gateway.submitOrder(new Order("a", newBook, INSTRUMENT, 101, PRICE)));
+    assertEquals(
+        RiskStatus.APPLIED, gateway.submitOrder(new Order("b", newBook, INSTRUMENT, 100, PRICE)));
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void refusesOtherProcessUntilDoubtfulReportIsConfirmed(boolean isRestarted) throws Exception {
-    startGateway();
-    ModelOrder order = placeOrder("a", 100);
-    model.fillOrder(order, 40, "17=t");
-    session.requestHandler = _ -> {};
-    model.correctTrade(order, "t", 40, 30, "97=Y");
-    session.awaitProcessing();
-    if (isRestarted) {
-      restartGateway();
-      session.awaitProcessing();
-    }
-    assertEquals(RiskStatus.UNRECONCILED, reserveInOtherProcess());
-    model.sendReport(order, "I", "790=a");
-    assertTrading(30, 70);
+  void statementFileResumesBookOfVenueThatAnswersNoRequest(boolean isRejecting) throws Exception {
+    session.requestHandler =
+        _ -> {
+          if (isRejecting) {
+            session.sendMessage("j", "372=AF|380=3");
+          }
+        };
+    gateway = createGateway(grid, session, "StatementTimeout=600");
+    waitUntil(() -> countMessages("AF") > 0);
+    ModelOrder order = model.createOrder("m", book, 100);
+    OrderReport entry =
+        OrderReport.builder(ReportType.STATUS, INSTRUMENT, true)
+            .setOrder(getSessionId() + "/m")
+            .setTotals(0, 100)
+            .setOrderPrice(PRICE)
+            .build();
+    Reconciler operator = new Reconciler(grid, MODEL, getSessionId().toString());
+    waitUntil(() ->
+        operator
+                .applyPastStatement(book, System.currentTimeMillis(), List.of(entry), List.of())
+                .status()
+            == RiskStatus.APPLIED);
+    placeOrder("a", 5);
+    model.fillOrder(order, 30, "");
+    assertTrading(30, 75);
+  }
+
+  @Test
+  void logoutAtEndTimeSuspendsNothing() throws Exception {
+    LocalTime now = LocalTime.now(ZoneOffset.UTC).withNano(0);
+    startGateway(
+        "NonStopSession=N",
+        "StartTime=" + DateTimeFormatter.ISO_LOCAL_TIME.format(now.minusHours(1)),
+        "EndTime=" + DateTimeFormatter.ISO_LOCAL_TIME.format(now.plusSeconds(20)));
+    awaitDisconnection();
+    waitUntil(() -> !session.isLoggedOn());
+    assertEquals(RiskStatus.APPLIED, reserveInOtherProcess());
   }
 
   private void setSuspended(String sessionName, boolean isSuspended) {
     grid.update(RiskModel.SET_SUSPENDED, book, new SuspensionArguments(sessionName, isSuspended))
         .getValueOrThrow();
-  }
-
-  /** With this setting, the Logon asks for the gap, and QuickFIX/J sends no ResendRequest. */
-  @Test
-  void gapBeforeLogonSuspendsBookWithoutResendRequest() throws Exception {
-    startGateway("EnableNextExpectedMsgSeqNum=Y");
-    ModelOrder order = placeOrder("a", 100);
-    breakConnection();
-    awaitDisconnection();
-    int firstNumber = session.getNextNumber();
-    model.fillOrder(order, 100, "");
-    session.resendHandler = _ -> {};
-    session.isAccepting = true;
-    waitUntil(
-        () -> session.receivedMessages.stream().anyMatch(message -> message.get(35).equals("H")));
-    assertEquals(RiskStatus.UNRECONCILED, reserveInOtherProcess());
-    session.resendHandler = number -> session.resendMessages(number, Integer.MAX_VALUE);
-    session.resendMessages(firstNumber, Integer.MAX_VALUE);
-    assertTrading(100, 0);
   }
 }

@@ -15,21 +15,21 @@ import quickfix.Session;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
 
-class SerialWriteFilterTest extends TradingFixture {
+class SerialWriteFilterTest extends VenueModelFixture {
   private static final int WRITE_COUNT = 100_000;
 
   @Test
   void losesNoMessageWhenTwoThreadsWrite() throws Exception {
-    SessionID sessionId = venue.getGatewaySessionId();
-    SessionSettings settings = new SessionSettings(sessionFile.toString());
+    SessionID sessionId = getSessionId();
+    SessionSettings settings = new SessionSettings(writeSettings(session).toString());
     try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
       settings.setLong(sessionId, "SocketConnectPort", server.getLocalPort());
       settings.setLong(sessionId, "LogonTimeout", 600);
       try (var _ = new OrderGateway(grid, MODEL, settings);
           Socket socket = server.accept()) {
-        Session session = Session.lookupSession(sessionId);
-        waitUntil(session::hasResponder);
-        Responder responder = session.getResponder();
+        Session fixSession = Session.lookupSession(sessionId);
+        waitUntil(fixSession::hasResponder);
+        Responder responder = fixSession.getResponder();
         Runnable writer =
             () -> {
               for (int count = 0; count < WRITE_COUNT; count++) {

@@ -8,6 +8,9 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -28,8 +31,7 @@ import java.util.function.UnaryOperator;
 final class SocketVenue implements AutoCloseable {
   private record StoredMessage(String type, String body, UnaryOperator<String> editor) {}
 
-  private static final DateTimeFormatter TIME_FORMAT =
-      DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss");
+  static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSS");
 
   /** The gateway's messages, in the order of their numbers. */
   final List<Map<Integer, String>> receivedMessages = new CopyOnWriteArrayList<>();
@@ -38,7 +40,9 @@ final class SocketVenue implements AutoCloseable {
   volatile boolean isAnsweringLogon = true;
   volatile boolean isResettingAtLogon;
   volatile int logonRequestCount;
+  volatile Duration sendingDelay = Duration.ZERO;
   volatile Runnable logonHandler = () -> {};
+  volatile Consumer<Map<Integer, String>> orderHandler = _ -> {};
   volatile Consumer<Map<Integer, String>> requestHandler = _ -> {};
   volatile IntConsumer resendHandler = number -> resendMessages(number, Integer.MAX_VALUE);
 
@@ -82,8 +86,12 @@ final class SocketVenue implements AutoCloseable {
     return frameMessage(fields, 0, 0);
   }
 
-  int getPort() {
-    return server.getLocalPort();
+  /** Returns the example's settings, with this venue's address and files in {@code directory}. */
+  String formatSettings(Path directory) throws IOException {
+    return Files.readString(Path.of("config", "session.cfg"))
+        .replace("Port=9878", "Port=" + server.getLocalPort())
+        .replace("=VENUE", "=" + name)
+        .replace("Path=fix/", "Path=" + directory + "/fix/");
   }
 
   boolean isLoggedOn() {
@@ -116,7 +124,7 @@ final class SocketVenue implements AutoCloseable {
             name,
             number,
             isResent ? "43=Y|" : "",
-            TIME_FORMAT.format(LocalDateTime.now(ZoneOffset.UTC)),
+            TIME_FORMAT.format(LocalDateTime.now(ZoneOffset.UTC).minus(sendingDelay)),
             body.isEmpty() ? "" : body + "|");
   }
 
@@ -143,18 +151,13 @@ final class SocketVenue implements AutoCloseable {
 
   synchronized void resetSequence() {
     expectedNumber = 1;
-    resetOwnSequence();
+    resetOwnSequence(1);
   }
 
   /** The gateway's numbers continue. */
-  synchronized void resetOwnSequence() {
-    nextNumber = 1;
+  synchronized void resetOwnSequence(int firstNumber) {
+    nextNumber = firstNumber;
     store.clear();
-  }
-
-  synchronized void setNumbers(int nextNumber, int expectedNumber) {
-    this.nextNumber = nextNumber;
-    this.expectedNumber = expectedNumber;
   }
 
   synchronized void requestResend(int firstNumber) {
@@ -309,7 +312,8 @@ final class SocketVenue implements AutoCloseable {
       switch (next.get(35)) {
         case "4" -> expectedNumber = Integer.parseInt(next.get(36));
         case "1" -> sendMessage("0", "112=" + next.get(112));
-        case "D", "H" -> requestHandler.accept(next);
+        case "D" -> orderHandler.accept(next);
+        case "AF", "AD" -> requestHandler.accept(next);
         default -> {}
       }
     }

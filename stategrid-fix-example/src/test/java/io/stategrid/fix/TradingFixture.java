@@ -1,6 +1,7 @@
 package io.stategrid.fix;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
 import io.stategrid.Outcome;
@@ -11,32 +12,33 @@ import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.testkit.cluster.TestCluster;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Three members for each test class. Each test has its own venue, and an empty book whose limit is
- * 1000 units at the mark of 1.
+ * Three members for each test class. Each test has two empty books, each with a limit of 1000 units
+ * at the mark of 1.
  */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 abstract class TradingFixture {
   static final RiskModel MODEL = new RiskModel();
   static final long INSTRUMENT = 7;
   static final long PRICE = 10_000;
+  private static final Duration WAIT_TIMEOUT =
+      Duration.ofSeconds(Long.getLong("gateway.waitSeconds", 90));
   private static final AtomicLong LAST_BOOK = new AtomicLong(100);
 
   static TestCluster cluster;
 
   @TempDir Path directory;
   long book;
-  TestVenue venue;
-  Path sessionFile;
+  long otherBook;
   int primaryIndex;
 
   /** A member that is not the book's first primary. */
@@ -53,24 +55,17 @@ abstract class TradingFixture {
   }
 
   @BeforeEach
-  void startVenue() throws Exception {
-    book = LAST_BOOK.incrementAndGet();
+  void createBooks() {
+    book = allocateBook();
     primaryIndex = cluster.findPrimaryIndex(book);
     grid = cluster.getMember((primaryIndex + 1) % 3);
     initializeBook(book);
-    venue = new TestVenue("VENUE" + book);
-    sessionFile = venue.writeSessionFile(directory);
-  }
-
-  @AfterEach
-  void stopVenue() {
-    venue.close();
-  }
-
-  long createOtherBook() {
-    long otherBook = LAST_BOOK.incrementAndGet();
+    otherBook = allocateBook();
     initializeBook(otherBook);
-    return otherBook;
+  }
+
+  static long allocateBook() {
+    return LAST_BOOK.incrementAndGet();
   }
 
   BookLimit getLimit() {
@@ -92,12 +87,14 @@ abstract class TradingFixture {
   }
 
   static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    long startNs = System.nanoTime();
     while (!condition.getAsBoolean()) {
+      assertTrue(System.nanoTime() - startNs < WAIT_TIMEOUT.toNanos(), "timeout=" + WAIT_TIMEOUT);
       Thread.sleep(5);
     }
   }
 
-  private void initializeBook(long newBook) {
+  void initializeBook(long newBook) {
     assertEquals(
         Outcome.APPLIED,
         grid.update(RiskModel.CREATE_BOOK, newBook, new AmountArguments(1000 * PRICE)).outcome());

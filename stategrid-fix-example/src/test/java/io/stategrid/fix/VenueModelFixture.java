@@ -17,10 +17,13 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import quickfix.Session;
+import quickfix.SessionID;
 import quickfix.SessionSettings;
 
 /** Adds a {@link VenueModel}, and a gateway in this JVM that each test starts itself. */
 abstract class VenueModelFixture extends TradingFixture {
+  static final String REPORT_PROCESSOR = "risk.order_report";
+
   SocketVenue session;
   VenueModel model;
   OrderGateway gateway;
@@ -43,12 +46,8 @@ abstract class VenueModelFixture extends TradingFixture {
   Path writeSettings(SocketVenue target, String... settings) throws IOException {
     return Files.writeString(
         Files.createTempFile(directory, "session", ".cfg"),
-        Files.readString(sessionFile)
-            + "SocketConnectPort="
-            + target.getPort()
-            + "\n"
-            + String.join("\n", settings)
-            + "\n");
+        target.formatSettings(directory)
+            + "Books=%d,%d\n%s\n".formatted(book, otherBook, String.join("\n", settings)));
   }
 
   OrderGateway createGateway(Grid member, SocketVenue target, String... settings) throws Exception {
@@ -57,8 +56,34 @@ abstract class VenueModelFixture extends TradingFixture {
   }
 
   void startGateway(String... settings) throws Exception {
-    gateway = createGateway(grid, session, settings);
+    startGateway(grid, settings);
+  }
+
+  void startGateway(Grid member, String... settings) throws Exception {
+    gateway = createGateway(member, session, settings);
+    awaitReconciliation();
+  }
+
+  SessionID getSessionId() {
+    return new SessionID("FIX.4.4", "GATEWAY", "VENUE" + book);
+  }
+
+  /** Returns once the venue's messages are processed, and the statements that they caused. */
+  void awaitReconciliation() throws InterruptedException {
     session.awaitProcessing();
+    waitUntil(() ->
+        getLimit().unreconciledOrderCount() + getLimit(otherBook).unreconciledOrderCount() == 0);
+  }
+
+  long countMessages(String type) {
+    return session.receivedMessages.stream()
+        .filter(message -> message.get(35).equals(type))
+        .count();
+  }
+
+  /** Uses up a sequence number, which the venue later replaces with a gap fill. */
+  void skipNumber() {
+    session.sendMessage("0", "", _ -> "");
   }
 
   /** The venue loses the connection, and refuses new ones until {@link #restoreConnection}. */
@@ -68,7 +93,7 @@ abstract class VenueModelFixture extends TradingFixture {
   }
 
   void awaitDisconnection() throws InterruptedException {
-    waitUntil(() -> !Session.lookupSession(venue.getGatewaySessionId()).isLoggedOn());
+    waitUntil(() -> !Session.lookupSession(getSessionId()).isLoggedOn());
   }
 
   /** Does not wait for a logon. */
@@ -81,7 +106,9 @@ abstract class VenueModelFixture extends TradingFixture {
   RiskStatus reserveInOtherProcess() {
     RiskStatus status =
         grid.update(RiskModel.RESERVE, book, new AmountArguments(1)).value().status();
-    grid.update(RiskModel.RESERVE, book, new AmountArguments(-1));
+    if (status == RiskStatus.APPLIED) {
+      grid.update(RiskModel.RESERVE, book, new AmountArguments(-1));
+    }
     return status;
   }
 
@@ -117,9 +144,21 @@ abstract class VenueModelFixture extends TradingFixture {
   /** Asserts the book's quantities after all reports, and that it accepts orders. */
   void assertTrading(long expectedQuantity, long expectedReservedQuantity)
       throws InterruptedException {
-    session.awaitProcessing();
+    awaitReconciliation();
     assertEquals(
         List.of(expectedQuantity, expectedReservedQuantity, false),
         List.of(getQuantity(INSTRUMENT), getReservedQuantity(), isRefusingOrders()));
+  }
+
+  /** Also asserts that no report has suspended the book since the first logon. */
+  void assertUninterrupted(long expectedQuantity, long expectedReservedQuantity)
+      throws InterruptedException {
+    assertTrading(expectedQuantity, expectedReservedQuantity);
+    assertEquals(1, countMessages("AF"), "statementCount");
+  }
+
+  void awaitHalt() throws InterruptedException {
+    waitUntil(() -> getLimit().halted());
+    assertEquals(RiskStatus.HALTED, submitOrder("halted", 1));
   }
 }

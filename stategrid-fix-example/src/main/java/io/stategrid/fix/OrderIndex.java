@@ -1,0 +1,194 @@
+package io.stategrid.fix;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stategrid.Limits;
+import io.stategrid.risk.OrderReport;
+import io.stategrid.risk.OrderState;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import quickfix.field.MassStatusReqID;
+
+/**
+ * The session's open orders by their ids. It is a cache of the grid, from which a book's orders are
+ * loaded after each statement.
+ */
+final class OrderIndex {
+  /** Held from the choice of a row key until the grid's result is in this index. */
+  final Object bookingLock = new Object();
+
+  private final String sessionName;
+  private final Map<Long, Map<String, TrackedOrder>> ordersByBook = new HashMap<>();
+  private final Map<Long, TrackedOrder> ordersByVenueId = new HashMap<>();
+  private final Map<String, TrackedOrder> ordersByClientId = new HashMap<>();
+
+  /** The orders that have ended during the running statement, which may still list them. */
+  private final Map<Long, TrackedOrder> endedOrdersByVenueId = new HashMap<>();
+
+  private final Map<String, TrackedOrder> endedOrdersByClientId = new HashMap<>();
+  private final Set<String> endedKeys = new HashSet<>();
+  private boolean isStatementRunning;
+
+  OrderIndex(String sessionName) {
+    this.sessionName = sessionName;
+  }
+
+  /** Describes an order of this gateway, without adding it. */
+  TrackedOrder createOrder(Order order) {
+    return new TrackedOrder(
+        order.book(),
+        formatRowKey(formatClientId(order.clientOrderId())),
+        order.instrument(),
+        order.quantity() > 0,
+        0,
+        order.clientOrderId(),
+        order.price(),
+        Math.abs(order.quantity()),
+        false);
+  }
+
+  /**
+   * Describes the order of a report that matches no open order, without adding it. Its row key is
+   * neither an open order's nor in {@code usedKeys}. A statement's entry also avoids the keys of
+   * orders that have just ended, because the grid takes their rows for newer than the entry.
+   */
+  synchronized TrackedOrder createOrder(VenueReport report, long book, Set<String> usedKeys) {
+    boolean isListed = report.fields().hasTag(MassStatusReqID.FIELD);
+    String firstId =
+        report.findOriginalId() != null ? report.findOriginalId() : report.findClientId();
+    if (firstId == null && report.findOrderId() == null) {
+      throw new IllegalArgumentException("both ClOrdID and OrderID are missing");
+    }
+    String qualifiedId = "#" + report.findOrderId() + (firstId == null ? "" : "/" + firstId);
+    String rowKey = formatRowKey(firstId == null ? qualifiedId : formatClientId(firstId));
+    for (;
+        getOrders(book).containsKey(rowKey)
+            || usedKeys.contains(rowKey)
+            || (isListed && endedKeys.contains(rowKey));
+        qualifiedId += "+") {
+      rowKey = formatRowKey(qualifiedId);
+    }
+    return new TrackedOrder(
+        book,
+        rowKey,
+        report.getInstrument(),
+        report.isBuy(),
+        report.getVenueOrderId(),
+        report.findClientId(),
+        report.getOrderPrice(),
+        0,
+        report.isSummary());
+  }
+
+  /** Returns the open order that has the report's OrderID, or else one of its ClOrdIDs; or null. */
+  synchronized @Nullable TrackedOrder findOrder(VenueReport report) {
+    TrackedOrder order = ordersByVenueId.get(report.getVenueOrderId());
+    order = order != null ? order : findOrder(report.findClientId());
+    return order != null ? order : findOrder(report.findOriginalId());
+  }
+
+  synchronized @Nullable TrackedOrder findOrder(@Nullable String clientOrderId) {
+    return ordersByClientId.get(clientOrderId);
+  }
+
+  synchronized @Nullable String findClientId(long book, String rowKey) {
+    TrackedOrder order = getOrders(book).get(rowKey);
+    return order == null ? null : order.clientOrderId();
+  }
+
+  synchronized boolean isOpen(TrackedOrder order) {
+    return getOrders(order.book()).containsKey(order.rowKey());
+  }
+
+  synchronized void putOrder(TrackedOrder order) {
+    removeOrder(order);
+    getOrders(order.book()).put(order.rowKey(), order);
+    if (order.venueOrderId() != 0) {
+      ordersByVenueId.put(order.venueOrderId(), order);
+    }
+    if (order.clientOrderId() != null) {
+      ordersByClientId.put(order.clientOrderId(), order);
+    }
+  }
+
+  synchronized void endOrder(TrackedOrder order) {
+    removeOrder(order);
+    if (isStatementRunning) {
+      endedKeys.add(order.rowKey());
+      if (order.venueOrderId() != 0) {
+        endedOrdersByVenueId.put(order.venueOrderId(), order);
+      }
+      if (order.clientOrderId() != null) {
+        endedOrdersByClientId.put(order.clientOrderId(), order);
+      }
+    }
+  }
+
+  synchronized void setStatementRunning(boolean isRunning) {
+    isStatementRunning = isRunning;
+    endedOrdersByVenueId.clear();
+    endedOrdersByClientId.clear();
+    endedKeys.clear();
+  }
+
+  /** Returns the order of a statement's entry, if it is open or has just ended; or null. */
+  synchronized @Nullable TrackedOrder findListedOrder(VenueReport entry) {
+    TrackedOrder order = findOrder(entry);
+    if (order == null || !entry.matchesOrder(order)) {
+      order = endedOrdersByVenueId.get(entry.getVenueOrderId());
+      order = order != null ? order : endedOrdersByClientId.get(entry.findClientId());
+    }
+    return order != null && entry.matchesOrder(order) ? order : null;
+  }
+
+  private void removeOrder(TrackedOrder order) {
+    TrackedOrder stored = getOrders(order.book()).remove(order.rowKey());
+    if (stored != null) {
+      ordersByVenueId.remove(stored.venueOrderId(), stored);
+      ordersByClientId.remove(stored.clientOrderId(), stored);
+    }
+  }
+
+  /** Replaces a book's orders with the grid's {@code states}, which are by row key. */
+  synchronized void replaceOrders(long book, Map<String, OrderState> states) {
+    List.copyOf(getOrders(book).values()).forEach(this::removeOrder);
+    String prefix = sessionName + "/";
+    states.forEach((rowKey, state) -> {
+      String firstId = rowKey.startsWith(prefix) ? rowKey.substring(prefix.length()) : null;
+      putOrder(
+          new TrackedOrder(
+              book,
+              rowKey,
+              state.instrument(),
+              state.side() > 0,
+              state.venueOrderId(),
+              state.clientOrderId().isEmpty() ? firstId : state.clientOrderId(),
+              state.limitPrice(),
+              state.cumulativeQuantity() + state.leavesQuantity(),
+              false));
+    });
+  }
+
+  /**
+   * Otherwise the ClOrdID "SUB/a" would have the key of "a" in the session with that TargetSubID.
+   */
+  private static String formatClientId(String clientOrderId) {
+    return (clientOrderId.contains("/") || clientOrderId.contains("#") ? "#/" : "/")
+        + clientOrderId;
+  }
+
+  private String formatRowKey(String id) {
+    String rowKey = sessionName + id;
+    return rowKey.getBytes(UTF_8).length <= Limits.MAX_KEY_LENGTH
+        ? rowKey
+        : sessionName + "#" + OrderReport.computeDigest(id);
+  }
+
+  private Map<String, TrackedOrder> getOrders(long book) {
+    return ordersByBook.computeIfAbsent(book, _ -> new HashMap<>());
+  }
+}

@@ -1,0 +1,223 @@
+package io.stategrid.fix;
+
+import io.stategrid.GridException;
+import io.stategrid.risk.OrderReport;
+import io.stategrid.risk.RiskStatus;
+import io.stategrid.risk.SourceState;
+import io.stategrid.risk.Statement;
+import io.stategrid.risk.StatementResult;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quickfix.field.TransactTime;
+
+/** Divides a complete statement among its books, and applies each part to the grid. */
+final class StatementApplier {
+  private static final System.Logger LOGGER = System.getLogger(StatementApplier.class.getName());
+  private static final int MAX_CONCURRENT_BOOK_COUNT = 16;
+
+  /** One book's entries. */
+  private static final class BookStatement {
+    final Map<String, OrderReport> ordersByKey = new LinkedHashMap<>();
+    final Map<Long, TrackedOrder> ordersByVenueId = new HashMap<>();
+    final List<OrderReport> executions = new ArrayList<>();
+  }
+
+  private final RiskClient risk;
+  private final SessionBooks books;
+  private final OrderIndex orders;
+
+  StatementApplier(RiskClient risk, SessionBooks books, OrderIndex orders) {
+    this.risk = risk;
+    this.books = books;
+    this.orders = orders;
+  }
+
+  /** Must be true from before a statement begins in the grid until it is applied. */
+  void setStatementRunning(boolean isRunning) {
+    orders.setStatementRunning(isRunning);
+  }
+
+  /** Replaces the indexed orders of {@code loadedBooks} with those in the grid. */
+  void loadOrders(Set<Long> loadedBooks) {
+    synchronized (orders.bookingLock) {
+      forEachBook(loadedBooks, this::loadBook);
+    }
+  }
+
+  /**
+   * Resumes each book of {@code begunStates} that the statement settles. Live reports wait
+   * meanwhile. An entry that cannot be read halts its book, because no later statement is better.
+   */
+  void applyStatement(
+      Map<Long, Long> generations,
+      Map<Long, SourceState> begunStates,
+      long cursorMs,
+      List<VenueReport> listedOrders,
+      List<VenueReport> executions) {
+    synchronized (orders.bookingLock) {
+      Map<Long, BookStatement> parts = new HashMap<>();
+      begunStates.keySet().forEach(book -> parts.put(book, new BookStatement()));
+      Map<Long, String> haltCauses = new HashMap<>();
+      Set<Long> venueIds = new HashSet<>();
+      Set<String> spreadIds = new HashSet<>();
+      readEntries(
+          listedOrders,
+          parts.keySet(),
+          haltCauses,
+          (book, entry) -> {
+            if (!entry.isLeg() && entry.getLeavesQuantity() > 0) {
+              addOrder(book, entry, Objects.requireNonNull(parts.get(book)));
+              if (entry.isSummary() && entry.findClientId() != null) {
+                spreadIds.add(entry.findClientId());
+              }
+              if (entry.getVenueOrderId() != 0 && !venueIds.add(entry.getVenueOrderId())) {
+                throw new IllegalArgumentException("another working order has the OrderID");
+              }
+            }
+          });
+      readEntries(
+          listedOrders,
+          parts.keySet(),
+          haltCauses,
+          (_, entry) -> {
+            if (entry.isLeg()
+                && entry.getLeavesQuantity() > 0
+                && !venueIds.contains(entry.getVenueOrderId())
+                && !spreadIds.contains(entry.findClientId())) {
+              throw new IllegalArgumentException("a working leg has no listed parent");
+            }
+          });
+      readEntries(
+          executions,
+          parts.keySet(),
+          haltCauses,
+          (book, entry) -> {
+            if (entry.getTimeMs(TransactTime.FIELD)
+                >= Objects.requireNonNull(begunStates.get(book)).fromMs()) {
+              addExecution(entry, Objects.requireNonNull(parts.get(book)));
+            }
+          });
+      haltCauses.forEach((book, cause) -> {
+        if (!risk.haltBook(book, cause) && parts.remove(book) != null) {
+          books.delayStatement(book);
+        }
+      });
+      // A suspension that the grid has missed must still invalidate the statement.
+      books.writeSuspensions();
+      forEachBook(
+          parts.keySet(),
+          book -> {
+            BookStatement part = Objects.requireNonNull(parts.get(book));
+            applyPart(
+                book,
+                Objects.requireNonNull(generations.get(book)),
+                Objects.requireNonNull(begunStates.get(book)),
+                new Statement(cursorMs, List.copyOf(part.ordersByKey.values()), part.executions));
+          });
+    }
+  }
+
+  /** Passes the entries of {@code readBooks} to {@code reader}, and adds to {@code haltCauses}. */
+  private void readEntries(
+      List<VenueReport> entries,
+      Set<Long> readBooks,
+      Map<Long, String> haltCauses,
+      BiConsumer<Long, VenueReport> reader) {
+    Set<@Nullable Long> unknownAccounts = new HashSet<>();
+    for (VenueReport entry : entries) {
+      Long book = entry.findBook();
+      if (entry.isDropCopy()) {
+        continue;
+      }
+      if (book != null && readBooks.contains(book)) {
+        try {
+          reader.accept(book, entry);
+        } catch (IllegalArgumentException | ArithmeticException exception) {
+          haltCauses.putIfAbsent(
+              book, exception.getMessage() + " in the statement's entry=" + entry);
+        }
+      } else if ((book == null || !books.getBooks().contains(book)) && unknownAccounts.add(book)) {
+        String cause = "the setting Books lacks the Account of the statement's entry=" + entry;
+        Stream.concat(books.getBooks().stream(), Stream.ofNullable(book))
+            .forEach(haltedBook -> haltCauses.putIfAbsent(haltedBook, cause));
+      }
+    }
+  }
+
+  private void addOrder(long book, VenueReport entry, BookStatement part) {
+    TrackedOrder order = orders.findListedOrder(entry);
+    if (order == null || part.ordersByKey.containsKey(order.rowKey())) {
+      order = orders.createOrder(entry, book, part.ordersByKey.keySet());
+    }
+    part.ordersByKey.put(order.rowKey(), entry.createListedOrder(order));
+    if (entry.getVenueOrderId() != 0) {
+      part.ordersByVenueId.put(entry.getVenueOrderId(), order);
+    }
+  }
+
+  private void addExecution(VenueReport entry, BookStatement part) {
+    TrackedOrder order = part.ordersByVenueId.get(entry.getVenueOrderId());
+    order = order != null ? order : orders.findListedOrder(entry);
+    part.executions.add(entry.createExecution(order != null ? order.rowKey() : ""));
+  }
+
+  private void applyPart(long book, long generation, SourceState begunState, Statement statement) {
+    StatementResult result;
+    try {
+      result = risk.getReconciler().applyStatement(book, begunState, statement);
+    } catch (GridException exception) {
+      result = new StatementResult(RiskStatus.UNRECONCILED, exception.toString(), List.of());
+    }
+    for (String rowKey : result.releasedOrderIds()) {
+      LOGGER.log(
+          Level.WARNING,
+          "releasing ClOrdID=%s of book=%d: order=%s has ended, or the venue never received it"
+              .formatted(orders.findClientId(book, rowKey), book, rowKey));
+    }
+    // Even a statement that fails may have changed the book's orders.
+    risk.retryAction(() -> loadBook(book));
+    String message =
+        "the statement of book=%d with orderCount=%d, executionCount=%d has status=%s %s"
+            .formatted(
+                book,
+                statement.orders().size(),
+                statement.executions().size(),
+                result.status(),
+                result.detail());
+    LOGGER.log(result.status() == RiskStatus.APPLIED ? Level.INFO : Level.WARNING, message);
+    switch (result.status()) {
+      case APPLIED, HALTED -> books.resumeBook(book, generation, true);
+      case STALE_STATEMENT -> {}
+      default -> books.delayStatement(book);
+    }
+  }
+
+  private void loadBook(long book) {
+    orders.replaceOrders(book, risk.getReconciler().listOpenOrders(book));
+  }
+
+  /** Overlaps the books' update latencies. */
+  private static void forEachBook(Set<Long> selectedBooks, Consumer<Long> action) {
+    selectedBooks.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_BOOK_COUNT,
+                book -> {
+                  action.accept(book);
+                  return book;
+                }))
+        .forEach(_ -> {});
+  }
+}

@@ -83,7 +83,8 @@ final class OrderRows {
             order.getLong(LEAVES),
             Math.addExact(
                 Math.max(0, missingQuantity), order.getLong(OrderState.SUMMARY_QUANTITY)));
-    boolean isOpen = reservedQuantity != 0 || missingQuantity != 0;
+    boolean isUnreconciled = missingQuantity != 0 || order.getBoolean(OrderState.LEGS_OVERDUE);
+    boolean isOpen = reservedQuantity != 0 || isUnreconciled;
     boolean isValued = BookUpgrade.isValuingOrders(context, limit);
     boolean isFirstOrder = order.getInt(SIDE) != 0 && !limit.getBoolean(BookLimit.HAS_ORDERS);
     if (isFirstOrder && limit.exists()) {
@@ -98,11 +99,10 @@ final class OrderRows {
     if (isValued) {
       boolean wasUnreconciled =
           order.getBoolean(OrderState.VALUED) && order.getBoolean(UNRECONCILED);
-      BookRows.addUnreconciledCount(
-          limit, (missingQuantity != 0 ? 1 : 0) - (wasUnreconciled ? 1 : 0));
+      BookRows.addUnreconciledCount(limit, (isUnreconciled ? 1 : 0) - (wasUnreconciled ? 1 : 0));
       replaceReservation(context, order, reservation, reservedQuantity * order.getInt(SIDE));
     }
-    order.setBoolean(UNRECONCILED, missingQuantity != 0);
+    order.setBoolean(UNRECONCILED, isUnreconciled);
     order.setBoolean(OrderState.VALUED, isValued);
     if (isOpen) {
       reservation.setLong(OpenOrder.INSTRUMENT, order.getLong(INSTRUMENT));
@@ -149,6 +149,7 @@ final class OrderRows {
     target.setInt(OrderState.MISSING_LEG_COUNT, source.getInt(OrderState.MISSING_LEG_COUNT));
     target.setLong(OrderState.SUMMARY_QUANTITY, source.getLong(OrderState.SUMMARY_QUANTITY));
     target.setLong(OrderState.VENUE_ORDER_ID, source.getLong(OrderState.VENUE_ORDER_ID));
+    target.setBoolean(OrderState.LEGS_OVERDUE, source.getBoolean(OrderState.LEGS_OVERDUE));
     target.setBoolean(OrderState.VALUED, source.getBoolean(OrderState.VALUED));
     target.setLong(OrderState.STATEMENT_ID, source.getLong(OrderState.STATEMENT_ID));
     target.setLong(OrderState.UPDATE_TIME_MS, source.getLong(OrderState.UPDATE_TIME_MS));

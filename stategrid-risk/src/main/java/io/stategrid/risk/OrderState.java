@@ -40,7 +40,7 @@ import java.time.Duration;
  * @param averagePrice unused
  * @param tradeSequence unused
  * @param priceMismatch unused
- * @param legsOverdue unused
+ * @param legsOverdue whether only some legs of a spread's trade are booked
  * @param valued whether the order counts in the limit row
  * @param statementId its source's statement id at its last report, listing or omission
  * @param updateTimeMs the wall time of its reservation or its newest live report
@@ -102,6 +102,7 @@ public record OrderState(
   static final IntField<OrderState> MISSING_LEG_COUNT = SCHEMA.getIntField("missingLegCount");
   static final LongField<OrderState> SUMMARY_QUANTITY = SCHEMA.getLongField("summaryQuantity");
   static final LongField<OrderState> VENUE_ORDER_ID = SCHEMA.getLongField("venueOrderId");
+  static final BooleanField<OrderState> LEGS_OVERDUE = SCHEMA.getBooleanField("legsOverdue");
   static final BooleanField<OrderState> VALUED = SCHEMA.getBooleanField("valued");
   static final LongField<OrderState> STATEMENT_ID = SCHEMA.getLongField("statementId");
   static final LongField<OrderState> UPDATE_TIME_MS = SCHEMA.getLongField("updateTimeMs");

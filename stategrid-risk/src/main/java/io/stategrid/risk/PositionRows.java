@@ -52,10 +52,9 @@ final class PositionRows {
         RiskModel.computeChecksum(
             position.getInt(Position.FILL_CHECKSUM), context.getPartitionTimeMs(), sequence);
     position.setInt(Position.FILL_CHECKSUM, (int) fillChecksum | 1);
-    if (exposure.getBoolean(BookExposure.UNTRADED) && !BookRows.getLimitRow(context).exists()) {
-      BookValuation.recordActivity(context, false);
+    if (exposure.getBoolean(BookExposure.UNTRADED)) {
+      recordFirstTrade(context, exposure);
     }
-    exposure.setBoolean(BookExposure.UNTRADED, false);
     OpenAmounts.revalueOrders(context, position, BookRows.getLimitRow(context), sequence);
   }
 
@@ -83,6 +82,13 @@ final class PositionRows {
     writePosition(position, exposure, quantity, position.getLong(Position.MARK_PRICE), sequence);
     position.setBoolean(Position.MARK_ONLY, false);
     OpenAmounts.revalueOrders(context, position, limit, sequence);
+  }
+
+  private static void recordFirstTrade(ProcessorContext context, Row<BookExposure> exposure) {
+    exposure.setBoolean(BookExposure.UNTRADED, false);
+    if (!BookRows.getLimitRow(context).exists()) {
+      BookValuation.recordActivity(context, false);
+    }
   }
 
   private static void writePosition(

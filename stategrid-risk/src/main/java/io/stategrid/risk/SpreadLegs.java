@@ -55,6 +55,10 @@ final class SpreadLegs {
         Math.addExact(
             order.getLong(OrderState.SUMMARY_QUANTITY), report.leg() ? 0 : report.tradeQuantity());
     order.setInt(MISSING_LEG_COUNT, missingCount);
+    // One leg without its offsetting leg would free headroom on the other side.
+    order.setBoolean(
+        OrderState.LEGS_OVERDUE,
+        missingCount > 0 && (report.leg() || order.getBoolean(OrderState.LEGS_OVERDUE)));
     order.setLong(OrderState.SUMMARY_QUANTITY, missingCount > 0 ? quantity : 0);
     order.setBoolean(OrderState.COUNTED, false); // A statement need not list the summaries.
   }
@@ -63,6 +67,7 @@ final class SpreadLegs {
   static void releaseSummaries(
       ProcessorContext context, CharSequence orderId, Row<OrderState> order) {
     order.setInt(MISSING_LEG_COUNT, 0);
+    order.setBoolean(OrderState.LEGS_OVERDUE, false);
     order.setLong(OrderState.SUMMARY_QUANTITY, 0);
     Row<Spread> row = context.getRow(TABLE, orderId);
     if (row.exists()) {

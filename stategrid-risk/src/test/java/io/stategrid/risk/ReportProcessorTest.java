@@ -164,6 +164,7 @@ class ReportProcessorTest extends BookFixture {
   void summaryStaysReservedUntilItsLegsAreBooked() {
     applyReport(createTrade("a", "1", 100).toBuilder().setSummary(2, 100).build(), 100, 0);
     applyReport(createLeg("a", true));
+    assertEquals(UNRECONCILED, reserveOrder("b", -1100, 1));
     assertOpenAmounts(100, 0);
     applyReport(createLeg("a", false));
     assertBook(0, 0);

@@ -279,16 +279,6 @@ public final class RiskModel {
     return bustProcessor;
   }
 
-  /** No member registers this processor; use a {@link Reconciler}. */
-  public Processor<ReportArguments, ReportResult> getReportProcessor() {
-    return Processor.of(
-        "risk.report",
-        2,
-        ReportArguments.class,
-        ReportResult.class,
-        (context, _, _) -> context.reject());
-  }
-
   Processor<OrderReport, ReportOutcome> getOrderReportProcessor() {
     return reportProcessor;
   }

@@ -151,6 +151,17 @@ class StatementTest extends BookFixture {
   }
 
   @Test
+  void acceptedOrderQuantitySettlesOmittedFill() {
+    IdArguments order = new IdArguments(SOURCE + "/a");
+    reserveOrder(order.id(), 100, 1);
+    assertEquals(UNRECONCILED, applyStatement(createStatus("a", 100, 0)).status());
+    assertEquals(APPLIED, updateBook(RiskModel.ACCEPT_ORDER_QUANTITY, order));
+    assertEquals(RiskStatus.UNKNOWN_ORDER, updateBook(RiskModel.ACCEPT_ORDER_QUANTITY, order));
+    reconcileBook();
+    assertHeadroom(LIMIT);
+  }
+
+  @Test
   void settlesOrderWhoseFillsPrecedeEveryStatement() {
     reconcileBook(createStatus("a", 40, 60));
     OrderReport trade = createTrade("a", "1", 10);

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.stategrid.TerminationCause;
 import io.stategrid.risk.AmountArguments;
+import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
@@ -30,6 +31,7 @@ final class BackupRestoreTest {
   void restoresPositionsOrdersAndExecutionIds() throws IOException, InterruptedException {
     try (OperatedCluster cluster = new OperatedCluster(directory, MEMBER_COUNT)) {
       cluster.members.getMember(0).update(RiskModel.CREATE_BOOK, 1, new AmountArguments(1000_0000));
+      cluster.members.getMember(0).update(RiskModel.MARK, 1, new MarkArguments(7, 1_0000, 1));
       cluster
           .members
           .getMember(0)

@@ -88,9 +88,10 @@ final class RestoredProcessTest {
   }
 
   private String waitForOutput(String expectedPart, String command) throws InterruptedException {
-    String text;
-    while (!(text = runCommand(command).text()).contains(expectedPart)) {
+    String text = runCommand(command).text();
+    while (!text.contains(expectedPart)) {
       Thread.sleep(100);
+      text = runCommand(command).text();
     }
     return text;
   }

@@ -12,16 +12,42 @@ import java.nio.ByteBuffer;
  */
 @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
 public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
-  /** Each has the effect of the {@link RiskModel} processor with its name. */
+  /** A kind with the name of a {@link RiskModel} processor has its effect. */
   public enum Kind {
     CREATE_BOOK,
     RESTORE_BOOK,
     SET_LIMIT,
     /** Always halts the book. */
     SET_HALTED,
+    /** Sets a position to the sum of its executions since the book's cutoff. */
     CORRECT_QUANTITY,
     LOAD_POSITIONS,
-    RELOAD_POSITIONS
+    RELOAD_POSITIONS,
+    /** Suspends the book, and sets its cutoff unless the file is partial. */
+    BEGIN_REPLACEMENT,
+    /** Ends that suspension. {@link LoadResult#differingCount} is 1 if the book is halted. */
+    END_REPLACEMENT,
+    /** Sets the cutoff of a book that has neither one nor an execution. */
+    INITIALIZE_CUTOFF
+  }
+
+  /** The source that suspends a book while its quantities are replaced. */
+  public static final String SOURCE_NAME = "import";
+
+  public static BookLoad beginReplacement(long cutoffMs) {
+    return encodeValues(Kind.BEGIN_REPLACEMENT, cutoffMs);
+  }
+
+  public static BookLoad endReplacement() {
+    return encodeValues(Kind.END_REPLACEMENT);
+  }
+
+  public static BookLoad initializeCutoff(long cutoffMs) {
+    return encodeValues(Kind.INITIALIZE_CUTOFF, cutoffMs);
+  }
+
+  long decodeCutoffMs() {
+    return getValue(0);
   }
 
   public static BookLoad createBook(long limit) {
@@ -55,24 +81,18 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
         getValue(0), getValue(1), getValue(2) != 0, (int) getValue(3), getValue(4) != 0);
   }
 
-  public static BookLoad correctQuantity(QuantityArguments correction) {
-    return encodeValues(
-        Kind.CORRECT_QUANTITY,
-        correction.instrument(),
-        correction.expectedQuantity(),
-        correction.quantity(),
-        correction.expectedFillChecksum(),
-        correction.checksFills() ? 1 : 0);
+  public static BookLoad flattenPosition(long instrument) {
+    return encodeValues(Kind.CORRECT_QUANTITY, instrument);
   }
 
-  QuantityArguments decodeCorrection() {
-    return new QuantityArguments(
-        getValue(0), getValue(1), getValue(2), (int) getValue(3), getValue(4) != 0);
+  long decodeInstrument() {
+    return getValue(0);
   }
 
-  public static BookLoad loadPositions(LoadArguments batch, boolean replacesMarks) {
+  /** Unless {@code cutoffMs} is 0, each quantity becomes the batch's plus the later executions. */
+  public static BookLoad loadPositions(LoadArguments batch, boolean replacesMarks, long cutoffMs) {
     ByteBuffer buffer = ByteBuffer.allocate(2 * Long.BYTES + batch.positions().length);
-    buffer.putLong(batch.paddingLength()).putLong(batch.elapsedSeconds()).put(batch.positions());
+    buffer.putLong(cutoffMs).putLong(batch.elapsedSeconds()).put(batch.positions());
     return new BookLoad(
         "", 0, replacesMarks ? Kind.RELOAD_POSITIONS : Kind.LOAD_POSITIONS, buffer.array());
   }
@@ -80,7 +100,7 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
   LoadArguments decodeBatch() {
     byte[] positions = new byte[arguments.length - 2 * Long.BYTES];
     ByteBuffer.wrap(arguments).get(2 * Long.BYTES, positions);
-    return new LoadArguments((int) getValue(0), positions, (int) getValue(1));
+    return new LoadArguments(0, positions, (int) getValue(1));
   }
 
   /** Completes the result of a static method, which belongs to no run. */

@@ -1,20 +1,29 @@
 package io.stategrid.risk;
 
 import io.stategrid.ProcessorContext;
+import io.stategrid.Row;
 import io.stategrid.Table;
 
 /**
- * Which executions a book's position file includes.
+ * Which executions a position file includes. The row key is {@link #KEY} for a whole book, and the
+ * instrument as a string for a position of a partial file.
  *
  * @param timeMs the file includes each execution before this time
  * @param importTimeMs the wall time of the import, before which the file was produced
+ * @param epoch the number of cutoffs of the whole book, each of which replaces those of positions
  */
-record ImportCutoff(long timeMs, long importTimeMs) {
+record ImportCutoff(long timeMs, long importTimeMs, long epoch) {
   static final Table<ImportCutoff> TABLE = Table.ofReplicasOnly("risk.cutoffs", ImportCutoff.class);
   static final long KEY = 0;
 
   static void setTimeMs(ProcessorContext context, long timeMs) {
-    context.getRow(TABLE, KEY).set(new ImportCutoff(timeMs, context.getWallTimeMs()));
+    Row<ImportCutoff> row = context.getRow(TABLE, KEY);
+    row.set(new ImportCutoff(timeMs, context.getWallTimeMs(), row.get().epoch + 1));
+  }
+
+  static void setPositionTimeMs(ProcessorContext context, long instrument, long timeMs) {
+    long epoch = context.getRow(TABLE, KEY).get().epoch;
+    context.getRow(TABLE, Long.toString(instrument)).set(new ImportCutoff(timeMs, context.getWallTimeMs(), epoch));
   }
 
   /** Returns 0 if the book has no cutoff. */
@@ -22,19 +31,35 @@ record ImportCutoff(long timeMs, long importTimeMs) {
     return context.getRow(TABLE, KEY).get().timeMs;
   }
 
-  /** Returns the part of a new trade's signed {@code quantity} that the position lacks. */
-  static long recordTrade(ProcessorContext context, long instrument, long quantity, long timeMs) {
-    return timeMs < getTimeMs(context) ? 0 : quantity;
+  /** Logs an execution without a time as having happened now. It does not allocate. */
+  static void recordUntimedExecution(ProcessorContext context, long instrument, long quantity) {
+    long timeMs = context.getWallTimeMs();
+    ExecutionLog.appendEntry(context, instrument, quantity, timeMs, timeMs);
   }
 
-  /** Returns the same for an amendment, and halts the book if the file may include it. */
+  /** Logs a new trade, and returns the part of its signed quantity that the position lacks. */
+  static long recordTrade(ProcessorContext context, long instrument, long quantity, long timeMs) {
+    return recordAmendment(context, instrument, quantity, timeMs, timeMs);
+  }
+
+  /** Does the same for an amendment, and halts the book if the file may include it. */
   static long recordAmendment(
       ProcessorContext context, long instrument, long change, long timeMs, long tradeTimeMs) {
+    if (change == 0) {
+      return 0;
+    }
+    ExecutionLog.appendEntry(context, instrument, change, timeMs, tradeTimeMs);
     ImportCutoff cutoff = context.getRow(TABLE, KEY).get();
-    long quantity = recordTrade(context, instrument, change, timeMs);
-    if (quantity != 0 && tradeTimeMs < cutoff.timeMs && timeMs <= cutoff.importTimeMs) {
+    Row<ImportCutoff> positionCutoff = context.getRow(TABLE, Long.toString(instrument));
+    if (positionCutoff.exists() && positionCutoff.get().epoch == cutoff.epoch) {
+      cutoff = positionCutoff.get();
+    }
+    if (timeMs < cutoff.timeMs) {
+      return 0;
+    }
+    if (tradeTimeMs < cutoff.timeMs && timeMs <= cutoff.importTimeMs) {
       BookRows.haltBook(context);
     }
-    return quantity;
+    return change;
   }
 }

@@ -1,5 +1,6 @@
 package io.stategrid.risk;
 
+import java.time.Instant;
 import io.stategrid.DecimalPlaces;
 import io.stategrid.Processor;
 import io.stategrid.ProcessorContext;
@@ -79,6 +80,8 @@ final class ImportFence {
       return;
     }
     recordLimit(context, load);
+    boolean isPartial = context.getRow(TABLE, load.name()).get().isPartial();
+    String source = BookLoad.SOURCE_NAME + (isPartial ? " " + load.name() : "");
     switch (load.kind()) {
       case CREATE_BOOK ->
           result.set(callProcessor(context, RiskModel.CREATE_BOOK, load.decodeLimit()));
@@ -86,12 +89,31 @@ final class ImportFence {
           result.set(callProcessor(context, RiskModel.RESTORE_BOOK, load.decodeBook()));
       case SET_LIMIT -> callProcessor(context, RiskModel.SET_LIMIT, load.decodeLimit());
       case SET_HALTED -> callProcessor(context, RiskModel.SET_HALTED, new HaltArguments(true));
-      case CORRECT_QUANTITY ->
-          result.set(callProcessor(context, RiskModel.CORRECT_QUANTITY, load.decodeCorrection()));
-      case LOAD_POSITIONS ->
-          result.set(callProcessor(context, RiskModel.LOAD_POSITIONS, load.decodeBatch()));
-      case RELOAD_POSITIONS ->
-          result.set(callProcessor(context, RiskModel.RELOAD_POSITIONS, load.decodeBatch()));
+      case CORRECT_QUANTITY -> LoadProcessors.flattenPosition(context, load.decodeInstrument());
+      case LOAD_POSITIONS, RELOAD_POSITIONS ->
+          LoadProcessors.loadBatch(context, load.decodeBatch(), load.kind() == BookLoad.Kind.RELOAD_POSITIONS, load.decodeCutoffMs(), isPartial, result);
+      case BEGIN_REPLACEMENT -> {
+        if (!isPartial) {
+          ImportCutoff.setTimeMs(context, load.decodeCutoffMs());
+        } else if (load.decodeCutoffMs() < ImportCutoff.getTimeMs(context)) {
+          throw new IllegalArgumentException("the cutoff of a partial file must not precede the book's, which is " + Instant.ofEpochMilli(ImportCutoff.getTimeMs(context)));
+        }
+        BookSources.setSuspended(context, source, true);
+      }
+      case END_REPLACEMENT -> {
+        // A whole book also replaces what interrupted partial files have left.
+        BookSources.getSuspension(context).get().listSessions().stream()
+            .filter(name -> name.equals(source) || (!isPartial && name.startsWith(source + " ")))
+            .forEach(name -> BookSources.setSuspended(context, name, false));
+        result.setInt(LoadResult.DIFFERING_COUNT, BookRows.getLimitRow(context).getBoolean(BookLimit.HALTED) ? 1 : 0);
+      }
+      case INITIALIZE_CUTOFF -> {
+        Row<BookExposure> exposure = BookRows.getExposureRow(context);
+        if (ImportCutoff.getTimeMs(context) == 0 && (!exposure.exists() || exposure.getBoolean(BookExposure.UNTRADED))) {
+          ImportCutoff.setTimeMs(context, load.decodeCutoffMs());
+          result.setInt(LoadResult.CREATED_COUNT, 1);
+        }
+      }
     }
   }
 
@@ -116,7 +138,7 @@ final class ImportFence {
       return true;
     }
     return switch (load.kind()) {
-      case CREATE_BOOK, RESTORE_BOOK, SET_HALTED -> false;
+      case CREATE_BOOK, RESTORE_BOOK, SET_HALTED, INITIALIZE_CUTOFF -> false;
       case SET_LIMIT -> {
         Claim latest = getClaim(context, LATEST_WITH_LIMIT_KEY);
         Claim conflicting =
@@ -125,7 +147,7 @@ final class ImportFence {
                 : getClaim(context, LATEST_WITH_OTHER_LIMIT_KEY);
         yield conflicting.epoch() > claim.epoch();
       }
-      case CORRECT_QUANTITY, LOAD_POSITIONS, RELOAD_POSITIONS -> {
+      case CORRECT_QUANTITY, LOAD_POSITIONS, RELOAD_POSITIONS, BEGIN_REPLACEMENT, END_REPLACEMENT -> {
         long key = claim.isPartial() ? LATEST_WITH_ALL_POSITIONS_KEY : LATEST_WITH_POSITIONS_KEY;
         yield getClaim(context, key).epoch() > claim.epoch();
       }

@@ -16,7 +16,6 @@ public record LoadArguments(int paddingLength, byte[] positions, int elapsedSeco
   public static final Schema<LoadArguments> SCHEMA = Schema.of(LoadArguments.class);
   public static final IntField<LoadArguments> PADDING_LENGTH = SCHEMA.getIntField("paddingLength");
   public static final BytesField<LoadArguments> POSITIONS = SCHEMA.getBytesField("positions");
-  static final IntField<LoadArguments> ELAPSED_SECONDS = SCHEMA.getIntField("elapsedSeconds");
 
   public LoadArguments(int paddingLength, byte[] positions) {
     this(paddingLength, positions, 0);

@@ -79,23 +79,25 @@ final class LoadProcessors {
 
   static void loadPositions(
       ProcessorContext context, Value<LoadArguments> arguments, Value<LoadResult> result) {
-    loadBatch(context, arguments, false, result);
+    loadBatch(context, arguments.get(), false, 0, false, result);
   }
 
   static void reloadPositions(
       ProcessorContext context, Value<LoadArguments> arguments, Value<LoadResult> result) {
-    loadBatch(context, arguments, true, result);
+    loadBatch(context, arguments.get(), true, 0, false, result);
   }
 
-  private static void loadBatch(
-      ProcessorContext context,
-      Value<LoadArguments> arguments,
-      boolean replacesMarks,
+  static void flattenPosition(ProcessorContext context, long instrument) {
+    long quantity = ExecutionLog.sumLaterExecutions(context, instrument, ImportCutoff.getTimeMs(context));
+    PositionRows.importQuantity(context, context.getRow(Position.TABLE, instrument), quantity);
+  }
+
+  static void loadBatch(ProcessorContext context, LoadArguments arguments, boolean replacesMarks, long cutoffMs, boolean isPartial,
       Value<LoadResult> result) {
     byte[] padding =
-        new byte[PositionBatch.checkPaddingLength(arguments.getInt(LoadArguments.PADDING_LENGTH))];
+        new byte[PositionBatch.checkPaddingLength(arguments.paddingLength())];
     ByteBuffer items =
-        ByteBuffer.wrap(arguments.getBytes(LoadArguments.POSITIONS)).order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer.wrap(arguments.positions()).order(ByteOrder.LITTLE_ENDIAN);
     if (items.capacity() % PositionBatch.ITEM_LENGTH != 0) {
       throw new IllegalArgumentException(
           "positions length="
@@ -109,16 +111,26 @@ final class LoadProcessors {
     int differingCount = 0;
     int tickedCount = 0;
     while (items.hasRemaining()) {
-      Row<Position> position = context.getRow(Position.TABLE, items.getLong());
+      long instrument = items.getLong();
+      Row<Position> position = context.getRow(Position.TABLE, instrument);
       long quantity = items.getLong();
       long markPrice = items.getLong();
+      if (cutoffMs != 0) {
+        if (isPartial) {
+          ImportCutoff.setPositionTimeMs(context, instrument, cutoffMs);
+        }
+        quantity = Math.addExact(quantity, ExecutionLog.sumLaterExecutions(context, instrument, cutoffMs));
+        if (position.exists() && !position.getBoolean(Position.MARK_ONLY) && position.getLong(Position.QUANTITY) != quantity) {
+          PositionRows.importQuantity(context, position, quantity);
+        }
+      }
       if (!position.exists() || position.getBoolean(Position.MARK_ONLY)) {
         boolean hasTick =
             Marks.hasRecentTick(
                 context,
                 position,
                 BookRows.getLimitRow(context),
-                arguments.getInt(LoadArguments.ELAPSED_SECONDS));
+                arguments.elapsedSeconds());
         long price = hasTick && !replacesMarks ? position.getLong(Position.MARK_PRICE) : markPrice;
         PositionRows.importPosition(context, position, quantity, price, sequence);
         position.setBytes(Position.PADDING, padding, 0, padding.length);

@@ -247,6 +247,7 @@ public final class RiskModel {
             SpreadLegs.TABLE,
             BookSource.TABLE,
             ImportCutoff.TABLE,
+            ExecutionLog.createTable(executionRetention),
             BookSources.Lease.TABLE,
             ImportState.TABLE,
             ImportFence.TABLE,

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What a column of a position file means. */
+/** What a column of a position file or a statement means. */
 enum Column {
   BOOK(0, "book bookid"),
   INSTRUMENT(0, "instrument instrumentid"),
@@ -23,6 +23,21 @@ enum Column {
   HAS_HAD_ORDERS(0, "hashadorders"),
   ORDERS_CHECKSUM(0, "orderschecksum"),
   EXECUTIONS_CHECKSUM(0, "executionschecksum"),
+  ROW_COUNT(0, "rowcount"),
+  FILE_QUANTITY(0, "filequantity"),
+
+  // Only a statement has these.
+  RECORD_TYPE(0, ""),
+  ORDER_ID(0, ""),
+  CLIENT_ORDER_ID(0, ""),
+  FILLED_QUANTITY(0, ""),
+  PRICE(RiskModel.DECIMAL_PLACES, ""),
+  EXECUTION_ID(0, ""),
+  REFERENCE_ID(0, ""),
+  TRADE_DATE(0, ""),
+  TIME(0, ""),
+  SPREAD(0, ""),
+
   SIDE(0, "side positionside direction longshort longorshort ls buysell buyorsell bs"),
 
   // These are only checked, and a file may have several of each.
@@ -96,5 +111,11 @@ enum Column {
   /** Returns whether its values are money, and so may have a currency. */
   boolean isAmount() {
     return decimalPlaces > 0;
+  }
+
+  /** Returns whether its values can show the file's decimal separator. */
+  boolean isNumeric() {
+    boolean isStatementText = compareTo(RECORD_TYPE) >= 0 && isImported() && this != PRICE && this != FILLED_QUANTITY;
+    return compareTo(MARKET_VALUE) <= 0 && !isStatementText;
   }
 }

@@ -1,5 +1,6 @@
 package io.stategrid.cli.csv;
 
+import java.util.function.Function;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -40,6 +41,11 @@ record CsvLayout(
    * @param ignoredColumns titles in any letter case, or column numbers from 1
    */
   static CsvLayout findLayout(Path file, List<String> ignoredColumns) throws IOException {
+    return findLayout(file, record -> parseTitles(record, ignoredColumns), CsvLayout::findMissingColumns);
+  }
+
+  /** Finds the first record for whose titles {@code missingColumnFinder} returns no column. */
+  static CsvLayout findLayout(Path file, Function<CsvRecord, List<ColumnTitle>> titleParser, Function<List<ColumnTitle>, List<Column>> missingColumnFinder) throws IOException {
     List<CsvRecord> candidates = new ArrayList<>();
     for (char separator : SEPARATORS) {
       List<CsvRecord> records = readFirstRecords(file, separator);
@@ -50,8 +56,8 @@ record CsvLayout(
                 + " order mark; save it as CSV in UTF-8");
       }
       for (int index = 0; index < records.size(); index++) {
-        List<ColumnTitle> titles = parseTitles(records.get(index), ignoredColumns);
-        if (findMissingColumns(titles).isEmpty()) {
+        List<ColumnTitle> titles = titleParser.apply(records.get(index));
+        if (missingColumnFinder.apply(titles).isEmpty()) {
           CsvRecord header = records.get(index);
           return new CsvLayout(
               file,
@@ -64,7 +70,7 @@ record CsvLayout(
       }
       candidates.addAll(records);
     }
-    throw new IllegalArgumentException(file + describeMissingHeader(candidates, ignoredColumns));
+    throw new IllegalArgumentException(file + describeMissingHeader(candidates, titleParser, missingColumnFinder));
   }
 
   /** Returns the records below the header that are not blank. Close the stream. */
@@ -87,7 +93,7 @@ record CsvLayout(
 
   /** Returns whether a record that omits an optional field still has the required ones in order. */
   boolean startsWithRequiredColumns() {
-    return findMissingColumns(titles.subList(0, Column.REQUIRED.size())).isEmpty();
+    return findMissingColumns(titles.subList(0, Math.min(titles.size(), Column.REQUIRED.size()))).isEmpty();
   }
 
   boolean hasColumn(Column column) {
@@ -133,20 +139,20 @@ record CsvLayout(
   }
 
   private static String describeMissingHeader(
-      List<CsvRecord> records, List<String> ignoredColumns) {
+      List<CsvRecord> records, Function<CsvRecord, List<ColumnTitle>> titleParser, Function<List<ColumnTitle>, List<Column>> missingColumnFinder) {
     CsvRecord best =
         records.stream()
             .min(
                 Comparator.comparingInt((CsvRecord record) ->
-                        findMissingColumns(parseTitles(record, ignoredColumns)).size())
+                        missingColumnFinder.apply(titleParser.apply(record)).size())
                     .thenComparingInt(record -> -record.getFieldCount()))
             .orElse(null);
-    List<ColumnTitle> titles = best == null ? List.of() : parseTitles(best, ignoredColumns);
+    List<ColumnTitle> titles = best == null ? List.of() : titleParser.apply(best);
     String message =
         ": the first %d lines have no CSV header with the columns %s"
             .formatted(
                 MAX_HEADER_LINE,
-                findMissingColumns(titles).stream().map(Column::getTitle).toList());
+                missingColumnFinder.apply(titles).stream().map(Column::getTitle).toList());
     return best == null
         ? message
         : "%s; line %d has %s. Rename its columns"
@@ -169,7 +175,7 @@ record CsvLayout(
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
   }
 
-  private static List<ColumnTitle> parseTitles(CsvRecord record, List<String> ignoredColumns) {
+  static List<ColumnTitle> parseTitles(CsvRecord record, List<String> ignoredColumns) {
     List<ColumnTitle> titles = new ArrayList<>();
     for (int index = 0; index < record.getFieldCount(); index++) {
       String text = stripSpaces(record.getField(index));
@@ -190,7 +196,8 @@ record CsvLayout(
   private static List<Column> findMissingColumns(List<ColumnTitle> titles) {
     List<Column> missing = new ArrayList<>(Column.REQUIRED);
     titles.forEach(title -> missing.remove(title.column()));
-    return missing;
+    boolean hasOnlyLimits = missing.equals(List.of(Column.INSTRUMENT, Column.QUANTITY, Column.MARK_PRICE)) && titles.stream().anyMatch(title -> title.column() == Column.LIMIT);
+    return hasOnlyLimits ? List.of() : missing;
   }
 
   private static Map<Column, ColumnTitle> indexColumns(CsvRecord header, List<ColumnTitle> titles) {

@@ -21,7 +21,7 @@ final class FieldReader {
   static final String ENCODING_ERROR =
       "is not UTF-8; the file's encoding may be Windows-1252. Save it as CSV in UTF-8";
 
-  private static final int MAX_FIELD_LENGTH = 64;
+  static final int MAX_FIELD_LENGTH = 64;
   private static final Pattern TOTAL = Pattern.compile("(?i).*\\b(?:(?:sub)?totals?|sum)\\b.*");
   private static final Pattern DASH = Pattern.compile("\\p{Sc}?\\h*[-\\u2013\\u2014\\u2212]+");
 
@@ -160,7 +160,7 @@ final class FieldReader {
       return "repeats the header; remove the line";
     }
     if (TOTAL.matcher(text).matches()) {
-      return "marks a total row; remove the line";
+      return "marks a total row; remove a subtotal, and label the total of the file \"Total\" in the book column";
     }
     if (DASH.matcher(text).matches()) {
       return title.column() == Column.BOOK
@@ -183,7 +183,7 @@ final class FieldReader {
       throws IOException {
     List<ColumnTitle> titles =
         layout.titles().stream()
-            .filter(title -> title.column().compareTo(Column.MARKET_VALUE) <= 0)
+            .filter(title -> title.column().isNumeric())
             .toList();
     try (Stream<CsvRecord> records = layout.openRecords()) {
       return records

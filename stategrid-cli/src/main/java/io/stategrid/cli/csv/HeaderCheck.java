@@ -29,7 +29,7 @@ final class HeaderCheck {
               + "\\b(?!&)|\\bGB[pX]\\b"
               + "|(?i:\\bin\\h+(?:'0{3}|k|m|mm|mn|bn)(?![\\w&/-])|\\((?:k|m|mm|mn|bn)\\))"
               + "|\\b(?:x|(?i:per))\\h?10+\\b"
-              + "|\\(1[,.'\\h]?0{3}\\h?(?:[A-Z]{3}|\\p{Sc})?\\)|\\b"
+              + "|\\b"
               + FIGURE_NOUN
               + "\\h*[(:-]\\h*(?i:lots|contracts|pct|bps|[%p\\u00a2])(?=\\h*(?:[),;]|$))"
               + "|\\b(?i:(?:k|m|mm|mn|bn)(?:usd|eur|gbp|chf|jpy|sek|nok|dkk))\\b"
@@ -51,15 +51,9 @@ final class HeaderCheck {
           | [\\u5343\\u4e07\\u842c\\u5104\\u4ebf] [\\u5186\\u5143\\u682a\\u80a1]
           """);
 
-  /** A power of 1,000 after "in" or a parenthesis, and the word that may be its currency. */
-  private static final Pattern CURRENCY_MULTIPLE =
-      Pattern.compile(
-          """
-          (?ix) (?:\\bin\\h+ | \\((?=(?:(?:%1$s)\\h?%2$s | %2$s\\h?(?:%1$s))\\))) (?!all|top)
-          (?: (?<prefix>%1$s) \\h? %2$s (?!\\h+(?:rows|lines|records|positions|books)\\b)
-            | %2$s \\h* (?:(?<suffix>%1$s)|[),]|$))
-          """
-              .formatted("\\p{L}++|\\p{Sc}", "1(?:(?:,\\h|[,.'\\h])?000)++(?![,.']?\\d)"));
+  /** A power of 1,000 with any digit grouping. A scale and an amount cannot be told apart. */
+  private static final Pattern POWER_OF_THOUSAND =
+      Pattern.compile("(?<!\\d|\\d[,.':])1(?:(?:,\\h|[,.'\\h\\uFFFD])?000)++(?:[.,]0{1,2})?+(?![,.']?\\d)");
 
   /** Says what the figures are stated in. Like a column, that is understood or refused. */
   private static final Pattern UNIT_STATEMENT =
@@ -199,7 +193,12 @@ final class HeaderCheck {
     if (factor.find()) {
       throw createUnitError(factor.group());
     }
-    checkCurrencyMultiples(String.join(", ", fields));
+    Matcher power = POWER_OF_THOUSAND.matcher(String.join(", ", fields));
+    if (power.find()) {
+      throw new IllegalArgumentException(
+          "the text above the header is ambiguous: it either gives the unit %s or another number; convert any scaled figures to whole units, and remove it"
+              .formatted(FieldReader.quoteText(power.group())));
+    }
     // A file name is no sentence, so statements are read as written.
     for (Matcher statement = UNIT_STATEMENT.matcher(String.join(" ", rawFields));
         statement.find(); ) {
@@ -213,16 +212,6 @@ final class HeaderCheck {
     String abbreviation = ScaleAbbreviations.findScale(String.join(", ", fields));
     if (abbreviation != null) {
       throw createUnitError(abbreviation);
-    }
-  }
-
-  private static void checkCurrencyMultiples(String text) {
-    Matcher multiple = CURRENCY_MULTIPLE.matcher(text);
-    for (int index = 0; multiple.find(index); index = multiple.start() + 1) {
-      String unit = multiple.group(multiple.group("prefix") == null ? "suffix" : "prefix");
-      if (unit == null || isScalableUnit(unit)) {
-        throw createUnitError(multiple.group());
-      }
     }
   }
 

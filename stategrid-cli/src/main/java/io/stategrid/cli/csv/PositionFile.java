@@ -1,5 +1,6 @@
 package io.stategrid.cli.csv;
 
+import java.util.stream.Stream;
 import io.stategrid.risk.RiskModel;
 import java.math.BigDecimal;
 import java.util.List;
@@ -10,8 +11,20 @@ import java.util.Objects;
  *
  * @param books in the order of their first lines
  * @param ignoredTitles the columns that an import does not use
+ * @param rowCount the number of rows below the header, without blank rows and the total row
+ * @param hasPositionColumns false for a file of limits, which says nothing about positions
  */
-public record PositionFile(List<Book> books, List<String> ignoredTitles) {
+public record PositionFile(List<Book> books, List<String> ignoredTitles, long rowCount, boolean hasPositionColumns) {
+  /** Creates the file that an export of {@code books} writes. */
+  public PositionFile(List<Book> books) {
+    this(books, List.of(), books.stream().mapToLong(book -> Math.max(1, book.getPositionCount())).sum(), true);
+  }
+
+  /** Returns this file with further books. */
+  public PositionFile withBooks(List<Book> addedBooks) {
+    return new PositionFile(Stream.concat(books.stream(), addedBooks.stream()).toList(), ignoredTitles, rowCount, hasPositionColumns);
+  }
+
   public long getPositionCount() {
     return books.stream().mapToLong(Book::getPositionCount).sum();
   }
@@ -68,20 +81,8 @@ public record PositionFile(List<Book> books, List<String> ignoredTitles) {
 
   /** Returns the control totals, to compare with those of the system that has the other copy. */
   public String describeTotals() {
-    BigDecimal exposure = BigDecimal.valueOf(0, RiskModel.DECIMAL_PLACES);
-    BigDecimal limit = exposure;
-    for (Book book : books) {
-      long bookExposure = 0;
-      for (int index = 0; index < book.getPositionCount(); index++) {
-        bookExposure += book.getQuantity(index) * book.getMarkPrice(index);
-      }
-      exposure = exposure.add(BigDecimal.valueOf(bookExposure, RiskModel.DECIMAL_PLACES));
-      limit =
-          limit.add(
-              BigDecimal.valueOf(
-                  Objects.requireNonNullElse(book.getLimit(), 0L), RiskModel.DECIMAL_PLACES));
-    }
+    ControlTotals totals = ControlTotals.sumBooks(books);
     return "%d positions in %d books, total exposure %s, total limit %s."
-        .formatted(getPositionCount(), books.size(), exposure, limit);
+        .formatted(getPositionCount(), books.size(), totals.exposure(), totals.limit());
   }
 }

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and validates a whole position file. See journal/decisions/position-files.md. */
 public final class PositionReader {
-  private static final long MAX_FILE_LENGTH = 2L << 30;
-  private static final int MAX_LISTED_ERROR_COUNT = 50;
-
   /** A book with what its validation needs. */
   private static final class BookEntry {
     final Book book;
@@ -38,16 +35,18 @@ public final class PositionReader {
   private final PositionCheck positionCheck;
   private final List<Column> stateColumns;
   private final Map<Long, BookEntry> books = new LinkedHashMap<>();
-  private final List<String> errors = new ArrayList<>();
+  private final FileErrors errors = new FileErrors();
+  private final TotalsCheck totalsCheck;
   private @Nullable CsvRecord firstRecord;
   private @Nullable CsvRecord lastRecord;
-  private long errorCount;
+  private long rowCount;
 
   private PositionReader(CsvLayout layout, @Nullable DecimalSeparator decimalSeparator)
       throws IOException {
     this.layout = layout;
     fields = new FieldReader(layout, decimalSeparator, currencies);
     positionCheck = new PositionCheck(layout, fields, currencies);
+    totalsCheck = new TotalsCheck(layout, fields);
     stateColumns = Column.STATE.stream().filter(layout::hasColumn).toList();
   }
 
@@ -60,71 +59,39 @@ public final class PositionReader {
    */
   public static PositionFile readFile(
       Path file, @Nullable DecimalSeparator decimalSeparator, List<String> ignoredColumns) {
-    try {
-      if (!Files.isRegularFile(file)) {
-        throw new IllegalArgumentException(file + " does not exist or is not a regular file");
-      }
-      if (Files.size(file) > MAX_FILE_LENGTH) {
-        throw new IllegalArgumentException(file + " exceeds the limit of 2 GiB; split it by book");
-      }
-      return new PositionReader(CsvLayout.findLayout(file, ignoredColumns), decimalSeparator)
-          .readRecords();
-    } catch (CsvParseException e) {
-      String cause = e.getCause() == null ? "" : ": " + e.getCause().getMessage();
-      throw new IllegalArgumentException(file + " is not valid CSV: " + e.getMessage() + cause, e);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read " + file, e);
-    }
+    return FileErrors.parseFile(file, () -> new PositionReader(CsvLayout.findLayout(file, ignoredColumns), decimalSeparator).readRecords());
   }
 
   private PositionFile readRecords() throws IOException {
     for (CsvRecord record : layout.preamble()) {
-      runCheck(record, () -> HeaderCheck.checkPreamble(layout, record, currencies));
+      errors.runCheck(record, () -> HeaderCheck.checkPreamble(layout, record, currencies));
     }
     for (ColumnTitle title : layout.titles()) {
-      runCheck(layout.header(), () -> HeaderCheck.checkTitle(layout, title, currencies));
+      errors.runCheck(layout.header(), () -> HeaderCheck.checkTitle(layout, title, currencies));
     }
     try (Stream<CsvRecord> records = layout.openRecords()) {
-      records.forEachOrdered(record -> runCheck(record, () -> readRecord(record)));
+      records.forEachOrdered(record -> errors.runCheck(record, () -> readRecord(record)));
     }
+    errors.throwIfInvalid(layout.file());
     CsvRecord last = lastRecord;
-    if (last != null && errorCount == 0 && TruncationCheck.isTruncated(layout, fields, last)) {
-      addError(
-          last,
-          "the file ends within this row; copy it again, or add a line end if it is complete");
-    }
-    if (errorCount > 0) {
-      throw new IllegalArgumentException(
-          "%s is invalid, with errorCount=%d; nothing was imported%n%s%s"
-              .formatted(
-                  layout.file(),
-                  errorCount,
-                  String.join("\n", errors),
-                  errorCount > errors.size() ? "\n..." : ""));
-    }
-    if (books.isEmpty()) {
+    if (last == null) {
       throw new IllegalArgumentException(layout.file() + " has no rows below its header");
     }
     books.values().forEach(this::checkStateHasLimit);
-    return new PositionFile(
-        books.values().stream().map(entry -> entry.book).toList(), layout.getIgnoredTitles());
-  }
-
-  private void runCheck(CsvRecord record, Runnable check) {
-    try {
-      check.run();
-    } catch (IllegalArgumentException e) {
-      addError(record, e.getMessage());
+    PositionFile file = new PositionFile(books.values().stream().map(entry -> entry.book).toList(), layout.getIgnoredTitles(), rowCount, layout.hasColumn(Column.QUANTITY));
+    if (!totalsCheck.hasTotalRow() && TruncationCheck.isTruncated(layout, fields, last)) {
+      errors.addError(last, "the file ends within this row; copy it again, or add a line end if it is complete");
     }
-  }
-
-  private void addError(CsvRecord record, @Nullable String message) {
-    if (++errorCount <= MAX_LISTED_ERROR_COUNT) {
-      errors.add("line " + record.getStartingLineNumber() + ": " + message);
-    }
+    totalsCheck.checkTotals(file, last, errors);
+    errors.throwIfInvalid(layout.file());
+    return file;
   }
 
   private void readRecord(CsvRecord record) {
+    if (totalsCheck.acceptTotalRow(record)) {
+      return;
+    }
+    rowCount++;
     lastRecord = record;
     if (layout.hasExtraFields(record)) {
       throw new IllegalArgumentException(

@@ -49,13 +49,14 @@ public final class PositionWriter {
             Stream.of(
                     Column.REQUIRED,
                     List.of(Column.LIMIT),
-                    hasState ? Column.STATE : List.<Column>of())
+                    hasState ? Column.STATE : List.<Column>of(), List.of(Column.FILE_QUANTITY, Column.ROW_COUNT))
                 .flatMap(List::stream)
                 .map(Column::getTitle)
                 .toList());
+        List<String> totals = List.of(ControlTotals.sumBooks(books).quantity().toPlainString(), Long.toString(new PositionFile(books).rowCount()));
         books.stream()
             .sorted(Comparator.comparingLong(Book::getId))
-            .forEachOrdered(book -> writeBook(writer, book, hasState));
+            .forEachOrdered(book -> writeBook(writer, book, hasState, totals));
       }
       try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
         channel.force(true);
@@ -66,7 +67,7 @@ public final class PositionWriter {
     }
   }
 
-  private static void writeBook(CsvWriter writer, Book book, boolean hasState) {
+  private static void writeBook(CsvWriter writer, Book book, boolean hasState, List<String> totals) {
     Long limit = book.getLimit();
     List<String> fields =
         new ArrayList<>(
@@ -85,6 +86,7 @@ public final class PositionWriter {
               Long.toString(state.ordersChecksum()),
               Long.toString(state.executionsChecksum())));
     }
+    fields.addAll(totals);
     if (book.getPositionCount() == 0) {
       writer.writeRecord(fields);
     }

@@ -36,9 +36,13 @@ public final class ExportCommand extends ClusterCommand {
     List<Book> books = new ArrayList<>();
     try (ClusterConnection connection = openConnection()) {
       Grid grid = connection.joinCluster(StoredBooks.TABLES);
-      StoredBooks.scanBooks(grid, _ -> true, stored -> books.add(copyBook(grid, stored)));
+      StoredBooks.scanBooks(grid, _ -> true, stored -> {
+ if (!stored.hasOnlyTicks() && (stored.limit != null || !stored.positionsByInstrument.isEmpty())) {
+ books.add(copyBook(stored));
+}
+});
     }
-    PositionFile file = new PositionFile(books, List.of());
+    PositionFile file = new PositionFile(books);
     PositionWriter.writeFile(path, file.books());
     output.println("Exported " + file.describeTotals());
     long incompleteCount =
@@ -55,15 +59,12 @@ public final class ExportCommand extends ClusterCommand {
     return 0;
   }
 
-  private static Book copyBook(Grid grid, StoredBook stored) {
+  private static Book copyBook(StoredBook stored) {
     Book book = new Book(stored.id);
     if (stored.limit != null) {
       book.setLimit(stored.limit.limit());
     }
-    boolean hasHadOrders =
-        stored.limit != null
-            && stored.exposure != null
-            && OrderHistory.mayHaveOrders(grid, stored.id, stored.limit);
+    boolean hasHadOrders = stored.limit != null && stored.limit.mayHaveOrders();
     book.setState(hasHadOrders ? stored.getState().withPastOrders() : stored.getState());
     stored.positionsByInstrument.forEach((instrument, position) ->
         book.addPosition(instrument, position.quantity(), position.markPrice()));

@@ -1,5 +1,6 @@
 package io.stategrid.cli.operator;
 
+import java.util.Collection;
 import static io.stategrid.cli.csv.PositionWriter.formatAmount;
 
 import io.stategrid.Grid;
@@ -39,8 +40,8 @@ final class FileComparison {
       boolean overwritesLimits,
       boolean wasComplete) {}
 
-  /** A quantity that differs from the file's. */
-  record QuantityCorrection(long book, QuantityArguments arguments) {}
+  /** A position that the file omits, and that has had a quantity or an execution. */
+  record OmittedPosition(long book, long instrument) {}
 
   private static final int MAX_LISTED_COUNT = 50;
 
@@ -48,10 +49,13 @@ final class FileComparison {
   private final List<String> differences = new ArrayList<>();
   private final Set<Long> booksLosingOrders = new TreeSet<>();
   private final Set<Long> booksLosingExecutions = new TreeSet<>();
-  private final List<QuantityCorrection> quantityCorrections = new ArrayList<>();
+  private final List<OmittedPosition> omittedPositions = new ArrayList<>();
   private final Map<Long, Long> correctedLimitsByBook = new HashMap<>();
   private final List<Long> booksToHalt = new ArrayList<>();
   private final List<Book> unlistedBooks = new ArrayList<>();
+  private final Set<Long> omittedBookIds = new TreeSet<>();
+  private final Set<Long> booksWithOrders = new TreeSet<>();
+  private long openOrderCount;
   private long missingPositionCount;
   private long differenceCount;
   private long stateDifferenceCount;
@@ -75,7 +79,14 @@ final class FileComparison {
         },
         stored -> {
           Book book = remainingBooks.remove(stored.id);
+          if (!stored.orderIds.isEmpty()) {
+            comparison.booksWithOrders.add(stored.id);
+            comparison.openOrderCount += stored.orderIds.size();
+          }
           if (book == null) {
+            if (stored.positionsByInstrument.values().stream().anyMatch(position -> position.quantity() != 0)) {
+              comparison.omittedBookIds.add(stored.id);
+            }
             comparison.unlistedBooks.add(new Book(stored.id));
           } else {
             comparison.compareBook(book, stored);
@@ -115,8 +126,8 @@ final class FileComparison {
     return differenceCount > stateDifferenceCount;
   }
 
-  List<QuantityCorrection> getQuantityCorrections() {
-    return quantityCorrections;
+  List<OmittedPosition> getOmittedPositions() {
+    return omittedPositions;
   }
 
   /** Returns the file's limit of each book that has another one. */
@@ -132,6 +143,11 @@ final class FileComparison {
   /** Returns an empty book for each one of the cluster that the file omits. */
   List<Book> getUnlistedBooks() {
     return unlistedBooks;
+  }
+
+  /** Returns those of the unlisted books that are not flat. */
+  Set<Long> getOmittedBookIds() {
+    return omittedBookIds;
   }
 
   /** Returns how many of the file's positions the load must create. */
@@ -175,7 +191,9 @@ final class FileComparison {
     if (!hasObstacles()) {
       printCount(
           missingLimitCount, "%d books have no limit, and reject every reservation.%n", output);
-      printCount(unlistedBooks.size(), "%d books in the cluster are not in the file.%n", output);
+      if (openOrderCount > 0) {
+        output.printf("%d open orders stay reserved in the books %s. To close those that have ended, see 'stategrid reconcile --help'.%n", openOrderCount, formatIds(booksWithOrders));
+      }
     }
   }
 
@@ -213,9 +231,11 @@ final class FileComparison {
     }
     if (!options.isPartial()) {
       stored.positionsByInstrument.forEach((instrument, position) -> {
+        if (position.quantity() != 0 || position.fillChecksum() != 0) {
+          omittedPositions.add(new OmittedPosition(book.getId(), instrument));
+        }
         if (position.quantity() != 0) {
           unlistedPositionCount++;
-          addQuantityCorrection(book, instrument, position, 0);
           compareValue(formatPosition(book, instrument), "quantity", "absent", position.quantity());
         }
       });
@@ -263,19 +283,10 @@ final class FileComparison {
       return;
     }
     String location = formatPosition(book, book.getInstrument(index));
-    addQuantityCorrection(book, book.getInstrument(index), position, book.getQuantity(index));
     compareValue(location, "quantity", book.getQuantity(index), position.quantity());
     if (!(position.ticked() && options.isResumed())) {
       compareValue(
           location, "mark_price", formatAmount(markPrice), formatAmount(position.markPrice()));
-    }
-  }
-
-  private void addQuantityCorrection(Book book, long instrument, Position stored, long quantity) {
-    if (options.overwrites() && stored.quantity() != quantity) {
-      quantityCorrections.add(
-          new QuantityCorrection(
-              book.getId(), new QuantityArguments(instrument, stored, quantity)));
     }
   }
 
@@ -294,10 +305,7 @@ final class FileComparison {
   private static void printLoss(Set<Long> books, String loss, PrintWriter output) {
     if (!books.isEmpty()) {
       output.printf(
-          "The file does not have, and this cluster may not have, the books' %s: %s%s%n",
-          loss,
-          books.stream().limit(MAX_LISTED_COUNT).toList(),
-          books.size() > MAX_LISTED_COUNT ? " and more" : "");
+          "The file does not have, and this cluster may not have, the books' %s: %s%n", loss, formatIds(books));
     }
   }
 
@@ -305,5 +313,9 @@ final class FileComparison {
     if (count > 0) {
       output.print(format.formatted(count));
     }
+  }
+
+  static String formatIds(Collection<?> ids) {
+    return ids.stream().limit(MAX_LISTED_COUNT).toList() + (ids.size() > MAX_LISTED_COUNT ? " and " + (ids.size() - MAX_LISTED_COUNT) + " more" : "");
   }
 }

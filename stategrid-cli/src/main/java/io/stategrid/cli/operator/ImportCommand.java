@@ -1,5 +1,11 @@
 package io.stategrid.cli.operator;
 
+import java.math.BigDecimal;
+import java.time.Instant;
+import io.stategrid.cli.csv.ControlTotals;
+import io.stategrid.cli.csv.TimeParser;
+import io.stategrid.risk.BookLoad;
+import io.stategrid.risk.RiskModel;
 import io.stategrid.Grid;
 import io.stategrid.Table;
 import io.stategrid.cli.csv.Book;
@@ -29,9 +35,13 @@ import picocli.CommandLine.Parameters;
             + " exits with 1 if the cluster has other values.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class ImportCommand extends ClusterCommand {
+  private enum OmittedBooks {
+ REFUSE, KEEP, FLATTEN
+}
+
   @Parameters(
       paramLabel = "FILE",
-      description = "Has the columns book, instrument, quantity, mark_price and optionally limit.")
+      description = "Has the columns book, instrument, quantity, mark_price and optionally limit, or only book and limit.")
   Path path;
 
   @Option(
@@ -62,8 +72,7 @@ public final class ImportCommand extends ClusterCommand {
   @Option(
       names = "--overwrite",
       description =
-          "Sets the cluster's quantities, mark prices and limits to the file's. This undoes every"
-              + " fill that the file lacks, so use it before trading starts.")
+          "Sets the cluster's quantities, mark prices and limits to the file's. A file with positions needs --as-of.")
   boolean isOverwriteRequested;
 
   @Option(
@@ -73,11 +82,37 @@ public final class ImportCommand extends ClusterCommand {
               + " that had open orders are halted.")
   boolean dropsHistory;
 
+  @Option(names = "--as-of", paramLabel = "TIME", description = "The file has exactly the executions before this time, such as '2027-01-08 17:00 Europe/London' or 'now'. Later ones are added to it.")
+  @Nullable String asOfText;
+
+  @Option(names = "--omitted-books", paramLabel = "refuse|keep|flatten", description = "What --overwrite does if the file omits a book that has positions (default: ${DEFAULT-VALUE}).")
+  String omittedBooksText = "refuse";
+
+  @Option(names = "--row-count", paramLabel = "N", description = "The expected number of rows, without header and total row.")
+  @Nullable BigDecimal rowCount;
+
+  @Option(names = "--total-quantity", paramLabel = "N", description = "The expected sum of the signed quantities.")
+  @Nullable BigDecimal totalQuantity;
+
+  @Option(names = "--total-exposure", paramLabel = "AMOUNT", description = "The expected sum of quantity times mark price.")
+  @Nullable BigDecimal totalExposure;
+
+  @Option(names = "--total-limit", paramLabel = "AMOUNT", description = "The expected sum of the books' limits.")
+  @Nullable BigDecimal totalLimit;
+
   @Option(names = "--dry-run", description = "Only validates the file and prints its totals.")
   boolean isDryRun;
 
+  private Instant asOf;
+  private OmittedBooks omittedBooks;
+
   @Override
   int execute(PrintWriter output) throws IOException, InterruptedException {
+    asOf = TimeParser.parsePastTime("--as-of", Objects.requireNonNullElse(asOfText, "now"));
+    if (asOf.plus(RiskModel.DEFAULT_EXECUTION_RETENTION).isBefore(Instant.now())) {
+      throw new IllegalArgumentException("--as-of=%s must be within the %d days for which executions are kept".formatted(asOf, RiskModel.DEFAULT_EXECUTION_RETENTION.toDays()));
+    }
+    omittedBooks = SettingParser.parseEnum("--omitted-books", omittedBooksText, OmittedBooks.class);
     PositionFile file =
         PositionReader.readFile(
             path,
@@ -86,6 +121,15 @@ public final class ImportCommand extends ClusterCommand {
                 : SettingParser.parseEnum(
                     "--decimal-separator", decimalSeparator, DecimalSeparator.class),
             ignoredColumns);
+    ControlTotals totals = ControlTotals.sumBooks(file.books());
+    ControlTotals.checkTotal("--row-count", rowCount, BigDecimal.valueOf(file.rowCount()));
+    ControlTotals.checkTotal("--total-quantity", totalQuantity, totals.quantity());
+    ControlTotals.checkTotal("--total-exposure", totalExposure, totals.exposure());
+    ControlTotals.checkTotal("--total-limit", totalLimit, totals.limit());
+    isPartial |= !file.hasPositionColumns();
+    if (omittedBooks == OmittedBooks.FLATTEN && (isPartial || !isOverwriteRequested)) {
+      throw new IllegalArgumentException("--omitted-books=flatten needs --overwrite and a file with all positions");
+    }
     output.println("The file is valid: " + file.describeTotals());
     if (!file.ignoredTitles().isEmpty()) {
       output.println("Ignored columns: " + file.ignoredTitles());
@@ -112,6 +156,11 @@ public final class ImportCommand extends ClusterCommand {
         claim.hasCompletedBefore()
             || ImportState.hasMigratedCompletion(grid, importName, file.getPositionCount());
     boolean overwrites = isOverwriteRequested && !wasComplete;
+    boolean setsQuantities = !wasComplete && (!isPartial || file.getPositionCount() > 0);
+    if (overwrites && setsQuantities && asOfText == null) {
+      throw new IllegalArgumentException("--overwrite replaces quantities, so it needs --as-of: the time up to which the file includes executions, such as '2027-01-08 17:00 Europe/London'. Nothing was loaded");
+    }
+    long cutoffMs = setsQuantities && asOfText != null ? asOf.toEpochMilli() : 0;
     boolean overwritesLimits = overwrites || (isOverwriteRequested && claim.hasNewLimits());
     FileComparison.Options options =
         new FileComparison.Options(
@@ -119,8 +168,21 @@ public final class ImportCommand extends ClusterCommand {
     boolean correctsLimits = isOverwriteRequested && claim.hasNewLimits();
     // A claim ends other imports, so a refused file makes none. Their loads may precede the claims.
     FileComparison comparison = FileComparison.compareFile(grid, file, options);
+    if (overwrites && !isPartial) {
+      if (!checkOmittedBooks(comparison, importName, output)) {
+        return EXIT_NEGATIVE;
+      }
+      if (omittedBooks == OmittedBooks.FLATTEN) {
+        file = file.withBooks(comparison.getUnlistedBooks());
+      }
+    }
+    List<Book> positionBooks = file.books().stream().filter(book -> setsQuantities && (!isPartial || book.getPositionCount() > 0)).toList();
     if (correctsLimits || !comparison.hasObstacles()) {
       Map<Long, Long> loadedLimits = run.claimBooks(grid, file.books(), isPartial);
+      if (cutoffMs != 0) {
+        // From here on, no execution before the cutoff creates a position that the scan misses.
+        run.applyToBooks(grid, positionBooks, BookLoad.beginReplacement(cutoffMs), _ -> false);
+      }
       comparison = FileComparison.compareFile(grid, file, options);
       correctsLimits =
           correctsLimits
@@ -167,7 +229,7 @@ public final class ImportCommand extends ClusterCommand {
                     ? "These positions have completed this name before. To load them again, pass"
                         + " another --name and --overwrite."
                     : "If the file is right, repeat the import with --overwrite.")
-                + " That undoes every fill that the file lacks. If the cluster is right, run"
+                + " That needs --as-of. If the cluster is right, run"
                 + " 'stategrid export', and import that file under this name.");
       }
       return EXIT_NEGATIVE;
@@ -176,20 +238,44 @@ public final class ImportCommand extends ClusterCommand {
     run.takeStep(grid, overwrites ? ImportStep.Kind.CHECK : ImportStep.Kind.CONFIRM_FILE);
     // With its copies, this process would receive every row that it loads.
     grid = connection.joinCluster();
+    if (cutoffMs == 0) {
+      List<Long> newBooks = run.applyToBooks(grid, positionBooks, BookLoad.initializeCutoff(asOf.toEpochMilli()), result -> result.createdCount() > 0);
+      if (!newBooks.isEmpty()) {
+        output.printf("Without --as-of, %d new books are as of now, %s.%n", newBooks.size(), asOf);
+      }
+    }
     if (!new PositionLoader(grid, file, comparison, run, output)
-        .loadBooks(overwrites, claim.elapsedSeconds())) {
+        .loadBooks(overwrites, claim.elapsedSeconds(), cutoffMs)) {
       FileComparison.compareFile(
               connection.joinCluster(StoredBooks.TABLES),
               file,
               new FileComparison.Options(isPartial, true, dropsHistory, false, false, wasComplete))
           .printResult(output);
       output.printf(
-          "The import \"%s\" has FAILED: rows were written by others before it loaded them. Stop"
-              + " trading, add those fills to the file, and import it with --overwrite.%n",
+          "The import \"%s\" has FAILED: rows were written by others before it loaded them. Repeat it with --overwrite and --as-of.%n",
           importName);
       return EXIT_NEGATIVE;
     }
+    if (cutoffMs != 0) {
+      List<Long> haltedBooks = run.applyToBooks(grid, positionBooks, BookLoad.endReplacement(), result -> result.differingCount() > 0);
+      output.printf("Each quantity is the file's plus the executions since %s.%n", asOf);
+      if (!haltedBooks.isEmpty()) {
+        output.printf("These books are halted: %s. An import halts a book if a trade before --as-of was amended after it, or if later executions have expired.%n", FileComparison.formatIds(haltedBooks));
+      }
+    }
     return completeImport(connection, grid, run, importName, output);
+  }
+
+  /** Names the books whose positions the file omits, and returns whether the import may proceed. */
+  private boolean checkOmittedBooks(FileComparison comparison, String importName, PrintWriter output) {
+    if (comparison.getOmittedBookIds().isEmpty()) {
+      return true;
+    }
+    output.println("These books have positions in the cluster, but are not in the file: " + FileComparison.formatIds(comparison.getOmittedBookIds()));
+    if (omittedBooks == OmittedBooks.REFUSE) {
+      output.printf("The import \"%s\" has FAILED, and has loaded nothing. Pass --omitted-books=keep or --omitted-books=flatten.%n", importName);
+    }
+    return omittedBooks != OmittedBooks.REFUSE;
   }
 
   private static int completeImport(

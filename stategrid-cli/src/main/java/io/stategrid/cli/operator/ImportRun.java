@@ -1,5 +1,8 @@
 package io.stategrid.cli.operator;
 
+import java.util.ArrayList;
+import java.util.function.Predicate;
+import io.stategrid.risk.LoadResult;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.Outcome;
@@ -100,6 +103,21 @@ final class ImportRun {
       submitClaims(grid, pendingClaims, loadedLimits);
     }
     return loadedLimits;
+  }
+
+  /** Applies {@code load} to each of {@code books}, and returns those whose result matches. */
+  List<Long> applyToBooks(Grid grid, List<Book> books, BookLoad load, Predicate<LoadResult> filter) {
+    List<Long> matchingIds = new ArrayList<>();
+    LoadWindow window = createWindow(grid);
+    for (Book book : books) {
+      window.submitLoad(RiskModel.LOAD_BOOK, book.getId(), prepareLoad(grid, load), result -> {
+        if (filter.test(result)) {
+          matchingIds.add(book.getId());
+        }
+      });
+    }
+    window.awaitLoads();
+    return matchingIds;
   }
 
   /** Returns {@code load} as this run's. Checks the claim first, unless the last step is recent. */

@@ -51,14 +51,21 @@ final class PositionLoader {
    *
    * @param overwrites whether to replace the values that the comparison has found to differ
    * @param elapsedSeconds the time since an interrupted run of this import began, or 0
+   * @param cutoffMs the cutoff as of which quantities are replaced, or 0 to replace none
    * @throws GridException if a load fails, or either a load or a fill may have created a position
    */
-  boolean loadBooks(boolean overwrites, int elapsedSeconds) {
+  boolean loadBooks(boolean overwrites, int elapsedSeconds, long cutoffMs) {
     for (long book : comparison.getBooksToHalt()) {
       submitLoad(book, BookLoad.haltBook(), limits);
     }
-    long uncorrectedCount =
-        overwrites || !comparison.getCorrectedLimitsByBook().isEmpty() ? correctValues() : 0;
+    if (cutoffMs != 0) {
+      for (FileComparison.OmittedPosition position : comparison.getOmittedPositions()) {
+        submitLoad(position.book(), BookLoad.flattenPosition(position.instrument()), positions);
+      }
+    }
+    if (overwrites || !comparison.getCorrectedLimitsByBook().isEmpty()) {
+      correctLimits();
+    }
     PositionBatch batch = new PositionBatch(0);
     for (Book book : file.books()) {
       submitBook(book);
@@ -68,7 +75,7 @@ final class PositionLoader {
         if (batch.isFull() || index == book.getPositionCount() - 1) {
           LoadArguments arguments =
               new LoadArguments(0, batch.takeArguments().positions(), elapsedSeconds);
-          submitLoad(book.getId(), BookLoad.loadPositions(arguments, overwrites), positions);
+          submitLoad(book.getId(), BookLoad.loadPositions(arguments, overwrites, cutoffMs), positions);
         }
       }
     }
@@ -80,11 +87,11 @@ final class PositionLoader {
           "%d positions keep the price of a tick, which is newer than the file.%n",
           positions.tickedCount);
     }
-    if (limits.differingCount + positions.differingCount + uncorrectedCount != 0) {
+    if (limits.differingCount + positions.differingCount != 0) {
       return false;
     }
     // A fill that has created a position may have exactly the file's quantity.
-    boolean hasCreatedAll = positions.createdCount >= comparison.getMissingPositionCount();
+    boolean hasCreatedAll = cutoffMs != 0 || positions.createdCount >= comparison.getMissingPositionCount();
     if (!hasCreatedAll && window.hasUnknownOutcome()) {
       throw new GridException(
           "cannot tell whether fills or loads with outcome=UNKNOWN have created some positions."
@@ -95,28 +102,19 @@ final class PositionLoader {
 
   /** Corrects and creates limits, and changes no position. */
   void loadLimits() {
-    correctValues();
+    correctLimits();
     for (Book book : file.books()) {
       submitBook(book);
     }
     window.awaitLoads();
   }
 
-  /** Returns the number of quantities that have changed since the comparison, and are kept. */
-  private long correctValues() {
-    Totals corrections = new Totals();
+  private void correctLimits() {
     comparison
         .getCorrectedLimitsByBook()
         .forEach((book, limit) -> submitLoad(book, BookLoad.setLimit(limit), limits));
-    for (FileComparison.QuantityCorrection correction : comparison.getQuantityCorrections()) {
-      submitLoad(correction.book(), BookLoad.correctQuantity(correction.arguments()), corrections);
-    }
     window.awaitLoads();
-    output.printf(
-        "Overwritten: %d limits and %d quantities.%n",
-        comparison.getCorrectedLimitsByBook().size(),
-        comparison.getQuantityCorrections().size() - corrections.differingCount);
-    return corrections.differingCount;
+    output.printf("Overwritten: %d limits.%n", comparison.getCorrectedLimitsByBook().size());
   }
 
   private void submitBook(Book book) {

@@ -1,5 +1,7 @@
 package io.stategrid.cli.operator;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.stategrid.Grid;
 import io.stategrid.ScanResult;
 import io.stategrid.Table;
@@ -30,12 +32,18 @@ final class StoredBooks {
     final Map<Long, Position> positionsByInstrument = new TreeMap<>();
     @Nullable BookLimit limit;
     @Nullable BookExposure exposure;
+    final List<String> orderIds = new ArrayList<>();
     private long orderDigest;
     private long fillDigest;
     private long updateIdDigest;
 
     StoredBook(long id) {
       this.id = id;
+    }
+
+    /** Earlier releases let a tick create a book. */
+    boolean hasOnlyTicks() {
+      return limit == null && orderIds.isEmpty() && positionsByInstrument.values().stream().allMatch(Position::markOnly);
     }
 
     BookState getState() {
@@ -51,6 +59,7 @@ final class StoredBooks {
     }
 
     private void addOrder(String orderId, OpenOrder order) {
+      orderIds.add(orderId);
       orderDigest +=
           RiskModel.computeChecksum(order.instrument(), order.quantity(), orderId.hashCode());
     }

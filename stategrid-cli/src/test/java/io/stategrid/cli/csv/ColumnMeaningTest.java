@@ -189,9 +189,9 @@ class ColumnMeaningTest {
     PositionWriter.writeFile(output, file.books());
     assertEquals(
         List.of(
-            "book,instrument,quantity,mark_price,limit",
-            "1,7,15,2.5000,900.0000",
-            "1,8,-20,1.2500,900.0000"),
+            "book,instrument,quantity,mark_price,limit,file_quantity,row_count",
+            "1,7,15,2.5000,900.0000,-5,2",
+            "1,8,-20,1.2500,900.0000,-5,2"),
         Files.readAllLines(output));
   }
 

@@ -174,8 +174,8 @@ class ImportExportTest {
           .runCommand("import", file, "--name=tuesday")
           .assertMatches(1, "repeat the import with --overwrite");
       cluster
-          .runCommand("import", file, "--name=tuesday", "--overwrite")
-          .assertMatches(0, "4 values", "1 limits and 2 quantities", "is complete");
+          .runCommand("import", file, "--name=tuesday", "--overwrite", "--as-of=now")
+          .assertMatches(0, "4 values", "Overwritten: 1 limits", "is complete");
       assertTrue(ImportState.awaitCompletion(grid, "tuesday", Duration.ofSeconds(10)));
       Path export = directory.resolve("export.csv");
       cluster.runCommand("export", export).assertMatches(0);
@@ -192,13 +192,13 @@ class ImportExportTest {
       grid.update(
           OperatedCluster.MODEL.getTradeProcessor(), 1, new TradeArguments(7, 4, 2_5000, "x", ""));
       cluster
-          .runCommand("import", file, "--name=tuesday", "--overwrite")
+          .runCommand("import", file, "--name=tuesday", "--overwrite", "--as-of=now")
           .assertMatches(1, "but 15 in the cluster", "pass another --name");
 
       // An overwrite neither halts nor resumes a book.
       grid.update(RiskModel.SET_HALTED, 1, new HaltArguments(false));
       cluster
-          .runCommand("import", export, "--overwrite")
+          .runCommand("import", export, "--overwrite", "--as-of=now")
           .assertMatches(1, "halted is true in the file", "has loaded nothing");
       assertEquals(15, grid.get(Position.TABLE, 1, 7).getValueOrThrow().quantity());
     }
@@ -266,10 +266,10 @@ class ImportExportTest {
     assertEquals(expectedLines, readWithoutChecksums(secondFile));
   }
 
-  /** The last two columns depend on the times of the fills. */
+  /** Omits the totals, and the two checksums, which depend on the times of the fills. */
   private static List<String> readWithoutChecksums(Path export) throws IOException {
     return Files.readAllLines(export).stream()
-        .map(line -> line.replaceFirst("(,[^,]*){2}$", ""))
+        .map(line -> line.replaceFirst("(,[^,]*){4}$", ""))
         .toList();
   }
 

@@ -56,6 +56,8 @@ import org.opentest4j.AssertionFailedError;
 final class RepeatedImportTest {
   private static final String HEADER = "book,instrument,quantity,mark_price,limit";
 
+  private static final String AS_OF_NOW = "--as-of=now";
+
   /** The stored row of an update id. */
   public record AppliedAmount(@DecimalPlaces(RiskModel.DECIMAL_PLACES) long amount) {}
 
@@ -77,26 +79,26 @@ final class RepeatedImportTest {
   @Test
   void completedOverwriteKeepsFillAfterRefusedImport() throws IOException {
     Path file = writeFile("1,7,100,10,5000");
-    cluster.runCommand("import", file, "--name=D", "--overwrite").assertMatches(0);
+    cluster.runCommand("import", file, "--name=D", "--overwrite", AS_OF_NOW).assertMatches(0);
     bookTrade(grid, 400);
     cluster.runCommand("import", writeFile("1,7,101,10,5000"), "--name=D").assertMatches(1);
 
-    cluster.runCommand("import", file, "--name=D", "--overwrite").assertMatches(1);
+    cluster.runCommand("import", file, "--name=D", "--overwrite", AS_OF_NOW).assertMatches(1);
     assertEquals(500, getQuantity());
   }
 
   @Test
   void completedOverwriteKeepsFillWithOtherRowOrderOrIgnoredColumn() throws IOException {
     Path file = writeFile("1,7,100,10,5000", "1,8,1,1,5000");
-    cluster.runCommand("import", file, "--name=D", "--overwrite").assertMatches(0);
+    cluster.runCommand("import", file, "--name=D", "--overwrite", AS_OF_NOW).assertMatches(0);
     bookTrade(grid, 400);
 
     cluster
-        .runCommand("import", file, "--name=D", "--overwrite", "--ignore-column=limit")
+        .runCommand("import", file, "--name=D", "--overwrite", AS_OF_NOW, "--ignore-column=limit")
         .assertMatches(1, "stays complete");
     cluster
         .runCommand(
-            "import", writeFile("1,8,1,1,5000", "1,7,100,10,5000"), "--name=D", "--overwrite")
+            "import", writeFile("1,8,1,1,5000", "1,7,100,10,5000"), "--name=D", "--overwrite", AS_OF_NOW)
         .assertMatches(1, "stays complete");
     assertEquals(500, getQuantity());
   }
@@ -107,7 +109,7 @@ final class RepeatedImportTest {
       for (long limit : new long[] {1000, 9000, 1000}) {
         cluster
             .runCommand(
-                "import", writeFile(row + limit), "--name=" + row, "--partial", "--overwrite")
+                "import", writeFile(row + limit), "--name=" + row, "--partial", "--overwrite", AS_OF_NOW)
             .assertMatches(0);
         cluster.runCommand("get", 1).assertMatches(0, "limit: " + limit + ".0000");
       }
@@ -123,7 +125,7 @@ final class RepeatedImportTest {
 
     cluster
         .runCommand(
-            "import", writeFile("1,7,100,10,6000", "2,7,1,10,50000"), "--name=D", "--overwrite")
+            "import", writeFile("1,7,100,10,6000", "2,7,1,10,50000"), "--name=D", "--overwrite", AS_OF_NOW)
         .assertMatches(0);
     cluster.runCommand("get", 1).assertMatches(0, "limit: 6000.0000");
     cluster.runCommand("get", 2).assertMatches(0, "limit: 2000.0000");
@@ -144,7 +146,7 @@ final class RepeatedImportTest {
 
     cluster
         .runCommand(
-            "import", writeFile("1,7,100,10,5000", "2,7,1,10,80"), "--name=D", "--overwrite")
+            "import", writeFile("1,7,100,10,5000", "2,7,1,10,80"), "--name=D", "--overwrite", AS_OF_NOW)
         .assertMatches(0);
     cluster.runCommand("get", 1).assertMatches(0, "limit: 5000.0000");
   }
@@ -167,12 +169,12 @@ final class RepeatedImportTest {
       bookTrade(grid, 1);
     }
     cluster
-        .runCommand("import", writeFile(rows.split(";")), "--name=D", "--overwrite")
+        .runCommand("import", writeFile(rows.split(";")), "--name=D", "--overwrite", AS_OF_NOW)
         .assertMatches(0);
 
     cluster
         .runCommand(
-            "import", writeFile((rows + ";2,,,,5000").split(";")), "--name=D", "--overwrite")
+            "import", writeFile((rows + ";2,,,,5000").split(";")), "--name=D", "--overwrite", AS_OF_NOW)
         .assertMatches(0);
     cluster.runCommand("get", 2).assertMatches(0, "limit: 5000.0000");
   }
@@ -186,7 +188,7 @@ final class RepeatedImportTest {
 
     cluster
         .runCommand(
-            "import", writeFile("1,7,100,10,6000", "2,7,1,10,70"), "--name=D", "--overwrite")
+            "import", writeFile("1,7,100,10,6000", "2,7,1,10,70"), "--name=D", "--overwrite", AS_OF_NOW)
         .assertMatches(0);
     cluster.runCommand("get", 2).assertMatches(0, "limit: 20.0000");
   }
@@ -246,7 +248,7 @@ final class RepeatedImportTest {
 
     cluster
         .runCommand(
-            "import", writeFile("1,7,100,10,6000", "2,7,400,10,5000"), "--name=D", "--overwrite")
+            "import", writeFile("1,7,100,10,6000", "2,7,400,10,5000"), "--name=D", "--overwrite", AS_OF_NOW)
         .assertMatches(1, "has lost 1 of the positions");
     cluster.runCommand("get", 2).assertMatches(1, "the book has no limit");
   }
@@ -258,7 +260,7 @@ final class RepeatedImportTest {
     Path corrected = writeFile("1,7,100,10,6000", "2,,,,70");
     cluster.runCommand("import", corrected, "--name=D").assertMatches(1);
 
-    cluster.runCommand("import", corrected, "--name=D", "--overwrite").assertMatches(0);
+    cluster.runCommand("import", corrected, "--name=D", "--overwrite", AS_OF_NOW).assertMatches(0);
     cluster.runCommand("get", 1, 7).assertMatches(0, "limit: 6000.0000", "quantity=500");
     cluster.runCommand("get", 2).assertMatches(0, "limit: 70.0000");
     assertTrue(ImportState.awaitCompletion(grid, "D", Duration.ofSeconds(10)));
@@ -268,11 +270,11 @@ final class RepeatedImportTest {
   void correctedLimitDoesNotCompleteNameOverPositionsOfOtherFile() throws IOException {
     cluster.runCommand("import", writeFile("1,7,100,10,5000"), "--name=D").assertMatches(0);
     cluster
-        .runCommand("import", writeFile("1,7,1,10,5000"), "--name=D", "--overwrite")
+        .runCommand("import", writeFile("1,7,1,10,5000"), "--name=D", "--overwrite", AS_OF_NOW)
         .assertMatches(0);
     for (int count = 0; count < 2; count++) {
       cluster
-          .runCommand("import", writeFile("1,7,100,10,6000"), "--name=D", "--overwrite")
+          .runCommand("import", writeFile("1,7,100,10,6000"), "--name=D", "--overwrite", AS_OF_NOW)
           .assertMatches(1);
     }
   }
@@ -305,10 +307,10 @@ final class RepeatedImportTest {
     bookTrade(grid, 400);
 
     for (int count = 0; count < 2; count++) {
-      cluster.runCommand("import", file, "--name=D", "--overwrite").assertMatches(1);
+      cluster.runCommand("import", file, "--name=D", "--overwrite", AS_OF_NOW).assertMatches(1);
     }
     cluster.runCommand("import", writeFile("1,7,500,10,5000"), "--name=D").assertMatches(0);
-    cluster.runCommand("import", file, "--name=D", "--overwrite").assertMatches(1);
+    cluster.runCommand("import", file, "--name=D", "--overwrite", AS_OF_NOW).assertMatches(1);
     assertEquals(500, getQuantity());
   }
 
@@ -321,13 +323,13 @@ final class RepeatedImportTest {
     bookTrade(grid, 400);
 
     cluster
-        .runCommand("import", writeFile("1,7,100,10,6000"), "--name=D", "--overwrite")
+        .runCommand("import", writeFile("1,7,100,10,6000"), "--name=D", "--overwrite", AS_OF_NOW)
         .assertMatches(1, "have completed this name before");
     assertEquals(500, getQuantity());
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"--overwrite", "--overwrite --partial"})
+  @ValueSource(strings = {"--overwrite --as-of=now", "--overwrite --partial"})
   void bookAddedToFileWithoutPositionsKeepsFillAndOtherLimit(String options) throws IOException {
     cluster.runCommand("import", writeFile("3,,,,70"), "--name=earlier").assertMatches(0);
     cluster.runCommand("import", writeFile("1,,,,10000"), "--name=D").assertMatches(0);
@@ -362,11 +364,11 @@ final class RepeatedImportTest {
     bookTrade(grid, 900);
 
     Path corrected = writeFile("1,,,,10000", "3,,,,5000");
-    var result = cluster.runCommand("import", corrected, "--name=D", "--overwrite");
+    var result = cluster.runCommand("import", corrected, "--name=D", "--overwrite", AS_OF_NOW);
     assertEquals(900, getQuantity());
     result.assertMatches(isLastCompletion ? 0 : 1);
 
-    cluster.runCommand("import", corrected, "--name=E", "--overwrite").assertMatches(0);
+    cluster.runCommand("import", corrected, "--name=E", "--overwrite", AS_OF_NOW).assertMatches(0);
     assertEquals(0, getQuantity());
   }
 
@@ -386,14 +388,14 @@ final class RepeatedImportTest {
     bookTrade(grid, 400);
 
     Path corrected = writeFile("1,7,100,10,6000");
-    cluster.runCommand("import", corrected, "--name=D", "--overwrite");
+    cluster.runCommand("import", corrected, "--name=D", "--overwrite", AS_OF_NOW);
     assertEquals(500, getQuantity());
 
-    cluster.runCommand("import", corrected, "--name=E", "--overwrite").assertMatches(0);
+    cluster.runCommand("import", corrected, "--name=E", "--overwrite", AS_OF_NOW).assertMatches(0);
     assertEquals(100, getQuantity());
     cluster
         .runCommand(
-            "import", writeFile("1,7,3,10,6000", "1,8,1,10,6000"), "--name=D", "--overwrite")
+            "import", writeFile("1,7,3,10,6000", "1,8,1,10,6000"), "--name=D", "--overwrite", AS_OF_NOW)
         .assertMatches(0);
     assertEquals(3, getQuantity());
   }
@@ -418,7 +420,7 @@ final class RepeatedImportTest {
     runImport(
         "values in the cluster differ",
         () -> {
-          cluster.runCommand("import", file, "--name=D", "--overwrite").assertMatches(0);
+          cluster.runCommand("import", file, "--name=D", "--overwrite", AS_OF_NOW).assertMatches(0);
           bookTrade(grid, -10);
         },
         file);
@@ -437,7 +439,7 @@ final class RepeatedImportTest {
             cue,
             () ->
                 cluster
-                    .runCommand("import", corrected, "--name=" + name, "--overwrite")
+                    .runCommand("import", corrected, "--name=" + name, "--overwrite", AS_OF_NOW)
                     .assertMatches(0),
             writeFile("1,7,100,1,9000"));
 
@@ -453,7 +455,7 @@ final class RepeatedImportTest {
     int exitCode =
         runImport(
             "values in the cluster differ",
-            () -> cluster.runCommand("import", other, "--partial", "--overwrite").assertMatches(0),
+            () -> cluster.runCommand("import", other, "--partial", "--overwrite", AS_OF_NOW).assertMatches(0),
             writeFile("1,7,100,11,6000"),
             "--partial");
 
@@ -462,20 +464,22 @@ final class RepeatedImportTest {
   }
 
   @Test
-  void fillThatReachesQuantityOfFileFailsImport() throws IOException {
+  void fillThatReachesQuantityOfFileIsAddedToIt() throws IOException {
     cluster.runCommand("import", writeFile("1,7,100,10,5000"), "--name=earlier").assertMatches(0);
     assertEquals(
-        1,
+        0,
         runImport(
             "values in the cluster differ",
             () -> bookTrade(grid, 100),
             writeFile("1,7,200,10,5000")));
+    assertEquals(300, getQuantity());
   }
 
   @Test
-  void fillThatCreatesPositionWithQuantityOfFileFailsImport() throws IOException {
+  void fillThatCreatesPositionWithQuantityOfFileIsAddedToIt() throws IOException {
     assertEquals(
-        1, runImport("have no limit", () -> bookTrade(grid, 100), writeFile("1,7,100,10,")));
+        0, runImport("have no limit", () -> bookTrade(grid, 100), writeFile("1,7,100,10,")));
+    assertEquals(200, getQuantity());
   }
 
   @Test
@@ -484,7 +488,7 @@ final class RepeatedImportTest {
     Path file = writeFile("1,,,,5000");
     cluster.runCommand("import", file, "--partial", "--name=limits").assertMatches(0);
     cluster.runCommand("import", file).assertMatches(1, "quantity is absent in the file");
-    cluster.runCommand("import", file, "--overwrite").assertMatches(0);
+    cluster.runCommand("import", file, "--overwrite", AS_OF_NOW).assertMatches(0);
     assertEquals(0, getQuantity());
   }
 
@@ -507,7 +511,7 @@ final class RepeatedImportTest {
       cluster.runCommand("export", export).assertMatches(0);
 
       standby
-          .runCommand("import", export, "--overwrite")
+          .runCommand("import", export, "--overwrite", AS_OF_NOW)
           .assertMatches(1, "reservations would be missing: [1]", "booked twice: [1]");
       standby.runCommand("import", export, "--drop-orders-and-executions").assertMatches(0);
       assertTrue(
@@ -579,7 +583,7 @@ final class RepeatedImportTest {
             run,
             new PrintWriter(new StringWriter()));
 
-    GridException error = assertThrows(GridException.class, () -> loader.loadBooks(false, 0));
+    GridException error = assertThrows(GridException.class, () -> loader.loadBooks(false, 0, 0));
 
     assertTrue(error.getMessage().contains("repeating it is safe"), error::getMessage);
     cluster.runCommand("import", path, "--name=D").assertMatches(0, "is complete");
@@ -627,7 +631,7 @@ final class RepeatedImportTest {
             "import",
             file.toString(),
             "--name=D",
-            "--overwrite",
+            "--overwrite", AS_OF_NOW,
             "--settings=" + directory.resolve("settings.yaml"),
             "--secret-file=" + cluster.secretFile);
     int exitCode =

@@ -1,0 +1,64 @@
+package io.stategrid.cli.csv;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the errors of a CSV file by line. */
+final class FileErrors {
+  interface Parser<T> {
+    T parseFile() throws IOException;
+  }
+
+  private static final long MAX_FILE_LENGTH = 2L << 30;
+  private static final int MAX_LISTED_COUNT = 50;
+
+  private final List<String> errors = new ArrayList<>();
+  private long errorCount;
+
+  /** Runs {@code parser}, and names {@code file} in the errors of its size, syntax or I/O. */
+  static <T> T parseFile(Path file, Parser<T> parser) {
+    try {
+      if (!Files.isRegularFile(file)) {
+        throw new IllegalArgumentException(file + " does not exist or is not a regular file");
+      }
+      if (Files.size(file) > MAX_FILE_LENGTH) {
+        throw new IllegalArgumentException(file + " exceeds the limit of 2 GiB; split it by book");
+      }
+      return parser.parseFile();
+    } catch (CsvParseException e) {
+      String cause = e.getCause() == null ? "" : ": " + e.getCause().getMessage();
+      throw new IllegalArgumentException(file + " is not valid CSV: " + e.getMessage() + cause, e);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + file, e);
+    }
+  }
+
+  void runCheck(CsvRecord record, Runnable check) {
+    try {
+      check.run();
+    } catch (IllegalArgumentException e) {
+      addError(record, e.getMessage());
+    }
+  }
+
+  void addError(CsvRecord record, @Nullable String message) {
+    if (++errorCount <= MAX_LISTED_COUNT) {
+      errors.add("line " + record.getStartingLineNumber() + ": " + message);
+    }
+  }
+
+  void throwIfInvalid(Path file) {
+    if (errorCount > 0) {
+      throw new IllegalArgumentException(
+          "%s is invalid, with errorCount=%d; nothing was imported%n%s%s"
+              .formatted(file, errorCount, String.join("\n", errors), errorCount > errors.size() ? "\n..." : ""));
+    }
+  }
+}

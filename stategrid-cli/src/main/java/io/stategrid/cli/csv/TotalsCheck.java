@@ -1,0 +1,95 @@
+package io.stategrid.cli.csv;
+
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.io.IOException;
+import java.util.stream.Stream;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Compares a position file with its total row, and with the columns that describe the whole file. */
+final class TotalsCheck {
+  private static final Pattern LABEL = Pattern.compile("(?i)(?:(?:grand )?totals?|sum):?");
+
+  private final CsvLayout layout;
+  private final FieldReader fields;
+  private final List<ColumnTitle> summedTitles;
+  private final BigDecimal[] columnSums;
+  private @Nullable CsvRecord totalRow;
+
+  TotalsCheck(CsvLayout layout, FieldReader fields) {
+    this.layout = layout;
+    this.fields = fields;
+    summedTitles = layout.titles().stream().filter(title -> title.column() == Column.LIMIT || title.column() == Column.MARKET_VALUE || title.column() == Column.QUANTITY).toList();
+    columnSums = layout.titles().stream().map(_ -> BigDecimal.ZERO).toArray(BigDecimal[]::new);
+  }
+
+  boolean hasTotalRow() {
+    return totalRow != null;
+  }
+
+  /** Keeps {@code record} and returns true if it is the total row. */
+  boolean acceptTotalRow(CsvRecord record) {
+    if (!isTotalRow(record)) {
+      return false;
+    }
+    if (totalRow != null) {
+      throw new IllegalArgumentException("line %d is a total row too; remove the subtotals".formatted(totalRow.getStartingLineNumber()));
+    }
+    totalRow = record;
+    return true;
+  }
+
+  /** Checks a file whose rows are valid. A cut within {@code lastRow} leaves it without a count. */
+  void checkTotals(PositionFile file, CsvRecord lastRow, FileErrors errors) throws IOException {
+    ControlTotals totals = ControlTotals.sumBooks(file.books());
+    BigDecimal rowCount = BigDecimal.valueOf(file.rowCount());
+    CsvRecord row = totalRow;
+    if (row != null) {
+      try (Stream<CsvRecord> records = layout.openRecords()) {
+        records.filter(record -> !isTotalRow(record)).forEachOrdered(record -> errors.runCheck(record, () -> addToSums(record)));
+      }
+    }
+    for (ColumnTitle title : layout.titles()) {
+      BigDecimal actual =
+          switch (title.column()) {
+            case ROW_COUNT, INSTRUMENT -> rowCount;
+            case FILE_QUANTITY, QUANTITY -> totals.quantity();
+            case MARK_PRICE -> totals.markPrice();
+            case MARKET_VALUE -> totals.exposure();
+            case LIMIT -> totals.limit();
+            default -> null;
+          };
+      if (actual == null) {
+        continue;
+      }
+      if (row != null && !CsvLayout.getField(row, title).isEmpty()) {
+        errors.runCheck(row, () -> checkField(row, title, actual));
+      } else if (title.column() == Column.ROW_COUNT || title.column() == Column.FILE_QUANTITY) {
+        errors.runCheck(lastRow, () -> checkField(lastRow, title, actual));
+      }
+    }
+  }
+
+  private boolean isTotalRow(CsvRecord record) {
+    return LABEL.matcher(layout.getField(record, Column.BOOK)).matches();
+  }
+
+  private void addToSums(CsvRecord record) {
+    for (ColumnTitle title : summedTitles) {
+      if (!CsvLayout.getField(record, title).isEmpty()) {
+        columnSums[title.index()] = columnSums[title.index()].add(fields.readDecimal(record, title));
+      }
+    }
+  }
+
+  /** A spreadsheet sums a column as it is written, with repeated limits and unsigned shorts. */
+  private void checkField(CsvRecord record, ColumnTitle title, BigDecimal actual) {
+    BigDecimal declared = fields.readDecimal(record, title);
+    if (!summedTitles.contains(title) || declared.compareTo(columnSums[title.index()]) != 0) {
+      Column column = title.column() == Column.INSTRUMENT ? Column.ROW_COUNT : title.column();
+      ControlTotals.checkTotal(column.getTitle(), declared, actual);
+    }
+  }
+}

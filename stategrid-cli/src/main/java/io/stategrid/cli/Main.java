@@ -1,5 +1,6 @@
 package io.stategrid.cli;
 
+import io.stategrid.cli.operator.ReconcileCommand;
 import io.stategrid.cli.operator.AcceptLossCommand;
 import io.stategrid.cli.operator.CatalogCommand;
 import io.stategrid.cli.operator.ExportCommand;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Command;
       GetCommand.class,
       ImportCommand.class,
       ExportCommand.class,
+      ReconcileCommand.class,
       CatalogCommand.class,
       SafeToStopCommand.class,
       StopCommand.class,

@@ -32,7 +32,12 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
   }
 
   /** The source that suspends a book while its quantities are replaced. */
-  public static final String SOURCE_NAME = "import";
+  static final String SOURCE_NAME = "import";
+
+  /** Returns whether an import has suspended {@code source}. A partial one appends its name. */
+  public static boolean isImportSource(String source) {
+    return source.equals(SOURCE_NAME) || source.startsWith(SOURCE_NAME + " ");
+  }
 
   public static BookLoad beginReplacement(long cutoffMs) {
     return encodeValues(Kind.BEGIN_REPLACEMENT, cutoffMs);

@@ -103,7 +103,7 @@ final class ImportFence {
       case END_REPLACEMENT -> {
         // A whole book also replaces what interrupted partial files have left.
         BookSources.getSuspension(context).get().listSessions().stream()
-            .filter(name -> name.equals(source) || (!isPartial && name.startsWith(source + " ")))
+            .filter(name -> isPartial ? name.equals(source) : BookLoad.isImportSource(name))
             .forEach(name -> BookSources.setSuspended(context, name, false));
         result.setInt(LoadResult.DIFFERING_COUNT, BookRows.getLimitRow(context).getBoolean(BookLimit.HALTED) ? 1 : 0);
       }

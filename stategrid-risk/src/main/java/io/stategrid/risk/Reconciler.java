@@ -70,6 +70,15 @@ public final class Reconciler {
     return applyStep(grid, book, createStep(Kind.CHECK));
   }
 
+  /** Returns whether the book has this source. Unlike the other methods, it does not register it. */
+  public boolean isRegistered(long book) {
+    ReadStatus status = grid.get(BookSource.TABLE, book, source).status();
+    if (status == ReadStatus.UNAVAILABLE) {
+      throw new GridException("cannot read the sources of book=" + book);
+    }
+    return status == ReadStatus.PRESENT;
+  }
+
   /** Calls {@link #getState} for many books at once. */
   public Map<Long, SourceState> getStates(Collection<Long> books) {
     return applySteps(books, Kind.CHECK);

@@ -95,6 +95,7 @@ final class TradeProcessors {
     } else {
       long sequence = BookRows.getSequence(exposure, limit) + 1;
       addToOrder(context, arguments, instrument, quantity, false, sequence);
+      ImportCutoff.recordUntimedExecution(context, instrument, quantity);
       PositionRows.addTrade(
           context, position, quantity, arguments.getLong(TradeArguments.PRICE), sequence);
       trade.setLong(INSTRUMENT, instrument);
@@ -134,6 +135,7 @@ final class TradeProcessors {
       status = RiskStatus.UNKNOWN_TRADE;
     } else {
       long sequence = BookRows.getSequence(exposure, limit) + 1;
+      ImportCutoff.recordUntimedExecution(context, instrument, Math.negateExact(quantity));
       PositionRows.addTrade(
           context,
           position,

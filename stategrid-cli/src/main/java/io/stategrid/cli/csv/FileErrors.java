@@ -1,5 +1,7 @@
 package io.stategrid.cli.csv;
 
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
@@ -38,6 +40,26 @@ final class FileErrors {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read " + file, e);
     }
+  }
+
+  /** Checks the header and the text above it, passes on each row, and throws if any is invalid. */
+  void readRecords(CsvLayout layout, CurrencyCheck currencies, Consumer<CsvRecord> rowReader) throws IOException {
+    for (CsvRecord record : layout.preamble()) {
+      runCheck(record, () -> HeaderCheck.checkPreamble(layout, record, currencies));
+    }
+    for (ColumnTitle title : layout.titles()) {
+      runCheck(layout.header(), () -> HeaderCheck.checkTitle(layout, title, currencies));
+    }
+    try (Stream<CsvRecord> records = layout.openRecords()) {
+      records.forEachOrdered(record -> {
+        if (layout.hasExtraFields(record)) {
+          addError(record, "it has more fields than the header; quote a value that contains '%c'".formatted(layout.separator()));
+        } else {
+          runCheck(record, () -> rowReader.accept(record));
+        }
+      });
+    }
+    throwIfInvalid(layout.file());
   }
 
   void runCheck(CsvRecord record, Runnable check) {

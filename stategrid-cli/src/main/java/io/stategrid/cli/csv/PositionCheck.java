@@ -78,15 +78,11 @@ final class PositionCheck {
     if (quantity == 0 || !layout.importedTitles().containsKey(Column.SIDE)) {
       return quantity;
     }
-    String side = layout.getField(record, Column.SIDE).toLowerCase(Locale.ROOT);
-    if (LONG_SIDES.contains(side)) {
+    if (readIsBuy(layout, fields, record)) {
       if (quantity < 0) {
         throw fields.createError(record, Column.SIDE, "contradicts quantity=" + quantity);
       }
       return quantity;
-    }
-    if (!SHORT_SIDES.contains(side)) {
-      throw fields.createError(record, Column.SIDE, "must be long, short, buy or sell");
     }
     long otherLine = quantity < 0 ? firstUnsignedShortLine : firstSignedShortLine;
     if (otherLine != 0) {
@@ -101,6 +97,14 @@ final class PositionCheck {
       firstUnsignedShortLine = record.getStartingLineNumber();
     }
     return quantity < 0 ? quantity : -quantity;
+  }
+
+  static boolean readIsBuy(CsvLayout layout, FieldReader fields, CsvRecord record) {
+    String side = layout.getField(record, Column.SIDE).toLowerCase(Locale.ROOT);
+    if (!LONG_SIDES.contains(side) && !SHORT_SIDES.contains(side)) {
+      throw fields.createError(record, Column.SIDE, "must be long, short, buy or sell");
+    }
+    return LONG_SIDES.contains(side);
   }
 
   void checkPosition(CsvRecord record, long quantity) {

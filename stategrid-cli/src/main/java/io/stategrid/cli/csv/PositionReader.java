@@ -63,16 +63,7 @@ public final class PositionReader {
   }
 
   private PositionFile readRecords() throws IOException {
-    for (CsvRecord record : layout.preamble()) {
-      errors.runCheck(record, () -> HeaderCheck.checkPreamble(layout, record, currencies));
-    }
-    for (ColumnTitle title : layout.titles()) {
-      errors.runCheck(layout.header(), () -> HeaderCheck.checkTitle(layout, title, currencies));
-    }
-    try (Stream<CsvRecord> records = layout.openRecords()) {
-      records.forEachOrdered(record -> errors.runCheck(record, () -> readRecord(record)));
-    }
-    errors.throwIfInvalid(layout.file());
+    errors.readRecords(layout, currencies, this::readRecord);
     CsvRecord last = lastRecord;
     if (last == null) {
       throw new IllegalArgumentException(layout.file() + " has no rows below its header");
@@ -93,11 +84,6 @@ public final class PositionReader {
     }
     rowCount++;
     lastRecord = record;
-    if (layout.hasExtraFields(record)) {
-      throw new IllegalArgumentException(
-          "it has more fields than the header; quote a value that contains '%c'"
-              .formatted(layout.separator()));
-    }
     BookEntry entry = books.computeIfAbsent(fields.readNumber(record, Column.BOOK), BookEntry::new);
     checkFieldCount(record);
     positionCheck.checkRow(record);

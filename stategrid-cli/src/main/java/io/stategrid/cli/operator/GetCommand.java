@@ -121,7 +121,7 @@ public final class GetCommand extends ClusterCommand {
                     .thenApply(result ->
                         switch (result.outcome()) {
                           case APPLIED -> "";
-                          case REJECTED -> " (no valid mark, so sells are rejected)";
+                          case REJECTED -> " (no valid mark, so orders are rejected)";
                           default -> UNCHECKED_MARK;
                         })
                     .completeOnTimeout(

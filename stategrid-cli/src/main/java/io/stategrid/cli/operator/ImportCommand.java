@@ -1,5 +1,6 @@
 package io.stategrid.cli.operator;
 
+import picocli.CommandLine.Mixin;
 import java.math.BigDecimal;
 import java.time.Instant;
 import io.stategrid.cli.csv.ControlTotals;
@@ -51,18 +52,7 @@ public final class ImportCommand extends ClusterCommand {
               + " name).")
   @Nullable String name;
 
-  @Option(
-      names = "--decimal-separator",
-      paramLabel = "point|comma",
-      description = "Needed only if no number of the file shows it.")
-  @Nullable String decimalSeparator;
-
-  @Option(
-      names = "--ignore-column",
-      paramLabel = "TITLE",
-      description =
-          "A column, by title or number, that does not change the meaning of the figures.")
-  List<String> ignoredColumns = new ArrayList<>();
+  @Mixin CsvOptions csv;
 
   @Option(
       names = "--partial",
@@ -88,9 +78,6 @@ public final class ImportCommand extends ClusterCommand {
   @Option(names = "--omitted-books", paramLabel = "refuse|keep|flatten", description = "What --overwrite does if the file omits a book that has positions (default: ${DEFAULT-VALUE}).")
   String omittedBooksText = "refuse";
 
-  @Option(names = "--row-count", paramLabel = "N", description = "The expected number of rows, without header and total row.")
-  @Nullable BigDecimal rowCount;
-
   @Option(names = "--total-quantity", paramLabel = "N", description = "The expected sum of the signed quantities.")
   @Nullable BigDecimal totalQuantity;
 
@@ -99,9 +86,6 @@ public final class ImportCommand extends ClusterCommand {
 
   @Option(names = "--total-limit", paramLabel = "AMOUNT", description = "The expected sum of the books' limits.")
   @Nullable BigDecimal totalLimit;
-
-  @Option(names = "--dry-run", description = "Only validates the file and prints its totals.")
-  boolean isDryRun;
 
   private Instant asOf;
   private OmittedBooks omittedBooks;
@@ -116,13 +100,9 @@ public final class ImportCommand extends ClusterCommand {
     PositionFile file =
         PositionReader.readFile(
             path,
-            decimalSeparator == null
-                ? null
-                : SettingParser.parseEnum(
-                    "--decimal-separator", decimalSeparator, DecimalSeparator.class),
-            ignoredColumns);
+csv.getDecimalSeparator(), csv.ignoredColumns);
     ControlTotals totals = ControlTotals.sumBooks(file.books());
-    ControlTotals.checkTotal("--row-count", rowCount, BigDecimal.valueOf(file.rowCount()));
+    ControlTotals.checkTotal("--row-count", csv.rowCount, BigDecimal.valueOf(file.rowCount()));
     ControlTotals.checkTotal("--total-quantity", totalQuantity, totals.quantity());
     ControlTotals.checkTotal("--total-exposure", totalExposure, totals.exposure());
     ControlTotals.checkTotal("--total-limit", totalLimit, totals.limit());
@@ -134,7 +114,7 @@ public final class ImportCommand extends ClusterCommand {
     if (!file.ignoredTitles().isEmpty()) {
       output.println("Ignored columns: " + file.ignoredTitles());
     }
-    if (isDryRun) {
+    if (csv.isDryRun) {
       return 0;
     }
     String importName = Objects.requireNonNullElse(name, String.valueOf(path.getFileName()));

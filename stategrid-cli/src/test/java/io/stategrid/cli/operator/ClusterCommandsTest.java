@@ -179,6 +179,7 @@ class ClusterCommandsTest {
         OperatedCluster.MODEL.getTradeProcessor(),
         BOOK,
         new TradeArguments(7, 30, 1_0000, "e", ""));
+    grid.update(RiskModel.MARK, BOOK, new MarkArguments(7, 1_0000, 1));
     grid.update(RiskModel.RESERVE_ORDER, BOOK, new OrderArguments(7, 20, 1_0000, "buy"));
     grid.update(RiskModel.RESERVE_ORDER, BOOK, new OrderArguments(7, -5, 1_0000, "sell"));
     grid.update(RiskModel.RESERVE, BOOK, new AmountArguments(1_0000));

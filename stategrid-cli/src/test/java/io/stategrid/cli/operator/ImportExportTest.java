@@ -233,12 +233,14 @@ class ImportExportTest {
       grid.update(RiskModel.SET_MAX_MARK_AGE, Long.MIN_VALUE, new MarkAgeArguments(60));
       grid.update(RiskModel.SET_HALTED, Long.MIN_VALUE, new HaltArguments(true));
       grid.update(RiskModel.CREATE_BOOK, 8, new AmountArguments(100_0000));
+      grid.update(RiskModel.MARK, 8, new MarkArguments(1, 1_0000, 1));
       grid.update(RiskModel.RESERVE_ORDER, 8, new OrderArguments(1, 1, 1_0000, "open"));
       cluster
           .runCommand("export", file)
           .assertMatches(
-              0, "100 positions in 3 books", "2 books have open orders or execution ids");
-      cluster.runCommand("import", file).assertMatches(0, "Positions: 0 created");
+              0, "101 positions in 3 books", "2 books have open orders or execution ids");
+      // A position that only a tick has written counts as missing.
+      cluster.runCommand("import", file).assertMatches(0, "Positions: 1 created");
     }
     Path secondFile = directory.resolve("second.csv");
     try (OperatedCluster cluster =
@@ -253,16 +255,16 @@ class ImportExportTest {
 
       cluster
           .runCommand("import", file, "--drop-orders-and-executions")
-          .assertMatches(0, "Limits: 2 created", "Positions: 100 created");
+          .assertMatches(0, "Limits: 2 created", "Positions: 101 created");
       cluster.runCommand("export", secondFile).assertMatches(0);
     }
     List<String> lines = readWithoutChecksums(file);
     assertEquals(Long.MIN_VALUE + ",,,,1.2340,1,0.2000,60,0,0,0", lines.get(1));
-    assertEquals("8,,,,100.0000,0,0.0000,0,1,0,1", lines.getLast());
+    assertEquals("8,1,0,1.0000,100.0000,0,0.0000,0,1,0,1", lines.getLast());
     // Only the execution ids are gone, and the book that has lost its order is halted.
     List<String> expectedLines =
         new ArrayList<>(lines.stream().map(line -> line.replaceFirst(",1,0$", ",0,0")).toList());
-    expectedLines.set(lines.size() - 1, "8,,,,100.0000,1,0.0000,0,0,0,1");
+    expectedLines.set(lines.size() - 1, "8,1,0,1.0000,100.0000,1,0.0000,0,0,0,1");
     assertEquals(expectedLines, readWithoutChecksums(secondFile));
   }
 

@@ -58,9 +58,6 @@ final class RepeatedImportTest {
 
   private static final String AS_OF_NOW = "--as-of=now";
 
-  /** The stored row of an update id. */
-  public record AppliedAmount(@DecimalPlaces(RiskModel.DECIMAL_PLACES) long amount) {}
-
   @TempDir Path directory;
   private OperatedCluster cluster;
   private Grid grid;
@@ -223,17 +220,14 @@ final class RepeatedImportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The update ids that 4c25034 has stored are in no digest, and no scan finds them",
-      withExceptions = AssertionFailedError.class)
-  void exportReportsUpdateIdWithoutDigest() throws IOException {
-    cluster.runCommand("import", writeFile("1,7,0,10,10000"));
-    grid.update(RiskModel.RESERVE, 1, new AmountArguments(900_0000));
-    Table<AppliedAmount> table =
-        Table.ofReplicasOnly("risk.applied_amounts", AppliedAmount.class, Duration.ofDays(7));
-    grid.put(table, 1, 1, new AppliedAmount(900_0000)).getValueOrThrow();
+  void interruptedOverwriteLeavesBookUnreconciledUntilRepeated() throws IOException {
+    cluster.runCommand("import", writeFile("1,7,100,10,5000")).assertMatches(0);
+    Path file = writeFile("1,7,400,10,5000");
+    runImport("Overwritten:", () -> { throw new GridException("interrupted"); }, file);
+    cluster.runCommand("reconcile").assertMatches(1, "book=1: import is running");
 
-    cluster.runCommand("export", directory.resolve("export.csv")).assertMatches(0, "execution ids");
+    cluster.runCommand("import", file, "--name=D", "--overwrite", AS_OF_NOW).assertMatches(0);
+    cluster.runCommand("reconcile").assertMatches(0);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.stategrid.cli;
 
-import io.stategrid.cli.operator.ReconcileCommand;
 import io.stategrid.cli.operator.AcceptLossCommand;
 import io.stategrid.cli.operator.CatalogCommand;
 import io.stategrid.cli.operator.ExportCommand;
@@ -8,6 +7,7 @@ import io.stategrid.cli.operator.GetCommand;
 import io.stategrid.cli.operator.ImportCommand;
 import io.stategrid.cli.operator.InitCommand;
 import io.stategrid.cli.operator.MemberCommand;
+import io.stategrid.cli.operator.ReconcileCommand;
 import io.stategrid.cli.operator.SafeToStopCommand;
 import io.stategrid.cli.operator.StatusCommand;
 import io.stategrid.cli.operator.StopCommand;

@@ -20,21 +20,26 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries) {
   /** The rows have the retention that {@link RiskModel} declares, which is at least this long. */
   private static final Table<ExecutionLog> TABLE = createTable(Duration.ofMillis(1));
 
-  private static final LongField<ExecutionLog> PAGE_INDEX = TABLE.getSchema().getLongField("pageIndex");
-  private static final LongField<ExecutionLog> EARLIER_MAX_TIME_MS = TABLE.getSchema().getLongField("earlierMaxTimeMs");
-  private static final BytesField<ExecutionLog> ENTRIES = TABLE.getSchema().getBytesField("entries");
+  private static final LongField<ExecutionLog> PAGE_INDEX =
+      TABLE.getSchema().getLongField("pageIndex");
+  private static final LongField<ExecutionLog> EARLIER_MAX_TIME_MS =
+      TABLE.getSchema().getLongField("earlierMaxTimeMs");
+  private static final BytesField<ExecutionLog> ENTRIES =
+      TABLE.getSchema().getBytesField("entries");
   private static final int ENTRY_LENGTH = 3 * Long.BYTES;
 
   /** Each execution replicates the newest page, so pages are short. */
   private static final int PAGE_LENGTH = 4 * ENTRY_LENGTH;
 
-  private static final ThreadLocal<ByteBuffer> BUFFER = ThreadLocal.withInitial(() -> ByteBuffer.allocate(PAGE_LENGTH));
+  private static final ThreadLocal<ByteBuffer> BUFFER =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocate(PAGE_LENGTH));
 
   static Table<ExecutionLog> createTable(Duration retention) {
     return Table.ofReplicasOnly("risk.execution_log", ExecutionLog.class, retention);
   }
 
-  static void appendEntry(ProcessorContext context, long instrument, long quantity, long timeMs, long tradeTimeMs) {
+  static void appendEntry(
+      ProcessorContext context, long instrument, long quantity, long timeMs, long tradeTimeMs) {
     Row<ExecutionLog> page = context.getRow(TABLE, instrument);
     ByteBuffer entries = BUFFER.get();
     entries.position(page.copyBytes(ENTRIES, entries.array(), 0));
@@ -86,7 +91,8 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries) {
     return sum;
   }
 
-  private static Row<ExecutionLog> getFullPage(ProcessorContext context, long instrument, long pageIndex) {
+  private static Row<ExecutionLog> getFullPage(
+      ProcessorContext context, long instrument, long pageIndex) {
     return context.getRow(TABLE, StringKeys.formatKey(instrument).append('/').append(pageIndex));
   }
 }

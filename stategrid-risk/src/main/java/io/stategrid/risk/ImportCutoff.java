@@ -23,7 +23,9 @@ record ImportCutoff(long timeMs, long importTimeMs, long epoch) {
 
   static void setPositionTimeMs(ProcessorContext context, long instrument, long timeMs) {
     long epoch = context.getRow(TABLE, KEY).get().epoch;
-    context.getRow(TABLE, Long.toString(instrument)).set(new ImportCutoff(timeMs, context.getWallTimeMs(), epoch));
+    context
+        .getRow(TABLE, Long.toString(instrument))
+        .set(new ImportCutoff(timeMs, context.getWallTimeMs(), epoch));
   }
 
   /** Returns 0 if the book has no cutoff. */
@@ -32,13 +34,19 @@ record ImportCutoff(long timeMs, long importTimeMs, long epoch) {
   }
 
   /** Logs an execution without a time as having happened now. It does not allocate. */
-  static void recordUntimedExecution(ProcessorContext context, long instrument, long quantity) {
+  static void recordUntimedExecution(
+      ProcessorContext context, long instrument, long quantity, long tradeTimeMs) {
     long timeMs = context.getWallTimeMs();
-    ExecutionLog.appendEntry(context, instrument, quantity, timeMs, timeMs);
+    ExecutionLog.appendEntry(
+        context, instrument, quantity, timeMs, tradeTimeMs == 0 ? timeMs : tradeTimeMs);
   }
 
   /** Logs a new trade, and returns the part of its signed quantity that the position lacks. */
   static long recordTrade(ProcessorContext context, long instrument, long quantity, long timeMs) {
+    if (timeMs == 0) {
+      recordUntimedExecution(context, instrument, quantity, 0);
+      return quantity;
+    }
     return recordAmendment(context, instrument, quantity, timeMs, timeMs);
   }
 

@@ -1,6 +1,5 @@
 package io.stategrid.risk;
 
-import java.time.Instant;
 import io.stategrid.DecimalPlaces;
 import io.stategrid.Processor;
 import io.stategrid.ProcessorContext;
@@ -8,6 +7,7 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.Value;
 import java.time.Duration;
+import java.time.Instant;
 
 /** Rejects the loads of an import in a book that a later, conflicting import has claimed. */
 final class ImportFence {
@@ -91,12 +91,20 @@ final class ImportFence {
       case SET_HALTED -> callProcessor(context, RiskModel.SET_HALTED, new HaltArguments(true));
       case CORRECT_QUANTITY -> LoadProcessors.flattenPosition(context, load.decodeInstrument());
       case LOAD_POSITIONS, RELOAD_POSITIONS ->
-          LoadProcessors.loadBatch(context, load.decodeBatch(), load.kind() == BookLoad.Kind.RELOAD_POSITIONS, load.decodeCutoffMs(), isPartial, result);
+          LoadProcessors.loadBatch(
+              context,
+              load.decodeBatch(),
+              load.kind() == BookLoad.Kind.RELOAD_POSITIONS,
+              load.decodeCutoffMs(),
+              isPartial,
+              result);
       case BEGIN_REPLACEMENT -> {
         if (!isPartial) {
           ImportCutoff.setTimeMs(context, load.decodeCutoffMs());
         } else if (load.decodeCutoffMs() < ImportCutoff.getTimeMs(context)) {
-          throw new IllegalArgumentException("the cutoff of a partial file must not precede the book's, which is " + Instant.ofEpochMilli(ImportCutoff.getTimeMs(context)));
+          throw new IllegalArgumentException(
+              "the cutoff of a partial file must not precede the book's, which is "
+                  + Instant.ofEpochMilli(ImportCutoff.getTimeMs(context)));
         }
         BookSources.setSuspended(context, source, true);
       }
@@ -105,11 +113,14 @@ final class ImportFence {
         BookSources.getSuspension(context).get().listSessions().stream()
             .filter(name -> isPartial ? name.equals(source) : BookLoad.isImportSource(name))
             .forEach(name -> BookSources.setSuspended(context, name, false));
-        result.setInt(LoadResult.DIFFERING_COUNT, BookRows.getLimitRow(context).getBoolean(BookLimit.HALTED) ? 1 : 0);
+        result.setInt(
+            LoadResult.DIFFERING_COUNT,
+            BookRows.getLimitRow(context).getBoolean(BookLimit.HALTED) ? 1 : 0);
       }
       case INITIALIZE_CUTOFF -> {
         Row<BookExposure> exposure = BookRows.getExposureRow(context);
-        if (ImportCutoff.getTimeMs(context) == 0 && (!exposure.exists() || exposure.getBoolean(BookExposure.UNTRADED))) {
+        if (ImportCutoff.getTimeMs(context) == 0
+            && (!exposure.exists() || exposure.getBoolean(BookExposure.UNTRADED))) {
           ImportCutoff.setTimeMs(context, load.decodeCutoffMs());
           result.setInt(LoadResult.CREATED_COUNT, 1);
         }
@@ -147,7 +158,11 @@ final class ImportFence {
                 : getClaim(context, LATEST_WITH_OTHER_LIMIT_KEY);
         yield conflicting.epoch() > claim.epoch();
       }
-      case CORRECT_QUANTITY, LOAD_POSITIONS, RELOAD_POSITIONS, BEGIN_REPLACEMENT, END_REPLACEMENT -> {
+      case CORRECT_QUANTITY,
+          LOAD_POSITIONS,
+          RELOAD_POSITIONS,
+          BEGIN_REPLACEMENT,
+          END_REPLACEMENT -> {
         long key = claim.isPartial() ? LATEST_WITH_ALL_POSITIONS_KEY : LATEST_WITH_POSITIONS_KEY;
         yield getClaim(context, key).epoch() > claim.epoch();
       }

@@ -25,6 +25,17 @@ final class LoadProcessors {
     finishNewBook(context, limit, result);
   }
 
+  static void checkBook(
+      ProcessorContext context, Value<AmountArguments> unused, Value<RiskResult> result) {
+    Row<BookLimit> limit = BookRows.getLimitRow(context);
+    BookRows.finishUpdate(
+        context,
+        LimitProcessors.checkBook(context, limit),
+        BookRows.getExposureRow(context),
+        limit,
+        result);
+  }
+
   static void restoreBook(
       ProcessorContext context, Value<BookArguments> arguments, Value<LoadResult> result) {
     BookArguments book = arguments.get();
@@ -88,16 +99,20 @@ final class LoadProcessors {
   }
 
   static void flattenPosition(ProcessorContext context, long instrument) {
-    long quantity = ExecutionLog.sumLaterExecutions(context, instrument, ImportCutoff.getTimeMs(context));
+    long quantity =
+        ExecutionLog.sumLaterExecutions(context, instrument, ImportCutoff.getTimeMs(context));
     PositionRows.importQuantity(context, context.getRow(Position.TABLE, instrument), quantity);
   }
 
-  static void loadBatch(ProcessorContext context, LoadArguments arguments, boolean replacesMarks, long cutoffMs, boolean isPartial,
+  static void loadBatch(
+      ProcessorContext context,
+      LoadArguments arguments,
+      boolean replacesMarks,
+      long cutoffMs,
+      boolean isPartial,
       Value<LoadResult> result) {
-    byte[] padding =
-        new byte[PositionBatch.checkPaddingLength(arguments.paddingLength())];
-    ByteBuffer items =
-        ByteBuffer.wrap(arguments.positions()).order(ByteOrder.LITTLE_ENDIAN);
+    byte[] padding = new byte[PositionBatch.checkPaddingLength(arguments.paddingLength())];
+    ByteBuffer items = ByteBuffer.wrap(arguments.positions()).order(ByteOrder.LITTLE_ENDIAN);
     if (items.capacity() % PositionBatch.ITEM_LENGTH != 0) {
       throw new IllegalArgumentException(
           "positions length="
@@ -119,18 +134,18 @@ final class LoadProcessors {
         if (isPartial) {
           ImportCutoff.setPositionTimeMs(context, instrument, cutoffMs);
         }
-        quantity = Math.addExact(quantity, ExecutionLog.sumLaterExecutions(context, instrument, cutoffMs));
-        if (position.exists() && !position.getBoolean(Position.MARK_ONLY) && position.getLong(Position.QUANTITY) != quantity) {
+        quantity =
+            Math.addExact(quantity, ExecutionLog.sumLaterExecutions(context, instrument, cutoffMs));
+        if (position.exists()
+            && !position.getBoolean(Position.MARK_ONLY)
+            && position.getLong(Position.QUANTITY) != quantity) {
           PositionRows.importQuantity(context, position, quantity);
         }
       }
       if (!position.exists() || position.getBoolean(Position.MARK_ONLY)) {
         boolean hasTick =
             Marks.hasRecentTick(
-                context,
-                position,
-                BookRows.getLimitRow(context),
-                arguments.elapsedSeconds());
+                context, position, BookRows.getLimitRow(context), arguments.elapsedSeconds());
         long price = hasTick && !replacesMarks ? position.getLong(Position.MARK_PRICE) : markPrice;
         PositionRows.importPosition(context, position, quantity, price, sequence);
         position.setBytes(Position.PADDING, padding, 0, padding.length);

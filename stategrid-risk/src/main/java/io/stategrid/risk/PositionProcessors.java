@@ -90,7 +90,7 @@ final class PositionProcessors {
     } else if (!position.exists()) {
       status = RiskStatus.UNKNOWN_POSITION;
     } else {
-      ImportCutoff.recordUntimedExecution(context, instrument, quantity);
+      ImportCutoff.recordTrade(context, instrument, quantity, 0);
       PositionRows.addTrade(
           context, position, quantity, 0, BookRows.getSequence(exposure, limit) + 1);
       execution.setLong(LEG, leg);

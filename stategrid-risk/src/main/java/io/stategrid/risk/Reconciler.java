@@ -70,7 +70,9 @@ public final class Reconciler {
     return applyStep(grid, book, createStep(Kind.CHECK));
   }
 
-  /** Returns whether the book has this source. Unlike the other methods, it does not register it. */
+  /**
+   * Returns whether the book has this source. Unlike the other methods, it does not register it.
+   */
   public boolean isRegistered(long book) {
     ReadStatus status = grid.get(BookSource.TABLE, book, source).status();
     if (status == ReadStatus.UNAVAILABLE) {

@@ -52,6 +52,11 @@ public final class RiskModel {
       Processor.of(
           "risk.set_limit", 1, AmountArguments.class, RiskResult.class, LimitProcessors::setLimit);
 
+  /** Changes nothing. It is rejected if the book is unknown, halted or unreconciled. */
+  public static final Processor<AmountArguments, RiskResult> CHECK_BOOK =
+      Processor.of(
+          "risk.check_book", 1, AmountArguments.class, RiskResult.class, LoadProcessors::checkBook);
+
   /** Halts or resumes a book. */
   public static final Processor<HaltArguments, RiskResult> SET_HALTED =
       Processor.of(
@@ -298,6 +303,7 @@ public final class RiskModel {
             RESERVE_ORDER,
             CHECK_ORDER,
             CHECK_MARK,
+            CHECK_BOOK,
             CLOSE_ORDER,
             ACCEPT_ORDER_QUANTITY,
             CREATE_BOOK,

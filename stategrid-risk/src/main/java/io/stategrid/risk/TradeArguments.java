@@ -14,17 +14,26 @@ import io.stategrid.Schema;
  *     tick
  * @param executionId unique within the book for one instrument and side
  * @param orderId the order whose reservation is reduced; may be empty
+ * @param timeMs the Unix time of the trade, which is compared with an import's cutoff; 0 for now
  */
 public record TradeArguments(
     long instrument,
     long quantity,
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long price,
     String executionId,
-    String orderId) {
+    String orderId,
+    long timeMs) {
   public static final Schema<TradeArguments> SCHEMA = Schema.of(TradeArguments.class);
   public static final LongField<TradeArguments> INSTRUMENT = SCHEMA.getLongField("instrument");
   public static final LongField<TradeArguments> QUANTITY = SCHEMA.getLongField("quantity");
   public static final LongField<TradeArguments> PRICE = SCHEMA.getLongField("price");
   public static final BytesField<TradeArguments> EXECUTION_ID = SCHEMA.getBytesField("executionId");
   public static final BytesField<TradeArguments> ORDER_ID = SCHEMA.getBytesField("orderId");
+  public static final LongField<TradeArguments> TIME_MS = SCHEMA.getLongField("timeMs");
+
+  /** Describes a trade that counts from the time of its booking. */
+  public TradeArguments(
+      long instrument, long quantity, long price, String executionId, String orderId) {
+    this(instrument, quantity, price, executionId, orderId, 0);
+  }
 }

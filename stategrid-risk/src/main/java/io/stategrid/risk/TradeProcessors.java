@@ -95,9 +95,11 @@ final class TradeProcessors {
     } else {
       long sequence = BookRows.getSequence(exposure, limit) + 1;
       addToOrder(context, arguments, instrument, quantity, false, sequence);
-      ImportCutoff.recordUntimedExecution(context, instrument, quantity);
+      long change =
+          ImportCutoff.recordTrade(
+              context, instrument, quantity, arguments.getLong(TradeArguments.TIME_MS));
       PositionRows.addTrade(
-          context, position, quantity, arguments.getLong(TradeArguments.PRICE), sequence);
+          context, position, change, arguments.getLong(TradeArguments.PRICE), sequence);
       trade.setLong(INSTRUMENT, instrument);
       trade.setLong(QUANTITY, quantity);
       trade.setBoolean(BOOKED, true);
@@ -135,7 +137,11 @@ final class TradeProcessors {
       status = RiskStatus.UNKNOWN_TRADE;
     } else {
       long sequence = BookRows.getSequence(exposure, limit) + 1;
-      ImportCutoff.recordUntimedExecution(context, instrument, Math.negateExact(quantity));
+      ImportCutoff.recordUntimedExecution(
+          context,
+          instrument,
+          Math.negateExact(quantity),
+          arguments.getLong(TradeArguments.TIME_MS));
       PositionRows.addTrade(
           context,
           position,

@@ -129,7 +129,7 @@ abstract class BookFixture {
     book.advanceTime(Duration.ofMillis(1));
     long timeMs = book.getWallTimeMs();
     book.putRecord(
-        ImportCutoff.TABLE, ImportCutoff.KEY, new ImportCutoff(timeMs - age.toMillis(), timeMs));
+        ImportCutoff.TABLE, ImportCutoff.KEY, new ImportCutoff(timeMs - age.toMillis(), timeMs, 0));
   }
 
   RiskStatus confirmBook(boolean hasOrders) {

@@ -115,7 +115,8 @@ enum Column {
 
   /** Returns whether its values can show the file's decimal separator. */
   boolean isNumeric() {
-    boolean isStatementText = compareTo(RECORD_TYPE) >= 0 && isImported() && this != PRICE && this != FILLED_QUANTITY;
+    boolean isStatementText =
+        compareTo(RECORD_TYPE) >= 0 && isImported() && this != PRICE && this != FILLED_QUANTITY;
     return compareTo(MARKET_VALUE) <= 0 && !isStatementText;
   }
 }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param quantity the sum of the signed quantities
  * @param limit counts each book once
  */
-public record ControlTotals(BigDecimal quantity, BigDecimal markPrice, BigDecimal exposure, BigDecimal limit) {
+public record ControlTotals(
+    BigDecimal quantity, BigDecimal markPrice, BigDecimal exposure, BigDecimal limit) {
   public static ControlTotals sumBooks(List<Book> books) {
     BigDecimal quantity = BigDecimal.ZERO;
     BigDecimal markPrice = PositionWriter.toDecimal(0);
@@ -21,14 +22,18 @@ public record ControlTotals(BigDecimal quantity, BigDecimal markPrice, BigDecima
       for (int index = 0; index < book.getPositionCount(); index++) {
         quantity = quantity.add(BigDecimal.valueOf(book.getQuantity(index)));
         markPrice = markPrice.add(PositionWriter.toDecimal(book.getMarkPrice(index)));
-        exposure = exposure.add(PositionWriter.toDecimal(book.getQuantity(index) * book.getMarkPrice(index)));
+        exposure =
+            exposure.add(
+                PositionWriter.toDecimal(book.getQuantity(index) * book.getMarkPrice(index)));
       }
       limit = limit.add(PositionWriter.toDecimal(Objects.requireNonNullElse(book.getLimit(), 0L)));
     }
     return new ControlTotals(quantity, markPrice, exposure, limit);
   }
 
-  /** Throws an {@link IllegalArgumentException} if a {@code declared} total is not the actual one. */
+  /**
+   * Throws an {@link IllegalArgumentException} if a {@code declared} total is not the actual one.
+   */
   public static void checkTotal(String name, @Nullable BigDecimal declared, BigDecimal actual) {
     if (declared != null && declared.compareTo(actual) != 0) {
       throw new IllegalArgumentException(

@@ -1,6 +1,5 @@
 package io.stategrid.cli.csv;
 
-import java.util.function.Function;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -13,6 +12,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -41,11 +41,16 @@ record CsvLayout(
    * @param ignoredColumns titles in any letter case, or column numbers from 1
    */
   static CsvLayout findLayout(Path file, List<String> ignoredColumns) throws IOException {
-    return findLayout(file, record -> parseTitles(record, ignoredColumns), CsvLayout::findMissingColumns);
+    return findLayout(
+        file, record -> parseTitles(record, ignoredColumns), CsvLayout::findMissingColumns);
   }
 
   /** Finds the first record for whose titles {@code missingColumnFinder} returns no column. */
-  static CsvLayout findLayout(Path file, Function<CsvRecord, List<ColumnTitle>> titleParser, Function<List<ColumnTitle>, List<Column>> missingColumnFinder) throws IOException {
+  static CsvLayout findLayout(
+      Path file,
+      Function<CsvRecord, List<ColumnTitle>> titleParser,
+      Function<List<ColumnTitle>, List<Column>> missingColumnFinder)
+      throws IOException {
     List<CsvRecord> candidates = new ArrayList<>();
     for (char separator : SEPARATORS) {
       List<CsvRecord> records = readFirstRecords(file, separator);
@@ -70,7 +75,8 @@ record CsvLayout(
       }
       candidates.addAll(records);
     }
-    throw new IllegalArgumentException(file + describeMissingHeader(candidates, titleParser, missingColumnFinder));
+    throw new IllegalArgumentException(
+        file + describeMissingHeader(candidates, titleParser, missingColumnFinder));
   }
 
   /** Returns the records below the header that are not blank. Close the stream. */
@@ -93,7 +99,8 @@ record CsvLayout(
 
   /** Returns whether a record that omits an optional field still has the required ones in order. */
   boolean startsWithRequiredColumns() {
-    return findMissingColumns(titles.subList(0, Math.min(titles.size(), Column.REQUIRED.size()))).isEmpty();
+    return findMissingColumns(titles.subList(0, Math.min(titles.size(), Column.REQUIRED.size())))
+        .isEmpty();
   }
 
   boolean hasColumn(Column column) {
@@ -139,7 +146,9 @@ record CsvLayout(
   }
 
   private static String describeMissingHeader(
-      List<CsvRecord> records, Function<CsvRecord, List<ColumnTitle>> titleParser, Function<List<ColumnTitle>, List<Column>> missingColumnFinder) {
+      List<CsvRecord> records,
+      Function<CsvRecord, List<ColumnTitle>> titleParser,
+      Function<List<ColumnTitle>, List<Column>> missingColumnFinder) {
     CsvRecord best =
         records.stream()
             .min(
@@ -196,7 +205,9 @@ record CsvLayout(
   private static List<Column> findMissingColumns(List<ColumnTitle> titles) {
     List<Column> missing = new ArrayList<>(Column.REQUIRED);
     titles.forEach(title -> missing.remove(title.column()));
-    boolean hasOnlyLimits = missing.equals(List.of(Column.INSTRUMENT, Column.QUANTITY, Column.MARK_PRICE)) && titles.stream().anyMatch(title -> title.column() == Column.LIMIT);
+    boolean hasOnlyLimits =
+        missing.equals(List.of(Column.INSTRUMENT, Column.QUANTITY, Column.MARK_PRICE))
+            && titles.stream().anyMatch(title -> title.column() == Column.LIMIT);
     return hasOnlyLimits ? List.of() : missing;
   }
 

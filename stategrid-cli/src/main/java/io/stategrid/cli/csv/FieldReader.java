@@ -160,7 +160,8 @@ final class FieldReader {
       return "repeats the header; remove the line";
     }
     if (TOTAL.matcher(text).matches()) {
-      return "marks a total row; remove a subtotal, and label the total of the file \"Total\" in the book column";
+      return "marks a total row; remove a subtotal, and label the total of the file \"Total\" in"
+                 + " the book column";
     }
     if (DASH.matcher(text).matches()) {
       return title.column() == Column.BOOK
@@ -182,9 +183,7 @@ final class FieldReader {
   private static @Nullable DecimalSeparator findDecimalSeparator(CsvLayout layout)
       throws IOException {
     List<ColumnTitle> titles =
-        layout.titles().stream()
-            .filter(title -> title.column().isNumeric())
-            .toList();
+        layout.titles().stream().filter(title -> title.column().isNumeric()).toList();
     try (Stream<CsvRecord> records = layout.openRecords()) {
       return records
           .flatMap(record -> titles.stream().map(title -> CsvLayout.getField(record, title)))

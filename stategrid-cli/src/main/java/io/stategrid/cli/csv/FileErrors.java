@@ -1,7 +1,5 @@
 package io.stategrid.cli.csv;
 
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
@@ -10,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the errors of a CSV file by line. */
@@ -43,7 +43,8 @@ final class FileErrors {
   }
 
   /** Checks the header and the text above it, passes on each row, and throws if any is invalid. */
-  void readRecords(CsvLayout layout, CurrencyCheck currencies, Consumer<CsvRecord> rowReader) throws IOException {
+  void readRecords(CsvLayout layout, CurrencyCheck currencies, Consumer<CsvRecord> rowReader)
+      throws IOException {
     for (CsvRecord record : layout.preamble()) {
       runCheck(record, () -> HeaderCheck.checkPreamble(layout, record, currencies));
     }
@@ -53,7 +54,10 @@ final class FileErrors {
     try (Stream<CsvRecord> records = layout.openRecords()) {
       records.forEachOrdered(record -> {
         if (layout.hasExtraFields(record)) {
-          addError(record, "it has more fields than the header; quote a value that contains '%c'".formatted(layout.separator()));
+          addError(
+              record,
+              "it has more fields than the header; quote a value that contains '%c'"
+                  .formatted(layout.separator()));
         } else {
           runCheck(record, () -> rowReader.accept(record));
         }
@@ -80,7 +84,11 @@ final class FileErrors {
     if (errorCount > 0) {
       throw new IllegalArgumentException(
           "%s is invalid, with errorCount=%d; nothing was imported%n%s%s"
-              .formatted(file, errorCount, String.join("\n", errors), errorCount > errors.size() ? "\n..." : ""));
+              .formatted(
+                  file,
+                  errorCount,
+                  String.join("\n", errors),
+                  errorCount > errors.size() ? "\n..." : ""));
     }
   }
 }

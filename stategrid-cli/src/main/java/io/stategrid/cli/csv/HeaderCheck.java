@@ -53,7 +53,8 @@ final class HeaderCheck {
 
   /** A power of 1,000 with any digit grouping. A scale and an amount cannot be told apart. */
   private static final Pattern POWER_OF_THOUSAND =
-      Pattern.compile("(?<!\\d|\\d[,.':])1(?:(?:,\\h|[,.'\\h\\uFFFD])?000)++(?:[.,]0{1,2})?+(?![,.']?\\d)");
+      Pattern.compile(
+          "(?<!\\d|\\d[,.':])1(?:(?:,\\h|[,.'\\h\\uFFFD])?000)++(?:[.,]0{1,2})?+(?![,.']?\\d)");
 
   /** Says what the figures are stated in. Like a column, that is understood or refused. */
   private static final Pattern UNIT_STATEMENT =

@@ -1,10 +1,9 @@
 package io.stategrid.cli.csv;
 
-import java.util.stream.Stream;
 import io.stategrid.risk.RiskModel;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The content of a valid position file.
@@ -14,15 +13,24 @@ import java.util.Objects;
  * @param rowCount the number of rows below the header, without blank rows and the total row
  * @param hasPositionColumns false for a file of limits, which says nothing about positions
  */
-public record PositionFile(List<Book> books, List<String> ignoredTitles, long rowCount, boolean hasPositionColumns) {
+public record PositionFile(
+    List<Book> books, List<String> ignoredTitles, long rowCount, boolean hasPositionColumns) {
   /** Creates the file that an export of {@code books} writes. */
   public PositionFile(List<Book> books) {
-    this(books, List.of(), books.stream().mapToLong(book -> Math.max(1, book.getPositionCount())).sum(), true);
+    this(
+        books,
+        List.of(),
+        books.stream().mapToLong(book -> Math.max(1, book.getPositionCount())).sum(),
+        true);
   }
 
   /** Returns this file with further books. */
   public PositionFile withBooks(List<Book> addedBooks) {
-    return new PositionFile(Stream.concat(books.stream(), addedBooks.stream()).toList(), ignoredTitles, rowCount, hasPositionColumns);
+    return new PositionFile(
+        Stream.concat(books.stream(), addedBooks.stream()).toList(),
+        ignoredTitles,
+        rowCount,
+        hasPositionColumns);
   }
 
   public long getPositionCount() {

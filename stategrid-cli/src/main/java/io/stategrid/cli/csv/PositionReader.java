@@ -1,12 +1,8 @@
 package io.stategrid.cli.csv;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +55,11 @@ public final class PositionReader {
    */
   public static PositionFile readFile(
       Path file, @Nullable DecimalSeparator decimalSeparator, List<String> ignoredColumns) {
-    return FileErrors.parseFile(file, () -> new PositionReader(CsvLayout.findLayout(file, ignoredColumns), decimalSeparator).readRecords());
+    return FileErrors.parseFile(
+        file,
+        () ->
+            new PositionReader(CsvLayout.findLayout(file, ignoredColumns), decimalSeparator)
+                .readRecords());
   }
 
   private PositionFile readRecords() throws IOException {
@@ -69,9 +69,16 @@ public final class PositionReader {
       throw new IllegalArgumentException(layout.file() + " has no rows below its header");
     }
     books.values().forEach(this::checkStateHasLimit);
-    PositionFile file = new PositionFile(books.values().stream().map(entry -> entry.book).toList(), layout.getIgnoredTitles(), rowCount, layout.hasColumn(Column.QUANTITY));
+    PositionFile file =
+        new PositionFile(
+            books.values().stream().map(entry -> entry.book).toList(),
+            layout.getIgnoredTitles(),
+            rowCount,
+            layout.hasColumn(Column.QUANTITY));
     if (!totalsCheck.hasTotalRow() && TruncationCheck.isTruncated(layout, fields, last)) {
-      errors.addError(last, "the file ends within this row; copy it again, or add a line end if it is complete");
+      errors.addError(
+          last,
+          "the file ends within this row; copy it again, or add a line end if it is complete");
     }
     totalsCheck.checkTotals(file, last, errors);
     errors.throwIfInvalid(layout.file());

@@ -49,11 +49,15 @@ public final class PositionWriter {
             Stream.of(
                     Column.REQUIRED,
                     List.of(Column.LIMIT),
-                    hasState ? Column.STATE : List.<Column>of(), List.of(Column.FILE_QUANTITY, Column.ROW_COUNT))
+                    hasState ? Column.STATE : List.<Column>of(),
+                    List.of(Column.FILE_QUANTITY, Column.ROW_COUNT))
                 .flatMap(List::stream)
                 .map(Column::getTitle)
                 .toList());
-        List<String> totals = List.of(ControlTotals.sumBooks(books).quantity().toPlainString(), Long.toString(new PositionFile(books).rowCount()));
+        List<String> totals =
+            List.of(
+                ControlTotals.sumBooks(books).quantity().toPlainString(),
+                Long.toString(new PositionFile(books).rowCount()));
         books.stream()
             .sorted(Comparator.comparingLong(Book::getId))
             .forEachOrdered(book -> writeBook(writer, book, hasState, totals));
@@ -67,7 +71,8 @@ public final class PositionWriter {
     }
   }
 
-  private static void writeBook(CsvWriter writer, Book book, boolean hasState, List<String> totals) {
+  private static void writeBook(
+      CsvWriter writer, Book book, boolean hasState, List<String> totals) {
     Long limit = book.getLimit();
     List<String> fields =
         new ArrayList<>(

@@ -21,8 +21,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and validates a file of one source's working orders and executions. */
 public final class StatementReader {
-  private static final List<Column> REQUIRED = List.of(Column.RECORD_TYPE, Column.BOOK, Column.INSTRUMENT, Column.SIDE, Column.QUANTITY, Column.PRICE);
-  private static final List<Column> OPTIONAL = List.of(Column.ORDER_ID, Column.CLIENT_ORDER_ID, Column.FILLED_QUANTITY, Column.EXECUTION_ID, Column.REFERENCE_ID, Column.TRADE_DATE, Column.TIME, Column.SPREAD);
+  private static final List<Column> REQUIRED =
+      List.of(
+          Column.RECORD_TYPE,
+          Column.BOOK,
+          Column.INSTRUMENT,
+          Column.SIDE,
+          Column.QUANTITY,
+          Column.PRICE);
+  private static final List<Column> OPTIONAL =
+      List.of(
+          Column.ORDER_ID,
+          Column.CLIENT_ORDER_ID,
+          Column.FILLED_QUANTITY,
+          Column.EXECUTION_ID,
+          Column.REFERENCE_ID,
+          Column.TRADE_DATE,
+          Column.TIME,
+          Column.SPREAD);
 
   private final CsvLayout layout;
   private final CurrencyCheck currencies = new CurrencyCheck();
@@ -34,7 +50,9 @@ public final class StatementReader {
   private final Set<String> orderKeys = new HashSet<>();
   private final List<BigDecimal> declaredCounts = new ArrayList<>();
 
-  private StatementReader(CsvLayout layout, String source, @Nullable ZoneId zone, @Nullable DecimalSeparator separator) throws IOException {
+  private StatementReader(
+      CsvLayout layout, String source, @Nullable ZoneId zone, @Nullable DecimalSeparator separator)
+      throws IOException {
     this.layout = layout;
     this.source = source;
     this.zone = zone;
@@ -48,61 +66,97 @@ public final class StatementReader {
    * @param rowCount the expected number of entries; required unless the file has a count row
    * @throws IllegalArgumentException that lists the invalid lines
    */
-  public static Map<Long, List<OrderReport>> readFile(Path file, String source, @Nullable ZoneId zone, @Nullable DecimalSeparator separator, List<String> ignoredColumns, @Nullable BigDecimal rowCount) {
-    return FileErrors.parseFile(file, () -> {
-      CsvLayout layout = CsvLayout.findLayout(file, record -> CsvLayout.parseTitles(record, ignoredColumns).stream().map(StatementReader::classifyTitle).toList(), StatementReader::findMissingColumns);
-      return new StatementReader(layout, source, zone, separator).readRecords(rowCount);
-    });
+  public static Map<Long, List<OrderReport>> readFile(
+      Path file,
+      String source,
+      @Nullable ZoneId zone,
+      @Nullable DecimalSeparator separator,
+      List<String> ignoredColumns,
+      @Nullable BigDecimal rowCount) {
+    return FileErrors.parseFile(
+        file,
+        () -> {
+          CsvLayout layout =
+              CsvLayout.findLayout(
+                  file,
+                  record ->
+                      CsvLayout.parseTitles(record, ignoredColumns).stream()
+                          .map(StatementReader::classifyTitle)
+                          .toList(),
+                  StatementReader::findMissingColumns);
+          return new StatementReader(layout, source, zone, separator).readRecords(rowCount);
+        });
   }
 
   private static List<Column> findMissingColumns(List<ColumnTitle> titles) {
-    return REQUIRED.stream().filter(column -> titles.stream().noneMatch(title -> title.column() == column)).toList();
+    return REQUIRED.stream()
+        .filter(column -> titles.stream().noneMatch(title -> title.column() == column))
+        .toList();
   }
 
   private static ColumnTitle classifyTitle(ColumnTitle title) {
     String name = title.text().replaceAll("[-_\\s]", "");
     Column column =
-        title.column() == Column.IGNORED ? Column.IGNORED :
-        Stream.concat(REQUIRED.stream(), OPTIONAL.stream())
-            .filter(known -> known == title.column() || known.name().replace("_", "").equalsIgnoreCase(name))
-            .findFirst()
-            .orElse(title.column() == Column.DESCRIPTION ? Column.DESCRIPTION : Column.UNKNOWN);
+        title.column() == Column.IGNORED
+            ? Column.IGNORED
+            : Stream.concat(REQUIRED.stream(), OPTIONAL.stream())
+                .filter(known ->
+                    known == title.column() || known.name().replace("_", "").equalsIgnoreCase(name))
+                .findFirst()
+                .orElse(title.column() == Column.DESCRIPTION ? Column.DESCRIPTION : Column.UNKNOWN);
     return new ColumnTitle(title.index(), title.text(), column, title.currencies(), title.unit());
   }
 
-  private Map<Long, List<OrderReport>> readRecords(@Nullable BigDecimal rowCount) throws IOException {
+  private Map<Long, List<OrderReport>> readRecords(@Nullable BigDecimal rowCount)
+      throws IOException {
     PositionCheck otherColumns = new PositionCheck(layout, fields, currencies);
-    new FileErrors().readRecords(layout, currencies, record -> {
-      otherColumns.checkRow(record);
-      readRecord(record);
-    });
+    new FileErrors()
+        .readRecords(
+            layout,
+            currencies,
+            record -> {
+              otherColumns.checkRow(record);
+              readRecord(record);
+            });
     if (rowCount != null) {
       declaredCounts.add(rowCount);
     }
     if (declaredCounts.isEmpty()) {
-      throw new IllegalArgumentException(layout.file() + " may be truncated: it needs a row with record_type=count and the number of entries as its quantity, or --row-count");
+      throw new IllegalArgumentException(
+          layout.file()
+              + " may be truncated: it needs a row with record_type=count and the number of entries"
+              + " as its quantity, or --row-count");
     }
-    BigDecimal entryCount = BigDecimal.valueOf(reportsByBook.values().stream().mapToLong(List::size).sum());
+    BigDecimal entryCount =
+        BigDecimal.valueOf(reportsByBook.values().stream().mapToLong(List::size).sum());
     declaredCounts.forEach(count -> ControlTotals.checkTotal("count", count, entryCount));
     return reportsByBook;
   }
 
   private void readRecord(CsvRecord record) {
     switch (layout.getField(record, Column.RECORD_TYPE).toLowerCase(Locale.ROOT)) {
-      case "count" -> declaredCounts.add(BigDecimal.valueOf(fields.readNumber(record, Column.QUANTITY)));
+      case "count" ->
+          declaredCounts.add(BigDecimal.valueOf(fields.readNumber(record, Column.QUANTITY)));
       case "order" -> readEntry(record, ReportType.STATUS);
       case "trade", "fill", "execution" -> readEntry(record, ReportType.TRADE);
       case "bust" -> readEntry(record, ReportType.BUST);
       case "correction" -> readEntry(record, ReportType.CORRECTION);
-      default -> throw fields.createError(record, Column.RECORD_TYPE, "must be order, trade, bust, correction or count");
+      default ->
+          throw fields.createError(
+              record, Column.RECORD_TYPE, "must be order, trade, bust, correction or count");
     }
   }
 
   private void readEntry(CsvRecord record, ReportType type) {
     long book = fields.readNumber(record, Column.BOOK);
-    OrderReport.Builder report = OrderReport.builder(type, fields.readNumber(record, Column.INSTRUMENT), PositionCheck.readIsBuy(layout, fields, record));
+    OrderReport.Builder report =
+        OrderReport.builder(
+            type,
+            fields.readNumber(record, Column.INSTRUMENT),
+            PositionCheck.readIsBuy(layout, fields, record));
     boolean isOrder = type == ReportType.STATUS;
-    String orderId = isOrder ? readText(record, Column.ORDER_ID) : layout.getField(record, Column.ORDER_ID);
+    String orderId =
+        isOrder ? readText(record, Column.ORDER_ID) : layout.getField(record, Column.ORDER_ID);
     String clientOrderId = layout.getField(record, Column.CLIENT_ORDER_ID);
     if (!orderId.isEmpty()) {
       report.setVenueOrderId(orderId).setOrder(source + "#" + orderId);
@@ -113,13 +167,24 @@ public final class StatementReader {
     long quantity = readNumber(record, Column.QUANTITY, type == ReportType.BUST);
     long price = readNumber(record, Column.PRICE, isOrder || type == ReportType.BUST);
     if (isOrder) {
-      if (!orderKeys.add(book + "#" + orderId) || !(clientOrderId.isEmpty() || orderKeys.add(book + "/" + clientOrderId))) {
+      if (!orderKeys.add(book + "#" + orderId)
+          || !(clientOrderId.isEmpty() || orderKeys.add(book + "/" + clientOrderId))) {
         throw fields.createError(record, Column.ORDER_ID, "or its client_order_id is a duplicate");
       }
-      report.setTotals(readNumber(record, Column.FILLED_QUANTITY, false), quantity).setOrderPrice(price);
+      report
+          .setTotals(readNumber(record, Column.FILLED_QUANTITY, false), quantity)
+          .setOrderPrice(price);
     } else {
-      String tradeDate = tradeDatesByText.computeIfAbsent(readText(record, Column.TRADE_DATE), text -> TimeParser.parseDate("trade_date", text).format(DateTimeFormatter.BASIC_ISO_DATE));
-      report.setExecution(tradeDate, readText(record, Column.EXECUTION_ID), quantity, price).setTimeMs(TimeParser.parseTime("time", readText(record, Column.TIME), zone).toEpochMilli());
+      String tradeDate =
+          tradeDatesByText.computeIfAbsent(
+              readText(record, Column.TRADE_DATE),
+              text ->
+                  TimeParser.parseDate("trade_date", text)
+                      .format(DateTimeFormatter.BASIC_ISO_DATE));
+      report
+          .setExecution(tradeDate, readText(record, Column.EXECUTION_ID), quantity, price)
+          .setTimeMs(
+              TimeParser.parseTime("time", readText(record, Column.TIME), zone).toEpochMilli());
       if (type != ReportType.TRADE) {
         report.setReferenceId(readText(record, Column.REFERENCE_ID));
       }

@@ -1,5 +1,6 @@
 package io.stategrid.cli.csv;
 
+import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -9,7 +10,6 @@ import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
-import java.text.ParsePosition;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -29,10 +29,25 @@ public final class TimeParser {
           (?ix) (?<date>.+?) [\\hT,-]+ (?<hour>\\d\\d?):(?<minute>\\d\\d) (?::(?<second>\\d\\d)
           (?:[.,](?<fraction>\\d{1,9}))?)? \\h* (?:(?<half>[ap])\\.?m\\b\\.?)? \\h* (?<zone>\\S+)?
           """);
-  private static final Pattern DATE_SEPARATOR = Pattern.compile("(?:(?<=\\d)(?:st|nd|rd|th))?[-/.,\\h]+");
+  private static final Pattern DATE_SEPARATOR =
+      Pattern.compile("(?:(?<=\\d)(?:st|nd|rd|th))?[-/.,\\h]+");
   private static final List<DateTimeFormatter> DATE_FORMATS =
-      Stream.of("uuuuMMdd", "uuuu M d", "d M uuuu", "M d uuuu", "d MMM uuuu", "d MMMM uuuu", "MMM d uuuu", "MMMM d uuuu", "d MMM uu")
-          .map(pattern -> new DateTimeFormatterBuilder().parseCaseInsensitive().appendPattern(pattern).toFormatter(Locale.US).withResolverStyle(ResolverStyle.STRICT))
+      Stream.of(
+              "uuuuMMdd",
+              "uuuu M d",
+              "d M uuuu",
+              "M d uuuu",
+              "d MMM uuuu",
+              "d MMMM uuuu",
+              "MMM d uuuu",
+              "MMMM d uuuu",
+              "d MMM uu")
+          .map(pattern ->
+              new DateTimeFormatterBuilder()
+                  .parseCaseInsensitive()
+                  .appendPattern(pattern)
+                  .toFormatter(Locale.US)
+                  .withResolverStyle(ResolverStyle.STRICT))
           .toList();
 
   private TimeParser() {}
@@ -54,7 +69,8 @@ public final class TimeParser {
     LocalDate date = parseDate(name, parts.group("date"));
     ZoneId zone = parts.group("zone") == null ? defaultZone : parseZone(name, parts.group("zone"));
     if (zone == null) {
-      throw createError(name, text, "is ambiguous without a time zone, such as UTC, +01:00 or America/New_York");
+      throw createError(
+          name, text, "is ambiguous without a time zone, such as UTC, +01:00 or America/New_York");
     }
     try {
       LocalDateTime time = date.atTime(parseTimeOfDay(parts));
@@ -72,24 +88,34 @@ public final class TimeParser {
     try {
       return ZoneId.of(text.contains("/") ? text : text.toUpperCase(Locale.ROOT));
     } catch (DateTimeException _) {
-      throw createError(name, text, "is an unknown or ambiguous time zone; write UTC, +01:00 or America/New_York");
+      throw createError(
+          name,
+          text,
+          "is an unknown or ambiguous time zone; write UTC, +01:00 or America/New_York");
     }
   }
 
   static LocalDate parseDate(String name, String text) {
     String words = DATE_SEPARATOR.matcher(text).replaceAll(" ");
-    List<LocalDate> dates = DATE_FORMATS.stream().flatMap(format -> parseDate(words, format)).distinct().toList();
+    List<LocalDate> dates =
+        DATE_FORMATS.stream().flatMap(format -> parseDate(words, format)).distinct().toList();
     // With points, the day is always first.
     if (dates.size() == 1 || (dates.size() > 1 && text.contains("."))) {
       return dates.getFirst();
     }
-    throw createError(name, text, (dates.isEmpty() ? "is not a date with a four-digit year" : "is ambiguous between " + dates) + "; write it as YYYY-MM-DD");
+    throw createError(
+        name,
+        text,
+        (dates.isEmpty() ? "is not a date with a four-digit year" : "is ambiguous between " + dates)
+            + "; write it as YYYY-MM-DD");
   }
 
   private static Stream<LocalDate> parseDate(String words, DateTimeFormatter format) {
     try {
       // The first call avoids an exception for each format that does not match.
-      return format.parseUnresolved(words, new ParsePosition(0)) == null ? Stream.empty() : Stream.of(LocalDate.parse(words, format));
+      return format.parseUnresolved(words, new ParsePosition(0)) == null
+          ? Stream.empty()
+          : Stream.of(LocalDate.parse(words, format));
     } catch (DateTimeException _) {
       return Stream.empty();
     }
@@ -104,7 +130,11 @@ public final class TimeParser {
       hour = hour % 12 + (parts.group("half").equalsIgnoreCase("p") ? 12 : 0);
     }
     String fraction = Objects.requireNonNullElse(parts.group("fraction"), "") + "000000000";
-    return LocalTime.of(hour, Integer.parseInt(parts.group("minute")), Integer.parseInt(Objects.requireNonNullElse(parts.group("second"), "0")), Integer.parseInt(fraction.substring(0, 9)));
+    return LocalTime.of(
+        hour,
+        Integer.parseInt(parts.group("minute")),
+        Integer.parseInt(Objects.requireNonNullElse(parts.group("second"), "0")),
+        Integer.parseInt(fraction.substring(0, 9)));
   }
 
   private static IllegalArgumentException createError(String name, String text, String problem) {

@@ -2,13 +2,15 @@ package io.stategrid.cli.csv;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
-import java.util.stream.Stream;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Compares a position file with its total row, and with the columns that describe the whole file. */
+/**
+ * Compares a position file with its total row, and with the columns that describe the whole file.
+ */
 final class TotalsCheck {
   private static final Pattern LABEL = Pattern.compile("(?i)(?:(?:grand )?totals?|sum):?");
 
@@ -21,7 +23,13 @@ final class TotalsCheck {
   TotalsCheck(CsvLayout layout, FieldReader fields) {
     this.layout = layout;
     this.fields = fields;
-    summedTitles = layout.titles().stream().filter(title -> title.column() == Column.LIMIT || title.column() == Column.MARKET_VALUE || title.column() == Column.QUANTITY).toList();
+    summedTitles =
+        layout.titles().stream()
+            .filter(title ->
+                title.column() == Column.LIMIT
+                    || title.column() == Column.MARKET_VALUE
+                    || title.column() == Column.QUANTITY)
+            .toList();
     columnSums = layout.titles().stream().map(_ -> BigDecimal.ZERO).toArray(BigDecimal[]::new);
   }
 
@@ -35,7 +43,9 @@ final class TotalsCheck {
       return false;
     }
     if (totalRow != null) {
-      throw new IllegalArgumentException("line %d is a total row too; remove the subtotals".formatted(totalRow.getStartingLineNumber()));
+      throw new IllegalArgumentException(
+          "line %d is a total row too; remove the subtotals"
+              .formatted(totalRow.getStartingLineNumber()));
     }
     totalRow = record;
     return true;
@@ -48,7 +58,9 @@ final class TotalsCheck {
     CsvRecord row = totalRow;
     if (row != null) {
       try (Stream<CsvRecord> records = layout.openRecords()) {
-        records.filter(record -> !isTotalRow(record)).forEachOrdered(record -> errors.runCheck(record, () -> addToSums(record)));
+        records
+            .filter(record -> !isTotalRow(record))
+            .forEachOrdered(record -> errors.runCheck(record, () -> addToSums(record)));
       }
     }
     for (ColumnTitle title : layout.titles()) {
@@ -79,7 +91,8 @@ final class TotalsCheck {
   private void addToSums(CsvRecord record) {
     for (ColumnTitle title : summedTitles) {
       if (!CsvLayout.getField(record, title).isEmpty()) {
-        columnSums[title.index()] = columnSums[title.index()].add(fields.readDecimal(record, title));
+        columnSums[title.index()] =
+            columnSums[title.index()].add(fields.readDecimal(record, title));
       }
     }
   }

@@ -23,13 +23,18 @@ final class CsvOptions {
           "A column, by title or number, that does not change the meaning of the figures.")
   List<String> ignoredColumns = new ArrayList<>();
 
-  @Option(names = "--row-count", paramLabel = "N", description = "The expected number of rows, without header and total row.")
+  @Option(
+      names = "--row-count",
+      paramLabel = "N",
+      description = "The expected number of rows, without header and total row.")
   @Nullable BigDecimal rowCount;
 
   @Option(names = "--dry-run", description = "Only validates the file and prints its totals.")
   boolean isDryRun;
 
   @Nullable DecimalSeparator getDecimalSeparator() {
-    return decimalSeparator == null ? null : SettingParser.parseEnum("--decimal-separator", decimalSeparator, DecimalSeparator.class);
+    return decimalSeparator == null
+        ? null
+        : SettingParser.parseEnum("--decimal-separator", decimalSeparator, DecimalSeparator.class);
   }
 }

@@ -5,7 +5,6 @@ import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionWriter;
 import io.stategrid.cli.operator.StoredBooks.StoredBook;
-import io.stategrid.risk.OrderHistory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -36,11 +35,15 @@ public final class ExportCommand extends ClusterCommand {
     List<Book> books = new ArrayList<>();
     try (ClusterConnection connection = openConnection()) {
       Grid grid = connection.joinCluster(StoredBooks.TABLES);
-      StoredBooks.scanBooks(grid, _ -> true, stored -> {
- if (!stored.hasOnlyTicks() && (stored.limit != null || !stored.positionsByInstrument.isEmpty())) {
- books.add(copyBook(stored));
-}
-});
+      StoredBooks.scanBooks(
+          grid,
+          _ -> true,
+          stored -> {
+            if (!stored.hasOnlyTicks()
+                && (stored.limit != null || !stored.positionsByInstrument.isEmpty())) {
+              books.add(copyBook(stored));
+            }
+          });
     }
     PositionFile file = new PositionFile(books);
     PositionWriter.writeFile(path, file.books());

@@ -1,6 +1,5 @@
 package io.stategrid.cli.operator;
 
-import java.util.Collection;
 import static io.stategrid.cli.csv.PositionWriter.formatAmount;
 
 import io.stategrid.Grid;
@@ -11,9 +10,9 @@ import io.stategrid.cli.operator.StoredBooks.StoredBook;
 import io.stategrid.risk.BookClaim;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.Position;
-import io.stategrid.risk.QuantityArguments;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +83,8 @@ final class FileComparison {
             comparison.openOrderCount += stored.orderIds.size();
           }
           if (book == null) {
-            if (stored.positionsByInstrument.values().stream().anyMatch(position -> position.quantity() != 0)) {
+            if (stored.positionsByInstrument.values().stream()
+                .anyMatch(position -> position.quantity() != 0)) {
               comparison.omittedBookIds.add(stored.id);
             }
             comparison.unlistedBooks.add(new Book(stored.id));
@@ -192,7 +192,10 @@ final class FileComparison {
       printCount(
           missingLimitCount, "%d books have no limit, and reject every reservation.%n", output);
       if (openOrderCount > 0) {
-        output.printf("%d open orders stay reserved in the books %s. To close those that have ended, see 'stategrid reconcile --help'.%n", openOrderCount, formatIds(booksWithOrders));
+        output.printf(
+            "%d open orders stay reserved in the books %s. To close those that have ended, see"
+                + " 'stategrid reconcile --help'.%n",
+            openOrderCount, formatIds(booksWithOrders));
       }
     }
   }
@@ -305,7 +308,8 @@ final class FileComparison {
   private static void printLoss(Set<Long> books, String loss, PrintWriter output) {
     if (!books.isEmpty()) {
       output.printf(
-          "The file does not have, and this cluster may not have, the books' %s: %s%n", loss, formatIds(books));
+          "The file does not have, and this cluster may not have, the books' %s: %s%n",
+          loss, formatIds(books));
     }
   }
 
@@ -316,6 +320,9 @@ final class FileComparison {
   }
 
   static String formatIds(Collection<?> ids) {
-    return ids.stream().limit(MAX_LISTED_COUNT).toList() + (ids.size() > MAX_LISTED_COUNT ? " and " + (ids.size() - MAX_LISTED_COUNT) + " more" : "");
+    return ids.stream().limit(MAX_LISTED_COUNT).toList()
+        + (ids.size() > MAX_LISTED_COUNT
+            ? " and " + (ids.size() - MAX_LISTED_COUNT) + " more"
+            : "");
   }
 }

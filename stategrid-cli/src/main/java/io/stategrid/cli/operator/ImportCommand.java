@@ -1,30 +1,29 @@
 package io.stategrid.cli.operator;
 
-import picocli.CommandLine.Mixin;
-import java.math.BigDecimal;
-import java.time.Instant;
-import io.stategrid.cli.csv.ControlTotals;
-import io.stategrid.cli.csv.TimeParser;
-import io.stategrid.risk.BookLoad;
-import io.stategrid.risk.RiskModel;
 import io.stategrid.Grid;
 import io.stategrid.Table;
 import io.stategrid.cli.csv.Book;
-import io.stategrid.cli.csv.DecimalSeparator;
+import io.stategrid.cli.csv.ControlTotals;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionReader;
+import io.stategrid.cli.csv.TimeParser;
 import io.stategrid.internal.config.SettingParser;
+import io.stategrid.risk.BookLoad;
 import io.stategrid.risk.ImportState;
 import io.stategrid.risk.ImportStep;
+import io.stategrid.risk.RiskModel;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -37,12 +36,16 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class ImportCommand extends ClusterCommand {
   private enum OmittedBooks {
- REFUSE, KEEP, FLATTEN
-}
+    REFUSE,
+    KEEP,
+    FLATTEN
+  }
 
   @Parameters(
       paramLabel = "FILE",
-      description = "Has the columns book, instrument, quantity, mark_price and optionally limit, or only book and limit.")
+      description =
+          "Has the columns book, instrument, quantity, mark_price and optionally limit, or only"
+              + " book and limit.")
   Path path;
 
   @Option(
@@ -62,7 +65,8 @@ public final class ImportCommand extends ClusterCommand {
   @Option(
       names = "--overwrite",
       description =
-          "Sets the cluster's quantities, mark prices and limits to the file's. A file with positions needs --as-of.")
+          "Sets the cluster's quantities, mark prices and limits to the file's. A file with"
+              + " positions needs --as-of.")
   boolean isOverwriteRequested;
 
   @Option(
@@ -72,19 +76,38 @@ public final class ImportCommand extends ClusterCommand {
               + " that had open orders are halted.")
   boolean dropsHistory;
 
-  @Option(names = "--as-of", paramLabel = "TIME", description = "The file has exactly the executions before this time, such as '2027-01-08 17:00 Europe/London' or 'now'. Later ones are added to it.")
+  @Option(
+      names = "--as-of",
+      paramLabel = "TIME",
+      description =
+          "The file has exactly the executions before this time, such as '2027-01-08 17:00"
+              + " Europe/London' or 'now'. Later ones are added to it.")
   @Nullable String asOfText;
 
-  @Option(names = "--omitted-books", paramLabel = "refuse|keep|flatten", description = "What --overwrite does if the file omits a book that has positions (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--omitted-books",
+      paramLabel = "refuse|keep|flatten",
+      description =
+          "What --overwrite does if the file omits a book that has positions (default:"
+              + " ${DEFAULT-VALUE}).")
   String omittedBooksText = "refuse";
 
-  @Option(names = "--total-quantity", paramLabel = "N", description = "The expected sum of the signed quantities.")
+  @Option(
+      names = "--total-quantity",
+      paramLabel = "N",
+      description = "The expected sum of the signed quantities.")
   @Nullable BigDecimal totalQuantity;
 
-  @Option(names = "--total-exposure", paramLabel = "AMOUNT", description = "The expected sum of quantity times mark price.")
+  @Option(
+      names = "--total-exposure",
+      paramLabel = "AMOUNT",
+      description = "The expected sum of quantity times mark price.")
   @Nullable BigDecimal totalExposure;
 
-  @Option(names = "--total-limit", paramLabel = "AMOUNT", description = "The expected sum of the books' limits.")
+  @Option(
+      names = "--total-limit",
+      paramLabel = "AMOUNT",
+      description = "The expected sum of the books' limits.")
   @Nullable BigDecimal totalLimit;
 
   private Instant asOf;
@@ -94,13 +117,13 @@ public final class ImportCommand extends ClusterCommand {
   int execute(PrintWriter output) throws IOException, InterruptedException {
     asOf = TimeParser.parsePastTime("--as-of", Objects.requireNonNullElse(asOfText, "now"));
     if (asOf.plus(RiskModel.DEFAULT_EXECUTION_RETENTION).isBefore(Instant.now())) {
-      throw new IllegalArgumentException("--as-of=%s must be within the %d days for which executions are kept".formatted(asOf, RiskModel.DEFAULT_EXECUTION_RETENTION.toDays()));
+      throw new IllegalArgumentException(
+          "--as-of=%s must be within the %d days for which executions are kept"
+              .formatted(asOf, RiskModel.DEFAULT_EXECUTION_RETENTION.toDays()));
     }
     omittedBooks = SettingParser.parseEnum("--omitted-books", omittedBooksText, OmittedBooks.class);
     PositionFile file =
-        PositionReader.readFile(
-            path,
-csv.getDecimalSeparator(), csv.ignoredColumns);
+        PositionReader.readFile(path, csv.getDecimalSeparator(), csv.ignoredColumns);
     ControlTotals totals = ControlTotals.sumBooks(file.books());
     ControlTotals.checkTotal("--row-count", csv.rowCount, BigDecimal.valueOf(file.rowCount()));
     ControlTotals.checkTotal("--total-quantity", totalQuantity, totals.quantity());
@@ -108,7 +131,8 @@ csv.getDecimalSeparator(), csv.ignoredColumns);
     ControlTotals.checkTotal("--total-limit", totalLimit, totals.limit());
     isPartial |= !file.hasPositionColumns();
     if (omittedBooks == OmittedBooks.FLATTEN && (isPartial || !isOverwriteRequested)) {
-      throw new IllegalArgumentException("--omitted-books=flatten needs --overwrite and a file with all positions");
+      throw new IllegalArgumentException(
+          "--omitted-books=flatten needs --overwrite and a file with all positions");
     }
     output.println("The file is valid: " + file.describeTotals());
     if (!file.ignoredTitles().isEmpty()) {
@@ -138,7 +162,10 @@ csv.getDecimalSeparator(), csv.ignoredColumns);
     boolean overwrites = isOverwriteRequested && !wasComplete;
     boolean setsQuantities = !wasComplete && (!isPartial || file.getPositionCount() > 0);
     if (overwrites && setsQuantities && asOfText == null) {
-      throw new IllegalArgumentException("--overwrite replaces quantities, so it needs --as-of: the time up to which the file includes executions, such as '2027-01-08 17:00 Europe/London'. Nothing was loaded");
+      throw new IllegalArgumentException(
+          "--overwrite replaces quantities, so it needs --as-of: the time up to which the file"
+              + " includes executions, such as '2027-01-08 17:00 Europe/London'. Nothing was"
+              + " loaded");
     }
     long cutoffMs = setsQuantities && asOfText != null ? asOf.toEpochMilli() : 0;
     boolean overwritesLimits = overwrites || (isOverwriteRequested && claim.hasNewLimits());
@@ -156,7 +183,10 @@ csv.getDecimalSeparator(), csv.ignoredColumns);
         file = file.withBooks(comparison.getUnlistedBooks());
       }
     }
-    List<Book> positionBooks = file.books().stream().filter(book -> setsQuantities && (!isPartial || book.getPositionCount() > 0)).toList();
+    List<Book> positionBooks =
+        file.books().stream()
+            .filter(book -> setsQuantities && (!isPartial || book.getPositionCount() > 0))
+            .toList();
     if (correctsLimits || !comparison.hasObstacles()) {
       Map<Long, Long> loadedLimits = run.claimBooks(grid, file.books(), isPartial);
       if (cutoffMs != 0) {
@@ -219,7 +249,12 @@ csv.getDecimalSeparator(), csv.ignoredColumns);
     // With its copies, this process would receive every row that it loads.
     grid = connection.joinCluster();
     if (cutoffMs == 0) {
-      List<Long> newBooks = run.applyToBooks(grid, positionBooks, BookLoad.initializeCutoff(asOf.toEpochMilli()), result -> result.createdCount() > 0);
+      List<Long> newBooks =
+          run.applyToBooks(
+              grid,
+              positionBooks,
+              BookLoad.initializeCutoff(asOf.toEpochMilli()),
+              result -> result.createdCount() > 0);
       if (!newBooks.isEmpty()) {
         output.printf("Without --as-of, %d new books are as of now, %s.%n", newBooks.size(), asOf);
       }
@@ -232,28 +267,43 @@ csv.getDecimalSeparator(), csv.ignoredColumns);
               new FileComparison.Options(isPartial, true, dropsHistory, false, false, wasComplete))
           .printResult(output);
       output.printf(
-          "The import \"%s\" has FAILED: rows were written by others before it loaded them. Repeat it with --overwrite and --as-of.%n",
+          "The import \"%s\" has FAILED: rows were written by others before it loaded them. Repeat"
+              + " it with --overwrite and --as-of.%n",
           importName);
       return EXIT_NEGATIVE;
     }
     if (cutoffMs != 0) {
-      List<Long> haltedBooks = run.applyToBooks(grid, positionBooks, BookLoad.endReplacement(), result -> result.differingCount() > 0);
+      List<Long> haltedBooks =
+          run.applyToBooks(
+              grid,
+              positionBooks,
+              BookLoad.endReplacement(),
+              result -> result.differingCount() > 0);
       output.printf("Each quantity is the file's plus the executions since %s.%n", asOf);
       if (!haltedBooks.isEmpty()) {
-        output.printf("These books are halted: %s. An import halts a book if a trade before --as-of was amended after it, or if later executions have expired.%n", FileComparison.formatIds(haltedBooks));
+        output.printf(
+            "These books are halted: %s. An import halts a book if a trade before --as-of was"
+                + " amended after it, or if later executions have expired.%n",
+            FileComparison.formatIds(haltedBooks));
       }
     }
     return completeImport(connection, grid, run, importName, output);
   }
 
   /** Names the books whose positions the file omits, and returns whether the import may proceed. */
-  private boolean checkOmittedBooks(FileComparison comparison, String importName, PrintWriter output) {
+  private boolean checkOmittedBooks(
+      FileComparison comparison, String importName, PrintWriter output) {
     if (comparison.getOmittedBookIds().isEmpty()) {
       return true;
     }
-    output.println("These books have positions in the cluster, but are not in the file: " + FileComparison.formatIds(comparison.getOmittedBookIds()));
+    output.println(
+        "These books have positions in the cluster, but are not in the file: "
+            + FileComparison.formatIds(comparison.getOmittedBookIds()));
     if (omittedBooks == OmittedBooks.REFUSE) {
-      output.printf("The import \"%s\" has FAILED, and has loaded nothing. Pass --omitted-books=keep or --omitted-books=flatten.%n", importName);
+      output.printf(
+          "The import \"%s\" has FAILED, and has loaded nothing. Pass --omitted-books=keep or"
+              + " --omitted-books=flatten.%n",
+          importName);
     }
     return omittedBooks != OmittedBooks.REFUSE;
   }

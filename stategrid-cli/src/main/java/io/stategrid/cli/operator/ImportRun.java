@@ -1,8 +1,5 @@
 package io.stategrid.cli.operator;
 
-import java.util.ArrayList;
-import java.util.function.Predicate;
-import io.stategrid.risk.LoadResult;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.Outcome;
@@ -13,12 +10,15 @@ import io.stategrid.risk.BookClaim;
 import io.stategrid.risk.BookLoad;
 import io.stategrid.risk.ImportState;
 import io.stategrid.risk.ImportStep;
+import io.stategrid.risk.LoadResult;
 import io.stategrid.risk.RiskModel;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 
 /** One run's claims of an import name and of books. A later run that takes one ends this run. */
 final class ImportRun {
@@ -106,15 +106,20 @@ final class ImportRun {
   }
 
   /** Applies {@code load} to each of {@code books}, and returns those whose result matches. */
-  List<Long> applyToBooks(Grid grid, List<Book> books, BookLoad load, Predicate<LoadResult> filter) {
+  List<Long> applyToBooks(
+      Grid grid, List<Book> books, BookLoad load, Predicate<LoadResult> filter) {
     List<Long> matchingIds = new ArrayList<>();
     LoadWindow window = createWindow(grid);
     for (Book book : books) {
-      window.submitLoad(RiskModel.LOAD_BOOK, book.getId(), prepareLoad(grid, load), result -> {
-        if (filter.test(result)) {
-          matchingIds.add(book.getId());
-        }
-      });
+      window.submitLoad(
+          RiskModel.LOAD_BOOK,
+          book.getId(),
+          prepareLoad(grid, load),
+          result -> {
+            if (filter.test(result)) {
+              matchingIds.add(book.getId());
+            }
+          });
     }
     window.awaitLoads();
     return matchingIds;

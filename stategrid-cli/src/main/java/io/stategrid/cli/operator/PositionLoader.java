@@ -75,7 +75,8 @@ final class PositionLoader {
         if (batch.isFull() || index == book.getPositionCount() - 1) {
           LoadArguments arguments =
               new LoadArguments(0, batch.takeArguments().positions(), elapsedSeconds);
-          submitLoad(book.getId(), BookLoad.loadPositions(arguments, overwrites, cutoffMs), positions);
+          submitLoad(
+              book.getId(), BookLoad.loadPositions(arguments, overwrites, cutoffMs), positions);
         }
       }
     }
@@ -91,7 +92,8 @@ final class PositionLoader {
       return false;
     }
     // A fill that has created a position may have exactly the file's quantity.
-    boolean hasCreatedAll = cutoffMs != 0 || positions.createdCount >= comparison.getMissingPositionCount();
+    boolean hasCreatedAll =
+        cutoffMs != 0 || positions.createdCount >= comparison.getMissingPositionCount();
     if (!hasCreatedAll && window.hasUnknownOutcome()) {
       throw new GridException(
           "cannot tell whether fills or loads with outcome=UNKNOWN have created some positions."

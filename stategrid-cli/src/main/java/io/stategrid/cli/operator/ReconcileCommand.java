@@ -19,31 +19,59 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code stategrid reconcile}. */
-@Command(name = "reconcile", description = "Reconciles books with a venue's statement, and lists those that stay unreconciled. Exits with 1 if there are any.")
+@Command(
+    name = "reconcile",
+    description =
+        "Reconciles books with a venue's statement, and lists those that stay unreconciled. Exits"
+            + " with 1 if there are any.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class ReconcileCommand extends ClusterCommand {
-  @Parameters(paramLabel = "FILE", arity = "0..1", description = "A CSV statement of all working orders and executions of one source.")
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "0..1",
+      description = "A CSV statement of all working orders and executions of one source.")
   @Nullable Path path;
 
-  @Option(names = "--source", description = "The gateway's session id, such as 'FIX.4.4:GATEWAY->VENUE'.")
+  @Option(
+      names = "--source",
+      description = "The gateway's session id, such as 'FIX.4.4:GATEWAY->VENUE'.")
   @Nullable String source;
 
-  @Option(names = "--as-of", paramLabel = "TIME", description = "When the venue produced the statement, such as '2027-01-08 09:30 UTC'.")
+  @Option(
+      names = "--as-of",
+      paramLabel = "TIME",
+      description = "When the venue produced the statement, such as '2027-01-08 09:30 UTC'.")
   @Nullable String asOfText;
 
-  @Option(names = "--time-zone", paramLabel = "ZONE", description = "The zone of the file's times, unless they have one.")
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description = "The zone of the file's times, unless they have one.")
   @Nullable String zoneText;
 
-  @Option(names = "--book", split = ",", paramLabel = "BOOK", description = "The books to act on, also those without a row in FILE (default: the file's, or all).")
+  @Option(
+      names = "--book",
+      split = ",",
+      paramLabel = "BOOK",
+      description =
+          "The books to act on, also those without a row in FILE (default: the file's, or all).")
   List<Long> books = new ArrayList<>();
 
-  @Option(names = "--confirm", description = "Resumes upgraded books that have no gateway, with their stored orders.")
+  @Option(
+      names = "--confirm",
+      description = "Resumes upgraded books that have no gateway, with their stored orders.")
   boolean confirmsBooks;
 
-  @Option(names = "--never-had-orders", description = "With --confirm: the books have only used RESERVE, so their limits exclude their exposure.")
+  @Option(
+      names = "--never-had-orders",
+      description =
+          "With --confirm: the books have only used RESERVE, so their limits exclude their"
+              + " exposure.")
   boolean hasNeverHadOrders;
 
-  @Option(names = "--close-orders", description = "Closes all open orders of each --book. None may still be working at a venue.")
+  @Option(
+      names = "--close-orders",
+      description = "Closes all open orders of each --book. None may still be working at a venue.")
   boolean closesOrders;
 
   @Mixin CsvOptions csv;
@@ -59,37 +87,56 @@ public final class ReconcileCommand extends ClusterCommand {
     if (closesOrders && books.isEmpty()) {
       throw new IllegalArgumentException("--close-orders needs --book");
     }
-    return reconcileBooks(books, output, run -> {
-      if (closesOrders) {
-        run.closeOrders();
-      }
-      if (confirmsBooks) {
-        run.confirmBooks(!hasNeverHadOrders);
-      }
-    });
+    return reconcileBooks(
+        books,
+        output,
+        run -> {
+          if (closesOrders) {
+            run.closeOrders();
+          }
+          if (confirmsBooks) {
+            run.confirmBooks(!hasNeverHadOrders);
+          }
+        });
   }
 
   private int applyFile(Path file, PrintWriter output) throws IOException, InterruptedException {
     String sourceName = source;
     if (sourceName == null || asOfText == null || closesOrders || confirmsBooks) {
-      throw new IllegalArgumentException("a FILE needs --source and --as-of, and excludes --confirm and --close-orders");
+      throw new IllegalArgumentException(
+          "a FILE needs --source and --as-of, and excludes --confirm and --close-orders");
     }
     if (BookLoad.isImportSource(sourceName)) {
       throw new IllegalArgumentException("only an import resumes --source=" + sourceName);
     }
     long asOfMs = TimeParser.parsePastTime("--as-of", asOfText).toEpochMilli();
     Map<Long, List<OrderReport>> reportsByBook =
-        StatementReader.readFile(file, sourceName, zoneText == null ? null : TimeParser.parseZone("--time-zone", zoneText), csv.getDecimalSeparator(), csv.ignoredColumns, csv.rowCount);
+        StatementReader.readFile(
+            file,
+            sourceName,
+            zoneText == null ? null : TimeParser.parseZone("--time-zone", zoneText),
+            csv.getDecimalSeparator(),
+            csv.ignoredColumns,
+            csv.rowCount);
     List<OrderReport> reports = reportsByBook.values().stream().flatMap(List::stream).toList();
     long executionCount = reports.stream().filter(OrderReport::isExecution).count();
-    output.printf("The file is valid: %d working orders and %d executions in %d books.%n", reports.size() - executionCount, executionCount, reportsByBook.size());
+    output.printf(
+        "The file is valid: %d working orders and %d executions in %d books.%n",
+        reports.size() - executionCount, executionCount, reportsByBook.size());
     if (reports.isEmpty() && books.isEmpty()) {
       throw new IllegalArgumentException("an empty statement needs --book");
     }
-    return csv.isDryRun ? 0 : reconcileBooks(books.isEmpty() ? List.copyOf(reportsByBook.keySet()) : books, output, run -> run.applyStatement(sourceName, asOfMs, reportsByBook));
+    return csv.isDryRun
+        ? 0
+        : reconcileBooks(
+            books.isEmpty() ? List.copyOf(reportsByBook.keySet()) : books,
+            output,
+            run -> run.applyStatement(sourceName, asOfMs, reportsByBook));
   }
 
-  private int reconcileBooks(List<Long> selectedBooks, PrintWriter output, Consumer<ReconcileRun> action) throws IOException, InterruptedException {
+  private int reconcileBooks(
+      List<Long> selectedBooks, PrintWriter output, Consumer<ReconcileRun> action)
+      throws IOException, InterruptedException {
     try (ClusterConnection connection = openConnection()) {
       Grid grid = connection.joinCluster(ReconcileRun.TABLES);
       ReconcileRun run = new ReconcileRun(grid, selectedBooks, output);

@@ -7,6 +7,7 @@ import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.ScanResult;
 import io.stategrid.Table;
+import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.BookLoad;
 import io.stategrid.risk.BookSuspension;
@@ -56,17 +57,23 @@ final class ReconcileRun {
       if (selectedBooks.isEmpty()) {
         scan.forEachRow(BookLimit.TABLE, (book, _) -> books.add(book));
       }
-      scan.forEachRow(OpenOrder.TABLE, (book, row) -> orderIdsByBook.computeIfAbsent(book, _ -> new ArrayList<>()).add(row.getStringKey()));
+      scan.forEachRow(
+          OpenOrder.TABLE,
+          (book, row) ->
+              orderIdsByBook.computeIfAbsent(book, _ -> new ArrayList<>()).add(row.getStringKey()));
     }
   }
 
   void closeOrders() {
     for (long book : books) {
       List<String> orderIds = orderIdsByBook.getOrDefault(book, List.of());
-      mapConcurrently(orderIds.stream(), id -> grid.update(RiskModel.CLOSE_ORDER, book, new IdArguments(id)))
+      mapConcurrently(
+              orderIds.stream(),
+              id -> grid.update(RiskModel.CLOSE_ORDER, book, new IdArguments(id)))
           .forEach(entry -> {
             if (entry.getValue().outcome() != Outcome.APPLIED) {
-              failuresByBook.put(book, "cannot close orderId=" + entry.getKey() + ": " + entry.getValue());
+              failuresByBook.put(
+                  book, "cannot close orderId=" + entry.getKey() + ": " + entry.getValue());
             }
           });
       if (!failuresByBook.containsKey(book)) {
@@ -79,7 +86,8 @@ final class ReconcileRun {
   void confirmBooks(boolean mayHaveOrders) {
     applyToBooks(book -> {
       BookLimit limit = readRow(BookLimit.TABLE, book, BookLimit.KEY);
-      return Reconciler.confirmBook(grid, book, mayHaveOrders && limit != null && limit.mayHaveOrders());
+      return Reconciler.confirmBook(
+          grid, book, mayHaveOrders && limit != null && limit.mayHaveOrders());
     });
   }
 
@@ -88,39 +96,60 @@ final class ReconcileRun {
     applyToBooks(book -> {
       // Execution ids are unique per source, so a misspelt one would book every execution again.
       if (!reconciler.isRegistered(book)) {
-        return new StatementResult(RiskStatus.UNKNOWN_BOOK, "no gateway has registered --source=" + source + " for this book", List.of());
+        return new StatementResult(
+            RiskStatus.UNKNOWN_BOOK,
+            "no gateway has registered --source=" + source + " for this book",
+            List.of());
       }
-      List<OrderReport> reports = resolveOrders(reconciler, book, reportsByBook.getOrDefault(book, List.of()));
-      return reconciler.applyPastStatement(book, asOfMs, reports.stream().filter(report -> !report.isExecution()).toList(),
-          reports.stream().filter(OrderReport::isExecution).sorted(Comparator.comparingLong(OrderReport::timeMs)).toList());
+      List<OrderReport> reports =
+          resolveOrders(reconciler, book, reportsByBook.getOrDefault(book, List.of()));
+      return reconciler.applyPastStatement(
+          book,
+          asOfMs,
+          reports.stream().filter(report -> !report.isExecution()).toList(),
+          reports.stream()
+              .filter(OrderReport::isExecution)
+              .sorted(Comparator.comparingLong(OrderReport::timeMs))
+              .toList());
     });
   }
 
   /** Returns their number. */
   int printUnreconciledBooks() {
-    mapConcurrently(books.stream(), this::listReasons).forEach(entry ->
-        entry.getValue().forEach(reason -> failuresByBook.merge(entry.getKey(), reason, (first, second) -> first + "; " + second)));
+    mapConcurrently(books.stream(), this::listReasons)
+        .forEach(entry ->
+            entry
+                .getValue()
+                .forEach(reason ->
+                    failuresByBook.merge(
+                        entry.getKey(), reason, (first, second) -> first + "; " + second)));
     failuresByBook.forEach((book, reason) -> output.printf("book=%d: %s%n", book, reason));
-    output.printf("%d of %d books are reconciled.%n", books.size() - failuresByBook.size(), books.size());
+    output.printf(
+        "%d of %d books are reconciled.%n", books.size() - failuresByBook.size(), books.size());
     return failuresByBook.size();
   }
 
   /** A replaced order keeps the row key of its first client order id. */
-  private List<OrderReport> resolveOrders(Reconciler reconciler, long book, List<OrderReport> reports) {
+  private List<OrderReport> resolveOrders(
+      Reconciler reconciler, long book, List<OrderReport> reports) {
     if (!orderIdsByBook.containsKey(book)) {
       return reports;
     }
     Map<Long, String> keysByVenueId = new HashMap<>();
-    reconciler.listOpenOrders(book).forEach((key, order) -> keysByVenueId.put(order.venueOrderId(), key));
+    reconciler
+        .listOpenOrders(book)
+        .forEach((key, order) -> keysByVenueId.put(order.venueOrderId(), key));
     keysByVenueId.remove(0L);
-    return reports.stream().map(report -> {
-      String key = keysByVenueId.get(report.venueOrderId());
-      return key == null ? report : report.toBuilder().setOrder(key).build();
-    }).toList();
+    return reports.stream()
+        .map(report -> {
+          String key = keysByVenueId.get(report.venueOrderId());
+          return key == null ? report : report.toBuilder().setOrder(key).build();
+        })
+        .toList();
   }
 
   private List<String> listReasons(long book) {
-    RiskResult check = grid.update(RiskModel.CHECK_ORDER, book, new IdArguments("reconcile")).value();
+    RiskResult check = grid.update(RiskModel.CHECK_BOOK, book, new AmountArguments(0)).value();
     if (check == null) {
       throw new GridException("cannot check book=" + book + "; see 'stategrid status'");
     }
@@ -128,14 +157,20 @@ final class ReconcileRun {
     BookSuspension suspension = readRow(BookSuspension.TABLE, book, BookSuspension.KEY);
     List<String> reasons = new ArrayList<>();
     for (String source : suspension == null ? List.<String>of() : suspension.listSessions()) {
-      reasons.add(BookLoad.isImportSource(source) ? source + " is running or was interrupted; repeat it with --as-of" : "source=" + source + " awaits a statement");
+      reasons.add(
+          BookLoad.isImportSource(source)
+              ? source + " is running or was interrupted; repeat it with --as-of"
+              : "source=" + source + " awaits a statement");
     }
-    int orderCount = limit == null ? 0 : limit.unreconciledOrderCount() - (suspension == null ? 0 : 1);
+    int orderCount =
+        limit == null ? 0 : limit.unreconciledOrderCount() - (suspension == null ? 0 : 1);
     if (orderCount > 0) {
       reasons.add(orderCount + " orders have another booked quantity than their venue reports");
     }
     if (limit != null && limit.stage() != BookLimit.Stage.CURRENT && limit.mayHaveOrders()) {
-      reasons.add("its orders precede an upgrade or its limit, so it needs a statement or, without a gateway, --confirm");
+      reasons.add(
+          "its orders precede an upgrade or its limit, so it needs a statement or, without a"
+              + " gateway, --confirm");
     }
     if (reasons.isEmpty() && check.status() == RiskStatus.UNRECONCILED) {
       reasons.add("a gateway's lease has expired, or a loss was accepted");
@@ -144,18 +179,21 @@ final class ReconcileRun {
   }
 
   private void applyToBooks(Function<Long, StatementResult> action) {
-    mapConcurrently(books.stream(), action).forEach(entry -> {
-      StatementResult result = entry.getValue();
-      printReleasedOrders(entry.getKey(), result.releasedOrderIds());
-      if (result.status() != RiskStatus.APPLIED) {
-        failuresByBook.put(entry.getKey(), result.status() + ": " + result.detail());
-      }
-    });
+    mapConcurrently(books.stream(), action)
+        .forEach(entry -> {
+          StatementResult result = entry.getValue();
+          printReleasedOrders(entry.getKey(), result.releasedOrderIds());
+          if (result.status() != RiskStatus.APPLIED) {
+            failuresByBook.put(entry.getKey(), result.status() + ": " + result.detail());
+          }
+        });
   }
 
   private void printReleasedOrders(long book, List<String> orderIds) {
     if (!orderIds.isEmpty()) {
-      output.printf("Closed %d orders of book=%d: %s%n", orderIds.size(), book, FileComparison.formatIds(orderIds));
+      output.printf(
+          "Closed %d orders of book=%d: %s%n",
+          orderIds.size(), book, FileComparison.formatIds(orderIds));
     }
   }
 
@@ -167,7 +205,10 @@ final class ReconcileRun {
     return row.exists() ? row.get() : null;
   }
 
-  private static <K, V> Stream<Map.Entry<K, V>> mapConcurrently(Stream<K> keys, Function<K, V> mapper) {
-    return keys.gather(Gatherers.mapConcurrent(MAX_CONCURRENT_BOOK_COUNT, key -> Map.entry(key, mapper.apply(key))));
+  private static <K, V> Stream<Map.Entry<K, V>> mapConcurrently(
+      Stream<K> keys, Function<K, V> mapper) {
+    return keys.gather(
+        Gatherers.mapConcurrent(
+            MAX_CONCURRENT_BOOK_COUNT, key -> Map.entry(key, mapper.apply(key))));
   }
 }

@@ -1,7 +1,5 @@
 package io.stategrid.cli.operator;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.stategrid.Grid;
 import io.stategrid.ScanResult;
 import io.stategrid.Table;
@@ -12,7 +10,9 @@ import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.ReservationHistory;
 import io.stategrid.risk.RiskModel;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -43,7 +43,9 @@ final class StoredBooks {
 
     /** Earlier releases let a tick create a book. */
     boolean hasOnlyTicks() {
-      return limit == null && orderIds.isEmpty() && positionsByInstrument.values().stream().allMatch(Position::markOnly);
+      return limit == null
+          && orderIds.isEmpty()
+          && positionsByInstrument.values().stream().allMatch(Position::markOnly);
     }
 
     BookState getState() {

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @SuppressWarnings("StringConcatToTextBlock") // The line endings are under test.
 class PositionReaderTest {
@@ -44,7 +43,10 @@ class PositionReaderTest {
     Path output = directory.resolve("output.csv");
     PositionWriter.writeFile(output, readText(text, null).books());
     assertEquals(
-        List.of(HEADER.strip() + ",file_quantity,row_count", "1,7,-1200,1234.5000,9000.0000,-1200,2", "2,,,,5.0000,-1200,2"),
+        List.of(
+            HEADER.strip() + ",file_quantity,row_count",
+            "1,7,-1200,1234.5000,9000.0000,-1200,2",
+            "2,,,,5.0000,-1200,2"),
         Files.readAllLines(output));
   }
 
@@ -110,7 +112,14 @@ class PositionReaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"CHF 1'000", "in US$ 1,000", "Fr. 1'000.00", "Swiss francs 1 000 000", "EUR1000",         "Positions above CHF 1'000",
+  @ValueSource(
+      strings = {
+        "CHF 1'000",
+        "in US$ 1,000",
+        "Fr. 1'000.00",
+        "Swiss francs 1 000 000",
+        "EUR1000",
+        "Positions above CHF 1'000",
         "Positions in 1 000 books",
         "Positions in USD 1000 rows",
         "Positions in USD,1000",
@@ -120,7 +129,8 @@ class PositionReaderTest {
         "Positions in all 1000 accounts",
         "Positions of books (1000, 1001, 1002)",
         "Default limit (USD 1,000,000 per book)",
-        "Rasmore Capital (1000000)"})
+        "Rasmore Capital (1000000)"
+      })
   void refusesPowerOfThousandInAnySpelling(String title) {
     refusesScaleAboveHeader(title);
   }
@@ -168,13 +178,15 @@ class PositionReaderTest {
 
   @Test
   void refusesFileThatEndsWithinWholeNumber() {
-    assertError(HEADER + "Total,,,,10000\n1,7,100,10,5000\n2,7,100,10,50", "limit=10000 is declared");
+    assertError(
+        HEADER + "Total,,,,10000\n1,7,100,10,5000\n2,7,100,10,50", "limit=10000 is declared");
   }
 
   @Test
   void refusesEveryPrefixOfExport() throws IOException {
     Path export = directory.resolve("export.csv");
-    PositionWriter.writeFile(export, readText(HEADER + "1,7,100,10,5000\n2,7,0,0,\n3,,,,1\n", null).books());
+    PositionWriter.writeFile(
+        export, readText(HEADER + "1,7,100,10,5000\n2,7,0,0,\n3,,,,1\n", null).books());
     String text = Files.readString(export).strip();
     assertEquals(3, readText(text, null).rowCount());
     for (int length = 0; length < text.length(); length++) {

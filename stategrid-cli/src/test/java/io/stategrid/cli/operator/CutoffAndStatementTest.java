@@ -13,6 +13,7 @@ import io.stategrid.risk.Reconciler;
 import io.stategrid.risk.ReportType;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
+import io.stategrid.risk.TradeArguments;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +29,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 final class CutoffAndStatementTest {
   private static final String POSITIONS = "book,instrument,quantity,mark_price,limit\n";
-  private static final String STATEMENT = "Record Type,book,instrument,side,quantity,price,order_id,client_order_id,filled_quantity,execution_id,trade_date,time\n";
+  private static final String STATEMENT =
+      "Record"
+          + " Type,book,instrument,side,quantity,price,order_id,client_order_id,filled_quantity,execution_id,trade_date,time\n";
 
   private final Instant cutoff = Instant.now().minusSeconds(3600);
   @TempDir Path directory;
@@ -41,7 +44,11 @@ final class CutoffAndStatementTest {
     cluster = new OperatedCluster(directory);
     grid = cluster.members.getMember(0);
     venue = new Reconciler(grid, OperatedCluster.MODEL, "V");
-    runOnFile("import", POSITIONS + "1,7,100,10,10000\n1,8,5,10,\n", "--as-of=" + cutoff.minusSeconds(3600)).assertMatches(0);
+    runOnFile(
+            "import",
+            POSITIONS + "1,7,100,10,10000\n1,8,5,10,\n",
+            "--as-of=" + cutoff.minusSeconds(3600))
+        .assertMatches(0);
   }
 
   @Test
@@ -53,10 +60,16 @@ final class CutoffAndStatementTest {
       reportTrade(7, 20, offsetMs);
     }
     grid.update(OperatedCluster.MODEL.getFillProcessor(), 1, new FillArguments(8, -5, 1));
-    runOnFile("import", POSITIONS + "1,7,300,10,\n", "--overwrite").assertMatches(2, "needs --as-of");
+    runOnFile("import", POSITIONS + "1,7,300,10,\n", "--overwrite")
+        .assertMatches(2, "needs --as-of");
 
     overwritePositions("1,7,300,10,", "--name=today").assertMatches(0);
     reportTrade(7, 20, -1);
+    grid.update(
+            OperatedCluster.MODEL.getTradeProcessor(),
+            1,
+            new TradeArguments(7, 20, 10_0000, "late", "", cutoff.toEpochMilli() - 1))
+        .getValueOrThrow();
     reportTrade(7, 2, 10);
     cluster.runCommand("get", 1, 7, 8).assertMatches(0, "7: quantity=312 ", "8: quantity=-5 ");
   }
@@ -88,21 +101,24 @@ final class CutoffAndStatementTest {
 
   @Test
   void fileOfLimitsKeepsPositionsAndMustMatchItsTotals() throws IOException {
-    runOnFile("import", "book,limit\n1,70\n", "--overwrite", "--row-count=2").assertMatches(2, "truncated");
+    runOnFile("import", "book,limit\n1,70\n", "--overwrite", "--row-count=2")
+        .assertMatches(2, "truncated");
     runOnFile("import", "book,limit\n1,70\n", "--overwrite", "--total-limit=70").assertMatches(0);
     cluster.runCommand("get", 1).assertMatches(0, "limit: 70.0000", "exposure: 1050.0000");
   }
 
   @Test
   void exportOmitsBookThatOnlyTickCreated() {
-    grid.put(Position.TABLE, 9, 7, new Position(0, 1, 1, 0, 0, new byte[0], 0, true, true)).getValueOrThrow();
+    grid.put(Position.TABLE, 9, 7, new Position(0, 1, 1, 0, 0, new byte[0], 0, true, true))
+        .getValueOrThrow();
     cluster.runCommand("export", directory.resolve("export.csv")).assertMatches(0, "in 1 books");
   }
 
   @Test
   void importNamesOpenOrdersAndCommandClosesThem() throws IOException {
     assertEquals(RiskStatus.APPLIED, reserveOrder("yesterday", 800));
-    overwritePositions("1,7,100,10,", "--name=today").assertMatches(0, "1 open orders stay reserved in the books [1]");
+    overwritePositions("1,7,100,10,", "--name=today")
+        .assertMatches(0, "1 open orders stay reserved in the books [1]");
     cluster.runCommand("reconcile", "--close-orders", "--book=1").assertMatches(0, "[yesterday]");
     assertEquals(RiskStatus.APPLIED, reserveOrder("today", 800));
   }
@@ -113,12 +129,19 @@ final class CutoffAndStatementTest {
     assertEquals(RiskStatus.APPLIED, reserveOrder("V/ended", 800));
     venue.suspendBook(1);
     cluster.runCommand("reconcile").assertMatches(1, "book=1: source=V awaits a statement");
-    String rows = STATEMENT + "order,1,7,buy,30,10,O1,a,20\ntrade,1,7,buy,20,10,O1,a,,e1,8 Jan 2027," + Instant.now() + "\n";
+    String rows =
+        STATEMENT
+            + "order,1,7,buy,30,10,O1,a,20\ntrade,1,7,buy,20,10,O1,a,,e1,8 Jan 2027,"
+            + Instant.now()
+            + "\n";
     runOnFile("reconcile", rows, "--source=V", "--as-of=now").assertMatches(2, "may be truncated");
-    runOnFile("reconcile", rows + "count,,,,3", "--source=V", "--as-of=now").assertMatches(2, "count=3 is declared");
+    runOnFile("reconcile", rows + "count,,,,3", "--source=V", "--as-of=now")
+        .assertMatches(2, "count=3 is declared");
     rows += "count,,,,2";
-    runOnFile("reconcile", rows, "--source=W", "--as-of=now").assertMatches(1, "no gateway has registered");
-    runOnFile("reconcile", rows, "--source=V", "--as-of=" + cutoff).assertMatches(1, "STALE_STATEMENT");
+    runOnFile("reconcile", rows, "--source=W", "--as-of=now")
+        .assertMatches(1, "no gateway has registered");
+    runOnFile("reconcile", rows, "--source=V", "--as-of=" + cutoff)
+        .assertMatches(1, "STALE_STATEMENT");
     assertEquals(RiskStatus.UNRECONCILED, reserveOrder("next", 800));
 
     runOnFile("reconcile", rows, "--source=V", "--as-of=now").assertMatches(0, "[V/ended]");
@@ -129,31 +152,51 @@ final class CutoffAndStatementTest {
 
   @Test
   void confirmationResumesUpgradedBookAndCountsItsExposure() {
-    grid.put(BookLimit.TABLE, 1, BookLimit.KEY, new BookLimit(2000_0000, 0, 1, 0, 0, 0, false, false, 0, 0, 0, 0)).getValueOrThrow();
+    grid.put(
+            BookLimit.TABLE,
+            1,
+            BookLimit.KEY,
+            new BookLimit(2000_0000, 0, 1, 0, 0, 0, false, false, 0, 0, 0, 0))
+        .getValueOrThrow();
     cluster.runCommand("reconcile").assertMatches(1, "--confirm");
     cluster.runCommand("reconcile", "--confirm").assertMatches(0, "1 of 1 books");
-    assertEquals(RiskStatus.LIMIT_EXCEEDED, grid.update(RiskModel.RESERVE, 1, new AmountArguments(1000_0000)).value().status());
+    assertEquals(
+        RiskStatus.LIMIT_EXCEEDED,
+        grid.update(RiskModel.RESERVE, 1, new AmountArguments(1000_0000)).value().status());
     assertEquals(RiskStatus.APPLIED, reserveOrder("next", 95));
   }
 
   private RiskStatus reserveOrder(String orderId, long quantity) {
-    return grid.update(RiskModel.RESERVE_ORDER, 1, new OrderArguments(7, quantity, 10_0000, orderId)).value().status();
+    return grid.update(
+            RiskModel.RESERVE_ORDER, 1, new OrderArguments(7, quantity, 10_0000, orderId))
+        .value()
+        .status();
   }
 
   private void reportTrade(long instrument, long quantity, int offsetMs) {
-    assertEquals(RiskStatus.APPLIED, venue.applyReport(1, createExecution(ReportType.TRADE, instrument, quantity, offsetMs).build()).status());
+    assertEquals(
+        RiskStatus.APPLIED,
+        venue
+            .applyReport(
+                1, createExecution(ReportType.TRADE, instrument, quantity, offsetMs).build())
+            .status());
   }
 
-  private OrderReport.Builder createExecution(ReportType type, long instrument, long quantity, int offsetMs) {
-    return OrderReport.builder(type, instrument, true).setExecution("20270108", "e" + offsetMs, quantity, 10_0000).setTimeMs(cutoff.toEpochMilli() + offsetMs);
+  private OrderReport.Builder createExecution(
+      ReportType type, long instrument, long quantity, int offsetMs) {
+    return OrderReport.builder(type, instrument, true)
+        .setExecution("20270108", "e" + offsetMs, quantity, 10_0000)
+        .setTimeMs(cutoff.toEpochMilli() + offsetMs);
   }
 
   private OperatedCluster.Result overwritePositions(String row, String option) throws IOException {
     return runOnFile("import", POSITIONS + row + "\n", "--overwrite", "--as-of=" + cutoff, option);
   }
 
-  private OperatedCluster.Result runOnFile(String command, String text, String... options) throws IOException {
+  private OperatedCluster.Result runOnFile(String command, String text, String... options)
+      throws IOException {
     Path file = Files.writeString(Files.createTempFile(directory, command, ".csv"), text);
-    return cluster.runCommand(Stream.concat(Stream.of(command, file), Stream.of(options)).toArray());
+    return cluster.runCommand(
+        Stream.concat(Stream.of(command, file), Stream.of(options)).toArray());
   }
 }

@@ -5,11 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.stategrid.DecimalPlaces;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.Outcome;
-import io.stategrid.Table;
 import io.stategrid.UpdateResult;
 import io.stategrid.cli.Main;
 import io.stategrid.cli.RootCommand;
@@ -48,8 +46,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Imports that are repeated, overlap, or meet another history than their file's. */
 @Timeout(120)
@@ -95,7 +91,11 @@ final class RepeatedImportTest {
         .assertMatches(1, "stays complete");
     cluster
         .runCommand(
-            "import", writeFile("1,8,1,1,5000", "1,7,100,10,5000"), "--name=D", "--overwrite", AS_OF_NOW)
+            "import",
+            writeFile("1,8,1,1,5000", "1,7,100,10,5000"),
+            "--name=D",
+            "--overwrite",
+            AS_OF_NOW)
         .assertMatches(1, "stays complete");
     assertEquals(500, getQuantity());
   }
@@ -106,7 +106,12 @@ final class RepeatedImportTest {
       for (long limit : new long[] {1000, 9000, 1000}) {
         cluster
             .runCommand(
-                "import", writeFile(row + limit), "--name=" + row, "--partial", "--overwrite", AS_OF_NOW)
+                "import",
+                writeFile(row + limit),
+                "--name=" + row,
+                "--partial",
+                "--overwrite",
+                AS_OF_NOW)
             .assertMatches(0);
         cluster.runCommand("get", 1).assertMatches(0, "limit: " + limit + ".0000");
       }
@@ -122,7 +127,11 @@ final class RepeatedImportTest {
 
     cluster
         .runCommand(
-            "import", writeFile("1,7,100,10,6000", "2,7,1,10,50000"), "--name=D", "--overwrite", AS_OF_NOW)
+            "import",
+            writeFile("1,7,100,10,6000", "2,7,1,10,50000"),
+            "--name=D",
+            "--overwrite",
+            AS_OF_NOW)
         .assertMatches(0);
     cluster.runCommand("get", 1).assertMatches(0, "limit: 6000.0000");
     cluster.runCommand("get", 2).assertMatches(0, "limit: 2000.0000");
@@ -143,7 +152,11 @@ final class RepeatedImportTest {
 
     cluster
         .runCommand(
-            "import", writeFile("1,7,100,10,5000", "2,7,1,10,80"), "--name=D", "--overwrite", AS_OF_NOW)
+            "import",
+            writeFile("1,7,100,10,5000", "2,7,1,10,80"),
+            "--name=D",
+            "--overwrite",
+            AS_OF_NOW)
         .assertMatches(0);
     cluster.runCommand("get", 1).assertMatches(0, "limit: 5000.0000");
   }
@@ -171,7 +184,11 @@ final class RepeatedImportTest {
 
     cluster
         .runCommand(
-            "import", writeFile((rows + ";2,,,,5000").split(";")), "--name=D", "--overwrite", AS_OF_NOW)
+            "import",
+            writeFile((rows + ";2,,,,5000").split(";")),
+            "--name=D",
+            "--overwrite",
+            AS_OF_NOW)
         .assertMatches(0);
     cluster.runCommand("get", 2).assertMatches(0, "limit: 5000.0000");
   }
@@ -185,7 +202,11 @@ final class RepeatedImportTest {
 
     cluster
         .runCommand(
-            "import", writeFile("1,7,100,10,6000", "2,7,1,10,70"), "--name=D", "--overwrite", AS_OF_NOW)
+            "import",
+            writeFile("1,7,100,10,6000", "2,7,1,10,70"),
+            "--name=D",
+            "--overwrite",
+            AS_OF_NOW)
         .assertMatches(0);
     cluster.runCommand("get", 2).assertMatches(0, "limit: 20.0000");
   }
@@ -223,7 +244,12 @@ final class RepeatedImportTest {
   void interruptedOverwriteLeavesBookUnreconciledUntilRepeated() throws IOException {
     cluster.runCommand("import", writeFile("1,7,100,10,5000")).assertMatches(0);
     Path file = writeFile("1,7,400,10,5000");
-    runImport("Overwritten:", () -> { throw new GridException("interrupted"); }, file);
+    runImport(
+        "Overwritten:",
+        () -> {
+          throw new GridException("interrupted");
+        },
+        file);
     cluster.runCommand("reconcile").assertMatches(1, "book=1: import is running");
 
     cluster.runCommand("import", file, "--name=D", "--overwrite", AS_OF_NOW).assertMatches(0);
@@ -242,7 +268,11 @@ final class RepeatedImportTest {
 
     cluster
         .runCommand(
-            "import", writeFile("1,7,100,10,6000", "2,7,400,10,5000"), "--name=D", "--overwrite", AS_OF_NOW)
+            "import",
+            writeFile("1,7,100,10,6000", "2,7,400,10,5000"),
+            "--name=D",
+            "--overwrite",
+            AS_OF_NOW)
         .assertMatches(1, "has lost 1 of the positions");
     cluster.runCommand("get", 2).assertMatches(1, "the book has no limit");
   }
@@ -389,7 +419,11 @@ final class RepeatedImportTest {
     assertEquals(100, getQuantity());
     cluster
         .runCommand(
-            "import", writeFile("1,7,3,10,6000", "1,8,1,10,6000"), "--name=D", "--overwrite", AS_OF_NOW)
+            "import",
+            writeFile("1,7,3,10,6000", "1,8,1,10,6000"),
+            "--name=D",
+            "--overwrite",
+            AS_OF_NOW)
         .assertMatches(0);
     assertEquals(3, getQuantity());
   }
@@ -449,7 +483,10 @@ final class RepeatedImportTest {
     int exitCode =
         runImport(
             "values in the cluster differ",
-            () -> cluster.runCommand("import", other, "--partial", "--overwrite", AS_OF_NOW).assertMatches(0),
+            () ->
+                cluster
+                    .runCommand("import", other, "--partial", "--overwrite", AS_OF_NOW)
+                    .assertMatches(0),
             writeFile("1,7,100,11,6000"),
             "--partial");
 
@@ -625,7 +662,8 @@ final class RepeatedImportTest {
             "import",
             file.toString(),
             "--name=D",
-            "--overwrite", AS_OF_NOW,
+            "--overwrite",
+            AS_OF_NOW,
             "--settings=" + directory.resolve("settings.yaml"),
             "--secret-file=" + cluster.secretFile);
     int exitCode =

@@ -95,16 +95,25 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
   }
 
   /** Unless {@code cutoffMs} is 0, each quantity becomes the batch's plus the later executions. */
-  public static BookLoad loadPositions(LoadArguments batch, boolean replacesMarks, long cutoffMs) {
-    ByteBuffer buffer = ByteBuffer.allocate(2 * Long.BYTES + batch.positions().length);
-    buffer.putLong(cutoffMs).putLong(batch.elapsedSeconds()).put(batch.positions());
+  public static BookLoad loadPositions(
+      LoadArguments batch, boolean replacesMarks, long cutoffMs, boolean hasInvalidMarks) {
+    ByteBuffer buffer = ByteBuffer.allocate(3 * Long.BYTES + batch.positions().length);
+    buffer
+        .putLong(cutoffMs)
+        .putLong(batch.elapsedSeconds())
+        .putLong(hasInvalidMarks ? 1 : 0)
+        .put(batch.positions());
     return new BookLoad(
         "", 0, replacesMarks ? Kind.RELOAD_POSITIONS : Kind.LOAD_POSITIONS, buffer.array());
   }
 
+  boolean hasInvalidMarks() {
+    return getValue(2) != 0;
+  }
+
   LoadArguments decodeBatch() {
-    byte[] positions = new byte[arguments.length - 2 * Long.BYTES];
-    ByteBuffer.wrap(arguments).get(2 * Long.BYTES, positions);
+    byte[] positions = new byte[arguments.length - 3 * Long.BYTES];
+    ByteBuffer.wrap(arguments).get(3 * Long.BYTES, positions);
     return new LoadArguments(0, positions, (int) getValue(1));
   }
 

@@ -94,9 +94,11 @@ final class ImportFence {
           LoadProcessors.loadBatch(
               context,
               load.decodeBatch(),
-              load.kind() == BookLoad.Kind.RELOAD_POSITIONS,
-              load.decodeCutoffMs(),
-              isPartial,
+              new LoadProcessors.Mode(
+                  load.kind() == BookLoad.Kind.RELOAD_POSITIONS,
+                  load.decodeCutoffMs(),
+                  isPartial,
+                  load.hasInvalidMarks()),
               result);
       case BEGIN_REPLACEMENT -> {
         if (!isPartial) {

@@ -11,6 +11,9 @@ import java.nio.ByteOrder;
  * that only ticks have written counts as missing.
  */
 final class LoadProcessors {
+  /** How a batch is loaded; see {@link BookLoad#loadPositions}. */
+  record Mode(boolean replacesMarks, long cutoffMs, boolean isPartial, boolean hasInvalidMarks) {}
+
   private LoadProcessors() {}
 
   static void createBook(
@@ -90,12 +93,12 @@ final class LoadProcessors {
 
   static void loadPositions(
       ProcessorContext context, Value<LoadArguments> arguments, Value<LoadResult> result) {
-    loadBatch(context, arguments.get(), false, 0, false, result);
+    loadBatch(context, arguments.get(), new Mode(false, 0, false, false), result);
   }
 
   static void reloadPositions(
       ProcessorContext context, Value<LoadArguments> arguments, Value<LoadResult> result) {
-    loadBatch(context, arguments.get(), true, 0, false, result);
+    loadBatch(context, arguments.get(), new Mode(true, 0, false, false), result);
   }
 
   static void flattenPosition(ProcessorContext context, long instrument) {
@@ -105,12 +108,9 @@ final class LoadProcessors {
   }
 
   static void loadBatch(
-      ProcessorContext context,
-      LoadArguments arguments,
-      boolean replacesMarks,
-      long cutoffMs,
-      boolean isPartial,
-      Value<LoadResult> result) {
+      ProcessorContext context, LoadArguments arguments, Mode mode, Value<LoadResult> result) {
+    boolean replacesMarks = mode.replacesMarks();
+    long cutoffMs = mode.cutoffMs();
     byte[] padding = new byte[PositionBatch.checkPaddingLength(arguments.paddingLength())];
     ByteBuffer items = ByteBuffer.wrap(arguments.positions()).order(ByteOrder.LITTLE_ENDIAN);
     if (items.capacity() % PositionBatch.ITEM_LENGTH != 0) {
@@ -131,7 +131,7 @@ final class LoadProcessors {
       long quantity = items.getLong();
       long markPrice = items.getLong();
       if (cutoffMs != 0) {
-        if (isPartial) {
+        if (mode.isPartial()) {
           ImportCutoff.setPositionTimeMs(context, instrument, cutoffMs);
         }
         quantity =
@@ -147,7 +147,7 @@ final class LoadProcessors {
             Marks.hasRecentTick(
                 context, position, BookRows.getLimitRow(context), arguments.elapsedSeconds());
         long price = hasTick && !replacesMarks ? position.getLong(Position.MARK_PRICE) : markPrice;
-        PositionRows.importPosition(context, position, quantity, price, sequence);
+        importPosition(mode, context, position, quantity, price, sequence);
         position.setBytes(Position.PADDING, padding, 0, padding.length);
         createdCount++;
         differingCount += price == markPrice ? 0 : 1;
@@ -155,9 +155,9 @@ final class LoadProcessors {
         continue;
       }
       long storedQuantity = position.getLong(Position.QUANTITY);
-      if (replacesMarks || position.getLong(Position.MARK_PRICE) == markPrice) {
+      if (replacesMarks || markPrice == 0 || position.getLong(Position.MARK_PRICE) == markPrice) {
         differingCount += storedQuantity == quantity ? 0 : 1;
-        PositionRows.importPosition(context, position, storedQuantity, markPrice, sequence);
+        importPosition(mode, context, position, storedQuantity, markPrice, sequence);
       } else {
         differingCount++;
         tickedCount += storedQuantity == quantity && position.getBoolean(Position.TICKED) ? 1 : 0;
@@ -169,6 +169,19 @@ final class LoadProcessors {
     result.setInt(LoadResult.CREATED_COUNT, createdCount);
     result.setInt(
         LoadResult.EXISTING_COUNT, items.capacity() / PositionBatch.ITEM_LENGTH - createdCount);
+  }
+
+  private static void importPosition(
+      Mode mode,
+      ProcessorContext context,
+      Row<Position> position,
+      long quantity,
+      long price,
+      long sequence) {
+    PositionRows.importPosition(context, position, quantity, price, sequence);
+    if (mode.hasInvalidMarks()) {
+      position.setBoolean(Position.IMPORTED, false);
+    }
   }
 
   private static void reportExistingBook(boolean isEqual, Value<LoadResult> result) {

@@ -85,6 +85,6 @@ class ImportFenceTest extends BookFixture {
   private static BookLoad createMarkLoad(long markPrice) {
     PositionBatch batch = new PositionBatch(0);
     batch.addPosition(INSTRUMENT, 1, markPrice);
-    return BookLoad.loadPositions(batch.takeArguments(), true, 0);
+    return BookLoad.loadPositions(batch.takeArguments(), true, 0, false);
   }
 }

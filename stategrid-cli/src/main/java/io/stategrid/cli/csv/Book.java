@@ -1,5 +1,6 @@
 package io.stategrid.cli.csv;
 
+import java.util.BitSet;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ public final class Book {
   /** Instrument, quantity and mark price of each position. */
   private final LongArrayList items = new LongArrayList();
 
+  private final BitSet invalidMarkIndexes = new BitSet();
   private @Nullable Long limit;
   private @Nullable BookState state;
   private boolean hasStateValues = true;
@@ -52,7 +54,8 @@ public final class Book {
     hasStateValues = false;
   }
 
-  public void addPosition(long instrument, long quantity, long markPrice) {
+  public void addPosition(long instrument, long quantity, long markPrice, boolean isMarkInvalid) {
+    invalidMarkIndexes.set(getPositionCount(), isMarkInvalid);
     items.addLong(instrument);
     items.addLong(quantity);
     items.addLong(markPrice);
@@ -72,5 +75,14 @@ public final class Book {
 
   public long getMarkPrice(int index) {
     return items.getLong(index * ITEM_LENGTH + 2);
+  }
+
+  /** Returns whether the price only values the position, and permits no order. */
+  public boolean isMarkInvalid(int index) {
+    return invalidMarkIndexes.get(index);
+  }
+
+  boolean hasInvalidMarks() {
+    return !invalidMarkIndexes.isEmpty();
   }
 }

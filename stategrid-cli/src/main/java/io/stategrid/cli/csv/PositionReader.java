@@ -214,6 +214,11 @@ public final class PositionReader {
       throw new IllegalArgumentException(
           "quantity times mark_price overflows the exposure of book=" + entry.book.getId(), e);
     }
-    entry.book.addPosition(instrument, quantity, markPrice);
+    entry.book.addPosition(
+        instrument,
+        quantity,
+        markPrice,
+        !fields.isEmpty(record, Column.MARK_INVALID)
+            && fields.readFlag(record, Column.MARK_INVALID));
   }
 }

@@ -45,11 +45,13 @@ public final class PositionWriter {
     try {
       try (CsvWriter writer = CsvWriter.builder().build(temporaryFile)) {
         boolean hasState = books.stream().anyMatch(book -> !getState(book).equals(BookState.NONE));
+        boolean hasInvalidMarks = books.stream().anyMatch(Book::hasInvalidMarks);
         writer.writeRecord(
             Stream.of(
                     Column.REQUIRED,
                     List.of(Column.LIMIT),
                     hasState ? Column.STATE : List.<Column>of(),
+                    hasInvalidMarks ? List.of(Column.MARK_INVALID) : List.<Column>of(),
                     List.of(Column.FILE_QUANTITY, Column.ROW_COUNT))
                 .flatMap(List::stream)
                 .map(Column::getTitle)
@@ -60,7 +62,7 @@ public final class PositionWriter {
                 Long.toString(new PositionFile(books).rowCount()));
         books.stream()
             .sorted(Comparator.comparingLong(Book::getId))
-            .forEachOrdered(book -> writeBook(writer, book, hasState, totals));
+            .forEachOrdered(book -> writeBook(writer, book, hasState, hasInvalidMarks, totals));
       }
       try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
         channel.force(true);
@@ -72,7 +74,7 @@ public final class PositionWriter {
   }
 
   private static void writeBook(
-      CsvWriter writer, Book book, boolean hasState, List<String> totals) {
+      CsvWriter writer, Book book, boolean hasState, boolean hasInvalidMarks, List<String> totals) {
     Long limit = book.getLimit();
     List<String> fields =
         new ArrayList<>(
@@ -91,6 +93,10 @@ public final class PositionWriter {
               Long.toString(state.ordersChecksum()),
               Long.toString(state.executionsChecksum())));
     }
+    int flagIndex = fields.size();
+    if (hasInvalidMarks) {
+      fields.add("");
+    }
     fields.addAll(totals);
     if (book.getPositionCount() == 0) {
       writer.writeRecord(fields);
@@ -105,6 +111,9 @@ public final class PositionWriter {
               Column.REQUIRED.indexOf(Column.QUANTITY), Long.toString(book.getQuantity(index)));
           fields.set(
               Column.REQUIRED.indexOf(Column.MARK_PRICE), formatAmount(book.getMarkPrice(index)));
+          if (hasInvalidMarks) {
+            fields.set(flagIndex, formatFlag(book.isMarkInvalid(index)));
+          }
           writer.writeRecord(fields);
         });
   }

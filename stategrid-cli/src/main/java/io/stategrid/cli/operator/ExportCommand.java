@@ -5,6 +5,7 @@ import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionWriter;
 import io.stategrid.cli.operator.StoredBooks.StoredBook;
+import io.stategrid.risk.OrderHistory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -41,7 +42,7 @@ public final class ExportCommand extends ClusterCommand {
           stored -> {
             if (!stored.hasOnlyTicks()
                 && (stored.limit != null || !stored.positionsByInstrument.isEmpty())) {
-              books.add(copyBook(stored));
+              books.add(copyBook(grid, stored));
             }
           });
     }
@@ -62,15 +63,20 @@ public final class ExportCommand extends ClusterCommand {
     return 0;
   }
 
-  private static Book copyBook(StoredBook stored) {
+  private static Book copyBook(Grid grid, StoredBook stored) {
     Book book = new Book(stored.id);
     if (stored.limit != null) {
       book.setLimit(stored.limit.limit());
     }
-    boolean hasHadOrders = stored.limit != null && stored.limit.mayHaveOrders();
+    boolean hasHadOrders =
+        stored.limit != null && OrderHistory.mayHaveOrders(grid, stored.id, stored.limit);
     book.setState(hasHadOrders ? stored.getState().withPastOrders() : stored.getState());
     stored.positionsByInstrument.forEach((instrument, position) ->
-        book.addPosition(instrument, position.quantity(), position.markPrice()));
+        book.addPosition(
+            instrument,
+            position.quantity(),
+            position.markPrice(),
+            !position.ticked() && !position.imported()));
     return book;
   }
 }

@@ -281,7 +281,9 @@ final class FileComparison {
   }
 
   private void comparePosition(Book book, int index, Position position) {
-    long markPrice = book.getMarkPrice(index);
+    // A price of 0 invalidates the mark, and keeps the stored price.
+    long markPrice =
+        book.getMarkPrice(index) == 0 ? position.markPrice() : book.getMarkPrice(index);
     if (position.quantity() == book.getQuantity(index) && position.markPrice() == markPrice) {
       return;
     }

@@ -72,11 +72,15 @@ final class PositionLoader {
       for (int index = 0; index < book.getPositionCount(); index++) {
         batch.addPosition(
             book.getInstrument(index), book.getQuantity(index), book.getMarkPrice(index));
-        if (batch.isFull() || index == book.getPositionCount() - 1) {
+        if (batch.isFull()
+            || index == book.getPositionCount() - 1
+            || book.isMarkInvalid(index) != book.isMarkInvalid(index + 1)) {
           LoadArguments arguments =
               new LoadArguments(0, batch.takeArguments().positions(), elapsedSeconds);
           submitLoad(
-              book.getId(), BookLoad.loadPositions(arguments, overwrites, cutoffMs), positions);
+              book.getId(),
+              BookLoad.loadPositions(arguments, overwrites, cutoffMs, book.isMarkInvalid(index)),
+              positions);
         }
       }
     }

@@ -6,6 +6,7 @@ import io.stategrid.Grid;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.FillArguments;
+import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.OrderReport;
 import io.stategrid.risk.Position;
@@ -112,6 +113,18 @@ final class CutoffAndStatementTest {
     grid.put(Position.TABLE, 9, 7, new Position(0, 1, 1, 0, 0, new byte[0], 0, true, true))
         .getValueOrThrow();
     cluster.runCommand("export", directory.resolve("export.csv")).assertMatches(0, "in 1 books");
+  }
+
+  @Test
+  void importOfExportKeepsMarkInvalid() {
+    grid.update(RiskModel.MARK, 1, new MarkArguments(7, 0, 1)).getValueOrThrow();
+    Path export = directory.resolve("export.csv");
+    cluster.runCommand("export", export).assertMatches(0);
+    cluster.runCommand("import", export).assertMatches(0);
+    assertEquals(RiskStatus.NO_VALID_MARK, reserveOrder("next", 1));
+    cluster
+        .runCommand("get", 1, 8)
+        .assertMatches(0, "exposure: 1050.0000", "mark_price=10.0000 version");
   }
 
   @Test

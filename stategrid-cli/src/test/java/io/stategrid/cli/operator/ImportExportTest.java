@@ -268,10 +268,10 @@ class ImportExportTest {
     assertEquals(expectedLines, readWithoutChecksums(secondFile));
   }
 
-  /** Omits the totals, and the two checksums, which depend on the times of the fills. */
+  /** Omits the columns from the checksums on, which depend on the times of the fills. */
   private static List<String> readWithoutChecksums(Path export) throws IOException {
     return Files.readAllLines(export).stream()
-        .map(line -> line.replaceFirst("(,[^,]*){4}$", ""))
+        .map(line -> line.replaceFirst("^((?:[^,]*,){10}[^,]*).*", "$1"))
         .toList();
   }
 

@@ -129,7 +129,8 @@ final class ClusterProblems {
         ? "NO COORDINATOR: the members that answered have not joined a cluster. Their data"
             + " directories are empty, or were moved or copied; their logs say which"
         : "NO COORDINATOR: too few voters run, or reach each other: "
-            + OperatorView.describeQuorum(survey.view().voterGroups().getFirst().size());
+            + OperatorView.describeQuorum(survey.view().voterGroups().getFirst().size())
+            + ". A restored or moved directory does not count; its member's log says so";
   }
 
   private static Problem describeAbsence(ClusterSurvey survey, SurveyedMember member) {

@@ -27,6 +27,9 @@ final class DirectoryStamp implements DiskTask, Closeable {
   /** The file to replace next. If {@link #isSaved}, the other one is valid and synced. */
   private int nextIndex;
 
+  /** False before the first replacement, and after a failed one. */
+  private boolean isNextFileWritten;
+
   private volatile boolean isSaved;
   private volatile @Nullable IOException failure;
 
@@ -101,8 +104,14 @@ final class DirectoryStamp implements DiskTask, Closeable {
         writeFile(getFileName(1 - nextIndex));
         isSaved = true;
       }
+      verifyFile(getFileName(1 - nextIndex));
+      if (isNextFileWritten) {
+        verifyFile(getFileName(nextIndex));
+      }
+      isNextFileWritten = false;
       disk.deleteFile(getFileName(nextIndex));
       writeFile(getFileName(nextIndex));
+      isNextFileWritten = true;
       nextIndex = 1 - nextIndex;
       failure = null;
     } catch (IOException e) {
@@ -114,6 +123,13 @@ final class DirectoryStamp implements DiskTask, Closeable {
           disk.getName(),
           e);
       failure = e;
+    }
+  }
+
+  /** A new stamp would validate a copy that is being restored while this process runs. */
+  private void verifyFile(String name) throws IOException {
+    if (!isFileValid(name)) {
+      throw new FileLostException("file " + name + " was deleted or overwritten");
     }
   }
 

@@ -2,6 +2,7 @@ package io.stategrid.internal.storage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Durability;
@@ -12,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryStampTest {
@@ -74,6 +76,38 @@ class DirectoryStampTest {
 
     assertFalse(startsAsCopy());
     assertFalse(startsAsCopy());
+  }
+
+  /** A restore reaches the files one at a time, while the process may still run. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 1", "true, 0", "true, 1"})
+  void runningProcessDoesNotRenewStampsThatRestoreHasChanged(boolean isDeleted, int firstIndex) {
+    StorageProcess process = machine.startProcess(config);
+    for (int index : new int[] {firstIndex, 1 - firstIndex}) {
+      if (isDeleted) {
+        machine.disk.deleteFile("stamp-" + index);
+      } else {
+        machine.disk.corruptFile("stamp-" + index);
+      }
+      runThreeSeconds(process);
+    }
+    machine.disk.killProcess();
+
+    assertTrue(startsAsCopy());
+  }
+
+  @Test
+  void renewsStampsAfterFullDisk() {
+    StorageProcess process = machine.startProcess(config);
+    machine.disk.setFull(true);
+    runThreeSeconds(process);
+    Map<String, ByteBuffer> backup = machine.copyMachine().readFiles();
+    machine.disk.setFull(false);
+    runThreeSeconds(process);
+    machine.disk.killProcess();
+
+    assertNotEquals(backup.get("stamp-0"), machine.readFile("stamp-0"));
+    assertNotEquals(backup.get("stamp-1"), machine.readFile("stamp-1"));
   }
 
   @Test

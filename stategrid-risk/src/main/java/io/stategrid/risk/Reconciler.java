@@ -214,8 +214,12 @@ public final class Reconciler {
     SourceState state = applyStep(grid, book, step);
     for (; state.hasRemainingWork(); state = applyStep(grid, book, step)) {
       if (!state.detail().isEmpty()) {
+        List<String> orderIds = List.of(state.detail().split(SourceState.ID_SEPARATOR, -1));
+        for (String name : StoredSessions.findOtherOwners(grid, step.source(), orderIds)) {
+          applyStep(grid, book, new SourceStep(Kind.CHECK, name, 0, 0, 0, ""));
+        }
         applyAll(
-                List.of(state.detail().split(SourceState.ID_SEPARATOR, -1)),
+                orderIds,
                 id -> grid.updateAsync(RiskModel.CHANGE_SOURCE, book, step.createOrderStep(id)))
             .stream()
             .filter(result -> result.status() == RiskStatus.APPLIED && !result.detail().isEmpty())

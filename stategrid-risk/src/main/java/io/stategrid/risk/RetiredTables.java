@@ -26,9 +26,14 @@ final class RetiredTables {
       long quantity,
       long venueOrderId) {}
 
+  /** The row key is the name of a gateway's session. */
+  static final Table<Session> SESSIONS = Table.ofReplicasOnly("risk.sessions", Session.class);
+
+  static final long SESSIONS_ROUTING_KEY = 0;
+
   static final List<Table<?>> TABLES =
       List.of(
-          Table.ofReplicasOnly("risk.sessions", Session.class),
+          SESSIONS,
           Table.ofReplicasOnly("risk.session_books", SessionBook.class),
           Table.ofReplicasOnly("risk.foreign_legs", LegBalance.class, OrderState.CLOSED_RETENTION),
           Table.ofReplicasOnly(

@@ -126,18 +126,20 @@ final class StoredExecutions {
   /**
    * Returns whether an import of an earlier release, which stored no cutoff, may include an unknown
    * execution. One that is not resent is new if it follows the last write of its mark, which each
-   * import renewed.
+   * import renewed. That time proves nothing for a flat position, which a file may have omitted,
+   * and f4c13b4 did not store it.
    */
   static boolean mayBeImported(
       ProcessorContext context, Row<BookSource> source, OrderReport report) {
-    long markWriteSeconds =
-        Integer.toUnsignedLong(
-            context
-                .getRow(Position.TABLE, report.instrument())
-                .getInt(Position.MARK_WRITE_SECONDS));
+    Row<Position> position = context.getRow(Position.TABLE, report.instrument());
+    long markWriteSeconds = Integer.toUnsignedLong(position.getInt(Position.MARK_WRITE_SECONDS));
+    boolean followsLastImport =
+        markWriteSeconds != 0
+            && position.getLong(Position.QUANTITY) != 0
+            && report.timeMs() / 1000 > markWriteSeconds;
     return source.getBoolean(BookSource.UPGRADED)
         && source.getLong(BookSource.CUTOFF_MS) == 0
-        && (report.resent() || report.isAmendment() || report.timeMs() / 1000 <= markWriteSeconds)
+        && (report.resent() || report.isAmendment() || !followsLastImport)
         && precedesSource(source, report)
         && (BookRows.mayHaveTrades(context)
             || BookRows.getExposureRow(context).getLong(BookExposure.EXPOSURE) != 0);

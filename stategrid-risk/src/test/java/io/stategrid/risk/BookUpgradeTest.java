@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.GridConfig;
+import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.risk.StoredExecutions.Report;
 import io.stategrid.risk.TradeProcessors.Trade;
@@ -127,6 +128,48 @@ class BookUpgradeTest extends BookFixture {
     importPosition(100, 1);
     assertEquals(UNRECONCILED, applyStatement(stored, discarded).status());
     assertEquals(100, getQuantity(INSTRUMENT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesQueuedTradeIfEarlierImportLeftNoTime(boolean isFlattened) {
+    storeTrade(TRADE_DATE + "/1", 93, false);
+    OrderReport queued = createTrade("a", "2", 7);
+    // An import did not write the mark of a position that it flattened; f4c13b4 stored no time.
+    Row<Position> position = Position.TABLE.newRow();
+    position.set(book.getRecord(Position.TABLE, INSTRUMENT));
+    if (isFlattened) {
+      position.setLong(Position.QUANTITY, 0);
+    } else {
+      position.setInt(Position.MARK_WRITE_SECONDS, 0);
+    }
+    book.putRecord(Position.TABLE, INSTRUMENT, position.get());
+
+    assertEquals(RiskStatus.UNKNOWN_TRADE, applyReport(queued, 7, 0).status());
+    assertEquals(isFlattened ? 0 : 100, getQuantity(INSTRUMENT));
+    assertEquals(UNRECONCILED, applyStatement(queued).status());
+
+    setCutoff(Duration.ZERO);
+    reconcileBook();
+    assertEquals(APPLIED, reserveAmount(1));
+  }
+
+  @Test
+  void keepsOrdersOfStoredSessionWhoseNameExtendsTheSource() {
+    String longerName = SOURCE + "/DESK";
+    book.putRecord(
+        RetiredTables.SESSIONS,
+        longerName,
+        new RetiredTables.Session(RetiredTables.Connection.LOGGED_OUT, 0, false, 1));
+    storeOrderWithoutState(longerName + "/a", 300, 1);
+    storeOrderWithoutState(SOURCE + "/20270108/1", 400, 1);
+
+    assertEquals(List.of(SOURCE + "/20270108/1"), applyStatement().releasedOrderIds());
+    assertEquals(UNRECONCILED, reserveAmount(1));
+
+    Reconciler other = createReconciler(longerName);
+    other.applyStatement(BOOK, other.beginStatement(BOOK), createStatement());
+    assertHeadroom(900);
   }
 
   @Test

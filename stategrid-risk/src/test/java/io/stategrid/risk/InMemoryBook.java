@@ -7,6 +7,8 @@ import io.stategrid.Limits;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.ProcessorContext;
+import io.stategrid.ReadResult;
+import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.UpdateResult;
@@ -63,6 +65,11 @@ final class InMemoryBook implements ProcessorContext {
   Grid createGrid(Runnable interceptor) {
     InvocationHandler handler =
         (_, method, arguments) -> {
+          if (method.getName().equals("get")) {
+            Object record = getRecord((Table<?>) arguments[0], arguments[2]);
+            return new ReadResult<>(
+                record == null ? ReadStatus.ABSENT : ReadStatus.PRESENT, record, 0);
+          }
           interceptor.run();
           Object value = update((Processor<Object, Object>) arguments[0], arguments[2]);
           UpdateResult<Object> result =

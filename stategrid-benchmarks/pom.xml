@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>stategrid-benchmarks</artifactId>
-  <description>JMH benchmarks, jcstress tests and the comparison with other grids.</description>
+  <description>JMH benchmarks and the comparison with other grids.</description>
 
   <properties>
     <!-- This module is a program, not a library. -->
@@ -56,11 +56,6 @@
       <artifactId>jmh-core</artifactId>
       <version>${jmh.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.openjdk.jcstress</groupId>
-      <artifactId>jcstress-core</artifactId>
-      <version>${jcstress.version}</version>
-    </dependency>
   </dependencies>
 
   <build>
@@ -73,11 +68,6 @@
               <groupId>org.openjdk.jmh</groupId>
               <artifactId>jmh-generator-annprocess</artifactId>
               <version>${jmh.version}</version>
-            </path>
-            <path>
-              <groupId>org.openjdk.jcstress</groupId>
-              <artifactId>jcstress-core</artifactId>
-              <version>${jcstress.version}</version>
             </path>
           </annotationProcessorPaths>
         </configuration>

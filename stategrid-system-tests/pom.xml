@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>stategrid-system-tests</artifactId>
-  <description>The seeded simulation, and the tests of whole clusters and of the manual.</description>
+  <description>The seeded simulation, the jcstress tests, and the tests of whole clusters and of the manual.</description>
 
   <properties>
     <!-- This module is a program, not a library. -->
@@ -38,10 +38,33 @@
       <groupId>io.stategrid</groupId>
       <artifactId>stategrid-risk</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.openjdk.jcstress</groupId>
+      <artifactId>jcstress-core</artifactId>
+      <version>${jcstress.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-testCompile</id>
+            <configuration>
+              <annotationProcessorPaths combine.children="append">
+                <path>
+                  <groupId>org.openjdk.jcstress</groupId>
+                  <artifactId>jcstress-core</artifactId>
+                  <version>${jcstress.version}</version>
+                </path>
+              </annotationProcessorPaths>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>

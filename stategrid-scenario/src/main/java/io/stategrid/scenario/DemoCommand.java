@@ -16,6 +16,9 @@ import picocli.CommandLine.Option;
     description = "Trades through a paused primary and a host crash, and checks every promise.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class DemoCommand extends RunnerCommand {
+  /** With fewer cores, the workers' optimizing compilers starve the load for the whole demo. */
+  private static final int MIN_OPTIMIZING_CORE_COUNT = 6;
+
   @Option(
       names = {"-o", "--output-directory"},
       paramLabel = "DIR",
@@ -34,6 +37,9 @@ final class DemoCommand extends RunnerCommand {
         """);
     Path directory =
         outputDirectory != null ? outputDirectory : Files.createTempDirectory("stategrid-demo-");
+    if (Runtime.getRuntime().availableProcessors() < MIN_OPTIMIZING_CORE_COUNT) {
+      workerOptions.jvmOptions.addFirst("-XX:TieredStopAtLevel=1");
+    }
     boolean isCorrect =
         runner.runPacked(readScenario(), workerOptions.createRunOptions(directory, directory));
     output.println(

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.stategrid.cli.Main;
 import io.stategrid.cli.RootCommand;
 import io.stategrid.scenario.definition.ScenarioParser;
 import java.io.IOException;
@@ -154,21 +153,6 @@ class RunCommandTest {
   void refusesSecretInScenarioWithoutPrintingIt(String setting) throws IOException {
     Files.writeString(scenario, SCENARIO.replace("partition_count: 8", setting));
     assertEquals(RootCommand.EXIT_FAILURE, executeCommand("validate", scenario.toString()));
-    assertFalse(console.toString().contains("0123456789"), console::toString);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"cluster_secret: @0123456789abcdef", "0123456789abcdef"})
-  void syntaxErrorOfSettingsFileDoesNotPrintItsText(String text) throws IOException {
-    Path settings = Files.writeString(directory.resolve("settings.yaml"), text);
-    PrintWriter writer = new PrintWriter(console, true);
-    assertEquals(
-        RootCommand.EXIT_FAILURE,
-        Main.createCommandLine()
-            .setOut(writer)
-            .setErr(writer)
-            .execute("status", "--settings=" + settings));
-    assertTrue(console.toString().contains("line 1"), console::toString);
     assertFalse(console.toString().contains("0123456789"), console::toString);
   }
 

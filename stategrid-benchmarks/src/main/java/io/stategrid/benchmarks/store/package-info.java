@@ -1,4 +1,4 @@
-/** JMH benchmarks and jcstress tests of the row stores. */
+/** JMH benchmarks of the row stores. */
 @NullMarked
 package io.stategrid.benchmarks.store;
 

@@ -1,4 +1,4 @@
-package io.stategrid.benchmarks.transport;
+package io.stategrid.systemtests.stress;
 
 import io.stategrid.internal.platform.BroadcastRing;
 import io.stategrid.internal.platform.RingReader;

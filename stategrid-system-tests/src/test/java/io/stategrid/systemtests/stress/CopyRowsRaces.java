@@ -1,4 +1,4 @@
-package io.stategrid.benchmarks.store;
+package io.stategrid.systemtests.stress;
 
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;

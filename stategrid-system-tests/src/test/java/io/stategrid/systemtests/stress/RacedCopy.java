@@ -1,4 +1,4 @@
-package io.stategrid.benchmarks.store;
+package io.stategrid.systemtests.stress;
 
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.store.CopyMemory;

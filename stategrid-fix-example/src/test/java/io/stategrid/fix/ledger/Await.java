@@ -15,12 +15,16 @@ final class Await {
   private Await() {}
 
   static void waitUntil(String description, BooleanSupplier condition) {
+    waitUntil(description, TIMEOUT, condition);
+  }
+
+  static void waitUntil(String description, Duration timeout, BooleanSupplier condition) {
     long startNs = System.nanoTime();
     while (!condition.getAsBoolean()) {
       long elapsedNs = System.nanoTime() - startNs;
       assertTrue(
-          elapsedNs < TIMEOUT.toNanos(),
-          () -> "timeout=" + TIMEOUT + " expired before " + description);
+          elapsedNs < timeout.toNanos(),
+          () -> "timeout=" + timeout + " expired before " + description);
       LockSupport.parkNanos(MIN_INTERVAL_NS + elapsedNs / 50);
     }
   }

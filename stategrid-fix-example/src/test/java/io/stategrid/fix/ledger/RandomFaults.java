@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 
 /** Seeded faults within the contract, after each of which all books must resume unaided. */
@@ -50,21 +51,31 @@ final class RandomFaults {
     random = trading.random;
   }
 
-  /** Injects {@code faultCount} different faults, with ordinary traffic around each. */
+  /** Injects up to {@code faultCount} different faults, with ordinary traffic around each. */
   void runFaults(int faultCount) throws Exception {
     List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
     faults.removeIf(fault -> fault == Fault.IMPORT && importer == null);
     Collections.shuffle(faults, random);
     trading.runSteps(20);
-    for (Fault fault : faults.subList(0, faultCount)) {
+    for (Fault fault : faults.subList(0, Math.min(faultCount, faults.size()))) {
       venue.trace.addEvent("fault=" + fault);
       injectFault(fault);
       advanceLaggingClock();
       session.acceptConnections();
-      system.awaitResumption(random.nextBoolean() ? market::runEvent : () -> {});
+      awaitResumption(random.nextBoolean() ? 12 : 0);
       trading.runSteps(8);
     }
     trading.assertLimitsAreUsable();
+  }
+
+  /** Interleaves up to {@code maxEventCount} live events with the statements. */
+  private void awaitResumption(int maxEventCount) {
+    AtomicInteger eventCount = new AtomicInteger();
+    system.awaitResumption(() -> {
+      if (eventCount.getAndIncrement() < maxEventCount) {
+        market.runEvent();
+      }
+    });
   }
 
   private void injectFault(Fault fault) throws Exception {
@@ -154,10 +165,10 @@ final class RandomFaults {
 
   private void interruptStatement() throws Exception {
     session.discardMessages(() -> market.runEvents(6));
-    awaitPendingReply();
+    system.awaitPendingReply();
     if (random.nextInt(3) > 0) {
       venue.sendPendingReplies(venue.pendingReplies.size());
-      awaitPendingReply();
+      system.awaitPendingReply();
     }
     if (random.nextBoolean()) {
       killGateway(() -> venue.sendPendingReplies(venue.pendingReplies.size()));
@@ -165,15 +176,6 @@ final class RandomFaults {
       venue.sendPendingReplies(random.nextInt(venue.pendingReplies.size()));
       session.discardMessages(() -> market.runEvents(4));
     }
-  }
-
-  private void awaitPendingReply() {
-    Await.waitUntil(
-        "a statement request",
-        () -> {
-          system.checkBooks();
-          return !venue.pendingReplies.isEmpty();
-        });
   }
 
   /** There are executions on both sides of the cutoff, which the gateway may not have received. */

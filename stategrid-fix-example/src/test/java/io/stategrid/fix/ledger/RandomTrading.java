@@ -8,6 +8,8 @@ import io.stategrid.fix.Order;
 import io.stategrid.risk.RiskStatus;
 import java.io.IOException;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
@@ -29,10 +31,11 @@ final class RandomTrading {
     return LongStream.range(firstSeed, firstSeed + Long.getLong("ledger.seedCount", defaultCount));
   }
 
-  /** Asserts that no step suspends a book or causes a statement request. */
+  /** Only a bust or a correction, whose order ids may have been reused, may cost a statement. */
   void runSteps(int stepCount) throws IOException {
-    int requestCount = system.venue.statementRequestCount;
     for (int step = 0; step < stepCount; step++) {
+      int requestCount = system.venue.statementRequestCount;
+      int executionCount = system.venue.ledger.executions.size();
       switch (random.nextInt(8)) {
         case 0, 1 -> submitOrder(0);
         case 2 -> submitOrder(3);
@@ -40,9 +43,15 @@ final class RandomTrading {
             system.publishTick(market.drawBook(), market.drawInstrument(), market.drawPrice());
         default -> market.runEvent();
       }
-      assertTrue(system.checkBooks(), "a book refuses reservations without a fault");
+      if (system.venue.ledger.executions.stream()
+          .skip(executionCount)
+          .anyMatch(execution -> execution.amended() != null)) {
+        system.awaitResumption();
+      } else {
+        assertTrue(system.checkBooks(), "a book refuses reservations without a fault");
+        assertEquals(requestCount, system.venue.statementRequestCount, "statement requests");
+      }
     }
-    assertEquals(requestCount, system.venue.statementRequestCount, "statement requests");
   }
 
   /**
@@ -53,15 +62,20 @@ final class RandomTrading {
     LedgerBook book = market.drawBook();
     Order order = drawOrder(book);
     int side = Long.signum(order.quantity());
-    long maxAmount = book.computeAvailableAmount(side);
+    LongAccumulator maxAmount = new LongAccumulator(Math::max, book.computeAvailableAmount(side));
     long certainAmount =
         book.limit - side * book.computeExposure() - BookChecker.computeMaxOpenAmount(book, side);
+    system.venue.reportEditor =
+        report -> {
+          maxAmount.accumulate(book.computeAvailableAmount(side));
+          return report;
+        };
     for (int count = 0; count < eventCount; count++) {
       market.runEvent();
-      maxAmount = Math.max(maxAmount, book.computeAvailableAmount(side));
     }
+    system.venue.reportEditor = UnaryOperator.identity();
     system.venue.isRejectingOrders = random.nextInt(8) == 0;
-    RiskStatus status = system.submitOrder(book, order, maxAmount);
+    RiskStatus status = system.submitOrder(book, order, maxAmount.get());
     if (eventCount == 0 && TradingSystem.computeValue(book, order) <= certainAmount) {
       assertNotEquals(RiskStatus.LIMIT_EXCEEDED, status, order + " fits");
     }

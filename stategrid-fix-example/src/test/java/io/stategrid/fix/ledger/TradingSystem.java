@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.stategrid.Grid;
 import io.stategrid.fix.Order;
 import io.stategrid.risk.MarkArguments;
+import io.stategrid.risk.Reconciler;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
 import java.io.IOException;
@@ -82,9 +83,19 @@ final class TradingSystem {
     return areGranting;
   }
 
+  /** Asserts that the gateway suspends the books, instead of letting their leases expire. */
   void awaitSuspension() {
     Await.waitUntil(
-        "the suspension of all books", () -> books.stream().noneMatch(checker::isGranting));
+        "the suspension of all books", Reconciler.LEASE_DURATION.minusSeconds(4), () -> books.stream().noneMatch(checker::isGranting));
+  }
+
+  void awaitPendingReply() {
+    Await.waitUntil(
+        "a statement request",
+        () -> {
+          checkBooks();
+          return !venue.pendingReplies.isEmpty();
+        });
   }
 
   void publishTick(LedgerBook book, long instrument, long price) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stategrid.Limits;
 import io.stategrid.risk.OrderReport;
 import io.stategrid.risk.OrderState;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +28,7 @@ final class OrderIndex {
   private final Map<String, TrackedOrder> ordersByClientId = new HashMap<>();
 
   /** The orders that have ended during the running statement, which may still list them. */
-  private final Map<Long, TrackedOrder> endedOrdersByVenueId = new HashMap<>();
+  private final Map<Long, List<TrackedOrder>> endedOrdersByVenueId = new HashMap<>();
 
   private final Map<String, TrackedOrder> endedOrdersByClientId = new HashMap<>();
   private final Set<String> endedKeys = new HashSet<>();
@@ -115,14 +116,16 @@ final class OrderIndex {
     }
   }
 
-  synchronized void endOrder(TrackedOrder order) {
+  /** Unless {@code isNewEvent}, an order that was not open may have ended before the statement. */
+  synchronized void endOrder(TrackedOrder order, boolean isNewEvent) {
+    boolean mayBeListed = isNewEvent || getOrders(order.book()).containsKey(order.rowKey());
     removeOrder(order);
     if (isStatementRunning) {
       endedKeys.add(order.rowKey());
-      if (order.venueOrderId() != 0) {
-        endedOrdersByVenueId.put(order.venueOrderId(), order);
+      if (mayBeListed && order.venueOrderId() != 0) {
+        endedOrdersByVenueId.computeIfAbsent(order.venueOrderId(), _ -> new ArrayList<>()).add(order);
       }
-      if (order.clientOrderId() != null) {
+      if (mayBeListed && order.clientOrderId() != null) {
         endedOrdersByClientId.put(order.clientOrderId(), order);
       }
     }
@@ -139,8 +142,7 @@ final class OrderIndex {
   synchronized @Nullable TrackedOrder findListedOrder(VenueReport entry) {
     TrackedOrder order = findOrder(entry);
     if (order == null || !entry.matchesOrder(order)) {
-      order = endedOrdersByVenueId.get(entry.getVenueOrderId());
-      order = order != null ? order : endedOrdersByClientId.get(entry.findClientId());
+      order = endedOrdersByVenueId.getOrDefault(entry.getVenueOrderId(), List.of()).stream().filter(entry::matchesOrder).findFirst().orElse(endedOrdersByClientId.get(entry.findClientId()));
     }
     return order != null && entry.matchesOrder(order) ? order : null;
   }
@@ -167,7 +169,7 @@ final class OrderIndex {
               state.side() > 0,
               state.venueOrderId(),
               state.clientOrderId().isEmpty() ? firstId : state.clientOrderId(),
-              state.limitPrice(),
+              state.price(),
               state.cumulativeQuantity() + state.leavesQuantity(),
               false));
     });

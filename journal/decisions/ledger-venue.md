@@ -53,6 +53,7 @@ On `f50aa4d8`, all seven cases of `OrdinaryTradingTest` fail, for example with a
 | The fix of the first finding keeps one ended order for each `OrderID` | One seed, which failed under an unrelated mutation | A reservation without an order |
 | That fix takes the bust of an old order for the end of a listed order with its ids | Reading the fix | An order without a reservation |
 | An upgraded book has no cutoff, so a statement books a trade that an old import includes | Reading the design; book 44 of the archives | A trade counted twice |
+| The gateway reads a limit price that only earlier releases wrote | One upgrade seed | A needless statement |
 
 The archives also show that `f4c13b4` restored no reservation after a bust and reserved no foreign order, and that `1d28820` reserved a replaced order twice.
 

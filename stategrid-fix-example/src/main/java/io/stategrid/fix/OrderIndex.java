@@ -123,7 +123,9 @@ final class OrderIndex {
     if (isStatementRunning) {
       endedKeys.add(order.rowKey());
       if (mayBeListed && order.venueOrderId() != 0) {
-        endedOrdersByVenueId.computeIfAbsent(order.venueOrderId(), _ -> new ArrayList<>()).add(order);
+        endedOrdersByVenueId
+            .computeIfAbsent(order.venueOrderId(), _ -> new ArrayList<>())
+            .add(order);
       }
       if (mayBeListed && order.clientOrderId() != null) {
         endedOrdersByClientId.put(order.clientOrderId(), order);
@@ -142,7 +144,11 @@ final class OrderIndex {
   synchronized @Nullable TrackedOrder findListedOrder(VenueReport entry) {
     TrackedOrder order = findOrder(entry);
     if (order == null || !entry.matchesOrder(order)) {
-      order = endedOrdersByVenueId.getOrDefault(entry.getVenueOrderId(), List.of()).stream().filter(entry::matchesOrder).findFirst().orElse(endedOrdersByClientId.get(entry.findClientId()));
+      order =
+          endedOrdersByVenueId.getOrDefault(entry.getVenueOrderId(), List.of()).stream()
+              .filter(entry::matchesOrder)
+              .findFirst()
+              .orElse(endedOrdersByClientId.get(entry.findClientId()));
     }
     return order != null && entry.matchesOrder(order) ? order : null;
   }

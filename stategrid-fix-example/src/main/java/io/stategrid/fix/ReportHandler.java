@@ -156,7 +156,8 @@ final class ReportHandler {
     Set<Long> affectedBooks = orders.isOpen(order) ? Set.of(book) : books.getBooks();
     ReportOutcome outcome = risk.retryCall(() -> risk.applyReport(book, report));
     if (!outcome.open()) {
-      boolean isAmendment = report.type() == ReportType.BUST || report.type() == ReportType.CORRECTION;
+      boolean isAmendment =
+          report.type() == ReportType.BUST || report.type() == ReportType.CORRECTION;
       orders.endOrder(order, !isAmendment && !report.resent());
     }
     if (outcome.status() == RiskStatus.HALTED) {

@@ -66,7 +66,11 @@ abstract class ClusterFixture {
   /** Replaces the books' quantities with their true ones at {@code cutoffMs}. */
   void overwritePositions(List<LedgerBook> books, long cutoffMs) throws IOException {
     importPositions(
-        books, cutoffMs, "--overwrite", "--as-of=" + Instant.ofEpochMilli(cutoffMs), "--omitted-books=keep");
+        books,
+        cutoffMs,
+        "--overwrite",
+        "--as-of=" + Instant.ofEpochMilli(cutoffMs),
+        "--omitted-books=keep");
   }
 
   /** Runs {@code stategrid import} on a file with each execution before {@code cutoffMs}. */

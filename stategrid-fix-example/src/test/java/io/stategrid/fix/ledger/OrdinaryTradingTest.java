@@ -120,7 +120,8 @@ class OrdinaryTradingTest extends ClusterFixture {
       venue.exchangeMessages();
       OrderArguments sale = new OrderArguments(INSTRUMENT, -1_001, PRICE, "sale");
       assertNotEquals(
-          RiskStatus.APPLIED, system.grid.update(RiskModel.RESERVE_ORDER, book.id, sale).value().status());
+          RiskStatus.APPLIED,
+          system.grid.update(RiskModel.RESERVE_ORDER, book.id, sale).value().status());
       venue.fillLeg(summary, summary.id(), LedgerBook.SECOND_LEG, -1, PRICE);
       assertPosition(100, 0);
       system.sendOrder(book, INSTRUMENT, -1_000, PRICE);

@@ -52,7 +52,8 @@ class ReleaseUpgradeTest {
           new ReleasedDirectories(release + "/gateway-" + ending + ".zip", directory)) {
         Grid grid =
             cluster
-                .restartMembers(builder -> new RiskModel().registerWith(builder).setPartitionCount(2))
+                .restartMembers(
+                    builder -> new RiskModel().registerWith(builder).setPartitionCount(2))
                 .getFirst();
         VenueArchive archive = VenueArchive.readFile(directory);
         Venue venue = restoreVenue(compId, archive);
@@ -65,7 +66,7 @@ class ReleaseUpgradeTest {
               if (ending.equals("stop") == (seed % 2 == 0)) {
                 resumeAfterImport(trading, isReset);
               } else {
-                resumeWithoutImport(trading, isReset);
+                resumeWithoutImport(trading, isReset, !release.equals("f4c13b4"));
               }
               continueReleasedOrders(system, archive.reports());
               // The first release stored no closed orders.
@@ -114,12 +115,17 @@ class ReleaseUpgradeTest {
     startGateway(trading.system, isReset);
   }
 
-  /** Only book 44 needs the cutoff of an import. */
-  private static void resumeWithoutImport(RandomTrading trading, boolean isReset) throws Exception {
+  /**
+   * Only book 44 needs a cutoff. Without {@code hasWriteTimes}, a missed fill would need one too.
+   */
+  private static void resumeWithoutImport(
+      RandomTrading trading, boolean isReset, boolean hasWriteTimes) throws Exception {
     TradingSystem system = trading.system;
     Venue venue = system.venue;
-    for (String clientId : List.of("partial", "replaced", "foreign")) {
-      venue.fillOrder(venue.ledger.findOrder(clientId), 5, trading.market.drawPrice());
+    if (hasWriteTimes) {
+      for (String clientId : List.of("partial", "replaced", "foreign")) {
+        venue.fillOrder(venue.ledger.findOrder(clientId), 5, trading.market.drawPrice());
+      }
     }
     venue.endOrder(venue.ledger.findOrder("working"), "4");
     startGateway(system, isReset);
@@ -150,14 +156,16 @@ class ReleaseUpgradeTest {
       for (long instrument : LedgerBook.INSTRUMENTS) {
         batch.addPosition(instrument, book.getQuantity(instrument), book.getMark(instrument));
       }
-      grid.update(RiskModel.CLAIM_BOOK, book.id, new BookClaim("morning", 1, 0, book.limit, true, false));
+      grid.update(
+          RiskModel.CLAIM_BOOK, book.id, new BookClaim("morning", 1, 0, book.limit, true, false));
       for (BookLoad load :
           List.of(
               BookLoad.beginReplacement(cutoffMs),
               BookLoad.loadPositions(batch.takeArguments(), true, cutoffMs, false),
               BookLoad.endReplacement())) {
         assertEquals(
-            Outcome.APPLIED, grid.update(RiskModel.LOAD_BOOK, book.id, load.withRun("morning", 1)).outcome());
+            Outcome.APPLIED,
+            grid.update(RiskModel.LOAD_BOOK, book.id, load.withRun("morning", 1)).outcome());
       }
     }
     trading.market.settlementMs = cutoffMs;

@@ -86,7 +86,9 @@ final class TradingSystem {
   /** Asserts that the gateway suspends the books, instead of letting their leases expire. */
   void awaitSuspension() {
     Await.waitUntil(
-        "the suspension of all books", Reconciler.LEASE_DURATION.minusSeconds(4), () -> books.stream().noneMatch(checker::isGranting));
+        "the suspension of all books",
+        Reconciler.LEASE_DURATION.minusSeconds(4),
+        () -> books.stream().noneMatch(checker::isGranting));
   }
 
   void awaitPendingReply() {

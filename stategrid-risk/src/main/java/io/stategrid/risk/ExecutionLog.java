@@ -38,6 +38,7 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries) {
     return Table.ofReplicasOnly("risk.execution_log", ExecutionLog.class, retention);
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // BUFFER is allocated on the heap.
   static void appendEntry(
       ProcessorContext context, long instrument, long quantity, long timeMs, long tradeTimeMs) {
     Row<ExecutionLog> page = context.getRow(TABLE, instrument);

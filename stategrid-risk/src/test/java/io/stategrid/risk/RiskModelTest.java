@@ -176,12 +176,13 @@ class RiskModelTest {
             .build();
     Duration week = Duration.ofDays(7);
     assertEquals(
-        List.of(week, week, week, week, week, week, retention, retention, retention),
+        List.of(retention, retention, retention, retention, week, week, week, week, week, week),
         config.getTables().stream()
             .map(table -> table.getRetention())
             .filter(Objects::nonNull)
+            .sorted()
             .toList());
-    assertEquals(24, config.getProcessors().size());
+    assertEquals(25, config.getProcessors().size());
   }
 
   @Property(tries = 50, seed = "1")

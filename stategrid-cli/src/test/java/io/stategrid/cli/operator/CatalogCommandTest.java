@@ -77,7 +77,13 @@ class CatalogCommandTest {
     assertEquals(-1, cluster.runCommand("catalog", "list").text().indexOf("retention=172800s"));
     cluster
         .runCommand(
-            "catalog", "set-retention", "2d", "risk.executions", "risk.trades", "risk.reports")
+            "catalog",
+            "set-retention",
+            "2d",
+            "risk.executions",
+            "risk.trades",
+            "risk.reports",
+            "risk.execution_log")
         .assertMatches(0, "Table risk.reports has retention=2d");
     runMember("--execution-retention=3h").assertMatches(2, "retention=10800s", "retention=172800s");
 

@@ -53,3 +53,19 @@ which may belong to an ended order with the same ids. Both only request a statem
 - A statement lists every execution since the previous one, so it grows with the day's volume. Moving the cursor with live traffic would bound that, but
   would never recover a report that the venue omitted without a gap.
 - A venue that answers neither request needs a statement file after each logon.
+
+## Results
+
+The gateway has about half its former lines. A statement of 10,000 working orders and 10,000 executions took 8 s from the logon, and 6 s after a lost
+heartbeat. That is one run, with three members and the venue in one JVM on four cores, timed by log entries with a resolution of 1 s
+(`GatewayStatementTest` with `-Dgateway.statementSize=10000`).
+
+The first version was wrong in these ways. The seeded venue with its own ledger found the first three, which the tests of single cases had missed.
+
+| Fault | Correction |
+| --- | --- |
+| An order ended during a statement that still listed it. The index had forgotten it, so its entry got a new key and stayed reserved. | The index keeps ended orders until the statement is applied. |
+| That correction took a bust of an old order for such an end, and left a listed order with its ids unreserved. | Only a report that a working order can get counts as an end. |
+| A second order with an open one's `OrderID` passed for a late acknowledgement. | Another `ClOrdID` without an `OrigClOrdID` is a contradiction. |
+| A bust of a closed order with a wrong `Account` reconciled only that account. | Without an open order to confirm the book, all books are suspended. |
+| A statement file went unnoticed while a request was unanswered. | The gateway follows the grid's state at every step. |

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.MassStatusReqID;
 
@@ -27,10 +28,12 @@ final class OrderIndex {
   private final Map<Long, TrackedOrder> ordersByVenueId = new HashMap<>();
   private final Map<String, TrackedOrder> ordersByClientId = new HashMap<>();
 
-  /** The orders that have ended during the running statement, which may still list them. */
-  private final Map<Long, List<TrackedOrder>> endedOrdersByVenueId = new HashMap<>();
+  /**
+   * The orders that have ended during the running statement, which may still list them, by the
+   * digest of each of their ids.
+   */
+  private final Map<Long, List<TrackedOrder>> endedOrders = new HashMap<>();
 
-  private final Map<String, TrackedOrder> endedOrdersByClientId = new HashMap<>();
   private final Set<String> endedKeys = new HashSet<>();
   private boolean isStatementRunning;
 
@@ -79,7 +82,7 @@ final class OrderIndex {
         report.getInstrument(),
         report.isBuy(),
         report.getVenueOrderId(),
-        report.findClientId(),
+        report.findCurrentClientId(),
         report.getOrderPrice(),
         0,
         report.isSummary());
@@ -116,41 +119,43 @@ final class OrderIndex {
     }
   }
 
-  /** Unless {@code isNewEvent}, an order that was not open may have ended before the statement. */
-  synchronized void endOrder(TrackedOrder order, boolean isNewEvent) {
-    boolean mayBeListed = isNewEvent || getOrders(order.book()).containsKey(order.rowKey());
-    removeOrder(order);
+  /**
+   * Removes an order whose row is closed.
+   *
+   * @param isEndReported false if an order that was not open may have ended long ago
+   */
+  synchronized void endOrder(TrackedOrder order, boolean isEndReported) {
     if (isStatementRunning) {
       endedKeys.add(order.rowKey());
-      if (mayBeListed && order.venueOrderId() != 0) {
-        endedOrdersByVenueId
-            .computeIfAbsent(order.venueOrderId(), _ -> new ArrayList<>())
-            .add(order);
-      }
-      if (mayBeListed && order.clientOrderId() != null) {
-        endedOrdersByClientId.put(order.clientOrderId(), order);
+      if (isEndReported || isOpen(order)) {
+        streamIds(order.venueOrderId(), order.clientOrderId())
+            .forEach(id -> endedOrders.computeIfAbsent(id, _ -> new ArrayList<>()).add(order));
       }
     }
+    removeOrder(order);
   }
 
   synchronized void setStatementRunning(boolean isRunning) {
     isStatementRunning = isRunning;
-    endedOrdersByVenueId.clear();
-    endedOrdersByClientId.clear();
+    endedOrders.clear();
     endedKeys.clear();
   }
 
   /** Returns the order of a statement's entry, if it is open or has just ended; or null. */
   synchronized @Nullable TrackedOrder findListedOrder(VenueReport entry) {
-    TrackedOrder order = findOrder(entry);
-    if (order == null || !entry.matchesOrder(order)) {
-      order =
-          endedOrdersByVenueId.getOrDefault(entry.getVenueOrderId(), List.of()).stream()
-              .filter(entry::matchesOrder)
-              .findFirst()
-              .orElse(endedOrdersByClientId.get(entry.findClientId()));
-    }
-    return order != null && entry.matchesOrder(order) ? order : null;
+    Stream<TrackedOrder> endedCandidates =
+        streamIds(entry.getVenueOrderId(), entry.findClientId())
+            .flatMap(id -> endedOrders.getOrDefault(id, List.of()).stream());
+    return Stream.concat(Stream.ofNullable(findOrder(entry)), endedCandidates)
+        .filter(entry::matchesOrder)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static Stream<Long> streamIds(long venueOrderId, @Nullable String clientOrderId) {
+    return Stream.of(
+            venueOrderId, clientOrderId == null ? 0L : OrderReport.computeDigest(clientOrderId))
+        .filter(id -> id != 0);
   }
 
   private void removeOrder(TrackedOrder order) {

@@ -74,7 +74,9 @@ final class ReportHandler {
             .setOrder(order.rowKey())
             .build();
     synchronized (orders.bookingLock) {
-      bookReport(order, rejection, "the rejection of order=" + order.rowKey());
+      if (!bookReport(order, rejection, "the rejection of order=" + order.rowKey()).open()) {
+        orders.endOrder(order, false);
+      }
     }
   }
 
@@ -138,14 +140,18 @@ final class ReportHandler {
     }
     long price =
         execution.getOrderPrice() != 0 ? execution.getOrderPrice() : execution.getTradePrice();
-    return order.price() != 0 && Math.absExact(price) > Math.absExact(order.price());
+    return order.price() != 0
+        && !execution.isMarketOrder()
+        && Math.absExact(price) > Math.absExact(order.price());
   }
 
   private void applyReport(VenueReport report, TrackedOrder order) {
     TrackedOrder updatedOrder = report.isLeg() ? order : order.applyReport(report);
     ReportOutcome outcome = bookReport(updatedOrder, report.createLiveReport(updatedOrder), report);
     // A retry after an unknown outcome is a DUPLICATE, and must update the index too.
-    if (outcome.open() && !report.isLeg()) {
+    if (!outcome.open()) {
+      orders.endOrder(updatedOrder, !report.isLeg() && report.isChangeOfWorkingOrder());
+    } else if (!report.isLeg()) {
       orders.putOrder(updatedOrder);
     }
   }
@@ -155,11 +161,6 @@ final class ReportHandler {
     // Only an open order confirms the report's Account.
     Set<Long> affectedBooks = orders.isOpen(order) ? Set.of(book) : books.getBooks();
     ReportOutcome outcome = risk.retryCall(() -> risk.applyReport(book, report));
-    if (!outcome.open()) {
-      boolean isAmendment =
-          report.type() == ReportType.BUST || report.type() == ReportType.CORRECTION;
-      orders.endOrder(order, !isAmendment && !report.resent());
-    }
     if (outcome.status() == RiskStatus.HALTED) {
       LOGGER.log(Level.ERROR, "the grid has halted book=" + book + " at " + description);
     }

@@ -37,6 +37,7 @@ final class SessionBooks {
     long retryDelayNs;
     long failureTimeNs;
     long cutoffMs;
+    boolean isResumedInGrid;
     @Nullable Long statementTimeNs;
 
     boolean isSuspended() {
@@ -145,6 +146,17 @@ final class SessionBooks {
     adoptState(book, risk.getReconciler().getState(book), true);
   }
 
+  /** Returns, once, the generation of each suspended book that the grid has shown as resumed. */
+  synchronized Map<Long, Long> takeResumedBooks() {
+    Map<Long, Long> generations =
+        findBooks(state ->
+            state.isResumedInGrid
+                && state.isSuspended()
+                && state.writtenGeneration == state.generation);
+    generations.keySet().forEach(book -> getState(book).isResumedInGrid = false);
+    return generations;
+  }
+
   /** Returns the generation of each book whose statement can be requested now. */
   Map<Long, Long> findDueBooks() {
     long nowNs = System.nanoTime();
@@ -186,7 +198,8 @@ final class SessionBooks {
       LOGGER.log(Level.WARNING, "the grid has suspended book=" + book + ": " + source.detail());
       state.writtenGeneration = ++state.generation;
     }
-    if (!source.needsStatement() || source.cutoffMs() != state.cutoffMs) {
+    state.isResumedInGrid = !source.needsStatement();
+    if (source.cutoffMs() != state.cutoffMs) {
       state.retryDelayNs = 0;
     }
     state.cutoffMs = source.cutoffMs();

@@ -6,6 +6,7 @@ import java.util.regex.Pattern;
 import quickfix.ApplicationAdapter;
 import quickfix.Message;
 import quickfix.SessionID;
+import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.Text;
 
@@ -25,6 +26,10 @@ final class SessionHandler extends ApplicationAdapter {
   private final ReportHandler reports;
   private final StatementRequester statements;
   private volatile boolean isLogoutScheduled;
+
+  /** Whether the venue's Logout has followed every other message of this connection. */
+  private volatile boolean hasVenueLoggedOut;
+
   private int polledNumber;
 
   SessionHandler(
@@ -61,8 +66,7 @@ final class SessionHandler extends ApplicationAdapter {
 
   @Override
   public void onLogout(SessionID sessionId) {
-    isLogoutScheduled =
-        !session.isWithinSchedule() && session.hasProcessed(session.getLastNumber());
+    isLogoutScheduled = !session.isWithinSchedule() && hasVenueLoggedOut;
     if (!isLogoutScheduled) {
       books.suspendAllBooks("the session is disconnected");
     }
@@ -111,7 +115,11 @@ final class SessionHandler extends ApplicationAdapter {
     switch (type) {
       case MsgType.EXECUTION_REPORT -> reports.handleReport(new VenueReport(fields));
       case MsgType.REJECT, MsgType.BUSINESS_MESSAGE_REJECT -> reports.handleReject(fields);
+      case MsgType.LOGOUT ->
+          hasVenueLoggedOut =
+              fields.hasValue(MsgSeqNum.FIELD, Integer.toString(session.getExpectedNumber()));
       case MsgType.LOGON -> {
+        hasVenueLoggedOut = false;
         isLogoutScheduled = false;
         books.suspendAllBooks("the session logs on");
         books.clearDelays();
@@ -119,10 +127,7 @@ final class SessionHandler extends ApplicationAdapter {
       // After a ResendRequest, the gap fill discards the orders that the venue has missed.
       case MsgType.RESEND_REQUEST, MsgType.SEQUENCE_RESET, MsgType.TRADE_CAPTURE_REPORT ->
           books.suspendAllBooks("the venue sent message=" + fields);
-      case MsgType.HEARTBEAT,
-          MsgType.TEST_REQUEST,
-          MsgType.LOGOUT,
-          MsgType.ORDER_CANCEL_REJECT -> {}
+      case MsgType.HEARTBEAT, MsgType.TEST_REQUEST, MsgType.ORDER_CANCEL_REJECT -> {}
       default -> LOGGER.log(Level.WARNING, "ignoring message=" + fields);
     }
   }

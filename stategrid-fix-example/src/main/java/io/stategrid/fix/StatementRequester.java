@@ -76,6 +76,7 @@ final class StatementRequester {
 
   /** Takes the procedure's next step, if one is due. Must not run concurrently with itself. */
   void pollStatement() {
+    removeResumedBooks(books.takeResumedBooks());
     try {
       StatementReply reply = pendingReply;
       if (reply != null) {
@@ -91,23 +92,24 @@ final class StatementRequester {
   private void beginStatement() {
     sessionGeneration = books.getSessionGeneration();
     generations = books.findDueBooks();
-    if (generations.isEmpty()) {
-      return;
-    }
-    risk.getReconciler()
-        .getStates(Set.copyOf(generations.keySet()))
-        .forEach((book, state) -> {
-          if (!state.needsStatement()) {
-            // An operator has applied a statement file.
-            applier.loadOrders(Set.of(book));
-            books.resumeBook(book, Objects.requireNonNull(generations.remove(book)), false);
-          }
-        });
+    removeResumedBooks(generations);
     if (!generations.isEmpty()) {
       applier.setStatementRunning(true);
       begunStates = risk.getReconciler().beginStatements(generations.keySet());
       sendRequest(FixMessages.createMassStatusRequest(expectReply(Kind.ORDERS)));
     }
+  }
+
+  /** Resumes and removes each book to which an operator has applied a statement file. */
+  private void removeResumedBooks(Map<Long, Long> candidates) {
+    risk.getReconciler()
+        .getStates(Set.copyOf(candidates.keySet()))
+        .forEach((book, state) -> {
+          if (!state.needsStatement()) {
+            applier.loadOrders(Set.of(book));
+            books.resumeBook(book, Objects.requireNonNull(candidates.remove(book)), false);
+          }
+        });
   }
 
   private void continueStatement(StatementReply reply) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowKey its id in the grid, which a replacement does not change
  * @param venueOrderId the digest of its OrderID, or 0 before its acknowledgement
  * @param clientOrderId its current ClOrdID, or null if its reports have none
- * @param price its fixed-point limit price, or 0 if it has none
+ * @param price its fixed-point limit price, or 0; after a statement, its reserved price
  * @param totalQuantity its CumQty plus its LeavesQty
  * @param isSpread whether a report since the last statement has shown it to be a spread
  */

@@ -27,6 +27,7 @@ import quickfix.field.MsgType;
 import quickfix.field.MultiLegReportingType;
 import quickfix.field.NoLegs;
 import quickfix.field.OrdStatus;
+import quickfix.field.OrdType;
 import quickfix.field.OrderID;
 import quickfix.field.OrderQty;
 import quickfix.field.OrigClOrdID;
@@ -87,6 +88,18 @@ record VenueReport(FixFields fields) {
     return getType() == ReportType.BUST || getType() == ReportType.CORRECTION;
   }
 
+  /** Returns whether the report is of a kind that only a working order gets. */
+  boolean isChangeOfWorkingOrder() {
+    char status = fields.getCode(OrdStatus.FIELD);
+    return (getType() == ReportType.TRADE || getType() == ReportType.STATUS)
+        && status != OrdStatus.CALCULATED
+        && !isResent();
+  }
+
+  boolean isMarketOrder() {
+    return fields.getCode(OrdType.FIELD) == OrdType.MARKET;
+  }
+
   boolean isLeg() {
     return fields.getCode(MultiLegReportingType.FIELD)
         == MultiLegReportingType.INDIVIDUAL_LEG_OF_A_MULTI_LEG_SECURITY;
@@ -115,6 +128,13 @@ record VenueReport(FixFields fields) {
 
   @Nullable String findOriginalId() {
     return fields.findValue(OrigClOrdID.FIELD);
+  }
+
+  /** The ClOrdID of a pending request is not its order's yet. */
+  @Nullable String findCurrentClientId() {
+    char type = fields.getCode(ExecType.FIELD);
+    boolean isPending = type == ExecType.PENDING_CANCEL || type == ExecType.PENDING_REPLACE;
+    return isPending && findOriginalId() != null ? findOriginalId() : findClientId();
   }
 
   /** Returns the ClOrdID that a replacement gives its order, or null. */

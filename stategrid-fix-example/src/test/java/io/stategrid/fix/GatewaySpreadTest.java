@@ -52,7 +52,7 @@ class GatewaySpreadTest extends VenueModelFixture {
   void spreadStaysReservedAfterLegsInParts() throws Exception {
     String summary = model.fillOrder(placeSpread(), 50, "");
     sendLegs(summary, "17=p1|32=25");
-    assertUninterrupted(25, 100);
+    assertAwaitingLegs(25);
     sendLegs(summary, "17=p2|32=25");
     assertUninterrupted(50, 50);
   }
@@ -62,7 +62,7 @@ class GatewaySpreadTest extends VenueModelFixture {
     String summary = createSummary(placeSpread(), 100);
     session.sendMessage("8", summary + "|555=3|600=a|600=b|600=c");
     sendLegs(summary, "");
-    assertUninterrupted(100, 100);
+    assertAwaitingLegs(100);
     model.sendReport(VenueModel.editReport(summary, "442=2|48=10"));
     assertUninterrupted(100, 0);
   }
@@ -104,6 +104,12 @@ class GatewaySpreadTest extends VenueModelFixture {
     skipNumber();
     assertTrading(0, 0);
     assertEquals(isOneLeg ? -100 : 0, getQuantity(8));
+  }
+
+  private void assertAwaitingLegs(long expectedQuantity) throws InterruptedException {
+    assertRefusingOrders();
+    assertEquals(
+        List.of(expectedQuantity, 100L), List.of(getQuantity(INSTRUMENT), getReservedQuantity()));
   }
 
   private ModelOrder placeSpread() throws InterruptedException {

@@ -119,7 +119,7 @@ class GatewaySuspensionTest extends VenueModelFixture {
             session.sendMessage("j", "372=AF|380=3");
           }
         };
-    gateway = createGateway(grid, session, "StatementTimeout=600");
+    gateway = createGateway(grid, session, "StatementTimeout=600", "Books=" + book);
     waitUntil(() -> countMessages("AF") > 0);
     ModelOrder order = model.createOrder("m", book, 100);
     OrderReport entry =

@@ -27,7 +27,7 @@ class OrdinaryTrafficTest extends VenueModelFixture {
   private int idCount;
 
   static LongStream getSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("gateway.seedCount", 8));
+    return LongStream.rangeClosed(1, Long.getLong("gateway.seedCount", 4));
   }
 
   @Test

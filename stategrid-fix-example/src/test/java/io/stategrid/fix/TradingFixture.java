@@ -30,8 +30,7 @@ abstract class TradingFixture {
   static final RiskModel MODEL = new RiskModel();
   static final long INSTRUMENT = 7;
   static final long PRICE = 10_000;
-  private static final Duration WAIT_TIMEOUT =
-      Duration.ofSeconds(Long.getLong("gateway.waitSeconds", 90));
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(90);
   private static final AtomicLong LAST_BOOK = new AtomicLong(100);
 
   static TestCluster cluster;

@@ -38,7 +38,7 @@ a gate that the same file has opened.
 
 Failing was not enough. Closing prices differ from the last ticks, so every second morning failed, and no command or processor could
 set a quantity. Overwriting by default would let a repeated script undo the day's fills, so it is an option, and ends with the name's
-completion. Each quantity is replaced only if it is still the compared one. Marks, which all differ, go in batches without that check.
+completion. Each quantity was replaced only if it was still the compared one, until [cutoffs](import-cutoff.md) made that unnecessary.
 
 A position that only ticks had written first kept any valid tick. Last night's tick thus outranked the morning's file, with exit code 0, and the
 import renewed its age. Now only a running feed does, as it would a moment after the load.

@@ -1,5 +1,6 @@
 package io.stategrid.benchmarks.store;
 
+import io.stategrid.internal.time.SystemRows;
 import static io.stategrid.benchmarks.store.UpdateStream.EPOCH;
 import static io.stategrid.benchmarks.store.UpdateStream.KEYS_PER_BOOK;
 import static io.stategrid.benchmarks.store.UpdateStream.KEY_COUNT;
@@ -124,7 +125,7 @@ public final class ApplyBenchmark {
     publisher = new FramePublisher(context, new ConflationPolicy(context));
     reader = new LocalReader(config, () -> nowNs);
     subscriber = new StreamSubscriber(context, new CopyMemory(pool), reader);
-    Arrays.setAll(replicas, id -> new Replica(id, pool, logMemory, storage, null));
+    Arrays.setAll(replicas, id -> new Replica(id, pool, logMemory, storage, null, SystemRows::readExpiredVersion));
   }
 
   public static void main(String[] arguments) {

@@ -66,6 +66,27 @@ public final class LogTail {
   }
 
   /**
+   * Returns the last index up to {@code maxIndex} whose epoch is at most {@code maxEpoch}, or -1 if
+   * that is below the base index.
+   */
+  public long findLastIndex(int maxEpoch, long maxIndex) {
+    if (maxIndex < baseIndex || maxEpoch < baseEpoch) {
+      return -1;
+    }
+    long low = baseIndex;
+    long high = Math.min(maxIndex, lastIndex);
+    while (low < high) {
+      long middle = high - (high - low) / 2;
+      if (getEpoch(middle) <= maxEpoch) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  /**
    * Selects the entries after {@code previousIndex} up to {@code toIndex}, or as many of them as
    * fit one message. Both lie between the base index and the last index.
    */

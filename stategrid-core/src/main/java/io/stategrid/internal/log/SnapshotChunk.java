@@ -14,7 +14,7 @@ import org.agrona.MutableDirectBuffer;
  * over it from that position to the {@code asOfIndex} of its last chunk.
  *
  * <pre>
- *  0 flags u8        CALLERS, FIRST, LAST, SEALED
+ *  0 flags u8        CALLERS, FIRST, LAST, SEALED, PATCH
  *  1 startEpoch i32
  *  5 startIndex i64
  * 13 asOfIndex i64   the replica's last index when this chunk was written
@@ -30,6 +30,12 @@ public final class SnapshotChunk {
 
   /** The entry at the start position is a seal. */
   public static final int SEALED = 8;
+
+  /**
+   * With FIRST, and never on disk: the snapshot has only the rows of a {@link ConflictingTail}, and
+   * its caller table is that of this chunk's {@code asOfIndex}.
+   */
+  public static final int PATCH = 16;
 
   private static final int START_EPOCH_OFFSET = 1;
   private static final int START_INDEX_OFFSET = 5;

@@ -1,5 +1,6 @@
 package io.stategrid.internal.partition;
 
+import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.cluster.Assignment;
 import io.stategrid.internal.cluster.Availability;
 import io.stategrid.internal.cluster.ClusterState;
@@ -257,6 +258,11 @@ final class Partition implements LogSource {
     return isForCopy
         ? replica.getState().openCopySnapshot(tables)
         : replica.getState().openReplicaSnapshot();
+  }
+
+  @Override
+  public SnapshotCursor openPatch(ConflictingTail tail) {
+    return replica.getState().openPatch(tail);
   }
 
   @Override

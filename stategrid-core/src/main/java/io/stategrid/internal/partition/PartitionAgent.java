@@ -1,5 +1,6 @@
 package io.stategrid.internal.partition;
 
+import io.stategrid.internal.time.SystemRows;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.LoadLevel;
 import io.stategrid.internal.cluster.ReportKind;
@@ -105,7 +106,7 @@ public final class PartitionAgent {
             new UnsafeBuffer(new byte[LogEntry.MAX_LENGTH]));
     partitions = new Partition[partitionCount];
     for (int id = 0; id < partitionCount; id++) {
-      Replica replica = new Replica(id, rowMemory, logMemory, storage, recovered.get(id));
+      Replica replica = new Replica(id, rowMemory, logMemory, storage, recovered.get(id), SystemRows::readExpiredVersion);
       partitions[id] = new Partition(services, replica);
     }
     replicas = Arrays.stream(partitions).map(Partition::getReplica).toArray(Replica[]::new);

@@ -1,5 +1,9 @@
 package io.stategrid.internal.replication;
 
+import java.util.function.Predicate;
+import io.stategrid.internal.store.RowData;
+import io.stategrid.internal.log.KeyList;
+import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.LogTail;
@@ -12,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This member's replica of one partition, possibly empty: its state, its log tail and its part of
- * the disk log. A snapshot is loaded beside the current state, which it replaces only when whole.
+ * the disk log. A snapshot or a patch is loaded beside the current state, which it changes only when whole.
  */
 public final class Replica implements LogSink {
   /** The state and the log tail that ends at the same entry. */
@@ -23,14 +27,21 @@ public final class Replica implements LogSink {
     }
   }
 
+  /** The entries that a patch drops, and the keys that the replayed entries delete. */
+  private record Patch(ConflictingTail tail, KeyList deletedKeys) {}
+
   private final int partitionId;
   private final MemoryPool rowMemory;
   private final LogMemory logMemory;
   private final ReplicaStorage storage;
+  private final ExpiryReader expiry;
   private final LogRange range = new LogRange();
   private Content content;
   private @Nullable Content loadingContent;
   private boolean isAttached;
+
+  /** Set while the loading content is a patch. */
+  private @Nullable Patch patch;
 
   /** A follower acknowledges first, and applies the entries of all its partitions together. */
   private boolean hasUnappliedEntries;
@@ -44,7 +55,8 @@ public final class Replica implements LogSink {
       MemoryPool rowMemory,
       LogMemory logMemory,
       ReplicaStorage storage,
-      @Nullable ReplicaState recovered) {
+      @Nullable ReplicaState recovered, ExpiryReader expiry) {
+    this.expiry = expiry;
     this.partitionId = partitionId;
     this.rowMemory = rowMemory;
     this.logMemory = logMemory;
@@ -154,6 +166,9 @@ public final class Replica implements LogSink {
           .state()
           .applyEntries(entries.getBuffer(), entries.getOffset(), entries.getLength());
       loadingContent.log().append(entries.getBuffer(), entries.getOffset(), entries.getLength());
+      if (patch != null) {
+        ReplicaPatch.collectKeys(entries, true, patch.deletedKeys());
+      }
       return;
     }
     if (!isAttached) {
@@ -176,6 +191,24 @@ public final class Replica implements LogSink {
   }
 
   @Override
+  public @Nullable ConflictingTail findConflictingTail(int sourceEpoch, long sourceIndex) {
+    return ReplicaPatch.findConflictingTail(content.log(), sourceEpoch, sourceIndex);
+  }
+
+  @Override
+  public void beginPatch(ConflictingTail tail) {
+    beginSnapshot(tail.commonEpoch(), tail.commonIndex());
+    patch = new Patch(tail, new KeyList());
+  }
+
+  @Override
+  public boolean canCompleteSnapshot() {
+    return patch == null
+        || ReplicaPatch.coversExpiredRows(
+            patch.tail(), getState().getRows(), getNewestContent().state().getRows(), expiry);
+  }
+
+  @Override
   public void loadSnapshotChunk(DirectBuffer buffer, int offset, int length) {
     getNewestContent().state().loadSnapshotChunk(buffer, offset, length);
   }
@@ -183,8 +216,19 @@ public final class Replica implements LogSink {
   @Override
   public void completeSnapshot() {
     Content replaced = content;
-    content = getNewestContent();
+    Content loaded = getNewestContent();
+    if (patch == null) {
+      content = loaded;
+    } else {
+      ReplicaState state = getState();
+      patch.tail().keys().deleteRows(state.getRows()::apply);
+      patch.deletedKeys().deleteRows(state.getRows()::apply);
+      state.applyPatch(loaded.state());
+      content = new Content(replaced.state(), loaded.log());
+      replaced = new Content(loaded.state(), replaced.log());
+    }
     loadingContent = null;
+    patch = null;
     hasUnappliedEntries = false;
     attachStorage();
     replaced.close();
@@ -194,6 +238,7 @@ public final class Replica implements LogSink {
   public void abortSnapshot() {
     Objects.requireNonNull(loadingContent).close();
     loadingContent = null;
+    patch = null;
   }
 
   private void attachStorage() {

@@ -1,5 +1,7 @@
 package io.stategrid.internal.replication;
 
+import org.jspecify.annotations.Nullable;
+import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.SnapshotChunk;
 import io.stategrid.internal.storage.SnapshotCursor;
 import io.stategrid.internal.store.RowCursor;
@@ -17,28 +19,33 @@ final class ReplicaSnapshot implements SnapshotCursor {
   private final long startIndex;
   private final int startFlags;
 
-  /** Encoded at the start position, because replaying an entry over it is not idempotent. */
+  /** Encoded at one position, because replaying an entry over it is not idempotent. */
   private final ExpandableArrayBuffer callers = new ExpandableArrayBuffer(0);
 
-  private final int callersLength;
+  private int callersLength;
   private int callersPosition;
   private boolean hasStarted;
   private boolean isDone;
 
-  ReplicaSnapshot(ReplicaState state, RowCursor rows, boolean hasCallers, int rowChunkLength) {
+  /** Opens a whole snapshot, or the patch of {@code tail}. */
+  ReplicaSnapshot(ReplicaState state, RowCursor rows, boolean hasCallers, int rowChunkLength, @Nullable ConflictingTail tail) {
     this.rowChunkLength = rowChunkLength;
     this.state = state;
     this.rows = rows;
-    startEpoch = state.getLastEpoch();
-    startIndex = state.getLastIndex();
-    startFlags = SnapshotChunk.FIRST | (state.isSealed() ? SnapshotChunk.SEALED : 0);
-    callersLength = hasCallers ? state.getCallers().encode(callers) : 0;
+    startEpoch = tail == null ? state.getLastEpoch() : tail.commonEpoch();
+    startIndex = tail == null ? state.getLastIndex() : tail.commonIndex();
+    // If a patch starts before the last entry, the replay sets whether its state is sealed.
+    startFlags = SnapshotChunk.FIRST | (state.isSealed() ? SnapshotChunk.SEALED : 0) | (tail == null ? 0 : SnapshotChunk.PATCH);
+    callersLength = hasCallers && tail == null ? state.getCallers().encode(callers) : 0;
   }
 
   @Override
   public int writeChunk(MutableDirectBuffer buffer, int offset) {
     int flags = hasStarted ? 0 : startFlags;
     hasStarted = true;
+    if ((flags & SnapshotChunk.PATCH) != 0) {
+      callersLength = state.getCallers().encode(callers);
+    }
     int end = offset + SnapshotChunk.HEADER_LENGTH;
     if (callersPosition < callersLength) {
       int length = Math.min(MAX_PAYLOAD_LENGTH, callersLength - callersPosition);

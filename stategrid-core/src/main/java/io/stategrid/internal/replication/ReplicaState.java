@@ -1,5 +1,7 @@
 package io.stategrid.internal.replication;
 
+import io.stategrid.internal.log.KeyList;
+import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.EntryKind;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.log.LogMemory;
@@ -19,14 +21,18 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of applying a partition's whole log, committed or not. There is no undo: a replica
- * whose tail has diverged is replaced by a snapshot. Application threads never read this state.
+ * The result of applying a partition's whole log, committed or not. There is no undo log: a
+ * {@link ReplicaPatch} drops conflicting entries. Application threads never read this state.
  */
 public final class ReplicaState implements StoredReplica {
   private final int partitionId;
   private final ReplicaRows rows;
   private final WriteBatch batch;
-  private final CallerTable callers = new CallerTable();
+  private CallerTable callers = new CallerTable();
+
+  /** The loaded caller table already includes the entries up to this index. */
+  private long callersIndex;
+
   private long unsweptWriteCount;
   private int lastEpoch;
   private long lastIndex;
@@ -141,7 +147,9 @@ public final class ReplicaState implements StoredReplica {
         record = rows.apply(routingKey, buffer, record, index);
       }
       byte kind = LogEntry.getKind(buffer, entry);
-      if (EntryKind.isResult(kind)) {
+      if (index <= callersIndex) {
+        // Only the entry's writes are new.
+      } else if (EntryKind.isResult(kind)) {
         if (applier != null) {
           applier.addResult(callers, index, buffer, entry);
         } else {
@@ -171,19 +179,39 @@ public final class ReplicaState implements StoredReplica {
         this,
         rows.openCursor(_ -> true),
         true,
-        SnapshotChunk.HEADER_LENGTH + RowCursor.MIN_CAPACITY);
+        SnapshotChunk.HEADER_LENGTH + RowCursor.MIN_CAPACITY, null);
   }
 
   /** Opens a snapshot for another replica. */
   public SnapshotCursor openReplicaSnapshot() {
     return new ReplicaSnapshot(
-        this, rows.openCursor(_ -> true), true, SnapshotCursor.MAX_CHUNK_LENGTH);
+        this, rows.openCursor(_ -> true), true, SnapshotCursor.MAX_CHUNK_LENGTH, null);
+  }
+
+  /** Opens the {@link ReplicaPatch} for another replica's {@code tail}. */
+  public SnapshotCursor openPatch(ConflictingTail tail) {
+    return new ReplicaSnapshot(
+        this, ReplicaPatch.openCursor(rows, tail.keys()), true, SnapshotCursor.MAX_CHUNK_LENGTH, tail);
+  }
+
+  /** Writes the rows of {@code patch}, and takes its callers and its position. */
+  void applyPatch(ReplicaState patch) {
+    UnsafeBuffer chunk = new UnsafeBuffer(new byte[SnapshotCursor.MAX_CHUNK_LENGTH]);
+    for (RowCursor cursor = patch.rows.openCursor(_ -> true); !cursor.isDone(); ) {
+      int length = cursor.writeRows(chunk, SnapshotChunk.HEADER_LENGTH, chunk.capacity());
+      SnapshotChunk.loadRows(chunk, 0, length, batch, rows::apply);
+    }
+    callers = patch.callers;
+    lastEpoch = patch.lastEpoch;
+    lastIndex = patch.lastIndex;
+    isSealed = patch.isSealed;
+    snapshotEndIndex = patch.snapshotEndIndex;
   }
 
   /** Opens a snapshot of the copied tables alone. */
   public SnapshotCursor openCopySnapshot(TableFilter tables) {
     return new ReplicaSnapshot(
-        this, rows.openCursor(tables::isCopied), false, SnapshotCursor.MAX_CHUNK_LENGTH);
+        this, rows.openCursor(tables::isCopied), false, SnapshotCursor.MAX_CHUNK_LENGTH, null);
   }
 
   @Override
@@ -193,6 +221,9 @@ public final class ReplicaState implements StoredReplica {
       lastIndex = SnapshotChunk.getStartIndex(buffer, offset);
       isSealed = SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.SEALED);
       snapshotEndIndex = Long.MAX_VALUE;
+      if (SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.PATCH)) {
+        callersIndex = SnapshotChunk.getAsOfIndex(buffer, offset);
+      }
     }
     if (SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.CALLERS)) {
       if (encodedCallers == null) {

@@ -56,9 +56,7 @@ final class ReplicaCursor implements RowCursor {
           if (ITEM_HEADER_LENGTH + RowRecord.getEncodedLength(row) > limit - end) {
             break;
           }
-          buffer.putLong(end, routingKey);
-          buffer.putLong(end + Long.BYTES, row.getVersion());
-          end = RowRecord.encode(row, buffer, end + ITEM_HEADER_LENGTH);
+          end = RowCursor.writeItem(routingKey, row, buffer, end);
         }
         scanner.skipKey();
       }

@@ -13,6 +13,13 @@ public interface RowCursor {
   /** The length of the routing key and the version that precede each {@link RowRecord}. */
   int ITEM_HEADER_LENGTH = 2 * Long.BYTES;
 
+  /** Writes the item of a present row, and returns its end offset. */
+  static int writeItem(long routingKey, RowData row, MutableDirectBuffer buffer, int offset) {
+    buffer.putLong(offset, routingKey);
+    buffer.putLong(offset + Long.BYTES, row.getVersion());
+    return RowRecord.encode(row, buffer, offset + ITEM_HEADER_LENGTH);
+  }
+
   /**
    * Writes zero or more items (routingKey i64, version i64, {@link RowRecord}) with bounded work,
    * and returns their end offset. An empty result does not mean that the scan is done.

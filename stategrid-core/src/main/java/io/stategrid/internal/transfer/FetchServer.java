@@ -1,5 +1,7 @@
 package io.stategrid.internal.transfer;
 
+import org.jspecify.annotations.Nullable;
+import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.ChangeEncoder;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.LogTail;
@@ -29,6 +31,9 @@ import org.agrona.collections.IntArrayList;
  * FETCH_ENTRIES: header, isLast u8, sourceIndex i64, section
  * FETCH_CHUNK:   header, transferId i64, chunkIndex i32, isLast u8 (of this response), SnapshotChunk
  * </pre>
+ *
+ * <p>A replica whose last entry conflicts with the log first gets an empty section with a {@code
+ * sourceIndex} of {@link #CONFLICT}, at the last position that the two logs may share.
  */
 public final class FetchServer {
   /** Pushes published entries to the copies of a host again. */
@@ -43,6 +48,8 @@ public final class FetchServer {
         long limit,
         ResponseBudget budget);
   }
+
+  static final long CONFLICT = -1;
 
   // Set when a message is sent: saved chunks may be sent again on another path or in a new epoch.
   private static final int IS_ROUTED_OFFSET = 20;
@@ -85,6 +92,8 @@ public final class FetchServer {
       int minEntryCount,
       int nextChunkIndex,
       TableFilter tables,
+      boolean acceptsConflict,
+      @Nullable ConflictingTail tail,
       long arrivalRunTimeNs) {
     /** Returns whether a snapshot for this request also suits the host's other copies. */
     boolean isShareable() {
@@ -161,6 +170,8 @@ public final class FetchServer {
             reader.getInt(),
             reader.getInt(),
             TableFilter.read(reader),
+            reader.getBoolean(),
+            reader.getBoolean() ? ConflictingTail.read(reader) : null,
             context.getRunTimeNs());
     LogSource source = sources.apply(partitionId);
     long limit = source.getFetchLimit(request.epoch(), key.isForCopy());
@@ -171,7 +182,7 @@ public final class FetchServer {
         && source.getLog().containsPosition(request.lastEpoch(), request.lastIndex())) {
       transfers.computeIfPresent(key, (_, old) -> old.requestId < request.requestId() ? null : old);
       answerFromLog(request, source.getLog(), Math.min(limit, request.untilIndex()));
-    } else {
+    } else if (!tryReportConflict(request, source.getLog())) {
       (key.isForCopy() ? copyRequests : replicaRequests)
           .merge(key, request, FetchServer::selectRequest);
       if (key.isForCopy() && request.transferId() != 0) {
@@ -224,6 +235,24 @@ public final class FetchServer {
     }
   }
 
+  private boolean tryReportConflict(Request request, LogTail log) {
+    long index = log.findLastIndex(request.lastEpoch(), request.lastIndex());
+    if (!request.acceptsConflict() || index < 0) {
+      return false;
+    }
+    MessageWriter writer = beginResponse(MessageType.FETCH_ENTRIES, request, log);
+    log.read(index, index, range).writeTo(writer.putBoolean(true).putLong(CONFLICT));
+    sendResponse(writer, request, false);
+    return true;
+  }
+
+  private static SnapshotCursor openCursor(Request request, LogSource source) {
+    ConflictingTail tail = request.tail();
+    return tail != null && source.getLog().containsPosition(tail.commonEpoch(), tail.commonIndex())
+        ? source.openPatch(tail)
+        : source.openSnapshot(request.key().isForCopy(), request.tables());
+  }
+
   private void continueSnapshot(Request request) {
     TransferKey key = request.key();
     LogSource source = sources.apply(key.partitionId());
@@ -243,7 +272,7 @@ public final class FetchServer {
         countTruncation(request, log);
         transfer =
             new Transfer(
-                ++transferCount, log, source.openSnapshot(key.isForCopy(), request.tables()));
+                ++transferCount, log, openCursor(request, source));
         transfers.put(key, transfer);
         if (request.isShareable()) {
           transfer.sharedUntilNs = context.getRunTimeNs() + context.getRetryTimeoutNs() / 2;

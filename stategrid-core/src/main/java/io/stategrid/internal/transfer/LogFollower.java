@@ -1,5 +1,8 @@
 package io.stategrid.internal.transfer;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.SnapshotChunk;
 import io.stategrid.internal.protocol.Counter;
@@ -13,12 +16,13 @@ import org.agrona.DirectBuffer;
 /**
  * Keeps a {@link LogSink} equal to a prefix of one source's log. The source pushes each entry once;
  * whatever is missing, the follower fetches. Two logs that share an (epoch, index) position are
- * equal up to it, and a sink that has no such position gets a snapshot.
+ * equal up to it, and a sink that has no such position gets a snapshot, or a patch of the rows that its conflicting entries wrote.
  *
  * <pre>
  * FETCH: partitionId u16, isForCopy u8, isRouted u8, epoch i32, requestId i64, transferId i64 (0 unless chunks
  *        are being loaded), lastEpoch i32, lastIndex i64, untilIndex i64,
- *        minEntryCount i32, nextChunkIndex i32, TableFilter
+ *        minEntryCount i32, nextChunkIndex i32, TableFilter, acceptsConflict u8, hasTail u8,
+ *        ConflictingTail if it has one
  * </pre>
  *
  * <p>The request id changes only after a whole response, so a retry gets the missing chunks again.
@@ -36,6 +40,10 @@ public final class LogFollower {
   private static final int MAX_BACKOFF_EXPONENT = 4;
   private static final long SNAPSHOT_TIMEOUT_NS = 20_000_000;
   private static final long PASSIVE_TIMEOUT_NS = 500_000_000;
+
+  /** The request for a patch is long. If it does not get through, a snapshot is requested. */
+  private static final long PATCH_TIMEOUT_NS = 1_000_000_000;
+
   private static final long NO_SNAPSHOT = -1;
 
   /** A copy that misses more entries is far behind. */
@@ -87,6 +95,14 @@ public final class LogFollower {
   private boolean isPassive;
   private int nextChunkIndex;
   private boolean hasCallerTable;
+  private boolean isPatch;
+  private boolean isPatchRefused;
+
+  /** Whether the source answered the previous request with a conflict. */
+  private boolean hasConflict;
+
+  /** The entries that the current request asks a patch for. */
+  private @Nullable ConflictingTail conflictingTail;
 
   /** The index at which the snapshot is complete; Long.MAX_VALUE until its last chunk. */
   private long snapshotEndIndex = NO_SNAPSHOT;
@@ -222,6 +238,10 @@ public final class LogFollower {
     boolean isLast = reader.getBoolean();
     long sourceIndex = reader.getLong();
     fetchedRange.readFrom(reader);
+    if (sourceIndex == FetchServer.CONFLICT) {
+      onConflict(fetchedRange.getPreviousEpoch(), fetchedRange.getPreviousIndex());
+      return;
+    }
     if (transferId == 0 || hasCallerTable) {
       applyRange(fetchedRange);
     }
@@ -282,10 +302,24 @@ public final class LogFollower {
             .putInt(Math.clamp(minEntryCount, 0, Integer.MAX_VALUE))
             .putInt(nextChunkIndex);
     context.getTableFilter().writeTo(writer);
+    ConflictingTail tail = isSourceSilentFor(PATCH_TIMEOUT_NS) ? null : conflictingTail;
+    writer.putBoolean(!isCopy && !hasConflict && !isPatchRefused && !isLoadingSnapshot()).putBoolean(tail != null);
+    if (tail != null) {
+      tail.writeTo(writer);
+    }
     if (isRouted) {
       writer.send(sourceMemberId);
     } else {
       writer.sendDirect(sourceMemberId);
+    }
+  }
+
+  private void onConflict(int sourceEpoch, long sourceIndex) {
+    if (!isLoadingSnapshot()) {
+      finishRequest();
+      hasConflict = true;
+      conflictingTail = sink.findConflictingTail(sourceEpoch, sourceIndex);
+      fetch();
     }
   }
 
@@ -328,7 +362,9 @@ public final class LogFollower {
     int length = reader.getRemainingLength();
     int offset = SnapshotChunk.skipChunk(reader);
     boolean hasCallers = SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.CALLERS);
+    boolean startsPatch = SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.PATCH);
     if (chunkTransferId == 0
+        || (startsPatch && conflictingTail == null)
         || (hasCallers && (isCopy || SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.LAST)))) {
       throw new MalformedMessageException(
           "transferId="
@@ -356,8 +392,13 @@ public final class LogFollower {
       if (!isOwn) {
         context.increment(Counter.SHARED_SNAPSHOTS);
       }
+      isPatch = startsPatch;
+      if (isPatch) {
+        sink.beginPatch(Objects.requireNonNull(conflictingTail));
+      } else {
       sink.beginSnapshot(
           SnapshotChunk.getStartEpoch(buffer, offset), SnapshotChunk.getStartIndex(buffer, offset));
+      }
     } else if (chunkTransferId != transferId || chunkIndex != nextChunkIndex) {
       boolean isDuplicate = chunkTransferId == transferId && chunkIndex < nextChunkIndex;
       if (!isDuplicate) {
@@ -437,8 +478,14 @@ public final class LogFollower {
 
   private void completeSnapshotIfConsistent() {
     if (isLoadingSnapshot() && sink.getLastIndex() >= snapshotEndIndex) {
+      isPatchRefused = !sink.canCompleteSnapshot();
+      if (isPatchRefused) {
+        restartTransfer();
+        return;
+      }
       snapshotEndIndex = NO_SNAPSHOT;
-      context.increment(isCopy ? Counter.COPY_SNAPSHOTS : Counter.REPLICA_SNAPSHOTS);
+      Counter replicaCounter = isPatch ? Counter.REPLICA_PATCHES : Counter.REPLICA_SNAPSHOTS;
+      context.increment(isCopy ? Counter.COPY_SNAPSHOTS : replicaCounter);
       sink.completeSnapshot();
     }
   }
@@ -464,6 +511,8 @@ public final class LogFollower {
     isPassive = false;
     attemptCount = 0;
     earlyChunks.clear();
+    hasConflict = false;
+    conflictingTail = null;
     requestId++;
   }
 }

@@ -1,5 +1,7 @@
 package io.stategrid.internal.transfer;
 
+import org.jspecify.annotations.Nullable;
+import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.LogRange;
 import org.agrona.DirectBuffer;
 
@@ -22,7 +24,25 @@ public interface LogSink {
   /** Starts to load new content. Chunks follow, interleaved with entries. */
   void beginSnapshot(int startEpoch, long startIndex);
 
+  /**
+   * Returns the entries that a source lacks whose log contains this position and then differs, or
+   * null if the sink needs a whole snapshot.
+   */
+  default @Nullable ConflictingTail findConflictingTail(int sourceEpoch, long sourceIndex) {
+    return null;
+  }
+
+  /** Replaces {@link #beginSnapshot} if the chunks have only the rows of {@code tail}. */
+  default void beginPatch(ConflictingTail tail) {
+    throw new UnsupportedOperationException("findConflictingTail has returned no tail");
+  }
+
   void loadSnapshotChunk(DirectBuffer buffer, int offset, int length);
+
+  /** Returns false if the loaded patch does not suffice, so that a whole snapshot is needed. */
+  default boolean canCompleteSnapshot() {
+    return true;
+  }
 
   /** The new content is now exactly the state at {@link #getLastIndex}. */
   void completeSnapshot();

@@ -1,5 +1,6 @@
 package io.stategrid.internal.transfer;
 
+import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.LogTail;
 import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.storage.SnapshotCursor;
@@ -14,6 +15,9 @@ public interface LogSource {
 
   /** Starts a snapshot. That of a copy has only {@code tables}, and no caller table. */
   SnapshotCursor openSnapshot(boolean isForCopy, TableFilter tables);
+
+  /** Starts a snapshot of the caller table and the rows of {@code tail}. */
+  SnapshotCursor openPatch(ConflictingTail tail);
 
   /** Returns whether this is an open primary. Otherwise a takeover waits for the snapshot. */
   boolean isServing();

@@ -1,5 +1,14 @@
 package io.stategrid.internal.replication;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.stategrid.internal.time.SystemRows;
+import java.util.function.Predicate;
+import java.lang.reflect.Proxy;
+import io.stategrid.internal.storage.ReplicaStorage;
+import io.stategrid.internal.log.LogRange;
+import io.stategrid.internal.log.LogMemory;
+import io.stategrid.internal.log.ConflictingTail;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -22,16 +31,19 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class ReplicaStateTest {
+  private static final int SYSTEM_TABLE_ID = 1;
   private static final int TABLE_ID = 16;
   private static final int KEY_COUNT = 3000;
   private static final int CALLER_COUNT = 3;
 
   private final MemoryPool memory = new MemoryPool(Capacities.SMALL, 0);
+  private final MemoryPool logPool = new MemoryPool(Capacities.STANDARD, 0);
   private final long[] sequences = new long[CALLER_COUNT + 1];
 
   @AfterEach
   void closeMemory() {
     memory.close();
+    logPool.close();
   }
 
   @Test
@@ -61,11 +73,47 @@ class ReplicaStateTest {
   }
 
   @Test
+  void patchAndReplayReproduceRowsAndCompletionRecords() {
+    for (long seed = 0; seed < 10; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Arrays.fill(sequences, 0);
+      Replica source = createReplica();
+      Replica target = createReplica();
+      appendRandomEntries(1, 5000, random, source, target);
+      long[] commonSequences = sequences.clone();
+      appendRandomEntries(1, 800, random, target);
+      System.arraycopy(commonSequences, 0, sequences, 0, sequences.length);
+      appendRandomEntries(2, 300, random, source);
+
+      ConflictingTail tail = target.findConflictingTail(1, source.getLog().findLastIndex(1, 5800));
+      assertEquals(5000, tail.commonIndex());
+      loadPatch(source, target, tail, () -> appendRandomEntries(2, 50, random, source));
+      target.completeSnapshot();
+
+      assertEquals(describeState(source.getState()), describeState(target.getState()), "seed=" + seed);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, false", "5, true"})
+  void patchMustExpireTheRowsThatConflictingMarkHasExpired(long sourceVersion, boolean isSufficient) {
+    Replica source = createReplica();
+    Replica target = createReplica();
+    appendRandomEntries(1, 10, new SplittableRandom(1), source, target);
+    appendExpiryMark(target, 1, 5);
+    appendExpiryMark(source, 2, sourceVersion);
+
+    loadPatch(source, target, target.findConflictingTail(1, 10), () -> {});
+
+    assertEquals(isSufficient, target.canCompleteSnapshot());
+  }
+
+  @Test
   void keepsExactlyTheResultsThatTheCallerStillAwaits() {
     ReplicaState state = new ReplicaState(0, memory);
     SplittableRandom random = new SplittableRandom(1);
     for (int sequence = 1; sequence <= 100; sequence++) {
-      UnsafeBuffer entry = createEntry(1, sequence, Math.min(sequence - 1, 40), random);
+      UnsafeBuffer entry = createEntry(1, 1, sequence, Math.min(sequence - 1, 40), random);
       state.applyEntries(entry, 0, LogEntry.getLength(entry, 0));
     }
     CompletionRecords records = state.getCallers().findRecords(1);
@@ -97,14 +145,60 @@ class ReplicaStateTest {
     assertEquals(describeState(expected), describeState(actual));
   }
 
+  private static void loadPatch(Replica source, Replica target, ConflictingTail tail, Runnable beforeChunk) {
+    target.beginPatch(tail);
+    UnsafeBuffer chunk = new UnsafeBuffer(new byte[SnapshotCursor.MAX_CHUNK_LENGTH]);
+    for (SnapshotCursor cursor = source.getState().openPatch(tail); !cursor.isDone(); ) {
+      beforeChunk.run();
+      target.loadSnapshotChunk(chunk, 0, cursor.writeChunk(chunk, 0));
+    }
+    while (target.getLastIndex() < source.getLastIndex()) {
+      target.applyEntries(
+          source.getLog().read(target.getLastIndex(), source.getLastIndex(), new LogRange()));
+    }
+  }
+
+  private static void appendExpiryMark(Replica replica, int epoch, long expiredVersion) {
+    RowData mark = new RowData();
+    mark.setTableId(SYSTEM_TABLE_ID);
+    mark.setKey(TABLE_ID);
+    mark.setValueLength(Long.BYTES);
+    mark.getValue().putLong(0, expiredVersion);
+    mark.setPresent(true);
+    UnsafeBuffer entry = new UnsafeBuffer(new byte[256]);
+    LogEntry.begin(entry, epoch, 0, 0, 0, SystemRows.ROUTING_KEY);
+    int length = RowRecord.encode(mark, entry, LogEntry.HEADER_LENGTH);
+    LogEntry.finish(entry, EntryKind.MAINTENANCE, 0, length);
+    replica.append(entry, 0, length);
+  }
+
+  private Replica createReplica() {
+    Object storage =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {ReplicaStorage.class}, (_, _, _) -> null);
+    return new Replica(0, memory, new LogMemory(logPool), (ReplicaStorage) storage, null, SystemRows::readExpiredVersion);
+  }
+
+  private void appendRandomEntries(int epoch, int count, SplittableRandom random, Replica... replicas) {
+    for (int i = 0; i < count; i++) {
+      UnsafeBuffer entry = createNextEntry(epoch, random);
+      for (Replica replica : replicas) {
+        replica.append(entry, 0, LogEntry.getLength(entry, 0));
+      }
+    }
+  }
+
+  private UnsafeBuffer createNextEntry(int epoch, SplittableRandom random) {
+    int callerId = 1 + random.nextInt(CALLER_COUNT);
+    long sequence = ++sequences[callerId];
+    return createEntry(epoch, callerId, sequence, (int) Math.min(sequence - 1, 700), random);
+  }
+
   private List<UnsafeBuffer> applyRandomEntries(
       ReplicaState state, int count, SplittableRandom random) {
     List<UnsafeBuffer> entries = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      int callerId = 1 + random.nextInt(CALLER_COUNT);
-      long sequence = ++sequences[callerId];
-      UnsafeBuffer entry =
-          createEntry(callerId, sequence, (int) Math.min(sequence - 1, 700), random);
+      UnsafeBuffer entry = createNextEntry(1, random);
       state.applyEntries(entry, 0, LogEntry.getLength(entry, 0));
       entries.add(entry);
     }
@@ -112,7 +206,7 @@ class ReplicaStateTest {
   }
 
   private static UnsafeBuffer createEntry(
-      int callerId, long sequence, int awaitedDistance, SplittableRandom random) {
+int epoch, int callerId, long sequence, int awaitedDistance, SplittableRandom random) {
     RowData row = new RowData();
     row.setTableId(TABLE_ID);
     row.setKey(random.nextInt(KEY_COUNT));
@@ -121,7 +215,7 @@ class ReplicaStateTest {
     row.setPresent(random.nextInt(4) > 0);
     UnsafeBuffer entry = new UnsafeBuffer(new byte[256]);
     int resultLength = random.nextInt(100);
-    LogEntry.begin(entry, 1, callerId, sequence, awaitedDistance, 0);
+    LogEntry.begin(entry, epoch, callerId, sequence, awaitedDistance, 0);
     int length = RowRecord.encode(row, entry, LogEntry.HEADER_LENGTH + resultLength);
     LogEntry.finish(entry, EntryKind.APPLIED, resultLength, length);
     return entry;

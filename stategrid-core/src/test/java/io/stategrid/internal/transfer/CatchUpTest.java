@@ -1,5 +1,6 @@
 package io.stategrid.internal.transfer;
 
+import io.stategrid.internal.log.ConflictingTail;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -272,6 +273,11 @@ class CatchUpTest {
     @Override
     public LogTail getLog() {
       return log;
+    }
+
+    @Override
+    public SnapshotCursor openPatch(ConflictingTail tail) {
+      throw new AssertionError("no sink has conflicting entries");
     }
 
     @Override

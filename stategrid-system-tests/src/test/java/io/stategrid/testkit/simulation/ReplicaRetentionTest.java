@@ -1,5 +1,10 @@
 package io.stategrid.testkit.simulation;
 
+import io.stategrid.testkit.simulation.CounterCluster.Counter;
+import java.util.stream.IntStream;
+import java.util.Map;
+import io.stategrid.ReadStatus;
+import io.stategrid.Row;
 import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
 import static io.stategrid.testkit.simulation.CounterCluster.getStatistic;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -47,6 +52,55 @@ class ReplicaRetentionTest {
 
       assertTrue(grid.getReplicas().contains(backup));
       assertEquals(0, getStatistic(backup, "replica_snapshots"));
+    }
+  }
+
+  @CartesianTest
+  void replacedPrimaryDropsOnlyItsConflictingEntries(
+      @Values(booleans = {false, true}) boolean isRestarted) {
+    try (CounterCluster grid = new CounterCluster(1, 3, builder -> builder.setPartitionCount(1))) {
+      SimulatedProcess primary = grid.getPrimary();
+      SimulatedProcess caller = grid.getReplicas().getLast();
+      SimulatedProcess lostCaller = primary.getHost().addProcess();
+      grid.cluster.startAll();
+      grid.overflowLogTail(caller);
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      SimulatedNetwork.Rule isolation =
+          grid.cluster
+              .getNetwork()
+              .dropPackets(packet ->
+                  packet.source().getHost().equals(primary.getHost())
+                      != packet.target().getHost().equals(primary.getHost()));
+      int executionCount = grid.executionCount;
+      // The rows up to 149 exist, and need several chunks.
+      IntStream.range(120, 160).forEach(key -> grid.submitWrite(lostCaller, key, new Counter(-1, "")));
+      var _ = grid.submitIncrements(lostCaller, 3);
+      grid.cluster.runUntil(() -> grid.executionCount == executionCount + 3, TIMEOUT);
+      lostCaller.kill();
+      grid.submitWrite(caller, 121, new Counter(7, ""));
+      grid.submitWrite(caller, 2, new Counter(8, ""));
+      grid.assertIncrementReturns(caller, 2);
+
+      if (isRestarted) {
+        primary.kill();
+      }
+      isolation.remove();
+      grid.cluster.startAll();
+      grid.cluster.runUntil(() -> grid.getPrimary().equals(primary), TIMEOUT);
+      grid.cluster.awaitHealth();
+
+      assertEquals(0, getStatistic(primary, "replica_snapshots"));
+      assertEquals(1, getStatistic(primary, "replica_patches"));
+      grid.assertIncrementReturns(caller, 3);
+      SimulatedProcess reader = caller.getHost().addProcess();
+      grid.cluster.startAll(); // Its copy is a snapshot of the patched replica.
+      Map<Integer, Long> changedValues = Map.of(121, 7L, 2, 8L);
+      for (int key = 2; key < 160; key++) {
+        Row<Counter> row = CounterCluster.COUNTERS.newRow().setKey(key);
+        ReadStatus status = reader.getClient().tryRead(CounterCluster.KEY, row);
+        assertEquals(key < 150 ? ReadStatus.PRESENT : ReadStatus.ABSENT, status, "key=" + key);
+        assertEquals(changedValues.getOrDefault(key, 0L), row.get().value(), "key=" + key);
+      }
     }
   }
 

@@ -44,6 +44,7 @@ class SeededSimulationTest {
           "node.sealed_starts",
           "node.stale_epoch_appends",
           "node.tails_truncated",
+          "node.replica_patches",
           "node.transport_relay_takeovers",
           "oracle.compared_copy_rows",
           "oracle.discarded_executions",

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param active the last activated set; null before the first activation
  * @param proposed every set proposed since {@code active}, oldest first
- * @param learners members that follow the newest set's primary and count in no quorum
+ * @param learners members that catch up from the newest set's primary. They count in no quorum,
+ *     unless they are also its backups: a backup stays a learner until it has loaded its replica.
  * @param unprovenLog the best log found, while the newest primary cannot prove it complete
  */
 public record Assignment(
@@ -86,12 +87,39 @@ public record Assignment(
     return active != null && active.getReplicas().stream().anyMatch(isPresent);
   }
 
-  /** Returns this row with a new epoch, whose members are removed from {@code newLearners}. */
+  /** Returns the backups of the newest set that are not known to have loaded their replicas. */
+  List<ReplicaId> getLoadingBackups() {
+    ReplicaSet newest = getNewest();
+    return newest == null || learners.isEmpty()
+        ? List.of()
+        : learners.stream().filter(newest.backups()::contains).toList();
+  }
+
+  /** Returns this row without the loading backups that {@code hasLoaded} as learners. */
+  Assignment withLoadedBackups(Predicate<ReplicaId> hasLoaded) {
+    List<ReplicaId> loadingBackups = getLoadingBackups();
+    if (loadingBackups.isEmpty()) {
+      return this;
+    }
+    List<ReplicaId> remainingLearners = new ArrayList<>(learners);
+    remainingLearners.removeIf(hasLoaded.and(loadingBackups::contains));
+    return new Assignment(active, proposed, remainingLearners, unprovenLog);
+  }
+
+  /**
+   * Returns this row with a new epoch. Of its members, only the backups that may have to load are
+   * learners.
+   */
   Assignment withProposal(ReplicaSet set, List<ReplicaId> newLearners) {
     List<ReplicaSet> newProposed = new ArrayList<>(proposed);
     newProposed.add(set);
     List<ReplicaId> remainingLearners = new ArrayList<>(newLearners);
     remainingLearners.removeAll(set.getReplicas());
+    for (ReplicaId backup : set.backups()) {
+      if (active != null && (!active.hasMember(backup.memberId()) || learners.contains(backup))) {
+        remainingLearners.add(backup);
+      }
+    }
     return new Assignment(active, newProposed, remainingLearners);
   }
 

@@ -83,8 +83,17 @@ final class FailoverPlanner {
     return hasPendingAccusation;
   }
 
-  /** Activates the newest opened epoch, and records whether the newest set's log is unproven. */
+  /** Records what the partition's primaries have reported of their epochs and their backups. */
   Assignment applyProgress(int partitionId, Assignment assignment) {
+    ReplicaSet newest = assignment.getNewest();
+    return newest == null
+        ? assignment
+        : applyEpochProgress(partitionId, assignment)
+            .withLoadedBackups(backup -> reports.hasReceivedLog(partitionId, newest, backup));
+  }
+
+  /** Activates the newest opened epoch, and records whether the newest set's log is unproven. */
+  private Assignment applyEpochProgress(int partitionId, Assignment assignment) {
     List<ReplicaSet> proposed = assignment.proposed();
     for (int i = proposed.size() - 1; i >= 0; i--) {
       if (reports.findByPrimary(partitionId, proposed.get(i), ReportKind.OPENED) != null) {

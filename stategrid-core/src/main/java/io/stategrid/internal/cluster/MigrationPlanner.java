@@ -103,14 +103,15 @@ final class MigrationPlanner {
       return assignment;
     }
     List<Member> target = getMembers(targetNodeIds);
-    List<ReplicaId> learners = new ArrayList<>();
+    List<ReplicaId> learners = new ArrayList<>(assignment.getLoadingBackups());
     List<Member> readyLearners = new ArrayList<>();
     List<Member> awaited = listAwaitedMembers(partitionId, active, target);
     boolean isUrgent = lacksBackups || hasLeavingReplica(active);
     boolean isTargetReady = true;
     for (Member member : target) {
       if (active.hasMember(member.memberId())) {
-        isTargetReady &= isReachable(partitionId, active, member) || !awaited.contains(member);
+        boolean hasLoaded = !learners.contains(member.toReplicaId());
+        isTargetReady &= (hasLoaded && isReachable(partitionId, active, member)) || !awaited.contains(member);
         continue;
       }
       boolean isLearner =
@@ -169,7 +170,7 @@ final class MigrationPlanner {
     return assignment.learners().stream()
         .map(learner -> state.findMemberByNodeId(learner.nodeId()))
         .filter(member ->
-            member != null && !target.contains(member) && OwnerLayout.mayOwn(member, detector))
+            member != null && !target.contains(member) && !active.hasMember(member.memberId()) && OwnerLayout.mayOwn(member, detector))
         .toList();
   }
 

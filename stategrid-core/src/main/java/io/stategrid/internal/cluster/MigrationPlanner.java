@@ -132,11 +132,12 @@ final class MigrationPlanner {
       }
     }
     List<Member> next = isTargetReady ? orderTarget(partitionId, active, primary, awaited) : null;
-    if (next != null && !startHandoff(partitionId, active, next.getFirst())) {
+    if (next != null && (next.contains(primary) || !hasLeavingReplica(active)) && !startHandoff(partitionId, active, next.getFirst())) {
       next = keepPrimary(primary, next);
     }
-    if (next == null && isLeaveBlockedByCutLink(partitionId, active, target)) {
-      next = handOverToBackup(partitionId, active);
+    if (next == null && isLeaving(primary)) {
+      List<Member> replicas = addBackups(active, List.of(), 0);
+      next = replicas == null ? null : handOverToBackup(partitionId, active, replicas, target);
     }
     if (next == null && lacksBackups) {
       next = addBackups(active, readyLearners, target.size());
@@ -193,26 +194,30 @@ final class MigrationPlanner {
     return reachable.size() > state.requiredBackups() ? reachable : target;
   }
 
-  private boolean isLeaveBlockedByCutLink(int partitionId, ReplicaSet active, List<Member> target) {
-    return detector.getLeaveDurationNs(active.primary().memberId()) >= 0
-        && target.stream().anyMatch(member -> isBehindCutLink(partitionId, active, member));
-  }
-
   private boolean isBehindCutLink(int partitionId, ReplicaSet active, Member member) {
     return detector.isUsable(member) && !isReachable(partitionId, active, member);
   }
 
-  /** Returns the same replicas with a backup first, which may reach what the primary cannot. */
-  private @Nullable List<Member> handOverToBackup(int partitionId, ReplicaSet active) {
-    List<Member> replicas = addBackups(active, List.of(), 0);
-    return replicas == null
-        ? null
-        : replicas.stream()
-            .filter(member -> detector.getLeaveDurationNs(member.memberId()) < 0)
-            .filter(member -> isReady(partitionId, active, member))
-            .findFirst()
-            .map(backup -> keepPrimary(backup, replicas))
-            .orElse(null);
+  /**
+   * Returns {@code replicas} with a backup first that has caught up, or null if they have none. That
+   * moves no data. The target's primary is preferred, because it saves a second handoff.
+   */
+  private @Nullable List<Member> handOverToBackup(
+      int partitionId, ReplicaSet active, List<Member> replicas, List<Member> target) {
+    return replicas.stream()
+        .filter(member -> active.hasBackup(member.memberId()) && !isLeaving(member))
+        .filter(member -> isReady(partitionId, active, member) && !detector.isSlow(member.memberId()))
+        .min(
+            Comparator.comparing(isAvoided::test)
+                .thenComparing(member -> !target.contains(member))
+                .thenComparing(member -> !target.getFirst().equals(member))
+                .thenComparingLong(member -> primaryCounts.getCount(member.nodeId())))
+        .map(backup -> keepPrimary(backup, replicas))
+        .orElse(null);
+  }
+
+  private boolean isLeaving(Member member) {
+    return detector.getLeaveDurationNs(member.memberId()) >= 0;
   }
 
   /**
@@ -220,19 +225,11 @@ final class MigrationPlanner {
    */
   private @Nullable List<Member> orderTarget(
       int partitionId, ReplicaSet active, Member primary, List<Member> target) {
-    if (detector.getLeaveDurationNs(primary.memberId()) >= 0) {
-      // A leave moves all partitions at once, which a member whose code is cold cannot take.
-      Member backup =
-          target.stream()
-              .filter(member -> active.hasBackup(member.memberId()))
-              .filter(member -> isReady(partitionId, active, member))
-              .min(
-                  Comparator.comparing(isAvoided::test)
-                      .thenComparingLong(member -> primaryCounts.getCount(member.nodeId())))
-              .orElse(null);
-      if (backup != null) {
-        return keepPrimary(backup, target);
-      }
+    // A leave moves all partitions at once, which a member whose code is cold cannot take.
+    List<Member> handedOver =
+        isLeaving(primary) ? handOverToBackup(partitionId, active, target, target) : null;
+    if (handedOver != null) {
+      return handedOver;
     }
     Member successor = target.getFirst();
     if (!target.contains(primary)) {
@@ -278,7 +275,7 @@ final class MigrationPlanner {
 
   /** Spaces the handoffs that only balance the load, since the successor's code may be cold. */
   private boolean startHandoff(int partitionId, ReplicaSet active, Member successor) {
-    if (successor.memberId() == active.primary().memberId() || hasLeavingReplica(active)) {
+    if (successor.memberId() == active.primary().memberId()) {
       return true;
     }
     long nowNs = detector.getTimeNs();

@@ -41,6 +41,22 @@ class HandoverTest {
     }
   }
 
+  @Test
+  void leaveHandsOverPrimaryRoleBeforeItsReplacementHasLoaded() {
+    try (CounterCluster grid = new CounterCluster(1, 5, builder -> builder.setPartitionCount(1))) {
+      List<SimulatedProcess> replicas = grid.getReplicas();
+      grid.overflowLogTail(replicas.getLast());
+      grid.getNonReplicas()
+          .forEach(process -> CounterCluster.dropMessages(process, MessageType.FETCH_CHUNK));
+
+      replicas.getFirst().leave();
+      grid.cluster.runFor(Duration.ofMillis(500));
+
+      assertTrue(replicas.subList(1, 3).contains(grid.getPrimary()));
+      assertTrue(grid.getReplicas().containsAll(replicas));
+    }
+  }
+
   /** Restarts a backup so fast that it keeps its role. It misses entries, and gets no response. */
   private static SimulatedProcess restartBackupWithoutCatchUp(CounterCluster grid) {
     long coordinatorId = grid.getPrimary().getClusterStatus().coordinatorMemberId();

@@ -251,6 +251,16 @@ public final class ClusterAgent {
     return hasLeft;
   }
 
+  /** Returns a count that rises whenever the handover progresses. */
+  public long getLeaveProgressCount() {
+    return departure.getProgressCount();
+  }
+
+  /** Returns whether the handover has made no progress for {@code leave_timeout}. */
+  public boolean hasLeaveTimedOut() {
+    return departure.hasTimedOut();
+  }
+
   /** Returns whether this member's accepted proposal lists it. It is not thread-safe. */
   public boolean isVoter() {
     Proposal accepted = register.getAccepted();
@@ -375,7 +385,7 @@ public final class ClusterAgent {
 
   private void pollRequests(long previousNs, long nowNs) {
     if (isLeaveRequested) {
-      departure.startLeave(activeNs);
+      departure.continueLeave(dataPlane.getHandoverProgressCount(), activeNs);
     }
     heartbeats.setLossAcceptance(operatorRequests.pollLossAcceptance(previousNs, nowNs));
     hasJoined = hasJoined || dataPlane.isReady();

@@ -16,6 +16,11 @@ public interface DataPlane {
   /** Returns whether this member is admitted and can read every partition. */
   boolean isReady();
 
+  /** Returns a count that rises while the snapshots progress that a leave may wait for. */
+  default long getHandoverProgressCount() {
+    return 0;
+  }
+
   /** Adds every condition that holds now. Reports are level-triggered: repeat them on each call. */
   void collectReports(ReportSink sink);
 }

@@ -13,6 +13,11 @@ final class Departure {
   private final Member self;
   private final long leaveTimeoutNs;
   private long leaveStartNs = -1;
+  private long lastProgressNs;
+  private long minRoleCount = Long.MAX_VALUE;
+  private long transferProgressCount;
+  private volatile long progressCount;
+  private volatile boolean hasTimedOut;
   private long stopEndNs = Long.MAX_VALUE;
   private boolean isClusterStopping;
   private boolean isAdmitted;
@@ -32,10 +37,27 @@ final class Departure {
     return leaveStartNs >= 0 || isClusterStopping;
   }
 
-  void startLeave(long nowNs) {
+  /** Any thread: returns a count that rises whenever the leave timeout starts again. */
+  long getProgressCount() {
+    return progressCount;
+  }
+
+  /** Any thread: returns whether the leave has made no progress for the leave timeout. */
+  boolean hasTimedOut() {
+    return hasTimedOut;
+  }
+
+  /** Starts or continues the leave, with {@link DataPlane#getHandoverProgressCount}. */
+  void continueLeave(long newTransferProgressCount, long nowNs) {
     if (leaveStartNs < 0) {
       leaveStartNs = nowNs;
+      lastProgressNs = nowNs;
     }
+    if (newTransferProgressCount > transferProgressCount) {
+      transferProgressCount = newTransferProgressCount;
+      recordProgress(nowNs);
+    }
+    hasTimedOut = nowNs - lastProgressNs >= leaveTimeoutNs;
   }
 
   void onCommitted(ClusterRecord record, Proposal proposal, long nowNs) {
@@ -49,6 +71,13 @@ final class Departure {
       stopEndNs = Math.min(stopEndNs, nowNs + STOP_LINGER_NS);
     }
     if (member != null && member.state() == MemberState.LEAVING) {
+      long roleCount =
+          state.assignments().stream().filter(row -> row.hasNode(self.nodeId())).count()
+              + new PrimaryCounts(state.assignments()).getCount(self.nodeId());
+      if (roleCount < minRoleCount) {
+        minRoleCount = roleCount;
+        recordProgress(nowNs);
+      }
       int hostCount = Availability.countOwnerHosts(state);
       // Once the silent members expire, the others stop the cluster and seal their logs.
       boolean isStopPossible =
@@ -71,8 +100,14 @@ final class Departure {
         && (!isAdmitted
             // With slow syncs, an election outlasts the coordinator's timeout.
             || (isCoordinatorSilent && !heartbeats.hasResponsiveQuorum(nowNs))
-            || elapsedNs >= leaveTimeoutNs
+            || hasTimedOut
             || (isHandoverImpossible && elapsedNs >= MIN_LEAVE_WITHOUT_HANDOVER_NS));
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the agent thread writes.
+  private void recordProgress(long nowNs) {
+    lastProgressNs = nowNs;
+    progressCount++;
   }
 
   private static boolean hasOnlyVote(ClusterState state, Proposal proposal, Member member) {

@@ -68,12 +68,22 @@ final class MemberCloser {
     long deadlineNs = System.nanoTime() + leaveTimeoutNs;
     agent.execute(node.getUpdateAgent()::refuseNewUpdates, deadlineNs);
     agent.waitUntil(node::hasNoPendingUpdates, deadlineNs);
-    deadlineNs = System.nanoTime() + leaveTimeoutNs;
-    agent.execute(cluster::requestLeave, deadlineNs);
-    agent.waitUntil(() -> cluster.hasLeft() || cluster.hasStopped(), deadlineNs);
-    // The member's own timeout also ends as hasLeft, but never before this deadline.
-    if (System.nanoTime() - deadlineNs >= 0) {
-      agent.execute(node::reportLeaveTimeout, deadlineNs + leaveTimeoutNs);
+    agent.execute(cluster::requestLeave, System.nanoTime() + leaveTimeoutNs);
+    if (!awaitHandover(cluster)) {
+      agent.execute(node::reportLeaveTimeout, System.nanoTime() + leaveTimeoutNs);
     }
+  }
+
+  /** Returns false if the handover has made no progress for {@code leave_timeout}. */
+  private boolean awaitHandover(ClusterAgent cluster) {
+    while (!cluster.hasLeft()) {
+      long progressCount = cluster.getLeaveProgressCount();
+      if (!agent.waitUntil(
+          () -> cluster.hasLeft() || cluster.getLeaveProgressCount() != progressCount,
+          System.nanoTime() + leaveTimeoutNs)) {
+        return false;
+      }
+    }
+    return !cluster.hasLeaveTimedOut();
   }
 }

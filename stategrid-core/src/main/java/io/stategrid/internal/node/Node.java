@@ -390,6 +390,11 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   }
 
   @Override
+  public long getHandoverProgressCount() {
+    return partitions.getHandoverProgressCount();
+  }
+
+  @Override
   public void collectReports(ReportSink sink) {
     partitions.collectReports(sink);
   }
@@ -417,7 +422,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     if (partitions.hasAssignment() && !cluster.hasStopped()) {
       handoverFailure =
           new GridException(
-              "leave_timeout has passed before the member had handed over its replicas. Partitions"
+              "the handover of its replicas has made no progress for leave_timeout. Partitions"
                   + " may need its data directory; start it again if any is unavailable");
     }
   }

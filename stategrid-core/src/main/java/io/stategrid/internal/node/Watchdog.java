@@ -169,7 +169,9 @@ final class Watchdog {
       node.abandonCalls();
       calls.abortAllCalls(UpdateAgent.FAILURE_ERROR);
       if (!isFailureLogged) {
-        LOGGER.log(Level.ERROR, "the member has stopped because of an internal error", failure);
+        String cause =
+            failure instanceof GridException ? ": " + failure.getMessage() : " because of an internal error";
+        LOGGER.log(Level.ERROR, "the member has stopped" + cause, failure);
         isFailureLogged = true;
       }
       if (hasAgentEnded || isOverdue || (isAgentBlocked() && !agent.isClosing())) {

@@ -1,5 +1,6 @@
 package io.stategrid.internal.partition;
 
+import java.util.Objects;
 import io.stategrid.internal.time.SystemRows;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.LoadLevel;
@@ -58,6 +59,7 @@ public final class PartitionAgent {
   private final AdmissionQueue admissionQueue;
   private final SaturationMeter saturation;
   private final DiskHealth diskHealth;
+  private final HandoverProgress handoverProgress;
   private final SaturationBackoff relayBackoff = new SaturationBackoff();
   private final CongestionMonitor congestion;
   private final ReleaseDelayPolicy releaseDelayPolicy;
@@ -120,6 +122,7 @@ public final class PartitionAgent {
     requestServer = new RequestServer(services, runner, logMemory, growthGate);
     readServer = new ReadServer(context);
     saturation = new SaturationMeter(context);
+    handoverProgress = new HandoverProgress(context);
     diskHealth = new DiskHealth(partitionCount);
     admissionQueue =
         new AdmissionQueue(
@@ -159,6 +162,7 @@ public final class PartitionAgent {
       case MessageType.APPEND_ACK -> partition.onAck(memberId, reader.getInt(), reader);
       case MessageType.FENCE -> partition.onFence(memberId, reader.getInt());
       case MessageType.FENCE_REPLY -> partition.onFenceReply(memberId, reader.getInt(), reader);
+      case MessageType.LOAD_PROGRESS -> handoverProgress.onAnnouncement(partitionId, reader);
       case MessageType.FETCH -> fetchServer.onFetch(memberId, partitionId, reader);
       default -> throw new MalformedMessageException("message type=" + type + " is unknown");
     }
@@ -249,6 +253,7 @@ public final class PartitionAgent {
     diskHealth.collectReports(services.storage().isImpaired(), context.getRunTimeNs(), sink);
     for (Partition partition : assignedPartitions) {
       partition.collectReports(sink);
+      handoverProgress.announceProgress(partition, Objects.requireNonNull(state));
       Primary primary = partition.getOpenPrimary();
       if (primary != null && saturation.isSaturated()) {
         int partitionId = primary.getReplica().getPartitionId();
@@ -256,6 +261,11 @@ public final class PartitionAgent {
         sink.addReport(ReportKind.SATURATED, partitionId, primary.getEpoch(), 0, permille);
       }
     }
+  }
+
+  /** Returns a count that rises while the snapshots progress that a leave may wait for. */
+  public long getHandoverProgressCount() {
+    return handoverProgress.getProgressCount();
   }
 
   /** Returns the partitions whose logs may lack saved entries. */

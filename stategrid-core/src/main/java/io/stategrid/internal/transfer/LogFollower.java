@@ -158,6 +158,11 @@ public final class LogFollower {
         && context.getRunTimeNs() - firstAttemptRunTimeNs > durationNs;
   }
 
+  /** Returns how many chunks of the current snapshot have been loaded. */
+  public int getLoadedChunkCount() {
+    return nextChunkIndex;
+  }
+
   public boolean isLoadingSnapshot() {
     return snapshotEndIndex != NO_SNAPSHOT;
   }

@@ -1,5 +1,8 @@
 package io.stategrid.testkit.simulation;
 
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import io.stategrid.internal.node.Node;
 import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -55,6 +58,43 @@ class HandoverTest {
       assertTrue(replicas.subList(1, 3).contains(grid.getPrimary()));
       assertTrue(grid.getReplicas().containsAll(replicas));
     }
+  }
+
+  @CartesianTest
+  void leaveTimeoutCountsFromLastProgress(@Values(booleans = {false, true}) boolean isProgressing) {
+    Duration timeout = Duration.ofSeconds(1);
+    try (CounterCluster grid =
+        new CounterCluster(1, 4, builder -> builder.setPartitionCount(1).setLeaveTimeout(timeout))) {
+      SimulatedProcess leaver = grid.getPrimary();
+      grid.overflowLogTail(leaver);
+      SimulatedProcess successor = grid.getNonReplicas().getFirst();
+      limitChunkRate(grid, successor, isProgressing ? Duration.ofMillis(150) : TIMEOUT);
+
+      leaver.leave();
+      grid.cluster.runFor(timeout.multipliedBy(2));
+
+      assertEquals(isProgressing, leaver.isRunning());
+      grid.cluster.runUntil(() -> !leaver.isRunning(), TIMEOUT);
+      assertEquals(isProgressing, grid.getReplicas().contains(successor));
+    }
+  }
+
+  /** Discards the snapshot chunks that {@code process} receives, except one in each interval. */
+  private static void limitChunkRate(CounterCluster grid, SimulatedProcess process, Duration interval) {
+    // Without jitter, the first chunk of each response is the one that the follower needs next.
+    grid.cluster.getNetwork().setConditions(new NetworkConditions(30_000, 0, 0, 0, 0, 0));
+    Node node = process.getNode();
+    long[] nextChunkNs = {0};
+    process.interceptMessages((sourceId, buffer, offset, length) -> {
+      if (buffer.getByte(offset) == MessageType.FETCH_CHUNK) {
+        long nowNs = grid.cluster.getScheduler().getNowNs();
+        if (nowNs < nextChunkNs[0]) {
+          return;
+        }
+        nextChunkNs[0] = nowNs + interval.toNanos();
+      }
+      node.onMessage(sourceId, buffer, offset, length);
+    });
   }
 
   /** Restarts a backup so fast that it keeps its role. It misses entries, and gets no response. */

@@ -32,7 +32,7 @@ final class ClusterPlanner {
       boolean isUrgent,
       int failoverCount,
       boolean isAwaitingTimeout,
-      List<Member> membersToProbe) {}
+      List<Member> membersToProbe, PrimaryChanges primaryChanges) {}
 
   /**
    * After a cold start, absent replicas are awaited until no further one has joined for this long.
@@ -83,7 +83,7 @@ final class ClusterPlanner {
         self == null
             || (committed.isStopping() && !self.hasCallerId() && committed.areAllMembersLeaving());
     if (committed.isStopping() && !isRestarted) {
-      return new Plan(planStop(record, nowNs), voters, true, 0, false, List.of());
+      return new Plan(planStop(record, nowNs), voters, true, 0, false, List.of(), new PrimaryChanges(committed));
     }
     ClusterState state =
         OwnerEligibility.planOwnership(
@@ -95,8 +95,9 @@ final class ClusterPlanner {
     }
     ReportIndex reports = new ReportIndex(state, detector);
     placement.updateTargets(state, voters, detector, reports);
+    PrimaryChanges changes = new PrimaryChanges(state);
     FailoverPlanner failover =
-        new FailoverPlanner(state, detector, reports, placement.getTargets());
+        new FailoverPlanner(state, detector, reports, placement.getTargets(), changes);
     List<Assignment> assignments = new ArrayList<>(state.assignments());
 
     boolean isUrgent = repairPartitions(assignments, failover, acceptedIds, nowNs);
@@ -105,7 +106,7 @@ final class ClusterPlanner {
     }
     failover.getSuspectedMemberIds().forEach(detector::addSuspicion);
     if (!isUrgent && !isAwaitingRestarts && !placement.getTargets().isEmpty()) {
-      migratePartitions(state, assignments, reports, voters, nowNs);
+      migratePartitions(state, assignments, reports, voters, changes, nowNs);
     }
     boolean isStopping = !isRestarted && isStopRequested(state);
     // A change of voters takes two commits, and may move the leadership: failover goes first.
@@ -127,7 +128,7 @@ final class ClusterPlanner {
         failover.getAccusedMemberIds().stream()
             .map(state::findMember)
             .filter(Objects::nonNull)
-            .toList());
+            .toList(), changes);
   }
 
   private boolean repairPartitions(
@@ -164,7 +165,7 @@ final class ClusterPlanner {
       ClusterState state,
       List<Assignment> assignments,
       ReportIndex reports,
-      List<Voter> voters,
+      List<Voter> voters, PrimaryChanges changes,
       long nowNs) {
     MigrationPlanner migration =
         new MigrationPlanner(
@@ -173,7 +174,7 @@ final class ClusterPlanner {
             detector,
             reports,
             handoffEndTimesNs,
-            member -> placement.isAvoided(member, nowNs));
+            member -> placement.isAvoided(member, nowNs), changes);
     for (int partitionId = 0; partitionId < assignments.size(); partitionId++) {
       Assignment assignment = assignments.get(partitionId);
       List<Long> target = placement.getTargets().get(partitionId);
@@ -266,7 +267,7 @@ final class ClusterPlanner {
     ClusterState state = record.state();
     stopStartNs = stopStartNs < 0 ? nowNs : stopStartNs;
     ReportIndex reports = new ReportIndex(state, detector);
-    FailoverPlanner failover = new FailoverPlanner(state, detector, reports, List.of());
+    FailoverPlanner failover = new FailoverPlanner(state, detector, reports, List.of(), new PrimaryChanges(state));
     List<Assignment> assignments = new ArrayList<>();
     boolean isSealed = true;
     for (Assignment committed : state.assignments()) {

@@ -203,6 +203,9 @@ final class Coordinator {
       return 0;
     }
     register.propose(value, voters);
+    if (!plan.primaryChanges().isEmpty()) {
+      LOGGER.log(Level.INFO, "proposed: {0}", plan.primaryChanges());
+    }
     return plan.failoverCount();
   }
 

@@ -1,5 +1,6 @@
 package io.stategrid.internal.cluster;
 
+import io.stategrid.internal.cluster.PrimaryChanges.Reason;
 import io.stategrid.internal.cluster.Assignment.LogPosition;
 import io.stategrid.internal.cluster.FailureDetector.TimedReport;
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ final class FailoverPlanner {
   private final FailureDetector detector;
   private final ReportIndex reports;
   private final List<List<Long>> targets;
+  private final PrimaryChanges changes;
   private final PrimaryCounts primaryCounts;
   private final Set<Long> suspectedMemberIds = new LinkedHashSet<>();
   private final Set<Long> accusedMemberIds = new LinkedHashSet<>();
@@ -55,7 +57,8 @@ final class FailoverPlanner {
   private int failoverCount;
 
   FailoverPlanner(
-      ClusterState state, FailureDetector detector, ReportIndex reports, List<List<Long>> targets) {
+      ClusterState state, FailureDetector detector, ReportIndex reports, List<List<Long>> targets, PrimaryChanges changes) {
+    this.changes = changes;
     this.state = state;
     this.detector = detector;
     this.reports = reports;
@@ -142,17 +145,19 @@ final class FailoverPlanner {
     boolean isAccused =
         isPrimaryAccused(
             partitionId, newest, delayNs + (hasSpareBackup ? 0 : LAST_BACKUP_DELAY_NS));
+    Reason reason = isAccused ? Reason.ACCUSED : findPrimaryFault(partitionId, newest);
+    if (reason == null && isStalled(partitionId, assignment, newest, proposalAgeNs)) {
+      reason = Reason.STALLED;
+    }
     Assignment repaired = null;
-    if (isAccused
-        || isPrimaryUnusable(partitionId, newest)
-        || isStalled(partitionId, assignment, newest, proposalAgeNs)) {
+    if (reason != null) {
       if (isAwaitingRestarts
           && !assignment.getSetReplicas().stream().allMatch(this::isNodeResponsive)) {
         return null;
       }
       repaired =
           canFence(partitionId, assignment)
-              ? replacePrimary(partitionId, assignment, newest, false)
+              ? replacePrimary(partitionId, assignment, newest, reason)
               : null;
       failoverCount += repaired == null ? 0 : 1;
       if (repaired != null && isAccused) {
@@ -177,7 +182,7 @@ final class FailoverPlanner {
     Assignment accepted =
         Availability.describePossibleLoss(state, assignment) == null
             ? null
-            : replacePrimary(partitionId, assignment, newest, true);
+            : replacePrimary(partitionId, assignment, newest, Reason.ACCEPTED_LOSS);
     hasAcceptedLoss |= accepted != null;
     return accepted;
   }
@@ -211,14 +216,19 @@ final class FailoverPlanner {
     return accuserCount >= set.getFenceQuorumSize();
   }
 
-  private boolean isPrimaryUnusable(int partitionId, ReplicaSet set) {
+  private @Nullable Reason findPrimaryFault(int partitionId, ReplicaSet set) {
     Member primary = state.findMember(set.primary().memberId());
-    if (primary == null
-        || !primary.hasCallerId()
-        || detector.isImpaired(primary.memberId())
-        || (detector.isSlow(primary.memberId()) && hasFasterBackup(set))) {
-      return true;
+    if (primary == null || !primary.hasCallerId() || isPrimaryDown(partitionId, set, primary)) {
+      return Reason.DOWN;
     }
+    if (detector.isImpaired(primary.memberId())
+        || (detector.isSlow(primary.memberId()) && hasFasterBackup(set))) {
+      return detector.hasDegradedLink(primary.memberId()) ? Reason.DEGRADED_LINK : Reason.SLOW_DISK;
+    }
+    return null;
+  }
+
+  private boolean isPrimaryDown(int partitionId, ReplicaSet set, Member primary) {
     // A primary that only the coordinator misses keeps its role while a backup grants its lease.
     return !primary.isRunning()
         && set.backups().stream()
@@ -249,7 +259,8 @@ final class FailoverPlanner {
   }
 
   private @Nullable Assignment replacePrimary(
-      int partitionId, Assignment assignment, ReplicaSet newest, boolean acceptLoss) {
+      int partitionId, Assignment assignment, ReplicaSet newest, Reason reason) {
+    boolean acceptLoss = reason == Reason.ACCEPTED_LOSS;
     List<Member> candidates = new ArrayList<>();
     for (ReplicaId holder : assignment.getSetReplicas()) {
       Member member = keepIfUsable(state.findHolder(holder.nodeId()));
@@ -276,6 +287,7 @@ final class FailoverPlanner {
         proposeSet(partitionId, assignment, newest, replicas, excluded, acceptLoss);
     if (repaired != null) {
       primaryCounts.addRole(replicas.getFirst().nodeId());
+      changes.addChange(partitionId, newest, replicas.getFirst(), reason);
     }
     return repaired;
   }

@@ -1,5 +1,6 @@
 package io.stategrid.internal.cluster;
 
+import io.stategrid.internal.cluster.PrimaryChanges.Reason;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,6 +30,7 @@ final class MigrationPlanner {
   private final ReportIndex reports;
   private final Map<Long, Long> handoffEndTimesNs;
   private final Predicate<Member> isAvoided;
+  private final PrimaryChanges changes;
   private final PrimaryCounts primaryCounts;
   private final Long2LongHashMap outgoingCopyCounts = new Long2LongHashMap(0);
   private final Long2LongHashMap incomingCopyCounts = new Long2LongHashMap(0);
@@ -41,7 +43,8 @@ final class MigrationPlanner {
       FailureDetector detector,
       ReportIndex reports,
       Map<Long, Long> handoffEndTimesNs,
-      Predicate<Member> isAvoided) {
+      Predicate<Member> isAvoided, PrimaryChanges changes) {
+    this.changes = changes;
     limitFactor = Math.ceilDiv(assignments.size(), REFERENCE_PARTITION_COUNT);
     this.isAvoided = isAvoided;
     this.handoffEndTimesNs = handoffEndTimesNs;
@@ -152,6 +155,8 @@ final class MigrationPlanner {
     incrementCount(proposalCounts, next.getFirst().toReplicaId());
     if (!next.getFirst().equals(primary)) {
       primaryCounts.addRole(next.getFirst().nodeId());
+      Reason reason = isAvoided.test(primary) ? Reason.AVOIDED : Reason.PLACEMENT;
+      changes.addChange(partitionId, active, next.getFirst(), isLeaving(primary) ? Reason.LEAVING : reason);
     }
     ReplicaSet set =
         ReplicaSet.create(

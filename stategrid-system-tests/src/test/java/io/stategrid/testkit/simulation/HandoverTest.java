@@ -1,5 +1,8 @@
 package io.stategrid.testkit.simulation;
 
+import java.util.logging.SimpleFormatter;
+import java.util.logging.Logger;
+import java.util.ArrayList;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import io.stategrid.internal.node.Node;
@@ -76,6 +79,28 @@ class HandoverTest {
       assertEquals(isProgressing, leaver.isRunning());
       grid.cluster.runUntil(() -> !leaver.isRunning(), TIMEOUT);
       assertEquals(isProgressing, grid.getReplicas().contains(successor));
+    }
+  }
+
+  @Test
+  void coordinatorLogsEachPrimaryChangeWithItsReason() {
+    List<String> messages = new ArrayList<>();
+    Logger logger = Logger.getLogger("io.stategrid.internal.cluster.Coordinator");
+    logger.setFilter(logRecord -> !messages.add(new SimpleFormatter().formatMessage(logRecord)));
+    try (CounterCluster grid = new CounterCluster(1, 5, builder -> builder.setPartitionCount(1))) {
+      SimulatedProcess crashed = grid.getPrimary();
+      crashed.kill();
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      assertTrue(
+          messages.getFirst().matches(".*" + crashed.getHostName() + ".* by .*=\\[0], because its backups have lost.*"),
+          messages.toString());
+
+      messages.clear();
+      grid.getPrimary().leave();
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      assertTrue(messages.getFirst().endsWith("because it is leaving"), messages.toString());
+    } finally {
+      logger.setFilter(null);
     }
   }
 

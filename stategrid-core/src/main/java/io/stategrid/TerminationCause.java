@@ -7,8 +7,8 @@ public enum TerminationCause {
   /** The cluster has stopped cleanly: after {@code stategrid stop}, or its last members closed. */
   CLUSTER_STOPPED,
   /**
-   * It had an internal error, could not save its replicas at the end, or did not hand them over
-   * within {@code leave_timeout}. It has logged which. To the cluster, this is a crash.
+   * It had an internal error, could not save its replicas at the end, or its handover made no
+   * progress for {@code leave_timeout}. It has logged which. To the cluster, this is a crash.
    */
   FAILED
 }

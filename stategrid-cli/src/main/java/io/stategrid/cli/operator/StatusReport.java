@@ -25,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param problems the causes of failing updates, followed by the warnings
  * @param coordinatorMemberId null if there is none; the other figures may then be out of date
  * @param changingPartitions those whose new primary has not completed its takeover
- * @param partitionsMissingBackups those with fewer backups than the hosts allow
+ * @param partitionsMissingBackups those with fewer loaded backups than the hosts allow
  * @param hostsUnsafeToStop those for which {@code safe-to-stop} would exit with 1
  */
 record StatusReport(

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param primaryMemberId the member that orders the updates; 0 before the first assignment
  * @param backupMemberIds the members that hold backups
  * @param isActive whether the primary has completed its takeover of this epoch
- * @param hasAllBackups whether it is active with as many backups as the hosts allow, all of which run and have loaded their replicas
+ * @param hasAllBackups whether it is active with as many backups as the hosts allow, all of which
+ *     run and have loaded their replicas
  * @param unavailableReason why the partition waits for a host or an operator, or null
  */
 public record PartitionInfo(

@@ -1,6 +1,5 @@
 package io.stategrid.benchmarks.store;
 
-import io.stategrid.internal.time.SystemRows;
 import static io.stategrid.benchmarks.store.UpdateStream.EPOCH;
 import static io.stategrid.benchmarks.store.UpdateStream.KEYS_PER_BOOK;
 import static io.stategrid.benchmarks.store.UpdateStream.KEY_COUNT;
@@ -28,6 +27,7 @@ import io.stategrid.internal.stream.FramePacker;
 import io.stategrid.internal.stream.FramePublisher;
 import io.stategrid.internal.stream.LocalReader;
 import io.stategrid.internal.stream.StreamSubscriber;
+import io.stategrid.internal.time.SystemRows;
 import io.stategrid.internal.transport.Transport;
 import io.stategrid.risk.Position;
 import java.lang.reflect.InvocationHandler;
@@ -125,7 +125,9 @@ public final class ApplyBenchmark {
     publisher = new FramePublisher(context, new ConflationPolicy(context));
     reader = new LocalReader(config, () -> nowNs);
     subscriber = new StreamSubscriber(context, new CopyMemory(pool), reader);
-    Arrays.setAll(replicas, id -> new Replica(id, pool, logMemory, storage, null, SystemRows::readExpiredVersion));
+    Arrays.setAll(
+        replicas,
+        id -> new Replica(id, pool, logMemory, storage, null, SystemRows::readExpiredVersion));
   }
 
   public static void main(String[] arguments) {

@@ -137,7 +137,10 @@ public final class Availability {
     ReplicaSet active = assignment.active();
     return active != null
         && hasRunningPrimary(state, assignment)
-        && active.backups().stream().filter(backup -> isMemberRunning(state, backup) && !assignment.learners().contains(backup)).count()
+        && active.backups().stream()
+                .filter(backup ->
+                    isMemberRunning(state, backup) && !assignment.learners().contains(backup))
+                .count()
             >= getTargetBackupCount(state.requiredBackups(), hostCount);
   }
 

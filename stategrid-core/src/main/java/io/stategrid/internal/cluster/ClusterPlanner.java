@@ -32,7 +32,8 @@ final class ClusterPlanner {
       boolean isUrgent,
       int failoverCount,
       boolean isAwaitingTimeout,
-      List<Member> membersToProbe, PrimaryChanges primaryChanges) {}
+      List<Member> membersToProbe,
+      PrimaryChanges primaryChanges) {}
 
   /**
    * After a cold start, absent replicas are awaited until no further one has joined for this long.
@@ -83,7 +84,14 @@ final class ClusterPlanner {
         self == null
             || (committed.isStopping() && !self.hasCallerId() && committed.areAllMembersLeaving());
     if (committed.isStopping() && !isRestarted) {
-      return new Plan(planStop(record, nowNs), voters, true, 0, false, List.of(), new PrimaryChanges(committed));
+      return new Plan(
+          planStop(record, nowNs),
+          voters,
+          true,
+          0,
+          false,
+          List.of(),
+          new PrimaryChanges(committed));
     }
     ClusterState state =
         OwnerEligibility.planOwnership(
@@ -128,7 +136,8 @@ final class ClusterPlanner {
         failover.getAccusedMemberIds().stream()
             .map(state::findMember)
             .filter(Objects::nonNull)
-            .toList(), changes);
+            .toList(),
+        changes);
   }
 
   private boolean repairPartitions(
@@ -165,7 +174,8 @@ final class ClusterPlanner {
       ClusterState state,
       List<Assignment> assignments,
       ReportIndex reports,
-      List<Voter> voters, PrimaryChanges changes,
+      List<Voter> voters,
+      PrimaryChanges changes,
       long nowNs) {
     MigrationPlanner migration =
         new MigrationPlanner(
@@ -174,7 +184,8 @@ final class ClusterPlanner {
             detector,
             reports,
             handoffEndTimesNs,
-            member -> placement.isAvoided(member, nowNs), changes);
+            member -> placement.isAvoided(member, nowNs),
+            changes);
     for (int partitionId = 0; partitionId < assignments.size(); partitionId++) {
       Assignment assignment = assignments.get(partitionId);
       List<Long> target = placement.getTargets().get(partitionId);
@@ -267,7 +278,8 @@ final class ClusterPlanner {
     ClusterState state = record.state();
     stopStartNs = stopStartNs < 0 ? nowNs : stopStartNs;
     ReportIndex reports = new ReportIndex(state, detector);
-    FailoverPlanner failover = new FailoverPlanner(state, detector, reports, List.of(), new PrimaryChanges(state));
+    FailoverPlanner failover =
+        new FailoverPlanner(state, detector, reports, List.of(), new PrimaryChanges(state));
     List<Assignment> assignments = new ArrayList<>();
     boolean isSealed = true;
     for (Assignment committed : state.assignments()) {

@@ -1,8 +1,8 @@
 package io.stategrid.internal.cluster;
 
-import io.stategrid.internal.cluster.PrimaryChanges.Reason;
 import io.stategrid.internal.cluster.Assignment.LogPosition;
 import io.stategrid.internal.cluster.FailureDetector.TimedReport;
+import io.stategrid.internal.cluster.PrimaryChanges.Reason;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -57,7 +57,11 @@ final class FailoverPlanner {
   private int failoverCount;
 
   FailoverPlanner(
-      ClusterState state, FailureDetector detector, ReportIndex reports, List<List<Long>> targets, PrimaryChanges changes) {
+      ClusterState state,
+      FailureDetector detector,
+      ReportIndex reports,
+      List<List<Long>> targets,
+      PrimaryChanges changes) {
     this.changes = changes;
     this.state = state;
     this.detector = detector;

@@ -43,7 +43,8 @@ final class MigrationPlanner {
       FailureDetector detector,
       ReportIndex reports,
       Map<Long, Long> handoffEndTimesNs,
-      Predicate<Member> isAvoided, PrimaryChanges changes) {
+      Predicate<Member> isAvoided,
+      PrimaryChanges changes) {
     this.changes = changes;
     limitFactor = Math.ceilDiv(assignments.size(), REFERENCE_PARTITION_COUNT);
     this.isAvoided = isAvoided;
@@ -114,7 +115,8 @@ final class MigrationPlanner {
     for (Member member : target) {
       if (active.hasMember(member.memberId())) {
         boolean hasLoaded = !learners.contains(member.toReplicaId());
-        isTargetReady &= (hasLoaded && isReachable(partitionId, active, member)) || !awaited.contains(member);
+        isTargetReady &=
+            (hasLoaded && isReachable(partitionId, active, member)) || !awaited.contains(member);
         continue;
       }
       boolean isLearner =
@@ -135,7 +137,9 @@ final class MigrationPlanner {
       }
     }
     List<Member> next = isTargetReady ? orderTarget(partitionId, active, primary, awaited) : null;
-    if (next != null && (next.contains(primary) || !hasLeavingReplica(active)) && !startHandoff(partitionId, active, next.getFirst())) {
+    if (next != null
+        && (next.contains(primary) || !hasLeavingReplica(active))
+        && !startHandoff(partitionId, active, next.getFirst())) {
       next = keepPrimary(primary, next);
     }
     if (next == null && isLeaving(primary)) {
@@ -156,7 +160,8 @@ final class MigrationPlanner {
     if (!next.getFirst().equals(primary)) {
       primaryCounts.addRole(next.getFirst().nodeId());
       Reason reason = isAvoided.test(primary) ? Reason.AVOIDED : Reason.PLACEMENT;
-      changes.addChange(partitionId, active, next.getFirst(), isLeaving(primary) ? Reason.LEAVING : reason);
+      changes.addChange(
+          partitionId, active, next.getFirst(), isLeaving(primary) ? Reason.LEAVING : reason);
     }
     ReplicaSet set =
         ReplicaSet.create(
@@ -176,7 +181,10 @@ final class MigrationPlanner {
     return assignment.learners().stream()
         .map(learner -> state.findMemberByNodeId(learner.nodeId()))
         .filter(member ->
-            member != null && !target.contains(member) && !active.hasMember(member.memberId()) && OwnerLayout.mayOwn(member, detector))
+            member != null
+                && !target.contains(member)
+                && !active.hasMember(member.memberId())
+                && OwnerLayout.mayOwn(member, detector))
         .toList();
   }
 
@@ -204,14 +212,15 @@ final class MigrationPlanner {
   }
 
   /**
-   * Returns {@code replicas} with a backup first that has caught up, or null if they have none. That
-   * moves no data. The target's primary is preferred, because it saves a second handoff.
+   * Returns {@code replicas} with a backup first that has caught up, or null if they have none.
+   * That moves no data. The target's primary is preferred, because it saves a second handoff.
    */
   private @Nullable List<Member> handOverToBackup(
       int partitionId, ReplicaSet active, List<Member> replicas, List<Member> target) {
     return replicas.stream()
         .filter(member -> active.hasBackup(member.memberId()) && !isLeaving(member))
-        .filter(member -> isReady(partitionId, active, member) && !detector.isSlow(member.memberId()))
+        .filter(
+            member -> isReady(partitionId, active, member) && !detector.isSlow(member.memberId()))
         .min(
             Comparator.comparing(isAvoided::test)
                 .thenComparing(member -> !target.contains(member))

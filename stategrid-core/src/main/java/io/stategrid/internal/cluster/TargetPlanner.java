@@ -42,7 +42,11 @@ final class TargetPlanner {
       currentSets.add(replicas.stream().map(ReplicaId::nodeId).toList());
       replicas.addAll(assignment.learners());
       holders.add(
-          replicas.stream().map(ReplicaId::nodeId).filter(groupIndexByOwner::containsKey).distinct().toList());
+          replicas.stream()
+              .map(ReplicaId::nodeId)
+              .filter(groupIndexByOwner::containsKey)
+              .distinct()
+              .toList());
     }
   }
 

@@ -170,7 +170,9 @@ final class Watchdog {
       calls.abortAllCalls(UpdateAgent.FAILURE_ERROR);
       if (!isFailureLogged) {
         String cause =
-            failure instanceof GridException ? ": " + failure.getMessage() : " because of an internal error";
+            failure instanceof GridException
+                ? ": " + failure.getMessage()
+                : " because of an internal error";
         LOGGER.log(Level.ERROR, "the member has stopped" + cause, failure);
         isFailureLogged = true;
       }

@@ -1,6 +1,5 @@
 package io.stategrid.internal.partition;
 
-import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.cluster.Assignment;
 import io.stategrid.internal.cluster.Availability;
 import io.stategrid.internal.cluster.ClusterState;
@@ -9,6 +8,7 @@ import io.stategrid.internal.cluster.ReplicaId;
 import io.stategrid.internal.cluster.ReplicaSet;
 import io.stategrid.internal.cluster.ReportKind;
 import io.stategrid.internal.cluster.ReportSink;
+import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.LogTail;
 import io.stategrid.internal.protocol.Counter;

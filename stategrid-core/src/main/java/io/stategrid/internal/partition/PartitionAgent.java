@@ -1,7 +1,5 @@
 package io.stategrid.internal.partition;
 
-import java.util.Objects;
-import io.stategrid.internal.time.SystemRows;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.LoadLevel;
 import io.stategrid.internal.cluster.ReportKind;
@@ -31,11 +29,13 @@ import io.stategrid.internal.stream.ReleaseDelayPolicy;
 import io.stategrid.internal.time.ExpirySweeper;
 import io.stategrid.internal.time.HostClocks;
 import io.stategrid.internal.time.Retentions;
+import io.stategrid.internal.time.SystemRows;
 import io.stategrid.internal.transfer.FetchScheduler;
 import io.stategrid.internal.transfer.FetchServer;
 import io.stategrid.internal.transfer.LogFollower;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -108,7 +108,9 @@ public final class PartitionAgent {
             new UnsafeBuffer(new byte[LogEntry.MAX_LENGTH]));
     partitions = new Partition[partitionCount];
     for (int id = 0; id < partitionCount; id++) {
-      Replica replica = new Replica(id, rowMemory, logMemory, storage, recovered.get(id), SystemRows::readExpiredVersion);
+      Replica replica =
+          new Replica(
+              id, rowMemory, logMemory, storage, recovered.get(id), SystemRows::readExpiredVersion);
       partitions[id] = new Partition(services, replica);
     }
     replicas = Arrays.stream(partitions).map(Partition::getReplica).toArray(Replica[]::new);

@@ -1,9 +1,7 @@
 package io.stategrid.internal.replication;
 
-import java.util.function.Predicate;
-import io.stategrid.internal.store.RowData;
-import io.stategrid.internal.log.KeyList;
 import io.stategrid.internal.log.ConflictingTail;
+import io.stategrid.internal.log.KeyList;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.LogTail;
@@ -16,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This member's replica of one partition, possibly empty: its state, its log tail and its part of
- * the disk log. A snapshot or a patch is loaded beside the current state, which it changes only when whole.
+ * the disk log. A snapshot or a patch is loaded beside the current state, which it changes only
+ * when whole.
  */
 public final class Replica implements LogSink {
   /** The state and the log tail that ends at the same entry. */
@@ -55,7 +54,8 @@ public final class Replica implements LogSink {
       MemoryPool rowMemory,
       LogMemory logMemory,
       ReplicaStorage storage,
-      @Nullable ReplicaState recovered, ExpiryReader expiry) {
+      @Nullable ReplicaState recovered,
+      ExpiryReader expiry) {
     this.expiry = expiry;
     this.partitionId = partitionId;
     this.rowMemory = rowMemory;

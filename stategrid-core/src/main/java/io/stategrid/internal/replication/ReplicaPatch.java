@@ -9,7 +9,6 @@ import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.internal.store.RowCursor;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
-import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;

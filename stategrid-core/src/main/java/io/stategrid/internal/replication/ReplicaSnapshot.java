@@ -1,12 +1,12 @@
 package io.stategrid.internal.replication;
 
-import org.jspecify.annotations.Nullable;
 import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.SnapshotChunk;
 import io.stategrid.internal.storage.SnapshotCursor;
 import io.stategrid.internal.store.RowCursor;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a fuzzy snapshot of a {@link ReplicaState} as {@link SnapshotChunk}s. */
 final class ReplicaSnapshot implements SnapshotCursor {
@@ -28,14 +28,22 @@ final class ReplicaSnapshot implements SnapshotCursor {
   private boolean isDone;
 
   /** Opens a whole snapshot, or the patch of {@code tail}. */
-  ReplicaSnapshot(ReplicaState state, RowCursor rows, boolean hasCallers, int rowChunkLength, @Nullable ConflictingTail tail) {
+  ReplicaSnapshot(
+      ReplicaState state,
+      RowCursor rows,
+      boolean hasCallers,
+      int rowChunkLength,
+      @Nullable ConflictingTail tail) {
     this.rowChunkLength = rowChunkLength;
     this.state = state;
     this.rows = rows;
     startEpoch = tail == null ? state.getLastEpoch() : tail.commonEpoch();
     startIndex = tail == null ? state.getLastIndex() : tail.commonIndex();
     // If a patch starts before the last entry, the replay sets whether its state is sealed.
-    startFlags = SnapshotChunk.FIRST | (state.isSealed() ? SnapshotChunk.SEALED : 0) | (tail == null ? 0 : SnapshotChunk.PATCH);
+    startFlags =
+        SnapshotChunk.FIRST
+            | (state.isSealed() ? SnapshotChunk.SEALED : 0)
+            | (tail == null ? 0 : SnapshotChunk.PATCH);
     callersLength = hasCallers && tail == null ? state.getCallers().encode(callers) : 0;
   }
 

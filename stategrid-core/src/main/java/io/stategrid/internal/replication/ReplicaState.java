@@ -1,6 +1,5 @@
 package io.stategrid.internal.replication;
 
-import io.stategrid.internal.log.KeyList;
 import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.EntryKind;
 import io.stategrid.internal.log.LogEntry;
@@ -21,8 +20,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of applying a partition's whole log, committed or not. There is no undo log: a
- * {@link ReplicaPatch} drops conflicting entries. Application threads never read this state.
+ * The result of applying a partition's whole log, committed or not. There is no undo log: a {@link
+ * ReplicaPatch} drops conflicting entries. Application threads never read this state.
  */
 public final class ReplicaState implements StoredReplica {
   private final int partitionId;
@@ -179,7 +178,8 @@ public final class ReplicaState implements StoredReplica {
         this,
         rows.openCursor(_ -> true),
         true,
-        SnapshotChunk.HEADER_LENGTH + RowCursor.MIN_CAPACITY, null);
+        SnapshotChunk.HEADER_LENGTH + RowCursor.MIN_CAPACITY,
+        null);
   }
 
   /** Opens a snapshot for another replica. */
@@ -191,7 +191,11 @@ public final class ReplicaState implements StoredReplica {
   /** Opens the {@link ReplicaPatch} for another replica's {@code tail}. */
   public SnapshotCursor openPatch(ConflictingTail tail) {
     return new ReplicaSnapshot(
-        this, ReplicaPatch.openCursor(rows, tail.keys()), true, SnapshotCursor.MAX_CHUNK_LENGTH, tail);
+        this,
+        ReplicaPatch.openCursor(rows, tail.keys()),
+        true,
+        SnapshotCursor.MAX_CHUNK_LENGTH,
+        tail);
   }
 
   /** Writes the rows of {@code patch}, and takes its callers and its position. */

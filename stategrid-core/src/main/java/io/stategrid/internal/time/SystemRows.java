@@ -33,8 +33,10 @@ public final class SystemRows {
   /** Returns the expired version if {@code key} is that of {@link ExpiryMarks}, and otherwise 0. */
   public static long readExpiredVersion(ReplicaRows rows, RowData key) {
     return key.getTableId() == TABLE_ID
-        && key.getLongKey() > SAMPLE_WAIT_KEY
-        && key.getLongKey() < FIRST_HISTORY_KEY ? ExpiryMarks.readExpiredVersion(rows, (int) key.getLongKey(), new RowData()) : 0;
+            && key.getLongKey() > SAMPLE_WAIT_KEY
+            && key.getLongKey() < FIRST_HISTORY_KEY
+        ? ExpiryMarks.readExpiredVersion(rows, (int) key.getLongKey(), new RowData())
+        : 0;
   }
 
   /** Reads the row with {@code key} into {@code row}, and returns whether it is present. */

@@ -1,8 +1,7 @@
 package io.stategrid.internal.transfer;
 
-import org.jspecify.annotations.Nullable;
-import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.ChangeEncoder;
+import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.LogTail;
 import io.stategrid.internal.log.SnapshotChunk;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the fetches of {@link LogFollower}s with log entries or, if the follower's position is
@@ -270,9 +270,7 @@ public final class FetchServer {
           || transfer.cursor.isDone()
           || !log.containsPosition(request.lastEpoch(), request.lastIndex())) {
         countTruncation(request, log);
-        transfer =
-            new Transfer(
-                ++transferCount, log, openCursor(request, source));
+        transfer = new Transfer(++transferCount, log, openCursor(request, source));
         transfers.put(key, transfer);
         if (request.isShareable()) {
           transfer.sharedUntilNs = context.getRunTimeNs() + context.getRetryTimeoutNs() / 2;

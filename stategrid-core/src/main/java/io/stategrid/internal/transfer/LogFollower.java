@@ -1,7 +1,5 @@
 package io.stategrid.internal.transfer;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.SnapshotChunk;
@@ -11,12 +9,15 @@ import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.MessageWriter;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a {@link LogSink} equal to a prefix of one source's log. The source pushes each entry once;
  * whatever is missing, the follower fetches. Two logs that share an (epoch, index) position are
- * equal up to it, and a sink that has no such position gets a snapshot, or a patch of the rows that its conflicting entries wrote.
+ * equal up to it, and a sink that has no such position gets a snapshot, or a patch of the rows that
+ * its conflicting entries wrote.
  *
  * <pre>
  * FETCH: partitionId u16, isForCopy u8, isRouted u8, epoch i32, requestId i64, transferId i64 (0 unless chunks
@@ -308,7 +309,9 @@ public final class LogFollower {
             .putInt(nextChunkIndex);
     context.getTableFilter().writeTo(writer);
     ConflictingTail tail = isSourceSilentFor(PATCH_TIMEOUT_NS) ? null : conflictingTail;
-    writer.putBoolean(!isCopy && !hasConflict && !isPatchRefused && !isLoadingSnapshot()).putBoolean(tail != null);
+    writer
+        .putBoolean(!isCopy && !hasConflict && !isPatchRefused && !isLoadingSnapshot())
+        .putBoolean(tail != null);
     if (tail != null) {
       tail.writeTo(writer);
     }
@@ -401,8 +404,9 @@ public final class LogFollower {
       if (isPatch) {
         sink.beginPatch(Objects.requireNonNull(conflictingTail));
       } else {
-      sink.beginSnapshot(
-          SnapshotChunk.getStartEpoch(buffer, offset), SnapshotChunk.getStartIndex(buffer, offset));
+        sink.beginSnapshot(
+            SnapshotChunk.getStartEpoch(buffer, offset),
+            SnapshotChunk.getStartIndex(buffer, offset));
       }
     } else if (chunkTransferId != transferId || chunkIndex != nextChunkIndex) {
       boolean isDuplicate = chunkTransferId == transferId && chunkIndex < nextChunkIndex;

@@ -1,9 +1,9 @@
 package io.stategrid.internal.transfer;
 
-import org.jspecify.annotations.Nullable;
 import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.LogRange;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A replica or a copy, as its {@link LogFollower} sees it. */
 public interface LogSink {

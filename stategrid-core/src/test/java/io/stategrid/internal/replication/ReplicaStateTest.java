@@ -1,26 +1,23 @@
 package io.stategrid.internal.replication;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.stategrid.internal.time.SystemRows;
-import java.util.function.Predicate;
-import java.lang.reflect.Proxy;
-import io.stategrid.internal.storage.ReplicaStorage;
-import io.stategrid.internal.log.LogRange;
-import io.stategrid.internal.log.LogMemory;
-import io.stategrid.internal.log.ConflictingTail;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.EntryKind;
 import io.stategrid.internal.log.LogEntry;
+import io.stategrid.internal.log.LogMemory;
+import io.stategrid.internal.log.LogRange;
+import io.stategrid.internal.storage.ReplicaStorage;
 import io.stategrid.internal.storage.SnapshotCursor;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
+import io.stategrid.internal.time.SystemRows;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +26,8 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicaStateTest {
   private static final int SYSTEM_TABLE_ID = 1;
@@ -90,13 +89,15 @@ class ReplicaStateTest {
       loadPatch(source, target, tail, () -> appendRandomEntries(2, 50, random, source));
       target.completeSnapshot();
 
-      assertEquals(describeState(source.getState()), describeState(target.getState()), "seed=" + seed);
+      assertEquals(
+          describeState(source.getState()), describeState(target.getState()), "seed=" + seed);
     }
   }
 
   @ParameterizedTest
   @CsvSource({"4, false", "5, true"})
-  void patchMustExpireTheRowsThatConflictingMarkHasExpired(long sourceVersion, boolean isSufficient) {
+  void patchMustExpireTheRowsThatConflictingMarkHasExpired(
+      long sourceVersion, boolean isSufficient) {
     Replica source = createReplica();
     Replica target = createReplica();
     appendRandomEntries(1, 10, new SplittableRandom(1), source, target);
@@ -145,7 +146,8 @@ class ReplicaStateTest {
     assertEquals(describeState(expected), describeState(actual));
   }
 
-  private static void loadPatch(Replica source, Replica target, ConflictingTail tail, Runnable beforeChunk) {
+  private static void loadPatch(
+      Replica source, Replica target, ConflictingTail tail, Runnable beforeChunk) {
     target.beginPatch(tail);
     UnsafeBuffer chunk = new UnsafeBuffer(new byte[SnapshotCursor.MAX_CHUNK_LENGTH]);
     for (SnapshotCursor cursor = source.getState().openPatch(tail); !cursor.isDone(); ) {
@@ -176,10 +178,17 @@ class ReplicaStateTest {
     Object storage =
         Proxy.newProxyInstance(
             getClass().getClassLoader(), new Class<?>[] {ReplicaStorage.class}, (_, _, _) -> null);
-    return new Replica(0, memory, new LogMemory(logPool), (ReplicaStorage) storage, null, SystemRows::readExpiredVersion);
+    return new Replica(
+        0,
+        memory,
+        new LogMemory(logPool),
+        (ReplicaStorage) storage,
+        null,
+        SystemRows::readExpiredVersion);
   }
 
-  private void appendRandomEntries(int epoch, int count, SplittableRandom random, Replica... replicas) {
+  private void appendRandomEntries(
+      int epoch, int count, SplittableRandom random, Replica... replicas) {
     for (int i = 0; i < count; i++) {
       UnsafeBuffer entry = createNextEntry(epoch, random);
       for (Replica replica : replicas) {
@@ -206,7 +215,7 @@ class ReplicaStateTest {
   }
 
   private static UnsafeBuffer createEntry(
-int epoch, int callerId, long sequence, int awaitedDistance, SplittableRandom random) {
+      int epoch, int callerId, long sequence, int awaitedDistance, SplittableRandom random) {
     RowData row = new RowData();
     row.setTableId(TABLE_ID);
     row.setKey(random.nextInt(KEY_COUNT));

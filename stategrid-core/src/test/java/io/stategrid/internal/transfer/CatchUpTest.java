@@ -1,11 +1,11 @@
 package io.stategrid.internal.transfer;
 
-import io.stategrid.internal.log.ConflictingTail;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridConfig;
 import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.EntryKind;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.log.LogMemory;

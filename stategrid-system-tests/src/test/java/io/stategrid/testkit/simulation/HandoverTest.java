@@ -1,20 +1,20 @@
 package io.stategrid.testkit.simulation;
 
-import java.util.logging.SimpleFormatter;
-import java.util.logging.Logger;
-import java.util.ArrayList;
-import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
-import org.junitpioneer.jupiter.cartesian.CartesianTest;
-import io.stategrid.internal.node.Node;
 import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.internal.node.Node;
 import io.stategrid.internal.protocol.MessageType;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 /** Roles move only to replicas that have loaded, and do not wait for those that have not. */
 class HandoverTest {
@@ -38,7 +38,10 @@ class HandoverTest {
       SimulatedProcess backup = restartBackupWithoutCatchUp(grid);
       SimulatedProcess primary = grid.getPrimary();
       SimulatedProcess leaver =
-          grid.getReplicas().stream().filter(each -> !List.of(primary, backup).contains(each)).findAny().orElseThrow();
+          grid.getReplicas().stream()
+              .filter(each -> !List.of(primary, backup).contains(each))
+              .findAny()
+              .orElseThrow();
 
       leaver.leave();
       grid.cluster.runFor(Duration.ofSeconds(2));
@@ -67,7 +70,8 @@ class HandoverTest {
   void leaveTimeoutCountsFromLastProgress(@Values(booleans = {false, true}) boolean isProgressing) {
     Duration timeout = Duration.ofSeconds(1);
     try (CounterCluster grid =
-        new CounterCluster(1, 4, builder -> builder.setPartitionCount(1).setLeaveTimeout(timeout))) {
+        new CounterCluster(
+            1, 4, builder -> builder.setPartitionCount(1).setLeaveTimeout(timeout))) {
       SimulatedProcess leaver = grid.getPrimary();
       grid.overflowLogTail(leaver);
       SimulatedProcess successor = grid.getNonReplicas().getFirst();
@@ -92,7 +96,10 @@ class HandoverTest {
       crashed.kill();
       grid.cluster.runFor(Duration.ofSeconds(2));
       assertTrue(
-          messages.getFirst().matches(".*" + crashed.getHostName() + ".* by .*=\\[0], because its backups have lost.*"),
+          messages
+              .getFirst()
+              .matches(
+                  ".*" + crashed.getHostName() + ".* by .*=\\[0], because its backups have lost.*"),
           messages.toString());
 
       messages.clear();
@@ -105,7 +112,8 @@ class HandoverTest {
   }
 
   /** Discards the snapshot chunks that {@code process} receives, except one in each interval. */
-  private static void limitChunkRate(CounterCluster grid, SimulatedProcess process, Duration interval) {
+  private static void limitChunkRate(
+      CounterCluster grid, SimulatedProcess process, Duration interval) {
     // Without jitter, the first chunk of each response is the one that the follower needs next.
     grid.cluster.getNetwork().setConditions(new NetworkConditions(30_000, 0, 0, 0, 0, 0));
     Node node = process.getNode();
@@ -126,7 +134,11 @@ class HandoverTest {
   private static SimulatedProcess restartBackupWithoutCatchUp(CounterCluster grid) {
     long coordinatorId = grid.getPrimary().getClusterStatus().coordinatorMemberId();
     SimulatedProcess backup =
-        grid.getReplicas().stream().skip(1).filter(each -> each.getNode().getMemberId() != coordinatorId).findFirst().orElseThrow();
+        grid.getReplicas().stream()
+            .skip(1)
+            .filter(each -> each.getNode().getMemberId() != coordinatorId)
+            .findFirst()
+            .orElseThrow();
     backup.kill();
     backup.start();
     CounterCluster.dropMessages(backup, MessageType.FETCH_ENTRIES, MessageType.FETCH_CHUNK);

@@ -1,17 +1,17 @@
 package io.stategrid.testkit.simulation;
 
-import io.stategrid.testkit.simulation.CounterCluster.Counter;
-import java.util.stream.IntStream;
-import java.util.Map;
-import io.stategrid.ReadStatus;
-import io.stategrid.Row;
 import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
 import static io.stategrid.testkit.simulation.CounterCluster.getStatistic;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.ReadStatus;
+import io.stategrid.Row;
 import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.testkit.simulation.CounterCluster.Counter;
 import java.time.Duration;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
@@ -73,7 +73,8 @@ class ReplicaRetentionTest {
                       != packet.target().getHost().equals(primary.getHost()));
       int executionCount = grid.executionCount;
       // The rows up to 149 exist, and need several chunks.
-      IntStream.range(120, 160).forEach(key -> grid.submitWrite(lostCaller, key, new Counter(-1, "")));
+      IntStream.range(120, 160)
+          .forEach(key -> grid.submitWrite(lostCaller, key, new Counter(-1, "")));
       var _ = grid.submitIncrements(lostCaller, 3);
       grid.cluster.runUntil(() -> grid.executionCount == executionCount + 3, TIMEOUT);
       lostCaller.kill();

@@ -275,6 +275,9 @@ class RowMemoryTest {
         cluster.getNetwork().dropPackets(packet -> packet.crossesBoundaryOf(primary.getHost()));
     var _ = primary.getClient().writeAsync(1, row.setKey(0));
     cluster.runFor(Duration.ofMillis(300));
+    // Its successor's log tail then loses their common position, so no patch is possible.
+    SimulatedProcess successor = cluster.findPrimary(getClient().getPartitionId(1));
+    IntStream.range(0, 400).forEach(key -> successor.getClient().write(1, row.setKey(key % 100)));
     isolation.remove();
 
     cluster.runUntil(

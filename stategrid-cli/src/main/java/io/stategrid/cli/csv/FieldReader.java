@@ -161,7 +161,7 @@ final class FieldReader {
     }
     if (TOTAL.matcher(text).matches()) {
       return "marks a total row; remove a subtotal, and label the total of the file \"Total\" in"
-                 + " the book column";
+          + " the book column";
     }
     if (DASH.matcher(text).matches()) {
       return title.column() == Column.BOOK

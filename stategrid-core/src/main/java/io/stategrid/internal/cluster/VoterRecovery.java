@@ -106,7 +106,7 @@ public final class VoterRecovery {
     if (!unfencedHosts.isEmpty()) {
       throw new GridException(
           ("nothing has changed: hosts=%s may still run the cluster behind a network partition."
-               + " Power them off or stop their members, and then name each in --fenced")
+                  + " Power them off or stop their members, and then name each in --fenced")
               .formatted(unfencedHosts));
     }
     List<Long> memberIds = members.stream().map(Member::memberId).toList();

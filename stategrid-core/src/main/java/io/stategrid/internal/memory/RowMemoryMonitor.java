@@ -222,6 +222,6 @@ public final class RowMemoryMonitor implements ProblemSource {
         + (configuredLimitBytes != null
             ? ""
             : ". The default is half of the memory that the process, including its heap (-Xmx),"
-                  + " leaves");
+                + " leaves");
   }
 }

@@ -390,3 +390,61 @@ A model that had written none of these changes read the removed or changed lines
 
 These also remain: one forward-stepping clock and at least 3 hosts in the seeds, acceptance faults that wait for all voters,
 and the timeouts of 60 s in `TestCluster`.
+
+## Directory stamps, queued calls and completions
+
+The core's changes from `3ed3fdbe` to `a79dee03`, and those of `fc180496`, were read for ways to break a promise. The likeliest ran on
+three member processes that shared 3 cores, once each unless a count is given.
+
+### Restores
+
+Each run wrote 500 rows, took a backup after `stop`, wrote 500 more, and restored every directory.
+
+| Restore | Result |
+| --- | --- |
+| `cp -a` or `tar` into a new directory; `cp -a` over the original | Waits for `accept-loss` |
+| A backup of hard links (`cp -al`) | Opens with all 1,000 rows, because it shares the live files |
+| Files deleted and copied back while the members run, and a kill 2 s later | **Opened with 500 rows, and `status` exited with 0.** Fixed in `b17c956a`. |
+| A backup of `f50aa4d8`, restored after the upgrade | Opens with 500 rows. It has no stamp, which the manual lists as an assumption. |
+
+The stamp thread never checked the files that it replaced, so it validated the restored copy. It now writes nothing while a stamp
+that it wrote is deleted or overwritten. Our first idea, to check only the stamp that is kept, fails if a restore reaches the two
+files a second apart. `DirectoryStampTest.runningProcessDoesNotRenewStampsThatRestoreHasChanged` fails without the fix.
+
+An old backup that is written over an upgraded directory could be detected, as format 4 beside a stamp. We rejected that: the stamp
+also stays after a return to the old release, so the next upgrade would need `accept-loss` although nothing is missing.
+
+### False alarms
+
+None occurred, and every row was present, after:
+
+- five kills of each member during the upgrade from `f50aa4d8`, some of which left an empty stamp;
+- three power losses of all hosts, and `chmod -R`, `chown -R`, a rename and `touch`;
+- two kills on full disks, and a power loss while half of the writes and syncs failed;
+- the manual's backup, and a copy to a new directory of one host at a time.
+
+`stop` exits with 1 after a non-owner was killed, although `status` exits with 0. The cluster has then stopped, so it is too late
+for `--assume-exited`. That is safe but inconvenient, and unchanged.
+
+### Other changes
+
+16,000 virtual threads of a member without copies called `get`, 6,000 of them after `awaitVersion`, through the kill of an owner
+and `close`. None of 910,441 rows was older than an acknowledged update or an awaited version, or belonged to another key.
+The longest call took 1.1 s. The row limit, gap buffers, `TableSet`, the mapping, the relief bound and `Completion` were read
+without a find, and got no runs of their own, except that a member survived exhausted direct memory.
+
+The reproductions of bugs 1, 2, 4 to 7, 9, 11, 24, 27, 95, 109 to 111, 119, 128, 134 and 137 passed. That of 38 passed once it named the
+old hosts in `--fenced`. Two of the three of bug 29 passed. The third asks for 4 cores, and failed 1 of 2 runs; `f50aa4d8` passed 2 of 2.
+The reader had one refused blocking read in that run, in which other processes too stalled for 0.5 s as the load began.
+The heap stayed flat, so this resembles K42 rather than starvation, but the cause is not established.
+
+### Replaced tests
+
+Those of waits, gap buffers, completions and marks are as strict as before under the new rules. The expected failures of bugs 14,
+75 to 77, 82, N80 and N136 became tests of a guard or of the stated behaviour, and require less. In particular, bug 75 and N136 are
+now tested with file copies only; volume snapshots are an assumption.
+
+### Not tried
+
+`rsync`, other file systems, real power losses, container memory limits, and `cluster_id`, `--assume-exited` or a network partition
+with `--fenced` on real processes.

@@ -2,6 +2,7 @@ package io.stategrid.fix;
 
 import io.stategrid.risk.RiskModel;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -31,6 +32,8 @@ import quickfix.fix44.TradeCaptureReportRequest;
 /** Builds the gateway's requests. Adapt it to the venue, together with {@link VenueReport}. */
 final class FixMessages {
   private static final String MAX_TRADE_DATE = "99991231";
+
+  private static final Duration MAX_AMENDED_TRADE_AGE = Duration.ofDays(8);
 
   private FixMessages() {}
 
@@ -68,7 +71,10 @@ final class FixMessages {
     if (fromMs > 0) {
       LocalDateTime from = LocalDateTime.ofInstant(Instant.ofEpochMilli(fromMs), ZoneOffset.UTC);
       var start = new TradeCaptureReportRequest.NoDates();
-      start.set(new TradeDate(DateTimeFormatter.BASIC_ISO_DATE.format(from)));
+      // The group needs a TradeDate, and a new amendment has the one of its earlier trade.
+      start.set(
+          new TradeDate(
+              DateTimeFormatter.BASIC_ISO_DATE.format(from.minus(MAX_AMENDED_TRADE_AGE))));
       start.set(new TransactTime(from));
       message.addGroup(start);
       var end = new TradeCaptureReportRequest.NoDates();

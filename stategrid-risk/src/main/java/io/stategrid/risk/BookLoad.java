@@ -27,7 +27,7 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
     BEGIN_REPLACEMENT,
     /** Ends that suspension. {@link LoadResult#differingCount} is 1 if the book is halted. */
     END_REPLACEMENT,
-    /** Sets the cutoff of a book that has neither one nor an execution. */
+    /** Sets the cutoff of a book that has had no cutoff, execution, order or statement. */
     INITIALIZE_CUTOFF
   }
 

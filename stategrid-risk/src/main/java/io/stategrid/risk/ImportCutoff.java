@@ -21,6 +21,30 @@ record ImportCutoff(long timeMs, long importTimeMs, long epoch) {
     row.set(new ImportCutoff(timeMs, context.getWallTimeMs(), row.get().epoch + 1));
   }
 
+  /** Sets the cutoff of a book that has neither one nor an execution. Returns whether it did. */
+  static boolean initializeTimeMs(ProcessorContext context, long timeMs) {
+    boolean isFirst = !context.getRow(TABLE, KEY).exists() && !BookRows.mayHaveTrades(context);
+    if (isFirst) {
+      setTimeMs(context, timeMs);
+    }
+    return isFirst;
+  }
+
+  /**
+   * A quantity that is created without a cutoff includes every earlier execution. It says nothing
+   * about the other positions of a book that may lack executions.
+   */
+  static void recordNewQuantity(ProcessorContext context, long instrument) {
+    Row<BookLimit> limit = BookRows.getLimitRow(context);
+    if (limit.exists()
+        && LimitProcessors.checkBook(context, limit) != RiskStatus.APPLIED
+        && limit.get().mayHaveOrders()) {
+      setPositionTimeMs(context, instrument, context.getWallTimeMs());
+    } else {
+      initializeTimeMs(context, context.getWallTimeMs());
+    }
+  }
+
   static void setPositionTimeMs(ProcessorContext context, long instrument, long timeMs) {
     long epoch = context.getRow(TABLE, KEY).get().epoch;
     context

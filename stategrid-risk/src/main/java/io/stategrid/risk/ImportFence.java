@@ -120,10 +120,13 @@ final class ImportFence {
             BookRows.getLimitRow(context).getBoolean(BookLimit.HALTED) ? 1 : 0);
       }
       case INITIALIZE_CUTOFF -> {
-        Row<BookExposure> exposure = BookRows.getExposureRow(context);
-        if (ImportCutoff.getTimeMs(context) == 0
-            && (!exposure.exists() || exposure.getBoolean(BookExposure.UNTRADED))) {
-          ImportCutoff.setTimeMs(context, load.decodeCutoffMs());
+        // Any other book may await a fill that the file, such as its own export, lacks too.
+        Row<BookLimit> limit = BookRows.getLimitRow(context);
+        boolean isNew =
+            !BookRows.getExposureRow(context).exists()
+                || (limit.getBoolean(BookLimit.HAS_KNOWN_HISTORY)
+                    && !limit.getBoolean(BookLimit.HAS_ORDERS));
+        if (isNew && ImportCutoff.initializeTimeMs(context, load.decodeCutoffMs())) {
           result.setInt(LoadResult.CREATED_COUNT, 1);
         }
       }

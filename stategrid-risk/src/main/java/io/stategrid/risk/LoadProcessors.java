@@ -147,6 +147,9 @@ final class LoadProcessors {
             Marks.hasRecentTick(
                 context, position, BookRows.getLimitRow(context), arguments.elapsedSeconds());
         long price = hasTick && !replacesMarks ? position.getLong(Position.MARK_PRICE) : markPrice;
+        if (cutoffMs == 0 && quantity != 0) {
+          ImportCutoff.recordNewQuantity(context, instrument);
+        }
         importPosition(mode, context, position, quantity, price, sequence);
         position.setBytes(Position.PADDING, padding, 0, padding.length);
         createdCount++;

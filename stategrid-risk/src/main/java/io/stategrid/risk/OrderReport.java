@@ -41,7 +41,7 @@ public record OrderReport(
     long writerId,
     long statementId) {
   private static final Schema<OrderReport> SCHEMA = Schema.of(OrderReport.class);
-  private static final int MIN_LEG_COUNT = 2;
+  static final int MIN_LEG_COUNT = 2;
 
   /** Starts a report on an order, or on a leg, that buys or sells {@code instrument}. */
   public static Builder builder(ReportType type, long instrument, boolean buy) {

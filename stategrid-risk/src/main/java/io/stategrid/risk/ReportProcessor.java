@@ -95,7 +95,7 @@ final class ReportProcessor {
       Row<OrderState> order = OrderRows.getState(context, entry.orderId());
       if (entry.isExecution()) {
         StatementOrders.addExecution(order, entry, booking.quantity());
-        SpreadLegs.addTrade(context, order, entry);
+        SpreadLegs.addReport(context, order, entry);
       } else {
         StatementOrders.applyListedOrder(context, source, order, entry);
       }

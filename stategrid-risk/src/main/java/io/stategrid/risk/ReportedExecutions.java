@@ -52,7 +52,7 @@ final class ReportedExecutions {
         : bookTrade(context, source, report, sequence);
   }
 
-  /** Returns {@code DUPLICATE} if any source has booked the copy's execution. */
+  /** Returns {@code DUPLICATE} if any source or the position file has the copy's execution. */
   RiskStatus compareCopy(ProcessorContext context, OrderReport copy) {
     boolean isBust = copy.type() == ReportType.BUST;
     String executionId = isBust ? copy.referenceId() : copy.executionId();
@@ -67,7 +67,9 @@ final class ReportedExecutions {
         return RiskStatus.DUPLICATE;
       }
     }
-    return copy.isExecution() ? RiskStatus.UNKNOWN_TRADE : RiskStatus.DUPLICATE;
+    return copy.isExecution() && copy.timeMs() >= ImportCutoff.getTimeMs(context)
+        ? RiskStatus.UNKNOWN_TRADE
+        : RiskStatus.DUPLICATE;
   }
 
   /** Returns the number of live trades that the source's current statement should have listed. */

@@ -28,7 +28,7 @@ final class ReportedOrders {
       OrderReport report,
       long quantityChange) {
     if (report.leg()) {
-      SpreadLegs.addTrade(context, order, report);
+      SpreadLegs.addReport(context, order, report);
       return order.getInt(SIDE) != 0;
     }
     if (report.type() == ReportType.REJECTION) {
@@ -49,7 +49,7 @@ final class ReportedOrders {
       order.setBoolean(COUNTED, false);
       return false;
     }
-    SpreadLegs.addTrade(context, order, report);
+    SpreadLegs.addReport(context, order, report);
     if (!report.hasTotals()) {
       StatementOrders.addExecution(order, report, quantityChange);
       return false;

@@ -25,7 +25,11 @@ final class SourceProcessor {
     switch (step.kind()) {
       case RENEW -> {
         if (!source.getBoolean(SUSPENDED) && source.getLong(WRITER_ID) == step.writerId()) {
-          BookSources.resumeSource(context, source, true);
+          if (SpreadLegs.hasTimedOut(context, step.source())) {
+            BookSources.suspendSource(context, source, context.getWallTimeMs());
+          } else {
+            BookSources.resumeSource(context, source, true);
+          }
         }
       }
       case SUSPEND -> {
@@ -41,7 +45,7 @@ final class SourceProcessor {
       }
       case CHECK, CONFIRM, CONFIRM_WITH_ORDERS -> {}
     }
-    return createState(source, RiskStatus.APPLIED, false, "");
+    return createState(context, source, RiskStatus.APPLIED, false, "");
   }
 
   private static SourceState beginStatement(
@@ -54,77 +58,96 @@ final class SourceProcessor {
       String detail =
           "the statement's time=%s precedes the source's last suspension or statement at %s"
               .formatted(Instant.ofEpochMilli(step.timeMs()), Instant.ofEpochMilli(requiredTimeMs));
-      return createState(source, RiskStatus.STALE_STATEMENT, false, detail);
+      return createState(context, source, RiskStatus.STALE_STATEMENT, false, detail);
     }
     BookSources.suspendSource(context, source, 0);
     source.setBoolean(BookSource.BEGUN, true);
     source.setLong(BookSource.FILE_TIME_MS, step.timeMs());
     source.setLong(BookSource.DUE_COUNT, source.getLong(BookSource.UNLISTED_COUNT));
-    return createState(source, RiskStatus.APPLIED, false, "");
+    return createState(context, source, RiskStatus.APPLIED, false, "");
   }
 
   private static SourceState continueStatement(
       ProcessorContext context, Row<BookSource> source, SourceStep step) {
     RiskStatus status = BookSources.checkStatement(source, step.statementId());
     if (status == RiskStatus.STALE_STATEMENT) {
-      return createState(source, status, false, "the source has changed during the statement");
+      return createState(
+          context, source, status, false, "the source has changed during the statement");
     }
     if (status == RiskStatus.DUPLICATE) {
-      return createState(source, RiskStatus.APPLIED, false, "");
+      return createState(context, source, RiskStatus.APPLIED, false, "");
     }
     if (step.kind() == SourceStep.Kind.SETTLE_ORDER) {
       boolean isReleased = StatementOrders.settleOrder(context, source, step);
-      return createState(source, status, false, isReleased ? step.orderId() : "");
+      return createState(context, source, status, false, isReleased ? step.orderId() : "");
     }
     List<String> orderIds = List.of();
     if (!BookUpgrade.deleteStoredTotals(context)
         || !(orderIds = StatementOrders.listUnsettledOrders(context, step.source())).isEmpty()) {
-      return createState(source, status, true, String.join(SourceState.ID_SEPARATOR, orderIds));
+      return createState(
+          context, source, status, true, String.join(SourceState.ID_SEPARATOR, orderIds));
     }
     long omittedCount = ReportedExecutions.countOmittedTrades(context, source, step.source());
     if (omittedCount > 0) {
       String detail = "the statement omits tradeCount=%d that are booked".formatted(omittedCount);
-      return createState(source, RiskStatus.UNRECONCILED, false, detail);
+      return createState(context, source, RiskStatus.UNRECONCILED, false, detail);
     }
     String difference = StatementOrders.describeDifference(context, step.source());
     if (!difference.isEmpty()) {
-      return createState(source, RiskStatus.UNRECONCILED, false, difference);
+      return createState(context, source, RiskStatus.UNRECONCILED, false, difference);
     }
     source.setLong(CURSOR_MS, Math.max(1, step.timeMs()));
     BookSources.resumeSource(context, source, step.writerId() != 0);
     // The orders of a gateway that has not started yet keep the book unreconciled.
-    return createState(source, status, false, BookUpgrade.finishRebuild(context, true));
+    return createState(context, source, status, false, BookUpgrade.finishRebuild(context, true));
   }
 
   private static SourceState confirmBook(ProcessorContext context, SourceStep step) {
     Row<BookSource> noSource = BookSource.TABLE.newRow();
     if (!BookRows.getLimitRow(context).exists()) {
-      return createState(noSource, RiskStatus.UNKNOWN_BOOK, false, "the book has no limit");
+      return createState(
+          context, noSource, RiskStatus.UNKNOWN_BOOK, false, "the book has no limit");
     }
     if (step.kind() == SourceStep.Kind.SETTLE_ORDER) {
       OrderRows.saveState(context, step.orderId(), OrderRows.getState(context, step.orderId()));
-      return createState(noSource, RiskStatus.APPLIED, false, "");
+      return createState(context, noSource, RiskStatus.APPLIED, false, "");
     }
     List<String> orderIds = List.of();
     if (!BookUpgrade.deleteStoredTotals(context)
         || !(orderIds = StatementOrders.listUnsettledOrders(context, "")).isEmpty()) {
       return createState(
-          noSource, RiskStatus.APPLIED, true, String.join(SourceState.ID_SEPARATOR, orderIds));
+          context,
+          noSource,
+          RiskStatus.APPLIED,
+          true,
+          String.join(SourceState.ID_SEPARATOR, orderIds));
     }
     String detail =
         BookUpgrade.finishRebuild(context, step.kind() == SourceStep.Kind.CONFIRM_WITH_ORDERS);
     return createState(
-        noSource, detail.isEmpty() ? RiskStatus.APPLIED : RiskStatus.UNRECONCILED, false, detail);
+        context,
+        noSource,
+        detail.isEmpty() ? RiskStatus.APPLIED : RiskStatus.UNRECONCILED,
+        false,
+        detail);
   }
 
   private static SourceState createState(
-      Row<BookSource> source, RiskStatus status, boolean hasRemainingWork, String detail) {
+      ProcessorContext context,
+      Row<BookSource> source,
+      RiskStatus status,
+      boolean hasRemainingWork,
+      String detail) {
     long cutoffMs = source.getLong(BookSource.CUTOFF_MS);
+    long cursorMs = source.getLong(CURSOR_MS);
+    // A correction before the cutoff changes no position, but decides what a later bust reverses.
+    boolean mayHaveStoredTrades =
+        context.getWallTimeMs() - cursorMs < RiskModel.DEFAULT_EXECUTION_RETENTION.toMillis();
     return new SourceState(
         status,
         source.getBoolean(SUSPENDED),
         source.getLong(BookSource.STATEMENT_ID),
-        Math.max(source.getLong(CURSOR_MS), cutoffMs),
+        mayHaveStoredTrades ? cursorMs : Math.max(cursorMs, cutoffMs),
         cutoffMs,
         hasRemainingWork,
         detail);

@@ -2,6 +2,7 @@ package io.stategrid.risk;
 
 import static io.stategrid.risk.OrderState.MISSING_LEG_COUNT;
 
+import io.stategrid.IntField;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
@@ -12,14 +13,15 @@ import java.util.Map;
 
 /**
  * Keeps the quantity of a spread's summaries reserved until their legs are booked. A leg is
- * complete once it has a report for each summary, and its share of the summaries' quantity.
+ * complete once it has a report for each summary, and its share of the quantities of the summaries
+ * and of each other leg.
  */
 final class SpreadLegs {
   /**
    * The trades of one spread order, whose id is the row key.
    *
    * @param orderQuantity the order's total quantity according to its last summary
-   * @param legCount the number of legs according to that summary
+   * @param legCount the greatest number of legs that a report of the order has declared
    * @param incomplete whether a leg was missing at this row's last write
    * @param legs {@link #LEG_LENGTH} bytes for each leg that has been reported
    */
@@ -39,17 +41,27 @@ final class SpreadLegs {
   static final Table<Spread> TABLE =
       Table.ofReplicasOnly("risk.spread_legs", Spread.class, OrderState.CLOSED_RETENTION);
 
+  private static final IntField<Spread> LEG_COUNT = TABLE.getSchema().getIntField("legCount");
+
+  /** How long a book waits for a trade's further legs before it needs a statement. */
+  private static final long LEG_TIMEOUT_MS = 5000;
+
   private static final int LEG_LENGTH = 3 * Long.BYTES + Integer.BYTES + 1;
 
   private SpreadLegs() {}
 
-  static void addTrade(ProcessorContext context, Row<OrderState> order, OrderReport report) {
-    if (!(report.leg() || report.isSummary())
-        || report.type() != ReportType.TRADE
-        || order.getInt(OrderState.SIDE) == 0) {
+  static void addReport(ProcessorContext context, Row<OrderState> order, OrderReport report) {
+    if (!(report.leg() || report.isSummary()) || order.getInt(OrderState.SIDE) == 0) {
       return;
     }
     Row<Spread> row = context.getRow(TABLE, report.orderId());
+    row.setInt(LEG_COUNT, Math.max(row.getInt(LEG_COUNT), report.legCount()));
+    if (report.type() != ReportType.TRADE) {
+      return;
+    }
+    if (report.statementId() == 0) {
+      order.setLong(OrderState.UPDATE_TIME_MS, context.getWallTimeMs());
+    }
     int missingCount = storeTrade(row, row.get(), report);
     long quantity =
         Math.addExact(
@@ -61,6 +73,22 @@ final class SpreadLegs {
         missingCount > 0 && (report.leg() || order.getBoolean(OrderState.LEGS_OVERDUE)));
     order.setLong(OrderState.SUMMARY_QUANTITY, missingCount > 0 ? quantity : 0);
     order.setBoolean(OrderState.COUNTED, false); // A statement need not list the summaries.
+  }
+
+  /** Returns whether an order of {@code source} has lacked a leg for {@link #LEG_TIMEOUT_MS}. */
+  static boolean hasTimedOut(ProcessorContext context, String source) {
+    boolean[] hasTimedOut = {false};
+    if (BookRows.getLimitRow(context).getInt(BookLimit.UNRECONCILED_ORDER_COUNT) != 0) {
+      context.forEachRow(
+          OrderState.OPEN_TABLE,
+          order ->
+              hasTimedOut[0] |=
+                  order.getBoolean(OrderState.LEGS_OVERDUE)
+                      && context.getWallTimeMs() - order.getLong(OrderState.UPDATE_TIME_MS)
+                          > LEG_TIMEOUT_MS
+                      && BookSources.hasPrefix(order.getStringKey(), source));
+    }
+    return hasTimedOut[0];
   }
 
   /** Stops waiting for the legs of earlier summaries. */
@@ -92,10 +120,12 @@ final class SpreadLegs {
     long quantity =
         Math.addExact(spread.summaryQuantity(), trade.leg() ? 0 : trade.tradeQuantity());
     long orderQuantity = trade.leg() ? spread.orderQuantity() : trade.orderQuantity();
-    int legCount = trade.leg() ? spread.legCount() : trade.legCount();
+    int legCount = Math.max(OrderReport.MIN_LEG_COUNT, spread.legCount());
     int missingCount = Math.max(legCount, legs.size());
     for (Leg leg : legs.values()) {
-      if (leg.reportCount() >= summaryCount && hasShare(leg, quantity, orderQuantity)) {
+      if (leg.reportCount() >= summaryCount
+          && hasShare(leg, quantity, orderQuantity)
+          && legs.values().stream().noneMatch(other -> isBehind(leg, other))) {
         missingCount--;
       }
     }
@@ -103,6 +133,13 @@ final class SpreadLegs {
         new Spread(
             summaryCount, quantity, orderQuantity, legCount, missingCount > 0, encodeLegs(legs)));
     return missingCount;
+  }
+
+  /** Returns whether {@code other} shows a trade that {@code leg} lacks, as before its summary. */
+  private static boolean isBehind(Leg leg, Leg other) {
+    return leg.orderQuantity() > 0 && other.orderQuantity() > 0
+        ? !hasShare(leg, other.bookedQuantity(), other.orderQuantity())
+        : leg.reportCount() < other.reportCount();
   }
 
   /** A leg's ratio is that of the two order quantities. Without them, any quantity suffices. */

@@ -32,6 +32,7 @@ final class StatementOrders {
     ReportedOrders.markCurrent(source, order, entry.statementId());
     ReportedOrders.applyTerms(order, entry);
     SpreadLegs.releaseSummaries(context, entry.orderId(), order);
+    SpreadLegs.addReport(context, order, entry);
     acceptDifference(order);
   }
 

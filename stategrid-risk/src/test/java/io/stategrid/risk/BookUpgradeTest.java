@@ -226,6 +226,7 @@ class BookUpgradeTest extends BookFixture {
   }
 
   private void storeLimit(long openBuyAmount, boolean hasOrders, int unreconciledCount) {
+    book.putRecord(ImportCutoff.TABLE, ImportCutoff.KEY, null);
     book.putRecord(
         BookLimit.TABLE,
         BookLimit.KEY,

@@ -12,6 +12,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,6 +170,59 @@ class ReportProcessorTest extends BookFixture {
     assertOpenAmounts(100, 0);
     applyReport(createLeg("a", false));
     assertBook(0, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100", "0"})
+  void grantsNothingBetweenLegsThatPrecedeTheirSummary(long orderQuantity) {
+    for (String executionId : List.of("1", "2")) {
+      applyReport(
+          createLeg("a", true).toBuilder()
+              .setLeg(orderQuantity)
+              .setExecution(TRADE_DATE, executionId, 50, 1)
+              .build());
+      assertEquals(UNRECONCILED, reserveOrder("b", -1001, 1));
+      applyReport(
+          createLeg("a", false).toBuilder()
+              .setLeg(orderQuantity)
+              .setExecution(TRADE_DATE, executionId, 50, 1)
+              .build());
+      assertBook(0, 100);
+    }
+  }
+
+  @Test
+  void waitsForEachLegThatAcknowledgementDeclares() {
+    applyReport(createStatus("a", 0, 100).toBuilder().setSummary(3, 100).build());
+    applyReport(createLeg("a", true));
+    applyReport(createLeg("a", false));
+    assertEquals(UNRECONCILED, reserveAmount(1));
+    applyReport(createTrade("a", "1", 100).toBuilder().setLeg(100).build());
+    assertBook(100, 100);
+  }
+
+  @Test
+  void overdueLegNeedsStatement() {
+    applyReport(createTrade("a", "1", 100).toBuilder().setSummary(2, 100).build(), 100, 0);
+    book.advanceTime(Duration.ofSeconds(6));
+    OrderReport firstLeg = createLeg("a", true);
+    OrderReport omittedLeg = createLeg("a", false);
+    applyReport(firstLeg);
+    assertFalse(reconciler.renewLeases(List.of(BOOK)).get(BOOK).needsStatement());
+    book.advanceTime(Duration.ofSeconds(6));
+    assertTrue(reconciler.renewLeases(List.of(BOOK)).get(BOOK).needsStatement());
+    reconcileBook(firstLeg, omittedLeg);
+    assertBook(0, 0);
+  }
+
+  @Test
+  void dropCopyOfTradeInPositionFileIsDuplicate() {
+    OrderReport copy = createTrade("a", "1", 40).toBuilder().setCopy(true).build();
+    setCutoff(Duration.ZERO);
+    assertEquals(DUPLICATE, applyReport(copy).status());
+    assertEquals(
+        UNKNOWN_TRADE,
+        applyReport(createTrade("a", "2", 40).toBuilder().setCopy(true).build()).status());
   }
 
   @Test

@@ -183,6 +183,21 @@ class StatementTest extends BookFixture {
   }
 
   @Test
+  void positionThatIsLoadedDuringSuspensionIncludesOnlyItsOwnLostTrades() {
+    reconciler.suspendBook(BOOK);
+    OrderReport loadedTrade = createTrade("a", "1", 40);
+    OrderReport otherTrade =
+        OrderReport.builder(ReportType.TRADE, OTHER_INSTRUMENT, true)
+            .setExecution(TRADE_DATE, "2", 5, 1)
+            .setTimeMs(loadedTrade.timeMs())
+            .build();
+    book.advanceTime(Duration.ofMillis(1));
+    importPosition(40, 1);
+    reconcileBook(loadedTrade, otherTrade);
+    assertHeadroom(955);
+  }
+
+  @Test
   void amendmentThatFileMayIncludeHalts() {
     reconcileBook(createTrade("a", "1", 40));
     book.advanceTime(Duration.ofSeconds(2));

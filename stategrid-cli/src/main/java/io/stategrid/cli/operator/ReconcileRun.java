@@ -13,6 +13,7 @@ import io.stategrid.risk.BookLoad;
 import io.stategrid.risk.BookSuspension;
 import io.stategrid.risk.IdArguments;
 import io.stategrid.risk.OpenOrder;
+import io.stategrid.risk.OrderHistory;
 import io.stategrid.risk.OrderReport;
 import io.stategrid.risk.Reconciler;
 import io.stategrid.risk.RiskModel;
@@ -87,7 +88,9 @@ final class ReconcileRun {
     applyToBooks(book -> {
       BookLimit limit = readRow(BookLimit.TABLE, book, BookLimit.KEY);
       return Reconciler.confirmBook(
-          grid, book, mayHaveOrders && limit != null && limit.mayHaveOrders());
+          grid,
+          book,
+          mayHaveOrders && limit != null && OrderHistory.mayHaveOrders(grid, book, limit));
     });
   }
 

@@ -3,6 +3,7 @@ package io.stategrid.cli.operator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.Grid;
+import io.stategrid.Table;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.FillArguments;
@@ -177,6 +178,27 @@ final class CutoffAndStatementTest {
         RiskStatus.LIMIT_EXCEEDED,
         grid.update(RiskModel.RESERVE, 1, new AmountArguments(1000_0000)).value().status());
     assertEquals(RiskStatus.APPLIED, reserveOrder("next", 95));
+  }
+
+  @Test
+  void confirmationKeepsHeadroomOfUpgradedBookWithoutOrders() {
+    record Valuation(int oldestMarkSeconds, boolean outdated) {}
+    grid.put(
+            Table.ofReplicasOnly("risk.book_valuations", Valuation.class),
+            1,
+            0,
+            new Valuation(1, false))
+        .getValueOrThrow();
+    grid.put(
+            BookLimit.TABLE,
+            1,
+            BookLimit.KEY,
+            new BookLimit(2000_0000, 0, 1, 0, 0, 0, false, false, 0, 0, 0, 0))
+        .getValueOrThrow();
+    cluster.runCommand("reconcile", "--confirm").assertMatches(0, "1 of 1 books");
+    assertEquals(
+        RiskStatus.APPLIED,
+        grid.update(RiskModel.RESERVE, 1, new AmountArguments(2000_0000)).value().status());
   }
 
   private RiskStatus reserveOrder(String orderId, long quantity) {

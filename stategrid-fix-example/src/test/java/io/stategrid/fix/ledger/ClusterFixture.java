@@ -92,6 +92,11 @@ abstract class ClusterFixture {
     Path file = Files.write(Files.createTempFile(directory, "positions", ".csv"), rows);
     List<String> arguments = new ArrayList<>(List.of("import", file.toString()));
     arguments.addAll(List.of(options));
+    runCommand(arguments.toArray(String[]::new));
+  }
+
+  static void runCommand(String... command) {
+    List<String> arguments = new ArrayList<>(List.of(command));
     getClusterSettings().forEach(setting -> arguments.add("--set=" + setting));
     StringWriter output = new StringWriter();
     int exitCode =

@@ -21,7 +21,11 @@ final class Ledger {
   }
 
   void advanceTradeDate() {
-    tradeDay++;
+    shiftTradeDate(1);
+  }
+
+  void shiftTradeDate(int dayCount) {
+    tradeDay += dayCount;
     dailyReportCount = 0;
   }
 

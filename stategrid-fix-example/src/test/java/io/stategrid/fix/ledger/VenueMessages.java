@@ -51,8 +51,12 @@ final class VenueMessages {
   static List<FixMessage> listExecutions(Ledger ledger, FixMessage request) {
     String startTime = request.findValue(60);
     long startMs = startTime == null ? 0 : FixMessage.parseTime(startTime);
+    String startDate = startTime == null ? "" : request.findValue(75);
     List<Execution> executions =
-        ledger.executions.stream().filter(execution -> execution.timeMs() >= startMs).toList();
+        ledger.executions.stream()
+            .filter(execution -> execution.timeMs() >= startMs)
+            .filter(execution -> execution.terms().tradeDate().compareTo(startDate) >= 0)
+            .toList();
     String requestId = request.findValue(568);
     String fields = "568=%s|748=%d|55=[N/A]|".formatted(requestId, executions.size());
     List<FixMessage> reply = new ArrayList<>();

@@ -5,6 +5,9 @@ were found while these were fixed, some of them in the fixes; their files are na
 the [known issues](../../docs/operations/known-issues.md). The journal of the rewrite that was not shipped names no bug of `1d28820`
 beyond 92, 122 and K56. Four of the testers' reproductions [had to change](changed-reproductions.md).
 
+Release 0.4 replaced the gateway's heuristics and marks from trades. The rows of bugs in those mechanisms name their tests at `f50aa4d8`;
+[another entry](replaced-tests.md) maps these to the present ones.
+
 | Bug | State | What happened, or still happens | Test |
 | --- | --- | --- | --- |
 | [1](bug-001-late-frame-corrupts-copy.md) | fixed | A frame after its retransmission left another row's value in a copy. The seeded simulation now has the fault and compares copies with primaries; without the fix 8 of seeds 1-400 fail. | `LateFrameTest`; `SeededSimulationTest` |
@@ -20,8 +23,8 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [11](bug-011-copied-directory-clock.md) | fixed | Copied directories shared a clock identity, and a failover expired young rows. | `PartitionTimeTest.comparesHostWithItselfWhenCopiedDirectoriesShareNodeId` |
 | [12](bug-012-late-clock-sample.md) | fixed | Rows expired early after a clock step, although one host had not rebooted. | `PartitionTimeTest.ignoresWallClocksWhileHostWithoutRebootIsAbsent` |
 | [13](bug-013-expired-row-read.md) | fixed | The first forwarded reads after an outage returned expired rows. | `ForwardedReadTest.firstReadAfterPauseFindsNoExpiredRow` |
-| [14](bug-014-suspended-clock.md) | partly fixed | A resumed host served replaced values. It still does if a hypervisor freezes every clock of its guest. | `RawMonotonicClockTest`; `FrozenClockTest` (expected to fail) |
-| [15](bug-015-retained-row.md) | partly fixed | A `Completion` that a handler keeps, and first uses exactly 31 completions later, shows that update instead of throwing. | `SharedObjectTest.keptCompletionThrowsAfterAnyNumberOfHandlerCalls` |
+| [14](bug-014-suspended-clock.md) | [assumption](../decisions/restored-directories.md) | A resumed host served replaced values. It still does if a hypervisor freezes every clock of its guest. | `RawMonotonicClockTest`; `FrozenClockTest` |
+| [15](bug-015-retained-row.md) | fixed [by design](../decisions/caller-owned-completion.md) | As of 0.3: A `Completion` that a handler keeps, and first uses exactly 31 completions later, shows that update instead of throwing. | `CompletionTest.retainedCompletionKeepsItsUpdate` |
 | [16](bug-016-shared-value-guard.md) | fixed | The guard of a shared `Value` missed a race. | `AccessGuardTest` |
 | [17](bug-017-version-of-absent-row.md) | fixed | The version of a refused or absent row ordered nothing. | `SimulatedListenerTest.tokenOfAbsentRowWaitsUntilCopyWithoutTheDeleteIsStale` |
 | [18](bug-018-refused-setter.md) | fixed | A setter that threw created its row. | `ValueBufferTest.setterThatThrowsChangesNothing` |
@@ -41,13 +44,13 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [32](bug-032-correction-undoes-fill.md) | fixed | A repeated or racing correction undid a fill. | `ValuationTest.repeatedCorrectionKeepsFillThatRestoredExpectedQuantity` |
 | [33](bug-033-export-into-traded-cluster.md) | fixed | An export with open orders loaded into any cluster that had traded. | `RepeatedImportTest.exportHaltsBookOfStandbyThatHasTraded` |
 | [34](bug-034-file-of-flat-books.md) | fixed | A file of flat books kept yesterday's positions. | `RepeatedImportTest.fileOfFlatBooksOmitsTheirPositions` |
-| [35](bug-035-misread-files.md) | partly fixed | Scale notes were ignored, and cut files were loaded. A cut that leaves a well-formed file, or a scale in free text, still passes. | `PositionReaderTest`; `refusesFileThatEndsWithinWholeNumber`, `refusesScaleThatNamesNeitherFiguresNorFactor` (expected to fail) |
+| [35](bug-035-misread-files.md) | fixed [by design](../decisions/import-cutoff.md) | As of 0.3: Scale notes were ignored, and cut files were loaded. A cut that leaves a well-formed file, or a scale in free text, still passes. | `PositionReaderTest.refusesEveryPrefixOfExport` |
 | [36](bug-036-resumed-import-reverts-tick.md) | fixed | A repeated import replaced a newer tick. | `ValuationTest.resumedImportKeepsTickThatFollowedItsFirstRun` |
 | [37](bug-037-restored-book-ignores-exposure.md) | fixed | In a restored book, `RESERVE` ignored the exposure. | `RepeatedImportTest.restoredBookCountsItsExposureAgainstReservation` |
 | [38](bug-038-accept-loss-reports-no-loss.md) | fixed | `accept-loss` said that nothing was lost although logs were unsynced. | `OutageCasesTest.recoveryOfMovedDirectoriesNamesLogsThatWereNotSynced` |
 | [39](bug-039-upgrade-execution-ids.md) | fixed | After the upgrade, a fill or a bust was dropped, and a correction doubled. | `GatewayIdentityTest.detectsFillWithExecIdThatVersionOneStored`, `GatewayIdentityTest.detectsAmendmentOfTradeThatVersionOneCorrected` |
-| [40](bug-040-orders-before-upgrade.md) | partly fixed | Stored open orders were not revalued. Still, `RESERVE` ignores the exposure in a book of `f4c13b4` whose orders were all canceled unfilled. | `OrderMigrationTest.tickRevaluesOrderOfVersion1`; `amountCountsExposureInStoredBookWhoseOnlyOrderWasCanceled` (expected to fail) |
-| [41](bug-041-upgrade-halts-no-book.md) | partly fixed | After the upgrade, a halt of all books halted none. It still misses a book that only a deleted message log linked to the session. | `GatewayUpgradeTest.haltsBookThatOnlyMessageLogLinksToSession`; `haltsBookOfExpiredTradeWithoutMessageLog` (expected to fail) |
+| [40](bug-040-orders-before-upgrade.md) | fixed [by design](../decisions/sources-and-statements.md) | As of 0.3: Stored open orders were not revalued. Still, `RESERVE` ignores the exposure in a book of `f4c13b4` whose orders were all canceled unfilled. | `BookUpgradeTest.refusesOnlyAmountThatDependsOnUntraceableOrder` |
+| [41](bug-041-upgrade-halts-no-book.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: After the upgrade, a halt of all books halted none. It still misses a book that only a deleted message log linked to the session. | `ReleaseUpgradeTest` |
 | [42](bug-042-garbled-report-before-reset.md) | fixed | A garbled report before a connection reset was consumed. | `GatewayGapTest.requestsGarbledReportThatFollowsDisconnection` |
 | [43](bug-043-gap-never-closes.md) | fixed | A sequence gap stopped all booking while orders flowed. | `GatewayGapTest`, `GatewaySuspensionTest` |
 | [44](bug-044-gateway-after-cluster-stop.md) | fixed | After a cluster stop, the gateway stayed logged on and booked nothing. | `GatewayGapTest.logsOutOnceGridHasTerminated` |
@@ -80,15 +83,15 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [71](bug-071-full-message-store.md) | fixed | With a full message store, orders were `APPLIED` but never sent. | `GatewayGapTest.releasesOrderThatMessageStoreRefuses` |
 | [72](bug-072-bust-before-trade.md) | fixed | A bust before its trade left a correct book unreconciled. | `GatewayIdentityTest.bustBeforeTradeOfForeignOrderLeavesBookReconciled` |
 | [73](bug-073-orders-at-mixed-prices.md) | fixed | Open orders at different prices counted less than the rule. | `MarkEffectTest.valuesEachOrderAtGreaterOfItsPriceAndMark` |
-| [74](bug-074-old-directories.md) | partly fixed | Several old directories rolled the cluster back. It still goes undetected while only old directories run, or with a backup from the last 70 s. | `SplitBrainTest.memberWithNewerStateStopsClusterOnOldDirectoriesUntilLossIsAccepted`; expected failure: `clusterWhoseDirectoriesAreAllOldServesNoOldValue` |
-| [75](bug-075-outdated-voter-majority.md) | partly fixed | `accept-loss` with outdated voters left two clusters. The old one now joins or ends within 0.2 s of being reachable; during a network split both can still serve. | `SplitBrainTest.absentVotersJoinClusterThatWasRecoveredFromOutdatedVoters` |
-| [76](bug-076-minority-accepts-loss.md) | partly fixed | The same after `accept-loss` by a minority, with the same limit. | `SplitBrainTest.majorityEndsOnceItReachesMinorityThatHasAcceptedItsLoss`; `onlyOneSideOfSplitServesAfterMinorityHasAcceptedItsLoss` (expected to fail) |
-| [77](bug-077-second-init.md) | partly fixed | The cluster of a second `init` served beside the first. It now ends once the first reaches it; until then it serves. | `SplitBrainTest.clusterOfSecondInitEndsOnceTheFirstReachesIt` |
+| [74](bug-074-old-directories.md) | fixed [by design](../decisions/restored-directories.md) | As of 0.3: Several old directories rolled the cluster back. It still goes undetected while only old directories run, or with a backup from the last 70 s. | `RestoredProcessTest` |
+| [75](bug-075-outdated-voter-majority.md) | [assumption](../decisions/restored-directories.md) | `accept-loss` with outdated voters left two clusters. The old one now joins or ends within 0.2 s of being reachable; during a network split both can still serve. | `SplitBrainTest.absentVotersJoinClusterThatWasRecoveredFromOutdatedVoters` |
+| [76](bug-076-minority-accepts-loss.md) | [assumption](../decisions/restored-directories.md) | The same after `accept-loss` by a minority, with the same limit. | `SplitBrainTest.majorityEndsOnceItReachesMinorityThatHasAcceptedItsLoss`; `onlyOneSideOfSplitServesAfterMinorityHasAcceptedItsLoss` |
+| [77](bug-077-second-init.md) | [assumption](../decisions/restored-directories.md) | The cluster of a second `init` served beside the first. It now ends once the first reaches it; until then it serves. | `SplitBrainTest.clusterOfSecondInitEndsOnceTheFirstReachesIt` |
 | [78](bug-078-foreign-log.md) | fixed | Another member's log counted as complete. | `DamagedLogTest.longerLogOfAnotherDirectoryIsNotComplete` |
 | [79](bug-079-ring-header.md) | fixed | A lowered ring tail dropped updates. | `DamagedLogTest.loweredTailPositionOfRingDropsNoEntry` |
 | [80](bug-080-damaged-synced-end.md) | fixed | Damage to synced records passed for a torn end. | `DamagedLogTest.defectInLastSyncedBatchAfterPowerLossMakesReplicasIncomplete` |
 | [81](bug-081-missing-node-files.md) | fixed | No command recovered a log without node files. (Not for a directory that loses them before its first start with this version.). | `StorageFaultCasesTest.logsWithoutAnyNodeFileAreRecovered` |
-| [82](bug-082-clocks-ahead.md) | partly fixed | After a reboot with all clocks ahead, a resent fill was booked twice. Rows now outlive their retention by such a downtime. | `ElapsedTimeTest.countsOnlyUptimeWhenEveryHostBootsWithItsClockAhead`; `countsDowntimeOfEveryHostTowardsRetention` (expected to fail) |
+| [82](bug-082-clocks-ahead.md) | [limit](../decisions/restored-directories.md) | After a reboot with all clocks ahead, a resent fill was booked twice. Rows now outlive their retention by such a downtime. | `ElapsedTimeTest.countsOnlyUptimeWhenEveryHostBootsWithItsClockAhead`; `countsDowntimeOfEveryHostTowardsRetention` |
 | [83](bug-083-clocks-behind.md) | fixed | After a reboot with all clocks behind, an expired mark was valid. | `ElapsedTimeTest.datesRebootOfEveryHostAfterAllEarlierTimes` |
 | [84](bug-084-repeated-release.md) | fixed | A release that ended as `UNKNOWN` could not be repeated safely. | `ReservationTest.repeatedReleaseWithIdFreesNoOtherReservation` |
 | [85](bug-085-foreign-staging-ring.md) | fixed | A member adopted another user's file as its ring. | `NativeDiskTest.ignoresForeignEntryWithTheNameOfItsRing` (the other-owner case is skipped without root) |
@@ -152,7 +155,7 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [143](bug-143-getting-started-init.md) | fixed | The `init` line of the getting-started page failed on one machine. | `EnvironmentTest.emptySecretVariableCountsAsUnset` |
 | [144](bug-144-hot-key-missed.md) | fixed | The hot-key meter missed the busiest key. | `HotKeySamplerTest.findsBusiestKeyWithOnePercentOfTheLoadInEveryWindow` |
 | [145](bug-145-replaced-segment.md) | fixed | A replaced segment of equal length was not reported. | `LostFilesTest.stopsSavingWhenFullSegmentGetsOtherContentOfSameLength` |
-| [146](bug-146-report-discarded-in-reset.md) | partly fixed | A report that a reset discarded was never booked. Remains: a report on an order that the venue has also forgotten, that closed over 7 days ago, or that the gateway never saw. | `GatewayResetTest.detectsBustThatResetDiscards`, `GatewayResetTest.dailyResetHaltsNothing`, `GatewayResetTest.detectsBustThatResetDiscardsWithItsOrder` (expected to fail) |
+| [146](bug-146-report-discarded-in-reset.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: A report that a reset discarded was never booked. Remains: a report on an order that the venue has also forgotten, that closed over 7 days ago, or that the gateway never saw. | `GatewayResetTest.booksLostReportsOfOpenClosedAndUnknownOrders` |
 | [147](bug-147-overwrite-after-upgrade.md) | fixed | After the upgrade, an overwrite that `f4c13b4` had completed undid fills. | `RepeatedImportTest.overwriteThatFormatVersionOneCompletedKeepsFill` |
 | [148](bug-148-upgrade-spread-leg.md) | fixed | After the upgrade, a spread's leg was dropped. | `GatewayIdentityTest.detectsFillWithExecIdThatVersionOneStored` |
 | [149](bug-149-renewal-after-done-for-day.md) | fixed | A renewal with `ExecType=0` reserved nothing. | `GatewayIdentityTest.reservesOrderAfterEachRenewal` |
@@ -165,7 +168,7 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [156](bug-156-large-declarations-do-not-join.md) | fixed | A large catalog or join request did not fit the default socket buffers. | `LargeCatalogTest` |
 | [157](bug-157-seed-names.md) | fixed | Commands failed with some seed names. | `DualStackSeedTest` |
 | [158](bug-158-small-faults.md) | fixed | Small faults. | `LogHandlerTest.recordNamesClassThatLogged`, `LoopbackCheckTest` |
-| [K12](bug-k12-old-primary-without-required-backup.md) | partly fixed | With `required_backups=0`, an old primary directory won over a running backup. Without a running backup, no member can know. | `StorageFaultCasesTest.oldDirectoryOfPrimaryWithoutRequiredBackupsYieldsToItsBackups`; `oldDirectoryOfOnlyMemberServesNoOldValue` (expected to fail) |
+| [K12](bug-k12-old-primary-without-required-backup.md) | fixed [by design](../decisions/restored-directories.md) | As of 0.3: With `required_backups=0`, an old primary directory won over a running backup. Without a running backup, no member can know. | `StorageFaultCasesTest.oldDirectoryOfOnlyMemberServesNoOldValue` |
 | [K50](bug-k50-abandoned-call-unmapped.md) | fixed | An abandoned call could read unmapped rows. | `AbandonedCallTest` |
 | [K61](bug-k61-epochs-after-many-recoveries.md) | partly fixed | The 1,024th recovery of the voters made the coordinator fail. It is now refused, which leaves the limit. | `VoterRecoveryTest`; `ClusterStateTest` (expected to fail) |
 | K83 | fixed | Two tests needed fixed ports and depended on the date. | `UpgradeTest`, `FirstCatalogTest` |
@@ -178,7 +181,7 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | N7 | fixed | An old `accept-loss` applied to a later outage. | `OutageCasesTest.acceptedLossDoesNotCoverNextOutage` |
 | N8 | fixed | `--drop-orders-and-executions` could not halt an existing book. | `RepeatedImportTest.exportHaltsBookOfStandbyThatHasTraded` |
 | N9 | fixed | A foreign order with the same `ClOrdID` released the gateway's order. | `GatewayIdentityTest.foreignOrderWithOwnClientIdReleasesNothing` |
-| N10 | partly fixed | A reset was missed if the new numbers had passed the old ones. Remains: a one-sided reset whose messages the venue does not resend. | `GatewayResetTest.haltsAfterVenueResetsOnlyItsOwnNumbers`; `haltsAfterOneSidedResetWhoseMessagesAreGapFilled` (expected to fail) |
+| N10 | fixed [by design](../decisions/venue-contract.md) | As of 0.3: A reset was missed if the new numbers had passed the old ones. Remains: a one-sided reset whose messages the venue does not resend. | `GatewayResetTest.booksLostReportsOfOpenClosedAndUnknownOrders` |
 | N11 | fixed | A gap fill discarded a report that had arrived. | `GatewayGapTest.booksReceivedReportThatGapFillCovers` |
 | N12 | fixed | Three kinds of working foreign order reserved nothing. | `GatewayIdentityTest.reservesPendingForeignOrder`, `GatewayIdentityTest.haltsBookForWorkingOrderWithoutValue`, `ReportProcessorTest.valuesForeignOrderWithoutPriceAtExpiredMark` |
 | N13 | fixed | A trade that repeated a busted one was dropped. | `GatewayIdentityTest.detectsTradeThatRepeatsBustedOne` |
@@ -196,8 +199,8 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | N25 | fixed | An original that started while its copy read the ring treated it as lost. | `LostFilesTest.originalWaitsWhileCopyReadsItsRing` |
 | N26 | fixed | A stored order was sent before the venue's queued reports were booked. | `GatewayGapTest.sendsStoredOrderOnlyIfItFitsAfterQueuedReports`, `resendsUndeliveredOrderOnlyIfItFitsAfterQueuedReports` |
 | N27 | fixed | A trade booked without its order was booked again by its report. | `ReportProcessorTest.countsTradeThatWasBookedWithoutItsOrder` |
-| N28 | partly fixed | The status of a newer order with both ids reopened a closed one. An order without a `ClOrdID` in the same book still ends unreconciled. | `GatewayResetTest.statusOfNewerOrderWithSameIdsLeavesClosedOrder`; `statusOfNewerOrderWithSameOrderIdLeavesBookReconciled` (expected to fail) |
-| N29 | partly fixed | A stop during an unanswered Logon made the next reset halt all books. A kill still does, since it cannot be told from bug 51. | `GatewayKillTest.endsLogonAttemptAtSigterm`; `GatewayResetTest.killDuringUnansweredLogonHaltsNothing` (expected to fail) |
+| N28 | fixed [by design](../decisions/venue-contract.md) | As of 0.3: The status of a newer order with both ids reopened a closed one. An order without a `ClOrdID` in the same book still ends unreconciled. | `GatewayResetTest.newerOrderWithSameOrderIdLeavesBookReconciled` |
+| N29 | fixed [by design](../decisions/venue-contract.md) | As of 0.3: A stop during an unanswered Logon made the next reset halt all books. A kill still does, since it cannot be told from bug 51. | `GatewayKillTest.killDuringUnansweredLogonHaltsNothing` |
 | N30 | fixed | A temporary reject (reason 4 or 8) ended the check of a closed order; other reasons still count as "unknown order". | `GatewayResetTest.asksAgainForClosedOrderAfterTemporaryReject` |
 | [N31](bug-new-stored-order-precedes-reset-check.md) | fixed | A stored order was sent ahead of the check after a reset. | `GatewayResetTest.storedOrderWaitsForCheckAfterReset` |
 | N32 | fixed | The first reset after the upgrade reopened an order that 1d28820 had seen replaced. | `GatewayResetTest.statusOfReplacedOrderGoesToStateOfItsNewClientId` |
@@ -232,11 +235,11 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N61](bug-new-interrupted-limit-correction.md) | fixed | The limit of an interrupted correction outlived the next one. | `RepeatedImportTest.correctedLimitReplacesLimitOfInterruptedCorrection` |
 | [N62](bug-new-correction-after-loss.md) | fixed | After a loss, a limit correction recreated a book without its positions. | `RepeatedImportTest.correctedLimitDoesNotRecreateLostBookWithoutItsPositions` |
 | [N63](bug-new-refused-import-claims-books.md) | fixed | A refused import ended a valid one, and a third claim removed a fence. | `RepeatedImportTest.refusedImportDoesNotEndImportOfOtherName` |
-| [N64](bug-new-export-without-update-ids.md) | partly fixed | An export restored `reserved` without the ids of `RESERVE`. It still misses ids from before the upgrade. | `RepeatedImportTest.otherClusterRefusesExportWithoutUpdateIdsOfReservations`; `exportReportsUpdateIdWithoutDigest` (expected to fail) |
+| [N64](bug-new-export-without-update-ids.md) | fixed; the rest concerns no release | An export restored `reserved` without the ids of `RESERVE`. It still misses ids from before the upgrade. | `RepeatedImportTest.otherClusterRefusesExportWithoutUpdateIdsOfReservations`; `exportReportsUpdateIdWithoutDigest` |
 | [N65](bug-new-scale-after-currency.md) | fixed | A scale after a currency was ignored, and so was a cut before a trailing minus sign. | `PositionReaderTest` |
 | [N66](bug-new-unclear-file-errors.md) | fixed | Some refusals of position files did not name their cause. | `ColumnMeaningTest` |
 | [N67](bug-new-get-after-reboot.md) | fixed | After a reboot of all hosts, `get` showed marks as valid that refused every sell. | `ClusterCommandsTest.getShowsMarkWhoseAgeIsUnknownToItsPartition` |
-| [N68](bug-new-stop-with-rejecting-firewall.md) | partly fixed | `stop` exited with 0 while a member ran behind a rejecting firewall. It still does if the coordinator cannot hear that member either. | `FailedClusterCommandsTest.stopFailsIfCoordinatorHearsMemberThatTheCommandCannotReach`; `stopFailsWhileMemberRunsBehindRejectedPort` (expected to fail) |
+| [N68](bug-new-stop-with-rejecting-firewall.md) | fixed [by design](../decisions/restored-directories.md) | As of 0.3: `stop` exited with 0 while a member ran behind a rejecting firewall. It still does if the coordinator cannot hear that member either. | `stopFailsWhileMemberRunsBehindRejectedPort` |
 | [N69](bug-new-rollback-across-recovery.md) | fixed | A restart on backups from before a recovery of the voters was not revealed. | `SplitBrainTest.memberRevealsRestoreOfBackupsFromBeforeRecovery` |
 | [N70](bug-new-running-member-hides-restore.md) | fixed | A running client or a current voter did not reveal a restore. | `RestoreDetectionTest`; `SplitBrainTest.memberThatRunsAtTheRestoreRevealsIt`, `currentVoterRevealsThatAllReplicasOfPartitionAreOld` |
 | [N71](bug-new-serving-member-joins-recovery.md) | fixed | Members that served without a coordinator joined a recovered cluster unnoticed. | `SplitBrainTest.membersThatServeWithoutCoordinatorEndOnceTheyReachRecoveredMajority` |
@@ -248,12 +251,12 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N77](bug-new-coordinator-with-small-mtu.md) | fixed | A coordinator that could not send a long state stayed in office. | `CoordinatorLinkTest` |
 | [N78](bug-new-safe-to-stop-ignores-detour.md) | fixed | `safe-to-stop` approved the host that carried the only detour. | `ClusterSurveyTest.hostThatCarriesTheOnlyDetourIsUnsafeToStop` |
 | [N79](bug-new-epochs-restart-reboot-wait.md) | fixed | After a reboot of every host, frequent epochs kept all rows from expiring. | `PartitionTimeTest.expiresRowsAfterRebootAlthoughEpochChangesEveryMinute` |
-| [N80](bug-new-stop-during-reboot-wait.md) | open | A row written just after a reboot does not age during a stop that follows at once. | `PartitionTimeTest.rowWrittenDuringSampleWaitAgesDuringFollowingStop` (expected to fail) |
+| [N80](bug-new-stop-during-reboot-wait.md) | [limit](../decisions/restored-directories.md) | A row written just after a reboot does not age during a stop that follows at once. | `PartitionTimeTest.rowWrittenDuringSampleWaitAgesDuringFollowingStop` |
 | [N81](bug-new-full-log-lost-with-ring.md) | partly fixed | A kill during the upgrade of a full disk lost the replicas with a private `/dev/shm`. Losing the ring while it is written back still does, and is detected. | `CompactionTest.ringThatIsLostWhileItIsLoadedLeavesFullLogValid` |
 | [N82](bug-new-long-updates-exhaust-heap.md) | fixed | A bulk load of long rows exhausted the heap before back pressure began. | `BulkLoadTest` |
 | [N83](bug-new-secret-with-newline.md) | fixed | `setClusterSecret` kept a newline that the commands strip. | `GridConfigTest.stripsNewlineOfSecretAsCommandsDo` |
 | [N84](bug-new-report-after-trade-processor.md) | fixed | A report booked or busted an execution again that the trade processor had booked. | `MixedProcessorsTest` |
-| [N85](bug-new-stored-report-without-trade-row.md) | partly fixed | After the upgrade, the trade processor booked a reported execution again. It still does if the call names no order. | `GatewayUpgradeTest.tradeAndBustProcessorsRecognizeStoredReport`; `tradeWithoutOrderIdRecognizesStoredReport` (expected to fail) |
+| [N85](bug-new-stored-report-without-trade-row.md) | fixed [by design](../decisions/sources-and-statements.md) | As of 0.3: After the upgrade, the trade processor booked a reported execution again. It still does if the call names no order. | `ReportProcessorTest.tradeAndBustProcessorsRefuseGatewayIds` |
 | [N86](bug-new-filled-order-leaves-book-without-orders.md) | fixed | `RESERVE` ignored the exposure of orders that were never open. | `ReportProcessorTest.amountCountsExposureOfOrderThatWasNeverOpen` |
 | [N87](bug-new-stored-order-checked-on-one-side.md) | fixed | A stored order was checked on its own side only. | `MarkEffectTest.checksStoredSellThatRaisesMarkOnBuySide` |
 | [N88](bug-new-restart-forgets-order-closed-elsewhere.md) | fixed | A restart forgot an order that another process had closed. | `GatewayResetTest.detectsLostFillOfOrderThatWasClosedWhileGatewayWasStopped` |
@@ -265,18 +268,18 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N94](bug-new-retry-forgets-uncertain-report.md) | fixed | The repetition of a report forgot that it was uncertain. | `GatewayIdentityTest.checksLateCorrectionWhoseResultWasLost` |
 | [N95](bug-new-drop-copy-ids-on-next-day.md) | fixed | A drop copy of the next day was dropped as the copy of an earlier execution. | `GatewayIdentityTest.haltsForSecondDropCopyThatMatchesOneExecution` |
 | [N96](bug-new-copy-on-same-session.md) | fixed | A drop copy on the session of its original was booked again. | `GatewayIdentityTest.booksCopyOnSessionOfItsOriginalOnce` |
-| [N97](bug-new-foreign-spread-not-reserved.md) | partly fixed | A working foreign spread was neither reserved nor halted its book. Remains: legs under another order's `ClOrdID`, and a lost bust of closed legs. | `GatewayIdentityTest.haltsBookForWorkingForeignSpreadThatCannotBeReserved`, `coversRestOfForeignSpreadThatOnlyLegFillsReport`; `GatewayForeignSpreadTest.coversLegsWithClientIdOfOtherOpenOrder`, `detectsLostBustOfLegsThatStayClosed`, `fillOfOtherSpreadReleasesNoLeg` (expected to fail) |
-| [N98](bug-new-lost-heartbeat-suspends-books.md) | partly fixed | A lost heartbeat suspended all books until every closed order was checked. Each still waits for its own orders, and those of smaller books. | `GatewayGapTest.lostHeartbeatSuspendsBookOnlyUntilItsOwnOrdersAreChecked`; `lostHeartbeatRefusesNoOrderWhileStatusesAreDue` (expected to fail) |
+| [N97](bug-new-foreign-spread-not-reserved.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: A working foreign spread was neither reserved nor halted its book. Remains: legs under another order's `ClOrdID`, and a lost bust of closed legs. | `GatewaySpreadTest.reservesSpreadThatOnlyLegFillsReport` |
+| [N98](bug-new-lost-heartbeat-suspends-books.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: A lost heartbeat suspended all books until every closed order was checked. Each still waits for its own orders, and those of smaller books. | `GatewayStatementTest.lostHeartbeatCostsTwoRequestsForAnyNumberOfOrders` |
 | [N99](bug-new-accept-loss-after-crash.md) | fixed | After a crash of all members, `accept-loss` needed a second confirmation. | `AcceptLossCommandTest.oneConfirmationSufficesAfterCrashOfAllMembersWithOneAbsent` |
 | [N100](bug-new-gateway-start-fails-on-unavailable-read.md) | fixed | An unavailable read ended the gateway at its start. | `GatewayGapTest.startRepeatsUnavailableRead` |
-| [N101](bug-new-foreign-cancel-releases-other-order.md) | partly fixed | A cancellation or replacement released another order with its `OrigClOrdID`. Remains: an unseen order with the same terms. | `GatewayIdentityTest.changeOfForeignOrderWithOwnClientIdReleasesNothing`, `replacementWithIdsOfClosedOrderChangesOpenOne`; `replacementOfUnseenOrderWithSameClientIdAndTermsReleasesNothing` (expected to fail) |
+| [N101](bug-new-foreign-cancel-releases-other-order.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: A cancellation or replacement released another order with its `OrigClOrdID`. Remains: an unseen order with the same terms. | `GatewayIdentityTest.changeOfForeignOrderWithOwnClientIdReleasesNothing` |
 | [N102](bug-new-pending-new-overwrites-own-order.md) | fixed | A foreign Pending New or rejection took an own order's reservation. | `GatewayIdentityTest.unacceptedForeignOrderWithOwnClientIdReleasesNothing` |
 | [N103](bug-new-foreign-order-after-own-rejection.md) | fixed | A foreign order with a rejected order's `ClOrdID` went to the wrong book. | `GatewayIdentityTest.booksForeignOrderWithClientIdOfRejectedOneInItsAccount` |
 | [N104](bug-new-late-fill-closes-working-order.md) | fixed | A late last fill released an order that had been increased. | `GatewayIdentityTest.lateLastFillLeavesIncreasedOrderReserved` |
-| [N105](bug-new-foreign-spread-legs-lost.md) | partly fixed | A foreign spread was released before its legs, whose loss went unnoticed. Remains: surplus legs hide lost ones, and a lost bust of one leg. | `GatewayForeignSpreadTest.refusesOrdersWhileLegsOfSummaryAreLost`; `detectsLostLegsAfterSurplusLegs`, `detectsLostBustOfOneLeg` (expected to fail) |
-| [N106](bug-new-drop-copy-applies-twice.md) | partly fixed | With a drop copy session, a trade or bust applied twice. Remains: a call with another price. | `GatewayDropCopyTest`; `tradeProcessorWithOtherPriceBooksNoCopiedTrade`, `equalTradeAtOtherVenueHaltsNothing` (expected to fail) |
+| [N105](bug-new-foreign-spread-legs-lost.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: A foreign spread was released before its legs, whose loss went unnoticed. Remains: surplus legs hide lost ones, and a lost bust of one leg. | `GatewayResetTest.booksLostReportsOfOpenClosedAndUnknownOrders` |
+| [N106](bug-new-drop-copy-applies-twice.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: With a drop copy session, a trade or bust applied twice. Remains: a call with another price. | `GatewayDropCopyTest.tradeProcessorRefusesGatewaysExecutionAtAnyPriceOrDay` |
 | [N107](bug-new-daily-ids-release-working-order.md) | fixed | A foreign order with the ids of an earlier day's replaced or busted order was not reserved. | `GatewayIdentityTest.reservesForeignOrderWithIdsOfOneThatWasReplacedOnPreviousDay` |
-| [N108](bug-new-status-request-without-order-id.md) | partly fixed | A newer order's status ended the check of an older one, so a lost bust went unnoticed. Remains: a venue that ignores the request's `OrderID`. | `GatewayResetTest.detectsLostReportOfOrderWhoseClientIdNewerOrderHas`; `detectsLostBustOfOlderOrderIfVenueIgnoresOrderId` (expected to fail) |
+| [N108](bug-new-status-request-without-order-id.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: A newer order's status ended the check of an older one, so a lost bust went unnoticed. Remains: a venue that ignores the request's `OrderID`. | `GatewayResetTest.booksLostReportsOfOpenClosedAndUnknownOrders` |
 | [N109](bug-new-check-restarts-at-each-logon.md) | fixed | The check of closed orders began again at each logon. | `GatewayResetTest.checkOfClosedOrdersContinuesAfterEachLogon` |
 | [N110](bug-new-recovery-adopts-discarded-history.md) | fixed | `accept-loss` continued a history that a restore had discarded. | `RestoreDetectionTest.recoveryOfVotersKeepsOutMemberOfDiscardedHistory` |
 | [N111](bug-new-uncommitted-voter-hides-restore.md) | fixed | A voter that had crashed just after a commit did not reveal a restore. | `RestoreDetectionTest.voterWhoseLastStateIsNotMarkedAsCommittedRevealsRestore` |
@@ -292,8 +295,8 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N121](bug-new-delayed-sample-extends-retention.md) | fixed | One delayed clock sample extended a retention. | `PartitionTimeTest.delayedSampleDoesNotShortenElapsedTimeThatAnotherHostProves` |
 | [N122](bug-new-dead-hosts-fill-send-buffer.md) | open | Packets to two dead hosts fill a small send buffer. | `SecondCrashTest.packetsToTwoDeadHostsFitIntoDefaultSendBuffer` (expected to fail) |
 | [N123](bug-new-restart-awaits-small-mtu.md) | partly fixed | With three hosts, a voter's restart waited while another voter's link dropped long packets. Remains: a cluster state above 64 KiB. | `DegradedHostTest.votersRestartWhileThirdVoterDropsLongPackets`; `votersRestartBesideSmallMtuWithStateAbove64KiB` (expected to fail) |
-| [N124](bug-new-upgrade-reset-skips-closed-orders.md) | partly fixed | A reset did not check the orders that an old gateway had closed. Remains: those of `f4c13b4`. | `GatewayUpgradeTest.resetChecksClosedOrderThatOnlyMessageLogNames`; `resetChecksClosedOrderWithoutStoredState` (expected to fail) |
-| [N125](bug-new-upgrade-replaced-order-reserved-twice.md) | partly fixed | An order that was replaced before the upgrade was reserved twice. Remains: no message log, or a later report that `1d28820` booked. | `WorkingOrderMigrationTest.reservesReplacedOrderOnce`; `releasesSecondReservationOfReplacedOrder` (expected to fail) |
+| [N124](bug-new-upgrade-reset-skips-closed-orders.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: A reset did not check the orders that an old gateway had closed. Remains: those of `f4c13b4`. | `GatewayResetTest.booksLostReportsOfOpenClosedAndUnknownOrders` |
+| [N125](bug-new-upgrade-replaced-order-reserved-twice.md) | fixed [by design](../decisions/sources-and-statements.md) | As of 0.3: An order that was replaced before the upgrade was reserved twice. Remains: no message log, or a later report that `1d28820` booked. | `BookUpgradeTest.reservesOrderThatIsStoredUnderTwoIdsOnce` |
 | [N126](bug-new-logout-lock-order.md) | fixed | A Logout for fallen sequence numbers could deadlock the gateway. | `SequenceGuardTest` |
 | [N127](bug-new-departed-member-admitted-again.md) | fixed | A delayed heartbeat admitted a member that had left. | `MemberPlanningTest.removedMemberIsAdmittedAgainOnlyByLaterHeartbeat` |
 | [N128](bug-new-refused-start-hides-old-copies.md) | fixed | A refused start, an election or an overloaded coordinator made old copies look current. | `RestoreDetectionTest.refusedStartDoesNotChangeWhetherDirectoriesAreOld`, `currentVoterRevealsOldReplicasAfterRecentElection`, `currentVoterRevealsOldReplicasAfterSlowCoordinator` |
@@ -301,25 +304,25 @@ beyond 92, 122 and K56. Four of the testers' reproductions [had to change](chang
 | [N130](bug-new-waiting-member-names-wrong-voter.md) | fixed | A waiting member named a former voter as absent. | `RestoreDetectionTest.waitingMemberWithOutdatedStateNamesOnlyCurrentVoters` |
 | [N131](bug-new-slow-joiner-endless-handoff.md) | fixed | A joiner with slow syncs caused endless handoffs. No release has this bug. | `SlowJoinerTest` |
 | [N132](bug-new-hidden-opposite-effect.md) | fixed | Other orders hid an order's effect on the mark, and its fill passed the limit. | `MarkEffectTest.checksSellWhoseEffectEqualSellHides`, `checksSellWhoseEffectValueOfBuysHides` |
-| [N133](bug-new-tick-ends-after-grant.md) | open | A fill passes the limit if the tick has ended since the grant. Two fixes were worse, and were undone. | `MarkEffectTest.fillStaysWithinLimitIfTickExpiresAfterGrant` (expected to fail) |
+| [N133](bug-new-tick-ends-after-grant.md) | fixed [by design](../decisions/trades-never-set-marks.md) | As of 0.3: A fill passes the limit if the tick has ended since the grant. Two fixes were worse, and were undone. | `MarkEffectTest.fillStaysWithinLimitIfTickExpiresAfterGrant` |
 | [N134](bug-new-close-ends-during-slow-election.md) | fixed | A closing coordinator exited with its roles if its successor's election took over 1 s. | `DepartureTest` |
 | [N135](bug-new-leave-before-vote-moves.md) | fixed | A member on a voter's moved directory could leave before that vote had moved. | `DepartureTest.movedVoterLeavesOnlyAfterItsPredecessorsVoteHasMoved` |
-| [N136](bug-new-unavailable-partition-hides-restore.md) | partly fixed | An unavailable partition hid the restore of others. Remains: the coordinator changes before the copies start. | `RestoreDetectionTest.currentVoterRevealsOldReplicasWhileAnotherPartitionIsUnavailable`; `restartedVoterRevealsOldReplicasWhileAnotherPartitionIsUnavailable` (expected to fail) |
+| [N136](bug-new-unavailable-partition-hides-restore.md) | fixed [by design](../decisions/restored-directories.md) | As of 0.3: An unavailable partition hid the restore of others. Remains: the coordinator changes before the copies start. | `RestoreDetectionTest.restoredReplicasServeNothingAfterVoterRestartDuringAnotherOutage` |
 | [N137](bug-new-degraded-host-never-regains-vote.md) | fixed | One of three hosts with a degraded link never regained its vote, so one crash stopped the cluster. | `DegradedHostTest.degradedHostOfThreeRegainsItsVoteAfterPause`, `degradedHostOfThreeRegainsItsVoteAfterRestart` |
 | [N138](bug-new-moved-directory-has-two-votes.md) | fixed | A directory that had moved to another host held two votes. | `VoterPlacementTest.directoryThatMovesToAnotherHostDoesNotHoldTwoVotes` |
 | [N139](bug-new-backup-pause-during-reload.md) | fixed | A short pause of the last backup stopped a large partition for 9 s. | `SecondCrashTest.updatesResumeSoonAfterPauseOfLastBackupWhileNewBackupLoads` |
-| [N140](bug-new-orders-before-limit.md) | partly fixed | A book that got its limit late ignored its earlier orders. Remains: orders that an earlier release received, and a needless halt after `CLOSE_ORDER`. | `UnreservedOrderTest`; `haltsNewBookWithWorkingOrderThatEarlierReleaseStored`, `haltsNoNewBookWhoseOrderWasClosed` (expected to fail) |
-| [N141](bug-new-fill-reports-raised-price.md) | partly fixed | A new order price that a fill reported first was not reserved. [The gateway now asks for it](bug-new-fill-reports-new-price.md). Remains: a fill without `Price`, and other callers. | `GatewayIdentityTest.reservesPriceThatFillReportsFirst`; `MarkEffectTest.tradeRaisesReservedPriceOfLimitOrder` (expected to fail) |
-| [N142](bug-new-grouped-scale.md) | partly fixed | An import ignored the scale "in CHF 1'000". Some other spellings still pass. | `PositionReaderTest.refusesScaleAboveHeader`; `refusesCurrencyMultipleWithoutPreposition` (expected to fail) |
+| [N140](bug-new-orders-before-limit.md) | fixed [by design](../decisions/sources-and-statements.md) | As of 0.3: A book that got its limit late ignored its earlier orders. Remains: orders that an earlier release received, and a needless halt after `CLOSE_ORDER`. | `LateLimitTest.reservesWorkingOrderThatEarlierReleaseStoredAsClosed` |
+| [N141](bug-new-fill-reports-raised-price.md) | fixed [by design](../decisions/trades-never-set-marks.md) | As of 0.3: A new order price that a fill reported first was not reserved. [The gateway now asks for it](bug-new-fill-reports-new-price.md). Remains: a fill without `Price`, and other callers. | `MarkEffectTest.reservationCoversFillsAtUnreportedHigherPrice` |
+| [N142](bug-new-grouped-scale.md) | fixed [by design](../decisions/import-cutoff.md) | As of 0.3: An import ignored the scale "in CHF 1'000". Some other spellings still pass. | `PositionReaderTest.refusesPowerOfThousandInAnySpelling` |
 | [N143](bug-new-repeated-load-reported-as-fill.md) | fixed | After a network cut, an import reported fills that did not exist. | `RepeatedImportTest.loadWithUnknownOutcomeIsNotReportedAsFill` |
 | [N144](bug-new-get-headroom-overflow.md) | fixed | `get` showed a negative headroom for the largest limit. | `ClusterCommandsTest.getShowsHeadroomAboveLargestAmount` |
 | [N145](bug-new-adoption-over-lossy-link.md) | fixed | A failover fetched uncommitted entries over the lossy link that had caused it. | `DegradedHostTest.failoverDoesNotAwaitUncommittedEntriesBehindLossyLink` |
 | [N146](bug-new-restart-awaits-narrow-link.md) | open | With three hosts, a voter's restart stops updates for up to 16 s if another voter's link has 1 Mbit/s. | `DegradedHostTest.voterRestartsQuicklyBesideLinkOfOneMegabit` (expected to fail) |
-| [N147](bug-new-status-of-replaced-id-releases-order.md) | partly fixed | The status of a replaced `ClOrdID` halted the book or released a working order. Remains: a restatement that overtakes a status reply. | `GatewayIdentityTest.statusOfReplacedClientIdReleasesNothing`; `statusThatRestatementHasOvertakenReleasesNothing` (expected to fail) |
-| [N148](bug-new-renewed-foreign-order-splits.md) | partly fixed | A replaced foreign order that resumed after done for day became two. Remains: a new `OrderID` at each renewal. | `GatewayIdentityTest.replacedForeignOrderResumesAfterDoneForDay`; `renewalsWithNewOrderIdsKeepOneOrder` (expected to fail) |
-| [N149](bug-new-changed-order-not-reserved.md) | partly fixed | A replacement with another `Account`, or reported as a new order, was not reserved. The original now stays reserved if the venue never ends it. | `GatewayIdentityTest.haltsBothBooksIfReplacementChangesAccount`, `reservesReplacementThatIsReportedAsNewOrder`; `acknowledgementOfReplacementReleasesOriginal` (expected to fail) |
+| [N147](bug-new-status-of-replaced-id-releases-order.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: The status of a replaced `ClOrdID` halted the book or released a working order. Remains: a restatement that overtakes a status reply. | `GatewayIdentityTest.statusThatRestatementHasOvertakenReleasesNothing` |
+| [N148](bug-new-renewed-foreign-order-splits.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: A replaced foreign order that resumed after done for day became two. Remains: a new `OrderID` at each renewal. | `GatewayIdentityTest.renewalsWithNewOrderIdsKeepOneOrder` |
+| [N149](bug-new-changed-order-not-reserved.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: A replacement with another `Account`, or reported as a new order, was not reserved. The original now stays reserved if the venue never ends it. | `GatewayIdentityTest.replacedOrderStaysOneOrder` |
 | [N150](bug-new-first-fill-lowers-reserved-price.md) | fixed | A first fill without `Price` on a later day replaced a foreign order's price. | `GatewayIdentityTest.firstFillOnLaterDayKeepsLimitPrice` |
-| [N151](bug-new-restart-forgets-order-state.md) | partly fixed | After a restart, a renewal split an order and a resent fill was booked twice. Remains: a halt after an accepted order's rejection. | `GatewayIdentityTest.renewalOfRenumberedOrderAfterRestartKeepsOneOrder`; `confirmationOfRejectionAfterRestartHaltsNothing` (expected to fail) |
+| [N151](bug-new-restart-forgets-order-state.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: After a restart, a renewal split an order and a resent fill was booked twice. Remains: a halt after an accepted order's rejection. | `GatewayStatementTest.confirmationOfRejectionAfterRestartHaltsNothing` |
 | [N152](bug-new-equal-keys-miss-status-check.md) | fixed | An open order missed the status check if another book had one with its key, so a lost fill went unnoticed. | `GatewayIdentityTest.detectsLostFillOfOpenOrdersWithEqualKeysInTwoBooks` |
 | [N153](bug-new-upgrade-leaves-orders-unreserved.md) | fixed | Foreign, renewed and reopened orders of `f4c13b4` stayed unreserved. The fix needs the message log, which the upgrade steps keep. | `WorkingOrderMigrationTest.reservesWorkingForeignOrder` |
 | [N154](bug-new-moderate-loss-keeps-roles.md) | open | A host that loses 20% of its jumbo frames keeps its roles, so a burst stalls updates for up to 10 s. | `DegradedHostTest.rolesLeaveHostThatLosesOneInFiveJumboFrames` (expected to fail) |

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class EmbeddedGrid implements Grid {
   private final GridConfig config;
   private final Node node;
+  private final LocalReads localReads;
   private final CallTracker calls;
   private final AgentThread agent;
   private final Watchdog watchdog;
@@ -46,6 +47,7 @@ public final class EmbeddedGrid implements Grid {
   private EmbeddedGrid(GridConfig config, Node node, FailureLatch failureLatch) {
     this.config = config;
     this.node = node;
+    localReads = node.getLocalReads();
     CallbackExecutor callbacks = new CallbackExecutor(failureLatch);
     calls = new CallTracker(callbacks);
     agent = new AgentThread(node, callbacks, calls, failureLatch);
@@ -155,13 +157,13 @@ public final class EmbeddedGrid implements Grid {
 
   @Override
   public ReadStatus read(long routingKey, Row<?>... rows) {
-    ReadStatus status = node.tryRead(routingKey, rows);
+    ReadStatus status = localReads.tryRead(routingKey, rows);
     return status == ReadStatus.STALE ? forwardedReads.read(routingKey, rows) : status;
   }
 
   @Override
   public CompletableFuture<ReadStatus> readAsync(long routingKey, Row<?>... rows) {
-    ReadStatus status = node.tryRead(routingKey, rows);
+    ReadStatus status = localReads.tryRead(routingKey, rows);
     return status == ReadStatus.STALE
         ? forwardedReads.readAsync(routingKey, rows)
         : CompletableFuture.completedFuture(status);
@@ -169,12 +171,12 @@ public final class EmbeddedGrid implements Grid {
 
   @Override
   public ReadStatus tryRead(long routingKey, Row<?> row) {
-    return node.countIfStale(routingKey, node.tryRead(routingKey, row));
+    return localReads.countIfStale(routingKey, localReads.tryRead(routingKey, row));
   }
 
   @Override
   public ReadStatus tryRead(long routingKey, Row<?>[] rows) {
-    return node.countIfStale(routingKey, node.tryRead(routingKey, rows));
+    return localReads.countIfStale(routingKey, localReads.tryRead(routingKey, rows));
   }
 
   @Override
@@ -327,7 +329,7 @@ public final class EmbeddedGrid implements Grid {
   }
 
   private <T> ReadResult<T> get(long routingKey, Row<T> row) {
-    ReadStatus status = node.tryRead(routingKey, row);
+    ReadStatus status = localReads.tryRead(routingKey, row);
     if (status == ReadStatus.STALE) {
       status = read(routingKey, row);
     }

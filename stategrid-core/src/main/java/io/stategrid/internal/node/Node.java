@@ -8,7 +8,6 @@ import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.UpdateSession;
-import io.stategrid.internal.caller.GuardedThread;
 import io.stategrid.internal.caller.PooledSession;
 import io.stategrid.internal.caller.ReadForwarder;
 import io.stategrid.internal.caller.UpdateAgent;
@@ -34,7 +33,6 @@ import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.Partitioner;
-import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.storage.DataDirectory;
 import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.MemoryPool;
@@ -42,7 +40,6 @@ import io.stategrid.internal.stream.ConflationPolicy;
 import io.stategrid.internal.stream.FramePacker;
 import io.stategrid.internal.stream.LocalReader;
 import io.stategrid.internal.stream.PartitionCopy;
-import io.stategrid.internal.stream.StaleReason;
 import io.stategrid.internal.stream.StreamSubscriber;
 import io.stategrid.internal.time.HostClocks;
 import io.stategrid.internal.transfer.LogFollower;
@@ -52,10 +49,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
-import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +74,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   private final ProcessorRunner runner;
   private final PartitionAgent partitions;
   private final LocalReader localReader;
+  private final LocalReads localReads;
   private final StreamSubscriber subscriber;
   private final UpdateAgent updates;
   private final ReadForwarder forwarder;
@@ -92,8 +88,6 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   private final RemovedMembers removedMembers = new RemovedMembers();
   private final ExitReporter exitReporter;
   private final FailureLatch failureLatch;
-  private final LongAdder[] staleReadCounts =
-      Stream.generate(LongAdder::new).limit(StaleReason.values().length).toArray(LongAdder[]::new);
   private boolean isAdmitted;
   private boolean wasReady;
   private volatile @Nullable GridException handoverFailure;
@@ -134,6 +128,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               runner,
               conflation);
       localReader = new LocalReader(config, platform.clock());
+      localReads = new LocalReads(declarations, localReader);
       subscriber = new StreamSubscriber(context, new CopyMemory(rowMemory), localReader);
       updates = new UpdateAgent(context, subscriber, platform.capacities().requests());
       primaryListener = updates::onNewPrimary;
@@ -278,49 +273,12 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     return new PooledSession(updates, maxInFlight);
   }
 
-  public ReadStatus tryRead(long routingKey, Row<?> row) {
-    GuardedThread.checkCallingThread();
-    declarations.requireDeclared(row);
-    RowBuffer<?> target = (RowBuffer<?>) row;
-    ReadStatus status = ReadStatus.STALE;
-    target.beginReadInto();
-    try {
-      status = localReader.read(routingKey, row);
-    } finally {
-      target.endReadInto(status);
-    }
-    return status;
-  }
-
-  public ReadStatus tryRead(long routingKey, Row<?>[] rows) {
-    GuardedThread.checkCallingThread();
-    declarations.requireDeclared(rows);
-    ReadStatus status = ReadStatus.STALE;
-    RowBuffer.beginReadInto(rows);
-    try {
-      status = localReader.read(routingKey, rows);
-    } finally {
-      RowBuffer.endReadInto(rows, rows.length, status);
-    }
-    return status;
-  }
-
-  /** Counts a status that the application receives from {@code tryRead}, and returns it. */
-  ReadStatus countIfStale(long routingKey, ReadStatus status) {
-    if (status == ReadStatus.STALE) {
-      staleReadCounts[localReader.findStaleReason(routingKey).ordinal()].increment();
-    }
-    return status;
+  public LocalReads getLocalReads() {
+    return localReads;
   }
 
   void collectReadCounters(ObjLongConsumer<String> consumer) {
-    long totalCount = 0;
-    for (StaleReason reason : StaleReason.values()) {
-      long count = staleReadCounts[reason.ordinal()].sum();
-      consumer.accept(reason.getCounterName(), count);
-      totalCount += count;
-    }
-    consumer.accept("reads_stale", totalCount);
+    localReads.collectCounters(consumer);
     forwarder.collectCounters(consumer);
   }
 

@@ -49,7 +49,7 @@ public final class SimulatedClient {
 
   /** Reads the local copy, and returns STALE if it cannot prove its freshness. */
   public ReadStatus tryRead(long routingKey, Row<?>... rows) {
-    return node.tryRead(routingKey, rows);
+    return node.getLocalReads().tryRead(routingKey, rows);
   }
 
   public ReadStatus read(long routingKey, Row<?>... rows) {

@@ -185,8 +185,8 @@ final class Application {
     Read read = oracle.beginRead(observer, routingKey, slots);
     ReadStatus status =
         rowArray.length == 1
-            ? node.tryRead(routingKey, rowArray[0])
-            : node.tryRead(routingKey, rowArray);
+            ? node.getLocalReads().tryRead(routingKey, rowArray[0])
+            : node.getLocalReads().tryRead(routingKey, rowArray);
     if (status == ReadStatus.PRESENT || status == ReadStatus.ABSENT) {
       oracle.completeRead(read, status, rows, true);
       recordFinalRead(routingKey, read);

@@ -1,7 +1,40 @@
 # Baseline
 
+## The untuned baseline: `23224a42`
+
+Speed is measured against commit `23224a42`. It has the [untuned runner](decisions/untuned-runner.md), the data path of release 0.3, and the fixes of that
+release's wrong answers, but no speed work. The figures of the tuned baseline below are not comparable with it.
+
+`./stategrid run scenarios/medium.yaml` on fresh 32-vCPU AMD EPYC virtual machines. `a79dee03` is the first commit with that runner, and precedes the
+execution log of the import's cutoff. CPU wait is the time for which the virtual CPUs waited for the host's, in a run of 51 to 60 s. No run had a violation.
+
+| Machine, commit | CPU wait, s | Local reads, % | Updates/s, thousands | Update p50; p99, ms | Cores: all; application; owners; other agents; compilers |
+| --- | --- | --- | --- | --- | --- |
+| A, `a79dee03` | 112 | 90.8 | 328 | 587; infinite | 29.3; 16.5; 3.9; 4.4; 1.8 |
+| | 6.7 | 96.4 | 391 | 98; infinite | 29.1; 17.1; 4.3; 4.7; 1.6 |
+| | 0.3 | 99.2 | 399 | 19; 246 | 27.4; 15.2; 4.6; 4.8; 1.6 |
+| B, `23224a42` | 39 | 84.2 | 266 | 1,450; infinite | 29.6; 16.6; 3.8; 4.2; 2.0 |
+| | 14 | 95.0 | 357 | 273; infinite | 29.2; 16.7; 4.4; 4.5; 2.0 |
+| | 4.3 | 96.4 | 395 | 173; infinite | 29.4; 16.8; 4.8; 4.6; 1.7 |
+
+On both machines the CPU wait fell from run to run. A fresh machine's memory is probably backed only at its first use, so later comparisons begin with an untimed run.
+
+`./stategrid budget` on machine B, three runs, with the firm's 400,000 updates/s. Its three scenarios ran at once, on separate cores.
+
+| | Runs | Target |
+| --- | --- | --- |
+| CPU ns for a local read | 642, 647, 631 | 280 |
+| The generator and its checks, on top | 102, 109, 103 | 50 |
+| Bytes allocated for an update | 399, 421, 407 | 0 |
+| An idle process without a role, % of a core, at a tick of 4.8 ms | 3.2, 4.0, 3.2 | 1 |
+| One blocking update, p50 ms | 2.39, 1.94, 1.99 | |
+
+The command marked the first two read runs as saturated or failing; they had 99.9 and 94.7% local reads.
+
+## The first baseline: `4db4a08`, tuned
+
 Commit `4db4a081a63f`, tag `baseline`, is the first with which the main job runs end to end and `medium.yaml`
-holds its load in every run. Later versions are measured against it.
+holds its load in every run.
 
 `./stategrid run scenarios/medium.yaml` with default settings, on an otherwise idle 32-core AMD EPYC virtual
 machine. Each run acknowledged 400,000 updates/s and completed 20M reads/s, with no violation.
@@ -14,7 +47,7 @@ machine. Each run acknowledged 400,000 updates/s and completed 20M reads/s, with
 
 `overload.md` describes how it got there from 3% local reads.
 
-## Commit e49b710 against the baseline
+### Commit e49b710 against it
 
 The same command, alternately, in the order of the table. CPU wait is the time for which the 32 virtual CPUs waited for
 the host's, in a run of about 48 s. No run had a violation.

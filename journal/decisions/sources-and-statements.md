@@ -53,6 +53,12 @@ The same code values the orders that precede a book's limit.
 The guess that an unknown trade after the last stored one is new was wrong: a reset discards the day's last fill, and the morning's import includes it.
 The trade must also follow the last write of its mark, which each import renewed. Anything else waits for an import with a cutoff.
 
+That rule had two more holes, both found by reading: `f4c13b4` stored no time of the write, and an import that flattened an omitted position did not write its mark.
+Both now wait for the cutoff. Requiring a cutoff for every upgraded book would be simpler, but no book that traded during the upgrade would then resume unaided.
+
+A stored id such as `A->B/DESK/1` can be order `1` of session `A->B/DESK`, or order `DESK/1` of `A->B`, whose first statement released it. Refusing all such ids would block
+every venue whose `ClOrdID` has a slash. The statement now looks each possible name up in the sessions that releases 0.2 and 0.3 stored, and waits for that session.
+
 ## Size
 
 The model was expected to shrink a lot, and did not: its size is within 1% of the 5,893 lines of `f50aa4d8`, although the simpler valuation is included.

@@ -35,6 +35,7 @@ final class OrderIndex {
   private final Map<Long, List<TrackedOrder>> endedOrders = new HashMap<>();
 
   private final Set<String> endedKeys = new HashSet<>();
+  private final Set<String> rejectedClientIds = new HashSet<>();
   private boolean isStatementRunning;
 
   OrderIndex(String sessionName) {
@@ -139,6 +140,17 @@ final class OrderIndex {
     isStatementRunning = isRunning;
     endedOrders.clear();
     endedKeys.clear();
+    rejectedClientIds.clear();
+  }
+
+  synchronized void recordRejection(@Nullable String clientOrderId) {
+    if (isStatementRunning && clientOrderId != null) {
+      rejectedClientIds.add(clientOrderId);
+    }
+  }
+
+  synchronized boolean wasRejectedDuringStatement(@Nullable String clientOrderId) {
+    return rejectedClientIds.contains(clientOrderId);
   }
 
   /** Returns the order of a statement's entry, if it is open or has just ended; or null. */

@@ -38,6 +38,8 @@ final class ReportHandler {
           applyToOpenOrder(report, order);
         } else if (report.getType() != ReportType.REJECTION) {
           applyToOtherOrder(report, book);
+        } else {
+          orders.recordRejection(report.findClientId());
         }
       } catch (IllegalArgumentException | ArithmeticException exception) {
         Set<Long> affectedBooks =
@@ -74,6 +76,7 @@ final class ReportHandler {
             .setOrder(order.rowKey())
             .build();
     synchronized (orders.bookingLock) {
+      orders.recordRejection(order.clientOrderId());
       if (!bookReport(order, rejection, "the rejection of order=" + order.rowKey()).open()) {
         orders.endOrder(order, false);
       }

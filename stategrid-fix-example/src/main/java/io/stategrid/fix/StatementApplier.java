@@ -157,6 +157,10 @@ final class StatementApplier {
   }
 
   private void addOrder(long book, VenueReport entry, BookStatement part) {
+    if (orders.wasRejectedDuringStatement(entry.findClientId())) {
+      // Only a later statement shows whether the venue rejected this order or a duplicate.
+      books.suspendBooks(Set.of(book), "a rejection has overtaken the statement's entry=" + entry);
+    }
     TrackedOrder order = orders.findListedOrder(entry);
     if (order == null || part.ordersByKey.containsKey(order.rowKey())) {
       order = orders.createOrder(entry, book, part.ordersByKey.keySet());

@@ -22,8 +22,9 @@ final class BookSources {
    *
    * @param expiryMs the earliest {@link BookSource#leaseExpiryMs}
    * @param lossEpoch the {@link BookSource#lossEpoch} of every source
+   * @param createTimeMs the wall time of the first registration, which a source's removal keeps
    */
-  record Lease(long expiryMs, long lossEpoch) {
+  record Lease(long expiryMs, long lossEpoch, long createTimeMs) {
     static final Table<Lease> TABLE = Table.ofReplicasOnly("risk.source_leases", Lease.class);
     static final LongField<Lease> EXPIRY_MS = TABLE.getSchema().getLongField("expiryMs");
     static final LongField<Lease> EPOCH = TABLE.getSchema().getLongField("lossEpoch");
@@ -39,6 +40,12 @@ final class BookSources {
     Row<Lease> lease = context.getRow(Lease.TABLE, Lease.KEY);
     return context.getPartitionTimeMs() < lease.getLong(Lease.EXPIRY_MS)
         && context.getLossEpoch() == lease.getLong(Lease.EPOCH);
+  }
+
+  /** Returns the wall time before which no source has booked anything. */
+  static long getFirstRegistrationMs(ProcessorContext context) {
+    Row<Lease> lease = context.getRow(Lease.TABLE, Lease.KEY);
+    return lease.exists() ? lease.get().createTimeMs() : context.getWallTimeMs();
   }
 
   /** Returns the source's current row. A new source is suspended. */
@@ -202,7 +209,9 @@ final class BookSources {
         suspendedNames.add(name);
       }
     }
-    context.getRow(Lease.TABLE, Lease.KEY).set(new Lease(expiryMs, context.getLossEpoch()));
+    context
+        .getRow(Lease.TABLE, Lease.KEY)
+        .set(new Lease(expiryMs, context.getLossEpoch(), getFirstRegistrationMs(context)));
     Row<BookSuspension> suspension = getSuspension(context);
     int countChange = (suspendedNames.isEmpty() ? 0 : 1) - (suspension.exists() ? 1 : 0);
     if (!suspendedNames.isEmpty()) {

@@ -153,6 +153,7 @@ final class ReportedExecutions {
       }
       changePosition(
           context,
+          source,
           report,
           ImportCutoff.recordTrade(context, report.instrument(), quantity, report.timeMs()),
           sequence);
@@ -236,6 +237,7 @@ final class ReportedExecutions {
     if (!report.isSummary()) {
       changePosition(
           context,
+          source,
           report,
           ImportCutoff.recordAmendment(
               context, report.instrument(), change, report.timeMs(), trade.getLong(TIME_MS)),
@@ -252,7 +254,7 @@ final class ReportedExecutions {
     boolean mayHaveExpired =
         report.timeMs() < context.getWallTimeMs() - retentionMs
             && (source.getBoolean(BookSource.UPGRADED)
-                || source.getLong(BookSource.CREATE_TIME_MS)
+                || BookSources.getFirstRegistrationMs(context)
                     < context.getWallTimeMs() - retentionMs);
     return report.timeMs() >= source.getLong(BookSource.CUTOFF_MS)
         && (mayHaveExpired || StoredExecutions.mayBeImported(context, source, report));
@@ -275,8 +277,13 @@ final class ReportedExecutions {
   }
 
   private static void changePosition(
-      ProcessorContext context, OrderReport report, long quantity, long sequence) {
+      ProcessorContext context,
+      Row<BookSource> source,
+      OrderReport report,
+      long quantity,
+      long sequence) {
     Row<Position> position = context.getRow(Position.TABLE, report.instrument());
+    StoredExecutions.discardWriteTimeIfFlat(source, position);
     PositionRows.addTrade(context, position, quantity, report.tradePrice(), sequence);
   }
 }

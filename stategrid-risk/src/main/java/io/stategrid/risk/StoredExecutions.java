@@ -145,6 +145,16 @@ final class StoredExecutions {
             || BookRows.getExposureRow(context).getLong(BookExposure.EXPOSURE) != 0);
   }
 
+  /** Keeps {@link #mayBeImported} true after a trade that precedes the first statement. */
+  static void discardWriteTimeIfFlat(Row<BookSource> source, Row<Position> position) {
+    if (source.getBoolean(BookSource.UPGRADED)
+        && source.getLong(BookSource.CUTOFF_MS) == 0
+        && source.getLong(BookSource.CURSOR_MS) == 0
+        && position.getLong(Position.QUANTITY) == 0) {
+      position.setInt(Position.MARK_WRITE_SECONDS, 0);
+    }
+  }
+
   /** An import before the first statement has replaced whatever an earlier release booked. */
   private static boolean isReplaced(Row<BookSource> source) {
     return source.getLong(BookSource.CUTOFF_MS) != 0 && source.getLong(BookSource.CURSOR_MS) == 0;

@@ -173,6 +173,30 @@ class BookUpgradeTest extends BookFixture {
   }
 
   @Test
+  void liveTradeDoesNotHideThatEarlierImportMayHaveFlattenedPosition() {
+    OrderReport stored = createTrade("a", "1", 93);
+    OrderReport discarded = createTrade("a", "2", 7);
+    storeTrade(TRADE_DATE + "/1", 93, false);
+    applyTrade("earlier", "", 93, 1);
+    book.update(RiskModel.CORRECT_QUANTITY, new QuantityArguments(INSTRUMENT, 193, 0));
+    assertEquals(0, getQuantity(INSTRUMENT));
+    SourceState begun = reconciler.beginStatement(BOOK);
+    applyReport(createTrade("b", "3", 5), 5, 0);
+    reconciler.applyStatement(BOOK, begun, createStatement(stored, discarded));
+    assertEquals(5, getQuantity(INSTRUMENT));
+    assertEquals(UNRECONCILED, reserveAmount(1));
+  }
+
+  @Test
+  void gatewaySuspendsStoredBookWithoutTraceOfItsSession() {
+    assertEquals(APPLIED, reserveAmount(1));
+    reconciler.suspendBooks(List.of(BOOK));
+    assertEquals(UNRECONCILED, reserveAmount(1));
+    reconcileBook();
+    assertHeadroom(899);
+  }
+
+  @Test
   void findsReportUnderFirstIdOfReplacedOrder() {
     String key = UUID.nameUUIDFromBytes((SOURCE + "/a\u00017\u0001e").getBytes(UTF_8)).toString();
     book.putRecord(

@@ -227,6 +227,17 @@ class StatementTest extends BookFixture {
   }
 
   @Test
+  void sourceThatWasRemovedDoesNotBookExpiredExecutionAgain() {
+    OrderReport trade = createTrade("a", "1", 40);
+    reconcileBook(trade);
+    book.advanceTime(Duration.ofDays(8));
+    updateBook(RiskModel.SET_SUSPENDED, new SuspensionArguments(SOURCE, false));
+    RiskStatus status = applyStatement(trade).status();
+    assertEquals(40, getQuantity(INSTRUMENT));
+    assertEquals(UNRECONCILED, status);
+  }
+
+  @Test
   void fileMustFollowSuspensionAndKeepsLaterReports() {
     book.advanceTime(Duration.ofSeconds(1));
     reconciler.suspendBook(BOOK);

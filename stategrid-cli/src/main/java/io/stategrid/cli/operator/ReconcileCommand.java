@@ -74,6 +74,17 @@ public final class ReconcileCommand extends ClusterCommand {
       description = "Closes all open orders of each --book. None may still be working at a venue.")
   boolean closesOrders;
 
+  @Option(
+      names = "--clear-halt",
+      description = "Ends the halt of each --book. Compare its positions with the venue's first.")
+  boolean clearsHalts;
+
+  @Option(
+      names = "--retire",
+      paramLabel = "SESSION_ID",
+      description = "Removes a gateway from each --book. All its executions must be booked.")
+  @Nullable String retiredSource;
+
   @Mixin CsvOptions csv;
 
   @Override
@@ -84,8 +95,8 @@ public final class ReconcileCommand extends ClusterCommand {
     if (source != null || asOfText != null || csv.isDryRun) {
       throw new IllegalArgumentException("--source, --as-of and --dry-run need a FILE");
     }
-    if (closesOrders && books.isEmpty()) {
-      throw new IllegalArgumentException("--close-orders needs --book");
+    if (needsBooks() && books.isEmpty()) {
+      throw new IllegalArgumentException("--close-orders, --clear-halt and --retire need --book");
     }
     return reconcileBooks(
         books,
@@ -94,17 +105,28 @@ public final class ReconcileCommand extends ClusterCommand {
           if (closesOrders) {
             run.closeOrders();
           }
+          if (retiredSource != null) {
+            run.retireSource(retiredSource);
+          }
+          if (clearsHalts) {
+            run.clearHalts();
+          }
           if (confirmsBooks) {
             run.confirmBooks(!hasNeverHadOrders);
           }
         });
   }
 
+  private boolean needsBooks() {
+    return closesOrders || clearsHalts || retiredSource != null;
+  }
+
   private int applyFile(Path file, PrintWriter output) throws IOException, InterruptedException {
     String sourceName = source;
-    if (sourceName == null || asOfText == null || closesOrders || confirmsBooks) {
+    if (sourceName == null || asOfText == null || needsBooks() || confirmsBooks) {
       throw new IllegalArgumentException(
-          "a FILE needs --source and --as-of, and excludes --confirm and --close-orders");
+          "a FILE needs --source and --as-of, and excludes --confirm, --close-orders, --clear-halt"
+              + " and --retire");
     }
     if (BookLoad.isImportSource(sourceName)) {
       throw new IllegalArgumentException("only an import resumes --source=" + sourceName);

@@ -3,6 +3,7 @@ package io.stategrid.cli.operator;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.Outcome;
+import io.stategrid.Processor;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.ScanResult;
@@ -11,6 +12,7 @@ import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.BookLoad;
 import io.stategrid.risk.BookSuspension;
+import io.stategrid.risk.HaltArguments;
 import io.stategrid.risk.IdArguments;
 import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.OrderHistory;
@@ -20,6 +22,7 @@ import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskResult;
 import io.stategrid.risk.RiskStatus;
 import io.stategrid.risk.StatementResult;
+import io.stategrid.risk.SuspensionArguments;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -94,6 +97,33 @@ final class ReconcileRun {
     });
   }
 
+  void clearHalts() {
+    applyToBooks(book -> updateBook(RiskModel.SET_HALTED, book, new HaltArguments(false)));
+  }
+
+  void retireSource(String source) {
+    if (BookLoad.isImportSource(source)) {
+      throw new IllegalArgumentException("only an import removes source=" + source);
+    }
+    Reconciler reconciler = new Reconciler(grid, new RiskModel(), source);
+    applyToBooks(book ->
+        reconciler.listOpenOrders(book).isEmpty()
+            ? updateBook(RiskModel.SET_SUSPENDED, book, new SuspensionArguments(source, false))
+            : new StatementResult(
+                RiskStatus.ORDER_WORKING,
+                "source=" + source + " has open orders; apply its last statement first",
+                List.of()));
+  }
+
+  private <A> StatementResult updateBook(
+      Processor<A, RiskResult> processor, long book, A arguments) {
+    RiskResult result = grid.update(processor, book, arguments).value();
+    if (result == null) {
+      throw new GridException("cannot reach book=" + book + "; see 'stategrid status'");
+    }
+    return new StatementResult(result.status(), "processor=" + processor.getName(), List.of());
+  }
+
   void applyStatement(String source, long asOfMs, Map<Long, List<OrderReport>> reportsByBook) {
     Reconciler reconciler = new Reconciler(grid, new RiskModel(), source);
     applyToBooks(book -> {
@@ -152,10 +182,7 @@ final class ReconcileRun {
   }
 
   private List<String> listReasons(long book) {
-    RiskResult check = grid.update(RiskModel.CHECK_BOOK, book, new AmountArguments(0)).value();
-    if (check == null) {
-      throw new GridException("cannot check book=" + book + "; see 'stategrid status'");
-    }
+    StatementResult check = updateBook(RiskModel.CHECK_BOOK, book, new AmountArguments(0));
     BookLimit limit = readRow(BookLimit.TABLE, book, BookLimit.KEY);
     BookSuspension suspension = readRow(BookSuspension.TABLE, book, BookSuspension.KEY);
     List<String> reasons = new ArrayList<>();
@@ -177,6 +204,9 @@ final class ReconcileRun {
     }
     if (reasons.isEmpty() && check.status() == RiskStatus.UNRECONCILED) {
       reasons.add("a gateway's lease has expired, or a loss was accepted");
+    }
+    if (check.status() == RiskStatus.HALTED) {
+      reasons.add("it is halted; check its positions, and pass --clear-halt");
     }
     return reasons;
   }

@@ -7,6 +7,7 @@ import io.stategrid.Table;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.FillArguments;
+import io.stategrid.risk.HaltArguments;
 import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.OrderReport;
@@ -89,6 +90,28 @@ final class CutoffAndStatementTest {
     reportTrade(7, 20, -1);
     venue.applyReport(1, createExecution(ReportType.BUST, 7, 20, 1).setReferenceId("e-1").build());
     overwritePositions("1,7,100,10,", "--name=today").assertMatches(0, "halted: [1]");
+  }
+
+  @Test
+  void reconcileListsHaltedBookUntilItsHaltIsCleared() {
+    grid.update(RiskModel.SET_HALTED, 1, new HaltArguments(true)).getValueOrThrow();
+    cluster.runCommand("reconcile").assertMatches(1, "book=1: it is halted");
+    cluster.runCommand("reconcile", "--clear-halt").assertMatches(2, "need --book");
+    cluster.runCommand("reconcile", "--clear-halt", "--book=1").assertMatches(0);
+    assertEquals(RiskStatus.APPLIED, reserveOrder("next", 1));
+  }
+
+  @Test
+  void retiresOnlySourceWithoutOpenOrders() throws IOException {
+    assertEquals(RiskStatus.APPLIED, reserveOrder("V/a", 50));
+    venue.suspendBook(1);
+    cluster.runCommand("reconcile", "--retire=V", "--book=1").assertMatches(1, "has open orders");
+    assertEquals(RiskStatus.UNRECONCILED, reserveOrder("next", 1));
+    runOnFile("reconcile", STATEMENT + "count,,,,0", "--source=V", "--as-of=now", "--book=1")
+        .assertMatches(0, "[V/a]");
+    venue.suspendBook(1);
+    cluster.runCommand("reconcile", "--retire=V", "--book=1").assertMatches(0);
+    assertEquals(RiskStatus.APPLIED, reserveOrder("next", 1));
   }
 
   @Test

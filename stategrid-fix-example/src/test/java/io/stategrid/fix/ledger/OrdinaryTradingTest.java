@@ -11,7 +11,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** In each of these cases, release f50aa4d8 granted an order past the limit. */
+/** Sequences of ordinary events after which the headroom must be exact. */
 class OrdinaryTradingTest extends ClusterFixture {
   private static final long INSTRUMENT = LedgerBook.FIRST_LEG;
   private static final long PRICE = LedgerBook.INITIAL_MARK;
@@ -125,6 +125,21 @@ class OrdinaryTradingTest extends ClusterFixture {
       venue.fillLeg(summary, summary.id(), LedgerBook.SECOND_LEG, -1, PRICE);
       assertPosition(100, 0);
       system.sendOrder(book, INSTRUMENT, -1_000, PRICE);
+    });
+  }
+
+  @Test
+  void releasesOrderWhoseRejectionOvertakesStatement() throws Exception {
+    system.runTest(_ -> {
+      importPositions(system.books, 0);
+      LedgerOrder order = venue.ledger.addOrder("foreign", book.id, INSTRUMENT, 900, PRICE);
+      order.orderId = "NONE";
+      system.startGateway();
+      system.awaitPendingReply();
+      venue.endOrder(order, "8");
+
+      assertPosition(0, 0);
+      system.assertMaxBuyQuantity(book, INSTRUMENT, 1_000);
     });
   }
 

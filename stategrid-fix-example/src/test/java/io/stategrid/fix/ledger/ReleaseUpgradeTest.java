@@ -14,6 +14,7 @@ import io.stategrid.risk.Position;
 import io.stategrid.risk.PositionBatch;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
+import io.stategrid.risk.TradeArguments;
 import io.stategrid.testkit.upgrade.ReleasedDirectories;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,6 +61,7 @@ class ReleaseUpgradeTest {
         venue.trace.addEvent("seed=" + seed);
         new TradingSystem(grid, venue, List.of(42L, 43L, 44L), directory)
             .runTest(system -> {
+              assertProcessorsRefuseStoredTrades(system);
               assertStoredRows(system, storedOrders);
               RandomTrading trading = new RandomTrading(system, seed + compId.hashCode());
               boolean isReset = trading.random.nextBoolean();
@@ -86,6 +88,24 @@ class ReleaseUpgradeTest {
     venue.clock.shiftTime(
         Duration.ofMillis(archive.timeMs() - venue.clock.getTimeMs()).plusSeconds(10));
     return venue;
+  }
+
+  private static void assertProcessorsRefuseStoredTrades(TradingSystem system) {
+    RiskModel model = new RiskModel();
+    for (Execution trade : system.venue.ledger.getAmendableExecutions()) {
+      Execution.Terms terms = trade.terms();
+      String executionId =
+          "FIX.4.4:GATEWAY->%s/%s/%s"
+              .formatted(system.venue.session.getCompId(), terms.tradeDate(), trade.id());
+      TradeArguments arguments =
+          new TradeArguments(
+              terms.instrument(), terms.side() * trade.quantity(), trade.price(), executionId, "");
+      long book = system.venue.ledger.getOrder(trade).book;
+      for (var processor : List.of(model.getTradeProcessor(), model.getBustProcessor())) {
+        assertEquals(
+            RiskStatus.GATEWAY_ID, system.grid.update(processor, book, arguments).value().status());
+      }
+    }
   }
 
   private static void assertStoredRows(TradingSystem system, String storedOrders) {
@@ -115,20 +135,23 @@ class ReleaseUpgradeTest {
     startGateway(trading.system, isReset);
   }
 
-  /**
-   * Only book 44 needs a cutoff. Without {@code hasWriteTimes}, a missed fill would need one too.
-   */
+  /** Only book 44 needs a cutoff. Without {@code hasWriteTimes}, a missed fill needs one too. */
   private static void resumeWithoutImport(
       RandomTrading trading, boolean isReset, boolean hasWriteTimes) throws Exception {
     TradingSystem system = trading.system;
     Venue venue = system.venue;
-    if (hasWriteTimes) {
-      for (String clientId : List.of("partial", "replaced", "foreign")) {
-        venue.fillOrder(venue.ledger.findOrder(clientId), 5, trading.market.drawPrice());
-      }
+    for (String clientId : List.of("partial", "replaced", "foreign")) {
+      venue.fillOrder(venue.ledger.findOrder(clientId), 5, trading.market.drawPrice());
     }
     venue.endOrder(venue.ledger.findOrder("working"), "4");
     startGateway(system, isReset);
+    if (!hasWriteTimes) {
+      Await.waitUntil(
+          "the end of the first statement",
+          () -> system.advanceStatement(() -> {}) || venue.statementRequestCount > 3);
+      importPositions(trading, system.books);
+      return;
+    }
     Await.waitUntil(
         "the resumption of books 42 and 43",
         () -> {

@@ -164,15 +164,18 @@ public final class ReadForwarder {
   }
 
   private PendingRead createRead(long routingKey, Row<?>[] rows, Executor oversizedReadExecutor) {
-    boolean areRowsCopied = areCopied(rows);
-    if (rows.length == 0 || (rows.length > MAX_ROW_COUNT && !areRowsCopied)) {
+    checkRowCount(rows);
+    return new PendingRead(routingKey, rows, areCopied(rows), oversizedReadExecutor);
+  }
+
+  private void checkRowCount(Row<?>[] rows) {
+    if (rows.length == 0 || (rows.length > MAX_ROW_COUNT && !areCopied(rows))) {
       throw new IllegalArgumentException(
           "rowCount="
               + rows.length
               + " of a read without a local copy must be between 1 and "
               + MAX_ROW_COUNT);
     }
-    return new PendingRead(routingKey, rows, areRowsCopied, oversizedReadExecutor);
   }
 
   private boolean trySubmit(PendingRead read) {
@@ -181,6 +184,16 @@ public final class ReadForwarder {
     }
     readCount.decrementAndGet();
     return false;
+  }
+
+  /** Counts a refused read and returns true at the limit of reads in flight. For any thread. */
+  public boolean refuseReadIfFull(Row<?>[] rows) {
+    if (readCount.get() < maxReadCount) {
+      return false;
+    }
+    checkRowCount(rows);
+    refusedCount.increment();
+    return true;
   }
 
   /** Ends a read as UNAVAILABLE, unless it has ended. Any thread may call this. */

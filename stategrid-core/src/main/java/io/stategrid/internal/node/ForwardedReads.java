@@ -36,6 +36,9 @@ final class ForwardedReads {
 
   /** Starts a read without ever waiting. A callback thread copies its answer to {@code rows}. */
   CompletableFuture<ReadStatus> readAsync(long routingKey, Row<?>[] rows) {
+    if (forwarder.refuseReadIfFull(rows)) {
+      return CompletableFuture.completedFuture(ReadStatus.UNAVAILABLE);
+    }
     DetachedRows detached = new DetachedRows(rows, true);
     ReadFuture future = new ReadFuture(detached);
     Call<ReadStatus> call =

@@ -20,8 +20,8 @@ import io.stategrid.internal.stream.StreamSubscriber;
 import io.stategrid.internal.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -60,9 +60,11 @@ public final class ReadForwarder {
     final boolean areRowsCopied;
     final Executor oversizedReadExecutor;
     final CompletableFuture<ReadStatus> answer = new CompletableFuture<>();
+    final long startNs;
+
+    /** 0 until the read is first sent. */
     long readId;
-    long startNs;
-    long deadlineNs;
+
     int sendEpoch;
     long resendRunTimeNs;
     int sendCount;
@@ -80,7 +82,8 @@ public final class ReadForwarder {
     boolean isOversized;
 
     PendingRead(
-        long routingKey, Row<?>[] rows, boolean areRowsCopied, Executor oversizedReadExecutor) {
+        long startNs, long routingKey, Row<?>[] rows, boolean areRowsCopied, Executor oversizedReadExecutor) {
+      this.startNs = startNs;
       this.areRowsCopied = areRowsCopied;
       this.oversizedReadExecutor = oversizedReadExecutor;
       this.routingKey = routingKey;
@@ -111,7 +114,11 @@ public final class ReadForwarder {
   private final LongAdder refusedCount = new LongAdder();
   private final WaitingReads[] waitingReads;
   private final ArrayDeque<PendingRead> answeredReads = new ArrayDeque<>();
-  private final Long2ObjectHashMap<PendingRead> unansweredReads = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<PendingRead> sentReads = new Long2ObjectHashMap<>();
+
+  /** Includes every partition that has waiting reads. */
+  private final BitSet activePartitionIds = new BitSet();
+
   private long lastReadId;
   private int firstPartitionId;
 
@@ -165,7 +172,7 @@ public final class ReadForwarder {
 
   private PendingRead createRead(long routingKey, Row<?>[] rows, Executor oversizedReadExecutor) {
     checkRowCount(rows);
-    return new PendingRead(routingKey, rows, areCopied(rows), oversizedReadExecutor);
+    return new PendingRead(context.readClockNs(), routingKey, rows, areCopied(rows), oversizedReadExecutor);
   }
 
   private void checkRowCount(Row<?>[] rows) {
@@ -209,7 +216,7 @@ public final class ReadForwarder {
     int epoch = reader.getInt();
     long sendTimeNs = reader.getLong();
     long releaseTimeNs = reader.getLong();
-    PendingRead read = unansweredReads.get(readId);
+    PendingRead read = sentReads.get(readId);
     if (read == null) {
       return;
     }
@@ -230,7 +237,8 @@ public final class ReadForwarder {
       offset = RowRecord.decode(buffer, offset + Long.BYTES, data);
       read.isAnyPresent |= data.isPresent();
     }
-    removeUnansweredRead(read);
+    getWaitingReads(read).reads.remove(read);
+    removeSentRead(read);
     read.bounds = bounds;
     read.epoch = epoch;
     read.releaseTimeNs = releaseTimeNs;
@@ -248,10 +256,15 @@ public final class ReadForwarder {
       }
     }
     rowBudget = Math.max(MIN_ROWS_PER_DUTY_CYCLE, context.getTickIntervalNs() / TICK_NS_PER_ROW);
-    for (int count = waitingReads.length; count > 0 && rowBudget > 0; count--) {
+    for (int count = activePartitionIds.cardinality(); count > 0 && rowBudget > 0; count--) {
       // The next duty cycle continues after the partition that has used up the budget.
-      retryReads(firstPartitionId);
-      firstPartitionId = (firstPartitionId + 1) % waitingReads.length;
+      int partitionId = activePartitionIds.nextSetBit(firstPartitionId);
+      if (partitionId < 0) {
+        partitionId = activePartitionIds.nextSetBit(0);
+      }
+      retryReads(partitionId);
+      activePartitionIds.set(partitionId, !waitingReads[partitionId].reads.isEmpty());
+      firstPartitionId = partitionId + 1;
     }
     rowBudget = Math.max(MIN_ROWS_PER_DUTY_CYCLE, rowBudget);
     for (long count = rowBudget; count > 0 && rowBudget > 0; count--) {
@@ -268,8 +281,11 @@ public final class ReadForwarder {
 
   /** Refuses every read, now and from now on. */
   public void close() {
-    answeredReads.addAll(List.copyOf(unansweredReads.values()));
-    unansweredReads.clear();
+    for (WaitingReads waiting : waitingReads) {
+      answeredReads.addAll(waiting.reads);
+      waiting.reads.clear();
+    }
+    sentReads.clear();
     answeredReads.forEach(read -> completeRead(read, ReadStatus.UNAVAILABLE));
     answeredReads.clear();
     submissions.close();
@@ -305,12 +321,6 @@ public final class ReadForwarder {
   }
 
   private void addRead(PendingRead read) {
-    if (read.readId == 0) {
-      read.readId = ++lastReadId;
-      read.startNs = context.readClockNs();
-      read.deadlineNs = read.startNs + timeoutNs;
-    }
-    unansweredReads.put(read.readId, read);
     retryRead(read, Partitioner.getPartitionId(read.routingKey, waitingReads.length));
   }
 
@@ -339,16 +349,16 @@ public final class ReadForwarder {
 
   /** Reads locally, or else asks the primary if that is due and lets the read wait again. */
   private void retryRead(PendingRead read, int partitionId) {
-    boolean isExpired = context.getNowNs() > read.deadlineNs;
+    boolean isExpired = context.getNowNs() - read.startNs > timeoutNs;
     boolean isReadable = read.areRowsCopied && localReader.isFresh(partitionId, read.startNs);
     if (read.isOversized && (isReadable || isExpired)) {
-      removeUnansweredRead(read);
+      removeSentRead(read);
       read.oversizedReadExecutor.execute(() -> readOversized(read, isExpired));
       return;
     }
     ReadStatus status = isReadable ? readWithinBudget(read) : ReadStatus.STALE;
     if (status != ReadStatus.STALE || isExpired) {
-      removeUnansweredRead(read);
+      removeSentRead(read);
       completeRead(read, status == ReadStatus.STALE ? ReadStatus.UNAVAILABLE : status);
       return;
     }
@@ -360,6 +370,7 @@ public final class ReadForwarder {
       sendRead(read, partitionId, copy);
     }
     waitingReads[partitionId].reads.add(read);
+    activePartitionIds.set(partitionId);
   }
 
   private ReadStatus readWithinBudget(PendingRead read) {
@@ -407,10 +418,11 @@ public final class ReadForwarder {
     return true;
   }
 
-  private void removeUnansweredRead(PendingRead read) {
-    unansweredReads.remove(read.readId);
-    getWaitingReads(read).reads.remove(read);
-    stopAwaitingPrimary(read);
+  private void removeSentRead(PendingRead read) {
+    if (read.sendCount > 0) {
+      sentReads.remove(read.readId);
+      stopAwaitingPrimary(read);
+    }
   }
 
   private void stopAwaitingPrimary(PendingRead read) {
@@ -446,6 +458,8 @@ public final class ReadForwarder {
   private void sendRead(PendingRead read, int partitionId, PartitionCopy copy) {
     if (read.sendCount == 0) {
       context.increment(Counter.READS_FORWARDED);
+      read.readId = ++lastReadId;
+      sentReads.put(read.readId, read);
     }
     if (!read.isAwaitingPrimary) {
       read.isAwaitingPrimary = true;

@@ -26,8 +26,10 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -48,6 +50,9 @@ public final class ReadForwarder {
 
   /** A long duty cycle makes copies stale, and so causes more reads to come here. */
   private static final long TICK_NS_PER_ROW = 4_000;
+
+  /** A wake-up costs about 10 us, so a waiting thread uses at most 4% of a core. */
+  private static final long MIN_COPY_POLL_INTERVAL_NS = 250_000;
 
   private static final int MIN_ROWS_PER_DUTY_CYCLE = 32;
 
@@ -121,6 +126,7 @@ public final class ReadForwarder {
 
   private long lastReadId;
   private int firstPartitionId;
+  private final AtomicLong publishedRetryTimeoutNs = new AtomicLong();
 
   /** What is left of the rows that the current step of the duty cycle may read. */
   private long rowBudget;
@@ -168,6 +174,37 @@ public final class ReadForwarder {
       blockedReads.addCall(read);
     }
     return read.answer;
+  }
+
+  /**
+   * Waits on the calling thread until the copy has reached the time of this call, and reads it,
+   * which costs the agent nothing (I23). Returns STALE if the read must be submitted instead: at
+   * once if the copy is a retry timeout behind, and after that timeout at the latest.
+   *
+   * @param sleeper sleeps for the given nanoseconds, and returns false to end the wait
+   */
+  public ReadStatus awaitLocalRead(long routingKey, Row<?>[] rows, LongPredicate sleeper) {
+    if (maxReadCount == 0 || !areCopied(rows)) {
+      return ReadStatus.STALE;
+    }
+    int partitionId = Partitioner.getPartitionId(routingKey, waitingReads.length);
+    long maxWaitNs = Math.min(publishedRetryTimeoutNs.getOpaque(), timeoutNs / 2);
+    long startNs = context.readClockNs();
+    for (long nowNs = startNs; ; nowNs = context.readClockNs()) {
+      if (localReader.isFresh(partitionId, startNs)) {
+        ReadStatus status = localReader.readStartedAt(startNs, routingKey, rows);
+        if (status != ReadStatus.STALE
+            || !localReader.isReleaseUncertain(partitionId, startNs, nowNs)) {
+          return status;
+        }
+      }
+      long elapsedNs = nowNs - startNs;
+      if (elapsedNs >= maxWaitNs
+          || !localReader.isFresh(partitionId, nowNs - maxWaitNs)
+          || !sleeper.test(Math.max(MIN_COPY_POLL_INTERVAL_NS, elapsedNs / 2))) {
+        return ReadStatus.STALE;
+      }
+    }
   }
 
   private PendingRead createRead(long routingKey, Row<?>[] rows, Executor oversizedReadExecutor) {
@@ -246,6 +283,7 @@ public final class ReadForwarder {
   }
 
   public void doWork() {
+    publishedRetryTimeoutNs.setOpaque(context.getRetryTimeoutNs());
     if (readCount.get() == 0 && blockedReads.isEmpty()) {
       return;
     }

@@ -90,6 +90,8 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   private final FailureLatch failureLatch;
   private boolean isAdmitted;
   private boolean wasReady;
+  private volatile boolean mayRunProcessors;
+  private Runnable firstAssignmentListener = () -> {};
   private volatile @Nullable GridException handoverFailure;
 
   /** Opens the data directory, recovers its replicas, and prepares to join. */
@@ -190,6 +192,16 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   /** Returns the longest time that should pass between two duty cycles. */
   public long getPollIntervalNs() {
     return tickPolicy.getPollIntervalNs();
+  }
+
+  /** Any thread: returns whether this member has ever had a replica assigned. */
+  boolean mayRunProcessors() {
+    return mayRunProcessors;
+  }
+
+  /** Sets what the agent runs when {@link #mayRunProcessors} becomes true, before any call. */
+  void setFirstAssignmentListener(Runnable listener) {
+    firstAssignmentListener = listener;
   }
 
   MemberContext getContext() {
@@ -332,6 +344,10 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     removedMembers.onClusterState(state, context.getNowNs());
     runner.onClusterState(state);
     partitions.onClusterState(state);
+    if (!mayRunProcessors && partitions.hasAssignment()) {
+      mayRunProcessors = true;
+      firstAssignmentListener.run();
+    }
     rowMemoryMonitor.onClusterState(state, partitions.isOwner());
     subscriber.onClusterState(state);
     updates.onClusterState(state);

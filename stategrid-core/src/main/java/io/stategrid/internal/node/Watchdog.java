@@ -61,6 +61,7 @@ final class Watchdog {
   /** Starts the callback threads, this thread and the agent. */
   void startThreads() {
     Thread thread = Thread.ofPlatform().name("stategrid-watchdog").daemon().unstarted(this::run);
+    node.setFirstAssignmentListener(() -> LockSupport.unpark(thread));
     try {
       exitHook.register();
       logQueue.start();
@@ -122,6 +123,14 @@ final class Watchdog {
 
   /** Polls the running processor call meanwhile, which cannot wait for a whole tick. */
   private void awaitNextTick() {
+    if (!node.mayRunProcessors()) {
+      // Another wait of this thread may have consumed the permit from the ended agent.
+      LockSupport.parkNanos(agent.hasEnded() && !hasTerminated ? CallWatchdog.POLL_INTERVAL_NS : TICK_NS);
+      var _ = Thread.interrupted();
+      if (!node.mayRunProcessors()) {
+        return;
+      }
+    }
     for (long elapsedNs = 0; elapsedNs < TICK_NS; elapsedNs += CallWatchdog.POLL_INTERVAL_NS) {
       LockSupport.parkNanos(CallWatchdog.POLL_INTERVAL_NS);
       var _ = Thread.interrupted();

@@ -3,11 +3,13 @@ package io.stategrid.testkit.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import io.stategrid.Outcome;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.Table;
+import io.stategrid.internal.caller.ReadForwarder;
 import io.stategrid.internal.protocol.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,6 +91,65 @@ class ForwardedReadTest {
 
       assertEquals(ReadStatus.ABSENT, client.read(CounterCluster.KEY, row));
     }
+  }
+
+  @Test
+  void callingThreadReadsLateCopyOnceItAdvances() {
+    grid.assertIncrementReturns(reader, 1);
+    Row<?>[] rows = createAbsentRows();
+    dropMessagesUntilStale(rows);
+    reader.interceptMessages(reader.getNode());
+
+    ReadForwarder forwarder = reader.getNode().getReadForwarder();
+    assertEquals(
+        ReadStatus.ABSENT, forwarder.awaitLocalRead(CounterCluster.KEY, rows, this::advanceTime));
+  }
+
+  @Test
+  void callingThreadWaitsOnlyOnceForStoppedCopy() {
+    grid.assertIncrementReturns(reader, 1);
+    Row<?>[] rows = createAbsentRows();
+    dropMessagesUntilStale(rows);
+
+    ReadForwarder forwarder = reader.getNode().getReadForwarder();
+    assertEquals(
+        ReadStatus.STALE, forwarder.awaitLocalRead(CounterCluster.KEY, rows, this::advanceTime));
+    assertEquals(
+        ReadStatus.STALE,
+        forwarder.awaitLocalRead(CounterCluster.KEY, rows, _ -> fail("the second read has slept")));
+  }
+
+  @Test
+  void lateAgentReadsAsOfTheCall() {
+    grid.assertIncrementReturns(reader, 1);
+    grid.cluster.runFor(Duration.ofSeconds(2));
+    Row<?>[] rows = createAbsentRows();
+    grid.cluster.runUntil(() -> !isStale(rows), Duration.ofSeconds(1));
+    reader.interceptMessages((_, _, _, _) -> {});
+
+    CompletableFuture<ReadStatus> read = reader.getNode().forwardRead(CounterCluster.KEY, rows);
+    reader.pause(Duration.ofMillis(20).toNanos());
+    grid.cluster.runFor(Duration.ofMillis(30));
+
+    assertEquals(ReadStatus.ABSENT, read.getNow(ReadStatus.UNAVAILABLE));
+  }
+
+  private static Row<?>[] createAbsentRows() {
+    return new Row<?>[] {CounterCluster.COUNTERS.newRow().setKey(Long.MAX_VALUE)};
+  }
+
+  private void dropMessagesUntilStale(Row<?>[] rows) {
+    reader.interceptMessages((_, _, _, _) -> {});
+    grid.cluster.runUntil(() -> isStale(rows), Duration.ofSeconds(1));
+  }
+
+  private boolean isStale(Row<?>[] rows) {
+    return reader.getNode().getLocalReader().read(CounterCluster.KEY, rows) == ReadStatus.STALE;
+  }
+
+  private boolean advanceTime(long durationNs) {
+    grid.cluster.runFor(Duration.ofNanos(durationNs));
+    return true;
   }
 
   private long findRoutingKey(int partitionId) {

@@ -4,7 +4,6 @@ import io.stategrid.internal.caller.GuardedThread;
 import io.stategrid.internal.failure.FailureLatch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
@@ -12,7 +11,6 @@ import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -56,43 +54,12 @@ final class CallbackExecutor implements Executor {
     }
   }
 
-  /**
-   * The tasks of one duty cycle. A thread that starts to run them first queues the batch again, so
-   * that another thread takes the remaining ones if a task blocks or throws.
-   */
-  private final class TaskBatch implements Runnable {
-    private final @Nullable Runnable[] tasks;
-    private final AtomicInteger nextIndex = new AtomicInteger();
-
-    TaskBatch(List<Runnable> tasks) {
-      this.tasks = tasks.toArray(new Runnable[0]);
-    }
-
-    @Override
-    public void run() {
-      boolean isPoolBlocked = Thread.currentThread().isVirtual();
-      if (!isPoolBlocked && tasks.length - nextIndex.get() > 1) {
-        var _ = trySubmitTask(this);
-      }
-      for (int index; (index = nextIndex.getAndIncrement()) < tasks.length; ) {
-        Runnable task = Objects.requireNonNull(tasks[index]);
-        tasks[index] = null; // A blocked task must not retain the completed ones.
-        if (isPoolBlocked) {
-          startVirtualThread(() -> runTask(task));
-        } else {
-          var _ = Thread.interrupted();
-          task.run();
-        }
-      }
-    }
-  }
-
   private final @Nullable ClassLoader contextClassLoader =
       Thread.currentThread().getContextClassLoader();
   private final Pool pool;
   private final AtomicLong submittedCount = new AtomicLong();
   private final AtomicLong startedCount = new AtomicLong();
-  private final List<Runnable> batch = new ArrayList<>();
+  private List<Runnable> batch = new ArrayList<>();
   private long checkedSubmittedCount;
 
   /** Creates an executor whose threads have the context class loader of the current thread. */
@@ -138,9 +105,9 @@ final class CallbackExecutor implements Executor {
   /** Starts the tasks of this duty cycle. Agent thread only. */
   void flush() {
     if (!batch.isEmpty()) {
-      TaskBatch tasks = new TaskBatch(batch);
-      batch.clear();
-      submitTask(tasks);
+      List<Runnable> tasks = batch;
+      batch = new ArrayList<>();
+      submitTask(() -> tasks.forEach(this::distributeTask));
     }
   }
 
@@ -161,22 +128,23 @@ final class CallbackExecutor implements Executor {
     pool.shutdown();
   }
 
-  private void submitTask(Runnable task) {
-    if (!trySubmitTask(task)) {
-      task.run(); // The member has terminated, so it has no agent that this could delay.
+  private void distributeTask(Runnable task) {
+    if (Thread.currentThread().isVirtual()) {
+      startVirtualThread(() -> runTask(task)); // The pool is blocked.
+    } else {
+      submitTask(task);
     }
   }
 
-  private boolean trySubmitTask(Runnable task) {
+  private void submitTask(Runnable task) {
     try {
       pool.execute(() -> {
         startedCount.incrementAndGet();
         runTask(task);
       });
       submittedCount.incrementAndGet();
-      return true;
     } catch (RejectedExecutionException _) {
-      return false;
+      task.run(); // The member has terminated, so it has no agent that this could delay.
     }
   }
 

@@ -51,8 +51,8 @@ public final class ReadForwarder {
   /** A long duty cycle makes copies stale, and so causes more reads to come here. */
   private static final long TICK_NS_PER_ROW = 4_000;
 
-  /** A wake-up costs about 10 us, so a waiting thread uses at most 4% of a core. */
-  private static final long MIN_COPY_POLL_INTERVAL_NS = 250_000;
+  /** A wake-up costs about 13 us. See journal/decisions/stale-reads-and-idle-cost.md. */
+  private static final long MIN_COPY_POLL_INTERVAL_NS = 500_000;
 
   private static final int MIN_ROWS_PER_DUTY_CYCLE = 32;
 

@@ -35,8 +35,8 @@ public interface Grid extends AutoCloseable {
   <T> ReadResult<T> get(Table<T> table, long routingKey, String key);
 
   /**
-   * Fills in {@code rows}, whose keys are set, at one version. Blocks only if the read is
-   * forwarded.
+   * Fills in {@code rows}, whose keys are set, at one version. Blocks only if the local copy cannot
+   * answer at once.
    *
    * @return {@code PRESENT} if any row {@linkplain Row#exists exists}, {@code ABSENT} if none does,
    *     or {@code UNAVAILABLE}, after which the rows have no content, as after {@code STALE}

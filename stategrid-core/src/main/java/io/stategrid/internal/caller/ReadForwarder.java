@@ -87,7 +87,11 @@ public final class ReadForwarder {
     boolean isOversized;
 
     PendingRead(
-        long startNs, long routingKey, Row<?>[] rows, boolean areRowsCopied, Executor oversizedReadExecutor) {
+        long startNs,
+        long routingKey,
+        Row<?>[] rows,
+        boolean areRowsCopied,
+        Executor oversizedReadExecutor) {
       this.startNs = startNs;
       this.areRowsCopied = areRowsCopied;
       this.oversizedReadExecutor = oversizedReadExecutor;
@@ -209,7 +213,8 @@ public final class ReadForwarder {
 
   private PendingRead createRead(long routingKey, Row<?>[] rows, Executor oversizedReadExecutor) {
     checkRowCount(rows);
-    return new PendingRead(context.readClockNs(), routingKey, rows, areCopied(rows), oversizedReadExecutor);
+    return new PendingRead(
+        context.readClockNs(), routingKey, rows, areCopied(rows), oversizedReadExecutor);
   }
 
   private void checkRowCount(Row<?>[] rows) {

@@ -36,8 +36,10 @@ final class ForwardedReads {
     long startNs = System.nanoTime();
     ReadStatus status = awaitLocalRead(routingKey, detached.getCopies());
     if (status == ReadStatus.STALE) {
-      status = calls.await(
-            createCall(forwarder.submitBlocking(routingKey, detached.getCopies(), callbacks), startNs));
+      status =
+          calls.await(
+              createCall(
+                  forwarder.submitBlocking(routingKey, detached.getCopies(), callbacks), startNs));
     }
     detached.copyBack(status);
     return status;
@@ -51,7 +53,8 @@ final class ForwardedReads {
     DetachedRows detached = new DetachedRows(rows, true);
     ReadFuture future = new ReadFuture(detached);
     Call<ReadStatus> call =
-        createCall(forwarder.submit(routingKey, detached.getCopies(), callbacks), System.nanoTime());
+        createCall(
+            forwarder.submit(routingKey, detached.getCopies(), callbacks), System.nanoTime());
     Semaphore permits = calls.getFuturePermits();
     if (call.answer().isDone() || !permits.tryAcquire()) {
       forwarder.refuseRead(call.answer());

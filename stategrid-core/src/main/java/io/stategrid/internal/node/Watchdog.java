@@ -125,7 +125,8 @@ final class Watchdog {
   private void awaitNextTick() {
     if (!node.mayRunProcessors()) {
       // Another wait of this thread may have consumed the permit from the ended agent.
-      LockSupport.parkNanos(agent.hasEnded() && !hasTerminated ? CallWatchdog.POLL_INTERVAL_NS : TICK_NS);
+      LockSupport.parkNanos(
+          agent.hasEnded() && !hasTerminated ? CallWatchdog.POLL_INTERVAL_NS : TICK_NS);
       var _ = Thread.interrupted();
       if (!node.mayRunProcessors()) {
         return;

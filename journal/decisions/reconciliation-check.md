@@ -49,7 +49,7 @@ Bugs N85 and 41 had no test on released rows, and have one now.
 
 ## Read, but not tried
 
-- `CORRECT_QUANTITY` sets no cutoff. A lost fill that it repairs is booked again by the next statement, so a source's book is repaired with `import --as-of`.
+- `CORRECT_QUANTITY`, and a plain import of a new position in a traded book, set no cutoff. Tests then showed 65 for 35. Both now set the position's cutoff if the book has a source.
 - A venue clock that is behind by more than the time from a cutoff of `now` to the next fill hides that fill.
 - The busts of a spread's legs are not applied together.
 - A correction of a trade that only a file includes needs a later import.

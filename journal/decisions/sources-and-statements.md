@@ -41,7 +41,7 @@ The noise exceeds any difference. An earlier version, with the check for a book'
 - Requiring each order's executions to add up to its total would never settle a good-till-cancel order with old fills, or a foreign order with reused ids. Only a reserved order is checked.
 - A statement that gives a fill another id would book it twice. So each live trade must appear in the next statement; one counter in the source's row checks that.
 - A lost correction can arrive after a newer one. Amendments therefore set a quantity, and the newest wins.
-- Treating legs as plain executions was not enough. A seeded venue got a sell of 1,100 granted between two legs, which fitted neither before nor after them. The book now refuses between a summary's legs. Legs that precede their summary are still uncovered.
+- Treating legs as plain executions was not enough. A seeded venue got a sell of 1,100 granted between two legs, which fitted neither before nor after them. The book now refuses between a summary's legs. [The independent check](reconciliation-check.md) covered legs that precede their summary.
 
 ## Upgrades
 

@@ -149,8 +149,11 @@ class ArchitectureTest {
             .map(method -> method.getName())
             .sorted()
             .toList();
+    // readExpiredVersion returns a log index from a stored row, not a time.
     assertEquals(
-        List.of("getLastRebootTimeMs", "readPartitionTimeMs", "readWallTimeMs"), otherReadings);
+        List.of(
+            "getLastRebootTimeMs", "readExpiredVersion", "readPartitionTimeMs", "readWallTimeMs"),
+        otherReadings);
   }
 
   @Test

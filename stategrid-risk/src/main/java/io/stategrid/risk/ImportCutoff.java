@@ -40,8 +40,16 @@ record ImportCutoff(long timeMs, long importTimeMs, long epoch) {
         && LimitProcessors.checkBook(context, limit) != RiskStatus.APPLIED
         && limit.get().mayHaveOrders()) {
       setPositionTimeMs(context, instrument, context.getWallTimeMs());
-    } else {
-      initializeTimeMs(context, context.getWallTimeMs());
+    } else if (!initializeTimeMs(context, context.getWallTimeMs())
+        && BookRows.mayHaveTrades(context)) {
+      recordStatedQuantity(context, instrument);
+    }
+  }
+
+  /** Keeps the book's sources from adding earlier executions to a quantity that was just set. */
+  static void recordStatedQuantity(ProcessorContext context, long instrument) {
+    if (context.getRow(BookSources.Lease.TABLE, BookSources.Lease.KEY).exists()) {
+      setPositionTimeMs(context, instrument, context.getWallTimeMs());
     }
   }
 

@@ -84,6 +84,7 @@ final class LoadProcessors {
         && position.getLong(Position.QUANTITY)
             == arguments.getLong(QuantityArguments.EXPECTED_QUANTITY)) {
       PositionRows.importQuantity(context, position, quantity);
+      ImportCutoff.recordStatedQuantity(context, position.getLongKey());
     }
     result.setInt(LoadResult.EXISTING_COUNT, position.exists() ? 1 : 0);
     result.setInt(

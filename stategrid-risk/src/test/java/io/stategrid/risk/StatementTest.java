@@ -24,6 +24,25 @@ class StatementTest extends BookFixture {
   }
 
   @Test
+  void doesNotBookLostTradeThatCorrectedQuantityIncludes() {
+    OrderReport lost = createTrade("a", "1", 30);
+    book.advanceTime(Duration.ofSeconds(1));
+    book.update(RiskModel.CORRECT_QUANTITY, new QuantityArguments(INSTRUMENT, 0, 30));
+    reconcileBook(lost, createTrade("a", "2", 5));
+    assertEquals(35, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  void doesNotBookLostTradeThatNewPositionOfTradedBookIncludes() {
+    book.update(MODEL.getTradeProcessor(), new TradeArguments(INSTRUMENT + 1, 1, 1, "other", ""));
+    OrderReport lost = createTrade("a", "1", 30);
+    book.advanceTime(Duration.ofSeconds(1));
+    importPosition(30, 1);
+    reconcileBook(lost, createTrade("a", "2", 5));
+    assertEquals(35, getQuantity(INSTRUMENT));
+  }
+
+  @Test
   void resumesOnlyAfterLastUpdateWhereverItsSenderFails() {
     reserveOrder(SOURCE + "/unsent", 500, 1);
     Statement statement =

@@ -50,5 +50,5 @@ memory grew by 8%, and the agents allocate 418 bytes for each update instead of 
 
 ## `36e5f1e`
 
-[The manual](../../docs/internals/performance.md#this-version) has each run. Against `1d28820`, the median update p50 rose from 4.5 to 7.9 ms, reads fell by 11%,
+[The manual](../decisions/tuned-figures.md#this-version) has each run. Against `1d28820`, the median update p50 rose from 4.5 to 7.9 ms, reads fell by 11%,
 and memory grew by 8%. No run had a violation. In the first pair, 155,474 updates were not applied, against 13,278.

@@ -1,6 +1,6 @@
 # Tests that release 0.4 replaced
 
-A test was replaced only where it required behavior that was removed. The old names are those of `f50aa4d8`. A second reader compared each group;
+A test was replaced only where it required behavior that was removed. The old names are those of `f50aa4d8`. A second reader compared most groups, but the gateway's mostly by name;
 see the checks of [the core](../decisions/independent-check.md) and of [reconciliation](../decisions/reconciliation-check.md).
 
 | Old | New | Reason |

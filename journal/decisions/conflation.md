@@ -47,6 +47,6 @@ all six runs, so only the ratio means much.
 | Writes omitted at 400,000 updates/s | | 20 to 24% |
 
 By calculation, the new format alone gives about 1,150 bytes per update, so it and conflation each save half.
-`docs/internals/performance.md` has the firm's load with a listener, which is the new format without conflation.
+`tuned-figures.md` has the firm's load with a listener, which is the new format without conflation.
 
 The share of omitted writes rises with the length of a duty cycle, so an overloaded cluster becomes more efficient.

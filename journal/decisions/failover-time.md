@@ -59,7 +59,7 @@ their epoch at about 80 ms. The longer outages came afterwards, from these:
 | One long gap kept the lease long for 7 s | Failovers of 200 ms | It decays in 2 s on a fast network |
 | The shorter lease then expired under overload | 26 primary changes at 15 times the load | A congested member takes a 150 ms lease: 2 changes |
 
-Each was seen in one or two runs; `docs/internals/performance.md` has the three runs of the result. The leave still took 1.6 s in a
+Each was seen in one or two runs; `tuned-figures.md` has the three runs of the result. The leave still took 1.6 s in a
 profiled run, in which two hosts had restarted in the previous 16 s. Cold code remains the limit: a restarted process
 needs 40 to 50 ms for its first recovery, and seconds until it keeps up.
 

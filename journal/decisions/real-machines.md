@@ -7,7 +7,7 @@ keys and a cluster secret. The VMs' network is a user-space tunnel that takes th
 and 0.3% of a core per MB/s. Their speed varies: in most runs a few lost 10 to 60% of their time to other tenants.
 
 Every row is one run, merged with `./stategrid check`. Changes were not timed alternately, and the slow VMs differ from
-run to run, so only large differences mean anything. Most 60-VM runs ran beside a second cluster. [The manual](../../docs/internals/performance-cluster.md) has the final runs, which [the last section](#repeat-at-bb920c9) discusses.
+run to run, so only large differences mean anything. Most 60-VM runs ran beside a second cluster. [The manual](../decisions/tuned-cluster-figures.md) has the final runs, which [the last section](#repeat-at-bb920c9) discusses.
 
 ## Faults on 7 VMs of 4 cores
 

@@ -1,4 +1,4 @@
-# Performance on many machines
+# Tuned figures of earlier releases on many machines
 
 `full.yaml` runs 240 processes on 60 hosts, each process with a copy of 2M keys, at 400,000 updates/s and 20M reads/s. No
 checked run violated a promise. **On hosts with 4 cores, the load holds and 99.9% of reads are local. Update p99 is
@@ -11,7 +11,7 @@ lead by up to a round trip. They have not been repeated on this version.** Its n
 `--set durability=process_crash --set max_read_lead=4ms`, and "defaults" below means those.
 
 Cloud VMs with 4 cores and a round trip of 2 to 4 ms, four processes on each, a cluster secret, and an MTU of 60,000 bytes.
-Each VM runs [`run-host`](scenarios.md#several-machines), and `./stategrid check` merges the outputs.
+Each VM runs [`run-host`](../../docs/internals/scenarios.md#several-machines), and `./stategrid check` merges the outputs.
 The network is a user-space tunnel that uses the VMs' own cores. Speeds vary between VMs and between runs: the slowest VM
 of a run lost 9 to 60% of its time to other tenants. The checker allowed for a clock error of 3 to 11 ms between
 machines, so it checks the 1 ms staleness bound exactly only within each machine.
@@ -42,7 +42,7 @@ Three consecutive runs at commit `0d0b913`. The first six rows are the steady ph
 | Time that the slowest VM lost to other tenants | | 10% | 11% | 9% |
 
 - **Slow VMs.** In the steady phase, the worst host had 99.1 to 99.8% local reads. The grid
-  [moves primaries and routes away](cluster.md#reaction-to-failures) from a slow host, but its own calls still stall.
+  [moves primaries and routes away](../../docs/internals/cluster.md#reaction-to-failures) from a slow host, but its own calls still stall.
   Where the slowest VM lost 41 to 53% of its time, at commit `e49b710`, 99.2 to 99.7% of reads were local and update p99 was
   86 to 114 ms.
 - **Outages** count for every partition and every process that the fault did not hit. In run 3, every fill and reservation was
@@ -107,6 +107,6 @@ No run had a violation. One run each, at commit `e49b710` or earlier.
 
 The restart and the join are bound by the processor: four new JVMs share four cores with their compilers.
 
-The [acceptance test](acceptance.md#result-on-6-vms) adds network partitions and power losses on 6 VMs.
+The [acceptance test](../../docs/internals/acceptance.md#result-on-6-vms) adds network partitions and power losses on 6 VMs.
 
-[`journal/decisions/real-machines.md`](../../journal/decisions/real-machines.md) has every run and the defects that they found.
+[`journal/decisions/real-machines.md`](real-machines.md) has every run and the defects that they found.

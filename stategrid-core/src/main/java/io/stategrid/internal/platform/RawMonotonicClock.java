@@ -1,6 +1,6 @@
 package io.stategrid.internal.platform;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import io.stategrid.internal.clock.Clock;
@@ -9,7 +9,9 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.util.Map;
+import io.stategrid.internal.libc.NativeMemory;
+import java.lang.ref.Reference;
+import org.agrona.UnsafeApi;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntToLongFunction;
 
@@ -19,22 +21,22 @@ import java.util.function.IntToLongFunction;
  */
 public final class RawMonotonicClock implements Clock {
 
-  /** A critical call has no thread state transition, and may write to the Java heap. */
+  /** A critical call has no thread state transition. */
   private static final MethodHandle CLOCK_GETTIME =
       Libc.findFunction(
           "clock_gettime",
-          FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS),
-          Linker.Option.critical(true));
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG),
+          Linker.Option.critical(false));
 
-  /** The collector packs the arrays of different threads, which must not share a cache line. */
-  private static final int PADDING = 8;
+  /** Keeps the {@link #TIMESPEC}s of different threads in different cache lines. */
+  private static final int PADDING_LENGTH = 64;
 
   /**
-   * A {@code struct timespec}, and its segment. An application's thread outlives the grid, and a
+   * A padded {@code struct timespec}. An application's thread outlives the grid, and a
    * value of one of the grid's classes would keep their class loader.
    */
-  private static final ThreadLocal<Map.Entry<long[], MemorySegment>> TIMESPEC =
-      ThreadLocal.withInitial(RawMonotonicClock::createTimespec);
+  private static final ThreadLocal<MemorySegment> TIMESPEC =
+      ThreadLocal.withInitial(() -> NativeMemory.ALLOCATOR.allocate(2 * PADDING_LENGTH));
 
   /** The clock of this machine. */
   public static final RawMonotonicClock INSTANCE =
@@ -115,10 +117,11 @@ public final class RawMonotonicClock implements Clock {
   }
 
   private static long readKernelClockNs(int clockId) {
-    Map.Entry<long[], MemorySegment> timespec = TIMESPEC.get();
+    MemorySegment timespec = TIMESPEC.get();
+    long address = timespec.address() + PADDING_LENGTH;
     int result;
     try {
-      result = (int) CLOCK_GETTIME.invokeExact(clockId, timespec.getValue());
+      result = (int) CLOCK_GETTIME.invokeExact(clockId, address);
     } catch (Throwable cause) {
       throw Libc.wrapFailure("clock_gettime", cause);
     }
@@ -126,12 +129,8 @@ public final class RawMonotonicClock implements Clock {
       throw new IllegalStateException(
           "clock_gettime with clockId=" + clockId + " returned " + result);
     }
-    long[] words = timespec.getKey();
-    return words[PADDING] * 1_000_000_000L + words[PADDING + 1];
-  }
-
-  private static Map.Entry<long[], MemorySegment> createTimespec() {
-    long[] words = new long[PADDING + 2 + PADDING];
-    return Map.entry(words, MemorySegment.ofArray(words).asSlice(PADDING * (long) Long.BYTES));
+    long timeNs = UnsafeApi.getLong(address) * 1_000_000_000L + UnsafeApi.getLong(address + Long.BYTES);
+    Reference.reachabilityFence(timespec);
+    return timeNs;
   }
 }

@@ -180,6 +180,11 @@ public final class EmbeddedGrid implements Grid {
   }
 
   @Override
+  public int tryReadBatch(long[] routingKeys, Row<?>[] rows, ReadStatus[] statuses, int rowCount) {
+    return localReads.tryReadBatch(routingKeys, rows, statuses, rowCount);
+  }
+
+  @Override
   public ScanResult scan(long routingKey, Table<?>... tables) {
     node.requireDeclared(tables);
     return scanner.scan(getPartitionId(routingKey), OptionalLong.of(routingKey), tables);

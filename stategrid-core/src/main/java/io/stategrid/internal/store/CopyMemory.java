@@ -4,11 +4,13 @@ package io.stategrid.internal.store;
 public final class CopyMemory {
   private final MemoryPool pool;
   private final UndoRing undoRing;
+  private final RowPrefetcher prefetcher;
 
   /** Allocates the undo ring from {@code pool}, which holds it until it is closed. */
   public CopyMemory(MemoryPool pool) {
     this.pool = pool;
     undoRing = new UndoRing(pool, pool.getCapacities().undoRingLength());
+    prefetcher = new RowPrefetcher(pool, undoRing);
   }
 
   public WriteBatch getWriteBatch() {
@@ -22,6 +24,10 @@ public final class CopyMemory {
 
   public MemoryPool getPool() {
     return pool;
+  }
+
+  RowPrefetcher getPrefetcher() {
+    return prefetcher;
   }
 
   UndoRing getUndoRing() {

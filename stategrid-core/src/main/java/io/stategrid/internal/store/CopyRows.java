@@ -29,6 +29,7 @@ public final class CopyRows extends PartitionRows {
   private static final int DELETES_PER_PURGE = 64;
 
   private final UndoRing undoRing;
+  private final RowPrefetcher prefetcher;
   private long maxPurgeVersion = Slot.NO_VERSION;
   private int deleteCount;
 
@@ -65,6 +66,7 @@ public final class CopyRows extends PartitionRows {
   public CopyRows(CopyMemory memory) {
     super(memory.getPool());
     undoRing = memory.getUndoRing();
+    prefetcher = memory.getPrefetcher();
   }
 
   /**
@@ -113,6 +115,11 @@ public final class CopyRows extends PartitionRows {
       long hash = KeyHash.getHash(routingKey, row, pool.getHashSeed());
       Segment.prefetchHomeSlot(pool, table.getSegment(RowTable.getPosition(hash)), hash, row);
     }
+  }
+
+  /** Returns the prefetcher that all copies of the member share. */
+  public RowPrefetcher getPrefetcher() {
+    return prefetcher;
   }
 
   /**

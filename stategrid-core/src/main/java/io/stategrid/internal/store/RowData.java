@@ -36,6 +36,13 @@ public final class RowData {
   @SuppressWarnings("UnusedVariable") // See consumeWord.
   private long consumedWord;
 
+  // The state of a RowPrefetcher between its stages. Any values are safe, and no answer uses them.
+  long prefetchHash;
+  long prefetchSegment;
+  long prefetchOffset;
+  long prefetchTimeNs;
+  long prefetchBaseVersion;
+
   public int getTableId() {
     return tableId;
   }

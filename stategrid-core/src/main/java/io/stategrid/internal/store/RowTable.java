@@ -68,7 +68,7 @@ final class RowTable {
     return UnsafeApi.getLongAcquire(null, getEntryAddress(directory, position));
   }
 
-  /** Returns the address that {@link #getSegment} loads. Writer thread only. */
+  /** Returns the address that {@link #getSegment} loads. Other threads than the writer only prefetch it. */
   long getEntryAddress(int position) {
     return getEntryAddress(directory, position);
   }

@@ -82,7 +82,7 @@ final class Segment {
    * overlaps that of the tags in the {@link #findSlot} that follows.
    */
   static void prefetchHomeSlot(MemoryPool pool, long segment, long hash, RowData key) {
-    long slot = getSlot(pool.getAddress(segment), segment, getHomeIndex(segment, hash));
+    long slot = getHomeSlot(pool.getAddress(segment), segment, hash);
     key.consumeWord(
         getLong(slot) + getLong(slot + CACHE_LINE_LENGTH) + getLong(slot + 2 * CACHE_LINE_LENGTH));
   }
@@ -109,6 +109,10 @@ final class Segment {
       group = getNextGroup(group, capacity);
     }
     return NO_SLOT;
+  }
+
+  static long getHomeSlot(long base, long segment, long hash) {
+    return getSlot(base, segment, getHomeIndex(segment, hash));
   }
 
   /** Returns the address of the tags that a search for {@code hash} loads first. */

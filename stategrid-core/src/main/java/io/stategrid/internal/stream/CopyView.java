@@ -26,6 +26,9 @@ final class CopyView {
   /** Deletes up to this time may have been forgotten, so an earlier read time has no answer. */
   volatile long purgedUntilNs = Long.MIN_VALUE;
 
+  /** The number of views that its reader had installed before it. Set before its publication. */
+  long installIndex;
+
   CopyView(
       int epoch,
       CopyRows rows,

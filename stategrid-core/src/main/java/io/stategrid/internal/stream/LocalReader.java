@@ -9,6 +9,7 @@ import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowData;
 import java.lang.invoke.VarHandle;
+import java.lang.ref.Reference;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,9 @@ public final class LocalReader {
 
   /** Dense, because every heartbeat invalidates these cache lines in every reading core. */
   private final AtomicLongArray closedTimestampsNs;
+
+  /** Rises after each installation of a view. */
+  private volatile long installCount;
 
   public LocalReader(GridConfig config, Clock clock) {
     this.clock = clock;
@@ -83,26 +87,36 @@ public final class LocalReader {
 
   private ReadStatus read(
       long routingKey, Row<?> firstRow, Row<?> @Nullable [] rows, long startNs) {
-    int partitionId = Partitioner.getPartitionId(routingKey, partitionCount);
+    int partitionId = getPartitionId(routingKey);
     CopyView view = views.getAcquire(partitionId);
     if (view == null) {
       return ReadStatus.STALE;
     }
     long nowNs = clock.getTimeNs();
+    int rowCount = rows == null ? 1 : rows.length;
+    for (int i = 1; rows != null && i < rowCount; i++) {
+      view.rows.prefetch(routingKey, ((RowBuffer<?>) rows[i]).getData());
+    }
+    return readView(view, partitionId, nowNs, startNs, routingKey, firstRow, rows, 0, rowCount);
+  }
+
+  /**
+   * Reads {@code rows} from {@code startIndex} to before {@code endIndex} at one time, or {@code
+   * firstRow} if they are null. {@code view} was installed before the clock showed {@code nowNs}.
+   */
+  ReadStatus readView(CopyView view, int partitionId, long nowNs, long startNs, long routingKey, Row<?> firstRow, Row<?> @Nullable [] rows, int startIndex, int endIndex) {
     long closedNs = closedTimestampsNs.getAcquire(partitionId);
     long lowNs = view.bounds.getLowNs(nowNs);
     long settledNs = Math.max(Math.min(lowNs, closedNs), view.getFloorNs());
     long readTimeNs =
         Math.max(view.bounds.getHighNs(Math.min(nowNs, startNs)) - stalenessNs, settledNs);
     if (readTimeNs > closedNs) {
+      Reference.reachabilityFence(view); // Keeps the rows mapped during the caller's prefetch.
       return ReadStatus.STALE;
-    }
-    for (int i = 1; rows != null && i < rows.length; i++) {
-      view.rows.prefetch(routingKey, ((RowBuffer<?>) rows[i]).getData());
     }
     boolean isAnyPresent = false;
     long newestReleaseTimeNs = Long.MIN_VALUE;
-    for (int i = 0, rowCount = rows == null ? 1 : rows.length; i < rowCount; i++) {
+    for (int i = startIndex; i < endIndex; i++) {
       RowData data = ((RowBuffer<?>) (rows == null ? firstRow : rows[i])).getData();
       if (!tableFilter.isCopied(data.getTableId())
           || !view.rows.read(routingKey, data, readTimeNs, view.baseVersion)) {
@@ -149,7 +163,7 @@ public final class LocalReader {
 
   /** Diagnoses a read that has just returned STALE, so that a successful read pays nothing. */
   public StaleReason findStaleReason(long routingKey) {
-    int partitionId = Partitioner.getPartitionId(routingKey, partitionCount);
+    int partitionId = getPartitionId(routingKey);
     CopyView view = views.getAcquire(partitionId);
     if (view == null) {
       return StaleReason.NO_COPY;
@@ -179,6 +193,14 @@ public final class LocalReader {
     return lagNs;
   }
 
+  int getPartitionId(long routingKey) {
+    return Partitioner.getPartitionId(routingKey, partitionCount);
+  }
+
+  long getInstallCount() {
+    return installCount;
+  }
+
   long getStalenessNs() {
     return stalenessNs;
   }
@@ -197,7 +219,13 @@ public final class LocalReader {
 
   /** Installs or withdraws a view. Later writes to its rows are ordered after a withdrawal. */
   void setView(int partitionId, @Nullable CopyView view) {
-    views.set(partitionId, view);
+    if (view == null) {
+      views.set(partitionId, null);
+    } else {
+      view.installIndex = installCount;
+      views.set(partitionId, view);
+      installCount = view.installIndex + 1;
+    }
     VarHandle.storeStoreFence();
   }
 

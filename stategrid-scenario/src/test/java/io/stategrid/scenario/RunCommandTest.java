@@ -97,6 +97,15 @@ class RunCommandTest {
   }
 
   @Test
+  void checksBatchReadsThroughPause() throws IOException {
+    Files.writeString(scenario, SCENARIO.replace("duration: 3s,", "duration: 3s, read_batch: 16,"));
+
+    assertEquals(0, runScenario("run", output), console::toString);
+
+    assertTrue(readReport().at("/checked/reads").asLong() > 0);
+  }
+
+  @Test
   void runsSharesOfSeveralMachinesAndMergesThem() throws Exception {
     // A random address keeps concurrent builds apart, whose process ids can be equal.
     Random random = new Random();

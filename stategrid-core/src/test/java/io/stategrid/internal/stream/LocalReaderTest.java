@@ -78,6 +78,24 @@ class LocalReaderTest {
   }
 
   @Test
+  void batchProvesNoViewWithEarlierClockReading() {
+    BatchReader batchReader = new BatchReader(reader);
+    ReadStatus[] statuses = new ReadStatus[ROW_COUNT];
+    clockHook =
+        () -> {
+          replaceView(1);
+          // Only a reading after the installation finds the copy too old.
+          clockHook = () -> reader.setClosedTimestampNs(0, NOW_NS / 2);
+        };
+
+    assertEquals(ROW_COUNT, batchReader.readBatch(new long[ROW_COUNT], createRows(), statuses, ROW_COUNT));
+
+    clockHook = () -> {};
+    replaceView(2);
+    assertEquals(0, batchReader.readBatch(new long[ROW_COUNT], createRows(), statuses, ROW_COUNT));
+  }
+
+  @Test
   void concurrentReadsAreOfOneVersionAndNeverGoBackwards() throws Exception {
     try (ExecutorService executor = Executors.newFixedThreadPool(2)) {
       List<Future<?>> readers =

@@ -255,10 +255,23 @@ public final class HistoryRecorder implements AutoCloseable {
 
   /** Call this just before a read of the local copy. One that is refused needs no further call. */
   public void beginLocalRead(ReadKind kind, int book, int position) {
+    beginRead(getNextLocalRead(), kind, book, position);
+  }
+
+  /** Makes {@code ticket} the local read in progress, after its batch has returned. */
+  public void resumeLocalRead(ReadTicket ticket) {
+    getNextLocalRead().continueRead(ticket);
+  }
+
+  private ReadTicket getNextLocalRead() {
     if (uncheckedCount == MAX_UNCHECKED_READS) {
       checkLocalReads();
     }
-    ReadTicket ticket = localReads[uncheckedCount];
+    return localReads[uncheckedCount];
+  }
+
+  /** Call this for each read of a batch before the batch, and {@link #resumeLocalRead} after it. */
+  public void beginRead(ReadTicket ticket, ReadKind kind, int book, int position) {
     ticket.setKeys(kind, book, position);
     if (floors.isShared()) {
       readCheck.captureFloors(ticket);

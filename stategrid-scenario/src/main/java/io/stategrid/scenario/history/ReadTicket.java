@@ -47,7 +47,7 @@ public final class ReadTicket {
     this.position = position;
   }
 
-  /** Takes over a read that has begun, and that is about to be forwarded. */
+  /** Takes over a read that has begun, and that has no answer yet. */
   void continueRead(ReadTicket other) {
     hasPosition = other.hasPosition;
     hasExposure = other.hasExposure;
@@ -55,6 +55,10 @@ public final class ReadTicket {
     book = other.book;
     position = other.position;
     isSampled = other.isSampled;
+    startNs = other.startNs;
+    positionFloor = other.positionFloor;
+    exposureFloor = other.exposureFloor;
+    limitFloor = other.limitFloor;
   }
 
   /** Copies the fields that the check needs. Rows outside the read's kind are not accessed. */

@@ -45,11 +45,27 @@ final class Read {
 
   /** Selects the rows; the kinds that read no position ignore it and its instrument. */
   void beginRead(ReadKind kind, int book, int position, int instrument) {
+    selectRows(kind, book, instrument);
+    history.beginLocalRead(kind, book, position);
+  }
+
+  /** Begins a read as one of a batch, and returns its rows. */
+  Row<?>[] beginBatchedRead(ReadKind kind, int book, int position, int instrument) {
+    selectRows(kind, book, instrument);
+    history.beginRead(ticket, kind, book, position);
+    return rowsByKind[kindIndex];
+  }
+
+  /** Makes this the history's local read in progress, after its batch has returned. */
+  void resumeBatchedRead() {
+    history.resumeLocalRead(ticket);
+  }
+
+  private void selectRows(ReadKind kind, int book, int instrument) {
     this.book = book;
     this.instrument = instrument;
     kindIndex = kind.ordinal();
     positionRow.setKey(instrument);
-    history.beginLocalRead(kind, book, position);
   }
 
   /** Returns whether the local copy has answered. */

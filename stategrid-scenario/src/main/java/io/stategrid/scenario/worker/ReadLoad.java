@@ -24,6 +24,7 @@ final class ReadLoad {
   private final DataSet dataSet;
   private final HistoryRecorder history;
   private final ReadPool reads;
+  private final ReadBatch batch;
   private final MetricsRecorder metrics;
   private final CallCounts counts;
   private final int[] partitionIds;
@@ -31,10 +32,10 @@ final class ReadLoad {
   private final ArrivalSchedule schedule;
   private final ReadPool.Listener forwardingListener = this::onForwardingEnded;
   private final CpuStopwatch stopwatch = new CpuStopwatch();
-  private final int[] kindIndexes = new int[BLOCK_LENGTH];
-  private final int[] positions = new int[BLOCK_LENGTH];
-  private final int[] books = new int[BLOCK_LENGTH];
-  private final int[] instruments = new int[BLOCK_LENGTH];
+  private final int[] kindIndexes = new int[MAX_READS_PER_CYCLE];
+  private final int[] positions = new int[MAX_READS_PER_CYCLE];
+  private final int[] books = new int[MAX_READS_PER_CYCLE];
+  private final int[] instruments = new int[MAX_READS_PER_CYCLE];
   private long dueCount;
   private long nextOrdinal;
 
@@ -53,6 +54,7 @@ final class ReadLoad {
     this.counts = counts;
     dataSet = caller.dataSet();
     history = caller.history();
+    batch = new ReadBatch(caller.grid(), history, MAX_READS_PER_CYCLE);
     partitionIds = caller.computePartitionIds();
     schedule = ArrivalSchedule.createForReads(scenario, share.processIndex(), share.threadCount());
     generator =
@@ -79,8 +81,10 @@ final class ReadLoad {
     metrics.recordGeneratorLag(Math.max(0, elapsedNs - scheduledNs));
     generator.advanceTo(scheduledNs);
     nextOrdinal += count;
-    for (; count > 0; count -= BLOCK_LENGTH) {
-      runBlock(Math.min(count, BLOCK_LENGTH));
+    int batchLength = generator.getBatchLength();
+    int blockLength = Math.max(1, BLOCK_LENGTH / batchLength) * batchLength;
+    for (; count > 0; count -= blockLength) {
+      runBlock(Math.min(count, blockLength));
     }
     return nextOrdinal < dueCount;
   }
@@ -96,7 +100,7 @@ final class ReadLoad {
     drawKeys(count);
     history.prefetchPositions(positions, count);
     long drawNs = stopwatch.takeElapsedNs();
-    boolean areAllLocal = startReads(count);
+    boolean areAllLocal = generator.getBatchLength() == 1 ? startReads(count) : startBatches(count);
     long readNs = stopwatch.takeElapsedNs();
     history.checkLocalReads();
     if (isTimed && areAllLocal) {
@@ -124,12 +128,39 @@ final class ReadLoad {
     return areAllLocal;
   }
 
+  /** Each read of a batch counts the duration of the whole call as its latency. */
+  private boolean startBatches(int count) {
+    boolean areAllLocal = true;
+    for (int startIndex = 0; startIndex < count; startIndex += generator.getBatchLength()) {
+      int readCount = Math.min(generator.getBatchLength(), count - startIndex);
+      for (int index = startIndex; index < startIndex + readCount; index++) {
+        batch.addRead(KINDS[kindIndexes[index]], books[index], positions[index], instruments[index]);
+      }
+      long token = metrics.beginRead();
+      metrics.recordReadLatency(token, batch.runReads());
+      for (int index = 0; index < readCount; index++) {
+        Read read = batch.getRead(index);
+        read.resumeBatchedRead();
+        boolean isAnswered = batch.isAnswered(index);
+        areAllLocal &= recordLocalAttempt(read, isAnswered, isAnswered ? MetricsRecorder.NOT_TIMED : token);
+      }
+    }
+    return areAllLocal;
+  }
+
   /** Returns whether the local copy has answered; otherwise the read is forwarded or refused. */
   private boolean startRead(ReadKind kind, int book, int position, int instrument) {
     Read read = reads.getLocalRead();
     read.beginRead(kind, book, position, instrument);
     long token = metrics.beginRead();
-    if (read.tryLocalRead()) {
+    boolean isAnswered = read.tryLocalRead();
+    return recordLocalAttempt(read, isAnswered, token);
+  }
+
+  /** Records an answer, or forwards or refuses the read. Returns {@code isAnswered}. */
+  private boolean recordLocalAttempt(Read read, boolean isAnswered, long token) {
+    int book = read.getBook();
+    if (isAnswered) {
       metrics.recordLocalRead(token, partitionIds[book]);
       read.recordLocalAnswer();
       counts.countCall(Kind.LOCAL_READ);
@@ -139,7 +170,7 @@ final class ReadLoad {
     if (reads.isFull()) {
       recordRefusedRead(readStartNs);
     } else {
-      reads.forwardLocalRead(readStartNs);
+      reads.forwardLocalRead(read, readStartNs);
     }
     return false;
   }

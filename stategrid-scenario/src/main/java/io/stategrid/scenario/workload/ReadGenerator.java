@@ -15,8 +15,10 @@ public final class ReadGenerator {
   private final FastRandom random;
   private final PositionChooser positions;
   private final OperationMix[] mixes;
+  private final int[] batchLengths;
   private OperationMix mix;
   private int position;
+  private int batchLength;
 
   /** Creates the generator of a thread that begins its load at {@code startNs}. */
   public ReadGenerator(
@@ -24,13 +26,21 @@ public final class ReadGenerator {
     this.dataSet = dataSet;
     random = new FastRandom(scenario.seed(), SEED_SALT, processIndex, threadIndex, startNs);
     positions = new PositionChooser(scenario, Phase::readSkew);
+    batchLengths = scenario.phases().stream().mapToInt(Phase::readBatchLength).toArray();
     mixes = scenario.phases().stream().map(ReadGenerator::createMix).toArray(OperationMix[]::new);
     mix = mixes[0];
   }
 
   /** Selects the distribution that holds at a scheduled time, which must not decrease. */
   public void advanceTo(long timeNs) {
-    mix = mixes[positions.advanceTo(timeNs)];
+    int phaseIndex = positions.advanceTo(timeNs);
+    mix = mixes[phaseIndex];
+    batchLength = batchLengths[phaseIndex];
+  }
+
+  /** Returns the current phase's {@code read_batch}. */
+  public int getBatchLength() {
+    return batchLength;
   }
 
   /** Draws a read and returns its kind; {@link #getPosition} then gives its key. */

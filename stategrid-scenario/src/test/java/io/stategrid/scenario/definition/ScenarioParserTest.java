@@ -79,7 +79,8 @@ class ScenarioParserTest {
             0.001,
             20_000_000,
             new Phase.Allocation(200, 64),
-            false);
+            false,
+            1);
     Fault expectedFault =
         new Fault(
             4 * SECOND_NS,
@@ -113,7 +114,7 @@ class ScenarioParserTest {
       delimiter = '|',
       textBlock =
           """
-          read_batch: 16          | kill      | no batch reads
+          read_batch: 257         | kill      | read_batch
           orders: {per_second: 1} | kill      | no orders from an allowance
           read_batch: 1           | halt      | no firm-wide halt
           read_batch: 1           | bandwidth | missing field faults[0].megabits

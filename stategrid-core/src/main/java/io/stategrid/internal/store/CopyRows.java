@@ -98,10 +98,15 @@ public final class CopyRows extends PartitionRows {
    *     retries are exhausted, or the copy is closed
    */
   public boolean read(long routingKey, RowData row, long readTimeNs, long baseVersion) {
+    return read(routingKey, row, readTimeNs, baseVersion, false);
+  }
+
+  /** Reads a row. With {@code isPrefetched}, it loads no cache line speculatively. */
+  public boolean read(long routingKey, RowData row, long readTimeNs, long baseVersion, boolean isPrefetched) {
     RowTable table = tables.findTable(row.getTableId());
     if (table == null) {
       setNeverWritten(row);
-    } else if (!readRow(table, routingKey, row, readTimeNs, baseVersion)) {
+    } else if (!readRow(table, routingKey, row, readTimeNs, baseVersion, isPrefetched)) {
       return false;
     }
     return (row.isPresent() || isPurgeVisible(row.getVersion(), readTimeNs, baseVersion))
@@ -195,13 +200,15 @@ public final class CopyRows extends PartitionRows {
   }
 
   private boolean readRow(
-      RowTable table, long routingKey, RowData row, long readTimeNs, long baseVersion) {
+      RowTable table, long routingKey, RowData row, long readTimeNs, long baseVersion, boolean isPrefetched) {
     long keyWord = KeyHash.getKeyWord(row, pool.getHashSeed());
     long hash = KeyHash.getHash(routingKey, keyWord, pool.getHashSeed());
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       long structureVersion = table.getStructureVersion();
       long segment = table.getSegment(RowTable.getPosition(hash));
-      Segment.prefetchHomeSlot(pool, segment, hash, row);
+      if (!isPrefetched) {
+        Segment.prefetchHomeSlot(pool, segment, hash, row);
+      }
       long slot = Segment.findSlot(pool, segment, hash, routingKey, keyWord, row);
       if (slot == Segment.NO_SLOT) {
         if (table.hasStructureVersion(structureVersion)) {

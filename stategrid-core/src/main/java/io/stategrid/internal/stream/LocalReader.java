@@ -94,7 +94,7 @@ public final class LocalReader {
     }
     long nowNs = clock.getTimeNs();
     int rowCount = rows == null ? 1 : rows.length;
-    for (int i = 1; rows != null && i < rowCount; i++) {
+    for (int i = 0; rows != null && i < rowCount; i++) {
       view.rows.prefetch(routingKey, ((RowBuffer<?>) rows[i]).getData());
     }
     return readView(view, partitionId, nowNs, startNs, routingKey, firstRow, rows, 0, rowCount);
@@ -119,7 +119,7 @@ public final class LocalReader {
     for (int i = startIndex; i < endIndex; i++) {
       RowData data = ((RowBuffer<?>) (rows == null ? firstRow : rows[i])).getData();
       if (!tableFilter.isCopied(data.getTableId())
-          || !view.rows.read(routingKey, data, readTimeNs, view.baseVersion)) {
+          || !view.rows.read(routingKey, data, readTimeNs, view.baseVersion, rows != null)) {
         return ReadStatus.STALE;
       }
       if (data.isPresent()) {

@@ -33,6 +33,7 @@ public final class ReplicaState implements StoredReplica {
   private long callersIndex;
 
   private long unsweptWriteCount;
+  private boolean isSweepComplete;
   private int lastEpoch;
   private long lastIndex;
   private boolean isSealed;
@@ -108,6 +109,15 @@ public final class ReplicaState implements StoredReplica {
     unsweptWriteCount = 0;
   }
 
+  /** Returns whether a sweep has left no expired row, and no row can have expired since. */
+  public boolean isSweepComplete() {
+    return isSweepComplete;
+  }
+
+  public void setSweepComplete(boolean isSweepComplete) {
+    this.isSweepComplete = isSweepComplete;
+  }
+
   public CallerTable getCallers() {
     return callers;
   }
@@ -167,6 +177,7 @@ public final class ReplicaState implements StoredReplica {
       }
       lastEpoch = LogEntry.getEpoch(buffer, entry);
       isSealed = kind == EntryKind.SEAL;
+      isSweepComplete &= kind != EntryKind.MAINTENANCE; // No other entry writes expiry marks.
       entry = end;
     }
   }
@@ -206,6 +217,7 @@ public final class ReplicaState implements StoredReplica {
       SnapshotChunk.loadRows(chunk, 0, length, batch, rows::apply);
     }
     callers = patch.callers;
+    isSweepComplete = false;
     lastEpoch = patch.lastEpoch;
     lastIndex = patch.lastIndex;
     isSealed = patch.isSealed;
@@ -244,6 +256,7 @@ public final class ReplicaState implements StoredReplica {
       encodedCallers = null;
     }
     SnapshotChunk.loadRows(buffer, offset, length, batch, rows::apply);
+    isSweepComplete = false;
     if (SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.LAST)) {
       snapshotEndIndex = SnapshotChunk.getAsOfIndex(buffer, offset);
     }

@@ -119,6 +119,12 @@ public final class ReplicaRows extends PartitionRows {
         : writer.getSweeper().sweepTable(table, maxVersion, slotBudget, expiryPolicy);
   }
 
+  /** Returns false if {@link #removeExpired} has nothing to visit for the same arguments. */
+  public boolean mayHaveExpiredRows(int tableId, long maxVersion) {
+    RowTable table = tables.findTable(tableId);
+    return table != null && table.getSweepState().minVersion <= maxVersion;
+  }
+
   /** Returns the ids of the tables that have rows. */
   public IntStream findTableIds() {
     flushWrites();

@@ -48,7 +48,9 @@ public final class ExpirySweeper {
     if (state.getUnsweptWriteCount() >= MIN_WRITE_COUNT) {
       long slotCount = state.getUnsweptWriteCount() * SLOTS_PER_WRITE;
       state.clearUnsweptWriteCount();
-      removeExpiredRows(state, (int) Math.min(slotCount, Integer.MAX_VALUE));
+      if (!state.isSweepComplete()) {
+        removeExpiredRows(state, (int) Math.min(slotCount, Integer.MAX_VALUE));
+      }
     }
   }
 
@@ -62,13 +64,16 @@ public final class ExpirySweeper {
    */
   private int removeExpiredRows(ReplicaState state, int slotBudget) {
     int removedCount = 0;
+    boolean isComplete = true;
     for (int tableIndex = 0; tableIndex < retentions.getTableCount(); tableIndex++) {
       int tableId = retentions.getTableId(tableIndex);
       long expiredVersion = ExpiryMarks.readExpiredVersion(state.getRows(), tableId, row);
       if (expiredVersion > 0) {
         removedCount += state.getRows().removeExpired(tableId, expiredVersion, slotBudget);
+        isComplete &= !state.getRows().mayHaveExpiredRows(tableId, expiredVersion);
       }
     }
+    state.setSweepComplete(isComplete);
     return removedCount;
   }
 }

@@ -47,10 +47,6 @@ final class RequestChannel {
   /** The updates from here on have no deadline yet. */
   private long untimedSequence = 1;
 
-  /** Set while the oldest update is known to await its release, so that no check must load it. */
-  private @Nullable ClockBounds oldestBounds;
-
-  private long oldestReleaseTimeNs;
   private volatile boolean isOverloaded;
   private int sendEpoch;
   private long retryTimeoutNs;
@@ -254,17 +250,13 @@ final class RequestChannel {
     }
     long idleNs = sendSequence < nextSequence ? 0 : context.getRetryTimeoutNs() / 2;
     while (deliverSequence < awaitedSequence) {
-      if (oldestBounds == null) {
-        PendingUpdate update = getUpdate(deliverSequence);
-        oldestBounds = update.bounds;
-        oldestReleaseTimeNs = update.releaseTimeNs;
-      }
-      if (oldestBounds != null) {
-        long lowNs = oldestBounds.getLowNs(nowNs);
-        if (lowNs < oldestReleaseTimeNs) {
-          return nowNs + Math.min(idleNs, oldestReleaseTimeNs - lowNs);
+      PendingUpdate update = getUpdate(deliverSequence);
+      if (update.bounds != null) {
+        long lowNs = update.bounds.getLowNs(nowNs);
+        if (lowNs < update.releaseTimeNs) {
+          return nowNs + Math.min(idleNs, update.releaseTimeNs - lowNs);
         }
-        copy.raiseFloor(getUpdate(deliverSequence).epoch, oldestReleaseTimeNs);
+        copy.raiseFloor(update.epoch, update.releaseTimeNs);
       }
       deliverOldest();
     }
@@ -277,11 +269,8 @@ final class RequestChannel {
     }
   }
 
-  /** Adds the next updates that have a result, unless none can be delivered at {@code nowNs}. */
-  void prefetchDeliveries(UpdatePrefetcher prefetcher, long nowNs) {
-    if (oldestBounds != null && oldestBounds.getLowNs(nowNs) < oldestReleaseTimeNs) {
-      return;
-    }
+  /** Adds the next updates that await their release. */
+  void prefetchDeliveries(UpdatePrefetcher prefetcher) {
     long limit = Math.min(awaitedSequence, deliverSequence + MAX_PREFETCHED_DELIVERIES);
     for (long sequence = deliverSequence; sequence < limit; sequence++) {
       prefetcher.add(getUpdate(sequence));
@@ -369,7 +358,6 @@ final class RequestChannel {
   private void deliverOldest() {
     PendingUpdate update = getUpdate(deliverSequence);
     updates[(int) deliverSequence++ & (updates.length - 1)] = null;
-    oldestBounds = null;
     update.deliver();
   }
 

@@ -285,7 +285,7 @@ public final class UpdateAgent {
   private void prefetchDeliveries(long nowNs) {
     for (int id = 0; id < channels.length; id++) {
       if (dueTimesNs[id] <= nowNs) {
-        channels[id].prefetchDeliveries(prefetcher, nowNs);
+        channels[id].prefetchDeliveries(prefetcher);
       }
     }
     prefetcher.flush();

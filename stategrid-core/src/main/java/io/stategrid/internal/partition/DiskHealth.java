@@ -40,11 +40,10 @@ final class DiskHealth {
     Replica replica = partition.getReplica();
     Primary primary = partition.getOpenPrimary();
     int partitionId = replica.getPartitionId();
-    // getState would apply the entries before their acknowledgement, and without a BackupApplier.
-    int epoch = replica.getLog().getLastEpoch();
+    int epoch = replica.getState().getLastEpoch();
     long savedIndex = replica.getSavedIndex();
     // A loaded snapshot is saved only by its checkpoint, which takes long on any disk.
-    long dueIndex = savedIndex == 0 ? 0 : replica.getLog().getLastIndex();
+    long dueIndex = savedIndex == 0 ? 0 : replica.getState().getLastIndex();
     if (nowNs >= lateProbationEndNs) {
       dueIndex =
           primary != null && primary.getSet().requiredAcks() > 0

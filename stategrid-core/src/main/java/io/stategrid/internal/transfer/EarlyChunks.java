@@ -7,15 +7,13 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The chunk messages of one response that overtook an earlier one. */
+/** The chunk messages that overtook an earlier one. */
 final class EarlyChunks {
-  private static final int MAX_COUNT = 32;
-
   private final Map<Integer, byte[]> messages = new HashMap<>();
 
   /** Keeps a copy of a message, unless too many are waiting; a retry brings it again. */
   void add(int chunkIndex, DirectBuffer buffer, int offset, int length) {
-    if (messages.size() < MAX_COUNT) {
+    if (messages.size() < ChunkWindow.MAX_CHUNK_COUNT) {
       byte[] message = new byte[length];
       buffer.getBytes(offset, message);
       messages.put(chunkIndex, message);

@@ -17,6 +17,7 @@ public final class FetchScheduler {
   private static final int MAX_OUTSTANDING_FETCHES = 12;
 
   private static final int MAX_CATCH_UP_COUNT = 9;
+  private static final long TICK_PER_CHUNK_NS = 50_000;
 
   private final BlockPool blockPool;
   private final List<LogFollower> catchingUp = new ArrayList<>();
@@ -30,6 +31,16 @@ public final class FetchScheduler {
 
   BlockPool getBlockPool() {
     return blockPool;
+  }
+
+  /**
+   * Returns a follower's share of the chunks that may be in transit. They can arrive together, so
+   * a member with a short tick accepts fewer.
+   */
+  int getMaxChunkCount(long tickIntervalNs) {
+    int totalCount =
+        Math.clamp(tickIntervalNs / TICK_PER_CHUNK_NS, MAX_OUTSTANDING_FETCHES, ChunkWindow.MAX_CHUNK_COUNT);
+    return totalCount / Math.clamp(outstanding.size() + (long) waiting.size(), 1, MAX_OUTSTANDING_FETCHES);
   }
 
   void enqueue(LogFollower follower) {

@@ -23,13 +23,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers the fetches of {@link LogFollower}s with log entries or, if the follower's position is
  * not in the log tail, with a snapshot. Entries travel along with the chunks, so a snapshot may
- * take longer than the tail covers.
+ * take longer than the tail covers. Its chunks stream within a {@link ChunkWindow}.
  *
  * <pre>
  * header:        partitionId u16, isForCopy u8, requestId i64, requesterId i64, isRouted u8,
  *                epoch i32, baseIndex i64 (a position below it needs a snapshot)
  * FETCH_ENTRIES: header, isLast u8, sourceIndex i64, section
- * FETCH_CHUNK:   header, transferId i64, chunkIndex i32, isLast u8 (of this response), SnapshotChunk
+ * FETCH_CHUNK:   header, transferId i64, chunkIndex i32, isLast u8 (of this burst), SnapshotChunk
  * </pre>
  *
  * <p>A replica whose last entry conflicts with the log first gets an empty section with a {@code
@@ -55,27 +55,17 @@ public final class FetchServer {
   private static final int IS_ROUTED_OFFSET = 20;
   private static final int EPOCH_OFFSET = 21;
 
-  private static final int MAX_CHUNKS_PER_DUTY_CYCLE = 2;
+  private static final int IS_LAST_CHUNK_OFFSET = 45;
 
-  /** A request takes two ticks, so with long ticks a replica gets several chunks for each. */
-  private static final long TICK_PER_REPLICA_CHUNK_NS = 500_000;
-
-  private static final int MAX_CHUNKS_PER_RESPONSE = 8;
-
-  /**
-   * While a partition is unavailable, its snapshot is this much faster, at the cost of other work.
-   */
-  private static final int URGENT_CHUNK_FACTOR = 4;
-
-  /** The responses of all urgent transfers together must fit a socket buffer. */
-  private static final int MAX_URGENT_CHUNK_COUNT = 64;
+  /** Transfers take turns after this many chunks, and the follower acknowledges each burst. */
+  private static final int MAX_CHUNKS_PER_BURST = 8;
 
   private static final long TRANSFER_TIMEOUT_NS = 2_000_000_000L;
 
   /** Added for each partition, because all of a follower's may take a turn between two requests. */
   private static final long TURN_TIMEOUT_NS = 20_000_000;
 
-  /** Each transfer keeps its last response, so with many transfers a response has fewer chunks. */
+  /** Each transfer keeps its unacknowledged chunks, so with many transfers the windows shrink. */
   private static final int MAX_SAVED_CHUNK_COUNT = 256;
 
   private record TransferKey(long memberId, int partitionId, boolean isForCopy) {}
@@ -91,6 +81,7 @@ public final class FetchServer {
       long untilIndex,
       int minEntryCount,
       int nextChunkIndex,
+      int maxChunkCount,
       TableFilter tables,
       boolean acceptsConflict,
       @Nullable ConflictingTail tail,
@@ -105,29 +96,36 @@ public final class FetchServer {
     }
   }
 
-  /** A snapshot in progress, with the chunks of its newest response. */
+  /** A snapshot in progress. */
   private static final class Transfer {
     final long transferId;
     final LogTail log;
     final SnapshotCursor cursor;
 
-    /** Reused, because a collection of discarded chunks would pause the primary. */
-    final ExpandableArrayBuffer chunkMessages = new ExpandableArrayBuffer();
+    final ChunkWindow window = new ChunkWindow();
 
-    final IntArrayList messageLengths = new IntArrayList();
-    int chunkCount;
-    long requestId;
-    long asOfIndex;
+    /** The newest request that has been served. */
+    Request request;
+
+    long sentEntryIndex;
+
+    /** Until then, the entries up to {@link #sentEntryIndex} count as being in transit. */
+    long entryRetryNs;
 
     /** Until then, a request from the same host may have been sent before the first chunk came. */
     long sharedUntilNs = Long.MIN_VALUE;
 
     long deadlineNs;
 
-    Transfer(long transferId, LogTail log, SnapshotCursor cursor) {
+    Transfer(long transferId, LogTail log, SnapshotCursor cursor, Request request) {
+      this.request = request;
       this.transferId = transferId;
       this.log = log;
       this.cursor = cursor;
+    }
+
+    boolean canSendChunk() {
+      return !cursor.isDone() && window.getFreeCount() > 0;
     }
   }
 
@@ -169,6 +167,7 @@ public final class FetchServer {
             reader.getLong(),
             reader.getInt(),
             reader.getInt(),
+            reader.getInt(),
             TableFilter.read(reader),
             reader.getBoolean(),
             reader.getBoolean() ? ConflictingTail.read(reader) : null,
@@ -180,7 +179,7 @@ public final class FetchServer {
     }
     if (request.transferId() == 0
         && source.getLog().containsPosition(request.lastEpoch(), request.lastIndex())) {
-      transfers.computeIfPresent(key, (_, old) -> old.requestId < request.requestId() ? null : old);
+      transfers.computeIfPresent(key, (_, old) -> old.request.requestId() < request.requestId() ? null : old);
       answerFromLog(request, source.getLog(), Math.min(limit, request.untilIndex()));
     } else if (!tryReportConflict(request, source.getLog())) {
       (key.isForCopy() ? copyRequests : replicaRequests)
@@ -192,18 +191,25 @@ public final class FetchServer {
     }
   }
 
-  /** Sends some of the requested chunks, and forgets abandoned snapshots. */
+  /**
+   * Sends chunks for half a tick, or only one while this member is congested, and forgets abandoned
+   * snapshots. A snapshot that an unavailable partition waits for gets two ticks.
+   */
   public void doWork(boolean isCongested) {
-    int chunkCount = isCongested ? 1 : MAX_CHUNKS_PER_DUTY_CYCLE;
-    while (chunkCount > 0 && !(copyRequests.isEmpty() && replicaRequests.isEmpty())) {
+    boolean hasTime = !(copyRequests.isEmpty() && replicaRequests.isEmpty());
+    long startNs = hasTime ? context.readClockNs() : 0;
+    while (hasTime && !(copyRequests.isEmpty() && replicaRequests.isEmpty())) {
       boolean isReplicaTurn =
           copyRequests.isEmpty() || (servedChunkCount++ % 2 == 0 && !replicaRequests.isEmpty());
       Request request =
           (isReplicaTurn ? replicaRequests : copyRequests).pollFirstEntry().getValue();
-      if (!isServedBySharedTransfer(request, sources.apply(request.key().partitionId()).getLog())) {
-        continueSnapshot(request);
+      LogSource source = sources.apply(request.key().partitionId());
+      if (!isServedBySharedTransfer(request, source.getLog())) {
+        long servingBudgetNs = isCongested ? 0 : context.getTickIntervalNs() / 2;
+        long endNs = startNs + (source.isServing() ? servingBudgetNs : 2 * context.getTickIntervalNs());
+        continueSnapshot(request, endNs);
         context.getTransport().flush();
-        chunkCount--;
+        hasTime = context.readClockNs() < endNs;
       }
     }
     long runTimeNs = context.getRunTimeNs();
@@ -222,7 +228,7 @@ public final class FetchServer {
   private void answerFromLog(Request request, LogTail log, long limit) {
     TransferKey key = request.key();
     if (!key.isForCopy() || request.isRouted() || request.untilIndex() == Long.MAX_VALUE) {
-      sendEntries(request, log, limit, true);
+      sendEntries(request, log, limit, request.createBudget(), true);
     } else if (gapHandler.repairGap(
         key.memberId(),
         key.partitionId(),
@@ -231,7 +237,7 @@ public final class FetchServer {
         request.lastIndex(),
         limit,
         request.createBudget())) {
-      sendEntries(request, log, request.lastIndex(), true);
+      sendEntries(request, log, request.lastIndex(), request.createBudget(), true);
     }
   }
 
@@ -253,49 +259,77 @@ public final class FetchServer {
         : source.openSnapshot(request.key().isForCopy(), request.tables());
   }
 
-  private void continueSnapshot(Request request) {
+  @SuppressWarnings("ReferenceEquality") // A retry can equal the request that it repeats.
+  private void continueSnapshot(Request request, long endNs) {
     TransferKey key = request.key();
     LogSource source = sources.apply(key.partitionId());
     long limit = source.getFetchLimit(request.epoch(), key.isForCopy());
     Transfer transfer = transfers.get(key);
-    if (limit < 0 || (transfer != null && request.requestId() < transfer.requestId)) {
+    if (limit < 0 || (transfer != null && request.requestId() < transfer.request.requestId())) {
       return;
     }
-    LogTail log = source.getLog();
-
-    if (transfer == null || transfer.log != log || request.requestId() > transfer.requestId) {
-      if (transfer == null
-          || transfer.log != log
-          || transfer.transferId != request.transferId()
-          || transfer.cursor.isDone()
-          || !log.containsPosition(request.lastEpoch(), request.lastIndex())) {
-        countTruncation(request, log);
-        transfer = new Transfer(++transferCount, log, openCursor(request, source));
-        transfers.put(key, transfer);
-        if (request.isShareable()) {
-          transfer.sharedUntilNs = context.getRunTimeNs() + context.getRetryTimeoutNs() / 2;
-        }
-      }
-      writeChunks(request, transfer, selectChunkCount(key, source));
-      source.onChunkWritten(key.memberId());
-    }
-    if (transfer.transferId == request.transferId()
-        && log.containsPosition(request.lastEpoch(), request.lastIndex())) {
-      // Entries newer than the chunk must wait: the chunk would overwrite their rows.
-      sendEntries(request, log, Math.min(limit, transfer.asOfIndex), false);
+    if (transfer == null || !canContinue(transfer, request, source.getLog())) {
+      transfer = startTransfer(request, source);
+    } else if (transfer.request != request) {
+      applyRequest(request, transfer, limit);
     }
     transfer.deadlineNs =
         context.getRunTimeNs()
             + TRANSFER_TIMEOUT_NS
             + TURN_TIMEOUT_NS * context.getConfig().getPartitionCount();
-    for (int i = 0, offset = 0; i < transfer.messageLengths.size(); i++) {
-      int length = transfer.messageLengths.getInt(i);
-      int chunkIndex = transfer.chunkCount - transfer.messageLengths.size() + i;
-      if (transfer.transferId != request.transferId() || chunkIndex >= request.nextChunkIndex()) {
-        sendResponse(
-            context.getWriter().restore(transfer.chunkMessages, offset, length), request, true);
-      }
-      offset += length;
+    if (transfer.canSendChunk()) {
+      sendNewChunks(transfer, endNs);
+      source.onChunkWritten(key.memberId());
+    }
+    if (transfer.canSendChunk()) {
+      (key.isForCopy() ? copyRequests : replicaRequests).put(key, request);
+    }
+  }
+
+  private static boolean canContinue(Transfer transfer, Request request, LogTail log) {
+    return transfer.log == log
+        && (request.requestId() == transfer.request.requestId()
+            || (transfer.transferId == request.transferId()
+                && log.containsPosition(request.lastEpoch(), request.lastIndex())));
+  }
+
+  private Transfer startTransfer(Request request, LogSource source) {
+    countTruncation(request, source.getLog());
+    Transfer transfer = new Transfer(++transferCount, source.getLog(), openCursor(request, source), request);
+    transfers.put(request.key(), transfer);
+    if (request.isShareable()) {
+      transfer.sharedUntilNs = context.getRunTimeNs() + context.getRetryTimeoutNs() / 2;
+    }
+    return transfer;
+  }
+
+  /** Takes the acknowledgement, and sends the entries and, for a retry, the chunks that are missing. */
+  private void applyRequest(Request request, Transfer transfer, long limit) {
+    boolean isRetry = request.requestId() == transfer.request.requestId();
+    transfer.request = request;
+    if (transfer.transferId == request.transferId()) {
+      transfer.window.acknowledgeChunks(
+          request.nextChunkIndex(),
+          Math.min(request.maxChunkCount(), MAX_SAVED_CHUNK_COUNT / transfers.size()));
+      // Entries newer than a chunk must wait: the chunk would overwrite their rows.
+      sendTransferEntries(transfer, Math.min(limit, transfer.window.getEntryLimit()));
+    }
+    int repeatedCount = isRetry ? transfer.window.onTimeout() : 0;
+    for (int i = 0; i < repeatedCount; i++) {
+      sendChunk(transfer.window.restoreChunk(i, context.getWriter()), request, i == repeatedCount - 1);
+    }
+  }
+
+  /** Sends all that has been appended since the last round trip, so the log cannot outrun a transfer. */
+  private void sendTransferEntries(Transfer transfer, long limit) {
+    Request request = transfer.request;
+    boolean hasReceivedAll = request.lastIndex() >= transfer.sentEntryIndex;
+    if ((hasReceivedAll || context.getRunTimeNs() > transfer.entryRetryNs)
+        && transfer.log.containsPosition(request.lastEpoch(), request.lastIndex())) {
+      // A long response may be what has overrun a buffer.
+      ResponseBudget budget = hasReceivedAll ? new ResponseBudget(limit) : request.createBudget();
+      transfer.sentEntryIndex = sendEntries(request, transfer.log, limit, budget, false);
+      transfer.entryRetryNs = context.getRunTimeNs() + context.getRetryTimeoutNs();
     }
   }
 
@@ -339,47 +373,27 @@ public final class FetchServer {
     }
   }
 
-  private int selectChunkCount(TransferKey key, LogSource source) {
-    if (key.isForCopy()) {
-      return 1;
-    }
-    int activeCount = 0;
-    for (Transfer transfer : transfers.values()) {
-      activeCount += transfer.cursor.isDone() ? 0 : 1;
-    }
-    int count =
-        Math.clamp(
-            context.getTickIntervalNs() / TICK_PER_REPLICA_CHUNK_NS,
-            1,
-            Math.clamp(MAX_SAVED_CHUNK_COUNT / transfers.size(), 1, MAX_CHUNKS_PER_RESPONSE));
-    return source.isServing()
-        ? count
-        : Math.clamp(
-            MAX_URGENT_CHUNK_COUNT / Math.max(1, activeCount), count, URGENT_CHUNK_FACTOR * count);
-  }
-
-  private void writeChunks(Request request, Transfer transfer, int maxCount) {
-    transfer.messageLengths.clear();
-    int savedLength = 0;
+  private void sendNewChunks(Transfer transfer, long endNs) {
     boolean isLast = false;
-    while (!isLast) {
-      MessageWriter writer = beginResponse(MessageType.FETCH_CHUNK, request, transfer.log);
-      writer.putLong(transfer.transferId).putInt(transfer.chunkCount++).putBoolean(false);
+    for (int count = 1; !isLast; count++) {
+      MessageWriter writer = beginResponse(MessageType.FETCH_CHUNK, transfer.request, transfer.log);
+      writer.putLong(transfer.transferId).putInt(transfer.window.getNextChunkIndex()).putBoolean(false);
       int offset = writer.getPosition();
       writer.setPosition(offset + transfer.cursor.writeChunk(writer.getBuffer(), offset));
-      isLast = transfer.cursor.isDone() || transfer.messageLengths.size() + 1 == maxCount;
-      writer.getBuffer().putByte(offset - 1, (byte) (isLast ? 1 : 0));
-      transfer.asOfIndex = SnapshotChunk.getAsOfIndex(writer.getBuffer(), offset);
-      transfer.chunkMessages.putBytes(savedLength, writer.getBuffer(), 0, writer.getPosition());
-      transfer.messageLengths.addInt(writer.getPosition());
-      savedLength += writer.getPosition();
+      transfer.window.addChunk(writer, SnapshotChunk.getAsOfIndex(writer.getBuffer(), offset));
+      isLast = !transfer.canSendChunk() || count == MAX_CHUNKS_PER_BURST || context.readClockNs() >= endNs;
+      sendChunk(writer, transfer.request, isLast);
     }
-    transfer.requestId = request.requestId();
   }
 
-  private void sendEntries(Request request, LogTail log, long limit, boolean endsResponse) {
+  private static void sendChunk(MessageWriter chunk, Request request, boolean isLast) {
+    chunk.getBuffer().putByte(IS_LAST_CHUNK_OFFSET, (byte) (isLast ? 1 : 0));
+    sendResponse(chunk, request, true);
+  }
+
+  /** Returns the last index that it has sent. */
+  private long sendEntries(Request request, LogTail log, long limit, ResponseBudget budget, boolean endsResponse) {
     long index = request.lastIndex();
-    ResponseBudget budget = request.createBudget();
     boolean hasMore = index < limit || endsResponse;
     while (hasMore) {
       MessageWriter writer = beginResponse(MessageType.FETCH_ENTRIES, request, log);
@@ -395,6 +409,7 @@ public final class FetchServer {
       writer.getBuffer().putByte(isLastOffset, (byte) (endsResponse && !hasMore ? 1 : 0));
       sendResponse(writer, request, !endsResponse);
     }
+    return index;
   }
 
   private MessageWriter beginResponse(byte type, Request request, LogTail log) {

@@ -22,11 +22,11 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * FETCH: partitionId u16, isForCopy u8, isRouted u8, epoch i32, requestId i64, transferId i64 (0 unless chunks
  *        are being loaded), lastEpoch i32, lastIndex i64, untilIndex i64,
- *        minEntryCount i32, nextChunkIndex i32, TableFilter, acceptsConflict u8, hasTail u8,
- *        ConflictingTail if it has one
+ *        minEntryCount i32, nextChunkIndex i32, maxChunkCount i32 (in transit), TableFilter,
+ *        acceptsConflict u8, hasTail u8, ConflictingTail if it has one
  * </pre>
  *
- * <p>The request id changes only after a whole response, so a retry gets the missing chunks again.
+ * <p>The request id changes only after a whole response or burst of chunks, so a retry gets the missing chunks again.
  * Each request asks for twice as many entries as have been pushed since the previous one, so a
  * follower catches up at any rate of updates.
  *
@@ -93,6 +93,10 @@ public final class LogFollower {
   private long deadlineNs;
   private long routePreferenceEndNs;
   private long transferId;
+
+  /** The request that the first chunk of the snapshot answered. */
+  private long transferRequestId;
+
   private boolean isPassive;
   private int nextChunkIndex;
   private boolean hasCallerTable;
@@ -230,7 +234,7 @@ public final class LogFollower {
     if (memberId != sourceMemberId
         || responseEpoch != epoch
         || !isFetching
-        || !(isOwn ? responseId == requestId : canShare(type, sourceBaseIndex))) {
+        || !(isOwn ? isAwaited(responseId) : canShare(type, sourceBaseIndex))) {
       return;
     }
     // A long response can take longer than the timeout.
@@ -306,7 +310,7 @@ public final class LogFollower {
             .putLong(sink.getLastIndex())
             .putLong(getUntilIndex(minEntryCount))
             .putInt(Math.clamp(minEntryCount, 0, Integer.MAX_VALUE))
-            .putInt(nextChunkIndex);
+            .putInt(nextChunkIndex).putInt(scheduler.getMaxChunkCount(context.getTickIntervalNs()));
     context.getTableFilter().writeTo(writer);
     ConflictingTail tail = isSourceSilentFor(PATCH_TIMEOUT_NS) ? null : conflictingTail;
     writer
@@ -320,6 +324,12 @@ public final class LogFollower {
     } else {
       writer.sendDirect(sourceMemberId);
     }
+  }
+
+  /** A snapshot streams, so the responses to all of its requests may be in transit. */
+  private boolean isAwaited(long responseId) {
+    return responseId == requestId
+        || (transferId != 0 && !isPassive && responseId >= transferRequestId && responseId < requestId);
   }
 
   private void onConflict(int sourceEpoch, long sourceIndex) {
@@ -372,7 +382,7 @@ public final class LogFollower {
     boolean hasCallers = SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.CALLERS);
     boolean startsPatch = SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.PATCH);
     if (chunkTransferId == 0
-        || (startsPatch && conflictingTail == null)
+        || (startsPatch && conflictingTail == null && transferId == 0)
         || (hasCallers && (isCopy || SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.LAST)))) {
       throw new MalformedMessageException(
           "transferId="
@@ -386,6 +396,9 @@ public final class LogFollower {
       return;
     }
     if (chunkTransferId != transferId && isFirst) {
+      if (startsPatch && conflictingTail == null) {
+        return; // It answers a request whose snapshot has begun already.
+      }
       abortSnapshot();
       if (sink.getLastEpoch() == epoch
           && sink.getLastIndex() > SnapshotChunk.getStartIndex(buffer, offset)) {
@@ -396,6 +409,7 @@ public final class LogFollower {
       }
       bufferedRanges.clear();
       transferId = chunkTransferId;
+      transferRequestId = isOwn ? requestId : requestId + 1;
       snapshotEndIndex = Long.MAX_VALUE;
       if (!isOwn) {
         context.increment(Counter.SHARED_SNAPSHOTS);
@@ -437,8 +451,11 @@ public final class LogFollower {
     }
     if (!isOwn && transferId != 0) {
       awaitSharedChunk();
-    } else if (endsResponse || transferId == 0) {
+    } else if (transferId == 0) {
       finishRequest();
+      fetch();
+    } else if (endsResponse) {
+      startNextRequest();
       fetch();
     }
   }
@@ -513,13 +530,17 @@ public final class LogFollower {
   }
 
   private void finishRequest() {
+    earlyChunks.clear();
+    startNextRequest();
+  }
+
+  private void startNextRequest() {
     if (isFetching) {
       scheduler.cancel(this);
     }
     isFetching = false;
     isPassive = false;
     attemptCount = 0;
-    earlyChunks.clear();
     hasConflict = false;
     conflictingTail = null;
     requestId++;

@@ -1,5 +1,7 @@
 package io.stategrid.internal.transfer;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -52,6 +54,7 @@ class CatchUpTest {
       new FetchServer(context, _ -> new Source(), (_, _, _, _, _, _, _) -> false);
   private long nowNs;
   private boolean isServing = true;
+  private boolean isCongested;
   private int chunkCount = 1;
   private int maxMessagesPerStep = Integer.MAX_VALUE;
 
@@ -116,19 +119,38 @@ class CatchUpTest {
     assertEquals(1, sink.snapshotCount);
   }
 
-  @Test
-  void snapshotThatTakeoverAwaitsIsFourTimesAsFast() {
+  /** With 32 chunks for each round trip, it would take 100 steps. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void snapshotKeepsWindowOfChunksInTransit(boolean isSourceServing) {
     CountingSink sink = addFollower();
     sink.lastIndex = -1;
-    chunkCount = 320;
-    isServing = false;
+    chunkCount = 1600;
+    isServing = isSourceServing;
+
+    followers.getFirst().fetch();
+    for (int step = 0; step < 64; step++) {
+      runStep();
+    }
+
+    assertEquals(1, sink.snapshotCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void congestedSourceSendsOneChunkPerStepUnlessTakeoverWaits(boolean isSourceServing) {
+    addFollower().lastIndex = -1;
+    chunkCount = 1600;
+    isServing = isSourceServing;
+    isCongested = true;
 
     followers.getFirst().fetch();
     for (int step = 0; step < 22; step++) {
       runStep();
     }
 
-    assertEquals(1, sink.snapshotCount);
+    int loadedCount = followers.getFirst().getLoadedChunkCount();
+    assertTrue(isServing ? loadedCount == 20 : loadedCount >= 320, "loadedCount=" + loadedCount);
   }
 
   @Test
@@ -216,7 +238,7 @@ class CatchUpTest {
     nowNs += STEP_NS;
     context.advanceTime(STEP_NS);
     deliverMessages();
-    server.doWork(false);
+    server.doWork(isCongested);
     scheduler.doWork();
   }
 

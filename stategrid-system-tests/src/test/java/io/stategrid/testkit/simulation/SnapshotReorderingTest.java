@@ -60,11 +60,13 @@ class SnapshotReorderingTest {
 
   /** Delivers the chunks of each response in reverse order, and drops their retransmissions. */
   private static final class ChunkReverser implements MessageHandler {
-    private record ResponseId(long sourceId, int partitionId, boolean isForCopy, long requestId) {}
+    private record TransferKey(long sourceId, int partitionId, boolean isForCopy, long transferId) {}
+
+    private record ChunkId(TransferKey transfer, int chunkIndex) {}
 
     private final Node node;
-    private final Map<ResponseId, List<DirectBuffer>> pendingChunks = new HashMap<>();
-    private final Set<ResponseId> deliveredIds = new HashSet<>();
+    private final Map<TransferKey, List<DirectBuffer>> pendingChunks = new HashMap<>();
+    private final Set<ChunkId> deliveredIds = new HashSet<>();
     private int maxChunkCount;
 
     ChunkReverser(Node node) {
@@ -78,15 +80,20 @@ class SnapshotReorderingTest {
         node.onMessage(sourceId, buffer, offset, length);
         return;
       }
-      ResponseId id =
-          new ResponseId(sourceId, reader.getPartitionId(), reader.getBoolean(), reader.getLong());
-      reader.skip(3 * Long.BYTES + 1 + 2 * Integer.BYTES); // From requesterId to chunkIndex.
+      int partitionId = reader.getPartitionId();
+      boolean isForCopy = reader.getBoolean();
+      reader.skip(3 * Long.BYTES + 1 + Integer.BYTES); // From requestId to baseIndex.
+      TransferKey id = new TransferKey(sourceId, partitionId, isForCopy, reader.getLong());
+      if (!deliveredIds.add(new ChunkId(id, reader.getInt()))) {
+        return;
+      }
       boolean endsResponse = reader.getBoolean();
       byte[] bytes = new byte[length];
       buffer.getBytes(offset, bytes);
       List<DirectBuffer> chunks = pendingChunks.computeIfAbsent(id, _ -> new ArrayList<>());
       chunks.addFirst(new UnsafeBuffer(bytes));
-      if (endsResponse && deliveredIds.add(id)) {
+      if (endsResponse) {
+        pendingChunks.remove(id);
         maxChunkCount = Math.max(maxChunkCount, chunks.size());
         chunks.forEach(chunk -> node.onMessage(sourceId, chunk, 0, chunk.capacity()));
       }

@@ -41,7 +41,9 @@ public record MemberProblem(Kind kind, Severity severity, String message) {
     /** Some of the member's local copies have not caught up with their primaries for seconds. */
     COPY_BEHIND,
     /** The data directory has no current stamp, so a restored copy could pass for it. */
-    RESTORE_UNDETECTABLE
+    RESTORE_UNDETECTABLE,
+    /** The member loads a large replica, which does not count as a backup yet. It ends by itself. */
+    REPLICA_LOADING
   }
 
   /** The effect of a problem, most severe first. */

@@ -1,5 +1,7 @@
 package io.stategrid.internal.partition;
 
+import java.util.function.Consumer;
+import io.stategrid.MemberProblem;
 import io.stategrid.internal.cluster.Assignment;
 import io.stategrid.internal.cluster.Availability;
 import io.stategrid.internal.cluster.ClusterState;
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * process has a new member id and so belongs to no earlier replica set.
  */
 final class Partition implements LogSource {
+  /** A snapshot of less than about 1 MB ends before an operator could act on it. */
+  private static final int MIN_REPORTED_CHUNK_COUNT = 16;
+
   private final PartitionServices services;
   private final MemberContext context;
   private final int partitionId;
@@ -62,6 +67,7 @@ final class Partition implements LogSource {
     follower = new LogFollower(context, services.fetchScheduler(), partitionId, false, replica);
     backup = new Backup(context, services.hostClocks(), replica);
     promisedEpoch = replica.getState().getLastEpoch();
+    context.addProblemSource(this::collectProblems);
   }
 
   /** Returns the primary role if it is open. */
@@ -361,6 +367,16 @@ final class Partition implements LogSource {
         .anyMatch(id ->
             id.nodeId() == formerNodeId
                 || (id.nodeId() == services.nodeId() && id.memberId() != context.getMemberId()));
+  }
+
+  private void collectProblems(Consumer<MemberProblem> consumer) {
+    if (follower.isLoadingSnapshot() && follower.getLoadedChunkCount() >= MIN_REPORTED_CHUNK_COUNT) {
+      consumer.accept(
+          MemberProblem.createWarning(
+              MemberProblem.Kind.REPLICA_LOADING,
+              "it is loading its replica of partitionId=%d, and has rowCount=%d so far"
+                  .formatted(partitionId, replica.getLoadedRowCount())));
+    }
   }
 
   private boolean isActiveEpoch() {

@@ -86,6 +86,11 @@ public final class Replica implements LogSink {
     return isAttached;
   }
 
+  /** Returns how many rows of a snapshot in progress have been loaded, or 0. */
+  public long getLoadedRowCount() {
+    return loadingContent == null ? 0 : loadingContent.state().getRows().getRowCount();
+  }
+
   /** Returns the highest index that may be acknowledged. */
   public long getSavedIndex() {
     return isAttached ? Math.max(0, storage.getSavedIndex(partitionId)) : 0;

@@ -1,5 +1,8 @@
 package io.stategrid.testkit.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
+import io.stategrid.MemberProblem;
 import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -83,6 +86,27 @@ class HandoverTest {
       assertEquals(isProgressing, leaver.isRunning());
       grid.cluster.runUntil(() -> !leaver.isRunning(), TIMEOUT);
       assertEquals(isProgressing, grid.getReplicas().contains(successor));
+    }
+  }
+
+  @Test
+  void loadingMemberReportsItsProgress() {
+    try (CounterCluster grid = new CounterCluster(1, 4, builder -> builder.setPartitionCount(1))) {
+      grid.overflowLogTail(grid.getPrimary());
+      SimulatedProcess successor = grid.getNonReplicas().getFirst();
+      limitChunkRate(grid, successor, Duration.ofMillis(20));
+      Set<String> messages = new HashSet<>();
+
+      grid.getPrimary().kill();
+      for (int step = 0; step < 300; step++) {
+        grid.cluster.runFor(Duration.ofMillis(20));
+        successor.getNode().getStatistics().problems().stream()
+            .filter(problem -> problem.kind() == MemberProblem.Kind.REPLICA_LOADING)
+            .forEach(problem -> messages.add(problem.message()));
+      }
+
+      assertTrue(messages.size() > 1, "messages=" + messages);
+      assertEquals(List.of(), successor.getNode().getStatistics().problems());
     }
   }
 

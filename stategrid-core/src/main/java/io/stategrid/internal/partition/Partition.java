@@ -231,6 +231,9 @@ final class Partition implements LogSource {
       sink.addReport(ReportKind.PRIMARY_EXPIRED, partitionId, epoch, 0, 0);
     }
     ReplicaStorage storage = services.storage();
+    if (!assignment.proposed().isEmpty() && replica.getSavedIndex() == 0) {
+      storage.expediteCheckpoint(partitionId);
+    }
     // A saved entry of an epoch that names this process follows everything committed before it.
     if (!storage.isComplete(partitionId)
         && replica.getLog().containsPosition(epoch, replica.getSavedIndex())) {

@@ -27,6 +27,7 @@ final class Checkpointer {
   private static final int RESERVED_SEGMENT_COUNT = 2;
   private static final long URGENT_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(200);
   private static final long MAX_URGENT_STEP_NS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final int EXPEDITED_FACTOR = 6;
   private static final long COMPACTION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** A step ends with the record that reaches this length. */
@@ -140,7 +141,7 @@ final class Checkpointer {
     if (partition != null && (isOverdue || nowNs - previousStepNs >= getIntervalNs(partition))) {
       long budget = Math.clamp(owedLength, STEP_LENGTH, 1 << 20);
       if (!partition.hasCheckpoint) {
-        budget = Math.max(budget, getUrgentBudget(nowNs));
+        budget = Math.max(budget, getUrgentBudget(nowNs) * (partition.isExpedited ? EXPEDITED_FACTOR : 1));
       }
       while (partition != null && budget > 0 && canWrite(appender, partition)) {
         int cost = Math.max(MIN_RECORD_COST, writeRecord(appender, partition));

@@ -135,6 +135,11 @@ final class MemberLog implements ReplicaStorage, Closeable {
   }
 
   @Override
+  public void expediteCheckpoint(int partitionId) {
+    partitions[partitionId].isExpedited = true;
+  }
+
+  @Override
   public void discard(int partitionId) {
     if (partitions[partitionId].replica == null) {
       return;

@@ -42,6 +42,9 @@ final class PartitionLog {
 
   boolean needsDiscardRecord;
 
+  /** Whether an epoch waits for the first checkpoint of the current generation. */
+  boolean isExpedited;
+
   PartitionLog(int partitionId) {
     this.partitionId = partitionId;
   }
@@ -53,6 +56,7 @@ final class PartitionLog {
     recoveredIndex = -1;
     hasCheckpoint = false;
     hasSavedCheckpoint = false;
+    isExpedited = false;
     openCheckpoint = null;
   }
 

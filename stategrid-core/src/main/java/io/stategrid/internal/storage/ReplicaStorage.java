@@ -37,6 +37,9 @@ public interface ReplicaStorage {
    */
   long getSavedIndex(int partitionId);
 
+  /** Writes the attached replica's first checkpoint faster, because an epoch waits for it. */
+  default void expediteCheckpoint(int partitionId) {}
+
   /** Forgets a partition's replica. A crash soon afterwards may still recover it. */
   void discard(int partitionId);
 

@@ -28,10 +28,7 @@ import io.stategrid.internal.memory.RowMemoryMonitor;
 import io.stategrid.internal.partition.PartitionAgent;
 import io.stategrid.internal.platform.AddressResolver;
 import io.stategrid.internal.platform.Platform;
-import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
-import io.stategrid.internal.protocol.MessageReader;
-import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.storage.DataDirectory;
 import io.stategrid.internal.store.CopyMemory;
@@ -42,14 +39,12 @@ import io.stategrid.internal.stream.LocalReader;
 import io.stategrid.internal.stream.PartitionCopy;
 import io.stategrid.internal.stream.StreamSubscriber;
 import io.stategrid.internal.time.HostClocks;
-import io.stategrid.internal.transfer.LogFollower;
 import io.stategrid.internal.transport.HostTransport;
 import io.stategrid.internal.transport.MessageHandler;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
@@ -81,15 +76,12 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   private final ListenerAgent listeners;
   private final ClusterAgent cluster;
   private final TickPolicy tickPolicy;
-  private final ConflationPolicy conflation;
-  private final IntConsumer primaryListener;
-  private final MessageReader reader;
-  private final FramePacker framePacker = new FramePacker();
+  private final DutyCycle dutyCycle;
+  private final MessageDispatcher dispatcher;
   private final RemovedMembers removedMembers = new RemovedMembers();
   private final ExitReporter exitReporter;
   private final FailureLatch failureLatch;
   private boolean isAdmitted;
-  private boolean wasReady;
   private volatile boolean mayRunProcessors;
   private Runnable firstAssignmentListener = () -> {};
   private volatile @Nullable GridException handoverFailure;
@@ -108,6 +100,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
           new NodeIdentity(
               config, directory.getClusterRegister(), directory.getNodeId(), platform.random());
       transport = new HostTransport(config, memberId, platform);
+      FramePacker framePacker = new FramePacker();
       transport.setBroadcastExpander(framePacker);
       exitReporter = new ExitReporter(transport);
       context = new MemberContext(memberId, config, platform.clock(), transport);
@@ -116,7 +109,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       context.addProblemSource(rowMemoryMonitor);
       LogMemory logMemory = new LogMemory(rowMemory);
       runner = new ProcessorRunner(context);
-      conflation = new ConflationPolicy(context);
+      ConflationPolicy conflation = new ConflationPolicy(context);
       HostClocks hostClocks =
           new HostClocks(identity.getNodeId(), platform.clock(), platform.wallClock());
       partitions =
@@ -133,11 +126,9 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       localReads = new LocalReads(declarations, localReader);
       subscriber = new StreamSubscriber(context, new CopyMemory(rowMemory), localReader);
       updates = new UpdateAgent(context, subscriber, platform.capacities().requests());
-      primaryListener = updates::onNewPrimary;
       forwarder = new ReadForwarder(context, subscriber, localReader);
       listeners = new ListenerAgent(context, subscriber, localReader, conflation);
       tickPolicy = new TickPolicy(config, transport, platform.capacities());
-      reader = new MessageReader(partitionCount);
       cluster =
           new ClusterAgent(
               config,
@@ -148,6 +139,33 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               transport,
               resolver,
               this);
+      dutyCycle =
+          new DutyCycle(
+              context,
+              tickPolicy,
+              transport,
+              cluster,
+              partitions,
+              runner,
+              subscriber,
+              updates,
+              forwarder,
+              listeners,
+              rowMemoryMonitor,
+              this::isReady);
+      dispatcher =
+          new MessageDispatcher(
+              context,
+              cluster,
+              partitions,
+              runner,
+              subscriber,
+              framePacker,
+              updates,
+              forwarder,
+              conflation,
+              rowMemoryMonitor,
+              this::sendStatistics);
       context.addProblemSource(cluster::collectProblems);
       context.addProblemSource(
           consumer -> subscriber.collectProblems(cluster.getStatus(), consumer));
@@ -165,28 +183,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
 
   /** Runs a duty cycle whose messages go to {@code messageHandler}, for fault injection. */
   public int doWork(MessageHandler messageHandler) {
-    long tickIntervalNs = tickPolicy.getIntervalNs();
-    boolean isTick = tickPolicy.beginCycle(context.advanceTime(tickIntervalNs), tickIntervalNs);
-    int messageCount = transport.poll(messageHandler);
-    cluster.doWork(context.advanceTime(tickIntervalNs));
-    updates.doWork();
-    forwarder.doWork();
-    if (!isTick) {
-      listeners.doWork();
-      return messageCount;
-    }
-    subscriber.doWork();
-    if (!wasReady && isReady()) {
-      wasReady = true;
-      partitions.allowDiscards();
-    }
-    rowMemoryMonitor.doWork();
-    runner.getQuarantine().doWork();
-    partitions.doWork();
-    transport.flush();
-    listeners.doWork();
-    partitions.doBackgroundWork();
-    return messageCount;
+    return dutyCycle.runSteps(messageHandler);
   }
 
   /** Returns the longest time that should pass between two duty cycles. */
@@ -267,6 +264,11 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
         removedMembers.listMembers(context.getNowNs()),
         cluster.getFaultyLinkHostNames(),
         getStatistics());
+  }
+
+  private void sendStatistics(long requestId) {
+    exitReporter.addRequestSource();
+    StatisticsMessages.sendReply(transport, createReply(requestId));
   }
 
   /** Returns the local copy of a partition. Agent thread only. */
@@ -433,44 +435,6 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
 
   @Override
   public void onMessage(long sourceId, DirectBuffer buffer, int offset, int length) {
-    if (length > 0 && buffer.getByte(offset) < MessageType.FIRST_DATA_PLANE_TYPE) {
-      cluster.onMessage(sourceId, buffer, offset, length);
-      return;
-    }
-    try {
-      dispatchMessage(sourceId, reader.wrap(buffer, offset, length).getByte());
-    } catch (MalformedMessageException exception) {
-      context.reportMalformedMessage(sourceId, exception);
-    }
-  }
-
-  private void dispatchMessage(long sourceId, byte type) {
-    switch (type) {
-      case MessageType.FRAME -> subscriber.onFrame(sourceId, reader, primaryListener);
-      case MessageType.PACKED_FRAME ->
-          subscriber.onFrame(sourceId, framePacker.unpack(reader), primaryListener);
-      case MessageType.FRAME_AGE -> partitions.getReleaseDelayPolicy().onReport(sourceId, reader);
-      case MessageType.STATISTICS_REQUEST -> {
-        exitReporter.addRequestSource();
-        StatisticsMessages.sendReply(transport, createReply(reader.getLong()));
-      }
-      case MessageType.READ_RESULT -> forwarder.onResult(sourceId, reader);
-      case MessageType.EVERY_CHANGE -> conflation.onAnnouncement();
-      case MessageType.ROW_MEMORY -> partitions.onRowMemory(sourceId, reader);
-      case MessageType.ROW_USAGE -> rowMemoryMonitor.onNeighborUsage(sourceId, reader);
-      case MessageType.BLOCKING_CALLS -> runner.getQuarantine().onBlockingCalls(sourceId, reader);
-      case MessageType.RESULTS -> updates.onResults(sourceId, reader);
-      case MessageType.REQUEST_GAP -> updates.onGap(reader.getPartitionId(), reader);
-      case MessageType.CALL_RUNNING -> updates.onCallRunning(reader.getPartitionId(), reader);
-      case MessageType.FETCH_ENTRIES, MessageType.FETCH_CHUNK -> {
-        int partitionId = reader.getPartitionId();
-        LogFollower follower =
-            reader.getBoolean()
-                ? subscriber.getCopy(partitionId).getFollower()
-                : partitions.getFollower(partitionId);
-        follower.onResponse(type, sourceId, reader);
-      }
-      default -> partitions.onMessage(type, sourceId, reader.getPartitionId(), reader);
-    }
+    dispatcher.onMessage(sourceId, buffer, offset, length);
   }
 }

@@ -1,0 +1,105 @@
+package io.stategrid.internal.node;
+
+import io.stategrid.internal.caller.ReadForwarder;
+import io.stategrid.internal.caller.UpdateAgent;
+import io.stategrid.internal.cluster.ClusterAgent;
+import io.stategrid.internal.execution.ProcessorRunner;
+import io.stategrid.internal.memory.RowMemoryMonitor;
+import io.stategrid.internal.partition.PartitionAgent;
+import io.stategrid.internal.protocol.MalformedMessageException;
+import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.stream.ConflationPolicy;
+import io.stategrid.internal.stream.FramePacker;
+import io.stategrid.internal.stream.StreamSubscriber;
+import io.stategrid.internal.transfer.LogFollower;
+import io.stategrid.internal.transport.MessageHandler;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
+import org.agrona.DirectBuffer;
+
+/** Passes each message that a member receives to the component that handles its type. */
+final class MessageDispatcher implements MessageHandler {
+
+  private final MemberContext context;
+  private final ClusterAgent cluster;
+  private final PartitionAgent partitions;
+  private final ProcessorRunner runner;
+  private final StreamSubscriber subscriber;
+  private final FramePacker framePacker;
+  private final UpdateAgent updates;
+  private final ReadForwarder forwarder;
+  private final ConflationPolicy conflation;
+  private final RowMemoryMonitor rowMemoryMonitor;
+  private final LongConsumer statisticsRequestHandler;
+  private final IntConsumer primaryListener;
+  private final MessageReader reader;
+
+  MessageDispatcher(
+      MemberContext context,
+      ClusterAgent cluster,
+      PartitionAgent partitions,
+      ProcessorRunner runner,
+      StreamSubscriber subscriber,
+      FramePacker framePacker,
+      UpdateAgent updates,
+      ReadForwarder forwarder,
+      ConflationPolicy conflation,
+      RowMemoryMonitor rowMemoryMonitor,
+      LongConsumer statisticsRequestHandler) {
+    this.context = context;
+    this.cluster = cluster;
+    this.partitions = partitions;
+    this.runner = runner;
+    this.subscriber = subscriber;
+    this.framePacker = framePacker;
+    this.updates = updates;
+    this.forwarder = forwarder;
+    this.conflation = conflation;
+    this.rowMemoryMonitor = rowMemoryMonitor;
+    this.statisticsRequestHandler = statisticsRequestHandler;
+    primaryListener = updates::onNewPrimary;
+    reader = new MessageReader(context.getConfig().getPartitionCount());
+  }
+
+  @Override
+  public void onMessage(long sourceId, DirectBuffer buffer, int offset, int length) {
+    if (length > 0 && buffer.getByte(offset) < MessageType.FIRST_DATA_PLANE_TYPE) {
+      cluster.onMessage(sourceId, buffer, offset, length);
+      return;
+    }
+    try {
+      dispatchMessage(sourceId, reader.wrap(buffer, offset, length).getByte());
+    } catch (MalformedMessageException exception) {
+      context.reportMalformedMessage(sourceId, exception);
+    }
+  }
+
+  private void dispatchMessage(long sourceId, byte type) {
+    switch (type) {
+      case MessageType.FRAME -> subscriber.onFrame(sourceId, reader, primaryListener);
+      case MessageType.PACKED_FRAME ->
+          subscriber.onFrame(sourceId, framePacker.unpack(reader), primaryListener);
+      case MessageType.FRAME_AGE -> partitions.getReleaseDelayPolicy().onReport(sourceId, reader);
+      case MessageType.STATISTICS_REQUEST -> statisticsRequestHandler.accept(reader.getLong());
+      case MessageType.READ_RESULT -> forwarder.onResult(sourceId, reader);
+      case MessageType.EVERY_CHANGE -> conflation.onAnnouncement();
+      case MessageType.ROW_MEMORY -> partitions.onRowMemory(sourceId, reader);
+      case MessageType.ROW_USAGE -> rowMemoryMonitor.onNeighborUsage(sourceId, reader);
+      case MessageType.BLOCKING_CALLS -> runner.getQuarantine().onBlockingCalls(sourceId, reader);
+      case MessageType.RESULTS -> updates.onResults(sourceId, reader);
+      case MessageType.REQUEST_GAP -> updates.onGap(reader.getPartitionId(), reader);
+      case MessageType.CALL_RUNNING -> updates.onCallRunning(reader.getPartitionId(), reader);
+      case MessageType.FETCH_ENTRIES, MessageType.FETCH_CHUNK -> {
+        int partitionId = reader.getPartitionId();
+        LogFollower follower =
+            reader.getBoolean()
+                ? subscriber.getCopy(partitionId).getFollower()
+                : partitions.getFollower(partitionId);
+        follower.onResponse(type, sourceId, reader);
+      }
+      default -> partitions.onMessage(type, sourceId, reader.getPartitionId(), reader);
+    }
+  }
+}

@@ -51,6 +51,6 @@ Bugs N85 and 41 had no test on released rows, and have one now.
 
 - `CORRECT_QUANTITY`, and a plain import of a new position in a traded book, set no cutoff. Tests then showed 65 for 35. Both now set the position's cutoff if the book has a source.
 - A venue clock that is behind by more than the time from a cutoff of `now` to the next fill hides that fill.
-- The busts of a spread's legs are not applied together.
+- The busts of a spread's legs are not applied together. A test then showed a grant between them: see [its entry](../bugs/bug-new-grant-between-leg-busts.md).
 - A correction of a trade that only a file includes needs a later import.
 - Not run: a real weekend, 10,000 books, a statement file against a live gateway, and the commands against a released archive.

@@ -29,7 +29,8 @@ final class ReportedOrders {
       long quantityChange) {
     if (report.leg()) {
       SpreadLegs.addReport(context, order, report);
-      return order.getInt(SIDE) != 0;
+      // No report says which other legs the venue amends with this one, or by how much.
+      return order.getInt(SIDE) != 0 && !(report.isAmendment() && quantityChange != 0);
     }
     if (report.type() == ReportType.REJECTION) {
       return applyRejection(order);

@@ -215,6 +215,62 @@ class ReportProcessorTest extends BookFixture {
     assertBook(0, 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"BUST, 100, 0", "CORRECTION, 40, 40"})
+  void grantsNothingBetweenAmendmentsOfLegs(
+      ReportType type, long reportedQuantity, long expectedQuantity) {
+    List<OrderReport> legs = fillSpread();
+    OrderReport first = createLegAmendment(type, legs.get(0), reportedQuantity);
+    OrderReport second = createLegAmendment(type, legs.get(1), reportedQuantity);
+    assertSuspended(APPLIED, applyReport(first));
+    assertEquals(UNRECONCILED, reserveOrder("b", 1001, 1));
+    assertSuspended(APPLIED, applyReport(second));
+    reconcileBook(legs.get(0), legs.get(1), first, second);
+    assertEquals(expectedQuantity, getQuantity(INSTRUMENT));
+    assertEquals(-expectedQuantity, getQuantity(OTHER_INSTRUMENT));
+    assertHeadroom(LIMIT);
+  }
+
+  @Test
+  void statementSuppliesBustOfSecondLeg() {
+    List<OrderReport> legs = fillSpread();
+    OrderReport first = createLegAmendment(ReportType.BUST, legs.get(0), 100);
+    OrderReport second = createLegAmendment(ReportType.BUST, legs.get(1), 100);
+    applyReport(first);
+    reconcileBook(legs.get(0), legs.get(1), first, second);
+    assertEquals(new ReportOutcome(DUPLICATE, false, false), applyReport(second));
+    assertHeadroom(LIMIT);
+  }
+
+  @Test
+  void priceCorrectionOfLegSuspendsNothing() {
+    OrderReport correction = createLegAmendment(ReportType.CORRECTION, fillSpread().get(0), 100);
+    assertEquals(new ReportOutcome(APPLIED, false, false), applyReport(correction));
+    assertHeadroom(LIMIT);
+  }
+
+  /** Fills order "a" with a buy of {@link #INSTRUMENT} and a sale of the other instrument. */
+  private List<OrderReport> fillSpread() {
+    updateBook(RiskModel.MARK, new MarkArguments(OTHER_INSTRUMENT, 1, 1));
+    applyReport(createTrade("a", "1", 100).toBuilder().setSummary(2, 100).build(), 100, 0);
+    List<OrderReport> legs =
+        List.of(createTrade("a", "1", 100).toBuilder().setLeg(100).build(), createLeg("a", false));
+    legs.forEach(this::applyReport);
+    assertHeadroom(LIMIT);
+    return legs;
+  }
+
+  private OrderReport createLegAmendment(ReportType type, OrderReport leg, long quantity) {
+    book.advanceTime(Duration.ofMillis(1));
+    return OrderReport.builder(type, leg.instrument(), leg.buy())
+        .setOrder(leg.orderId())
+        .setLeg(100)
+        .setExecution(TRADE_DATE, "amendment", quantity, 2)
+        .setReferenceId(leg.executionId())
+        .setTimeMs(book.getWallTimeMs())
+        .build();
+  }
+
   @Test
   void dropCopyOfTradeInPositionFileIsDuplicate() {
     OrderReport copy = createTrade("a", "1", 40).toBuilder().setCopy(true).build();

@@ -35,7 +35,7 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries) {
       ThreadLocal.withInitial(() -> ByteBuffer.allocate(PAGE_LENGTH));
 
   static Table<ExecutionLog> createTable(Duration retention) {
-    return Table.ofReplicasOnly("risk.execution_log", ExecutionLog.class, retention);
+    return Table.ofReplicasOnly(RiskModel.EXECUTION_LOG_NAME, ExecutionLog.class, retention);
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // BUFFER is allocated on the heap.

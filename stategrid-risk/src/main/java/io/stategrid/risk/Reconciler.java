@@ -52,7 +52,7 @@ public final class Reconciler {
    * report may be missing. The book needs no limit.
    */
   public SourceState suspendBook(long book) {
-    return applyStep(grid, book, createStep(Kind.SUSPEND));
+    return applyStep(book, createStep(Kind.SUSPEND));
   }
 
   /** Calls {@link #suspendBook} for many books at once. */
@@ -62,12 +62,12 @@ public final class Reconciler {
 
   /** Suspends every source of the book, as after a drop copy that matches no execution. */
   public SourceState suspendAllSources(long book) {
-    return applyStep(grid, book, createStep(Kind.SUSPEND_ALL));
+    return applyStep(book, createStep(Kind.SUSPEND_ALL));
   }
 
   /** Returns the source's state. It is an update, which also stores an expiry or a loss. */
   public SourceState getState(long book) {
-    return applyStep(grid, book, createStep(Kind.CHECK));
+    return applyStep(book, createStep(Kind.CHECK));
   }
 
   /**
@@ -93,7 +93,7 @@ public final class Reconciler {
 
   /** Suspends the source for a new statement. Ask the venue only after this has returned. */
   public SourceState beginStatement(long book) {
-    return applyStep(grid, book, createStep(Kind.BEGIN));
+    return applyStep(book, createStep(Kind.BEGIN));
   }
 
   /** Calls {@link #beginStatement} for many books at once. */
@@ -131,7 +131,6 @@ public final class Reconciler {
     }
     StatementResult completion =
         completeBook(
-            grid,
             book,
             new SourceStep(Kind.COMPLETE, source, senderId, statementId, statement.cursorMs(), ""));
     return completion.status() == RiskStatus.APPLIED && result.status() == RiskStatus.HALTED
@@ -147,7 +146,7 @@ public final class Reconciler {
   public StatementResult applyPastStatement(
       long book, long asOfMs, List<OrderReport> orders, List<OrderReport> executions) {
     Statement statement = new Statement(asOfMs, orders, executions);
-    SourceState begun = applyStep(grid, book, new SourceStep(Kind.BEGIN, source, 0, 0, asOfMs, ""));
+    SourceState begun = applyStep(book, new SourceStep(Kind.BEGIN, source, 0, 0, asOfMs, ""));
     return begun.status() == RiskStatus.APPLIED
         ? applyStatement(book, begun, statement, 0)
         : new StatementResult(begun.status(), begun.detail(), List.of());
@@ -205,22 +204,24 @@ public final class Reconciler {
    */
   public static StatementResult confirmBook(Grid grid, long book, boolean hasOrders) {
     Kind kind = hasOrders ? Kind.CONFIRM_WITH_ORDERS : Kind.CONFIRM;
-    return completeBook(grid, book, new SourceStep(kind, "", 0, 0, 0, ""));
+    // A step without a source depends on neither the retention nor the source's name.
+    return new Reconciler(grid, new RiskModel(), "confirmation")
+        .completeBook(book, new SourceStep(kind, "", 0, 0, 0, ""));
   }
 
   /** Settles each order in its own update, so no book exceeds the length of one. */
-  private static StatementResult completeBook(Grid grid, long book, SourceStep step) {
+  private StatementResult completeBook(long book, SourceStep step) {
     List<String> releasedIds = new ArrayList<>();
-    SourceState state = applyStep(grid, book, step);
-    for (; state.hasRemainingWork(); state = applyStep(grid, book, step)) {
+    SourceState state = applyStep(book, step);
+    for (; state.hasRemainingWork(); state = applyStep(book, step)) {
       if (!state.detail().isEmpty()) {
         List<String> orderIds = List.of(state.detail().split(SourceState.ID_SEPARATOR, -1));
         for (String name : StoredSessions.findOtherOwners(grid, step.source(), orderIds)) {
-          applyStep(grid, book, new SourceStep(Kind.CHECK, name, 0, 0, 0, ""));
+          applyStep(book, new SourceStep(Kind.CHECK, name, 0, 0, 0, ""));
         }
         applyAll(
                 orderIds,
-                id -> grid.updateAsync(RiskModel.CHANGE_SOURCE, book, step.createOrderStep(id)))
+                id -> grid.updateAsync(model.getSourceProcessor(), book, step.createOrderStep(id)))
             .stream()
             .filter(result -> result.status() == RiskStatus.APPLIED && !result.detail().isEmpty())
             .forEach(result -> releasedIds.add(result.detail()));
@@ -237,15 +238,16 @@ public final class Reconciler {
     List<Long> bookList = List.copyOf(books);
     Iterator<SourceState> states =
         applyAll(
-                bookList, book -> grid.updateAsync(RiskModel.CHANGE_SOURCE, book, createStep(kind)))
+                bookList,
+                book -> grid.updateAsync(model.getSourceProcessor(), book, createStep(kind)))
             .iterator();
     Map<Long, SourceState> statesByBook = new LinkedHashMap<>();
     bookList.forEach(book -> statesByBook.put(book, states.next()));
     return statesByBook;
   }
 
-  private static SourceState applyStep(Grid grid, long book, SourceStep step) {
-    return grid.update(RiskModel.CHANGE_SOURCE, book, step).getValueOrThrow();
+  private SourceState applyStep(long book, SourceStep step) {
+    return grid.update(model.getSourceProcessor(), book, step).getValueOrThrow();
   }
 
   private static <T, R> List<R> applyAll(

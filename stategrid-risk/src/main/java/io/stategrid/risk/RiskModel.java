@@ -21,6 +21,9 @@ public final class RiskModel {
   /** Covers a trading day, a weekend with a holiday on each side, and the next trading day. */
   public static final Duration DEFAULT_EXECUTION_RETENTION = Duration.ofDays(7);
 
+  /** The table whose retention limits the age of an import's cutoff. */
+  public static final String EXECUTION_LOG_NAME = "risk.execution_log";
+
   /** The {@code max_mark_age} of a book for which {@link #SET_MAX_MARK_AGE} has set no other. */
   public static final Duration DEFAULT_MAX_MARK_AGE = Duration.ofHours(12);
 
@@ -205,10 +208,7 @@ public final class RiskModel {
   public static final Processor<BookLoad, LoadResult> LOAD_BOOK =
       Processor.of("risk.load_book", 1, BookLoad.class, LoadResult.class, ImportFence::loadBook);
 
-  static final Processor<SourceStep, SourceState> CHANGE_SOURCE =
-      Processor.of(
-          "risk.change_source", 1, SourceStep.class, SourceState.class, SourceProcessor::applyStep);
-
+  private final Processor<SourceStep, SourceState> sourceProcessor;
   private final Processor<FillArguments, RiskResult> fillProcessor;
   private final Processor<TradeArguments, RiskResult> tradeProcessor;
   private final Processor<TradeArguments, RiskResult> bustProcessor;
@@ -237,6 +237,13 @@ public final class RiskModel {
     reportProcessor =
         Processor.of(
             "risk.order_report", 1, OrderReport.class, ReportOutcome.class, reports::applyReport);
+    sourceProcessor =
+        Processor.of(
+            "risk.change_source",
+            1,
+            SourceStep.class,
+            SourceState.class,
+            new SourceProcessor(executionRetention)::applyStep);
     tables =
         List.of(
             Position.TABLE,
@@ -289,6 +296,10 @@ public final class RiskModel {
     return reportProcessor;
   }
 
+  Processor<SourceStep, SourceState> getSourceProcessor() {
+    return sourceProcessor;
+  }
+
   /** Adds every table and processor to {@code builder}, and returns it. */
   public GridConfig.Builder registerWith(GridConfig.Builder builder) {
     RetiredTables.TABLES.forEach(builder::addTable);
@@ -314,7 +325,7 @@ public final class RiskModel {
             ADVANCE_IMPORT,
             CLAIM_BOOK,
             LOAD_BOOK,
-            CHANGE_SOURCE,
+            sourceProcessor,
             fillProcessor,
             tradeProcessor,
             bustProcessor,

@@ -7,20 +7,24 @@ import static io.stategrid.risk.BookSource.WRITER_ID;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Value;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 
 /** Applies the steps of a {@link Reconciler}. Each is safe to repeat. */
 final class SourceProcessor {
-  private SourceProcessor() {}
+  private final long executionRetentionMs;
 
-  static void applyStep(
-      ProcessorContext context, Value<SourceStep> arguments, Value<SourceState> result) {
+  SourceProcessor(Duration executionRetention) {
+    executionRetentionMs = executionRetention.toMillis();
+  }
+
+  void applyStep(ProcessorContext context, Value<SourceStep> arguments, Value<SourceState> result) {
     SourceStep step = arguments.get();
     result.set(step.source().isEmpty() ? confirmBook(context, step) : changeSource(context, step));
   }
 
-  private static SourceState changeSource(ProcessorContext context, SourceStep step) {
+  private SourceState changeSource(ProcessorContext context, SourceStep step) {
     Row<BookSource> source = BookSources.getSource(context, step.source());
     switch (step.kind()) {
       case RENEW -> {
@@ -48,7 +52,7 @@ final class SourceProcessor {
     return createState(context, source, RiskStatus.APPLIED, false, "");
   }
 
-  private static SourceState beginStatement(
+  private SourceState beginStatement(
       ProcessorContext context, Row<BookSource> source, SourceStep step) {
     long requiredTimeMs =
         Math.max(source.getLong(BookSource.SUSPEND_TIME_MS), source.getLong(CURSOR_MS));
@@ -67,7 +71,7 @@ final class SourceProcessor {
     return createState(context, source, RiskStatus.APPLIED, false, "");
   }
 
-  private static SourceState continueStatement(
+  private SourceState continueStatement(
       ProcessorContext context, Row<BookSource> source, SourceStep step) {
     RiskStatus status = BookSources.checkStatement(source, step.statementId());
     if (status == RiskStatus.STALE_STATEMENT) {
@@ -102,7 +106,7 @@ final class SourceProcessor {
     return createState(context, source, status, false, BookUpgrade.finishRebuild(context, true));
   }
 
-  private static SourceState confirmBook(ProcessorContext context, SourceStep step) {
+  private SourceState confirmBook(ProcessorContext context, SourceStep step) {
     Row<BookSource> noSource = BookSource.TABLE.newRow();
     if (!BookRows.getLimitRow(context).exists()) {
       return createState(
@@ -132,7 +136,7 @@ final class SourceProcessor {
         detail);
   }
 
-  private static SourceState createState(
+  private SourceState createState(
       ProcessorContext context,
       Row<BookSource> source,
       RiskStatus status,
@@ -141,8 +145,7 @@ final class SourceProcessor {
     long cutoffMs = source.getLong(BookSource.CUTOFF_MS);
     long cursorMs = source.getLong(CURSOR_MS);
     // A correction before the cutoff changes no position, but decides what a later bust reverses.
-    boolean mayHaveStoredTrades =
-        context.getWallTimeMs() - cursorMs < RiskModel.DEFAULT_EXECUTION_RETENTION.toMillis();
+    boolean mayHaveStoredTrades = context.getWallTimeMs() - cursorMs < executionRetentionMs;
     return new SourceState(
         status,
         source.getBoolean(SUSPENDED),

@@ -122,6 +122,18 @@ class StatementTest extends BookFixture {
   }
 
   @Test
+  void statementStartsAtCursorWhileTradesAreRetained() {
+    long cursorMs = reconciler.getState(BOOK).fromMs();
+    book.advanceTime(Duration.ofDays(10));
+    long cutoffMs = book.getWallTimeMs();
+    book.putRecord(ImportCutoff.TABLE, ImportCutoff.KEY, new ImportCutoff(cutoffMs, cutoffMs, 1));
+    assertEquals(cutoffMs, reconciler.getState(BOOK).fromMs());
+    RiskModel model = new RiskModel(Duration.ofDays(30));
+    assertEquals(
+        cursorMs, new Reconciler(book.createGrid(() -> {}), model, SOURCE).getState(BOOK).fromMs());
+  }
+
+  @Test
   void acceptedLossSuspendsAndRestoresCursor() {
     long cursorMs = reconciler.getState(BOOK).fromMs();
     Runnable restoreBackup = book.createBackup();

@@ -39,6 +39,9 @@ final class ClusterConnection implements AutoCloseable {
   /** How long a member may take to answer before it counts as silent. */
   private static final long REPLY_TIMEOUT_NS = 2_000_000_000;
 
+  private static final String NO_MODEL_MESSAGE =
+      "no member of the cluster has registered the risk model";
+
   static final String HOST_NAME_PREFIX = "operator-";
   private static final long POLL_INTERVAL_NS = 1_000_000;
 
@@ -150,6 +153,15 @@ final class ClusterConnection implements AutoCloseable {
     return seedConnection.requestCatalog(getTransport(), change);
   }
 
+  /** Returns the retention that is in force for {@code tableName}. No member may be running. */
+  Duration fetchRetention(String tableName) {
+    return requestCatalog(null).toClusterCatalog().tables().stream()
+        .filter(table -> table.name().equals(tableName))
+        .flatMap(table -> Stream.ofNullable(table.retention()))
+        .findFirst()
+        .orElseThrow(() -> new GridException(NO_MODEL_MESSAGE));
+  }
+
   /** Returns the transport of this command. It is closed while the command runs a member. */
   Transport getTransport() {
     if (transport == null) {
@@ -250,7 +262,7 @@ final class ClusterConnection implements AutoCloseable {
       throw new GridException("the cluster has admitted no member yet; see 'stategrid status'");
     }
     if (!catalog.hasTable(Position.TABLE.getId())) {
-      throw new GridException("no member of the cluster has registered the risk model");
+      throw new GridException(NO_MODEL_MESSAGE);
     }
     GridConfig.Builder builder = config.toBuilder();
     catalog.getSettings().forEach(builder::set);

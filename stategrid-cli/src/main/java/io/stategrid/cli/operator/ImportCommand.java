@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,16 +112,12 @@ public final class ImportCommand extends ClusterCommand {
   @Nullable BigDecimal totalLimit;
 
   private Instant asOf;
+  private Duration executionRetention;
   private OmittedBooks omittedBooks;
 
   @Override
   int execute(PrintWriter output) throws IOException, InterruptedException {
     asOf = TimeParser.parsePastTime("--as-of", Objects.requireNonNullElse(asOfText, "now"));
-    if (asOf.plus(RiskModel.DEFAULT_EXECUTION_RETENTION).isBefore(Instant.now())) {
-      throw new IllegalArgumentException(
-          "--as-of=%s must be within the %d days for which executions are kept"
-              .formatted(asOf, RiskModel.DEFAULT_EXECUTION_RETENTION.toDays()));
-    }
     omittedBooks = SettingParser.parseEnum("--omitted-books", omittedBooksText, OmittedBooks.class);
     PositionFile file =
         PositionReader.readFile(path, csv.getDecimalSeparator(), csv.ignoredColumns);
@@ -150,6 +147,8 @@ public final class ImportCommand extends ClusterCommand {
   private int importFile(
       ClusterConnection connection, PositionFile file, String importName, PrintWriter output)
       throws InterruptedException {
+    executionRetention = connection.fetchRetention(RiskModel.EXECUTION_LOG_NAME);
+    checkCutoffAge("Nothing was loaded");
     List<Table<?>> tables = new ArrayList<>(List.of(StoredBooks.TABLES));
     tables.add(ImportState.TABLE);
     Grid grid = connection.joinCluster(tables.toArray(Table<?>[]::new));
@@ -273,6 +272,7 @@ public final class ImportCommand extends ClusterCommand {
       return EXIT_NEGATIVE;
     }
     if (cutoffMs != 0) {
+      checkCutoffAge("The books stay suspended until a newer file is imported");
       List<Long> haltedBooks =
           run.applyToBooks(
               grid,
@@ -288,6 +288,15 @@ public final class ImportCommand extends ClusterCommand {
       }
     }
     return completeImport(connection, grid, run, importName, output);
+  }
+
+  /** A quantity is the file's plus the logged executions since the cutoff, so none may expire. */
+  private void checkCutoffAge(String consequence) {
+    if (asOfText != null && asOf.plus(executionRetention).isBefore(Instant.now())) {
+      throw new IllegalArgumentException(
+          "--as-of=%s must be within the retention=%s for which the cluster keeps executions. %s"
+              .formatted(asOf, SettingParser.formatDuration(executionRetention), consequence));
+    }
   }
 
   /** Names the books whose positions the file omits, and returns whether the import may proceed. */

@@ -78,6 +78,18 @@ final class CutoffAndStatementTest {
   }
 
   @Test
+  void cutoffMustBeWithinRetentionOfCluster() throws IOException {
+    cluster.runCommand("catalog", "set-retention", "10m", "risk.execution_log").assertMatches(0);
+    overwritePositions("1,7,300,10,", "--name=today")
+        .assertMatches(2, "must be within the retention=");
+    assertEquals(RiskStatus.APPLIED, reserveOrder("next", 1));
+
+    cluster.runCommand("catalog", "set-retention", "720h", "risk.execution_log").assertMatches(0);
+    runOnFile("import", POSITIONS + "2,7,1,10,50\n", "--as-of=" + cutoff.minusSeconds(10 * 86_400))
+        .assertMatches(0);
+  }
+
+  @Test
   void cutoffOfPartialFileAppliesOnlyToItsPositions() throws IOException {
     overwritePositions("1,7,300,10,", "--partial").assertMatches(0);
     reportTrade(7, 20, -1);

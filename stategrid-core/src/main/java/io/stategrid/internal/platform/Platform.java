@@ -20,6 +20,7 @@ public record Platform(
     DatagramEndpoint endpoint,
     AddressResolver resolver,
     HostRings rings,
+    HostMappings mappings,
     Disk disk,
     MachineMemory memory,
     FailureLatch failureLatch,

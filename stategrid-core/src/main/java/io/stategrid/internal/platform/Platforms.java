@@ -52,6 +52,8 @@ public final class Platforms {
           endpoint,
           new SystemResolver(),
           rings,
+          new FileHostMappings(
+              config.getSharedMemoryDirectory(), config.getClusterName(), config.getHostName()),
           disk,
           new SystemMemory(),
           failureLatch,

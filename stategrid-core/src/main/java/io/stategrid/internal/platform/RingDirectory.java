@@ -19,7 +19,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.UUID;
 
 /**
- * The directory of one user's rings on one host, {@code sharedMemoryDirectory/cluster@uid/host}.
+ * The directory of one user's rings and copies on one host, {@code
+ * sharedMemoryDirectory/cluster@uid/host}.
  *
  * <p>A writer holds an {@code flock} on its file, which the kernel releases when the process ends.
  * Any sibling removes a file that is not locked.
@@ -107,7 +108,7 @@ final class RingDirectory {
   }
 
   private void removeUnlockedFiles(Path hostDirectory) throws IOException {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(hostDirectory, "*.ring")) {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(hostDirectory, "*.{ring,copy}")) {
       for (Path file : files) {
         removeIfUnlocked(file);
       }
@@ -152,6 +153,10 @@ final class RingDirectory {
             Files.readString(Path.of("/proc/sys/kernel/random/boot_id")),
             Files.exists(timeOffsets) ? Files.readString(timeOffsets) : "");
     return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).getMostSignificantBits();
+  }
+
+  boolean hasOtherOwner() {
+    return hasOtherOwner(directory);
   }
 
   /** The owner of a directory or of its parent could replace the rings in it. */

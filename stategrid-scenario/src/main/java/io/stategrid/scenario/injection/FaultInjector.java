@@ -52,6 +52,7 @@ public final class FaultInjector {
         new FaultyEndpoint(platform.endpoint(), this, clock, platform.random()),
         platform.resolver(),
         new FaultyRings(platform.rings(), this, clockOffsetNs),
+        platform.mappings(),
         new FaultyDisk(platform.disk(), this),
         platform.memory(),
         platform.failureLatch(),

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.platform.DatagramEndpoint;
+import io.stategrid.internal.platform.FileHostMappings;
 import io.stategrid.internal.platform.FileHostRings;
 import io.stategrid.internal.platform.HostRings;
 import io.stategrid.internal.platform.Platform;
@@ -56,6 +57,7 @@ class FaultInjectorTest {
                 new UdpEndpoint(ANY_PORT),
                 _ -> List.of(),
                 new FileHostRings(directory, "test", "host"),
+                new FileHostMappings(directory, "test", "host"),
                 NativeDisk.open(directory.resolve("data"), directory, new FailureLatch()),
                 new SystemMemory(),
                 new FailureLatch(),

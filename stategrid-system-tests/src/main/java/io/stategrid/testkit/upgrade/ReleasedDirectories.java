@@ -127,6 +127,7 @@ public final class ReleasedDirectories implements AutoCloseable {
         new MappedEndpoint(platform.endpoint(), config.getBindAddress(), boundAddresses),
         platform.resolver(),
         platform.rings(),
+        platform.mappings(),
         NativeDisk.open(
             config.getDataDirectory(),
             directory,

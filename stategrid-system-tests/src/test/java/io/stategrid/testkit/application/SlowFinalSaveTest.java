@@ -67,6 +67,7 @@ final class SlowFinalSaveTest {
         base.endpoint(),
         base.resolver(),
         base.rings(),
+        base.mappings(),
         delayWrites(Disk.class, base.disk()),
         base.memory(),
         base.failureLatch(),

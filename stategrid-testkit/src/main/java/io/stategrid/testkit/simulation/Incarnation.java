@@ -24,6 +24,7 @@ final class Incarnation {
   private final SimulatedProcess process;
   private final RandomGenerator random;
   private final List<SimulatedThread> threads = new ArrayList<>();
+  private final SimulatedMappings mappings;
   private final Node node;
   private final SimulatedClient client;
 
@@ -38,6 +39,7 @@ final class Incarnation {
     this.process = process;
     this.random = cluster.splitRandom();
     SimulatedHost host = process.getHost();
+    this.mappings = host.openMappings(this);
     this.node =
         new Node(
             config,
@@ -48,6 +50,7 @@ final class Incarnation {
                 new SimulatedEndpoint(cluster, process, this::beginPlatformCall, this::isAlive),
                 cluster.getNameServer().openResolver(),
                 host.openRings(this),
+                mappings,
                 process.getDisk().open(),
                 process.getMemory(),
                 new FailureLatch(),
@@ -112,6 +115,7 @@ final class Incarnation {
       closeNode();
     }
     isAlive = false;
+    mappings.killWriters();
     process.getDisk().killProcess();
     releaseMemoryIfIdle();
   }

@@ -269,6 +269,7 @@ public final class SimulatedCluster implements AutoCloseable {
   public void close() {
     listeners.clear();
     processes.forEach(SimulatedProcess::kill);
+    hosts.forEach(SimulatedHost::clearSharedMemory);
     neighbors.forEach(SimulatedCluster::close);
   }
 

@@ -26,6 +26,7 @@ public final class SimulatedHost {
   private long instanceId;
   private long wallClockErrorMs;
   private Map<Long, AtomicBuffer> ringsByMemberId;
+  private final SimulatedSharedMemory sharedMemory = new SimulatedSharedMemory();
 
   SimulatedHost(SimulatedCluster cluster, int index) {
     this.cluster = cluster;
@@ -78,6 +79,16 @@ public final class SimulatedHost {
     wallClockErrorMs += stepMs;
   }
 
+  /** Returns the number of shared mappings that hold memory, whether or not they are listed. */
+  public int getMappingCount() {
+    return sharedMemory.getFileCount();
+  }
+
+  /** Limits the total length of the host's shared mappings. The limit survives a reboot. */
+  public void setSharedMemoryCapacity(long byteCount) {
+    sharedMemory.setCapacity(byteCount);
+  }
+
   /** Kills every process, drops unsynced writes and shared memory, and boots with a new clock. */
   public void losePower() {
     for (SimulatedProcess process : processes) {
@@ -94,6 +105,15 @@ public final class SimulatedHost {
 
   SimulatedRings openRings(Incarnation incarnation) {
     return new SimulatedRings(instanceId, ringsByMemberId, cluster.getRingCapacity(), incarnation);
+  }
+
+  SimulatedMappings openMappings(Incarnation incarnation) {
+    return new SimulatedMappings(sharedMemory, incarnation);
+  }
+
+  /** Removes the mappings that dead processes have left. */
+  void clearSharedMemory() {
+    sharedMemory.removeAbandonedFiles();
   }
 
   WallClock openWallClock() {
@@ -119,6 +139,7 @@ public final class SimulatedHost {
     clock = new HostClock(cluster.getScheduler().getNowNs(), uptimeNs);
     instanceId = random.nextLong() | 1;
     ringsByMemberId = new HashMap<>();
+    clearSharedMemory();
     setClockDriftPpm(random.nextInt(-1, 2) * HostClock.MAX_DRIFT_PPM);
   }
 }

@@ -1,0 +1,204 @@
+package io.stategrid.internal.platform;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.libc.Libc;
+import io.stategrid.internal.libc.Libc.SystemCall;
+import io.stategrid.internal.libc.NativeMemory;
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.ReentrantLock;
+import org.agrona.BitUtil;
+import org.agrona.UnsafeApi;
+
+/**
+ * A file that is mapped over a reservation. Only allocated extents are mapped, and the file is
+ * never truncated, so no load can raise SIGBUS.
+ */
+public final class FileMapping implements Mapping {
+  /**
+   * Growth leaves half of the file system free, within these bounds. A member cannot start without
+   * its rings of 41 MiB, but it can do without a shared mapping.
+   */
+  private static final long MIN_RESERVE_LENGTH = 64L << 20;
+
+  private static final long MAX_RESERVE_LENGTH = 512L << 20;
+
+  /**
+   * The last process that unmaps a file frees its pages, which takes 0.4 ms per MiB of small ones.
+   */
+  static final long MAX_DIRECT_RELEASE_LENGTH = 32L << 20;
+
+  // Offsets in struct stat and struct statfs, equal on x86-64 and AArch64.
+  private static final int ST_SIZE = 48;
+  private static final int ST_BLOCKS = 64;
+  private static final int F_BSIZE = 8;
+  private static final int F_BLOCKS = 16;
+  private static final int F_BAVAIL = 32;
+  private static final int STATUS_LENGTH = 256;
+  private static final int STAT_BLOCK_LENGTH = 512;
+
+  private final Libc libc = new Libc();
+  private final MemorySegment status = NativeMemory.ALLOCATOR.allocate(STATUS_LENGTH, Long.BYTES);
+
+  /** Fair, so that a thread that populates many pages delays a writer by at most one. */
+  private final ReentrantLock lock = new ReentrantLock(true);
+
+  private final int descriptor;
+  private final boolean isWritable;
+  private final Executor releaseExecutor;
+  private final Runnable closeAction;
+  private final long maxLength;
+  private final long extentLength;
+  private final AddressRange range;
+  private volatile long mappedLength;
+  private boolean isClosed;
+
+  /**
+   * Reserves the address range.
+   *
+   * @param releaseExecutor unmaps the rest of a long mapping after {@link #close}
+   * @param closeAction closes {@code descriptor}. It runs once, when this mapping is closed.
+   */
+  public FileMapping(
+      int descriptor,
+      boolean isWritable,
+      Capacities.Memory capacities,
+      Executor releaseExecutor,
+      Runnable closeAction) {
+    this.releaseExecutor = releaseExecutor;
+    this.descriptor = descriptor;
+    this.isWritable = isWritable;
+    this.closeAction = closeAction;
+    maxLength = capacities.poolLength();
+    extentLength = capacities.usesHugePages() ? HUGE_PAGE_LENGTH : UnsafeApi.pageSize();
+    // The huge page after the guard is for allocateHugePage.
+    range = new AddressRange(maxLength + GUARD_LENGTH + HUGE_PAGE_LENGTH, false);
+  }
+
+  @Override
+  public long getAddress() {
+    return range.getAddress();
+  }
+
+  @Override
+  public long extendTo(long length) {
+    long targetLength = BitUtil.align(Math.clamp(length, 0, maxLength), extentLength);
+    if (targetLength <= mappedLength) {
+      return mappedLength;
+    }
+    lock.lock();
+    try {
+      return mapExtents(targetLength);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
+  public void populateHugePage(long offset) {
+    if (extendTo(offset + HUGE_PAGE_LENGTH) > offset) {
+      range.adviseRange(offset, HUGE_PAGE_LENGTH, AddressRange.MADV_POPULATE_WRITE);
+    }
+  }
+
+  @Override
+  public void close() {
+    lock.lock();
+    try {
+      if (!isClosed) {
+        isClosed = true;
+        long length = Math.min(mappedLength, MAX_DIRECT_RELEASE_LENGTH);
+        range.unmapFile(0, length);
+        closeAction.run();
+        if (mappedLength > length) {
+          releaseExecutor.execute(() -> range.unmapFile(length, mappedLength - length));
+        }
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private long mapExtents(long targetLength) {
+    long offset = mappedLength;
+    if (isClosed || targetLength <= offset) {
+      return offset;
+    }
+    if (isWritable) {
+      allocateExtents(offset, targetLength);
+    }
+    long end = isWritable ? targetLength : Math.min(targetLength, getAllocatedLength());
+    int protection = isWritable ? AddressRange.PROT_READ_WRITE : AddressRange.PROT_READ;
+    if (end > offset && range.mapFile(offset, end - offset, protection, descriptor, offset)) {
+      mappedLength = end;
+    } else if (isWritable) {
+      throw new SharedMemoryException("mmap of length=" + end + " bytes of shared memory failed");
+    }
+    return mappedLength;
+  }
+
+  /** The last extent has holes while it is being allocated, and after that has failed. */
+  private long getAllocatedLength() {
+    if (libc.invoke(SystemCall.FSTAT, descriptor, status.address(), 0, 0, 0) < 0) {
+      return 0;
+    }
+    long blockBytes = status.get(JAVA_LONG, ST_BLOCKS) * STAT_BLOCK_LENGTH;
+    return Math.min(status.get(JAVA_LONG, ST_SIZE), blockBytes) & -extentLength;
+  }
+
+  private void allocateExtents(long start, long end) {
+    requireFreeSpace(end - start);
+    if (extentLength == HUGE_PAGE_LENGTH) {
+      for (long offset = start; offset < end; offset += HUGE_PAGE_LENGTH) {
+        allocateHugePage(offset);
+      }
+    } else {
+      allocateRange(start, end - start);
+    }
+  }
+
+  /**
+   * From Linux 6.1 on, MADV_COLLAPSE gives a tmpfs file a huge page whatever shmem_enabled is,
+   * except "deny", and every process then maps it as one. Collapsing a single small page is 8 times
+   * as fast as collapsing 512; see journal/decisions/host-copy-layout.md.
+   */
+  private void allocateHugePage(long offset) {
+    allocateRange(offset + HUGE_PAGE_LENGTH - 1, 1);
+    long scratchOffset = maxLength + GUARD_LENGTH;
+    if (range.mapFile(
+        scratchOffset, HUGE_PAGE_LENGTH, AddressRange.PROT_READ_WRITE, descriptor, offset)) {
+      range.adviseRange(scratchOffset, HUGE_PAGE_LENGTH, AddressRange.MADV_COLLAPSE);
+      range.unmapFile(scratchOffset, HUGE_PAGE_LENGTH);
+    }
+    allocateRange(offset, HUGE_PAGE_LENGTH);
+  }
+
+  private void allocateRange(long offset, long length) {
+    int result;
+    do {
+      result = libc.invoke(SystemCall.FALLOCATE, descriptor, 0, offset, length, 0);
+    } while (result == -Libc.EINTR);
+    if (result < 0) {
+      throw new SharedMemoryException(
+          "cannot extend shared memory to length=%d bytes: %s"
+              .formatted(offset + length, Libc.describeError(-result)));
+    }
+  }
+
+  private void requireFreeSpace(long length) {
+    // A file system without a limit reports no blocks.
+    if (libc.invoke(SystemCall.FSTATFS, descriptor, status.address(), 0, 0, 0) == 0
+        && status.get(JAVA_LONG, F_BLOCKS) != 0) {
+      long freeLength = status.get(JAVA_LONG, F_BAVAIL) * status.get(JAVA_LONG, F_BSIZE);
+      long totalLength = status.get(JAVA_LONG, F_BLOCKS) * status.get(JAVA_LONG, F_BSIZE);
+      long reserveLength = Math.clamp(totalLength / 2, MIN_RESERVE_LENGTH, MAX_RESERVE_LENGTH);
+      if (freeLength - length < reserveLength) {
+        throw new SharedMemoryException(
+            "cannot allocate length=%d bytes of shared memory: %d are free, and %d must remain for the rings of other members"
+                .formatted(length, freeLength, reserveLength));
+      }
+    }
+  }
+}

@@ -4,6 +4,7 @@ import static org.agrona.UnsafeApi.getLong;
 import static org.agrona.UnsafeApi.putLong;
 
 import java.util.BitSet;
+import java.util.function.LongConsumer;
 import org.agrona.BitUtil;
 
 /**
@@ -31,6 +32,7 @@ final class BlockAllocator {
 
   private final long start;
   private final long end;
+  private final LongConsumer growthHandler;
   private final long[] binHeads;
   private final BitSet nonEmptyBins;
 
@@ -39,7 +41,9 @@ final class BlockAllocator {
 
   private long allocatedLength;
 
-  BlockAllocator(long start, long length) {
+  /** Calls {@code growthHandler} with a new used length before it touches the added range. */
+  BlockAllocator(long start, long length, LongConsumer growthHandler) {
+    this.growthHandler = growthHandler;
     this.start = start;
     end = start + length;
     top = start;
@@ -61,6 +65,7 @@ final class BlockAllocator {
                 + " bytes. The member holds more rows than one process can; add hosts, or limit its"
                 + " copied_tables");
       }
+      growthHandler.accept(top + blockLength - start);
       block = top;
       top += blockLength;
     } else {

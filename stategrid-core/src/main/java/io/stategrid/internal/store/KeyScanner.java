@@ -5,11 +5,12 @@ import org.agrona.ExpandableArrayBuffer;
 
 /**
  * Lists the keys of a table, by copying those of one segment at a time. A key that has a slot
- * throughout the scan is listed exactly once, and no key is listed twice. Usable on any thread.
+ * throughout the scan is listed exactly once, and no key is listed twice. Safe on any thread and
+ * any bytes.
  */
 final class KeyScanner {
-  private final MemoryPool pool;
-  private final RowTable table;
+  private final PoolMemory memory;
+  private final long table;
   private final OptionalLong routingKeyFilter;
   private final RowData scratchKey = new RowData();
 
@@ -19,15 +20,22 @@ final class KeyScanner {
   private int keysOffset;
   private int keysLimit;
   private int position;
+  private long copiedSegment;
+  private int copiedLimit;
+  private long visitedLength;
 
   /** Until it is done, this scanner must be the only user of the scratch buffer {@code keys}. */
   KeyScanner(
-      MemoryPool pool, RowTable table, OptionalLong routingKeyFilter, ExpandableArrayBuffer keys) {
+      PoolMemory memory,
+      long table,
+      int tableId,
+      OptionalLong routingKeyFilter,
+      ExpandableArrayBuffer keys) {
     this.keys = keys;
-    this.pool = pool;
+    this.memory = memory;
     this.table = table;
     this.routingKeyFilter = routingKeyFilter;
-    scratchKey.setTableId(table.getTableId());
+    scratchKey.setTableId(tableId);
   }
 
   boolean isDone() {
@@ -49,11 +57,23 @@ final class KeyScanner {
     keysOffset = RowRecord.skip(keys, keysOffset + Long.BYTES);
   }
 
-  /** Copies the next segment's keys. Returns false, with no progress, if the writer interfered. */
-  boolean tryLoadSegment() {
-    long structureVersion = table.getStructureVersion();
-    long segment = table.getSegment(position);
-    long base = pool.getAddress(segment);
+  /** Returns the total length of the segments from which the accepted keys were copied. */
+  long getVisitedLength() {
+    return visitedLength;
+  }
+
+  /** Copies and accepts the next segment's keys. Writer thread only. */
+  void loadSegment() {
+    copyKeys();
+    acceptKeys();
+  }
+
+  /** Copies the next segment's keys, with no progress. Returns false if the writer interfered. */
+  boolean copyKeys() {
+    long structureVersion = TableRoot.getStructureVersion(table);
+    long segment = TableRoot.getSegment(memory, table, position);
+    memory.allowPreemption();
+    long base = memory.getAddress(segment);
     int limit = 0;
     for (int index = -1; (index = Segment.findRowIndex(base, segment, index + 1)) >= 0; ) {
       long slot = Segment.getSlot(base, segment, index);
@@ -64,13 +84,17 @@ final class KeyScanner {
         limit = RowRecord.encodeKey(scratchKey, keys, limit + Long.BYTES);
       }
     }
-    if (!table.hasStructureVersion(structureVersion)) {
-      return false;
-    }
+    copiedSegment = segment;
+    copiedLimit = limit;
+    return TableRoot.hasStructureVersion(table, structureVersion);
+  }
+
+  /** Makes the keys of a successful {@link #copyKeys} current. */
+  void acceptKeys() {
     keysOffset = 0;
-    keysLimit = limit;
-    position = RowTable.getRangeEnd(segment, position);
-    return true;
+    keysLimit = copiedLimit;
+    position = RowTable.getRangeEnd(copiedSegment, position);
+    visitedLength += Segment.getLength(copiedSegment);
   }
 
   private void loadKey(long slot, int stride) {
@@ -78,7 +102,7 @@ final class KeyScanner {
     if (keyLength == 0) {
       scratchKey.setKey(Slot.getKeyWord(slot));
     } else {
-      long address = Slot.getKeyAddress(pool, slot, stride, keyLength);
+      long address = Slot.getKeyAddress(memory, slot, stride, keyLength);
       Words.copy(address, scratchKey.prepareByteKey(keyLength), keyLength);
     }
   }

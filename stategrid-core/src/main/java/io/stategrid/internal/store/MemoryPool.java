@@ -1,59 +1,83 @@
 package io.stategrid.internal.store;
 
 import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.platform.AnonymousMapping;
+import io.stategrid.internal.platform.HostMappings;
+import io.stategrid.internal.platform.Mapping;
+import io.stategrid.internal.platform.PreemptionPoint;
+import io.stategrid.internal.platform.SharedMemoryException;
 import java.lang.invoke.VarHandle;
-import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.LongConsumer;
+import org.agrona.BitUtil;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The off-heap memory of one member. One thread writes all stores of a pool, and closes it. Memory
- * that a store frees is reused by the others, and returns to the operating system on {@link
- * #close}.
+ * The write side of off-heap memory: that of a member's replicas, or of a {@link CopyMemory}. One
+ * thread writes all stores of a pool, and closes it. Memory that a store frees is reused by the
+ * others, and returns to the operating system on {@link #close}.
  */
-public final class MemoryPool implements AutoCloseable {
-  /** The width of an offset into the pool. */
-  static final int OFFSET_BITS = 36;
-
-  /** Covers the furthest load relative to a masked offset: the last entry of a directory. */
-  private static final long GUARD_LENGTH = (long) Long.BYTES << RowTable.MAX_DEPTH;
+public final class MemoryPool extends PoolMemory implements AutoCloseable {
+  private static final long SMALL_PAGE_LENGTH = 4096;
 
   private record Replacement(PartitionRows current, PartitionRows next) {}
 
   private final List<Replacement> replacements = new ArrayList<>();
   private final Capacities.Memory capacities;
-  private @Nullable AnonymousMapping mapping;
-  private final long baseAddress;
-  private final long offsetMask;
-  private final long hashSeed;
+  private @Nullable Mapping mapping;
   private final BlockAllocator allocator;
   private @Nullable PagePopulator populator;
+  private final TableRegistry tableRegistry = new TableRegistry();
   private final RowWriter writer;
   private final WriteBatch writeBatch;
   private @Nullable ExpandableArrayBuffer spareKeyBuffer;
   private long rowBytes;
-  private volatile boolean closed;
+
+  /** The allocator's greatest used length so far, rounded up to {@link #growthStep}. */
+  private long usedLength;
+
+  private final long growthStep;
+  private LongConsumer usedLengthListener = _ -> {};
+  private boolean isWritable = true;
+  private @Nullable Throwable failure;
 
   /**
-   * Reserves address space.
+   * Reserves private address space.
    *
    * @param hashSeed should be random, so that no set of keys collides in every process
    */
   public MemoryPool(Capacities capacities, long hashSeed) {
-    this.capacities = capacities.memory();
-    this.hashSeed = hashSeed;
-    long capacity = this.capacities.poolLength();
-    boolean usesHugePages = this.capacities.usesHugePages();
-    mapping = new AnonymousMapping(capacity + GUARD_LENGTH, usesHugePages);
-    baseAddress = mapping.getAddress();
-    offsetMask = capacity - Long.BYTES;
-    allocator = new BlockAllocator(baseAddress, capacity);
-    populator = usesHugePages ? new PagePopulator(mapping) : null;
-    writer = new RowWriter(this, this.capacities.segmentSplitLength());
+    this(capacities, hashSeed, HostMappings.DAEMON_THREADS);
+  }
+
+  /** Creates a private pool whose pages a thread from {@code threadFactory} prepares. */
+  public MemoryPool(Capacities capacities, long hashSeed, ThreadFactory threadFactory) {
+    this(
+        capacities.memory(),
+        hashSeed,
+        new AnonymousMapping(capacities.memory()),
+        PreemptionPoint.NONE,
+        threadFactory);
+  }
+
+  MemoryPool(
+      Capacities.Memory capacities,
+      long hashSeed,
+      Mapping mapping,
+      PreemptionPoint preemptionPoint,
+      ThreadFactory threadFactory) {
+    super(mapping, capacities.poolLength(), hashSeed, preemptionPoint);
+    this.capacities = capacities;
+    this.mapping = mapping;
+    growthStep = capacities.usesHugePages() ? Mapping.HUGE_PAGE_LENGTH : SMALL_PAGE_LENGTH;
+    allocator = new BlockAllocator(getAddress(0), capacities.poolLength(), this::growTo);
+    populator = capacities.usesHugePages() ? new PagePopulator(mapping, threadFactory) : null;
+    writer = new RowWriter(this, capacities.segmentSplitLength());
     writeBatch = new WriteBatch(this, writer);
   }
 
@@ -113,50 +137,66 @@ public final class MemoryPool implements AutoCloseable {
   /** Releases the memory of all stores. Concurrent and later reads of a copy have no answer. */
   @Override
   public void close() {
-    if (closed) {
+    if (isClosed()) {
       return;
     }
-    closed = true;
+    markClosed();
+    isWritable = false;
     if (populator != null) {
       populator.stop();
     }
-    getMapping().releasePages();
+    getMapping().close();
   }
 
-  /**
-   * Lets the collector unmap a closed pool, even while it is reachable. From then on, only a thread
-   * that holds the result of {@link CopyMemory#getMapping} may call one of its stores.
-   */
+  /** Lets the collector unmap a closed pool while it is reachable. No store may be used again. */
   public void releaseAddressSpace() {
     mapping = null;
     populator = null;
   }
 
-  AnonymousMapping getMapping() {
+  Mapping getMapping() {
     return Objects.requireNonNull(mapping);
   }
 
-  /** Called last by a reader: it also keeps the mapping reachable until the read has ended. */
-  boolean isClosed() {
-    try {
-      return closed;
-    } finally {
-      Reference.reachabilityFence(this);
+  /** Reports the used length now, and whenever it rises, before the new range is allocated. */
+  void setUsedLengthListener(LongConsumer listener) {
+    usedLengthListener = listener;
+    listener.accept(usedLength);
+  }
+
+  /** Lets the background thread take the page faults of the first {@code length} bytes. */
+  void populateAhead(long length) {
+    if (populator != null) {
+      populator.onUsedLength(Math.min(length, capacities.poolLength()));
     }
   }
 
+  /** Requests the pages for {@code length} more bytes, and returns whether they are ready. */
+  boolean preparePages(long length) {
+    populateAhead(usedLength + length);
+    return populator == null || !populator.isBehind(usedLength + length);
+  }
+
+  /** Refuses all later writes, because {@code cause} may have interrupted one. */
+  void markFailed(Throwable cause) {
+    if (isWritable) {
+      isWritable = false;
+      failure = cause;
+    }
+  }
+
+  boolean isWritable() {
+    return isWritable;
+  }
+
   void requireOpen() {
-    if (closed) {
-      throw new IllegalStateException("the memory pool is closed");
+    if (!isWritable) {
+      throw createWriteError();
     }
   }
 
   public Capacities.Memory getCapacities() {
     return capacities;
-  }
-
-  long getHashSeed() {
-    return hashSeed;
   }
 
   /** Returns a scratch buffer for a scan, which need not be returned. Writer thread only. */
@@ -171,35 +211,49 @@ public final class MemoryPool implements AutoCloseable {
     spareKeyBuffer = buffer;
   }
 
-  RowWriter getWriter() {
-    return writer;
+  TableRegistry getTableRegistry() {
+    return tableRegistry;
   }
 
-  /** Returns a readable, aligned address for any bits in {@code offset}. */
-  long getAddress(long offset) {
-    return baseAddress + (offset & offsetMask);
+  RowWriter getWriter() {
+    return writer;
   }
 
   /** Returns the offset of {@code length} bytes with unspecified content. */
   long allocate(long length) {
     requireOpen();
-    // The slack covers the block's header and padding.
-    long writableLength = allocator.getUsedLength() + length + AnonymousMapping.HUGE_PAGE_LENGTH;
-    if (!getMapping().tryMakeWritable(writableLength)) {
-      throw new IllegalStateException(
-          "mprotect could not make length=%d bytes of row memory writable; check ulimit -d and vm.max_map_count"
-              .formatted(writableLength));
-    }
-    long address = allocator.allocate(length);
-    if (populator != null) {
-      populator.onUsedLength(allocator.getUsedLength());
-    }
-    return address - baseAddress;
+    return allocator.allocate(length) - getAddress(0);
   }
 
   /** Frees a block. The caller has already invalidated every read that can still reach it. */
   void free(long offset) {
     VarHandle.storeStoreFence();
     allocator.free(getAddress(offset));
+  }
+
+  private void growTo(long length) {
+    if (length <= usedLength) {
+      return;
+    }
+    long newLength = BitUtil.align(length, growthStep);
+    try {
+      getMapping().extendTo(newLength);
+    } catch (SharedMemoryException cause) {
+      markFailed(cause);
+      throw cause;
+    }
+    usedLength = newLength;
+    usedLengthListener.accept(newLength);
+    populateAhead(length);
+  }
+
+  private RuntimeException createWriteError() {
+    if (failure == null || isClosed()) {
+      return new IllegalStateException("the memory pool is closed");
+    }
+    String message = "an earlier write has failed: " + failure;
+    return failure instanceof SharedMemoryException
+        ? new SharedMemoryException(message, failure)
+        : new IllegalStateException(message, failure);
   }
 }

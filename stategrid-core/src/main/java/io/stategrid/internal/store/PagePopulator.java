@@ -1,7 +1,10 @@
 package io.stategrid.internal.store;
 
-import static io.stategrid.internal.store.AnonymousMapping.HUGE_PAGE_LENGTH;
+import static io.stategrid.internal.platform.Mapping.HUGE_PAGE_LENGTH;
 
+import io.stategrid.internal.platform.Mapping;
+import io.stategrid.internal.platform.SharedMemoryException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -12,15 +15,16 @@ final class PagePopulator {
   private static final long MIN_LOOKAHEAD = 2 * HUGE_PAGE_LENGTH;
   private static final long MAX_LOOKAHEAD = 8 * HUGE_PAGE_LENGTH;
 
-  private final AnonymousMapping mapping;
+  private final Mapping mapping;
   private final Thread thread;
   private volatile long targetLength;
+  private volatile long populatedLength;
   private volatile boolean stopped;
 
-  PagePopulator(AnonymousMapping mapping) {
+  PagePopulator(Mapping mapping, ThreadFactory threadFactory) {
     this.mapping = mapping;
-    thread =
-        Thread.ofPlatform().name("stategrid-page-populator").daemon().start(this::populatePages);
+    thread = threadFactory.newThread(this::populatePages);
+    thread.start();
   }
 
   /** Called by the writer when the pool's used range may have grown to {@code usedLength}. */
@@ -31,6 +35,12 @@ final class PagePopulator {
       targetLength = length;
       LockSupport.unpark(thread);
     }
+  }
+
+  /** Returns whether the thread has yet to reach the huge page after {@code usedLength}. */
+  boolean isBehind(long usedLength) {
+    return populatedLength < Math.min(targetLength, usedLength + HUGE_PAGE_LENGTH)
+        && thread.isAlive();
   }
 
   /** Stops the thread and waits for the page that it is populating. */
@@ -44,11 +54,15 @@ final class PagePopulator {
     }
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
   private void populatePages() {
-    long populatedLength = 0;
     while (!stopped && !Thread.currentThread().isInterrupted()) {
       if (populatedLength < targetLength) {
-        mapping.populateHugePage(populatedLength);
+        try {
+          mapping.populateHugePage(populatedLength);
+        } catch (SharedMemoryException _) {
+          // The writer allocates the page again when it needs it, and reports the failure.
+        }
         populatedLength += HUGE_PAGE_LENGTH;
       } else {
         LockSupport.park(this);

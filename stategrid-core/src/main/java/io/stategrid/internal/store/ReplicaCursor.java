@@ -14,26 +14,26 @@ final class ReplicaCursor implements RowCursor {
   private final ReplicaRows rows;
   private final MemoryPool pool;
   private final ExpandableArrayBuffer keys;
-  private final TableSet tables;
   private final ArrayDeque<KeyScanner> scanners = new ArrayDeque<>();
   private final RowData row = new RowData();
 
-  ReplicaCursor(ReplicaRows rows, MemoryPool pool, TableSet tables, IntPredicate tableFilter) {
-    tables.requireOpen();
+  ReplicaCursor(ReplicaRows rows, MemoryPool pool, IntPredicate tableFilter) {
+    rows.requireOpen();
     this.rows = rows;
     this.pool = pool;
     keys = pool.takeKeyBuffer();
-    this.tables = tables;
-    for (RowTable table : tables.getTables()) {
+    for (RowTable table : rows.getTables()) {
       if (tableFilter.test(table.getTableId())) {
-        scanners.add(new KeyScanner(pool, table, OptionalLong.empty(), keys));
+        scanners.add(
+            new KeyScanner(
+                pool, table.getRootAddress(), table.getTableId(), OptionalLong.empty(), keys));
       }
     }
   }
 
   @Override
   public int writeRows(MutableDirectBuffer buffer, int offset, int limit) {
-    tables.requireOpen();
+    rows.requireOpen();
     if (limit - offset < MIN_CAPACITY) {
       throw new IllegalArgumentException(
           "limit=" + limit + " must be at least " + MIN_CAPACITY + " above offset=" + offset);
@@ -48,7 +48,7 @@ final class ReplicaCursor implements RowCursor {
           pool.returnKeyBuffer(keys);
         }
       } else if (!scanner.hasKey()) {
-        scanner.tryLoadSegment();
+        scanner.loadSegment();
         segmentCount++;
       } else {
         long routingKey = scanner.getKey(row);

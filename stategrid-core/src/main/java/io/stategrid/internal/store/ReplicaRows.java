@@ -38,9 +38,9 @@ public final class ReplicaRows extends PartitionRows {
    * of {@code row}, and returns whether it is present.
    */
   public boolean read(long routingKey, RowData row) {
-    tables.requireOpen();
+    requireOpen();
     flushWrites();
-    RowTable table = tables.findTable(row.getTableId());
+    RowTable table = findTable(row.getTableId());
     if (table != null) {
       long keyWord = KeyHash.getKeyWord(row, pool.getHashSeed());
       long hash = KeyHash.getHash(routingKey, keyWord, pool.getHashSeed());
@@ -62,9 +62,9 @@ public final class ReplicaRows extends PartitionRows {
 
   /** Lets the current {@link WriteBatch} load the row of {@code key} into the cache. */
   public void prefetch(long routingKey, RowData key) {
-    RowTable table = tables.findTable(key.getTableId());
-    if (table != null) {
-      pool.getWriteBatch().addPrefetch(table, routingKey, key);
+    int tableNumber = findTableNumber(key.getTableId());
+    if (tableNumber != TableRegistry.NO_NUMBER) {
+      pool.getWriteBatch().addPrefetch(tableNumber, routingKey, key);
     }
   }
 
@@ -78,14 +78,19 @@ public final class ReplicaRows extends PartitionRows {
    * until it returns false.
    */
   public void forEachKey(long routingKey, int tableId, Predicate<RowData> action) {
-    tables.requireOpen();
+    requireOpen();
     flushWrites();
-    RowTable table = tables.findTable(tableId);
+    RowTable table = findTable(tableId);
     if (table == null) {
       return;
     }
     KeyScanner scanner =
-        new KeyScanner(pool, table, OptionalLong.of(routingKey), new ExpandableArrayBuffer());
+        new KeyScanner(
+            pool,
+            table.getRootAddress(),
+            tableId,
+            OptionalLong.of(routingKey),
+            new ExpandableArrayBuffer());
     RowData key = new RowData();
     while (!scanner.isDone()) {
       if (scanner.hasKey()) {
@@ -95,14 +100,14 @@ public final class ReplicaRows extends PartitionRows {
           return;
         }
       } else {
-        scanner.tryLoadSegment();
+        scanner.loadSegment();
       }
     }
   }
 
   /** Starts a fuzzy scan of the tables whose id satisfies {@code tableFilter}. */
   public RowCursor openCursor(IntPredicate tableFilter) {
-    return new ReplicaCursor(this, pool, tables, tableFilter);
+    return new ReplicaCursor(this, pool, tableFilter);
   }
 
   /**
@@ -113,7 +118,7 @@ public final class ReplicaRows extends PartitionRows {
    * @param slotBudget about how many slots to visit; it is rounded up to a segment
    */
   public int removeExpired(int tableId, long maxVersion, int slotBudget) {
-    RowTable table = tables.findTable(tableId);
+    RowTable table = findTable(tableId);
     return table == null
         ? 0
         : writer.getSweeper().sweepTable(table, maxVersion, slotBudget, expiryPolicy);
@@ -122,9 +127,7 @@ public final class ReplicaRows extends PartitionRows {
   /** Returns the ids of the tables that have rows. */
   public IntStream findTableIds() {
     flushWrites();
-    return tables.getTables().stream()
-        .filter(table -> !table.isEmpty())
-        .mapToInt(RowTable::getTableId);
+    return getTables().stream().filter(table -> !table.isEmpty()).mapToInt(RowTable::getTableId);
   }
 
   public long getRowCount() {

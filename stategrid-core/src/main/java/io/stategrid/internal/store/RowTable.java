@@ -1,12 +1,13 @@
 package io.stategrid.internal.store;
 
-import java.lang.invoke.VarHandle;
+import static io.stategrid.internal.store.TableRoot.getDepth;
+
 import org.agrona.UnsafeApi;
 
 /**
- * One table of one partition, as an extendible hash table: a directory maps the top bits of a hash
- * to a {@link Segment}. The table grows by replacing one segment at a time with a copy, so no step
- * takes time proportional to the number of rows.
+ * The write side of one table of one partition, an extendible hash table: a directory maps the top
+ * bits of a hash to a {@link Segment}. The table grows by replacing one segment at a time with a
+ * copy, so no step takes time proportional to the number of rows.
  *
  * <p>A <em>position</em> is the top {@link #MAX_DEPTH} bits of a hash. Each segment covers a range
  * of positions. Ranges are split but never merged, so a scan can resume at the end of a range.
@@ -15,17 +16,21 @@ final class RowTable {
   static final int MAX_DEPTH = 24;
   static final int END_POSITION = 1 << MAX_DEPTH;
 
+  private final PartitionRows owner;
   private final MemoryPool pool;
-  private final TableSet tableSet;
   private final int tableId;
   private final SweepState sweepState = new SweepState();
 
-  /** The directory's offset, plus its depth above {@link MemoryPool#OFFSET_BITS}. */
-  private volatile long directory;
+  /** The address of the {@link TableRoot}, which has copies of the next two fields for readers. */
+  private final long rootAddress;
 
-  private volatile long structureVersion;
+  private long directory;
+  private long structureVersion;
 
-  /** The progress of a table's incremental sweep; see {@link RowSweeper}. Writer thread only. */
+  /** The offset of the root if it is a block of its own, or else 0. */
+  private long rootOffset;
+
+  /** The progress of a table's incremental sweep; see {@link RowSweeper}. */
   static final class SweepState {
     int position;
 
@@ -36,14 +41,23 @@ final class RowTable {
     long passMinVersion = Long.MAX_VALUE;
   }
 
-  RowTable(MemoryPool pool, TableSet tableSet, int tableId) {
-    this.tableSet = tableSet;
-    this.pool = pool;
+  /** Creates an empty table whose root is a block of its own. */
+  RowTable(PartitionRows owner, int tableId) {
+    this(owner, tableId, allocateRoot(owner.pool));
+    rootOffset = rootAddress - pool.getAddress(0);
+  }
+
+  /** Creates an empty table in the zero-filled root at {@code rootAddress}. */
+  RowTable(PartitionRows owner, int tableId, long rootAddress) {
+    this.owner = owner;
+    pool = owner.pool;
     this.tableId = tableId;
+    this.rootAddress = rootAddress;
     long offset = pool.allocate(Long.BYTES);
     // A segment without slots is full, so the first row selects the stride.
     UnsafeApi.putLong(pool.getAddress(offset), Segment.allocate(pool, 0, Slot.getMinStride(0), 0));
-    directory = offset;
+    setDirectory(offset);
+    TableRoot.publishTableId(rootAddress, tableId);
   }
 
   static int getPosition(long hash) {
@@ -55,6 +69,10 @@ final class RowTable {
     return (position | ((END_POSITION - 1) >>> Segment.getDepth(segment))) + 1;
   }
 
+  PartitionRows getOwner() {
+    return owner;
+  }
+
   int getTableId() {
     return tableId;
   }
@@ -63,32 +81,44 @@ final class RowTable {
     return sweepState;
   }
 
+  long getRootAddress() {
+    return rootAddress;
+  }
+
   /** Returns the descriptor of the segment that covers {@code position}. */
   long getSegment(int position) {
-    return UnsafeApi.getLongAcquire(null, getEntryAddress(directory, position));
+    return UnsafeApi.getLong(getEntryAddress(position));
   }
 
-  /** Returns the address that {@link #getSegment} loads. Writer thread only. */
+  /** Returns the address that {@link #getSegment} loads. */
   long getEntryAddress(int position) {
-    return getEntryAddress(directory, position);
+    return TableRoot.getEntryAddress(pool, directory, position);
   }
 
-  /** Starts a read by another thread than the writer's. */
   long getStructureVersion() {
     return structureVersion;
   }
 
-  /** Returns whether all loads since {@link #getStructureVersion} were from this table's rows. */
-  boolean hasStructureVersion(long expected) {
-    VarHandle.acquireFence();
-    return structureVersion == expected;
+  /** Must precede the reuse of any memory that a reader may have reached through this table. */
+  void invalidateReads() {
+    pool.allowPreemption();
+    TableRoot.setStructureVersion(rootAddress, ++structureVersion);
   }
 
-  /** Must precede the reuse of any memory that a reader may have reached through this table. */
-  @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
-  void invalidateReads() {
-    structureVersion++;
-    VarHandle.storeStoreFence();
+  /**
+   * Adds a filled segment to a table that has no rows from {@code position} on. The table is valid
+   * again once the appended segments cover all positions.
+   */
+  void appendSegment(long segment, int position, long segmentRowBytes) {
+    long emptySegment = getSegment(position);
+    publishSegment(segment, position);
+    if (getRangeEnd(segment, position) == END_POSITION) {
+      invalidateReads();
+      pool.free(emptySegment);
+    }
+    long minVersion = Segment.getMinRemovableVersion(pool.getAddress(segment));
+    sweepState.minVersion = Math.min(sweepState.minVersion, minVersion);
+    owner.addRowBytes(segmentRowBytes);
   }
 
   /**
@@ -96,18 +126,19 @@ final class RowTable {
    * invalidates reads before it changes a row or frees the replaced segment.
    */
   void publishSegment(long segment, int position) {
-    if (Segment.getDepth(segment) > getDepth(directory)) {
+    while (Segment.getDepth(segment) > getDepth(directory)) {
       doubleDirectory();
     }
     int end = getRangeEnd(segment, position);
-    long first = getEntryAddress(directory, end - (END_POSITION >>> Segment.getDepth(segment)));
-    long last = getEntryAddress(directory, end - 1);
+    long first = getEntryAddress(end - (END_POSITION >>> Segment.getDepth(segment)));
+    long last = getEntryAddress(end - 1);
     for (long entry = first; entry <= last; entry += Long.BYTES) {
       UnsafeApi.putLongRelease(null, entry, segment);
+      pool.allowPreemption();
     }
   }
 
-  /** Returns whether the table has no row. Writer thread only. */
+  /** Returns whether the table has no row. */
   boolean isEmpty() {
     for (int position = 0; position < END_POSITION; ) {
       long segment = getSegment(position);
@@ -121,10 +152,9 @@ final class RowTable {
 
   /** Accounts for a row whose value length changes. Either length may be {@link Slot#ABSENT}. */
   void chargeRow(int keyLength, int previousLength, int valueLength) {
-    int byteCount =
+    owner.addRowBytes(
         RowCharge.computeBytes(keyLength, valueLength)
-            - RowCharge.computeBytes(keyLength, previousLength);
-    tableSet.addRowBytes(byteCount);
+            - RowCharge.computeBytes(keyLength, previousLength));
   }
 
   /** Frees all memory. The caller has made the table unreachable for new reads. */
@@ -137,6 +167,9 @@ final class RowTable {
       position = getRangeEnd(segment, position);
     }
     pool.free(directory);
+    if (rootOffset != 0) {
+      pool.free(rootOffset);
+    }
   }
 
   /** Frees {@code segment}, and the blocks that a copy with {@code newStride} does not need. */
@@ -162,17 +195,19 @@ final class RowTable {
       UnsafeApi.putLong(target + 2 * entry, segment);
       UnsafeApi.putLong(target + 2 * entry + Long.BYTES, segment);
     }
-    directory = offset | (long) (getDepth(previous) + 1) << MemoryPool.OFFSET_BITS;
+    setDirectory(offset | (long) (getDepth(previous) + 1) << PoolMemory.OFFSET_BITS);
     invalidateReads();
     pool.free(previous);
   }
 
-  private long getEntryAddress(long currentDirectory, int position) {
-    long index = (long) position >>> (MAX_DEPTH - getDepth(currentDirectory));
-    return pool.getAddress(currentDirectory) + index * Long.BYTES;
+  private void setDirectory(long newDirectory) {
+    directory = newDirectory;
+    TableRoot.setDirectory(rootAddress, newDirectory);
   }
 
-  private static int getDepth(long currentDirectory) {
-    return (int) (currentDirectory >>> MemoryPool.OFFSET_BITS);
+  private static long allocateRoot(MemoryPool pool) {
+    long address = pool.getAddress(pool.allocate(TableRoot.LENGTH));
+    UnsafeApi.setMemory(address, TableRoot.LENGTH, (byte) 0);
+    return address;
   }
 }

@@ -8,8 +8,9 @@ final class RowWrite {
   /** The key length of an element that only loads its row. */
   static final int PREFETCH_ONLY = -1;
 
-  PartitionRows rows;
-  RowTable table;
+  private final TableRegistry registry;
+
+  int tableNumber;
   DirectBuffer buffer;
   long routingKey;
   long keyWord;
@@ -32,6 +33,14 @@ final class RowWrite {
    * Until {@link RowWriter#seekRow}, a slot with a matching tag. Can be {@link Segment#NO_SLOT}.
    */
   long slot;
+
+  RowWrite(TableRegistry registry) {
+    this.registry = registry;
+  }
+
+  RowTable getTable() {
+    return registry.getTable(tableNumber);
+  }
 
   boolean isDelete() {
     return valueLength == Slot.ABSENT;

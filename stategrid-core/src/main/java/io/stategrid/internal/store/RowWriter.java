@@ -33,10 +33,10 @@ final class RowWriter {
     }
     // An earlier write of the batch may have moved, removed or inserted the row.
     if (write.slot == Segment.NO_SLOT
-        || write.structureVersion != write.table.getStructureVersion()
+        || write.structureVersion != write.getTable().getStructureVersion()
         || !Slot.hasKey(
             pool, write.slot, write.getStride(), write.routingKey, write.keyWord, key)) {
-      write.segment = write.table.getSegment(write.getPosition());
+      write.segment = write.getTable().getSegment(write.getPosition());
       write.slot =
           Segment.findSlot(pool, write.segment, write.hash, write.routingKey, write.keyWord, key);
     }
@@ -47,8 +47,8 @@ final class RowWriter {
     int keyLength = write.keyLength;
     if (Segment.isFull(pool.getAddress(write.segment), write.segment)
         || write.getStride() < Slot.getMinStride(keyLength)) {
-      rebuilder.growSegment(write.table, write.getPosition(), keyLength, write.valueLength);
-      write.segment = write.table.getSegment(write.getPosition());
+      rebuilder.growSegment(write.getTable(), write.getPosition(), keyLength, write.valueLength);
+      write.segment = write.getTable().getSegment(write.getPosition());
     }
     long base = pool.getAddress(write.segment);
     int index = Segment.findFreeIndex(base, write.segment, write.hash);
@@ -68,7 +68,7 @@ final class RowWriter {
 
   /** Lets sweeps remove the row once the version of {@code write} is old enough. */
   void markRemovable(RowWrite write) {
-    RowSweeper.markRemovable(write.table, pool.getAddress(write.segment), write.version);
+    RowSweeper.markRemovable(write.getTable(), pool.getAddress(write.segment), write.version);
   }
 
   /**
@@ -89,27 +89,28 @@ final class RowWriter {
       resizeValue(write, previousLength);
     }
     Slot.setVersion(slot, write.version, write.releaseTimeNs);
+    pool.allowPreemption();
     if (valueLength > 0) {
       long target = Slot.getValueAddress(pool, slot, write.getStride(), header);
       Words.copyUnpadded(write.buffer, write.valueOffset, target, valueLength);
     }
     Slot.setHeaderRelease(slot, header);
     if (valueLength != previousLength) {
-      write.table.chargeRow(write.keyLength, previousLength, valueLength);
+      write.getTable().chargeRow(write.keyLength, previousLength, valueLength);
     }
     if (isResized
         && previousLength != Slot.ABSENT
         && valueLength != Slot.ABSENT
         && Segment.countResize(pool.getAddress(write.segment), write.segment)) {
-      rebuilder.fitSegment(write.table, write.getPosition());
+      rebuilder.fitSegment(write.getTable(), write.getPosition());
     }
   }
 
   /** Removes the row, if it has a slot. It is the last step of {@code write}. */
   void removeSlot(RowWrite write) {
     if (write.slot != Segment.NO_SLOT) {
-      sweeper.removeSlot(write.table, write.segment, write.slot);
-      sweeper.finishRemovals(write.table, write.getPosition());
+      sweeper.removeSlot(write.getTable(), write.segment, write.slot);
+      sweeper.finishRemovals(write.getTable(), write.getPosition());
     }
   }
 

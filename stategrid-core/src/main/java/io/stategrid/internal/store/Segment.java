@@ -30,7 +30,7 @@ final class Segment {
   static final int GROUP_LENGTH = 8;
   static final int MAX_CAPACITY = 0x1FFF * GROUP_LENGTH;
 
-  private static final int GROUP_COUNT_SHIFT = MemoryPool.OFFSET_BITS;
+  private static final int GROUP_COUNT_SHIFT = PoolMemory.OFFSET_BITS;
   private static final int STRIDE_SHIFT = GROUP_COUNT_SHIFT + 13;
   private static final int DEPTH_SHIFT = STRIDE_SHIFT + 6;
 
@@ -73,6 +73,10 @@ final class Segment {
     return (int) (segment >>> DEPTH_SHIFT) & 0x1F;
   }
 
+  static long getLength(long segment) {
+    return getSlot(0, segment, getCapacity(segment));
+  }
+
   static long getSlot(long base, long segment, int index) {
     return base + TAGS_OFFSET + getCapacity(segment) + (long) index * getStride(segment);
   }
@@ -81,7 +85,7 @@ final class Segment {
    * Starts to load the home slot of {@code hash}. Most rows are in or next to it, so its cache miss
    * overlaps that of the tags in the {@link #findSlot} that follows.
    */
-  static void prefetchHomeSlot(MemoryPool pool, long segment, long hash, RowData key) {
+  static void prefetchHomeSlot(PoolMemory pool, long segment, long hash, RowData key) {
     long slot = getSlot(pool.getAddress(segment), segment, getHomeIndex(segment, hash));
     key.consumeWord(
         getLong(slot) + getLong(slot + CACHE_LINE_LENGTH) + getLong(slot + 2 * CACHE_LINE_LENGTH));
@@ -89,7 +93,7 @@ final class Segment {
 
   /** Returns the slot of {@code key}, or {@link #NO_SLOT}. Safe on any thread and any bytes. */
   static long findSlot(
-      MemoryPool pool, long segment, long hash, long routingKey, long keyWord, RowData key) {
+      PoolMemory pool, long segment, long hash, long routingKey, long keyWord, RowData key) {
     long base = pool.getAddress(segment);
     int capacity = getCapacity(segment);
     int home = getHomeIndex(segment, hash);
@@ -167,6 +171,32 @@ final class Segment {
       }
     }
     return -1;
+  }
+
+  /**
+   * Copies the tags of another writer's {@code segment} to an empty one, and counts them. Returns
+   * false if they changed meanwhile, which can hide a row from searches, or if too few are empty.
+   */
+  static boolean copyTags(PoolMemory source, long segment, long base) {
+    long sourceBase = source.getAddress(segment);
+    int capacity = getCapacity(segment);
+    int freeCount = 0;
+    int emptyCount = 0;
+    for (int group = 0; group < capacity; group += GROUP_LENGTH) {
+      long tags = getTags(sourceBase, group);
+      putLong(base + TAGS_OFFSET + group, tags);
+      source.allowPreemption();
+      freeCount += Long.bitCount(matchFree(tags));
+      emptyCount += Long.bitCount(matchTag(tags, EMPTY));
+    }
+    putInt(base + ROW_COUNT_OFFSET, capacity - freeCount);
+    putInt(base + USED_COUNT_OFFSET, capacity - emptyCount);
+    for (int group = 0; group < capacity; group += GROUP_LENGTH) {
+      if (getTags(sourceBase, group) != getTags(base, group)) {
+        return false;
+      }
+    }
+    return emptyCount >= capacity / 8;
   }
 
   /** Makes the initialized slot at {@code index} visible to searches. */

@@ -9,7 +9,7 @@ import org.agrona.UnsafeApi;
  * be too long. The old segment stays intact until the copies are published, so readers never wait.
  */
 final class SegmentRebuilder {
-  private static final int MAX_STRIDE = 256;
+  static final int MAX_STRIDE = 256;
 
   /** What a block costs beyond its content, in bytes: its header, and a second cache miss. */
   private static final int BLOCK_COST = 40;

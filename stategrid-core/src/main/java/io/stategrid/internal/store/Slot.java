@@ -137,12 +137,12 @@ final class Slot {
     return getKeyField(slot) + (isKeyInline(stride, keyLength) ? Words.pad(keyLength) : Long.BYTES);
   }
 
-  static long getKeyAddress(MemoryPool pool, long slot, int stride, int keyLength) {
+  static long getKeyAddress(PoolMemory pool, long slot, int stride, int keyLength) {
     long field = getKeyField(slot);
     return isKeyInline(stride, keyLength) ? field : pool.getAddress(getLong(field));
   }
 
-  static long getValueAddress(MemoryPool pool, long slot, int stride, long header) {
+  static long getValueAddress(PoolMemory pool, long slot, int stride, long header) {
     long field = getValueField(slot, stride, getKeyLength(header));
     return field + getValueLength(header) <= slot + stride
         ? field
@@ -150,7 +150,7 @@ final class Slot {
   }
 
   static boolean hasKey(
-      MemoryPool pool, long slot, int stride, long routingKey, long keyWord, RowData key) {
+      PoolMemory pool, long slot, int stride, long routingKey, long keyWord, RowData key) {
     int keyLength = key.getKeyLength();
     return getKeyWord(slot) == keyWord
         && getRoutingKey(slot) == routingKey

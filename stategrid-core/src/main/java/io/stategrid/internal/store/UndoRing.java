@@ -1,7 +1,6 @@
 package io.stategrid.internal.store;
 
 import java.lang.invoke.VarHandle;
-import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
 /**
@@ -9,7 +8,8 @@ import org.agrona.UnsafeApi;
  * to the version before it. One writer appends; readers check afterwards that a record is intact.
  *
  * <pre>
- * ring:   | limit i64, padding | head i64, padding | records ... | overhang |
+ * state:  | limit i64 | recordsOffset i64, padding | head i64, padding |
+ * ring:   | records ... | overhang |
  * record: | header i64 | version i64 | releaseTimeNs i64 | value, padded to words |
  * </pre>
  *
@@ -24,21 +24,41 @@ final class UndoRing {
   private static final int LIMIT_STEPS_PER_LAP = 64;
   private static final int OVERHANG_LENGTH = Slot.VERSION_FIELDS_LENGTH + RowData.MAX_VALUE_LENGTH;
 
+  private static final int RECORDS_OFFSET = 8;
+
+  static final int STATE_LENGTH = 2 * COUNTER_SPACING;
+
+  private final PoolMemory memory;
   private final long limitAddress;
   private final long headAddress;
-  private final long recordsAddress;
   private final long wordCount;
 
-  /** Allocates a ring of {@code capacity} bytes, a power of two. */
-  UndoRing(MemoryPool pool, int capacity) {
-    long start = pool.getAddress(pool.allocate(3 * COUNTER_SPACING + capacity + OVERHANG_LENGTH));
-    limitAddress = BitUtil.align(start, (long) COUNTER_SPACING);
+  /** Wraps a ring of {@code capacity} bytes, a power of two, whose state is at {@code address}. */
+  UndoRing(PoolMemory memory, long address, int capacity) {
+    this.memory = memory;
+    limitAddress = address;
     headAddress = limitAddress + COUNTER_SPACING;
-    recordsAddress = headAddress + COUNTER_SPACING;
     wordCount = capacity / Long.BYTES;
+  }
+
+  long getRecordsLength() {
+    return wordCount * Long.BYTES + OVERHANG_LENGTH;
+  }
+
+  /** Must precede the first {@link #append}. */
+  void setRecordsOffset(long offset) {
+    UnsafeApi.putLongRelease(null, limitAddress + RECORDS_OFFSET, offset);
+  }
+
+  void format() {
     // Link 0, which a new slot has, starts out as overwritten.
     UnsafeApi.putLong(limitAddress, 2 * wordCount);
     UnsafeApi.putLong(headAddress, 2 * wordCount);
+  }
+
+  /** Returns a link for a row whose older versions are not kept. */
+  long getOverwrittenLink() {
+    return (UnsafeApi.getLong(headAddress) - 2 * wordCount) & LINK_MASK;
   }
 
   /**
@@ -65,6 +85,7 @@ final class UndoRing {
 
   /** Returns a readable address for any {@code link}. */
   long getRecord(long link) {
+    long recordsAddress = memory.getAddress(UnsafeApi.getLong(limitAddress + RECORDS_OFFSET));
     return recordsAddress + (link & (wordCount - 1)) * Long.BYTES;
   }
 

@@ -34,13 +34,16 @@ public final class WriteBatch {
   /** By hash bits, the index of the last write that had them. It may be from an earlier batch. */
   private final byte[] lastIndexes = new byte[4 * CAPACITY];
 
+  /** By hash bits, a row that was prefetched recently. It is probably still in the cache. */
+  private final int[] prefetchedRows = new int[4 * CAPACITY];
+
   private int writeCount;
   private int depth;
 
   WriteBatch(MemoryPool pool, RowWriter writer) {
     this.pool = pool;
     this.writer = writer;
-    Arrays.setAll(writes, _ -> new RowWrite());
+    Arrays.setAll(writes, _ -> new RowWrite(pool.getTableRegistry()));
   }
 
   /** Starts to defer writes. Calls may be nested. */
@@ -56,6 +59,7 @@ public final class WriteBatch {
   }
 
   /** Adds the write of the record at {@code recordOffset}, and returns the record's end offset. */
+  @SuppressWarnings("ReferenceEquality")
   int addWrite(
       PartitionRows rows,
       long routingKey,
@@ -72,10 +76,14 @@ public final class WriteBatch {
       throw new IllegalArgumentException(
           "the record at recordOffset=" + recordOffset + " has invalid valueLength=" + valueLength);
     }
-    RowWrite write =
-        selectWrite(
-            rows, rows.tables.getOrCreateTable(key.getTableId()), routingKey, releaseTimeNs);
-    write.buffer = buffer;
+    int tableNumber = rows.findTableNumber(key.getTableId());
+    if (tableNumber == TableRegistry.NO_NUMBER) {
+      tableNumber = rows.addTable(key.getTableId());
+    }
+    RowWrite write = selectWrite(tableNumber, routingKey, releaseTimeNs);
+    if (write.buffer != buffer) { // Saves the collector's barrier.
+      write.buffer = buffer;
+    }
     write.valueOffset = valueOffset;
     write.valueLength = valueLength;
     write.version = version;
@@ -90,17 +98,24 @@ public final class WriteBatch {
   }
 
   /** Loads a row's cache lines together with those of the deferred writes. */
-  void addPrefetch(RowTable table, long routingKey, RowData row) {
-    RowWrite write = writes[writeCount++];
-    write.table = table;
-    write.hash = KeyHash.getHash(routingKey, row, pool.getHashSeed());
+  void addPrefetch(int tableNumber, long routingKey, RowData row) {
+    long hash = KeyHash.getHash(routingKey, row, pool.getHashSeed());
+    RowWrite write = writes[writeCount];
+    write.tableNumber = tableNumber;
+    write.hash = hash;
     write.keyLength = RowWrite.PREFETCH_ONLY;
+    int fingerprint = (int) hash + tableNumber;
+    int bucket = fingerprint & (prefetchedRows.length - 1);
+    // Branch-free, because with skewed keys about every second row is skipped.
+    int difference = prefetchedRows[bucket] ^ fingerprint;
+    writeCount += (difference | -difference) >>> (Integer.SIZE - 1);
+    prefetchedRows[bucket] = fingerprint;
     if (depth == 0 || writeCount == CAPACITY) {
       flush();
     }
   }
 
-  /** Performs the deferred writes now, so that their buffers may change. */
+  /** Performs the deferred writes now. */
   public void flush() {
     int count = writeCount;
     if (count == 0) {
@@ -119,8 +134,7 @@ public final class WriteBatch {
   }
 
   /** Returns the deferred write that a write of {@link #key} supersedes, or adds a new one. */
-  private RowWrite selectWrite(
-      PartitionRows rows, RowTable table, long routingKey, long releaseTimeNs) {
+  private RowWrite selectWrite(int tableNumber, long routingKey, long releaseTimeNs) {
     long keyWord = KeyHash.getKeyWord(key, pool.getHashSeed());
     long hash = KeyHash.getHash(routingKey, keyWord, pool.getHashSeed());
     int bucket = (int) hash & (lastIndexes.length - 1);
@@ -128,7 +142,7 @@ public final class WriteBatch {
     boolean isSuperseded =
         write.hash == hash
             && lastIndexes[bucket] < writeCount
-            && write.table == table
+            && write.tableNumber == tableNumber
             && write.routingKey == routingKey
             && write.keyWord == keyWord
             && write.keyLength == 0
@@ -137,8 +151,7 @@ public final class WriteBatch {
     if (!isSuperseded) {
       lastIndexes[bucket] = (byte) writeCount;
       write = writes[writeCount++];
-      write.rows = rows;
-      write.table = table;
+      write.tableNumber = tableNumber;
       write.routingKey = routingKey;
       write.keyWord = keyWord;
       write.hash = hash;
@@ -151,8 +164,9 @@ public final class WriteBatch {
   private int listDirectoryLines(int count) {
     for (int index = 0; index < count; index++) {
       RowWrite write = writes[index];
-      write.structureVersion = write.table.getStructureVersion();
-      addresses[index] = write.table.getEntryAddress(write.getPosition());
+      RowTable table = write.getTable();
+      write.structureVersion = table.getStructureVersion();
+      addresses[index] = table.getEntryAddress(write.getPosition());
     }
     return count;
   }
@@ -199,6 +213,6 @@ public final class WriteBatch {
 
   private void performWrite(RowWrite write) {
     writer.seekRow(write);
-    write.rows.performWrite(write);
+    write.getTable().getOwner().performWrite(write);
   }
 }

@@ -20,7 +20,7 @@ class BlockAllocatorTest {
 
   @AutoClose private final Arena arena = Arena.ofConfined();
   private final BlockAllocator allocator =
-      new BlockAllocator(arena.allocate(CAPACITY, Long.BYTES).address(), CAPACITY);
+      new BlockAllocator(arena.allocate(CAPACITY, Long.BYTES).address(), CAPACITY, _ -> {});
 
   @Test
   void keepsBlocksDisjointAndCoalescesThemWhenFreed() {

@@ -143,7 +143,7 @@ class CopyRowsTest {
   void readsPreviousVersionWhileWriterIsPausedInWrite() {
     writeRow(KEY, 10, 48);
     writeRow(KEY, 20, 48);
-    long segment = Objects.requireNonNull(rows.getTables().findTable(TABLE_ID)).getSegment(0);
+    long segment = Objects.requireNonNull(rows.findTable(TABLE_ID)).getSegment(0);
     long base = pool.getAddress(segment);
     long slot = Segment.getSlot(base, segment, Segment.findRowIndex(base, segment, 0));
     Slot.setHeaderRelease(slot, Slot.getHeader(slot) | Slot.WRITING);

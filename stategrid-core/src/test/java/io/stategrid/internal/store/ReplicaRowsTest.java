@@ -67,8 +67,8 @@ class ReplicaRowsTest {
     writeRow(key, 200);
     writeRow(key, DELETE);
 
-    // A directory and the header of a segment.
-    assertEquals(64, pool.getAllocatedByteCount() - startBytes);
+    // A root, a directory and the header of a segment.
+    assertEquals(96, pool.getAllocatedByteCount() - startBytes);
     writeRow(key, 200);
     assertMatchesModel(key);
   }

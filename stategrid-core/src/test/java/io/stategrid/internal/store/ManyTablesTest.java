@@ -12,27 +12,35 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
-final class TableSetTest {
+final class ManyTablesTest {
   private static final int TABLE_COUNT = 4000;
 
   @AutoClose private final MemoryPool pool = new MemoryPool(Capacities.SMALL, 0);
-  private final TableSet tables = new TableSet(pool);
+  private final CopyRows rows = new CopyRows(new CopyMemory(pool));
 
   @Test
   void tableCreationAllocatesLinearMemory() {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    tables.getOrCreateTable(0); // Loads the classes.
+    rows.addTable(0); // Loads the classes.
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
     for (int tableId = 1; tableId < TABLE_COUNT; tableId++) {
-      tables.getOrCreateTable(tableId);
+      rows.addTable(tableId);
     }
 
     long bytesPerTable = (threads.getCurrentThreadAllocatedBytes() - startBytes) / TABLE_COUNT;
     assertTrue(bytesPerTable < 1000, "bytesPerTable=" + bytesPerTable);
     for (int tableId = 0; tableId < TABLE_COUNT; tableId++) {
-      assertEquals(tableId, tables.findTable(tableId).getTableId());
+      assertEquals(tableId, rows.findTable(tableId).getTableId());
+      assertEquals(rows.findTable(tableId).getRootAddress(), findTableRoot(tableId));
     }
-    assertNull(tables.findTable(TABLE_COUNT));
+    assertNull(rows.findTable(TABLE_COUNT));
+    assertEquals(TableRoot.NO_TABLE, findTableRoot(TABLE_COUNT));
+    assertEquals(
+        TABLE_COUNT, PartitionRoot.listTables(pool, pool.getAddress(rows.getRoot())).size());
+  }
+
+  private long findTableRoot(int tableId) {
+    return PartitionRoot.findTable(pool, pool.getAddress(rows.getRoot()), tableId);
   }
 }

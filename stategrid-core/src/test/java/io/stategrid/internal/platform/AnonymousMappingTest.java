@@ -1,4 +1,4 @@
-package io.stategrid.internal.store;
+package io.stategrid.internal.platform;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
@@ -63,7 +63,7 @@ final class AnonymousMappingTest {
     long writableLength = 32L << 20;
     AnonymousMapping mapping = new AnonymousMapping(4 * writableLength, false);
     try {
-      assertTrue(mapping.tryMakeWritable(writableLength));
+      assertEquals(writableLength, mapping.extendTo(writableLength));
       long address = mapping.getAddress();
       assertFalse(readMappingField(address, "VmFlags:").contains(" dd"));
       assertTrue(readMappingField(address + writableLength, "VmFlags:").contains(" dd"));

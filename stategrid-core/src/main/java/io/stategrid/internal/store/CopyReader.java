@@ -1,0 +1,314 @@
+package io.stategrid.internal.store;
+
+import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.platform.HostMappings;
+import io.stategrid.internal.platform.Mapping;
+import io.stategrid.internal.platform.Platform;
+import java.lang.ref.Reference;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
+import java.util.function.BooleanSupplier;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The read side of a {@link CopyMemory}, in any process of its host. Any thread may read. A read
+ * never waits for the writer, and ends without an exception whatever bytes the mapping holds.
+ *
+ * <p>A {@code root} is the result of {@link CopyRows#getRoot}. A version is <em>visible</em> if
+ * {@code version <= baseVersion || releaseTimeNs <= readTimeNs}. Versions up to {@code baseVersion}
+ * were released on another owner's clock. Above it, release times must not fall as versions rise,
+ * and {@code baseVersion} must not separate two versions of a row that have the same release time.
+ *
+ * <p>The zeros beyond the mapped length look like absent rows. A result therefore counts only if
+ * the used length after it is within the length that was mapped before it. Otherwise the reading
+ * thread maps the new extents and reads again.
+ */
+@SuppressWarnings("ReachabilityFenceUsage") // No load follows an exception.
+public final class CopyReader implements AutoCloseable {
+  /** The result of a {@link #scan} that has no answer. */
+  public static final long INCOMPLETE = -1;
+
+  private static final int MAX_ROW_ATTEMPTS = 4;
+
+  /** The segments of a scan are disjoint, but a running writer can reuse their memory. */
+  private static final int MAX_SCAN_AMPLIFICATION = 4;
+
+  private static final AtomicLongFieldUpdater<CopyReader> MAPPED_LENGTH =
+      AtomicLongFieldUpdater.newUpdater(CopyReader.class, "mappedLength");
+
+  private final @Nullable Mapping mapping;
+  private final PoolMemory memory;
+  private final CopyHeader header;
+  private final RowLookup lookup;
+  private final BooleanSupplier writerProbe;
+  private volatile long mappedLength;
+
+  CopyReader(
+      @Nullable Mapping mapping,
+      PoolMemory memory,
+      CopyHeader header,
+      long mappedLength,
+      BooleanSupplier writerProbe) {
+    this.writerProbe = writerProbe;
+    this.mapping = mapping;
+    this.memory = memory;
+    this.header = header;
+    this.mappedLength = mappedLength;
+    lookup = new RowLookup(memory, header.wrapUndoRing(memory));
+  }
+
+  /**
+   * Maps another writer's copy read-only. Returns null if it is gone or not yet formatted, or has
+   * another layout, {@code controlLength} or host instance.
+   */
+  public static @Nullable CopyReader open(Platform platform, long mappingId, int controlLength) {
+    return open(
+        platform.mappings(),
+        mappingId,
+        platform.capacities().memory(),
+        platform.rings().getHostInstanceId(),
+        controlLength);
+  }
+
+  /** Does the same with the parts of a platform. */
+  public static @Nullable CopyReader open(
+      HostMappings mappings,
+      long mappingId,
+      Capacities.Memory capacities,
+      long hostInstanceId,
+      int controlLength) {
+    Mapping mapping = mappings.openMapping(mappingId, capacities);
+    if (mapping == null) {
+      return null;
+    }
+    long headerEnd = (long) CopyHeader.ALIGNMENT + CopyHeader.computeLength(controlLength);
+    CopyHeader header =
+        new CopyHeader(mapping.getAddress() + CopyHeader.ALIGNMENT, capacities, controlLength);
+    if (mapping.extendTo(headerEnd) < headerEnd || !header.isCompatible(hostInstanceId)) {
+      mapping.close();
+      return null;
+    }
+    PoolMemory memory =
+        new PoolMemory(
+            mapping, capacities.poolLength(), header.getHashSeed(), mappings.getPreemptionPoint());
+    return new CopyReader(
+        mapping,
+        memory,
+        header,
+        mapping.extendTo(header.getUsedLength()),
+        () -> mappings.hasLiveWriter(mappingId));
+  }
+
+  /**
+   * Fills in the newest visible version of the row that has the table id and key of {@code row}:
+   * presence, value, version and release time. A deleted row has those of its delete until the
+   * tombstone is purged, and then version 0, like a row that never existed. The release time is
+   * {@link Long#MIN_VALUE} for version 0, a loaded row, or a version up to {@code baseVersion}.
+   *
+   * @return false, with unspecified content in {@code row}, if the version is no longer kept, the
+   *     retries are exhausted, or the root or this reader is closed
+   */
+  public boolean read(long root, long routingKey, RowData row, long readTimeNs, long baseVersion) {
+    long lengthBefore = mappedLength;
+    long base = memory.getAddress(root);
+    // The first check makes the miss of the root's cache line overlap those of the lookup.
+    boolean hasAnswer =
+        PartitionRoot.isOpen(base, root)
+            && lookup.readRow(base, routingKey, row, readTimeNs, baseVersion);
+    return header.getUsedLength() <= lengthBefore
+        ? isOpen(base, root) && hasAnswer
+        : readAfterGrowth(lengthBefore, root, routingKey, row, readTimeNs, baseVersion);
+  }
+
+  /** Starts to load the slot of {@code row}, so that the misses of several reads overlap. */
+  public void prefetch(long root, long routingKey, RowData row) {
+    lookup.prefetchRow(memory.getAddress(root), routingKey, row);
+    Reference.reachabilityFence(this);
+  }
+
+  /**
+   * Passes each present row of a table, or of one routing key in it, to {@code visitor} once, in no
+   * particular order. The rows are a snapshot if all visible versions were applied before the call.
+   * It visits all slots of the table, also with a {@code routingKey}.
+   *
+   * @return {@link #INCOMPLETE}, for a reason for which {@link #read} has no answer; or else the
+   *     highest of {@code baseVersion}, the purged deletes, and the visible rows and tombstones
+   */
+  public long scan(
+      long root,
+      int tableId,
+      OptionalLong routingKey,
+      long readTimeNs,
+      long baseVersion,
+      RowVisitor visitor) {
+    long base = memory.getAddress(root);
+    long table;
+    for (int attempt = 0; ; attempt++) {
+      long lengthBefore = mappedLength;
+      table = PartitionRoot.findTable(memory, base, tableId);
+      if (confirmMapped(lengthBefore)) {
+        break;
+      } else if (attempt == RowLookup.MAX_ATTEMPTS) {
+        return INCOMPLETE;
+      }
+    }
+    long maxVersion = baseVersion;
+    if (table != TableRoot.NO_TABLE) {
+      KeyScanner scanner =
+          new KeyScanner(memory, table, tableId, routingKey, new ExpandableArrayBuffer());
+      RowData row = new RowData();
+      while (!scanner.isDone()) {
+        if (!loadKeys(root, scanner)) {
+          return INCOMPLETE;
+        }
+        visitor.onSegment();
+        for (; scanner.hasKey(); scanner.skipKey()) {
+          long rowRoutingKey = scanner.getKey(row);
+          for (int attempt = 1;
+              !read(root, rowRoutingKey, row, readTimeNs, baseVersion);
+              attempt++) {
+            // A pause within a read can lose the undo record of an overlapping write.
+            if (attempt == MAX_ROW_ATTEMPTS) {
+              return INCOMPLETE;
+            }
+          }
+          maxVersion = Math.max(maxVersion, row.getVersion());
+          if (row.isPresent()) {
+            visitor.onRow(rowRoutingKey, row);
+          }
+        }
+      }
+    }
+    maxVersion = Math.max(maxVersion, PartitionRoot.getPurgedVersion(base));
+    boolean isPurgeVisible = PartitionRoot.isPurgeVisible(base, readTimeNs, baseVersion);
+    return isOpen(root) && isPurgeVisible ? maxVersion : INCOMPLETE;
+  }
+
+  /** Loads a word of the control area with acquire ordering. It is 0 after the close. */
+  public long getControlWord(int offset) {
+    memory.allowPreemption();
+    long word = UnsafeApi.getLongAcquire(null, header.getControlWordAddress(offset));
+    Reference.reachabilityFence(this);
+    return word;
+  }
+
+  /** Returns the control area's address, which is readable while this object is reachable. */
+  public long getControlAddress() {
+    return header.getControlAddress();
+  }
+
+  /** Returns the sum of the rows' {@link RowCharge}s as of the last {@link CopyMemory#doWork}. */
+  public long getRowBytes() {
+    long rowBytes = header.getRowBytes();
+    Reference.reachabilityFence(this);
+    return rowBytes;
+  }
+
+  /** Returns the length of the mapping that its writer has used so far. */
+  public long getUsedLength() {
+    long usedLength = header.getUsedLength();
+    Reference.reachabilityFence(this);
+    return usedLength;
+  }
+
+  /** Returns false if the writer has died or has closed the mapping. Agent thread only. */
+  public boolean isWriterAlive() {
+    return writerProbe.getAsBoolean();
+  }
+
+  public boolean isClosed() {
+    return memory.isClosed();
+  }
+
+  /**
+   * Releases the memory, for a reader from {@link #open}. Concurrent and later reads have no
+   * answer. Agent thread only.
+   */
+  @Override
+  public void close() {
+    if (!(memory instanceof MemoryPool)) {
+      memory.markClosed();
+      Objects.requireNonNull(mapping).close();
+    }
+  }
+
+  PoolMemory getMemory() {
+    return memory;
+  }
+
+  RowLookup getLookup() {
+    return lookup;
+  }
+
+  long getMappedLength() {
+    return mappedLength;
+  }
+
+  /**
+   * Returns whether the loads since {@link #getMappedLength} returned {@code lengthBefore} were
+   * from mapped extents. If not, it maps the new extents for another attempt.
+   */
+  boolean confirmMapped(long lengthBefore) {
+    long usedLength = getUsedLength();
+    if (usedLength <= lengthBefore) {
+      return true;
+    }
+    MAPPED_LENGTH.accumulateAndGet(
+        this, Objects.requireNonNull(mapping).extendTo(usedLength), Math::max);
+    return false;
+  }
+
+  /** Returns whether a scan that has visited {@code byteCount} bytes can be of a valid table. */
+  boolean isPlausibleScan(long byteCount) {
+    return byteCount / MAX_SCAN_AMPLIFICATION <= Math.min(getUsedLength(), mappedLength);
+  }
+
+  /** Called last by a read: it also keeps the mapping reachable until the read has ended. */
+  boolean isOpen(long root) {
+    return isOpen(memory.getAddress(root), root);
+  }
+
+  private boolean isOpen(long base, long root) {
+    boolean isOpen = PartitionRoot.isOpen(base, root) && !memory.isClosed();
+    Reference.reachabilityFence(this);
+    return isOpen && root != 0;
+  }
+
+  private boolean readAfterGrowth(
+      long firstLengthBefore,
+      long root,
+      long routingKey,
+      RowData row,
+      long readTimeNs,
+      long baseVersion) {
+    long base = memory.getAddress(root);
+    long lengthBefore = firstLengthBefore;
+    confirmMapped(lengthBefore);
+    // A used length that no extent covers is corrupt.
+    for (int attempt = 0;
+        attempt < RowLookup.MAX_ATTEMPTS && mappedLength > lengthBefore;
+        attempt++) {
+      lengthBefore = mappedLength;
+      boolean hasAnswer = lookup.readRow(base, routingKey, row, readTimeNs, baseVersion);
+      if (confirmMapped(lengthBefore)) {
+        return isOpen(root) && hasAnswer;
+      }
+    }
+    return false;
+  }
+
+  private boolean loadKeys(long root, KeyScanner scanner) {
+    for (int attempt = 0; attempt < RowLookup.MAX_ATTEMPTS; attempt++) {
+      long lengthBefore = mappedLength;
+      boolean isUnchanged = scanner.copyKeys();
+      if (confirmMapped(lengthBefore) && isUnchanged) {
+        scanner.acceptKeys();
+        return isOpen(root) && isPlausibleScan(scanner.getVisitedLength());
+      }
+    }
+    return false;
+  }
+}

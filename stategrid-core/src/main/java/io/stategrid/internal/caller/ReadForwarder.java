@@ -146,7 +146,9 @@ public final class ReadForwarder {
     timeoutNs = context.getConfig().getReadTimeout().toNanos();
     submissions =
         new SubmissionQueue<>(
-            Math.max(2, maxReadCount), read -> completeRead(read, ReadStatus.UNAVAILABLE));
+            Math.max(2, maxReadCount),
+            context.getWaker(),
+            read -> completeRead(read, ReadStatus.UNAVAILABLE));
   }
 
   /**
@@ -176,6 +178,7 @@ public final class ReadForwarder {
       refuseRead(read.answer);
     } else if (!blockedReads.isEmpty() || !trySubmit(read)) {
       blockedReads.addCall(read);
+      context.getWaker().wake();
     }
     return read.answer;
   }
@@ -287,9 +290,14 @@ public final class ReadForwarder {
     answeredReads.add(read);
   }
 
+  /** Returns whether no read is submitted or waiting. */
+  public boolean isIdle() {
+    return readCount.get() == 0 && blockedReads.isEmpty();
+  }
+
   public void doWork() {
     publishedRetryTimeoutNs.setOpaque(context.getRetryTimeoutNs());
-    if (readCount.get() == 0 && blockedReads.isEmpty()) {
+    if (isIdle()) {
       return;
     }
     for (int count = answeredReads.size(); count > 0; count--) {

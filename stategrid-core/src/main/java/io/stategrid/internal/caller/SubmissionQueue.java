@@ -1,18 +1,21 @@
 package io.stategrid.internal.caller;
 
+import io.stategrid.internal.platform.Waker;
 import java.util.function.Consumer;
 import org.agrona.concurrent.ManyToOneConcurrentArrayQueue;
 
 /** A bounded queue from any threads to the agent. After its close, nothing stays in it. */
 final class SubmissionQueue<T> {
   private final ManyToOneConcurrentArrayQueue<T> queue;
+  private final Waker waker;
   private final Consumer<T> closeHandler;
   private volatile boolean isClosed;
 
   /**
    * Creates a queue that passes the elements that the agent never takes to {@code closeHandler}.
    */
-  SubmissionQueue(int capacity, Consumer<T> closeHandler) {
+  SubmissionQueue(int capacity, Waker waker, Consumer<T> closeHandler) {
+    this.waker = waker;
     this.queue = new ManyToOneConcurrentArrayQueue<>(capacity);
     this.closeHandler = closeHandler;
   }
@@ -20,6 +23,7 @@ final class SubmissionQueue<T> {
   /** Returns false if the queue is full. */
   boolean offer(T element) {
     boolean isAdded = queue.offer(element);
+    waker.wake();
     if (isClosed) {
       close();
     }

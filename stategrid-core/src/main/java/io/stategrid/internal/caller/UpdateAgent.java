@@ -68,6 +68,7 @@ public final class UpdateAgent {
     submissions =
         new SubmissionQueue<>(
             queueCapacity,
+            context.getWaker(),
             update -> {
               update.setFailure(Outcome.NOT_APPLIED, "the member has closed");
               update.deliver();
@@ -200,6 +201,9 @@ public final class UpdateAgent {
           channel.checkOverload(); // The detector must know when the backlog began.
         }
       }
+      if (dueTimesNs[id] > nowNs) { // Otherwise the channel waits for a result or for a tick.
+        context.requestCycleAt(dueTimesNs[id]);
+      }
       id = id + 1 == channels.length ? 0 : id + 1;
     }
     if (isFull != (pendingCount >= MAX_PENDING_COUNT)) {
@@ -209,7 +213,7 @@ public final class UpdateAgent {
 
   /** Returns whether every update that the agent has taken is delivered. */
   public boolean isIdle() {
-    return Arrays.stream(channels).allMatch(RequestChannel::isEmpty);
+    return pendingCount == 0;
   }
 
   /** Takes what has been submitted, and ends all later submissions as NOT_APPLIED. */

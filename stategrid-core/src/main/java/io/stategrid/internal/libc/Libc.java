@@ -52,6 +52,7 @@ public final class Libc {
     BIND(49, 200),
     CLOSE(3, 57),
     CONNECT(42, 203),
+    EVENTFD2(290, 19),
     FACCESSAT(269, 48),
     FALLOCATE(285, 47),
     FLOCK(73, 32),
@@ -78,7 +79,8 @@ public final class Libc {
     SETSOCKOPT(54, 208),
     SOCKET(41, 198),
     STATFS(137, 43),
-    STATX(332, 291);
+    STATX(332, 291),
+    WRITE(1, 64);
 
     private final long number;
 

@@ -28,6 +28,7 @@ import io.stategrid.internal.memory.RowMemoryMonitor;
 import io.stategrid.internal.partition.PartitionAgent;
 import io.stategrid.internal.platform.AddressResolver;
 import io.stategrid.internal.platform.Platform;
+import io.stategrid.internal.platform.Waker;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.storage.DataDirectory;
@@ -92,6 +93,8 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     partitionCount = config.getPartitionCount();
     resolver = platform.resolver();
     failureLatch = platform.failureLatch();
+    Waker waker = platform.endpoint().getWaker();
+    platform.disk().setStepListener(waker::wake);
     directory =
         DataDirectory.open(config, platform.disk(), platform.random(), platform.capacities());
     rowMemory = new MemoryPool(platform.capacities(), memberId);
@@ -103,7 +106,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       FramePacker framePacker = new FramePacker();
       transport.setBroadcastExpander(framePacker);
       exitReporter = new ExitReporter(transport);
-      context = new MemberContext(memberId, config, platform.clock(), transport);
+      context = new MemberContext(memberId, config, platform.clock(), waker, transport);
       declarations = context.getDeclarationGate();
       rowMemoryMonitor = new RowMemoryMonitor(context, rowMemory, platform.memory());
       context.addProblemSource(rowMemoryMonitor);

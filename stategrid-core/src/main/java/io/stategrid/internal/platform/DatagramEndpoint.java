@@ -24,7 +24,7 @@ public interface DatagramEndpoint extends AutoCloseable {
   /**
    * Sends one datagram, at once or by the next {@link #flush}: the first {@code headLength} bytes
    * of {@code head}, then the first {@code bodyLength} bytes of {@code body}. A datagram that
-   * cannot be sent is dropped.
+   * cannot be sent is dropped. An empty one only wakes a process on the same host.
    *
    * <p>{@code head} is copied. The caller does not modify {@code body} until the next flush, so
    * that datagrams can share one copy of it.
@@ -36,6 +36,9 @@ public interface DatagramEndpoint extends AutoCloseable {
 
   /** Passes at most {@code limit} waiting datagrams to {@code handler}, and returns their count. */
   int receive(DatagramHandler handler, int limit);
+
+  /** Returns the waker that waits for this socket. It closes with the endpoint. */
+  Waker getWaker();
 
   /** Releases the socket. Closing it again has no effect. */
   @Override

@@ -140,6 +140,11 @@ public final class SegmentingEndpoint implements DatagramEndpoint {
   }
 
   @Override
+  public Waker getWaker() {
+    return endpoint.getWaker();
+  }
+
+  @Override
   public void close() {
     endpoint.close();
   }

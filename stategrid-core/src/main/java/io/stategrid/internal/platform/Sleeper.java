@@ -26,9 +26,14 @@ final class Sleeper {
   }
 
   void sleepNs(long timeoutNs) {
+    pollDescriptors(MemorySegment.NULL, 0, timeoutNs);
+  }
+
+  /** Waits for {@code entryCount} pollfd entries, and returns how many are ready. */
+  int pollDescriptors(MemorySegment entries, int entryCount, long timeoutNs) {
     long durationNs = Math.max(0, timeoutNs);
     timespec.set(JAVA_LONG, 0, durationNs / 1_000_000_000L);
     timespec.set(JAVA_LONG, Long.BYTES, durationNs % 1_000_000_000L);
-    libc.invoke(SystemCall.PPOLL, 0, 0, timespec.address(), 0, 0);
+    return libc.invoke(SystemCall.PPOLL, entries.address(), entryCount, timespec.address(), 0, 0);
   }
 }

@@ -39,6 +39,7 @@ public final class UdpEndpoint implements DatagramEndpoint {
   private final UnsafeBuffer[] receiveSlots = new UnsafeBuffer[RECEIVE_BATCH_SIZE];
   private final IntHashSet reportedErrors = new IntHashSet();
   private final InetSocketAddress localAddress;
+  private final EventWaker waker;
   private int descriptor;
   private int queuedCount;
   private int sendBufferLength;
@@ -61,6 +62,12 @@ public final class UdpEndpoint implements DatagramEndpoint {
       throw createBindError(bindAddress, -descriptor);
     }
     localAddress = bindSocket(bindAddress);
+    try {
+      waker = new EventWaker(descriptor);
+    } catch (GridException failure) {
+      libc.closeDescriptor(descriptor);
+      throw failure;
+    }
     enlargeSocketBuffer(SO_RCVBUF, "net.core.rmem_max");
     enlargeSocketBuffer(SO_SNDBUF, "net.core.wmem_max");
     ByteBuffer slots = ByteBuffer.allocateDirect(RECEIVE_BATCH_SIZE * RECEIVE_SLOT_LENGTH);
@@ -139,8 +146,14 @@ public final class UdpEndpoint implements DatagramEndpoint {
   }
 
   @Override
+  public Waker getWaker() {
+    return waker;
+  }
+
+  @Override
   public void close() {
     if (descriptor >= 0) {
+      waker.close();
       libc.closeDescriptor(descriptor);
       descriptor = -1;
     }

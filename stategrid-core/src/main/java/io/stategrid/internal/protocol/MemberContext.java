@@ -7,6 +7,7 @@ import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.config.TimingLimits;
 import io.stategrid.internal.logging.MemberLogger;
+import io.stategrid.internal.platform.Waker;
 import io.stategrid.internal.transport.Transport;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -25,6 +26,7 @@ public final class MemberContext {
   private final TableFilter tableFilter;
   private final DeclarationGate declarationGate;
   private final Clock clock;
+  private final Waker waker;
   private final Transport transport;
   private final MessageWriter writer;
   private final long[] counters = new long[Counter.values().length];
@@ -35,8 +37,16 @@ public final class MemberContext {
   private long tickIntervalNs;
   private long retryTimeoutNs;
   private long nextWarningNs;
+  private long requestedCycleNs = Long.MAX_VALUE;
 
+  /** Creates a context whose duty cycles a test or a benchmark runs. */
   public MemberContext(long memberId, GridConfig config, Clock clock, Transport transport) {
+    this(memberId, config, clock, Waker.NONE, transport);
+  }
+
+  public MemberContext(
+      long memberId, GridConfig config, Clock clock, Waker waker, Transport transport) {
+    this.waker = waker;
     this.memberId = memberId;
     this.config = config;
     this.tableFilter = TableFilter.of(config);
@@ -76,6 +86,26 @@ public final class MemberContext {
    */
   public long getRunTimeNs() {
     return runTimeNs;
+  }
+
+  /** Returns the agent's waker. A thread that queues work for the agent must call it. */
+  public Waker getWaker() {
+    return waker;
+  }
+
+  /**
+   * Asks for a duty cycle at {@code timeNs} or earlier. The request ends with the next duty cycle.
+   * An agent under load postpones it until its next tick.
+   */
+  public void requestCycleAt(long timeNs) {
+    requestedCycleNs = Math.min(requestedCycleNs, timeNs);
+  }
+
+  /** Returns and clears the earliest time of {@link #requestCycleAt}, or {@link Long#MAX_VALUE}. */
+  public long takeRequestedCycleNs() {
+    long timeNs = requestedCycleNs;
+    requestedCycleNs = Long.MAX_VALUE;
+    return timeNs;
   }
 
   public long getStartTimeNs() {

@@ -82,6 +82,9 @@ public interface Disk extends AutoCloseable {
   /** Runs {@code task} in the background, independently of all other tasks. */
   DiskWorker startWorker(String name, DiskTask task);
 
+  /** Sets what the workers that are started later run after each step, on their own threads. */
+  void setStepListener(Runnable listener);
+
   /** Stops the workers and releases the directory, without syncing. Idempotent. */
   @Override
   void close();

@@ -8,6 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 /** Runs a {@link DiskTask} on a daemon thread of its own. */
 final class ThreadWorker implements DiskWorker {
   private final DiskTask task;
+  private final Runnable stepListener;
   private final Thread thread;
 
   /** Not the thread's permit, which any lock that the task waits for may consume. */
@@ -15,8 +16,14 @@ final class ThreadWorker implements DiskWorker {
 
   private volatile boolean isStopped;
 
-  ThreadWorker(String threadName, DiskTask task, FailureLatch failureLatch, LogQueue logQueue) {
+  ThreadWorker(
+      String threadName,
+      DiskTask task,
+      Runnable stepListener,
+      FailureLatch failureLatch,
+      LogQueue logQueue) {
     this.task = task;
+    this.stepListener = stepListener;
     this.thread =
         Thread.ofPlatform()
             .name(threadName)
@@ -58,6 +65,7 @@ final class ThreadWorker implements DiskWorker {
     while (!isStopped) {
       var _ = Thread.interrupted(); // The flag would close the next file channel that is used.
       long delayNs = task.runStep(System.nanoTime());
+      stepListener.run();
       if (!isWoken.get()) {
         LockSupport.parkNanos(delayNs);
       }

@@ -143,6 +143,11 @@ class SegmentingEndpointTest {
     }
 
     @Override
+    public Waker getWaker() {
+      return Waker.NONE;
+    }
+
+    @Override
     public void close() {}
   }
 }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.GridConfig;
 import io.stategrid.internal.platform.DatagramEndpoint;
+import io.stategrid.internal.platform.Waker;
 import io.stategrid.internal.transport.TestNetwork.Datagram;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -117,6 +118,11 @@ final class TestProcess implements DatagramEndpoint, MessageHandler {
 
   @Override
   public void flush() {}
+
+  @Override
+  public Waker getWaker() {
+    return Waker.NONE;
+  }
 
   @Override
   public void close() {

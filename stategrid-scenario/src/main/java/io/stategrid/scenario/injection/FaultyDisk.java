@@ -104,6 +104,11 @@ record FaultyDisk(Disk delegate, FaultInjector faults) implements Disk {
   }
 
   @Override
+  public void setStepListener(Runnable listener) {
+    delegate.setStepListener(listener);
+  }
+
+  @Override
   public DiskWorker startWorker(String name, DiskTask task) {
     return delegate.startWorker(name, task);
   }

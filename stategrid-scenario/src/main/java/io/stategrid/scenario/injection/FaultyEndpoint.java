@@ -2,6 +2,7 @@ package io.stategrid.scenario.injection;
 
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.platform.DatagramEndpoint;
+import io.stategrid.internal.platform.Waker;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -22,6 +23,7 @@ final class FaultyEndpoint implements DatagramEndpoint {
   private final RandomGenerator random;
   private final ArrayDeque<DelayedDatagram> delayedDatagrams = new ArrayDeque<>();
   private final DatagramHandler filter = this::filterDatagram;
+  private final Waker waker = new DelayAwareWaker();
   private DatagramHandler handler = (_, _, _) -> {};
   private long delayedByteCount;
   private long linkBusyUntilNs;
@@ -42,6 +44,10 @@ final class FaultyEndpoint implements DatagramEndpoint {
   @Override
   public void send(
       InetSocketAddress target, byte[] head, int headLength, byte[] body, int bodyLength) {
+    if (headLength + bodyLength == 0) {
+      delegate.send(target, head, 0, body, 0); // A sibling's wake-up does not leave the host.
+      return;
+    }
     double lossRate = faults.getLossRate();
     if (faults.blocksTarget(target) || (lossRate > 0 && random.nextDouble() < lossRate)) {
       return;
@@ -83,6 +89,11 @@ final class FaultyEndpoint implements DatagramEndpoint {
   }
 
   @Override
+  public Waker getWaker() {
+    return waker;
+  }
+
+  @Override
   public void close() {
     delegate.close();
   }
@@ -95,6 +106,24 @@ final class FaultyEndpoint implements DatagramEndpoint {
   private void filterDatagram(InetSocketAddress source, DirectBuffer buffer, int length) {
     if (!faults.blocksSource(source)) {
       handler.onDatagram(source, buffer, length);
+    }
+  }
+
+  /** Ends a sleep when a delayed datagram is due. */
+  private final class DelayAwareWaker implements Waker {
+    @Override
+    public void wake() {
+      delegate.getWaker().wake();
+    }
+
+    @Override
+    public void reset() {
+      delegate.getWaker().reset();
+    }
+
+    @Override
+    public void awaitEvent(long timeoutNs) {
+      delegate.getWaker().awaitEvent(Math.min(timeoutNs, getRemainingDelayNs()));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.stategrid.testkit.upgrade;
 
 import io.stategrid.internal.platform.DatagramEndpoint;
+import io.stategrid.internal.platform.Waker;
 import java.net.InetSocketAddress;
 import java.util.Map;
 
@@ -46,6 +47,11 @@ final class MappedEndpoint implements DatagramEndpoint {
     return socket.receive(
         (source, buffer, length) -> handler.onDatagram(findRecordedAddress(source), buffer, length),
         limit);
+  }
+
+  @Override
+  public Waker getWaker() {
+    return socket.getWaker();
   }
 
   @Override

@@ -33,7 +33,7 @@ final class ReceiveQueue {
   }
 
   /** Returns the arrival time of the first datagram, or {@link Long#MAX_VALUE} if there is none. */
-  private long getNextArrivalTimeNs() {
+  long getNextArrivalTimeNs() {
     Datagram first = datagrams.peek();
     return first == null ? Long.MAX_VALUE : first.arrivalTimeNs;
   }

@@ -64,6 +64,11 @@ public final class SimulatedDisk {
     }
   }
 
+  /** Returns when {@link #doWork} next has work, or {@link Long#MAX_VALUE}. */
+  long findNextStepTimeNs() {
+    return session == null ? Long.MAX_VALUE : session.findNextStepTimeNs();
+  }
+
   /** Ends the process. Its writes and staging memory survive; its later calls change nothing. */
   public void killProcess() {
     if (session != null) {

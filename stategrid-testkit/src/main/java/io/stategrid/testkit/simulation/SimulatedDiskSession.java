@@ -20,6 +20,7 @@ final class SimulatedDiskSession implements Disk {
 
   private final SimulatedDisk disk;
   private final List<Worker> workers = new ArrayList<>();
+  private Runnable stepListener = () -> {};
   private boolean isOpen = true;
   private boolean isDirectoryDeleted;
 
@@ -42,6 +43,17 @@ final class SimulatedDiskSession implements Disk {
             .orElseThrow()
             .isSuspended =
         isSuspended;
+  }
+
+  /** Returns when {@link #runDueSteps} next has work, or {@link Long#MAX_VALUE}. */
+  long findNextStepTimeNs() {
+    long timeNs = NEVER;
+    for (Worker worker : workers) {
+      if (!worker.isStopped && !worker.isSuspended && worker.startTimeNs != NEVER) {
+        timeNs = Math.min(timeNs, worker.startTimeNs + worker.latencyNs);
+      }
+    }
+    return timeNs;
   }
 
   void runDueSteps() {
@@ -163,6 +175,11 @@ final class SimulatedDiskSession implements Disk {
   }
 
   @Override
+  public void setStepListener(Runnable listener) {
+    stepListener = listener;
+  }
+
+  @Override
   public DiskWorker startWorker(String name, DiskTask task) {
     Worker worker = new Worker(name, task);
     workers.add(worker);
@@ -229,6 +246,7 @@ final class SimulatedDiskSession implements Disk {
         latencyNs = 0;
         long delayNs = task.runStep(nowNs);
         startTimeNs = delayNs == DiskTask.UNTIL_WOKEN ? NEVER : nowNs + delayNs;
+        stepListener.run();
       }
     }
 

@@ -12,6 +12,7 @@ final class SimulatedEndpoint implements DatagramEndpoint {
   private final SimulatedProcess process;
   private final BooleanSupplier platformCall;
   private final BooleanSupplier isAlive;
+  private final SimulatedWaker waker;
   private final UnsafeBuffer receiveBuffer = new UnsafeBuffer(new byte[0]);
 
   /** {@code platformCall} precedes each send, which it prevents by returning false. */
@@ -24,6 +25,7 @@ final class SimulatedEndpoint implements DatagramEndpoint {
     this.process = process;
     this.platformCall = platformCall;
     this.isAlive = isAlive;
+    waker = new SimulatedWaker(cluster.getScheduler(), process.getReceiveQueue());
     cluster.getNetwork().addProcess(process);
     process.getReceiveQueue().discardArrivedDatagrams(cluster.getScheduler().getNowNs());
   }
@@ -71,6 +73,11 @@ final class SimulatedEndpoint implements DatagramEndpoint {
       handler.onDatagram(datagram.source(), receiveBuffer, datagram.payload().length);
     }
     return receivedCount;
+  }
+
+  @Override
+  public SimulatedWaker getWaker() {
+    return waker;
   }
 
   @Override

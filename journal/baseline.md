@@ -19,6 +19,16 @@ execution log of the import's cutoff. CPU wait is the time for which the virtual
 
 On both machines the CPU wait fell from run to run. A fresh machine's memory is probably backed only at its first use, so later comparisons begin with an untimed run.
 
+Machine B's figures were worse, and I could not tell the machine from the new code. So `a79dee03` and `879c33bd`, which is the baseline plus
+[stale reads that wait on their own thread](decisions/stale-reads-and-idle-cost.md), alternated on a third machine, after an untimed run each:
+
+| Commit | CPU wait, s | Local reads, % | Updates/s, thousands | Update p50; p99, ms | Cores |
+| --- | --- | --- | --- | --- | --- |
+| `a79dee03` | 21, 2.3, 1.0 | 94.3, 97.0, 98.9 | 371, 388, 402 | 251, 76, 29; infinite, infinite, 545 | 29.4, 28.2, 28.4 |
+| `879c33bd` | 66, 11, 12 | 96.2, 96.3, 96.6 | 350, 342, 363 | 310, 331, 190; infinite in all | 29.0, 29.2, 29.6 |
+
+Both are saturated. The later commit acknowledges about 10% fewer updates, but also met more CPU wait in each pair, so the execution log's share is at most that.
+
 `./stategrid budget` on machine B, three runs, with the firm's 400,000 updates/s. Its three scenarios ran at once, on separate cores.
 
 | | Runs | Target |

@@ -23,12 +23,23 @@ final class Marks {
     BookRows.finishUpdate(context, status, BookRows.getExposureRow(context), limit, result);
   }
 
-  /** Returns whether a tick or an import has set the mark price within the book's maximum age. */
+  /** Returns whether the mark price, and any FX rate, were set within the book's maximum age. */
   static boolean hasValidMark(
       ProcessorContext context, Row<Position> position, Row<BookLimit> limit) {
     return (position.getBoolean(Position.TICKED) || position.getBoolean(Position.IMPORTED))
         && position.getLong(Position.MARK_PRICE) != 0
-        && !isExpired(context, position, limit);
+        && !isExpired(context, position, limit)
+        && hasValidRate(context, position.getLongKey(), limit);
+  }
+
+  private static boolean hasValidRate(
+      ProcessorContext context, long instrument, Row<BookLimit> limit) {
+    if (!Firm.hasTerms(instrument)) {
+      return true;
+    }
+    long timeMs =
+        context.getRow(PositionTerms.TABLE, instrument).getLong(PositionTerms.FX_RATE_TIME_MS);
+    return timeMs == 0 || context.getWallTimeMs() - timeMs < getMaxAgeSeconds(limit) * 1000L;
   }
 
   static boolean hasValidTick(
@@ -75,9 +86,12 @@ final class Marks {
 
   private static boolean isExpired(
       ProcessorContext context, Row<Position> position, Row<BookLimit> limit) {
+    return !isYoungerThan(context, position, getMaxAgeSeconds(limit));
+  }
+
+  private static int getMaxAgeSeconds(Row<BookLimit> limit) {
     int maxAgeSeconds = limit.getInt(BookLimit.MAX_MARK_AGE_SECONDS);
-    return !isYoungerThan(
-        context, position, maxAgeSeconds == 0 ? DEFAULT_MAX_AGE_SECONDS : maxAgeSeconds);
+    return maxAgeSeconds == 0 ? DEFAULT_MAX_AGE_SECONDS : maxAgeSeconds;
   }
 
   /** A row without a write time reads as 0. Nothing has measured a reboot of every host. */

@@ -100,6 +100,9 @@ final class OrderProcessors {
     long instrument = arguments.getLong(OrderArguments.INSTRUMENT);
     long quantity = arguments.getLong(OrderArguments.QUANTITY);
     long price = arguments.getLong(OrderArguments.PRICE);
+    if (!Valuation.knowsTerms(context, instrument)) {
+      return RiskStatus.UNKNOWN_TERMS;
+    }
     OrderRows.initializeState(context, order, instrument, quantity > 0, price);
     order.setBoolean(OrderState.RESERVED, true);
     order.setLong(OrderState.LEAVES, Math.absExact(quantity));

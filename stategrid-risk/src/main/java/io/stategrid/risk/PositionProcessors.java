@@ -49,6 +49,8 @@ final class PositionProcessors {
     RiskStatus status = RiskStatus.APPLIED;
     if (!exposure.exists() && !limit.exists()) {
       status = RiskStatus.UNKNOWN_BOOK;
+    } else if (!Valuation.knowsTerms(context, position.getLongKey())) {
+      status = RiskStatus.UNKNOWN_TERMS;
     } else if (Marks.isLateTick(context, position, limit, markTime)) {
       status = RiskStatus.LATE_TICK;
     } else {

@@ -21,8 +21,41 @@ final class PositionRows {
       position.setBoolean(Position.MARK_ONLY, true);
     }
     long markPrice = Marks.recordMark(context, position, price, true);
-    writePosition(position, exposure, position.getLong(Position.QUANTITY), markPrice, sequence);
+    writePosition(
+        context, position, exposure, position.getLong(Position.QUANTITY), markPrice, sequence);
     OpenAmounts.revalueOrders(context, position, limit, sequence);
+  }
+
+  /**
+   * Revalues a position at {@code terms}, unless it has a newer FX rate. A missing position is
+   * created without a mark, so that publishers learn of it.
+   */
+  static void applyTerms(
+      ProcessorContext context, long instrument, PositionTerms terms, long sequence) {
+    Row<Position> position = context.getRow(Position.TABLE, instrument);
+    Row<PositionTerms> stored = context.getRow(PositionTerms.TABLE, instrument);
+    boolean isNewer =
+        Firm.hasTerms(instrument)
+            && (!stored.exists()
+                || stored.getLong(PositionTerms.FX_RATE_TIME_MS) < terms.fxRateTimeMs());
+    if (!position.exists()) {
+      position.setBoolean(Position.MARK_ONLY, true);
+    } else if (!isNewer) {
+      return;
+    }
+    long oldValue = stored.exists() ? computeValue(context, position) : 0;
+    if (isNewer) {
+      stored.set(terms);
+    }
+    replacePosition(
+        context,
+        position,
+        BookRows.getExposureRow(context),
+        oldValue,
+        position.getLong(Position.QUANTITY),
+        position.getLong(Position.MARK_PRICE),
+        sequence);
+    OpenAmounts.revalueOrders(context, position, BookRows.getLimitRow(context), sequence);
   }
 
   /**
@@ -45,7 +78,8 @@ final class PositionRows {
       position.setBoolean(Position.TICKED, false);
     }
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
-    writePosition(position, exposure, Math.addExact(oldQuantity, quantity), markPrice, sequence);
+    writePosition(
+        context, position, exposure, Math.addExact(oldQuantity, quantity), markPrice, sequence);
     position.setBoolean(Position.MARK_ONLY, false);
     // With the time, two clusters that have booked equal quantities differ.
     long fillChecksum =
@@ -67,7 +101,8 @@ final class PositionRows {
     boolean isTick = oldPrice == price && Marks.hasValidTick(context, position, limit);
     long markPrice = Marks.recordMark(context, position, price, isTick);
     if (isNew || markPrice != oldPrice || position.getLong(Position.QUANTITY) != quantity) {
-      writePosition(position, BookRows.getExposureRow(context), quantity, markPrice, sequence);
+      writePosition(
+          context, position, BookRows.getExposureRow(context), quantity, markPrice, sequence);
     }
     position.setBoolean(Position.MARK_ONLY, false);
     position.setLong(Position.MARK_TIME, 0);
@@ -79,7 +114,8 @@ final class PositionRows {
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     long sequence = BookRows.getSequence(exposure, limit);
-    writePosition(position, exposure, quantity, position.getLong(Position.MARK_PRICE), sequence);
+    writePosition(
+        context, position, exposure, quantity, position.getLong(Position.MARK_PRICE), sequence);
     position.setBoolean(Position.MARK_ONLY, false);
     OpenAmounts.revalueOrders(context, position, limit, sequence);
   }
@@ -91,14 +127,41 @@ final class PositionRows {
     }
   }
 
+  private static long computeValue(ProcessorContext context, Row<Position> position) {
+    return Valuation.computeValue(
+        context,
+        position.getLongKey(),
+        position.getLong(Position.QUANTITY),
+        position.getLong(Position.MARK_PRICE));
+  }
+
   private static void writePosition(
+      ProcessorContext context,
       Row<Position> position,
       Row<BookExposure> exposure,
       long quantity,
       long markPrice,
       long sequence) {
-    long oldValue = position.getLong(Position.QUANTITY) * position.getLong(Position.MARK_PRICE);
-    long valueChange = Math.subtractExact(Math.multiplyExact(quantity, markPrice), oldValue);
+    replacePosition(
+        context,
+        position,
+        exposure,
+        computeValue(context, position),
+        quantity,
+        markPrice,
+        sequence);
+  }
+
+  private static void replacePosition(
+      ProcessorContext context,
+      Row<Position> position,
+      Row<BookExposure> exposure,
+      long oldValue,
+      long quantity,
+      long markPrice,
+      long sequence) {
+    long newValue = Valuation.computeValue(context, position.getLongKey(), quantity, markPrice);
+    long valueChange = Math.subtractExact(newValue, oldValue);
     BookRows.writeExposure(
         exposure, Math.addExact(exposure.getLong(BookExposure.EXPOSURE), valueChange), sequence);
     position.setLong(Position.QUANTITY, quantity);

@@ -67,13 +67,13 @@ final class PriceLevels {
    * Returns by how much the orders can increase ({@code direction} 1) or decrease (-1) the
    * exposure. Each counts at the greater of its price and the magnitude of {@code markPrice}.
    */
-  long computeAmount(long markPrice, int direction) {
+  long computeAmount(ProcessorContext context, long markPrice, int direction) {
     int side = markPrice < 0 ? -direction : direction;
     long sum = 0;
     for (int index = 0; index < levelCount; index++) {
       long quantity = Math.max(0, getQuantity(index) * side);
       long price = Math.max(getPrice(index), Math.absExact(markPrice));
-      sum = Math.addExact(sum, Math.multiplyExact(quantity, price));
+      sum = Math.addExact(sum, Valuation.computeOrderValue(context, instrument, quantity, price));
     }
     return sum;
   }

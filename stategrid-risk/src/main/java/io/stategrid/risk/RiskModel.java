@@ -10,9 +10,10 @@ import java.util.List;
  * The tables and processors of positions, exposure and limits. The routing key is the book. Table
  * and field handles are constants of the records, such as {@link Position#TABLE}.
  *
- * <p>Prices and amounts are fixed-point numbers with {@link #DECIMAL_PLACES} decimal places. An
- * update that would overflow is rejected with an error and changes nothing. The processors that
- * depend on the retention of execution ids belong to an instance; the others are constants.
+ * <p>Amounts are fixed-point numbers with {@link #DECIMAL_PLACES} decimal places, and so are prices
+ * unless their {@link Instrument} has a name. An update that would overflow is rejected with an
+ * error and changes nothing. The processors that depend on the retention of execution ids belong to
+ * an instance; the others are constants.
  */
 public final class RiskModel {
   /** A price or amount of 1.5 is stored as 15000. */
@@ -35,6 +36,18 @@ public final class RiskModel {
       Processor.of(
               "risk.mark", 3, MarkArguments.class, RiskResult.class, PositionProcessors::applyMark)
           .withLowPriority();
+
+  /**
+   * Gives a book the terms of instruments, and a position in each. It revalues the exposure and the
+   * open orders, unless a position has a newer FX rate. Safe to repeat.
+   */
+  public static final Processor<TermsArguments, RiskResult> SET_TERMS =
+      Processor.of(
+          "risk.set_terms",
+          1,
+          TermsArguments.class,
+          RiskResult.class,
+          RegistryProcessors::setTerms);
 
   /**
    * Adds a signed amount to {@link BookLimit#used}. A positive amount is rejected if the book is
@@ -304,8 +317,11 @@ public final class RiskModel {
   public GridConfig.Builder registerWith(GridConfig.Builder builder) {
     RetiredTables.TABLES.forEach(builder::addTable);
     tables.forEach(builder::addTable);
+    RegistryProcessors.TABLES.forEach(builder::addTable);
+    RegistryProcessors.PROCESSORS.forEach(builder::addProcessor);
     List.of(
             MARK,
+            SET_TERMS,
             RESERVE,
             SET_LIMIT,
             SET_HALTED,

@@ -42,5 +42,7 @@ public enum RiskStatus {
   /** The execution id or the order id is a FIX gateway's, which alone books it. */
   GATEWAY_ID,
   /** The source has been suspended, or has begun another statement, since this one. */
-  STALE_STATEMENT
+  STALE_STATEMENT,
+  /** The book lacks the instrument's multiplier and FX rate; see {@link Registry#addInstrument}. */
+  UNKNOWN_TERMS
 }

@@ -1,0 +1,45 @@
+package io.stategrid.risk;
+
+import io.stategrid.DecimalPlaces;
+import io.stategrid.Table;
+import java.math.BigDecimal;
+
+/**
+ * The value of one unit of a currency in the base currency. It is stored under {@link Firm#KEY},
+ * with the currency as the row key.
+ *
+ * @param timeMs the wall time at which it was set, which increases with each rate of a currency; 0
+ *     for the base currency, whose rate never expires
+ */
+public record FxRate(
+    String currency, @DecimalPlaces(FxRate.DECIMAL_PLACES) long rate, long timeMs) {
+  public static final int DECIMAL_PLACES = 12;
+  public static final Table<FxRate> TABLE = Table.of("risk.fx_rates", FxRate.class);
+
+  /** The rate of the base currency, whatever its code. */
+  public static final FxRate BASE = new FxRate("", 1_000_000_000_000L, 0);
+
+  /** The row with this key names the base currency. */
+  static final long BASE_KEY = 0;
+
+  /** Describes a rate that has not been stored. */
+  public static FxRate of(String currency, BigDecimal rate) {
+    checkCurrency(currency);
+    long encodedRate = Instrument.encodeNumber("rate", rate, DECIMAL_PLACES);
+    if (encodedRate <= 0) {
+      throw new IllegalArgumentException("rate=" + rate + " must be positive");
+    }
+    return new FxRate(currency, encodedRate, 0);
+  }
+
+  public BigDecimal decodeRate() {
+    return Instrument.decodeQuantity(rate, DECIMAL_PLACES);
+  }
+
+  static void checkCurrency(String currency) {
+    if (!currency.matches("[A-Z]{3,5}")) {
+      throw new IllegalArgumentException(
+          "currency=" + currency + " must have 3 to 5 capital letters, such as USD");
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.stategrid.risk;
+
+import io.stategrid.Processor;
+import io.stategrid.ProcessorContext;
+import io.stategrid.Row;
+import io.stategrid.Table;
+import io.stategrid.Value;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The processors that a {@link Registry} calls. Each is safe to repeat. */
+final class RegistryProcessors {
+  /** Under a book's own routing key, the name for which its id is taken. The row key is 0. */
+  static final Table<NameEntry> BOOK_NAME_TABLE =
+      Table.ofReplicasOnly("risk.book_names", NameEntry.class);
+
+  /** Returns the name's entry, which it creates if there is none. */
+  static final Processor<NameEntry, NameEntry> REGISTER_NAME =
+      Processor.of(
+          "risk.register_name",
+          1,
+          NameEntry.class,
+          NameEntry.class,
+          RegistryProcessors::registerName);
+
+  /**
+   * Takes the routing key for a name, and is rejected if it has another name or any book's rows.
+   */
+  static final Processor<NameEntry, NameEntry> CLAIM_ID =
+      Processor.of(
+          "risk.claim_id", 1, NameEntry.class, NameEntry.class, RegistryProcessors::claimId);
+
+  static final Processor<FxRate, FxRate> SET_BASE_CURRENCY =
+      Processor.of(
+          "risk.set_base_currency",
+          1,
+          FxRate.class,
+          FxRate.class,
+          RegistryProcessors::setBaseCurrency);
+
+  static final Processor<FxRate, FxRate> SET_FX_RATE =
+      Processor.of(
+          "risk.set_fx_rate", 1, FxRate.class, FxRate.class, RegistryProcessors::setFxRate);
+
+  static final List<Table<?>> TABLES =
+      List.of(NameEntry.TABLE, FxRate.TABLE, PositionTerms.TABLE, BOOK_NAME_TABLE);
+  static final List<Processor<?, ?>> PROCESSORS =
+      List.of(REGISTER_NAME, CLAIM_ID, SET_BASE_CURRENCY, SET_FX_RATE);
+
+  private RegistryProcessors() {}
+
+  static void setTerms(
+      ProcessorContext context, Value<TermsArguments> arguments, Value<RiskResult> result) {
+    Row<BookExposure> exposure = BookRows.getExposureRow(context);
+    Row<BookLimit> limit = BookRows.getLimitRow(context);
+    long sequence = BookRows.getSequence(exposure, limit) + 1;
+    for (ByteBuffer items = ByteBuffer.wrap(arguments.get().items()); items.hasRemaining(); ) {
+      long instrument = items.getLong();
+      PositionTerms terms = TermsArguments.decodeTerms(items);
+      if (terms.factor() <= 0
+          || terms.factorDecimalPlaces() < 0
+          || terms.factorDecimalPlaces() > Instrument.MAX_DECIMAL_PLACES + FxRate.DECIMAL_PLACES) {
+        throw new IllegalArgumentException(terms + " must be a result of PositionTerms.of");
+      }
+      PositionRows.applyTerms(context, instrument, terms, sequence);
+    }
+    BookRows.finishUpdate(context, RiskStatus.APPLIED, exposure, limit, result);
+  }
+
+  private static void registerName(
+      ProcessorContext context, Value<NameEntry> arguments, Value<NameEntry> result) {
+    NameEntry entry = arguments.get();
+    entry.kind().checkName(entry.name());
+    Row<NameEntry> row = context.getRow(NameEntry.TABLE, entry.kind().formatKey(entry.name()));
+    if (!row.exists()) {
+      // Only a book has an id already, from CLAIM_ID.
+      long id = entry.kind() == NameKind.BOOK ? entry.id() : findFreeId(context, entry);
+      row.set(entry.withId(id));
+      context.getRow(NameEntry.TABLE, id).set(entry.withId(id));
+    }
+    result.set(row.get());
+  }
+
+  private static long findFreeId(ProcessorContext context, NameEntry entry) {
+    for (int collisionCount = 0; ; collisionCount++) {
+      long id = Firm.computeId(entry, collisionCount);
+      if (!context.getRow(NameEntry.TABLE, id).exists()) {
+        return id;
+      }
+    }
+  }
+
+  private static void claimId(
+      ProcessorContext context, Value<NameEntry> arguments, Value<NameEntry> result) {
+    NameEntry entry = arguments.get();
+    Row<NameEntry> row = context.getRow(BOOK_NAME_TABLE, 0);
+    if (!row.exists()
+        && !BookRows.getLimitRow(context).exists()
+        && !BookRows.getExposureRow(context).exists()) {
+      row.set(entry);
+    }
+    if (NameKind.BOOK.formatKey(row.get().name()).equals(NameKind.BOOK.formatKey(entry.name()))) {
+      result.set(row.get());
+    } else {
+      context.reject();
+    }
+  }
+
+  private static void setBaseCurrency(
+      ProcessorContext context, Value<FxRate> arguments, Value<FxRate> result) {
+    Row<FxRate> row = context.getRow(FxRate.TABLE, FxRate.BASE_KEY);
+    if (!row.exists()) {
+      row.set(arguments.get());
+    }
+    result.set(row.get());
+  }
+
+  private static void setFxRate(
+      ProcessorContext context, Value<FxRate> arguments, Value<FxRate> result) {
+    FxRate rate = arguments.get();
+    String baseCurrency = context.getRow(FxRate.TABLE, FxRate.BASE_KEY).get().currency();
+    if (baseCurrency.isEmpty() || baseCurrency.equals(rate.currency())) {
+      throw new IllegalArgumentException(
+          "currency=%s must differ from the base currency, which must be set first; it is \"%s\""
+              .formatted(rate.currency(), baseCurrency));
+    }
+    Row<FxRate> row = context.getRow(FxRate.TABLE, rate.currency());
+    row.set(
+        new FxRate(
+            rate.currency(),
+            rate.rate(),
+            Math.max(context.getWallTimeMs(), row.get().timeMs() + 1)));
+    result.set(row.get());
+  }
+}

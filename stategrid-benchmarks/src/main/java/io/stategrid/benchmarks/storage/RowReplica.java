@@ -34,6 +34,9 @@ final class RowReplica implements StoredReplica {
   }
 
   @Override
+  public void applyPendingEntries() {}
+
+  @Override
   public long getLastIndex() {
     return lastIndex;
   }

@@ -127,7 +127,9 @@ public final class ApplyBenchmark {
     subscriber = new StreamSubscriber(context, new CopyMemory(pool), reader);
     Arrays.setAll(
         replicas,
-        id -> new Replica(id, pool, logMemory, storage, null, SystemRows::readExpiredVersion));
+        id ->
+            new Replica(
+                id, pool, logMemory, storage, null, SystemRows::readExpiredVersion, backupApplier));
   }
 
   public static void main(String[] arguments) {
@@ -198,7 +200,7 @@ public final class ApplyBenchmark {
     publisher.endFrame();
     if (primary < BACKED_UP_PRIMARY_COUNT) {
       long startNs = System.nanoTime();
-      backupApplier.applyPendingEntries(replicas);
+      backupApplier.applyDueBatches(nowNs);
       backupTimer.recordCall(startNs, entryCount);
     }
   }

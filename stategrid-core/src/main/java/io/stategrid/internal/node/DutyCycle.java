@@ -76,7 +76,7 @@ final class DutyCycle {
     }
     rowMemoryMonitor.doWork();
     runner.getQuarantine().doWork();
-    partitions.doWork();
+    partitions.doWork(true);
     transport.flush();
     listeners.doWork();
     partitions.doBackgroundWork();

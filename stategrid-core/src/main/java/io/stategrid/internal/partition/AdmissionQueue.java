@@ -68,14 +68,19 @@ final class AdmissionQueue {
     }
   }
 
+  boolean hasBacklog() {
+    return !messages.isEmpty();
+  }
+
   /** Serves waiting messages for about one tick. */
-  void doWork() {
-    if (!messages.isEmpty()) {
+  void doWork(boolean isTick) {
+    if (hasBacklog()) {
       serveMessages();
     }
-    boolean hasBacklog = !messages.isEmpty();
-    saturation.recordCycle(hasBacklog);
-    if (hasBacklog) {
+    if (isTick) {
+      saturation.recordCycle(hasBacklog());
+    }
+    if (hasBacklog()) {
       context.increment(Counter.SATURATED_DUTY_CYCLES);
     }
   }

@@ -24,7 +24,7 @@ final class BufferTrimmer {
     }
     nextTrimNs = nowNs + PERIOD_NS / replicas.length;
     replicaIndex = (replicaIndex + 1) % replicas.length;
-    replicas[replicaIndex].getState().getCallers().trimRecords();
+    replicas[replicaIndex].getAppliedState().getCallers().trimRecords();
     if (replicaIndex == 0) {
       runner.trimBuffers();
     }

@@ -40,10 +40,10 @@ final class DiskHealth {
     Replica replica = partition.getReplica();
     Primary primary = partition.getOpenPrimary();
     int partitionId = replica.getPartitionId();
-    int epoch = replica.getState().getLastEpoch();
+    int epoch = replica.getLog().getLastEpoch();
     long savedIndex = replica.getSavedIndex();
     // A loaded snapshot is saved only by its checkpoint, which takes long on any disk.
-    long dueIndex = savedIndex == 0 ? 0 : replica.getState().getLastIndex();
+    long dueIndex = savedIndex == 0 ? 0 : replica.getLog().getLastIndex();
     if (nowNs >= lateProbationEndNs) {
       dueIndex =
           primary != null && primary.getSet().requiredAcks() > 0

@@ -204,6 +204,11 @@ final class Partition implements LogSource {
     }
   }
 
+  /** Returns whether a save can let {@link #commit} make progress, without any further message. */
+  boolean isAwaitingSave() {
+    return replica.getSavedIndex() < replica.getLog().getLastIndex();
+  }
+
   void collectReports(ReportSink sink) {
     if (recovery != null) {
       recovery.collectReports(sink);

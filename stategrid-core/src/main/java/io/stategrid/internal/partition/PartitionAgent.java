@@ -46,16 +46,13 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionAgent {
 
   private final MemberContext context;
-  private final BackupApplier backupApplier;
   private final PartitionServices services;
   private final Partition[] partitions;
-  private final Replica[] replicas;
+  private final ReplicationCycle cycle;
   private final FetchServer fetchServer;
   private final RequestServer requestServer;
   private final ReadServer readServer;
   private final GrowthGate growthGate;
-  private final BufferTrimmer bufferTrimmer;
-  private final ExpirySweeper expirySweeper;
   private final AdmissionQueue admissionQueue;
   private final SaturationMeter saturation;
   private final DiskHealth diskHealth;
@@ -65,7 +62,6 @@ public final class PartitionAgent {
   private final ReleaseDelayPolicy releaseDelayPolicy;
   private @Nullable ClusterState state;
   private Partition[] assignedPartitions = {};
-  private Replica[] assignedReplicas = {};
   private long nextHeartbeatNs;
 
   /** Recovers the replicas that {@code directory} holds. */
@@ -79,12 +75,11 @@ public final class PartitionAgent {
       ProcessorRunner runner,
       ConflationPolicy conflation) {
     this.context = context;
-    backupApplier = new BackupApplier(rowMemory);
+    BackupApplier backupApplier = new BackupApplier(rowMemory);
     int partitionCount = context.getConfig().getPartitionCount();
     Int2ObjectHashMap<ReplicaState> recovered = new Int2ObjectHashMap<>();
     Retentions retentions = new Retentions(context.getConfig().getTables());
     ExpirySweeper sweeper = new ExpirySweeper(retentions);
-    expirySweeper = sweeper;
     ReplicaStorage storage =
         directory.openReplicaStorage(
             partitionId ->
@@ -110,16 +105,23 @@ public final class PartitionAgent {
     for (int id = 0; id < partitionCount; id++) {
       Replica replica =
           new Replica(
-              id, rowMemory, logMemory, storage, recovered.get(id), SystemRows::readExpiredVersion);
+              id,
+              rowMemory,
+              logMemory,
+              storage,
+              recovered.get(id),
+              SystemRows::readExpiredVersion,
+              backupApplier);
       partitions[id] = new Partition(services, replica);
     }
-    replicas = Arrays.stream(partitions).map(Partition::getReplica).toArray(Replica[]::new);
+    cycle =
+        new ReplicationCycle(
+            services, partitions, backupApplier, sweeper, new BufferTrimmer(runner));
     fetchServer =
         new FetchServer(
             context,
             partitionId -> partitions[partitionId],
             new GapRepairer(context, services.publisher()));
-    bufferTrimmer = new BufferTrimmer(runner);
     growthGate = new GrowthGate(context);
     requestServer = new RequestServer(services, runner, logMemory, growthGate);
     readServer = new ReadServer(context);
@@ -146,8 +148,7 @@ public final class PartitionAgent {
     }
     assignedPartitions =
         Arrays.stream(partitions).filter(Partition::isAssigned).toArray(Partition[]::new);
-    assignedReplicas =
-        Arrays.stream(assignedPartitions).map(Partition::getReplica).toArray(Replica[]::new);
+    cycle.setAssignedPartitions(assignedPartitions);
     context.getTransport().setRelayPreferred(hasAssignment());
     if (!wasOwner && Arrays.stream(assignedPartitions).anyMatch(Partition::isLearner)) {
       // Loading the snapshots with cold code will saturate this agent.
@@ -158,6 +159,7 @@ public final class PartitionAgent {
   /** Handles a message that starts with a partition id and is meant for a replica. */
   public void onMessage(byte type, long memberId, int partitionId, MessageReader reader) {
     Partition partition = partitions[partitionId];
+    cycle.activatePartition(partitionId);
     switch (type) {
       case MessageType.REQUESTS, MessageType.READ -> admissionQueue.add(memberId, reader);
       case MessageType.APPEND -> partition.onAppend(memberId, reader.getInt(), reader);
@@ -182,7 +184,9 @@ public final class PartitionAgent {
     Arrays.stream(partitions).forEach(Partition::allowDiscard);
   }
 
+  /** Returns the follower of a replica, to which the caller passes a response. */
   public LogFollower getFollower(int partitionId) {
+    cycle.activatePartition(partitionId);
     return partitions[partitionId].getFollower();
   }
 
@@ -206,46 +210,51 @@ public final class PartitionAgent {
     return hasAssignment() || Arrays.stream(partitions).anyMatch(p -> p.getReplica().isAttached());
   }
 
-  /** Replicates, acknowledges and publishes whatever the received messages have made possible. */
-  public void doWork() {
+  /**
+   * Replicates, acknowledges and publishes whatever the received messages and the finished saves
+   * have made possible. Only a tick renews idle leases and closes the timestamps of idle
+   * partitions.
+   */
+  public void doWork(boolean isTick) {
+    if (!isTick && !hasBacklog() && !cycle.hasActivePartitions()) {
+      return;
+    }
     services.hostClocks().detectStep(context.getNowNs());
-    admissionQueue.doWork();
-    updateRelayRole();
+    admissionQueue.doWork(isTick);
+    if (isTick) {
+      updateRelayRole();
+    }
     if (state == null || !hasAssignment()) {
       services.storage().reportSavedRecords();
       return;
     }
-
-    for (Partition partition : assignedPartitions) {
-      partition.replicate(state);
-    }
-    services.storage().flush();
-    boolean isHeartbeatDue = context.getNowNs() >= nextHeartbeatNs;
+    cycle.replicateEntries(state, isTick);
+    boolean isHeartbeatDue = isTick && context.getNowNs() >= nextHeartbeatNs;
     if (isHeartbeatDue) {
       congestion.recordHeartbeat();
       nextHeartbeatNs = context.getNowNs() + context.getTickIntervalNs() * 3 / 4;
     }
     long releaseDelayNs = releaseDelayPolicy.getDelayNs();
-    services.leasePolicy().update(releaseDelayNs, congestion.isOverloaded());
-    services.publisher().beginFrame(isHeartbeatDue);
-    byte loadLevel = getLoadLevel();
-    for (Partition partition : assignedPartitions) {
-      partition.commit(releaseDelayNs, isHeartbeatDue, loadLevel);
+    if (isTick) {
+      services.leasePolicy().update(releaseDelayNs, congestion.isOverloaded());
     }
-    services.publisher().endFrame();
-    services.resultSender().flush();
+    cycle.commitEntries(releaseDelayNs, isHeartbeatDue, getLoadLevel());
     readServer.doWork();
     services.fetchScheduler().doWork();
   }
 
-  /** Does the work that no update waits for. It follows the flush of the transport. */
-  public void doBackgroundWork() {
-    // Entries also arrive before and after an assignment, and no checkpoint passes unapplied ones.
-    backupApplier.applyPendingEntries(replicas);
+  /** Returns whether requests wait, so that {@link #doWork} has work without a further event. */
+  public boolean hasBacklog() {
+    return admissionQueue.hasBacklog();
+  }
+
+  /**
+   * Does one short step of the work that no update waits for, and returns whether more is due. It
+   * follows the flush of the transport.
+   */
+  public boolean doBackgroundWork() {
     fetchServer.doWork(congestion.isCongested());
-    services.storage().doWork(context.getNowNs());
-    expirySweeper.sweepRows(assignedReplicas, context.getNowNs());
-    bufferTrimmer.trimBuffers(assignedReplicas, context.getNowNs());
+    return cycle.doBackgroundWork();
   }
 
   public void collectReports(ReportSink sink) {
@@ -306,8 +315,9 @@ public final class PartitionAgent {
     services.storage().collectCounters(consumer);
     consumer.accept(
         "result_memory_bytes",
-        Arrays.stream(assignedReplicas)
-            .mapToLong(replica -> replica.getState().getCallers().getCapacity())
+        Arrays.stream(assignedPartitions)
+            .mapToLong(
+                partition -> partition.getReplica().getAppliedState().getCallers().getCapacity())
             .sum());
     consumer.accept("lease_duration_us", services.leasePolicy().getDurationNs() / 1000);
   }
@@ -341,6 +351,7 @@ public final class PartitionAgent {
     if (primary == null || state == null) {
       return true;
     }
+    cycle.activatePartition(partitionId);
     if (type == MessageType.READ) {
       readServer.onRead(memberId, primary, reader);
       return true;

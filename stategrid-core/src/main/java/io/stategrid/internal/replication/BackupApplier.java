@@ -1,16 +1,27 @@
 package io.stategrid.internal.replication;
 
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.log.LogEntry;
+import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.WriteBatch;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.agrona.DirectBuffer;
 
 /**
- * Applies the pending entries of a member's replicas together, so that the cache misses of their
- * rows and completion records overlap. One partition alone has too few entries for that.
+ * Applies the entries that a member's followers have already saved and acknowledged. It waits until
+ * one partition has a batch of them: its tables and completion records then stay in the cache, the
+ * misses of its rows overlap, and a row that changes often is written once. Whoever needs the whole
+ * state calls {@link Replica#getState}. See journal/decisions/owner-cycle.md.
  */
 public final class BackupApplier {
+  /** Bounds the time of one step at about 100 us. */
+  static final int MAX_BATCH_COUNT = 160;
+
+  /** Pending entries count towards no row memory limit, and keep their log segments in memory. */
+  private static final long MAX_DELAY_NS = 50_000_000;
+
   private static final int CAPACITY = 32;
 
   /** An entry whose result is not recorded yet. Reusable. */
@@ -29,20 +40,64 @@ public final class BackupApplier {
 
   private final WriteBatch writeBatch;
   private final DeferredResult[] results = new DeferredResult[CAPACITY];
+  private final Replica[] replicas = new Replica[Capacities.MAX_PARTITION_COUNT];
+
+  // By partition id. A set bit may be outdated, because a replica also applies entries by itself.
+  private final BitSet pendingIds = new BitSet(Capacities.MAX_PARTITION_COUNT);
+  private final BitSet dueIds = new BitSet(Capacities.MAX_PARTITION_COUNT);
+
+  private final int batchLength;
   private int resultCount;
+  private int nextId;
+  private long receivedLength;
+  private long deadlineNs;
 
   public BackupApplier(MemoryPool rowMemory) {
     writeBatch = rowMemory.getWriteBatch();
+    batchLength = rowMemory.getCapacities().logSegmentLength() / 2;
     Arrays.setAll(results, _ -> new DeferredResult());
   }
 
-  /** Brings the state of each of {@code replicas} up to the end of its log. */
-  public void applyPendingEntries(Replica[] replicas) {
+  /**
+   * Applies one batch that is due, and further ones until they match what has been received since
+   * the last call, so that the backlog cannot grow. Returns whether more batches are due.
+   */
+  public boolean applyDueBatches(long nowNs) {
+    if (nowNs >= deadlineNs) {
+      deadlineNs = nowNs + MAX_DELAY_NS;
+      dueIds.or(pendingIds);
+    }
+    long budget = receivedLength;
+    receivedLength = 0;
+    while (budget >= 0 && !dueIds.isEmpty()) {
+      int id = dueIds.nextSetBit(nextId);
+      id = id >= 0 ? id : dueIds.nextSetBit(0);
+      nextId = id + 1;
+      Replica replica = replicas[id];
+      budget -= replica.getPendingLength() > 0 ? replica.applyNextBatch() : 0;
+      dueIds.set(id, replica.getPendingLength() >= batchLength);
+      pendingIds.set(id, replica.getPendingLength() > 0);
+    }
+    return !dueIds.isEmpty();
+  }
+
+  /** Notes that {@code replica} has added {@code length} bytes to its pending entries. */
+  void onEntriesReceived(Replica replica, int length) {
+    int id = replica.getPartitionId();
+    receivedLength += length;
+    if (!pendingIds.get(id)) {
+      pendingIds.set(id);
+      replicas[id] = replica;
+    }
+    if (replica.getPendingLength() >= batchLength) {
+      dueIds.set(id);
+    }
+  }
+
+  void applyEntries(ReplicaState state, LogRange entries) {
     writeBatch.begin();
     try {
-      for (Replica replica : replicas) {
-        replica.applyPendingEntries(this);
-      }
+      state.addEntries(entries.getBuffer(), entries.getOffset(), entries.getLength(), this);
       flushResults();
     } finally {
       writeBatch.end();

@@ -34,6 +34,7 @@ public final class Replica implements LogSink {
   private final LogMemory logMemory;
   private final ReplicaStorage storage;
   private final ExpiryReader expiry;
+  private final BackupApplier applier;
   private final LogRange range = new LogRange();
   private Content content;
   private @Nullable Content loadingContent;
@@ -42,8 +43,8 @@ public final class Replica implements LogSink {
   /** Set while the loading content is a patch. */
   private @Nullable Patch patch;
 
-  /** A follower acknowledges first, and applies the entries of all its partitions together. */
-  private boolean hasUnappliedEntries;
+  /** The bytes of the log that the state lacks; see {@link BackupApplier}. */
+  private long pendingLength;
 
   /** The last index that has been passed to the storage. */
   private long storedIndex;
@@ -55,7 +56,9 @@ public final class Replica implements LogSink {
       LogMemory logMemory,
       ReplicaStorage storage,
       @Nullable ReplicaState recovered,
-      ExpiryReader expiry) {
+      ExpiryReader expiry,
+      BackupApplier applier) {
+    this.applier = applier;
     this.expiry = expiry;
     this.partitionId = partitionId;
     this.rowMemory = rowMemory;
@@ -63,6 +66,7 @@ public final class Replica implements LogSink {
     this.storage = storage;
     ReplicaState state = recovered != null ? recovered : new ReplicaState(partitionId, rowMemory);
     content = new Content(state, state.takeLog(logMemory));
+    state.setPendingApplier(this::applyPendingEntries);
     isAttached = recovered != null;
     storedIndex = state.getLastIndex();
   }
@@ -74,6 +78,11 @@ public final class Replica implements LogSink {
   /** Returns the state, which then includes every entry of the log. */
   public ReplicaState getState() {
     applyPendingEntries();
+    return content.state();
+  }
+
+  /** Returns the state as it is, which in a follower may lack the newest entries of the log. */
+  public ReplicaState getAppliedState() {
     return content.state();
   }
 
@@ -102,31 +111,27 @@ public final class Replica implements LogSink {
     content.log().append(buffer, offset, length);
   }
 
+  long getPendingLength() {
+    return pendingLength;
+  }
+
   /** Brings the state up to the end of the log. */
   private void applyPendingEntries() {
-    if (hasUnappliedEntries) {
-      rowMemory.getWriteBatch().begin();
-      try {
-        applyPendingEntries(null);
-      } finally {
-        rowMemory.getWriteBatch().end();
-      }
+    while (pendingLength > 0) {
+      applyNextBatch();
     }
   }
 
-  /** No log may be appended to until {@code applier} has finished, because that evicts entries. */
-  void applyPendingEntries(@Nullable BackupApplier applier) {
-    if (!hasUnappliedEntries) {
-      return;
-    }
-    hasUnappliedEntries = false;
+  /** Applies the oldest pending entries, of which there must be some, and returns their length. */
+  int applyNextBatch() {
     ReplicaState state = content.state();
     LogTail log = content.log();
-    while (state.getLastIndex() < log.getLastIndex()) {
-      log.read(state.getLastIndex(), log.getLastIndex(), range);
-      state.addEntries(range.getBuffer(), range.getOffset(), range.getLength(), applier);
-    }
-    log.setEvictionLimit(Long.MAX_VALUE);
+    long index = state.getLastIndex();
+    log.read(index, Math.min(log.getLastIndex(), index + BackupApplier.MAX_BATCH_COUNT), range);
+    applier.applyEntries(state, range);
+    pendingLength -= range.getLength();
+    log.setEvictionLimit(pendingLength == 0 ? Long.MAX_VALUE : range.getLastIndex());
+    return range.getLength();
   }
 
   /** Passes the entries appended since the last call to the storage. */
@@ -144,7 +149,7 @@ public final class Replica implements LogSink {
     storage.discard(partitionId);
     content.close();
     content = createContent(0, 0);
-    hasUnappliedEntries = false;
+    pendingLength = 0;
     isAttached = false;
     storedIndex = 0;
   }
@@ -174,11 +179,12 @@ public final class Replica implements LogSink {
     if (!isAttached) {
       attachStorage();
     }
-    if (!hasUnappliedEntries) {
-      hasUnappliedEntries = true;
+    if (pendingLength == 0) {
       content.log().setEvictionLimit(content.log().getLastIndex());
     }
     content.log().append(entries.getBuffer(), entries.getOffset(), entries.getLength());
+    pendingLength += entries.getLength();
+    applier.onEntriesReceived(this, entries.getLength());
     storedIndex = entries.getLastIndex();
     storage.append(
         partitionId, storedIndex, entries.getBuffer(), entries.getOffset(), entries.getLength());
@@ -229,7 +235,7 @@ public final class Replica implements LogSink {
     }
     loadingContent = null;
     patch = null;
-    hasUnappliedEntries = false;
+    pendingLength = 0;
     attachStorage();
     replaced.close();
   }
@@ -242,6 +248,7 @@ public final class Replica implements LogSink {
   }
 
   private void attachStorage() {
+    content.state().setPendingApplier(this::applyPendingEntries);
     storage.attach(content.state());
     isAttached = true;
     storedIndex = content.state().getLastIndex();

@@ -16,6 +16,7 @@ import io.stategrid.internal.store.WriteBatch;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ public final class ReplicaState implements StoredReplica {
   /** The loaded caller table already includes the entries up to this index. */
   private long callersIndex;
 
+  private final LongArrayList expiredVersions = new LongArrayList();
+  private Runnable pendingApplier = () -> {};
   private long unsweptWriteCount;
   private int lastEpoch;
   private long lastIndex;
@@ -108,6 +111,24 @@ public final class ReplicaState implements StoredReplica {
     unsweptWriteCount = 0;
   }
 
+  /**
+   * Returns the sweeper's cache of each table's expired version. It is cleared whenever the expiry
+   * marks may have changed.
+   */
+  public LongArrayList getExpiredVersionCache() {
+    return expiredVersions;
+  }
+
+  /** Sets what {@link #applyPendingEntries} runs. */
+  void setPendingApplier(Runnable applier) {
+    pendingApplier = applier;
+  }
+
+  @Override
+  public void applyPendingEntries() {
+    pendingApplier.run();
+  }
+
   public CallerTable getCallers() {
     return callers;
   }
@@ -165,6 +186,9 @@ public final class ReplicaState implements StoredReplica {
           callers.releaseResults(callerId, LogEntry.getSequence(buffer, entry));
         }
       }
+      if (kind == EntryKind.MAINTENANCE) {
+        expiredVersions.clear(); // No other entry writes expiry marks.
+      }
       lastEpoch = LogEntry.getEpoch(buffer, entry);
       isSealed = kind == EntryKind.SEAL;
       entry = end;
@@ -206,6 +230,7 @@ public final class ReplicaState implements StoredReplica {
       SnapshotChunk.loadRows(chunk, 0, length, batch, rows::apply);
     }
     callers = patch.callers;
+    expiredVersions.clear();
     lastEpoch = patch.lastEpoch;
     lastIndex = patch.lastIndex;
     isSealed = patch.isSealed;
@@ -244,6 +269,7 @@ public final class ReplicaState implements StoredReplica {
       encodedCallers = null;
     }
     SnapshotChunk.loadRows(buffer, offset, length, batch, rows::apply);
+    expiredVersions.clear();
     if (SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.LAST)) {
       snapshotEndIndex = SnapshotChunk.getAsOfIndex(buffer, offset);
     }

@@ -167,10 +167,13 @@ final class Checkpointer {
   /** Leaves most of the ring to entries, unless that would let the log grow without bound. */
   private boolean canWrite(LogAppender appender, PartitionLog partition) {
     int capacity = settings.ringCapacity();
-    return appender.getBacklogLength() < (owedLength > 0 ? capacity / 8 * 7 : capacity / 4)
-        && appender.hasRoom(SnapshotCursor.MAX_CHUNK_LENGTH)
-        && partition.replica != null
-        && partition.replica.getLastIndex() == partition.appendedIndex;
+    if (appender.getBacklogLength() >= (owedLength > 0 ? capacity / 8 * 7 : capacity / 4)
+        || !appender.hasRoom(SnapshotCursor.MAX_CHUNK_LENGTH)
+        || partition.replica == null) {
+      return false;
+    }
+    partition.replica.applyPendingEntries();
+    return partition.replica.getLastIndex() == partition.appendedIndex;
   }
 
   /** Writes the partition's next chunk or its CHECKPOINT record, and returns the payload length. */

@@ -220,8 +220,11 @@ final class MemberLog implements ReplicaStorage, Closeable {
   LogRewriter createRewriter(Disk disk, LogSettings settings, long nodeId) throws IOException {
     BitSet incomplete = (BitSet) incompletePartitions.clone();
     for (PartitionLog partition : partitions) {
-      if (partition.replica != null && partition.replica.getLastIndex() < partition.savedIndex) {
-        incomplete.set(partition.partitionId);
+      if (partition.replica != null) {
+        partition.replica.applyPendingEntries();
+        if (partition.replica.getLastIndex() < partition.savedIndex) {
+          incomplete.set(partition.partitionId);
+        }
       }
     }
     return new LogRewriter(disk, settings, nodeId, partitions, incomplete);

@@ -16,9 +16,9 @@ public interface ReplicaStorage {
   void attach(StoredReplica replica);
 
   /**
-   * Saves whole entries that were just applied to the attached replica and end at {@code
-   * lastIndex}. A checkpoint starts and ends only in a {@link #doWork} call at which every applied
-   * entry has been appended.
+   * Saves whole entries of the attached replica that end at {@code lastIndex}. They may be pending;
+   * see {@link StoredReplica#applyPendingEntries}. A checkpoint starts and ends only in a {@link
+   * #doWork} call at which every applied entry has been appended.
    */
   void append(int partitionId, long lastIndex, DirectBuffer buffer, int offset, int length);
 

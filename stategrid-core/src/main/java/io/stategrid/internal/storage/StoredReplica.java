@@ -9,6 +9,9 @@ public interface StoredReplica {
   /** Returns the index of the last applied entry. */
   long getLastIndex();
 
+  /** Applies the entries that were passed to {@link ReplicaStorage#append} before being applied. */
+  void applyPendingEntries();
+
   /**
    * Opens a fuzzy snapshot that starts at {@link #getLastIndex}. Entries may be applied between the
    * cursor's calls, and the cursor may be abandoned at any time.

@@ -3,6 +3,7 @@ package io.stategrid.internal.time;
 import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.replication.ReplicaState;
 import io.stategrid.internal.store.RowData;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Removes the expired rows of a member's replicas. A replica is swept in proportion to the rows
@@ -24,22 +25,17 @@ public final class ExpirySweeper {
     this.retentions = retentions;
   }
 
-  /** Continues the sweeps of {@code replicas}. */
-  public void sweepRows(Replica[] replicas, long nowNs) {
-    if (retentions.getTableCount() == 0 || replicas.length == 0) {
+  /** Spends the steady budget on one of {@code replicas}, if it is due. */
+  public void sweepSteadily(Replica[] replicas, long nowNs) {
+    if (nowNs < nextSteadyNs || replicas.length == 0) {
       return;
     }
-    for (Replica replica : replicas) {
-      sweepAfterWrites(replica.getState());
-    }
-    if (nowNs >= nextSteadyNs) {
-      nextSteadyNs = nowNs + STEADY_INTERVAL_NS;
-      steadyIndex %= replicas.length;
-      // The budget stays with a replica for as long as most of its rows are expired.
-      if (removeExpiredRows(replicas[steadyIndex].getState(), STEADY_SLOT_BUDGET)
-          < STEADY_SLOT_BUDGET / 4) {
-        steadyIndex++;
-      }
+    nextSteadyNs = nowNs + STEADY_INTERVAL_NS;
+    steadyIndex %= replicas.length;
+    // The budget stays with a replica for as long as most of its rows are expired.
+    if (removeExpiredRows(replicas[steadyIndex].getAppliedState(), STEADY_SLOT_BUDGET)
+        < STEADY_SLOT_BUDGET / 4) {
+      steadyIndex++;
     }
   }
 
@@ -62,9 +58,13 @@ public final class ExpirySweeper {
    */
   private int removeExpiredRows(ReplicaState state, int slotBudget) {
     int removedCount = 0;
+    LongArrayList expiredVersions = state.getExpiredVersionCache();
     for (int tableIndex = 0; tableIndex < retentions.getTableCount(); tableIndex++) {
       int tableId = retentions.getTableId(tableIndex);
-      long expiredVersion = ExpiryMarks.readExpiredVersion(state.getRows(), tableId, row);
+      if (tableIndex == expiredVersions.size()) {
+        expiredVersions.addLong(ExpiryMarks.readExpiredVersion(state.getRows(), tableId, row));
+      }
+      long expiredVersion = expiredVersions.getLong(tableIndex);
       if (expiredVersion > 0) {
         removedCount += state.getRows().removeExpired(tableId, expiredVersion, slotBudget);
       }

@@ -184,7 +184,8 @@ class ReplicaStateTest {
         new LogMemory(logPool),
         (ReplicaStorage) storage,
         null,
-        SystemRows::readExpiredVersion);
+        SystemRows::readExpiredVersion,
+        new BackupApplier(memory));
   }
 
   private void appendRandomEntries(

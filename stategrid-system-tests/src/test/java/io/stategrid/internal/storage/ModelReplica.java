@@ -65,6 +65,9 @@ final class ModelReplica implements StoredReplica {
   }
 
   @Override
+  public void applyPendingEntries() {}
+
+  @Override
   public long getLastIndex() {
     return lastIndex;
   }

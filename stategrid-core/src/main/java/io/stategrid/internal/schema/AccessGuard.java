@@ -14,9 +14,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The first thread that writes is the owner. It marks its writes in {@link #ownerSequence} with
  * plain stores, and checks after each call that it still is the owner. The first write of another
- * thread ends the ownership for good; every write then takes the {@link Handover}'s atomic flag. An
+ * thread ends the ownership; every write then takes the {@link Handover}'s atomic flag. An
  * owner's write that started unseen is still detected, because its sequence store precedes its
  * other stores.
+ *
+ * <p>The former owner becomes the owner again once it has overwritten every part. No other thread
+ * ever does: its plain calls would miss a write that the former owner had started unseen.
  */
 public abstract class AccessGuard {
   // The parts of an object, as bits. A component has one of the higher bits.
@@ -45,6 +48,12 @@ public abstract class AccessGuard {
 
   /** The parts that have been written, and not been used since. */
   private int pendingParts;
+
+  /**
+   * The parts that the owner has used since its last write. The next writer removes them from {@link
+   * #pendingParts}, so a store that arrives after the ownership has ended erases nothing.
+   */
+  private int ownerUsedParts;
 
   private volatile @Nullable Handover handover;
 
@@ -80,9 +89,11 @@ public abstract class AccessGuard {
     int sequence = (int) OWNER_SEQUENCE.getAcquire(this);
     Handover current = handover;
     long sharedSequence = current == null ? 0 : current.getSequence();
-    if (ownerId == BROKEN
+    long currentOwnerId = ownerId;
+    if (currentOwnerId == BROKEN
         || ((sequence | sharedSequence) & 1) != 0
-        || (sharedSequence != 0 && current != null && !current.isLastOwnerSequence(sequence))) {
+        || (currentOwnerId == HANDED_OVER
+            && (current == null || !current.isLastOwnerSequence(sequence)))) {
       throw markBroken();
     }
     return Integer.toUnsignedLong(sequence) + sharedSequence;
@@ -115,11 +126,11 @@ public abstract class AccessGuard {
   final boolean tryBeginDelivery(long stamp, long readerId) {
     long threadId = getThreadId();
     long sharedSequence = stamp - Integer.toUnsignedLong(ownerSequence & ~1);
-    if (ownerId == threadId && sharedSequence == 0) {
+    Handover current = handover;
+    if (ownerId == threadId && sharedSequence == (current == null ? 0 : current.getSequence())) {
       beginOwnerWrite();
       return true;
     }
-    Handover current = handover;
     if (ownerId != HANDED_OVER
         || current == null
         || !current.tryBeginDelivery(sharedSequence, threadId)) {
@@ -178,7 +189,7 @@ public abstract class AccessGuard {
   private long beginUse(int usedParts, int stillPendingParts) {
     long threadId = getThreadId();
     if (ownerId == threadId) {
-      clearPendingParts(stillPendingParts);
+      ownerUsedParts |= ~stillPendingParts;
       return OWNER_STAMP;
     }
     return beginSharedUse(threadId, usedParts, stillPendingParts);
@@ -219,6 +230,8 @@ public abstract class AccessGuard {
   private void beginOwnerWrite() {
     OWNER_SEQUENCE.setOpaque(this, ownerSequence | 1);
     VarHandle.storeStoreFence();
+    pendingParts &= ~ownerUsedParts;
+    ownerUsedParts = 0;
   }
 
   private void beginSharedWrite(long threadId, int usedParts, int parts) {
@@ -236,6 +249,7 @@ public abstract class AccessGuard {
     long previousOwnerId = ownerId;
     if (previousOwnerId > 0 && OWNER_ID.compareAndSet(this, previousOwnerId, HANDED_OVER)) {
       current.recordOwner(previousOwnerId, (int) OWNER_SEQUENCE.getVolatile(this));
+      pendingParts &= ~ownerUsedParts;
     }
     int sequence = (int) OWNER_SEQUENCE.getAcquire(this);
     if (ownerId != HANDED_OVER
@@ -245,6 +259,14 @@ public abstract class AccessGuard {
       throw markBroken();
     }
     current.recordWrite(threadId, parts, pendingParts);
+    if (parts != 0 && current.isSoleWriterAndFormerOwner(threadId)) {
+      ownerUsedParts = 0;
+      if (!OWNER_ID.compareAndSet(this, HANDED_OVER, threadId)) {
+        throw markBroken();
+      }
+      beginOwnerWrite();
+      current.endWrite(threadId);
+    }
   }
 
   private void endSharedWrite(long threadId) {

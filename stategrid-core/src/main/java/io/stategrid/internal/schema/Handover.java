@@ -34,6 +34,7 @@ final class Handover {
   private volatile long sequence;
 
   private long activeThreadId;
+  private long formerOwnerId;
 
   /** The owner's sequence when its ownership ended. Odd, and so never valid, until then. */
   private int lastOwnerSequence = -1;
@@ -76,8 +77,14 @@ final class Handover {
 
   void recordOwner(long ownerId, int ownerSequence) {
     lastOwnerSequence = ownerSequence;
-    writerIds[newestIndex] = ownerId;
-    writtenParts[newestIndex] = AccessGuard.ALL_PARTS;
+    formerOwnerId = ownerId;
+    recordWrite(ownerId, AccessGuard.ALL_PARTS, 0);
+  }
+
+  /** Returns whether the thread was the owner, and has been the last to write every part. */
+  boolean isSoleWriterAndFormerOwner(long threadId) {
+    int index = threadId == formerOwnerId ? findWriter(threadId) : -1;
+    return index >= 0 && writtenParts[index] == AccessGuard.ALL_PARTS;
   }
 
   boolean isLastOwnerSequence(int ownerSequence) {

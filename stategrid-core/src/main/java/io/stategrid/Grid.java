@@ -65,6 +65,30 @@ public interface Grid extends AutoCloseable {
   ReadStatus tryRead(long routingKey, Row<?>[] rows);
 
   /**
+   * Fills in the first {@code rowCount} of {@code rows}, each as {@link #tryRead(long, Row)} does
+   * with the routing key at the same index, and stores each row's status in {@code statuses}. It
+   * takes less time for each row, because their cache misses overlap. Never blocks or allocates.
+   *
+   * <p>Adjacent rows with the same routing key are read at one version, or are all {@code STALE}.
+   * Other rows are independent reads. Staleness counts from the start of the call.
+   *
+   * @return the number of rows whose status is {@code STALE}
+   * @throws IllegalArgumentException if {@code rowCount} is negative or exceeds the length of an
+   *     array, or the same {@code Row} object occurs twice
+   */
+  int tryReadBatch(long[] routingKeys, Row<?>[] rows, ReadStatus[] statuses, int rowCount);
+
+  /**
+   * Creates a handle to one row, which need not exist. The handle is absent until it has been read.
+   *
+   * @throws IllegalArgumentException if {@code table} is not declared
+   */
+  <T> RowHandle<T> newRowHandle(Table<T> table, long routingKey, long key);
+
+  /** Creates a handle with a string key, as {@link #newRowHandle(Table, long, long)} does. */
+  <T> RowHandle<T> newRowHandle(Table<T> table, long routingKey, String key);
+
+  /**
    * Copies the rows that {@code tables} have under {@code routingKey} from the local copy, at one
    * version and as fresh as a read. It takes time in proportion to the partition's size.
    *

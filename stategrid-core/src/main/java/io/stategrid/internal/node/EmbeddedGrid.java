@@ -9,6 +9,7 @@ import io.stategrid.Processor;
 import io.stategrid.ReadResult;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
+import io.stategrid.RowHandle;
 import io.stategrid.RowHandler;
 import io.stategrid.ScanResult;
 import io.stategrid.Subscription;
@@ -24,6 +25,8 @@ import io.stategrid.internal.node.CallTracker.Call;
 import io.stategrid.internal.platform.Platform;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.internal.platform.StartupThread;
+import io.stategrid.internal.schema.BoundRow;
+import io.stategrid.internal.schema.RecordBuffer;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -147,12 +150,16 @@ public final class EmbeddedGrid implements Grid {
 
   @Override
   public <T> ReadResult<T> get(Table<T> table, long routingKey, long key) {
-    return get(routingKey, table.newRow().setKey(key));
+    RecordBuffer<T> buffer = RecordBuffer.acquire(table);
+    buffer.getRow().setKey(key);
+    return get(routingKey, buffer);
   }
 
   @Override
   public <T> ReadResult<T> get(Table<T> table, long routingKey, String key) {
-    return get(routingKey, table.newRow().setKey(key));
+    RecordBuffer<T> buffer = RecordBuffer.acquire(table);
+    buffer.getRow().setKey(key);
+    return get(routingKey, buffer);
   }
 
   @Override
@@ -177,6 +184,23 @@ public final class EmbeddedGrid implements Grid {
   @Override
   public ReadStatus tryRead(long routingKey, Row<?>[] rows) {
     return localReads.countIfStale(routingKey, localReads.tryRead(routingKey, rows));
+  }
+
+  @Override
+  public int tryReadBatch(long[] routingKeys, Row<?>[] rows, ReadStatus[] statuses, int rowCount) {
+    return localReads.tryReadBatch(routingKeys, rows, statuses, rowCount);
+  }
+
+  @Override
+  public <T> RowHandle<T> newRowHandle(Table<T> table, long routingKey, long key) {
+    node.getContext().getDeclarationGate().requireDeclared(table);
+    return new BoundRow<>(this, routingKey, table.newRow().setKey(key));
+  }
+
+  @Override
+  public <T> RowHandle<T> newRowHandle(Table<T> table, long routingKey, String key) {
+    node.getContext().getDeclarationGate().requireDeclared(table);
+    return new BoundRow<>(this, routingKey, table.newRow().setKey(key));
   }
 
   @Override
@@ -328,13 +352,15 @@ public final class EmbeddedGrid implements Grid {
             node.getClusterAgent().describeJoinProgress());
   }
 
-  private <T> ReadResult<T> get(long routingKey, Row<T> row) {
-    ReadStatus status = localReads.tryRead(routingKey, row);
+  private <T> ReadResult<T> get(long routingKey, RecordBuffer<T> buffer) {
+    ReadStatus status = localReads.tryRead(routingKey, buffer.getRow());
     if (status == ReadStatus.STALE) {
-      status = read(routingKey, row);
+      status = read(routingKey, buffer.getRow());
     }
-    return status == ReadStatus.PRESENT
-        ? new ReadResult<>(status, row.get(), row.getVersion())
-        : new ReadResult<>(status, null, 0);
+    boolean isPresent = status == ReadStatus.PRESENT;
+    T value = isPresent ? buffer.decodeRecord() : null;
+    long version = isPresent ? buffer.getData().getVersion() : 0;
+    buffer.release();
+    return new ReadResult<>(status, value, version);
   }
 }

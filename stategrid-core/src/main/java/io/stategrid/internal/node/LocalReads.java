@@ -5,6 +5,7 @@ import io.stategrid.Row;
 import io.stategrid.internal.caller.GuardedThread;
 import io.stategrid.internal.catalog.DeclarationGate;
 import io.stategrid.internal.schema.RowBuffer;
+import io.stategrid.internal.stream.BatchReader;
 import io.stategrid.internal.stream.LocalReader;
 import io.stategrid.internal.stream.StaleReason;
 import java.util.concurrent.atomic.LongAdder;
@@ -17,12 +18,14 @@ import java.util.stream.Stream;
 public final class LocalReads {
   private final DeclarationGate declarations;
   private final LocalReader localReader;
+  private final BatchReader batchReader;
   private final LongAdder[] staleReadCounts =
       Stream.generate(LongAdder::new).limit(StaleReason.values().length).toArray(LongAdder[]::new);
 
   LocalReads(DeclarationGate declarations, LocalReader localReader) {
     this.declarations = declarations;
     this.localReader = localReader;
+    batchReader = new BatchReader(localReader);
   }
 
   public ReadStatus tryRead(long routingKey, Row<?> row) {
@@ -50,6 +53,35 @@ public final class LocalReads {
       RowBuffer.endReadInto(rows, rows.length, status);
     }
     return status;
+  }
+
+  /** Implements {@link io.stategrid.Grid#tryReadBatch}. */
+  public int tryReadBatch(long[] routingKeys, Row<?>[] rows, ReadStatus[] statuses, int rowCount) {
+    GuardedThread.checkCallingThread();
+    if (rowCount < 0
+        || rowCount > Math.min(routingKeys.length, Math.min(rows.length, statuses.length))) {
+      throw new IllegalArgumentException(
+          "rowCount=%d must be between 0 and the least of routingKeys.length=%d, rows.length=%d and statuses.length=%d"
+              .formatted(rowCount, routingKeys.length, rows.length, statuses.length));
+    }
+    for (int index = 0; index < rowCount; index++) {
+      declarations.requireDeclared(rows[index]);
+    }
+    RowBuffer.beginBatchRead(rows, rowCount);
+    int staleCount;
+    try {
+      staleCount = batchReader.readBatch(routingKeys, rows, statuses, rowCount);
+    } catch (RuntimeException | Error exception) {
+      RowBuffer.endReadInto(rows, rowCount, ReadStatus.STALE);
+      throw exception;
+    }
+    RowBuffer.endBatchRead(rows, rowCount, statuses);
+    for (int index = 0; staleCount > 0 && index < rowCount; index++) {
+      if (index == 0 || routingKeys[index] != routingKeys[index - 1]) {
+        countIfStale(routingKeys[index], statuses[index]);
+      }
+    }
+    return staleCount;
   }
 
   /** Counts a status that the application receives from {@code tryRead}, and returns it. */

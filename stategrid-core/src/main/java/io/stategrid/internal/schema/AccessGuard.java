@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The first thread that writes is the owner. It marks its writes in {@link #ownerSequence} with
  * plain stores, and checks after each call that it still is the owner. The first write of another
- * thread ends the ownership; every write then takes the {@link Handover}'s atomic flag. An
- * owner's write that started unseen is still detected, because its sequence store precedes its
- * other stores.
+ * thread ends the ownership; every write then takes the {@link Handover}'s atomic flag. An owner's
+ * write that started unseen is still detected, because its sequence store precedes its other
+ * stores.
  *
  * <p>The former owner becomes the owner again once it has overwritten every part. No other thread
  * ever does: its plain calls would miss a write that the former owner had started unseen.
@@ -50,8 +50,8 @@ public abstract class AccessGuard {
   private int pendingParts;
 
   /**
-   * The parts that the owner has used since its last write. The next writer removes them from {@link
-   * #pendingParts}, so a store that arrives after the ownership has ended erases nothing.
+   * The parts that the owner has used since its last write. The next writer removes them from
+   * {@link #pendingParts}, so a store that arrives after the ownership has ended erases nothing.
    */
   private int ownerUsedParts;
 

@@ -13,6 +13,7 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lays out the components of a record. The encoding is versioned by the frames and files that
@@ -33,6 +34,10 @@ public final class RecordSchema<T> implements Schema<T> {
   private final long fingerprint;
   private final int emptyLength;
   private final RecordCodec<T> codec;
+
+  @SuppressWarnings("unchecked") // Java creates no generic array.
+  private final @Nullable RecordBuffer<T>[] buffers =
+      (RecordBuffer<T>[]) new RecordBuffer<?>[RecordBuffer.CACHE_LENGTH];
 
   public RecordSchema(Class<T> recordType) {
     JvmOptions.checkExports();
@@ -123,6 +128,10 @@ public final class RecordSchema<T> implements Schema<T> {
 
   RecordCodec<T> getCodec() {
     return codec;
+  }
+
+  @Nullable RecordBuffer<T>[] getBuffers() {
+    return buffers;
   }
 
   private FieldLayout<T, ?> findField(String name, Class<?>... expectedTypes) {

@@ -8,11 +8,15 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link ValueBuffer} whose data also holds a table id, a key and a version. */
-public sealed class RowBuffer<T> extends ValueBuffer<T> implements Row<T> permits BorrowedRow {
+public sealed class RowBuffer<T> extends ValueBuffer<T> implements Row<T>
+    permits BorrowedRow, BoundRow {
   private final Table<T> table;
 
   /** The last catalog known to include the table. A racing write only causes another check. */
   private @Nullable Object checkedCatalog;
+
+  /** This row's index in its latest batch read, which detects a duplicate in linear time. */
+  private int batchIndex;
 
   /** Creates an absent row with long key 0. */
   public RowBuffer(Table<T> table) {
@@ -51,7 +55,11 @@ public sealed class RowBuffer<T> extends ValueBuffer<T> implements Row<T> permit
 
   /** Starts a read of the grid into all of {@code rows}, or throws and starts none. */
   public static void beginReadInto(Row<?>[] rows) {
-    for (int index = 0; index < rows.length; index++) {
+    beginReadInto(rows, rows.length);
+  }
+
+  private static void beginReadInto(Row<?>[] rows, int count) {
+    for (int index = 0; index < count; index++) {
       try {
         ((RowBuffer<?>) rows[index]).beginFill();
       } catch (RuntimeException exception) {
@@ -63,10 +71,16 @@ public sealed class RowBuffer<T> extends ValueBuffer<T> implements Row<T> permit
 
   /** Ends the read into the first {@code count} of {@code rows}, even if some of them throw. */
   public static void endReadInto(Row<?>[] rows, int count, ReadStatus status) {
+    endReadInto(rows, count, status, null);
+  }
+
+  private static void endReadInto(
+      Row<?>[] rows, int count, ReadStatus defaultStatus, ReadStatus @Nullable [] statuses) {
     IllegalStateException failure = null;
     for (int index = 0; index < count; index++) {
       try {
-        ((RowBuffer<?>) rows[index]).endReadInto(status);
+        ((RowBuffer<?>) rows[index])
+            .endReadInto(statuses == null ? defaultStatus : statuses[index]);
       } catch (IllegalStateException exception) {
         failure = exception;
       }
@@ -74,6 +88,27 @@ public sealed class RowBuffer<T> extends ValueBuffer<T> implements Row<T> permit
     if (failure != null) {
       throw failure;
     }
+  }
+
+  /** Starts a read into the first {@code count} of {@code rows}, which must be distinct objects. */
+  @SuppressWarnings("ReferenceEquality") // The later read would overwrite the earlier one's answer.
+  public static void beginBatchRead(Row<?>[] rows, int count) {
+    for (int index = 0; index < count; index++) {
+      RowBuffer<?> row = (RowBuffer<?>) rows[index];
+      int previousIndex = row.batchIndex;
+      if (previousIndex < index && rows[previousIndex] == row) {
+        throw new IllegalArgumentException(
+            "rows[%d] and rows[%d] are the same object; each read of a batch needs its own Row"
+                .formatted(previousIndex, index));
+      }
+      row.batchIndex = index;
+    }
+    beginReadInto(rows, count);
+  }
+
+  /** Ends that read, with a status for each row. */
+  public static void endBatchRead(Row<?>[] rows, int count, ReadStatus[] statuses) {
+    endReadInto(rows, count, ReadStatus.STALE, statuses);
   }
 
   /** Discards the content of the rows of a refused read. */

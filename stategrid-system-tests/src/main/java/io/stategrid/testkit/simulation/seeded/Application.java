@@ -23,8 +23,10 @@ import io.stategrid.testkit.simulation.oracle.Oracle;
 import io.stategrid.testkit.simulation.oracle.Read;
 import io.stategrid.testkit.simulation.oracle.Slot;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,8 @@ final class Application {
   private static final long MAX_SLEEP_NS = 50 * MILLISECOND_NS;
 
   private static final int READER_COUNT = 2;
+  private static final int STEPS_PER_BATCH = 4;
+  private static final int BATCH_KEY_COUNT = 3;
 
   private final Workload workload;
   private final Scheduler scheduler;
@@ -52,8 +56,13 @@ final class Application {
   private final Long2LongHashMap routingKeysByOperationId = new Long2LongHashMap(Long.MIN_VALUE);
   private final Set<Long> unwrittenRoutingKeys;
   private final Set<Long> unreadRoutingKeys;
+
+  /** As in a row handle, the store's hints outlive reloads, failovers and deletes. */
+  private final Map<Long, Row<Cell>> keptRows = new HashMap<>();
+
   private long nextSubmitTimeNs;
   private int forwardedReadCount;
+  private int readerStepCount;
   private boolean hasJoined;
   private boolean isBurstRequested;
 
@@ -169,6 +178,11 @@ final class Application {
       readRows(routingKey, drawSlots(), 0.15);
       // A second read at once exposes a read time that moves backwards.
       readRows(random.drawBoolean(0.5) ? routingKey : drawRoutingKey(), drawSlots(), 0);
+      if (++readerStepCount % STEPS_PER_BATCH == 0) {
+        readBatch(routingKey);
+      } else if (readerStepCount % STEPS_PER_BATCH == 1) {
+        readKeptRow(routingKey);
+      }
       return drawIntervalNs(parameters.readsPerSecond(), 2 * READER_COUNT);
     }
     if (workload.getPhase() == Workload.Phase.FINAL_READS && forwardedReadCount == 0) {
@@ -192,6 +206,53 @@ final class Application {
       recordFinalRead(routingKey, read);
     } else if (random.drawBoolean(forwardingRate)) {
       forwardRead(routingKey, slots, rows, rowArray);
+    }
+  }
+
+  private void readKeptRow(long routingKey) {
+    Slot slot = COPIED_SLOTS.get(Math.floorMod(routingKey, COPIED_SLOTS.size()));
+    Row<Cell> row = keptRows.computeIfAbsent(routingKey, _ -> slot.newRow());
+    Read read = oracle.beginRead(observer, routingKey, List.of(slot));
+    ReadStatus status = node.getLocalReads().tryRead(routingKey, row);
+    if (status != ReadStatus.STALE) {
+      oracle.completeRead(read, status, List.of(row), true);
+    }
+  }
+
+  /** Reads {@code firstRoutingKey} and its successors in one call; the oracle checks each one. */
+  private void readBatch(long firstRoutingKey) {
+    record KeyRead(Read read, int startIndex, int endIndex) {}
+    List<Long> allKeys = workload.getRoutingKeys();
+    List<KeyRead> keyReads = new ArrayList<>();
+    List<Row<Cell>> rows = new ArrayList<>();
+    long[] routingKeys = new long[BATCH_KEY_COUNT * COPIED_SLOTS.size()];
+    for (int i = 0; i < BATCH_KEY_COUNT; i++) {
+      long routingKey = allKeys.get((allKeys.indexOf(firstRoutingKey) + i) % allKeys.size());
+      List<Slot> slots =
+          (readerStepCount + i) % BATCH_KEY_COUNT == 0 ? COPIED_SLOTS : List.of(Slot.HEAD);
+      keyReads.add(
+          new KeyRead(
+              oracle.beginRead(observer, routingKey, slots),
+              rows.size(),
+              rows.size() + slots.size()));
+      for (Slot slot : slots) {
+        routingKeys[rows.size()] = routingKey;
+        rows.add(slot.newRow());
+      }
+    }
+    ReadStatus[] statuses = new ReadStatus[rows.size()];
+    var _ =
+        node.getLocalReads()
+            .tryReadBatch(routingKeys, rows.toArray(new Row<?>[0]), statuses, rows.size());
+    for (KeyRead keyRead : keyReads) {
+      List<ReadStatus> keyStatuses =
+          List.of(statuses).subList(keyRead.startIndex(), keyRead.endIndex());
+      ReadStatus status =
+          keyStatuses.contains(ReadStatus.PRESENT) ? ReadStatus.PRESENT : keyStatuses.getFirst();
+      if (status != ReadStatus.STALE) {
+        oracle.completeRead(
+            keyRead.read(), status, rows.subList(keyRead.startIndex(), keyRead.endIndex()), true);
+      }
     }
   }
 

@@ -23,7 +23,7 @@ import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.stream.ConflationPolicy;
-import io.stategrid.internal.stream.FramePacker;
+import io.stategrid.internal.stream.Frame;
 import io.stategrid.internal.stream.FramePublisher;
 import io.stategrid.internal.stream.LocalReader;
 import io.stategrid.internal.stream.StreamSubscriber;
@@ -94,7 +94,7 @@ public final class ApplyBenchmark {
   private final byte[] applicationData = new byte[16 << 20];
   private final UpdateStream updates;
   private final MemberContext context;
-  private final FramePacker packer = new FramePacker();
+  private final Frame frame = new Frame();
   private final FramePublisher publisher;
   private final LocalReader reader;
   private final StreamSubscriber subscriber;
@@ -206,16 +206,9 @@ public final class ApplyBenchmark {
   }
 
   private boolean receiveFrame(DirectBuffer buffer, int length) {
-    // A host's relay expands a frame once for all members, so that is no cost of a copy.
-    DirectBuffer expanded = packer.expandMessage(buffer, 0, length);
     long startNs = System.nanoTime();
-    message
-        .wrap(
-            expanded == null ? buffer : expanded,
-            0,
-            expanded == null ? length : expanded.capacity())
-        .getByte();
-    subscriber.onFrame(1, message, _ -> {});
+    message.wrap(buffer, 0, length).getByte();
+    subscriber.onFrame(1, frame.readFrom(message), _ -> {});
     copyTimer.recordCall(startNs, frameEntryCount);
     frameEntryCount = 0;
     return true;

@@ -10,10 +10,10 @@ import org.agrona.concurrent.ringbuffer.RingBuffer;
 /**
  * The messages of a subscription, as its subscriber reads them: the ring, preceded by a backlog.
  *
- * <p>The changes that arrive during a snapshot grow with the partition, and would overflow any ring
- * of a fixed size, each time that it starts again. The subscriber therefore moves them to the
- * backlog on the heap. After the scan, that is limited to twice its size then, or twice the
- * snapshot's: a listener that falls further behind is slower than the changes.
+ * <p>The changes that arrive during the delivery of a snapshot grow with the partition, and would
+ * overflow any ring of a fixed size, each time that it starts again. The subscriber therefore moves
+ * them to the backlog on the heap. That is limited to twice the snapshot's size: a listener that
+ * falls further behind is slower than the changes.
  */
 final class MessageQueue {
   private static final int BACKLOG_PER_SNAPSHOT_BYTE = 2;
@@ -52,18 +52,10 @@ final class MessageQueue {
     return count > 0 ? count : ring.controlledRead(handler, limit);
   }
 
-  /** Empties the ring. No listener runs during a scan, so its duration is not the subscriber's. */
-  void onScanProgress() {
-    maxBacklogLength = MAX_BACKLOG_LENGTH;
+  /** Lets the backlog grow during the delivery of a snapshot of {@code snapshotLength} bytes. */
+  void beginBacklog(long snapshotLength) {
+    maxBacklogLength = Math.min(BACKLOG_PER_SNAPSHOT_BYTE * snapshotLength, MAX_BACKLOG_LENGTH);
     fillBacklog();
-  }
-
-  /** Limits the backlog for the delivery of a snapshot of {@code snapshotLength} bytes. */
-  void onScanEnd(long snapshotLength) {
-    maxBacklogLength =
-        Math.min(
-            BACKLOG_PER_SNAPSHOT_BYTE * Math.max(snapshotLength, backlog.size()),
-            MAX_BACKLOG_LENGTH);
   }
 
   /** Moves messages from the ring to the backlog, up to its limit. */
@@ -73,7 +65,7 @@ final class MessageQueue {
     }
   }
 
-  /** The backlog has no snapshot message, so the handler need not be able to stop the read. */
+  /** The handler stops a read only after a close, from when on it ignores all messages. */
   private int readBacklog(ControlledMessageHandler handler, int limit) {
     fillBacklog();
     int countBefore = backlogCount;

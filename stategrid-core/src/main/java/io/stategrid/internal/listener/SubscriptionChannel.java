@@ -1,20 +1,20 @@
 package io.stategrid.internal.listener;
 
 import io.stategrid.GridException;
-import io.stategrid.Table;
-import io.stategrid.internal.stream.PinnedVersion;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.agrona.BufferUtil;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.concurrent.ringbuffer.OneToOneRingBuffer;
 import org.agrona.concurrent.ringbuffer.RingBufferDescriptor;
-import org.jspecify.annotations.Nullable;
 
 /** What the agent and the subscriber's thread share of one subscription. */
 final class SubscriptionChannel {
+  static final long NO_VERSION = -1;
+
   /** The subscriber's answer to the latest snapshot message. */
   enum ScanStatus {
     PENDING,
@@ -22,19 +22,16 @@ final class SubscriptionChannel {
     FAILED
   }
 
-  final Table<?> table;
-  final OptionalLong routingKey;
+  final Selection selection;
   final List<Integer> partitionIds;
   final OneToOneRingBuffer ring;
   volatile ScanStatus scanStatus = ScanStatus.PENDING;
 
-  /**
-   * The version that the latest snapshot message stands for, or null for the subscriber's choice.
-   */
-  volatile @Nullable PinnedVersion pin;
+  /** The pending snapshot needs a progress message for at least this version. */
+  volatile long awaitedVersion = NO_VERSION;
 
-  volatile boolean isClosed;
-
+  private volatile boolean isClosed;
+  private final Consumer<SubscriptionChannel> agentNotifier;
   private final ByteBuffer memory;
 
   /**
@@ -43,9 +40,12 @@ final class SubscriptionChannel {
   private final AtomicInteger userCount = new AtomicInteger(2);
 
   SubscriptionChannel(
-      Table<?> table, OptionalLong routingKey, List<Integer> partitionIds, int bufferSize) {
-    this.table = table;
-    this.routingKey = routingKey;
+      Selection selection,
+      List<Integer> partitionIds,
+      int bufferSize,
+      Consumer<SubscriptionChannel> agentNotifier) {
+    this.selection = selection;
+    this.agentNotifier = agentNotifier;
     this.partitionIds = partitionIds;
     int length = bufferSize + RingBufferDescriptor.TRAILER_LENGTH;
     try {
@@ -60,24 +60,31 @@ final class SubscriptionChannel {
     ring = new OneToOneRingBuffer(new UnsafeBuffer(memory));
   }
 
-  /** Called once, when the agent will not write to the ring again. */
-  void detachAgent() {
-    releasePin();
-    releaseRing();
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Makes the agent look at this channel soon. */
+  void notifyAgent() {
+    agentNotifier.accept(this);
+  }
+
+  /** Writes a message unless the ring is full, and returns whether it did. Agent thread only. */
+  boolean writeMessage(int type, DirectBuffer message, int length) {
+    return ring.write(type, message, 0, length);
+  }
+
+  void close() {
+    if (!isClosed) {
+      isClosed = true;
+      notifyAgent();
+    }
   }
 
   /** Called once by each side, after its last access to the ring. */
   void releaseRing() {
     if (userCount.decrementAndGet() == 0) {
       BufferUtil.free(memory);
-    }
-  }
-
-  void releasePin() {
-    PinnedVersion current = pin;
-    if (current != null) {
-      current.close();
-      pin = null;
     }
   }
 }

@@ -1,15 +1,12 @@
 package io.stategrid.internal.listener;
 
 import io.stategrid.internal.listener.SubscriptionChannel.ScanStatus;
-import io.stategrid.internal.store.RowRecord;
-import io.stategrid.internal.stream.CopyPosition;
-import io.stategrid.internal.stream.PartitionCopy;
-import io.stategrid.internal.stream.PinnedVersion;
+import io.stategrid.internal.stream.LocalReader;
 import java.util.BitSet;
-import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The agent's side of a subscription. It never waits: a change that does not fit the ring ends its
@@ -22,6 +19,12 @@ final class SubscriptionWriter {
   private static final int NO_PARTITION = -1;
 
   private final SubscriptionChannel channel;
+  private final IntFunction<PartitionFeed> feeds;
+  private final LocalReader localReader;
+
+  /** The member's writers that need {@link #doWork}. */
+  private final Set<SubscriptionWriter> busyWriters;
+
   private final ExpandableArrayBuffer message = new ExpandableArrayBuffer();
 
   // Each subscribed partition is in exactly one of these sets.
@@ -29,148 +32,138 @@ final class SubscriptionWriter {
   private final BitSet streaming = new BitSet();
   private final BitSet overflowed = new BitSet();
 
-  /** Partitions whose last scan failed without a pinned version, perhaps for taking too long. */
-  private final BitSet needingPin = new BitSet();
+  /** The length of the unfinished change in {@link #message}, or 0. */
+  private int changeLength;
 
   private int scannedPartitionId = NO_PARTITION;
+  private boolean hasWrittenProgress;
   private int nextPartitionId;
 
-  /**
-   * The pinned version of the scanned partition, until it is released and the signal is written.
-   */
-  private @Nullable CopyPosition unreleasedPosition;
-
-  SubscriptionWriter(SubscriptionChannel channel) {
+  SubscriptionWriter(
+      SubscriptionChannel channel,
+      IntFunction<PartitionFeed> feeds,
+      LocalReader localReader,
+      Set<SubscriptionWriter> busyWriters) {
     this.channel = channel;
+    this.feeds = feeds;
+    this.localReader = localReader;
+    this.busyWriters = busyWriters;
     channel.partitionIds.forEach(awaitingSnapshot::set);
   }
 
-  SubscriptionChannel getChannel() {
-    return channel;
+  Selection getSelection() {
+    return channel.selection;
   }
 
-  /** Queues the writes of a {@link ChangeRecord} that the subscription selects, all or none. */
-  void writeChange(int partitionId, DirectBuffer buffer, int offset, int length) {
-    long routingKey = buffer.getLong(offset + ChangeRecord.ROUTING_KEY_OFFSET);
-    if (channel.routingKey.orElse(routingKey) != routingKey || !streaming.get(partitionId)) {
-      return;
+  boolean selectsRow(int partitionId, long routingKey, int tableId) {
+    return channel.selection.includesRow(routingKey, tableId) && streaming.get(partitionId);
+  }
+
+  /** Adds a selected RowRecord to the change of its update, which is queued whole or not at all. */
+  void addRow(
+      int partitionId, long version, long routingKey, DirectBuffer buffer, int offset, int length) {
+    if (message.getLong(ChangeRecord.VERSION_OFFSET) != version) {
+      finishChange();
     }
-    if (unreleasedPosition != null
-        && partitionId == scannedPartitionId
-        // The release of a later change implies that of the pinned version, which has the others.
-        && (buffer.getLong(offset + ChangeRecord.VERSION_OFFSET) <= unreleasedPosition.version()
-            || !signalSnapshot())) {
-      return;
+    if (changeLength == 0) {
+      message.putInt(0, partitionId);
+      message.putLong(ChangeRecord.VERSION_OFFSET, version);
+      message.putLong(ChangeRecord.ROUTING_KEY_OFFSET, routingKey);
+      changeLength = ChangeRecord.HEADER_LENGTH;
     }
-    int messageLength = ChangeRecord.HEADER_LENGTH;
-    for (int record = offset + ChangeRecord.HEADER_LENGTH; record < offset + length; ) {
-      int end = RowRecord.skip(buffer, record);
-      if (RowRecord.getTableId(buffer, record) == channel.table.getId()) {
-        message.putBytes(messageLength, buffer, record, end - record);
-        messageLength += end - record;
-      }
-      record = end;
+    message.putBytes(changeLength, buffer, offset, length);
+    changeLength += length;
+  }
+
+  /** Queues the change of the last update. It must follow the last row of each batch. */
+  void finishChange() {
+    int partitionId = message.getInt(0);
+    if (changeLength > 0
+        && streaming.get(partitionId)
+        && !channel.writeMessage(ChangeRecord.CHANGE_TYPE, message, changeLength)) {
+      signalOverflow(partitionId);
     }
-    if (messageLength > ChangeRecord.HEADER_LENGTH) {
-      message.putBytes(0, buffer, offset, ChangeRecord.HEADER_LENGTH);
-      if (!channel.ring.write(ChangeRecord.CHANGE_TYPE, message, 0, messageLength)) {
-        signalOverflow(partitionId);
-      }
-    }
+    changeLength = 0;
   }
 
   void signalOverflow(int partitionId) {
-    if (unreleasedPosition != null && partitionId == scannedPartitionId) {
-      cancelSnapshot();
-    } else if (streaming.get(partitionId)) {
+    if (streaming.get(partitionId)) {
       streaming.clear(partitionId);
       overflowed.set(partitionId);
+      busyWriters.add(this);
     }
   }
 
-  /** Writes the overflow signals that fit, and starts the next partition if it is time to. */
-  void doWork(PartitionFeed[] feeds) {
+  /**
+   * Writes the overflow signals that fit, and starts the next partition if it is time to. Returns
+   * whether every partition is now streaming.
+   */
+  boolean doWork() {
     for (int id = overflowed.nextSetBit(0); id >= 0; id = overflowed.nextSetBit(id + 1)) {
       if (!writeSignal(ChangeRecord.OVERFLOW_TYPE, id)) {
-        return;
+        return false;
       }
       overflowed.clear(id);
       awaitingSnapshot.set(id);
     }
-    if (unreleasedPosition != null) {
-      PartitionCopy copy = feeds[scannedPartitionId].getCopy();
-      if (copy.isReleased(unreleasedPosition.version(), unreleasedPosition.releaseTimeNs())) {
-        signalSnapshot();
-      } else if (copy.getReachablePrimaryId() == 0) {
-        cancelSnapshot();
-      }
-      return;
-    }
     if (scannedPartitionId != NO_PARTITION) {
       ScanStatus status = channel.scanStatus;
       if (status == ScanStatus.PENDING) {
-        return;
+        writeProgressIfDue();
+        return false;
       }
       if (status == ScanStatus.FAILED) {
         streaming.clear(scannedPartitionId);
         awaitingSnapshot.set(scannedPartitionId);
       }
-      needingPin.set(scannedPartitionId, status == ScanStatus.FAILED && channel.pin == null);
-      channel.releasePin();
       scannedPartitionId = NO_PARTITION;
     }
-    if (!awaitingSnapshot.isEmpty() && channel.ring.size() < channel.ring.capacity() / 2) {
-      startNextPartition(feeds);
+    if (awaitingSnapshot.isEmpty()) {
+      return true;
+    }
+    if (channel.ring.size() < channel.ring.capacity() / 2) {
+      startNextPartition();
+    }
+    return false;
+  }
+
+  private void writeProgressIfDue() {
+    long awaitedVersion = channel.awaitedVersion;
+    if (!hasWrittenProgress
+        && awaitedVersion != SubscriptionChannel.NO_VERSION
+        && streaming.get(scannedPartitionId)
+        && feeds.apply(scannedPartitionId).getDispatchedIndex() >= awaitedVersion) {
+      hasWrittenProgress = writeSignal(ChangeRecord.PROGRESS_TYPE, scannedPartitionId);
     }
   }
 
   /** Takes turns, so that a partition that keeps overflowing or is unavailable starves no other. */
-  private void startNextPartition(PartitionFeed[] feeds) {
+  private void startNextPartition() {
     int partitionId = awaitingSnapshot.nextSetBit(nextPartitionId);
     if (partitionId < 0) {
       partitionId = awaitingSnapshot.nextSetBit(0);
     }
     nextPartitionId = partitionId + 1;
-    channel.scanStatus = ScanStatus.PENDING;
-    if (!feeds[partitionId].isReadyForSnapshot(this)) {
+    if (!feeds.apply(partitionId).isReadyForSnapshot(this)
+        || localReader.openView(partitionId) == null) {
       return;
     }
-    scannedPartitionId = partitionId;
-    awaitingSnapshot.clear(partitionId);
-    streaming.set(partitionId);
-    PinnedVersion pin =
-        needingPin.get(partitionId)
-            ? feeds[partitionId].getCopy().pinVersion(channel.routingKey, List.of(channel.table))
-            : null;
-    channel.pin = pin;
-    if (pin == null) {
-      signalSnapshot();
-    } else {
-      unreleasedPosition = pin.getPosition();
+    channel.scanStatus = ScanStatus.PENDING;
+    channel.awaitedVersion = SubscriptionChannel.NO_VERSION;
+    if (writeSignal(ChangeRecord.SNAPSHOT_TYPE, partitionId)) {
+      scannedPartitionId = partitionId;
+      hasWrittenProgress = false;
+      awaitingSnapshot.clear(partitionId);
+      streaming.set(partitionId);
     }
-  }
-
-  /** Lets the subscriber scan the selected partition. Returns false if the ring is full. */
-  private boolean signalSnapshot() {
-    unreleasedPosition = null;
-    boolean isWritten = writeSignal(ChangeRecord.SNAPSHOT_TYPE, scannedPartitionId);
-    if (!isWritten) {
-      cancelSnapshot();
-    }
-    return isWritten;
-  }
-
-  /** Gives up a snapshot of which the subscriber does not know yet. */
-  private void cancelSnapshot() {
-    streaming.clear(scannedPartitionId);
-    awaitingSnapshot.set(scannedPartitionId);
-    channel.releasePin();
-    unreleasedPosition = null;
-    scannedPartitionId = NO_PARTITION;
   }
 
   private boolean writeSignal(int type, int partitionId) {
+    PartitionFeed feed = feeds.apply(partitionId);
     message.putInt(0, partitionId);
-    return channel.ring.write(type, message, 0, Integer.BYTES);
+    message.putInt(ChangeRecord.EPOCH_OFFSET, feed.getDispatchedEpoch());
+    message.putLong(ChangeRecord.VERSION_OFFSET, feed.getDispatchedIndex());
+    message.putLong(ChangeRecord.READ_TIME_OFFSET, feed.getDispatchedTimeNs());
+    return channel.writeMessage(type, message, ChangeRecord.HEADER_LENGTH);
   }
 }

@@ -2,60 +2,53 @@ package io.stategrid.internal.listener;
 
 import io.stategrid.GridConfig;
 import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.copy.PartitionView;
 import io.stategrid.internal.protocol.MemberContext;
-import io.stategrid.internal.stream.CopyPosition;
-import io.stategrid.internal.stream.PartitionCopy;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import io.stategrid.internal.stream.LocalReader;
 
-/** Waits until every read of a partition in this process includes a version. */
-final class VersionWait {
-  private final PartitionCopy copy;
+/**
+ * Tells when every read of a partition in this process includes a version. It only reads the copy,
+ * on any one thread.
+ */
+public final class VersionWait {
+  private static final int NO_EPOCH = -1;
+
+  private final LocalReader reader;
+  private final int partitionId;
   private final long version;
-  private final long deadlineNs;
+  private final MemberContext context;
 
   /** Version 0 orders nothing, so its wait lasts until the staleness bound has done that. */
   private final long earliestEndNs;
 
-  private final CompletableFuture<Boolean> future;
+  // The release of the first applied index that was seen at or after the version. It stands still,
+  // because the newest entry of a busy partition is never released yet.
+  private int epoch = NO_EPOCH;
+  private long releaseTimeNs;
 
-  /** The copy's first position at or after the version. Newer ones may never be released yet. */
-  private @Nullable CopyPosition position;
-
-  VersionWait(
-      MemberContext context, PartitionCopy copy, long version, CompletableFuture<Boolean> future) {
+  VersionWait(MemberContext context, LocalReader reader, int partitionId, long version) {
     GridConfig config = context.getConfig();
-    long nowNs = context.readClockNs();
     long maxLagNs = config.getMaxStaleness().plus(config.getMaxReadLead()).toNanos();
     long maxDriftNs = Math.ceilDiv(maxLagNs * ClockBounds.MAX_DRIFT_PPM, 1_000_000);
-    earliestEndNs = version == 0 ? nowNs + maxLagNs + maxDriftNs : Long.MIN_VALUE;
-    deadlineNs = nowNs + config.getReadTimeout().toNanos();
-    this.copy = copy;
+    earliestEndNs = version == 0 ? context.readClockNs() + maxLagNs + maxDriftNs : Long.MIN_VALUE;
+    this.context = context;
+    this.reader = reader;
+    this.partitionId = partitionId;
     this.version = version;
-    this.future = future;
   }
 
-  /** Completes the future if the version is visible or the deadline has passed. */
-  boolean tryComplete(long nowNs) {
-    if (position == null || position.version() < version) {
-      position = copy.getPosition();
+  public boolean isVisible() {
+    PartitionView view = reader.openView(partitionId);
+    if (view == null || view.getAppliedIndex() < version) {
+      return false;
     }
-    boolean isVisible =
-        nowNs > earliestEndNs
-            && position != null
-            && position.version() >= version
-            && copy.isReleased(position.version(), position.releaseTimeNs());
-    if (isVisible || nowNs > deadlineNs) {
-      future.complete(isVisible);
+    long timeNs = view.getEpoch() == epoch ? releaseTimeNs : view.getAppliedReleaseTimeNs();
+    boolean isReleased = timeNs <= view.getReleasedTimeNs();
+    if (!view.isValid()) {
+      return false;
     }
-    return future.isDone();
-  }
-
-  boolean isDone() {
-    return future.isDone();
-  }
-
-  void cancel() {
-    future.complete(false);
+    epoch = view.getEpoch();
+    releaseTimeNs = timeNs;
+    return isReleased && context.readClockNs() > earliestEndNs;
   }
 }

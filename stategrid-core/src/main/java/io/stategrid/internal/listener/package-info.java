@@ -1,10 +1,11 @@
 /**
- * Change subscriptions and version waits, on top of the local copies. See
- * journal/decisions/listeners.md.
+ * Subscriptions, scans and version waits. They only read the local copy, so they work alike whether
+ * or not this process writes it. See journal/decisions/listeners.md.
  *
  * <pre>
- * agent:      PartitionCopy -> PartitionFeed (until released) -> SubscriptionWriter
- * subscriber:                        one ring for each subscription -> SubscriptionReader
+ * agent:      frames -> ChangeFollower -> PartitionFeed (until released) -> SubscriptionWriter
+ * subscriber: one ring for each subscription -> ChannelReader -> SubscriptionReader, PartitionScan
+ *                      local copy -> CopyScan -> PendingSnapshot --^
  * </pre>
  */
 @NullMarked

@@ -2,6 +2,7 @@ package io.stategrid.internal.log;
 
 import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.store.RowRecord;
+import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -19,15 +20,18 @@ import org.agrona.MutableDirectBuffer;
  * 25 rows
  *
  * row: tag u16, routingKey i64 (only if bit 15 of the tag is set; else that of the previous row),
- *      RowRecord. The other bits of the tag are the row's version minus firstIndex.
+ *      RowRecord. Bit 14 of the tag is set if the row has replaced an earlier write. The other
+ *      bits are the row's version minus firstIndex.
  * </pre>
  *
- * <p>The writes of one row are in version order. So are all rows, unless the batch is conflated.
+ * <p>The writes of one row are in version order. So are all rows of the tables in which no write
+ * was replaced.
  */
 public final class ChangeBatch {
   public static final int HEADER_LENGTH = 25;
   static final int TAG_LENGTH = Character.BYTES;
   static final int HAS_ROUTING_KEY = 0x8000;
+  static final int REPLACES_WRITE = 0x4000;
 
   private static final int ENTRY_COUNT_OFFSET = 2;
   private static final int EPOCH_OFFSET = 4;
@@ -50,20 +54,44 @@ public final class ChangeBatch {
   }
 
   public static long getLastIndex(DirectBuffer buffer, int batch) {
-    return getFirstIndex(buffer, batch) + buffer.getChar(batch + ENTRY_COUNT_OFFSET) - 1;
+    return getFirstIndex(buffer, batch) + getEntryCount(buffer, batch) - 1;
   }
 
   public static long getReleaseTimeNs(DirectBuffer buffer, int batch) {
     return buffer.getLong(batch + RELEASE_TIME_OFFSET);
   }
 
-  public static boolean isConflated(DirectBuffer buffer, int batch) {
+  static int getEntryCount(DirectBuffer buffer, int batch) {
+    return buffer.getChar(batch + ENTRY_COUNT_OFFSET);
+  }
+
+  static boolean isConflated(DirectBuffer buffer, int batch) {
     return buffer.getByte(batch + IS_CONFLATED_OFFSET) != 0;
+  }
+
+  /** Returns whether a write is missing in a table whose id {@code tableIds} accepts. */
+  public static boolean isConflated(DirectBuffer buffer, int batch, IntPredicate tableIds) {
+    if (!isConflated(buffer, batch)) {
+      return false;
+    }
+    for (int row = batch + HEADER_LENGTH, end = batch + getLength(buffer, batch); row < end; ) {
+      int record = getRecordOffset(buffer, row);
+      if ((buffer.getChar(row) & REPLACES_WRITE) != 0
+          && tableIds.test(RowRecord.getTableId(buffer, record))) {
+        return true;
+      }
+      row = RowRecord.skip(buffer, record);
+    }
+    return false;
   }
 
   /** Returns the version of the row at {@code row}, minus the first index of its batch. */
   public static int getVersionOffset(DirectBuffer buffer, int row) {
-    return buffer.getChar(row) & ~HAS_ROUTING_KEY;
+    return getVersionOffset(buffer.getChar(row));
+  }
+
+  static int getVersionOffset(char tag) {
+    return tag & ~(HAS_ROUTING_KEY | REPLACES_WRITE);
   }
 
   /** Returns the routing key of the row at {@code row}, given that of the previous row. */
@@ -119,7 +147,7 @@ public final class ChangeBatch {
       return false;
     }
     int end = batch + getLength(buffer, batch);
-    int entryCount = buffer.getChar(batch + ENTRY_COUNT_OFFSET);
+    int entryCount = getEntryCount(buffer, batch);
     int row = batch + HEADER_LENGTH;
     if (end > limit || entryCount == 0) {
       return false;

@@ -3,6 +3,7 @@ package io.stategrid.internal.log;
 import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.store.RowRecord;
+import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -16,11 +17,22 @@ public final class ChangeEncoder {
   private final long[] recentRoutingKeys = new long[RECENT_ROW_COUNT];
   private final long[] recentBatchNumbers = new long[RECENT_ROW_COUNT];
 
+  private final IntPredicate needsEveryChange;
+
   private long batchNumber;
   private int position;
   private boolean hasRows;
   private long lastRoutingKey;
   private int conflatedCount;
+
+  public ChangeEncoder() {
+    this(_ -> false);
+  }
+
+  /** Creates an encoder that never conflates a table whose id {@code needsEveryChange} accepts. */
+  public ChangeEncoder(IntPredicate needsEveryChange) {
+    this.needsEveryChange = needsEveryChange;
+  }
 
   /** Returns the space after a section's header that is enough for the first of {@code entries}. */
   public static int getMinSpace(LogRange entries) {
@@ -36,9 +48,17 @@ public final class ChangeEncoder {
    */
   public long writeSection(LogRange entries, MessageWriter writer, boolean mayConflate) {
     writer.putInt(entries.previousEpoch).putLong(entries.previousIndex).putShort(0);
-    MutableDirectBuffer target = writer.getBuffer();
-    DirectBuffer source = entries.buffer;
     int start = writer.getPosition();
+    long index = writeBatches(entries, writer.getBuffer(), start, mayConflate);
+    writer.getBuffer().putChar(start - Character.BYTES, (char) (position - start));
+    writer.setPosition(position);
+    return index;
+  }
+
+  /** Like {@link #writeSection}, but writes only the batches, up to {@link #getEndOffset}. */
+  public long writeBatches(
+      LogRange entries, MutableDirectBuffer target, int start, boolean mayConflate) {
+    DirectBuffer source = entries.buffer;
     int limit = entries.offset + entries.length;
     long index = entries.previousIndex;
     position = start;
@@ -61,9 +81,11 @@ public final class ChangeEncoder {
           target, batch, position, entryCount, conflatedCount > earlierConflatedCount);
       index += entryCount;
     }
-    target.putChar(start - Character.BYTES, (char) (position - start));
-    writer.setPosition(position);
     return index;
+  }
+
+  public int getEndOffset() {
+    return position;
   }
 
   /** Returns the number of writes that the last section has omitted. */
@@ -106,14 +128,16 @@ public final class ChangeEncoder {
         continue;
       }
       int row = mayConflate ? selectRow(routingKey, source, record, length, target) : position;
+      int flags = 0;
       if (row == position) {
         appendRowHeader(target, routingKey);
         position += length;
       } else {
         conflatedCount++;
+        flags = ChangeBatch.REPLACES_WRITE;
       }
-      int flag = target.getChar(row) & ChangeBatch.HAS_ROUTING_KEY;
-      target.putChar(row, (char) (flag | versionOffset));
+      flags |= target.getChar(row) & ChangeBatch.HAS_ROUTING_KEY;
+      target.putChar(row, (char) (flags | versionOffset));
       target.putBytes(ChangeBatch.getRecordOffset(target, row), source, record, length);
     }
     return end;
@@ -129,7 +153,8 @@ public final class ChangeEncoder {
     if (recentBatchNumbers[slot] == batchNumber && recentRoutingKeys[slot] == routingKey) {
       int earlier = ChangeBatch.getRecordOffset(target, recentRows[slot]);
       if (RowRecord.skip(target, earlier) - earlier == length
-          && RowRecord.haveSameKey(source, record, target, earlier)) {
+          && RowRecord.haveSameKey(source, record, target, earlier)
+          && !needsEveryChange.test(RowRecord.getTableId(source, record))) {
         return recentRows[slot];
       }
     }

@@ -2,6 +2,7 @@ package io.stategrid.internal.log;
 
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageWriter;
+import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -53,9 +54,23 @@ public final class LogRange {
 
   /** Decodes and validates a section. The view is valid as long as the message. */
   public LogRange readFrom(MessageReader reader) {
-    previousEpoch = reader.getInt();
-    previousIndex = reader.getLong();
-    length = reader.getUnsignedShort();
+    return setPosition(reader.getInt(), reader.getLong())
+        .readEntries(reader, reader.getUnsignedShort());
+  }
+
+  /** Makes this the empty range after a log position. */
+  public LogRange setPosition(int epoch, long index) {
+    previousEpoch = epoch;
+    previousIndex = index;
+    lastIndex = index;
+    offset = 0;
+    length = 0;
+    return this;
+  }
+
+  /** Validates the next {@code entriesLength} bytes, and makes them the entries of this range. */
+  LogRange readEntries(MessageReader reader, int entriesLength) {
+    length = entriesLength;
     offset = reader.skip(length);
     buffer = reader.getBuffer();
     lastIndex =
@@ -95,12 +110,12 @@ public final class LogRange {
     }
   }
 
-  /** Returns whether this range of changes lacks a write. */
-  public boolean isConflated() {
+  /** Returns whether this range of changes lacks a write to one of {@code tableIds}. */
+  public boolean isConflated(IntPredicate tableIds) {
     for (int batch = offset;
         batch < offset + length;
         batch += ChangeBatch.getLength(buffer, batch)) {
-      if (ChangeBatch.isConflated(buffer, batch)) {
+      if (ChangeBatch.isConflated(buffer, batch, tableIds)) {
         return true;
       }
     }

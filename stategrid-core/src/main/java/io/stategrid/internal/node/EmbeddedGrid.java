@@ -21,7 +21,6 @@ import io.stategrid.VersionToken;
 import io.stategrid.internal.caller.GuardedThread;
 import io.stategrid.internal.cluster.ClusterAgent;
 import io.stategrid.internal.failure.FailureLatch;
-import io.stategrid.internal.node.CallTracker.Call;
 import io.stategrid.internal.platform.Platform;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.internal.platform.StartupThread;
@@ -59,7 +58,7 @@ public final class EmbeddedGrid implements Grid {
     submitter = new UpdateSubmitter(calls, config.getUpdateTimeout());
     forwardedReads =
         new ForwardedReads(node.getReadForwarder(), calls, callbacks, config.getReadTimeout());
-    scanner = new BlockingScanner(config, node, agent, calls);
+    scanner = new BlockingScanner(config, node, calls);
     statistics = new StatisticsReader(node, agent, calls, watchdog);
     closer = new MemberCloser(node, agent, watchdog, failureLatch);
   }
@@ -234,11 +233,7 @@ public final class EmbeddedGrid implements Grid {
 
   @Override
   public boolean awaitVersion(VersionToken token) {
-    GuardedThread.checkCallingThread();
-    long deadlineNs = System.nanoTime() + config.getReadTimeout().toNanos();
-    CompletableFuture<Boolean> answer = node.getListenerAgent().awaitVersion(token);
-    return calls.await(
-        new Call<>(answer, deadlineNs, "read_timeout has passed", _ -> answer.complete(false)));
+    return scanner.awaitVersion(token);
   }
 
   @Override

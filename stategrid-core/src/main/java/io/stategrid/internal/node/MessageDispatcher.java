@@ -4,6 +4,7 @@ import io.stategrid.internal.caller.ReadForwarder;
 import io.stategrid.internal.caller.UpdateAgent;
 import io.stategrid.internal.cluster.ClusterAgent;
 import io.stategrid.internal.execution.ProcessorRunner;
+import io.stategrid.internal.listener.ListenerAgent;
 import io.stategrid.internal.memory.RowMemoryMonitor;
 import io.stategrid.internal.partition.PartitionAgent;
 import io.stategrid.internal.protocol.MalformedMessageException;
@@ -11,7 +12,7 @@ import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.stream.ConflationPolicy;
-import io.stategrid.internal.stream.FramePacker;
+import io.stategrid.internal.stream.Frame;
 import io.stategrid.internal.stream.StreamSubscriber;
 import io.stategrid.internal.transfer.LogFollower;
 import io.stategrid.internal.transport.MessageHandler;
@@ -27,7 +28,8 @@ final class MessageDispatcher implements MessageHandler {
   private final PartitionAgent partitions;
   private final ProcessorRunner runner;
   private final StreamSubscriber subscriber;
-  private final FramePacker framePacker;
+  private final ListenerAgent listeners;
+  private final Frame frame = new Frame();
   private final UpdateAgent updates;
   private final ReadForwarder forwarder;
   private final ConflationPolicy conflation;
@@ -42,7 +44,7 @@ final class MessageDispatcher implements MessageHandler {
       PartitionAgent partitions,
       ProcessorRunner runner,
       StreamSubscriber subscriber,
-      FramePacker framePacker,
+      ListenerAgent listeners,
       UpdateAgent updates,
       ReadForwarder forwarder,
       ConflationPolicy conflation,
@@ -53,7 +55,7 @@ final class MessageDispatcher implements MessageHandler {
     this.partitions = partitions;
     this.runner = runner;
     this.subscriber = subscriber;
-    this.framePacker = framePacker;
+    this.listeners = listeners;
     this.updates = updates;
     this.forwarder = forwarder;
     this.conflation = conflation;
@@ -78,13 +80,16 @@ final class MessageDispatcher implements MessageHandler {
 
   private void dispatchMessage(long sourceId, byte type) {
     switch (type) {
-      case MessageType.FRAME -> subscriber.onFrame(sourceId, reader, primaryListener);
-      case MessageType.PACKED_FRAME ->
-          subscriber.onFrame(sourceId, framePacker.unpack(reader), primaryListener);
+      case MessageType.FRAME -> {
+        frame.readFrom(reader);
+        subscriber.onFrame(sourceId, frame, primaryListener);
+        listeners.onFrame(sourceId, frame);
+      }
+      case MessageType.CHANGES -> listeners.onChanges(reader.getPartitionId(), reader);
       case MessageType.FRAME_AGE -> partitions.getReleaseDelayPolicy().onReport(sourceId, reader);
       case MessageType.STATISTICS_REQUEST -> statisticsRequestHandler.accept(reader.getLong());
       case MessageType.READ_RESULT -> forwarder.onResult(sourceId, reader);
-      case MessageType.EVERY_CHANGE -> conflation.onAnnouncement();
+      case MessageType.EVERY_CHANGE -> conflation.onAnnouncement(reader);
       case MessageType.ROW_MEMORY -> partitions.onRowMemory(sourceId, reader);
       case MessageType.ROW_USAGE -> rowMemoryMonitor.onNeighborUsage(sourceId, reader);
       case MessageType.BLOCKING_CALLS -> runner.getQuarantine().onBlockingCalls(sourceId, reader);

@@ -35,7 +35,6 @@ import io.stategrid.internal.storage.DataDirectory;
 import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.stream.ConflationPolicy;
-import io.stategrid.internal.stream.FramePacker;
 import io.stategrid.internal.stream.LocalReader;
 import io.stategrid.internal.stream.PartitionCopy;
 import io.stategrid.internal.stream.StreamSubscriber;
@@ -103,8 +102,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
           new NodeIdentity(
               config, directory.getClusterRegister(), directory.getNodeId(), platform.random());
       transport = new HostTransport(config, memberId, platform);
-      FramePacker framePacker = new FramePacker();
-      transport.setBroadcastExpander(framePacker);
+
       exitReporter = new ExitReporter(transport);
       context = new MemberContext(memberId, config, platform.clock(), waker, transport);
       declarations = context.getDeclarationGate();
@@ -130,7 +128,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       subscriber = new StreamSubscriber(context, new CopyMemory(rowMemory), localReader);
       updates = new UpdateAgent(context, subscriber, platform.capacities().requests());
       forwarder = new ReadForwarder(context, subscriber, localReader);
-      listeners = new ListenerAgent(context, subscriber, localReader, conflation);
+      listeners = new ListenerAgent(context, localReader, conflation, rowMemory);
       tickPolicy = new TickPolicy(config, transport, platform.capacities());
       cluster =
           new ClusterAgent(
@@ -163,7 +161,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               partitions,
               runner,
               subscriber,
-              framePacker,
+              listeners,
               updates,
               forwarder,
               conflation,

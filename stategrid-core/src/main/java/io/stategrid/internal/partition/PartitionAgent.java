@@ -7,6 +7,7 @@ import io.stategrid.internal.cluster.ReportSink;
 import io.stategrid.internal.cluster.SaturationBackoff;
 import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.execution.RowSource;
+import io.stategrid.internal.listener.ChangeServer;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.memory.GrowthGate;
@@ -50,6 +51,7 @@ public final class PartitionAgent {
   private final Partition[] partitions;
   private final ReplicationCycle cycle;
   private final FetchServer fetchServer;
+  private final ChangeServer changeServer;
   private final RequestServer requestServer;
   private final ReadServer readServer;
   private final GrowthGate growthGate;
@@ -122,6 +124,7 @@ public final class PartitionAgent {
             context,
             partitionId -> partitions[partitionId],
             new GapRepairer(context, services.publisher()));
+    changeServer = new ChangeServer(context);
     growthGate = new GrowthGate(context);
     requestServer = new RequestServer(services, runner, logMemory, growthGate);
     readServer = new ReadServer(context);
@@ -167,6 +170,8 @@ public final class PartitionAgent {
       case MessageType.FENCE -> partition.onFence(memberId, reader.getInt());
       case MessageType.FENCE_REPLY -> partition.onFenceReply(memberId, reader.getInt(), reader);
       case MessageType.LOAD_PROGRESS -> handoverProgress.onAnnouncement(partitionId, reader);
+      case MessageType.CHANGES_REQUEST ->
+          changeServer.onRequest(memberId, partitionId, partition, reader);
       case MessageType.FETCH -> fetchServer.onFetch(memberId, partitionId, reader);
       default -> throw new MalformedMessageException("message type=" + type + " is unknown");
     }

@@ -74,7 +74,11 @@ public final class MessageReader {
 
   /** Decodes a partition id (u16) and checks its range. */
   public int getPartitionId() {
-    int partitionId = getUnsignedShort();
+    return checkPartitionId(getUnsignedShort());
+  }
+
+  /** Returns {@code partitionId}, which has been decoded from this message, if it is valid. */
+  public int checkPartitionId(int partitionId) {
     if (partitionId >= partitionCount) {
       throw new MalformedMessageException(
           "partitionId=" + partitionId + " must be below partitionCount=" + partitionCount);

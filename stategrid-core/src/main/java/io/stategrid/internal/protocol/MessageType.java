@@ -22,8 +22,9 @@ public final class MessageType {
   public static final byte FRAME_AGE = 75;
   public static final byte READ = 76;
   public static final byte READ_RESULT = 77;
-  public static final byte PACKED_FRAME = 78;
-  public static final byte EVERY_CHANGE = 79;
+  public static final byte CHANGES_REQUEST = 78;
+  public static final byte CHANGES = 79;
+  public static final byte EVERY_CHANGE = 80;
   public static final byte CALL_RUNNING = 90;
   public static final byte ROW_MEMORY = 91;
   public static final byte BLOCKING_CALLS = 92;

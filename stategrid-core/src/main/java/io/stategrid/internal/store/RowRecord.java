@@ -20,7 +20,7 @@ public final class RowRecord {
   public static final int ABSENT = 0xFFFF;
 
   private static final int KEY_LENGTH_OFFSET = 4;
-  private static final int KEY_OFFSET = 5;
+  public static final int KEY_OFFSET = 5;
   private static final int FIXED_LENGTH = KEY_OFFSET + Short.BYTES;
 
   /** The length of the shortest valid record. */
@@ -190,12 +190,12 @@ public final class RowRecord {
     return offset + getPrefixLength(getKeyLength(buffer, offset));
   }
 
-  private static int getKeyLength(DirectBuffer buffer, int offset) {
+  public static int getKeyLength(DirectBuffer buffer, int offset) {
     return Byte.toUnsignedInt(buffer.getByte(offset + KEY_LENGTH_OFFSET));
   }
 
   /** Returns the length of the fields before the value. */
-  static int getPrefixLength(int keyLength) {
+  public static int getPrefixLength(int keyLength) {
     return FIXED_LENGTH + (keyLength == 0 ? Long.BYTES : keyLength);
   }
 }

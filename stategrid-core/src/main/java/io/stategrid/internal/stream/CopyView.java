@@ -26,6 +26,9 @@ final class CopyView {
   /** Deletes up to this time may have been forgotten, so an earlier read time has no answer. */
   volatile long purgedUntilNs = Long.MIN_VALUE;
 
+  volatile long appliedIndex;
+  volatile long appliedReleaseTimeNs;
+
   CopyView(
       int epoch,
       CopyRows rows,
@@ -47,5 +50,13 @@ final class CopyView {
 
   void raiseFloor(long timeNs) {
     floorNs.accumulateAndGet(timeNs, Math::max);
+  }
+
+  /** Publishes the last entry whose rows are complete. */
+  void setPosition(long index, long releaseTimeNs) {
+    if (index != appliedIndex) {
+      appliedReleaseTimeNs = index <= baseVersion ? Long.MIN_VALUE : releaseTimeNs;
+      appliedIndex = index;
+    }
   }
 }

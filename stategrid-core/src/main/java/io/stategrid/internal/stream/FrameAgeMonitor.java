@@ -14,7 +14,7 @@ import java.util.Arrays;
  * FRAME_AGE: neededDelayNs i64
  * </pre>
  */
-final class FrameAgeMonitor {
+public final class FrameAgeMonitor {
   static final long REPORT_INTERVAL_NS = 200_000_000;
 
   private static final int WINDOWS_PER_REPORT = 4;
@@ -32,7 +32,7 @@ final class FrameAgeMonitor {
   private long greatestAgeNs;
   private long lastSendTimeNs;
 
-  FrameAgeMonitor(MemberContext context, long primaryMemberId, long stalenessNs) {
+  public FrameAgeMonitor(MemberContext context, long primaryMemberId, long stalenessNs) {
     this.context = context;
     this.primaryMemberId = primaryMemberId;
     this.stalenessNs = stalenessNs;
@@ -40,7 +40,7 @@ final class FrameAgeMonitor {
   }
 
   /** Records that a heartbeat has just been applied. */
-  void onHeartbeat(long sendTimeNs, ClockBounds bounds) {
+  public void onHeartbeat(long sendTimeNs, ClockBounds bounds) {
     if (sendTimeNs <= lastSendTimeNs || !bounds.isKnown()) {
       return;
     }

@@ -4,11 +4,14 @@ import io.stategrid.GridConfig;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.internal.clock.Clock;
+import io.stategrid.internal.copy.PartitionView;
 import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowData;
+import io.stategrid.internal.store.RowVisitor;
 import java.lang.invoke.VarHandle;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,8 @@ public final class LocalReader {
 
   /** Dense, because every heartbeat invalidates these cache lines in every reading core. */
   private final AtomicLongArray closedTimestampsNs;
+
+  private PartitionCopy[] copies = {};
 
   public LocalReader(GridConfig config, Clock clock) {
     this.clock = clock;
@@ -204,5 +209,68 @@ public final class LocalReader {
   /** Publishes a closed timestamp, after the rows that it covers. */
   void setClosedTimestampNs(int partitionId, long closedTimestampNs) {
     closedTimestampsNs.setRelease(partitionId, closedTimestampNs);
+  }
+
+  void setCopies(PartitionCopy[] copies) {
+    this.copies = copies;
+  }
+
+  /** Makes later reads include what {@code epoch} has released by {@code timeNs}. Agent only. */
+  public void raiseMinimumReadTime(int partitionId, int epoch, long timeNs) {
+    copies[partitionId].raiseFloor(epoch, timeNs);
+  }
+
+  /** Returns a view of a partition's copy, or null while it is not readable. */
+  public @Nullable PartitionView openView(int partitionId) {
+    CopyView view = views.get(partitionId);
+    return view == null ? null : new OpenView(partitionId, view);
+  }
+
+  private final class OpenView implements PartitionView {
+    private final int partitionId;
+    private final CopyView view;
+
+    OpenView(int partitionId, CopyView view) {
+      this.partitionId = partitionId;
+      this.view = view;
+    }
+
+    @Override
+    public int getEpoch() {
+      return view.epoch;
+    }
+
+    @Override
+    public long getReleasedTimeNs() {
+      return Math.min(view.bounds.getLowNs(clock.getTimeNs()), getClosedTimestampNs(partitionId));
+    }
+
+    @Override
+    public long getMinReadTimeNs() {
+      return Math.max(view.bounds.getHighNs(clock.getTimeNs()) - stalenessNs, view.getFloorNs());
+    }
+
+    @Override
+    public long getAppliedIndex() {
+      return view.appliedIndex;
+    }
+
+    @Override
+    public long getAppliedReleaseTimeNs() {
+      return view.appliedReleaseTimeNs;
+    }
+
+    @Override
+    public long scan(int tableId, OptionalLong routingKey, long readTimeNs, RowVisitor visitor) {
+      return view.rows
+          .getReader()
+          .scan(view.rows.getRoot(), tableId, routingKey, readTimeNs, view.baseVersion, visitor);
+    }
+
+    @Override
+    public boolean isValid() {
+      VarHandle.acquireFence(); // The row loads precede the validation.
+      return views.get(partitionId) == view;
+    }
   }
 }

@@ -1,6 +1,5 @@
 package io.stategrid.internal.stream;
 
-import io.stategrid.Table;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.log.ChangeBatch;
 import io.stategrid.internal.log.LogRange;
@@ -14,9 +13,6 @@ import io.stategrid.internal.transfer.FetchScheduler;
 import io.stategrid.internal.transfer.LogFollower;
 import io.stategrid.internal.transfer.LogSink;
 import java.lang.invoke.VarHandle;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +37,9 @@ public final class PartitionCopy implements LogSink {
   private final CopyMemory memory;
   private final LocalReader reader;
   private final LogFollower follower;
-  private final List<PinnedVersion> pins = new ArrayList<>();
+
   private CopyRows rows;
   private @Nullable CopyView view;
-  private @Nullable CopyObserver observer;
 
   private int epoch;
   private long primaryMemberId;
@@ -130,10 +125,6 @@ public final class PartitionCopy implements LogSink {
     }
   }
 
-  public void setObserver(@Nullable CopyObserver observer) {
-    this.observer = observer;
-  }
-
   /** Returns the last applied entry, or null while readers have no view. */
   public @Nullable CopyPosition getPosition() {
     return view == null ? null : new CopyPosition(lastIndex, lastReleaseTimeNs);
@@ -142,25 +133,6 @@ public final class PartitionCopy implements LogSink {
   /** Reads a row as of the last applied entry, released or not. Returns false without a view. */
   public boolean readNewestRow(long routingKey, RowData row) {
     return view != null && rows.read(routingKey, row, Long.MAX_VALUE, view.baseVersion);
-  }
-
-  /** Pins the last applied entry for a scan, or returns null while readers have no view. */
-  public @Nullable PinnedVersion pinVersion(OptionalLong routingKey, List<Table<?>> tables) {
-    CopyPosition position = getPosition();
-    if (view == null || position == null) {
-      return null;
-    }
-    pins.removeIf(PinnedVersion::isClosed);
-    pins.add(new PinnedVersion(view, position, closedTimestampNs, routingKey, tables));
-    return pins.getLast();
-  }
-
-  /** Returns whether every later local read includes an entry that this copy has applied. */
-  public boolean isReleased(long version, long releaseTimeNs) {
-    return view != null
-        && (version <= view.baseVersion
-            || releaseTimeNs
-                <= Math.min(view.bounds.getLowNs(context.getNowNs()), closedTimestampNs));
   }
 
   boolean isNewPrimary(int sectionEpoch) {
@@ -184,10 +156,6 @@ public final class PartitionCopy implements LogSink {
     }
     behindDurationNs += Math.min(context.getRunTimeNs() - lastFrameRunTimeNs, SILENCE_TIMEOUT_NS);
     lastFrameRunTimeNs = context.getRunTimeNs();
-    if (observer != null && range.isConflated()) {
-      follower.refetch(range);
-      return false;
-    }
     if (!follower.offer(range)) {
       return false;
     }
@@ -212,9 +180,13 @@ public final class PartitionCopy implements LogSink {
     if (view == null) {
       if (bounds.getLowNs(context.readClockNs()) >= floorNs) {
         view = new CopyView(epoch, rows, memory.getMapping(), bounds, baseVersion, floorNs);
+        view.setPosition(lastIndex, lastReleaseTimeNs);
         reader.setView(partitionId, view);
       }
-    } else if (context.getNowNs() > nextPurgeNs) {
+      return;
+    }
+    view.setPosition(lastIndex, lastReleaseTimeNs);
+    if (context.getNowNs() > nextPurgeNs) {
       purgeTombstones(view, range.getLastIndex());
     }
   }
@@ -231,9 +203,6 @@ public final class PartitionCopy implements LogSink {
 
   @Override
   public void applyEntries(LogRange changes) {
-    if (observer != null && changes.isConflated()) {
-      observer.onReset(); // The range was buffered before the observer was set.
-    }
     DirectBuffer buffer = changes.getBuffer();
     int limit = changes.getOffset() + changes.getLength();
     memory.getWriteBatch().begin();
@@ -245,9 +214,6 @@ public final class PartitionCopy implements LogSink {
       }
     } finally {
       memory.getWriteBatch().end();
-    }
-    if (observer != null) {
-      observer.onWritesEnd();
     }
   }
 
@@ -280,16 +246,6 @@ public final class PartitionCopy implements LogSink {
           || !context.getTableFilter().isCopied(RowRecord.getTableId(buffer, record))) {
         row = RowRecord.skip(buffer, record);
         continue;
-      }
-      if (observer != null) {
-        observer.onWrite(epoch, version, releaseTimeNs, routingKey, buffer, record);
-      }
-      for (int i = pins.size() - 1; i >= 0; i--) {
-        if (pins.get(i).isClosed()) {
-          pins.remove(i);
-        } else {
-          pins.get(i).saveRow(routingKey, buffer, record);
-        }
       }
       row =
           isBase
@@ -328,7 +284,6 @@ public final class PartitionCopy implements LogSink {
       reader.setView(partitionId, null);
       floorNs = Math.max(floorNs, view.getFloorNs());
       view = null;
-      pins.clear();
     }
   }
 
@@ -346,9 +301,7 @@ public final class PartitionCopy implements LogSink {
   }
 
   private void clearRows() {
-    if (observer != null) {
-      observer.onReset();
-    }
+
     withdrawView();
     rows.close();
     rows = new CopyRows(memory);

@@ -4,15 +4,11 @@ import io.stategrid.ClusterStatus;
 import io.stategrid.MemberProblem;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.cluster.ClusterState;
-import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.protocol.MemberContext;
-import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.WriteBatch;
 import io.stategrid.internal.transfer.FetchScheduler;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -20,15 +16,6 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /** Receives the frames of all primaries, and keeps this process's copies. */
 public final class StreamSubscriber {
-  /** A reusable decoded section of a frame. */
-  private static final class Section {
-    final LogRange range = new LogRange(true);
-    int partitionId;
-    int epoch;
-    long closedNs;
-    boolean isApplied;
-  }
-
   private final MemberContext context;
   private final LocalReader reader;
   private final WriteBatch writeBatch;
@@ -36,7 +23,6 @@ public final class StreamSubscriber {
   private final ReadLeadMonitor readLeadMonitor;
   private final FetchScheduler fetchScheduler;
   private final Long2ObjectHashMap<FrameAgeMonitor> monitors = new Long2ObjectHashMap<>();
-  private final List<Section> sections = new ArrayList<>();
 
   public StreamSubscriber(MemberContext context, CopyMemory memory, LocalReader reader) {
     this.context = context;
@@ -45,6 +31,7 @@ public final class StreamSubscriber {
     writeBatch = memory.getWriteBatch();
     copies = new PartitionCopy[context.getConfig().getPartitionCount()];
     Arrays.setAll(copies, id -> new PartitionCopy(context, id, memory, reader, fetchScheduler));
+    reader.setCopies(copies);
     readLeadMonitor = new ReadLeadMonitor(context, reader, copies);
     context.addProblemSource(readLeadMonitor);
   }
@@ -58,10 +45,9 @@ public final class StreamSubscriber {
   }
 
   /** Handles FRAME, and passes each partition whose epoch is new to {@code primaryListener}. */
-  public void onFrame(long memberId, MessageReader message, IntConsumer primaryListener) {
-    long sendTimeNs = message.getLong();
-    boolean isHeartbeat = message.getBoolean();
-    int sectionCount = decodeSections(message, sendTimeNs);
+  public void onFrame(long memberId, Frame frame, IntConsumer primaryListener) {
+    long sendTimeNs = frame.getSendTimeNs();
+    int sectionCount = frame.getSectionCount();
     ClockBounds bounds = context.observeClock(memberId, sendTimeNs);
     if (bounds == null) {
       return;
@@ -70,7 +56,7 @@ public final class StreamSubscriber {
     writeBatch.begin();
     try {
       for (int i = 0; i < sectionCount; i++) {
-        Section section = sections.get(i);
+        Frame.Section section = frame.getSection(i);
         if (copies[section.partitionId].isNewPrimary(section.epoch)) {
           primaryListener.accept(section.partitionId);
         }
@@ -81,13 +67,13 @@ public final class StreamSubscriber {
       writeBatch.end();
     }
     for (int i = 0; i < sectionCount; i++) {
-      Section section = sections.get(i);
+      Frame.Section section = frame.getSection(i);
       if (section.isApplied) {
         copies[section.partitionId].closeSection(
             section.epoch, bounds, section.range, section.closedNs);
       }
     }
-    if (isHeartbeat) {
+    if (frame.isHeartbeat()) {
       getMonitor(memberId).onHeartbeat(sendTimeNs, bounds);
     }
   }
@@ -133,26 +119,6 @@ public final class StreamSubscriber {
     return status.coordinatorMemberId() != 0
         && !status.partitions().isEmpty()
         && status.partitions().get(partitionId).unavailableReason() == null;
-  }
-
-  /** Decodes and validates a whole frame into {@link #sections}, and returns their number. */
-  private int decodeSections(MessageReader message, long sendTimeNs) {
-    int count = 0;
-    for (; message.getRemainingLength() > 0; count++) {
-      if (count == sections.size()) {
-        sections.add(new Section());
-      }
-      Section section = sections.get(count);
-      section.partitionId = message.getPartitionId();
-      section.epoch = message.getInt();
-      int closedOffsetNs = message.getInt();
-      section.closedNs =
-          closedOffsetNs == FramePublisher.NOT_CLOSED
-              ? Long.MIN_VALUE
-              : sendTimeNs + closedOffsetNs;
-      section.range.readFrom(message);
-    }
-    return count;
   }
 
   private FrameAgeMonitor getMonitor(long memberId) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * collector that copied it would pause a member that is already behind. It is no direct buffer,
  * because the application can exhaust the JVM's limit for those.
  */
-final class BlockPool {
+public final class BlockPool {
   /** Exceeds any section. */
   static final int BLOCK_LENGTH = 64 << 10;
 
@@ -20,7 +20,7 @@ final class BlockPool {
   private final MemoryPool memory;
   private int blockCount;
 
-  BlockPool(MemoryPool memory) {
+  public BlockPool(MemoryPool memory) {
     this.memory = memory;
   }
 

@@ -8,7 +8,7 @@ import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Pushed entries that arrived after a gap, until the gap is repaired. */
-final class RangeBuffer {
+public final class RangeBuffer {
   private static final int MAX_BLOCK_COUNT = 32;
 
   private final BlockPool pool;
@@ -21,7 +21,7 @@ final class RangeBuffer {
   private long endIndex;
   private boolean hasOverflowed;
 
-  RangeBuffer(BlockPool pool) {
+  public RangeBuffer(BlockPool pool) {
     this.pool = pool;
   }
 
@@ -38,7 +38,7 @@ final class RangeBuffer {
    * Keeps a copy of {@code range} if it fits. Returns the last index that it shows as missing, or
    * 0.
    */
-  long add(LogRange range) {
+  public long add(LogRange range) {
     if (range.getLength() > 0 && !ranges.containsKey(range.getPreviousIndex())) {
       hasOverflowed = !reserveSpace(range.getLength());
       if (hasOverflowed) {
@@ -56,7 +56,7 @@ final class RangeBuffer {
    * Removes the first range if no gap separates it from {@code lastIndex}. It is valid until the
    * next call of any method.
    */
-  @Nullable LogRange pollAfter(long lastIndex) {
+  public @Nullable LogRange pollAfter(long lastIndex) {
     if (ranges.isEmpty()) {
       releaseBlocks();
       return null;
@@ -64,7 +64,7 @@ final class RangeBuffer {
     return ranges.firstKey() <= lastIndex ? ranges.pollFirstEntry().getValue() : null;
   }
 
-  void clear() {
+  public void clear() {
     ranges.clear();
     releaseBlocks();
     endIndex = 0;

@@ -21,7 +21,7 @@ final class Dispatcher implements RingReader.RecordHandler {
   private final FrameBuffer.FrameHandler headFrameHandler = this::onHeadFrame;
   private final FrameBuffer.FrameHandler bodyFrameHandler = this::onBodyFrame;
   private MessageHandler handler = (_, _, _, _) -> {};
-  private BroadcastExpander expander = (_, _, _) -> null;
+
   private @Nullable InetSocketAddress packetAddress;
   private boolean isDirectMessage;
   private boolean isBodyForwarded;
@@ -41,10 +41,6 @@ final class Dispatcher implements RingReader.RecordHandler {
     this.outbox = outbox;
     this.hostStates = hostStates;
     this.detourClocks = detourClocks;
-  }
-
-  void setExpander(BroadcastExpander expander) {
-    this.expander = expander;
   }
 
   void setHandler(MessageHandler handler) {
@@ -139,15 +135,6 @@ final class Dispatcher implements RingReader.RecordHandler {
   }
 
   private void deliverBroadcast(long source, DirectBuffer buffer, int offset, int length) {
-    DirectBuffer expanded = expander.expandMessage(buffer, offset, length);
-    if (expanded == null) {
-      deliverToHost(source, buffer, offset, length);
-    } else {
-      deliverToHost(source, expanded, 0, expanded.capacity());
-    }
-  }
-
-  private void deliverToHost(long source, DirectBuffer buffer, int offset, int length) {
     rings.write(SiblingRings.LOCAL_BROADCAST, source, 0, buffer, offset, length);
     handler.onMessage(source, buffer, offset, length);
   }

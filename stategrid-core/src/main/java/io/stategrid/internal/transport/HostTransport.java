@@ -100,11 +100,6 @@ public final class HostTransport implements Transport {
             context, peers, router, election, hostStates, writer, addressSender, dispatcher);
   }
 
-  /** Applies {@code expander} to the broadcasts that arrive through the socket. */
-  public void setBroadcastExpander(BroadcastExpander expander) {
-    dispatcher.setExpander(expander);
-  }
-
   @Override
   public void send(long targetId, DirectBuffer buffer, int offset, int length) {
     Link link = resolveTarget(FrameBuffer.ROUTED, targetId, buffer, offset, length);

@@ -1,6 +1,7 @@
 package io.stategrid.internal.log;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.internal.config.Capacities;
@@ -20,6 +21,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class ChangeEncoderTest {
+  private static final int SUBSCRIBED_TABLE_ID = 1000;
   private static final int COPIED_TABLE_ID = 16;
   private static final int REPLICAS_ONLY_TABLE_ID = 17;
 
@@ -28,11 +30,24 @@ class ChangeEncoderTest {
 
   private final Random random = new Random(1);
   private final LogTail log = new LogMemory(new MemoryPool(Capacities.SMALL, 0)).createLog(0, 0);
-  private final ChangeEncoder encoder = new ChangeEncoder();
+  private final ChangeEncoder encoder =
+      new ChangeEncoder(tableId -> tableId == SUBSCRIBED_TABLE_ID);
   private final MessageWriter writer = new MessageWriter(null);
   private final UnsafeBuffer entry = new UnsafeBuffer(new byte[LogEntry.MAX_LENGTH]);
   private final RowData row = new RowData();
   private final List<Write> copiedWrites = new ArrayList<>();
+
+  @Test
+  void conflatesOnlyTheTablesThatDoNotNeedEveryChange() {
+    for (int count = 0; count < 3; count++) {
+      int length = addWrite(LogEntry.HEADER_LENGTH, 1, SUBSCRIBED_TABLE_ID, "a", "v", 5);
+      appendEntry(1, addWrite(length, 1, COPIED_TABLE_ID, "a", "v", 5), 5);
+    }
+    LogRange changes = encodeSection(0, true);
+    assertEquals(2, encoder.getConflatedCount());
+    assertTrue(changes.isConflated(tableId -> tableId == COPIED_TABLE_ID));
+    assertFalse(changes.isConflated(tableId -> tableId == SUBSCRIBED_TABLE_ID));
+  }
 
   @Test
   void keepsEveryCopiedWriteInOrderUnlessConflating() {
@@ -138,7 +153,7 @@ class ChangeEncoderTest {
         new LogRange(true)
             .readFrom(new MessageReader(1).wrap(writer.getBuffer(), 1, writer.getPosition() - 1));
     assertEquals(lastIndex, changes.getLastIndex());
-    assertTrue(lastIndex > previousIndex && (mayConflate || !changes.isConflated()));
+    assertTrue(lastIndex > previousIndex && (mayConflate || !changes.isConflated(_ -> true)));
     return changes;
   }
 

@@ -7,38 +7,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
-import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** What a copy lets readers and observers see. Each test starts with entry 1 of epoch 1. */
+/** What a copy lets readers see. Each test starts with entry 1 of epoch 1. */
 class ChangeStreamTest {
   private static final long KEY = 1;
 
-  private static final class RecordingObserver implements CopyObserver {
-    final List<Long> versions = new ArrayList<>();
-    int resetCount;
-
-    @Override
-    public void onWrite(
-        int epoch, long version, long timeNs, long routingKey, DirectBuffer buffer, int offset) {
-      versions.add(version);
-    }
-
-    @Override
-    public void onWritesEnd() {}
-
-    @Override
-    public void onReset() {
-      resetCount++;
-    }
-  }
-
   private final ScriptedStream stream = new ScriptedStream();
-  private final RecordingObserver observer = new RecordingObserver();
 
   @BeforeEach
   void openEpoch() {
@@ -136,28 +115,6 @@ class ChangeStreamTest {
         };
     assertStale();
     assertEquals(ReadStatus.ABSENT, stream.reader.read(0, ScriptedStream.createRow(KEY)));
-  }
-
-  @Test
-  void overlappingBatchRepeatsNoWrite() {
-    stream.copy.setObserver(observer);
-    stream.appendPut(1, KEY, 1);
-    stream.appendPut(1, KEY + 1, 1);
-    stream.deliverEntries(1, 1, 2, 0);
-    stream.deliverEntries(1, 1, 3, 1);
-    assertEquals(List.of(2L, 3L), observer.versions);
-  }
-
-  @Test
-  void conflatedBatchThatWasBufferedResetsALaterObserver() {
-    stream.appendPut(1, KEY, 1);
-    stream.appendPut(1, KEY, 2);
-    stream.appendPut(1, KEY, 2);
-    stream.deliverEntries(1, 2, 4, 2);
-    stream.copy.setObserver(observer);
-    stream.deliverEntries(1, 1, 2, 1);
-    assertEquals(List.of(2L, 4L), observer.versions);
-    assertEquals(1, observer.resetCount);
   }
 
   /** Entry 2 has a release time in 2 ms. */

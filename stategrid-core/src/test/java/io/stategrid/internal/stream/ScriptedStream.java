@@ -106,7 +106,8 @@ final class ScriptedStream implements AutoCloseable {
   }
 
   void deliverFrame(DirectBuffer frame) {
-    subscriber.onFrame(MEMBER_ID, openMessage(frame, frame.capacity()), _ -> {});
+    subscriber.onFrame(
+        MEMBER_ID, new Frame().readFrom(openMessage(frame, frame.capacity())), _ -> {});
   }
 
   void deliverEntries(int epoch, long previousIndex, long lastIndex, long closedMs) {
@@ -180,9 +181,7 @@ final class ScriptedStream implements AutoCloseable {
       case "broadcast" -> {
         byte[] frame = new byte[(int) arguments[2]];
         ((DirectBuffer) arguments[0]).getBytes((int) arguments[1], frame);
-        DirectBuffer sent = new UnsafeBuffer(frame);
-        DirectBuffer expanded = new FramePacker().expandMessage(sent, 0, frame.length);
-        yield sentFrames.add(expanded == null ? sent : expanded);
+        yield sentFrames.add(new UnsafeBuffer(frame));
       }
       default -> throw new UnsupportedOperationException(method.getName());
     };

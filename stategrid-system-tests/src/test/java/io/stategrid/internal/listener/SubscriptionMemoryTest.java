@@ -8,10 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.stategrid.Row;
 import io.stategrid.Subscription;
 import io.stategrid.Table;
-import io.stategrid.internal.schema.RowBuffer;
-import io.stategrid.internal.store.RowRecord;
-import io.stategrid.internal.stream.CopyScan;
-import io.stategrid.internal.stream.CopySnapshot;
+import io.stategrid.internal.node.Node;
 import io.stategrid.testkit.simulation.SimulatedCluster;
 import io.stategrid.testkit.simulation.SimulatedProcess;
 import java.lang.management.BufferPoolMXBean;
@@ -20,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,45 +26,16 @@ class SubscriptionMemoryTest {
   public record Text(String value) {}
 
   private static final Table<Text> HALTS = Table.of("halts", Text.class);
-  private static final Table<Text> TRADES = Table.of("trades", Text.class);
-  private static final int ROW_LENGTH = 10_000;
 
   @AutoClose
   private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          1, (_, builder) -> builder.addTable(HALTS).addTable(TRADES).setRequiredBackups(0));
+      new SimulatedCluster(1, (_, builder) -> builder.addTable(HALTS).setRequiredBackups(0));
 
   private final SimulatedProcess process = cluster.addHost(1).getProcesses().getFirst();
-  private final SubscriptionChannel channel =
-      new SubscriptionChannel(HALTS, OptionalLong.of(0), List.of(0), Subscription.MIN_BUFFER_SIZE);
-  private final SubscriptionWriter writer = new SubscriptionWriter(channel);
 
   @BeforeEach
   void startCluster() {
     cluster.startAll();
-  }
-
-  @Test
-  void feedKeepsNoWriteOfOtherTablesOrRoutingKeys() {
-    PartitionFeed feed = startFeed(0, new FeedBudget());
-
-    addUnreleasedWrites(feed, TRADES, 0, 20 << 20);
-    addUnreleasedWrites(feed, HALTS, 1, 20 << 20);
-
-    assertTrue(feed.isReadyForSnapshot(writer), "the feed has been reset");
-  }
-
-  @Test
-  void feedsShareOneBudget() {
-    FeedBudget budget = new FeedBudget();
-    List<PartitionFeed> feeds =
-        IntStream.range(0, 4).mapToObj(id -> startFeed(id, budget)).toList();
-
-    feeds.forEach(feed -> addUnreleasedWrites(feed, HALTS, 0, 12 << 20));
-
-    assertEquals(
-        List.of(true, true, false, false),
-        feeds.stream().map(feed -> feed.isReadyForSnapshot(writer)).toList());
   }
 
   @Test
@@ -97,50 +64,37 @@ class SubscriptionMemoryTest {
       row.setKey(key).set(new Text(""));
       process.getClient().write(1, row);
     }
-    MessageQueue messages = new MessageQueue(channel.ring);
-    UnsafeBuffer change = new UnsafeBuffer(new byte[Subscription.MIN_BUFFER_SIZE / 10]);
+    Selection selection = new Selection(List.of(HALTS), OptionalLong.of(0));
+    SubscriptionChannel channel =
+        new SubscriptionChannel(selection, List.of(0), Subscription.MIN_BUFFER_SIZE, _ -> {});
+    UnsafeBuffer message = new UnsafeBuffer(new byte[Subscription.MIN_BUFFER_SIZE / 10]);
+    channel.writeMessage(ChangeRecord.SNAPSHOT_TYPE, message, ChangeRecord.HEADER_LENGTH);
+    message.putInt(0, 1); // The changes are those of another partition.
     List<Boolean> writeResults = new ArrayList<>();
-    Runnable progressHandler =
-        () -> {
-          writeResults.add(
-              channel.ring.write(ChangeRecord.CHANGE_TYPE, change, 0, change.capacity()));
-          messages.onScanProgress();
+    List<Long> snapshotLengths = new ArrayList<>();
+    ChannelReader.Sink sink =
+        new ChannelReader.Sink() {
+          @Override
+          public void onSnapshot(int partitionId, CopySnapshot snapshot, Runnable progressHandler) {
+            snapshotLengths.add(snapshot.getLength());
+          }
+
+          @Override
+          public void onScanProgress() {
+            writeResults.add(
+                channel.writeMessage(ChangeRecord.CHANGE_TYPE, message, message.capacity()));
+          }
         };
-
-    CopySnapshot snapshot =
+    Node node = process.getNode();
+    CopyScan scan =
         new CopyScan(
-                process.getNode().getLocalReader(),
-                process.getNode().getPartitionId(1),
-                OptionalLong.of(0),
-                List.of(HALTS),
-                progressHandler)
-            .tryScan(null);
+            () -> node.getLocalReader().openView(node.getPartitionId(1)), selection, false);
 
-    assertEquals(0, snapshot.getLength());
+    new ChannelReader(channel, _ -> scan, () -> 0, 1, sink).poll();
+
+    assertEquals(List.of(0L), snapshotLengths);
     assertTrue(writeResults.size() > 15, "progressCount=" + writeResults.size());
     assertFalse(writeResults.contains(false));
-  }
-
-  private PartitionFeed startFeed(int partitionId, FeedBudget budget) {
-    PartitionFeed feed =
-        new PartitionFeed(partitionId, process.getNode().getCopy(partitionId), budget);
-    feed.addWriter(writer);
-    feed.doWork();
-    cluster.runFor(Duration.ofMillis(100));
-    assertTrue(feed.isReadyForSnapshot(writer));
-    return feed;
-  }
-
-  private static void addUnreleasedWrites(
-      PartitionFeed feed, Table<Text> table, long routingKey, int byteCount) {
-    Row<Text> row = table.newRow().setKey(1);
-    row.set(new Text("x".repeat(ROW_LENGTH)));
-    UnsafeBuffer record = new UnsafeBuffer(new byte[2 * ROW_LENGTH]);
-    RowRecord.encode(((RowBuffer<?>) row).getData(), record, 0);
-    for (int index = 0; index < byteCount / ROW_LENGTH; index++) {
-      feed.onWrite(1, 1000 + index, Long.MAX_VALUE, routingKey, record, 0);
-    }
-    feed.onWritesEnd();
   }
 
   private static long getDirectMemoryBytes() {

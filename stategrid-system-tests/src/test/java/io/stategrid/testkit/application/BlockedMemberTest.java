@@ -101,7 +101,7 @@ final class BlockedMemberTest {
 
     assertEquals(Outcome.NOT_APPLIED, grid.update(ADD, 1, new Count(1)).outcome());
     assertEquals(ReadStatus.UNAVAILABLE, grid.get(COUNTS, 1, 0).status());
-    assertFalse(grid.awaitVersion(new VersionToken(1, 0)));
+    assertFalse(grid.awaitVersion(new VersionToken(1, 1000)));
     assertThrows(GridException.class, () -> grid.scan(1, COUNTS));
     assertEquals(Outcome.NOT_APPLIED, update.join().outcome());
     assertEquals(ReadStatus.UNAVAILABLE, read.join());
@@ -124,7 +124,7 @@ final class BlockedMemberTest {
     assertEquals(
         Outcome.NOT_APPLIED, interruptCall(() -> grid.put(COUNTS, 1, 0, new Count(1))).outcome());
     assertEquals(ReadStatus.UNAVAILABLE, interruptCall(() -> grid.get(COUNTS, 1, 0)).status());
-    assertFalse(interruptCall(() -> grid.awaitVersion(new VersionToken(1, 0))));
+    assertFalse(interruptCall(() -> grid.awaitVersion(new VersionToken(1, 1000))));
     interruptCall(() -> assertThrows(GridException.class, () -> grid.scan(1, COUNTS)));
     interruptCall(() -> {
       grid.close();

@@ -1,6 +1,7 @@
 package io.stategrid.testkit.listener;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,11 +13,12 @@ import io.stategrid.Row;
 import io.stategrid.ScanResult;
 import io.stategrid.Subscription;
 import io.stategrid.Table;
-import io.stategrid.internal.stream.CopyScan;
-import io.stategrid.internal.stream.PinnedVersion;
+import io.stategrid.internal.copy.PartitionView;
+import io.stategrid.internal.listener.PartitionScan;
 import io.stategrid.testkit.simulation.SimulatedCluster;
 import io.stategrid.testkit.simulation.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,7 @@ final class LongScanTest {
 
   record Step(long number) {}
 
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final int ROW_COUNT = 2000;
   private static final int ROWS_PER_STEP = 40;
   private static final Table<Item> ITEMS = Table.of("items", Item.class);
@@ -56,9 +59,14 @@ final class LongScanTest {
   /** The step that last wrote each row. */
   private final Map<Long, Long> expectedRows = new HashMap<>();
 
+  /** The rows after each step. */
+  private final List<Map<Long, Long>> history = new ArrayList<>();
+
   private SimulatedCluster cluster;
+
   private SimulatedProcess member;
   private long stepCount;
+  private int stepsPerProgress;
 
   @BeforeEach
   void loadRows() {
@@ -86,32 +94,58 @@ final class LongScanTest {
 
   @Test
   void slowScanOfIdlePartitionSucceeds() {
-    assertEquals(
-        expectedRows,
-        collectRows(createScan(() -> cluster.runFor(Duration.ofMillis(200))).tryFreshScan(null)));
+    try (PartitionScan scan = createScan(() -> cluster.runFor(Duration.ofMillis(200)))) {
+      assertEquals(expectedRows, collectRows(scan.tryComplete()));
+    }
   }
 
   @Test
-  void slowScanOfBusyPartitionReturnsThePinnedVersion() {
-    CopyScan scan =
-        createScan(() -> {
+  void slowScanOfBusyPartitionReturnsOneRecentVersion() {
+    long firstStep = stepCount - 1;
+    Runnable delay =
+        () -> {
           runSteps(3);
           cluster.runFor(Duration.ofMillis(200));
-        });
-    assertNull(scan.tryFreshScan(null));
-    assertTrue(scan.hasVisitedRows());
+        };
+    try (PartitionScan scan = createScan(delay)) {
+      assertNull(scan.tryComplete());
+      assertEquals(1, scan.getPassCount());
 
-    Map<Long, Long> pinnedRows = Map.copyOf(expectedRows);
-    assertEquals(pinnedRows, collectRows(scan.tryFreshScan(pinVersion())));
+      assertTrue(history.indexOf(collectRows(completeScan(scan))) > firstStep);
+      assertEquals(2, scan.getPassCount());
+    }
   }
 
   @Test
-  void pinnedVersionIsNotReturnedBeforeItsRelease() {
-    long version = member.getNode().getCopy(0).getLastIndex();
-    var _ = member.getClient().updateAsync(ADVANCE, 0, new Step(stepCount));
-    cluster.runUntil(
-        () -> member.getNode().getCopy(0).getLastIndex() > version, Duration.ofSeconds(1));
-    assertNull(createScan(() -> {}).tryScan(pinVersion()));
+  void fuzzyScanIsNotReturnedBeforeTheReleaseOfItsRows() {
+    try (PartitionScan scan = createScan(() -> runSteps(stepsPerProgress))) {
+      stepsPerProgress = 10;
+      assertNull(scan.tryComplete());
+      stepsPerProgress = 0;
+      cluster.runFor(Duration.ofMillis(20)); // The scan's subscription has its snapshot message.
+
+      PartitionView view = member.getNode().getLocalReader().openView(0);
+      long version = view.getAppliedIndex();
+      var _ = member.getClient().updateAsync(ADVANCE, 0, new Step(stepCount));
+      cluster.runUntil(() -> view.getAppliedIndex() > version, TIMEOUT);
+      assertNull(scan.tryComplete());
+      assertEquals(2, scan.getPassCount());
+
+      recordStep();
+      assertEquals(expectedRows, collectRows(completeScan(scan)));
+      assertTrue(view.getAppliedReleaseTimeNs() <= view.getReleasedTimeNs());
+    }
+  }
+
+  @Test
+  void abortedScanLeavesNoSubscription() {
+    try (PartitionScan scan = createScan(() -> runSteps(10))) {
+      assertNull(scan.tryComplete());
+      cluster.runFor(Duration.ofMillis(20));
+      assertTrue(member.getNode().getListenerAgent().hasSubscriptions());
+    }
+    cluster.runFor(Duration.ofMillis(1));
+    assertFalse(member.getNode().getListenerAgent().hasSubscriptions());
   }
 
   @Test
@@ -167,25 +201,31 @@ final class LongScanTest {
   }
 
   private void runSteps(int count) {
-    for (int i = 0; i < count; i++, stepCount++) {
+    for (int i = 0; i < count; i++) {
       assertEquals(
           Outcome.APPLIED, member.getClient().update(ADVANCE, 0, new Step(stepCount)).outcome());
-      expectedRows.putAll(listWrites(stepCount));
-      expectedRows.values().removeIf(step -> step < 0);
+      recordStep();
     }
   }
 
-  private CopyScan createScan(Runnable delay) {
-    return new CopyScan(
-        member.getNode().getLocalReader(),
-        0,
-        OptionalLong.empty(),
-        List.of(ITEMS),
-        () -> delay.run());
+  private void recordStep() {
+    expectedRows.putAll(listWrites(stepCount++));
+    expectedRows.values().removeIf(step -> step < 0);
+    history.add(Map.copyOf(expectedRows));
   }
 
-  private PinnedVersion pinVersion() {
-    return member.getNode().getCopy(0).pinVersion(OptionalLong.empty(), List.of(ITEMS));
+  private PartitionScan createScan(Runnable delay) {
+    return member
+        .getNode()
+        .getListenerAgent()
+        .startScan(0, OptionalLong.empty(), List.of(ITEMS), delay);
+  }
+
+  private ScanResult completeScan(PartitionScan scan) {
+    for (int i = 0; i < 100_000 && scan.tryComplete() == null; i++) {
+      cluster.runFor(Duration.ofNanos(100_000));
+    }
+    return scan.tryComplete();
   }
 
   private static Map<Long, Long> collectRows(ScanResult result) {

@@ -14,8 +14,10 @@ import io.stategrid.Subscription;
 import io.stategrid.UpdateResult;
 import io.stategrid.VersionToken;
 import io.stategrid.internal.listener.ListenerAgent;
+import io.stategrid.internal.listener.PartitionScan;
+import io.stategrid.internal.listener.VersionWait;
 import io.stategrid.internal.node.Node;
-import io.stategrid.internal.stream.CopyScan;
+import io.stategrid.internal.stream.LocalReader;
 import io.stategrid.testkit.listener.Ledger.Entry;
 import io.stategrid.testkit.listener.Ledger.Padding;
 import io.stategrid.testkit.simulation.NetworkConditions;
@@ -51,6 +53,9 @@ final class SimulatedListenerTest {
   // Two members that own no partitions, and so outlive every fault.
   private SimulatedProcess writer;
   private SimulatedProcess reader;
+
+  /** Null selects the automatic tick. */
+  private Duration tickInterval;
 
   private int inFlightCount;
   private boolean isLoadRunning;
@@ -135,7 +140,7 @@ final class SimulatedListenerTest {
   }
 
   @Test
-  void signalsOverflowWhenTheCopyReloads() {
+  void signalsOverflowWhenTheLogTailLacksTheMissingChanges() {
     startCluster(1);
     LedgerMirror mirror = startMirror(reader, OptionalLong.of(0));
     cluster.runUntil(mirror.subscription::hasAllSnapshots, TIMEOUT);
@@ -147,6 +152,38 @@ final class SimulatedListenerTest {
     assertMirrorsCatchUp();
     assertEquals(1, reader.getNode().getStatistics().counters().get("copy_snapshots"));
     assertEquals(1, mirror.overflowCount);
+  }
+
+  @Test
+  void subscriptionToASecondTableSkipsTheEntriesInWhichItWasConflated() {
+    startCluster(1);
+    ListenerAgent agent = reader.getNode().getListenerAgent();
+    var _ = agent.subscribe(Ledger.TOTALS, OptionalLong.of(0), Subscription.MIN_BUFFER_SIZE);
+    cluster.runFor(Duration.ofSeconds(1));
+    VersionToken lastUpdate =
+        new VersionToken(0, cluster.awaitResult(submitUpdate(0, 0)).version() + 20);
+    IntStream.range(0, 20).forEach(_ -> submitUpdate(0, 0).isDone());
+    LocalReader copy = reader.getNode().getLocalReader();
+    int partitionId = reader.getNode().getPartitionId(0);
+    cluster.runUntil(
+        () -> copy.openView(partitionId).getAppliedIndex() >= lastUpdate.version(), TIMEOUT);
+    assertFalse(agent.startVersionWait(lastUpdate).isVisible());
+    assertTrue(
+        cluster
+                .findPrimary(partitionId)
+                .getNode()
+                .getStatistics()
+                .counters()
+                .get("writes_conflated")
+            > 0);
+
+    LedgerMirror mirror = subscribeMirror(reader, OptionalLong.of(0));
+    reader.startThread(() -> {
+      mirror.poll();
+      return 10_000;
+    });
+    cluster.runUntil(() -> mirror.hasCounts(submittedCounts), TIMEOUT);
+    assertEquals(0, mirror.overflowCount + mirror.changeCount);
   }
 
   @Test
@@ -175,16 +212,18 @@ final class SimulatedListenerTest {
 
   @Test
   void deliversAndScansNothingBeforeItsRelease() {
+    // The release time is at most one tick before the commit time plus RELEASE_DELAY.
+    tickInterval = Duration.ofNanos(100_000);
     startCluster(1);
     LedgerMirror mirror = startMirror(reader, OptionalLong.of(0));
     cluster.runUntil(mirror.subscription::hasAllSnapshots, TIMEOUT);
     CompletableFuture<UpdateResult<Padding>> update = submitUpdate(0, 0);
     cluster.runFor(RELEASE_DELAY.minusMillis(1)); // The copy has applied the entry by now.
     LedgerMirror lateMirror = startMirror(writer, OptionalLong.of(0));
-    cluster.runFor(Duration.ofNanos(900_000));
+    cluster.runFor(Duration.ofMillis(1).minus(tickInterval));
     assertEquals(0, mirror.getCount(0) + lateMirror.getCount(0));
     List<Long> keys = new ArrayList<>();
-    createScan().tryScan(null).forEachRow(Ledger.ENTRIES, (_, row) -> keys.add(row.getLongKey()));
+    createScan().tryComplete().forEachRow(Ledger.ENTRIES, (_, row) -> keys.add(row.getLongKey()));
     assertEquals(List.of(), keys);
     cluster.awaitResult(update);
     assertMirrorsCatchUp();
@@ -195,21 +234,22 @@ final class SimulatedListenerTest {
     startCluster(1);
     SimulatedNetwork.Rule isolation = isolateReader();
     long version = cluster.awaitResult(submitUpdate(0, 0)).version();
-    CompletableFuture<Boolean> wait =
-        reader.getNode().getListenerAgent().awaitVersion(new VersionToken(0, version));
+    ListenerAgent agent = reader.getNode().getListenerAgent();
+    VersionWait wait = agent.startVersionWait(new VersionToken(0, version));
     cluster.runFor(Duration.ofMillis(20));
-    CopyScan scan = createScan();
-    assertFalse(wait.isDone());
-    assertNull(scan.tryFreshScan(null));
+    PartitionScan scan = createScan();
+    assertFalse(wait.isVisible());
+    assertNull(scan.tryComplete());
 
     isolation.remove();
-    assertTrue(cluster.awaitResult(wait));
+    cluster.runUntil(wait::isVisible, TIMEOUT);
     Row<Entry> row = Ledger.ENTRIES.newRow().setKey(Ledger.COUNT_KEY);
     assertEquals(ReadStatus.PRESENT, reader.getClient().read(0, row));
     assertEquals(version, row.getVersion());
-    assertNotNull(scan.tryFreshScan(null));
-    VersionToken futureToken = new VersionToken(0, version + 1000);
-    assertFalse(cluster.awaitResult(reader.getNode().getListenerAgent().awaitVersion(futureToken)));
+    assertNotNull(scan.tryComplete());
+    VersionWait futureWait = agent.startVersionWait(new VersionToken(0, version + 1000));
+    cluster.runFor(Duration.ofSeconds(1));
+    assertFalse(futureWait.isVisible());
   }
 
   @Test
@@ -223,25 +263,9 @@ final class SimulatedListenerTest {
     assertEquals(ReadStatus.ABSENT, writer.getClient().read(0, row));
     VersionToken token = new VersionToken(0, row.getVersion());
 
-    assertTrue(cluster.awaitResult(reader.getNode().getListenerAgent().awaitVersion(token)));
+    cluster.runUntil(
+        reader.getNode().getListenerAgent().startVersionWait(token)::isVisible, TIMEOUT);
     assertEquals(ReadStatus.STALE, reader.getClient().tryRead(0, row));
-  }
-
-  @Test
-  void queuesWaitsBeyondTheLimitUntilOthersHaveEnded() {
-    startCluster(1);
-    ListenerAgent agent = reader.getNode().getListenerAgent();
-    VersionToken futureToken = new VersionToken(0, 1000);
-    List<CompletableFuture<Boolean>> waits =
-        IntStream.range(0, 4096).mapToObj(_ -> agent.awaitVersion(futureToken)).toList();
-
-    cluster.runFor(Duration.ofMillis(500));
-    CompletableFuture<Boolean> queuedWait = agent.awaitVersion(new VersionToken(0, 0));
-    cluster.runFor(Duration.ofMillis(100));
-
-    assertFalse(queuedWait.isDone());
-    assertFalse(cluster.awaitResult(waits.getLast()));
-    assertTrue(cluster.awaitResult(queuedWait));
   }
 
   private void startCluster(long seed) {
@@ -262,14 +286,17 @@ final class SimulatedListenerTest {
                     .addTable(Ledger.TOTALS)
                     .addProcessor(Ledger.APPEND)
                     .setReleaseDelay(RELEASE_DELAY)
+                    .setTickInterval(tickInterval)
                     .setDurability(durability)
                     .setMaxStaleness(maxStaleness)
                     .setPartitionCount(PARTITION_COUNT)
                     .setInitialHostCount(OWNER_COUNT)
-                    .setOwnPartitions(!process.equals(writer) && !process.equals(reader)));
+                    .setOwnPartitions(
+                        !process.equals(writer) && !process.getHost().equals(reader.getHost())));
     IntStream.range(0, OWNER_COUNT).forEach(_ -> cluster.addHost(1));
     writer = cluster.addHost(1).getProcesses().getFirst();
     reader = cluster.addHost(1).getProcesses().getFirst();
+
     cluster.startAll();
   }
 
@@ -338,13 +365,9 @@ final class SimulatedListenerTest {
     return cluster.getNetwork().dropPackets(packet -> packet.crossesBoundaryOf(reader.getHost()));
   }
 
-  private CopyScan createScan() {
+  private PartitionScan createScan() {
     Node node = reader.getNode();
-    return new CopyScan(
-        node.getLocalReader(),
-        node.getPartitionId(0),
-        OptionalLong.of(0),
-        List.of(Ledger.ENTRIES),
-        () -> {});
+    return node.getListenerAgent()
+        .startScan(node.getPartitionId(0), OptionalLong.of(0), List.of(Ledger.ENTRIES), () -> {});
   }
 }

@@ -217,7 +217,7 @@ final class CounterCluster implements AutoCloseable {
 
   /** Discards the frames that the running {@code process} receives. */
   static void dropFrames(SimulatedProcess process) {
-    dropMessages(process, MessageType.FRAME, MessageType.PACKED_FRAME);
+    dropMessages(process, MessageType.FRAME);
   }
 
   /** Discards the messages of these types that the running {@code process} receives. */

@@ -163,7 +163,7 @@ class CutLinkTest {
     Subscription<CounterCluster.Counter> subscription = listener.subscribe(grid, reader);
     CounterCluster.dropFrames(reader);
     grid.assertIncrementReturns(primary, 1);
-    CounterCluster.dropMessages(primary, MessageType.FETCH);
+    CounterCluster.dropMessages(primary, MessageType.FETCH, MessageType.CHANGES_REQUEST);
     reader.interceptMessages(reader.getNode());
 
     listener.pollFor(grid, subscription, Duration.ofSeconds(5));

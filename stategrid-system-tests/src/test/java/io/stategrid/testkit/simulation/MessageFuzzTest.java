@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -56,7 +57,7 @@ class MessageFuzzTest {
     return IntStream.rangeClosed(1, Integer.getInteger("stategrid.fuzzSeeds", 2))
         .boxed()
         .flatMap(seed ->
-            IntStream.rangeClosed(MessageType.REQUESTS, MessageType.PACKED_FRAME)
+            IntStream.rangeClosed(MessageType.REQUESTS, MessageType.CHANGES)
                 .mapToObj(type -> Arguments.of((byte) type, seed)));
   }
 
@@ -76,7 +77,7 @@ class MessageFuzzTest {
     SplittableRandom random = new SplittableRandom(seed);
     // Without whole rows, these two are other valid messages, which only the checksum can reject.
     boolean hasRows = type == MessageType.FETCH_CHUNK || type == MessageType.READ_RESULT;
-    try (CounterCluster grid = startCluster(type, seed)) {
+    try (CounterCluster grid = startCluster(seed)) {
       runWorkload(
           grid,
           type,
@@ -98,7 +99,7 @@ class MessageFuzzTest {
   @MethodSource("getTypesAndSeeds")
   void mutatedMessageNeverStopsTheAgent(byte type, int seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    try (CounterCluster grid = startCluster(type, seed)) {
+    try (CounterCluster grid = startCluster(seed)) {
       mayDamageBeValid = true;
       runWorkload(grid, type, random, bytes -> mutateMessage(bytes, random));
 
@@ -113,11 +114,11 @@ class MessageFuzzTest {
       UnsafeBuffer frame = new UnsafeBuffer(new byte[12]);
       frame.putByte(0, MessageType.FRAME);
       frame.putLong(1, 1L << 61);
-      frame.putShort(10, (short) 9_999);
+      frame.putShort(10, (short) 999);
       reader.getNode().onMessage(grid.getPartition().primaryMemberId(), frame, 0, 12);
 
       assertEquals(1, getStatistic(reader, "malformed_messages"));
-      assertTrue(warnings.getFirst().contains("partitionId=9999"), warnings.getFirst());
+      assertTrue(warnings.getFirst().contains("partitionId=999"), warnings.getFirst());
       // With that time as its lower bound, the reader would acknowledge before the release time.
       grid.assertIncrementReturns(reader, 1);
       Row<Counter> row = newRow();
@@ -125,17 +126,8 @@ class MessageFuzzTest {
     }
   }
 
-  /** On loopback addresses, only an encrypted cluster packs its frames. */
-  private static CounterCluster startCluster(byte type, int seed) {
-    return new CounterCluster(
-        seed,
-        4,
-        config -> {
-          config.addTable(UNCOPIED);
-          if (type == MessageType.PACKED_FRAME) {
-            config.setClusterSecret("simulated cluster secret");
-          }
-        });
+  private static CounterCluster startCluster(int seed) {
+    return new CounterCluster(seed, 4, config -> config.addTable(UNCOPIED));
   }
 
   /** Causes every type of message: updates and forwarded reads under loss, and a failover. */
@@ -151,13 +143,25 @@ class MessageFuzzTest {
       caller.getClient().write(KEY, largeRow.setKey(100 + i % 10));
     }
     cluster.getProcesses().forEach(process -> injectDamage(process, type, random, damage));
+    boolean needsSubscription = type == MessageType.CHANGES_REQUEST || type == MessageType.CHANGES;
+    if (needsSubscription) {
+      caller
+          .getNode()
+          .getListenerAgent()
+          .subscribe(CounterCluster.COUNTERS, OptionalLong.empty(), 1 << 20);
+      cluster.runFor(Duration.ofMillis(20));
+    }
     // Random loss alone may cause no repeated result, and no gap in the requests.
-    droppedTypes = List.of(MessageType.FRAME, MessageType.PACKED_FRAME, MessageType.RESULTS);
+    droppedTypes = List.of(MessageType.FRAME, MessageType.RESULTS);
     increments.addAll(grid.submitIncrements(caller, 10));
     cluster.runFor(Duration.ofMillis(100));
     if (!mayDamageBeValid) { // A false release time in a result can delay its delivery for ever.
-      droppedTypes = List.of(MessageType.FRAME, MessageType.PACKED_FRAME);
+      droppedTypes = List.of(MessageType.FRAME);
       cluster.awaitResult(increments.getLast());
+    }
+    if (needsSubscription) { // A repair of the copy would also serve the subscription.
+      droppedTypes = List.of(MessageType.FETCH);
+      cluster.runFor(Duration.ofMillis(50));
     }
     droppedTypes = List.of();
     runWithLoss(grid, caller, packet -> packet.source().equals(caller));

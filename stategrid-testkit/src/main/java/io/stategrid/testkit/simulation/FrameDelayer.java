@@ -1,7 +1,10 @@
 package io.stategrid.testkit.simulation;
 
+import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.node.Node;
+import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.stream.Frame;
 import io.stategrid.internal.transport.MessageHandler;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -13,12 +16,11 @@ import org.jspecify.annotations.Nullable;
  * and drops all but one of the later frames of that primary that have entries.
  */
 public final class FrameDelayer implements MessageHandler {
-  /** Exceeds a heartbeat of four partitions. */
-  private static final int MIN_ENTRIES_FRAME_LENGTH = 110;
-
-  /** A frame of this length has several sections. */
+  /** A frame with this length of entries has several sections. */
   private static final int MIN_HELD_FRAME_LENGTH = 3_000;
 
+  private final Frame frame = new Frame();
+  private final MessageReader reader = new MessageReader(Capacities.MAX_PARTITION_COUNT);
   private final Node node;
   private final int deliveredFrameIndex;
   private byte @Nullable [] heldFrame;
@@ -46,20 +48,33 @@ public final class FrameDelayer implements MessageHandler {
 
   /** Passes the held frame to the node, whose agent must be between two duty cycles. */
   public void deliverHeldFrame() {
-    byte[] frame = Objects.requireNonNull(heldFrame);
-    node.onMessage(sourceId, new UnsafeBuffer(frame), 0, frame.length);
+    byte[] bytes = Objects.requireNonNull(heldFrame);
+    node.onMessage(sourceId, new UnsafeBuffer(bytes), 0, bytes.length);
   }
 
   @Override
   public void onMessage(long memberId, DirectBuffer buffer, int offset, int length) {
-    boolean hasEntries =
-        length >= MIN_ENTRIES_FRAME_LENGTH && buffer.getByte(offset) == MessageType.FRAME;
-    if (hasEntries && heldFrame == null && length >= MIN_HELD_FRAME_LENGTH) {
+    int entriesLength = getEntriesLength(buffer, offset, length);
+    boolean hasEntries = entriesLength > 0;
+    if (heldFrame == null && entriesLength >= MIN_HELD_FRAME_LENGTH) {
       heldFrame = new byte[length];
       buffer.getBytes(offset, heldFrame);
       sourceId = memberId;
     } else if (!hasEntries || memberId != sourceId || laterFrameCount++ == deliveredFrameIndex) {
       node.onMessage(memberId, buffer, offset, length);
     }
+  }
+
+  /** Returns the decompressed length of a frame's entries, or 0 for another message. */
+  private int getEntriesLength(DirectBuffer buffer, int offset, int length) {
+    if (length == 0 || reader.wrap(buffer, offset, length).getByte() != MessageType.FRAME) {
+      return 0;
+    }
+    frame.readFrom(reader);
+    int entriesLength = 0;
+    for (int index = 0; index < frame.getSectionCount(); index++) {
+      entriesLength += frame.getSection(index).range.getLength();
+    }
+    return entriesLength;
   }
 }

@@ -178,7 +178,7 @@ final class Incarnation {
       process.addTraffic(TrafficMetric.CONTROL_MESSAGES, 1);
       process.addTraffic(TrafficMetric.CONTROL_BYTES, length);
     } else {
-      boolean isFrame = type == MessageType.FRAME || type == MessageType.PACKED_FRAME;
+      boolean isFrame = type == MessageType.FRAME;
       process.addTraffic(isFrame ? TrafficMetric.FRAMES : TrafficMetric.DATA_MESSAGES, 1);
     }
     messageHandler.onMessage(sourceId, buffer, offset, length);

@@ -6,7 +6,10 @@ import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
+import io.stategrid.ScanResult;
+import io.stategrid.Table;
 import io.stategrid.Value;
+import io.stategrid.VersionToken;
 import io.stategrid.internal.schema.ValueBuffer;
 import io.stategrid.testkit.simulation.HostClock;
 import io.stategrid.testkit.simulation.Scheduler;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 
@@ -35,6 +39,7 @@ public final class Oracle {
   private final Map<Long, KeyHistory> histories = new LinkedHashMap<>();
   private final List<Operation> operations = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
+  private final Map<String, Long> eventCounts = new TreeMap<>();
   private final Value<Cell> result = Tables.HEADS.getSchema().newValue();
   private final BlockedCalls blockedCalls;
 
@@ -208,6 +213,39 @@ public final class Oracle {
     reads.add(read);
   }
 
+  /**
+   * Checks a scan like {@code scanReads}, one for each routing key, that began together with it.
+   */
+  public void completeScan(List<Read> scanReads, ScanResult scanResult, int passCount) {
+    countEvent(passCount > 1 ? "repeated_scans" : "scans");
+    ScanRows scanRows = new ScanRows(scheduler, scanReads, scanResult);
+    for (Read read : scanReads) {
+      List<Row<Cell>> rows = scanRows.getRows(read);
+      boolean isAnyPresent = rows.stream().anyMatch(Row::exists);
+      completeRead(read, isAnyPresent ? ReadStatus.PRESENT : ReadStatus.ABSENT, rows, true);
+    }
+  }
+
+  /** Returns the listener for a new subscription to {@code table}. */
+  public ChangeChecker createChangeChecker(Observer observer, Table<Cell> table) {
+    return new ChangeChecker(scheduler, executions, histories, observer, table, this::countEvent);
+  }
+
+  /** Returns a token of the newest update of a routing key that any process has seen. */
+  public VersionToken createToken(long routingKey) {
+    return new VersionToken(routingKey, Math.max(0, getHistory(routingKey).getTip().version));
+  }
+
+  /** Requires that later reads of {@code observer} include the version of {@code token}. */
+  public void completeVersionWait(Observer observer, VersionToken token) {
+    countEvent("version_waits");
+    observer.observeVersion(getHistory(token.routingKey()).partitionId, token.version());
+  }
+
+  private void countEvent(String name) {
+    eventCounts.merge("oracle." + name, 1L, Long::sum);
+  }
+
   /** A copy knows the release time of a row that its current primary wrote, on that one's clock. */
   private void recordReleaseTime(Execution writer, Row<Cell> row) {
     long releaseTimeNs = ((ValueBuffer<?>) row).getData().getReleaseTimeNs();
@@ -260,6 +298,7 @@ public final class Oracle {
 
   /** Reports how much the oracle has checked. */
   public void collectCounters(ObjLongConsumer<String> sink) {
+    eventCounts.forEach(sink::accept);
     long committedCount = 0;
     for (KeyHistory history : histories.values()) {
       committedCount += history.getTip().depth;

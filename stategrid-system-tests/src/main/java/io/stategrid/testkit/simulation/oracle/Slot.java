@@ -26,6 +26,19 @@ public record Slot(int index, Table<Cell> table, long longKey, @Nullable String 
   /** The number of leading slots that are in copied tables. */
   public static final int COPIED_COUNT = 6;
 
+  /**
+   * Returns the one of {@code slots}, which belong to one table, that has the key of {@code row}.
+   */
+  static Slot findSlot(List<Slot> slots, Row<Cell> row) {
+    return slots.stream()
+        .filter(slot ->
+            row.hasStringKey()
+                ? row.getStringKey().equals(slot.stringKey)
+                : slot.stringKey == null && slot.longKey == row.getLongKey())
+        .findFirst()
+        .orElseThrow();
+  }
+
   /** Returns a new row that has this slot's key. */
   public Row<Cell> newRow() {
     return stringKey == null ? table.newRow().setKey(longKey) : table.newRow().setKey(stringKey);

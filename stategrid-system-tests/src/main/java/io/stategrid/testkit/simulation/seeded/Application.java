@@ -56,6 +56,7 @@ final class Application {
   private final Long2LongHashMap routingKeysByOperationId = new Long2LongHashMap(Long.MIN_VALUE);
   private final Set<Long> unwrittenRoutingKeys;
   private final Set<Long> unreadRoutingKeys;
+  private final @Nullable ListenerThreads listenerThreads;
 
   /** As in a row handle, the store's hints outlive reloads, failovers and deletes. */
   private final Map<Long, Row<Cell>> keptRows = new HashMap<>();
@@ -83,6 +84,16 @@ final class Application {
     for (int i = 0; i < READER_COUNT; i++) {
       process.startThread(this::runReaderStep);
     }
+    listenerThreads =
+        workload.hasListeners() && random.drawBoolean(0.4)
+            ? new ListenerThreads(
+                workload,
+                process,
+                observer,
+                random,
+                this::hasJoined,
+                key -> readRows(key, Slot.ALL.subList(0, Slot.COPIED_COUNT), 0.5))
+            : null;
   }
 
   /** Returns what this process has yet to do in the workload's phase, or null. */
@@ -94,8 +105,14 @@ final class Application {
       case LOAD, DRAIN -> null;
       case FINAL_WRITES -> unwrittenRoutingKeys.isEmpty() ? null : observer + " cannot update";
       case FINAL_READS ->
-          unreadRoutingKeys.isEmpty() ? null : observer + " cannot read the final state";
+          unreadRoutingKeys.isEmpty()
+              ? findUnfinishedListener()
+              : observer + " cannot read the final state";
     };
+  }
+
+  private @Nullable String findUnfinishedListener() {
+    return listenerThreads == null ? null : listenerThreads.findUnfinishedWork();
   }
 
   void requestBurst() {

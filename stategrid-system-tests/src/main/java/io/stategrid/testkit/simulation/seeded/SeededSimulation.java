@@ -60,7 +60,7 @@ public final class SeededSimulation {
     cluster = new SimulatedCluster(random.nextLong(), this::configureProcess);
     scheduler = cluster.getScheduler();
     oracle = new Oracle(scheduler, parameters.maxReadLead());
-    workload = new Workload(cluster, oracle, parameters);
+    workload = new Workload(cluster, oracle, parameters, !options.hasFixedSize() && seed % 2 == 0);
     singleClusterCheck = new SingleClusterCheck(scheduler);
     cluster.addListener(singleClusterCheck);
     cluster.addListener(new PlacementCheck(scheduler));

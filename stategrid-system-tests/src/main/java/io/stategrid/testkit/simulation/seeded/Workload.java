@@ -31,10 +31,12 @@ final class Workload implements ProcessListener {
   private final Parameters parameters;
   private final List<Long> routingKeys = new ArrayList<>();
   private final Map<SimulatedProcess, Application> applications = new LinkedHashMap<>();
+  private final boolean hasListeners;
   private Phase phase = Phase.LOAD;
   private IntConsumer acknowledgementListener = _ -> {};
 
-  Workload(SimulatedCluster cluster, Oracle oracle, Parameters parameters) {
+  Workload(SimulatedCluster cluster, Oracle oracle, Parameters parameters, boolean hasListeners) {
+    this.hasListeners = hasListeners;
     this.cluster = cluster;
     this.oracle = oracle;
     this.parameters = parameters;
@@ -91,6 +93,11 @@ final class Workload implements ProcessListener {
 
   void onAcknowledgement(int partitionId) {
     acknowledgementListener.accept(partitionId);
+  }
+
+  /** Returns whether some processes subscribe and scan, which limits conflation. */
+  boolean hasListeners() {
+    return hasListeners;
   }
 
   Phase getPhase() {

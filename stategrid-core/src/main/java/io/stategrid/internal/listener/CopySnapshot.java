@@ -1,30 +1,25 @@
-package io.stategrid.internal.stream;
+package io.stategrid.internal.listener;
 
 import io.stategrid.RowHandler;
 import io.stategrid.ScanResult;
 import io.stategrid.Table;
 import io.stategrid.internal.schema.Fingerprints;
 import io.stategrid.internal.schema.RowBuffer;
-import io.stategrid.internal.store.CopyRows.RowVisitor;
 import io.stategrid.internal.store.RowCursor;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
+import io.stategrid.internal.store.RowVisitor;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
 
-/** Rows of a local copy at one read time, on the heap, in the item format of {@link RowCursor}. */
-public final class CopySnapshot implements ScanResult {
+/**
+ * Rows of a local copy, on the heap, in the item format of {@link RowCursor}, and the later changes
+ * that replace some of them.
+ */
+final class CopySnapshot implements ScanResult {
   /** One array would limit a snapshot to 2 GiB, and would need twice its size while it grows. */
   private static final int CHUNK_CAPACITY = 256 << 10;
-
-  /** Selects the versions that a scan sees. */
-  public record ReadPoint(int epoch, long baseVersion, long readTimeNs) {
-    /** Returns whether the scan saw an entry that the copy applied during {@code copyEpoch}. */
-    public boolean includes(int copyEpoch, long version, long releaseTimeNs) {
-      return version <= baseVersion || (copyEpoch == epoch && releaseTimeNs <= readTimeNs);
-    }
-  }
 
   private static final class Chunk {
     final ExpandableArrayBuffer items;
@@ -36,18 +31,29 @@ public final class CopySnapshot implements ScanResult {
   }
 
   private final List<Table<?>> tables;
-  private final ReadPoint point;
   private final List<Chunk> chunks = new ArrayList<>();
+  private ChangedRows changedRows = new ChangedRows();
   private long length;
+  private long version;
 
-  CopySnapshot(List<Table<?>> tables, ReadPoint point) {
+  CopySnapshot(List<Table<?>> tables) {
     this.tables = tables;
-    this.point = point;
     chunks.add(new Chunk(ExpandableArrayBuffer.INITIAL_CAPACITY));
   }
 
-  public ReadPoint getReadPoint() {
-    return point;
+  /** Returns a version that no included write or delete exceeds. */
+  long getVersion() {
+    return version;
+  }
+
+  void raiseVersion(long minVersion) {
+    version = Math.max(version, minVersion);
+  }
+
+  /** Replaces each changed row. {@code changes} holds every change up to {@code newVersion}. */
+  void applyChanges(ChangedRows changes, long newVersion) {
+    changedRows = changes;
+    version = newVersion;
   }
 
   @Override
@@ -73,22 +79,40 @@ public final class CopySnapshot implements ScanResult {
   }
 
   /** Returns the number of bytes that the rows take. */
-  public long getLength() {
+  long getLength() {
     return length;
   }
 
   /** Decodes each row of a table into {@code data}, and passes it to {@code visitor}. */
-  void visitRows(int tableId, RowData data, RowVisitor visitor) {
+  private void visitRows(int tableId, RowData data, RowVisitor visitor) {
+    ChangedRows.Change probe = new ChangedRows.Change();
     for (Chunk chunk : chunks) {
       ExpandableArrayBuffer items = chunk.items;
-      for (int item = 0; item < chunk.length; ) {
+      for (int item = 0, end; item < chunk.length; item = end) {
         int record = item + RowCursor.ITEM_HEADER_LENGTH;
-        if (RowRecord.getTableId(items, record) == tableId) {
-          RowRecord.decode(items, record, data);
-          data.setVersion(items.getLong(item + Long.BYTES));
-          visitor.onRow(items.getLong(item), data);
+        end = RowRecord.skip(items, record);
+        if (RowRecord.getTableId(items, record) != tableId) {
+          continue;
         }
-        item = RowRecord.skip(items, record);
+        if (!changedRows.isEmpty()) {
+          probe.routingKey = items.getLong(item);
+          probe.record.wrap(items.byteArray(), record, end - record);
+          if (changedRows.containsRow(probe)) {
+            continue;
+          }
+        }
+        RowRecord.decode(items, record, data);
+        data.setVersion(items.getLong(item + Long.BYTES));
+        visitor.onRow(items.getLong(item), data);
+      }
+    }
+    for (ChangedRows.Change change : changedRows.getChanges()) {
+      if (RowRecord.getTableId(change.record, 0) == tableId) {
+        RowRecord.decode(change.record, 0, data);
+        data.setVersion(change.version);
+        if (data.isPresent()) {
+          visitor.onRow(change.routingKey, data);
+        }
       }
     }
   }

@@ -170,6 +170,9 @@ public interface Grid extends AutoCloseable {
   /** Opens a session that applies back pressure at {@code maxInFlight} unpolled updates. */
   UpdateSession openSession(int maxInFlight);
 
+  /** Returns the settings with which this member has joined. */
+  GridConfig getConfig();
+
   /** Returns the partition that holds the rows of {@code routingKey}. */
   int getPartitionId(long routingKey);
 

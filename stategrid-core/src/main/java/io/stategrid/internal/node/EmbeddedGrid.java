@@ -302,6 +302,11 @@ public final class EmbeddedGrid implements Grid {
   }
 
   @Override
+  public GridConfig getConfig() {
+    return config;
+  }
+
+  @Override
   public int getPartitionId(long routingKey) {
     return node.getPartitionId(routingKey);
   }

@@ -97,6 +97,22 @@ class RunCommandTest {
   }
 
   @Test
+  void checksBatchReadsAndRowHandlesThroughPause() throws IOException {
+    String phases =
+        """
+        phases:
+          - {duration: 1500ms, updates_per_second: 600, reads_per_second: 30000, read_batch: 16}
+          - {duration: 1500ms, updates_per_second: 600, reads_per_second: 3000, row_handles: true,
+             hot_keys: [{updates_per_second: 60, read_share: 0.5}]}
+        """;
+    Files.writeString(scenario, SCENARIO.replaceFirst("(?s)phases:.*(?=faults:)", phases));
+
+    assertEquals(0, runScenario("run", output), console::toString);
+
+    assertTrue(readReport().at("/checked/reads").asLong() > 0);
+  }
+
+  @Test
   void runsSharesOfSeveralMachinesAndMergesThem() throws Exception {
     // A random address keeps concurrent builds apart, whose process ids can be equal.
     Random random = new Random();

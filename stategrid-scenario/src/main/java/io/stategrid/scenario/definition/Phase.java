@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param markTimeoutNs how late a mark may be before its process drops it; 0 for the usual limit
  * @param allocation the garbage that each process produces beside its load
  * @param hasBlockingUpdates whether one more thread makes blocking updates, one after the other
+ * @param readBatchLength the most due reads that are made in one call
+ * @param usesRowHandles whether single reads of hot keys use row handles
  */
 public record Phase(
     long durationNs,
@@ -34,7 +36,9 @@ public record Phase(
     double duplicateFills,
     long markTimeoutNs,
     @Nullable Allocation allocation,
-    boolean hasBlockingUpdates)
+    boolean hasBlockingUpdates,
+    int readBatchLength,
+    boolean usesRowHandles)
     implements Serializable {
 
   /** Returns this phase with every rate times {@code factor}, and the given duration and flag. */
@@ -59,7 +63,9 @@ public record Phase(
         duplicateFills,
         markTimeoutNs,
         allocation,
-        hasBlockingUpdates);
+        hasBlockingUpdates,
+        readBatchLength,
+        usesRowHandles);
   }
 
   /** The rate at which a process allocates objects, and the size of those that it keeps alive. */

@@ -27,6 +27,7 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 public final class ScenarioParser {
   private static final int MAX_HOSTS = 1000;
   private static final int MAX_PROCESSES_PER_HOST = 64;
+  private static final int MAX_READ_BATCH = 256;
   private static final int MAX_BOOKS = 10_000_000;
   private static final int MAX_POSITIONS = 1_000_000_000;
   private static final int MAX_PADDING_BYTES = 16_000;
@@ -160,9 +161,6 @@ public final class ScenarioParser {
 
   private static Phase parsePhase(Fields fields, DataSpec data) {
     refuseField(fields, "orders", "orders from an allowance");
-    if (fields.getLong("read_batch", 1) != 1) {
-      throw fields.createError("read_batch", "1, because this version has no batch reads");
-    }
     fields
         .allowOnly(
             "duration",
@@ -183,6 +181,7 @@ public final class ScenarioParser {
             "mark_timeout",
             "allocation",
             "read_batch",
+            "row_handles",
             "blocking_updates")
         .require("duration");
     double updatesPerSecond = fields.getNumber("updates_per_second", MAX_RATE);
@@ -206,7 +205,9 @@ public final class ScenarioParser {
         fields.getNumber("duplicate_fills", 1),
         fields.getPositiveDurationNs("mark_timeout"),
         parseAllocation(fields),
-        fields.getBoolean("blocking_updates"));
+        fields.getBoolean("blocking_updates"),
+        fields.getInt("read_batch", 1, 1, MAX_READ_BATCH),
+        fields.getBoolean("row_handles"));
   }
 
   private static void refuseField(Fields fields, String name, String missingFeature) {

@@ -11,7 +11,6 @@ import io.stategrid.risk.RiskResult;
 import io.stategrid.risk.RiskStatus;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.stream.Stream;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemNanoClock;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,7 @@ public final class HistoryRecorder implements AutoCloseable {
   public static final int MAX_OPEN_UPDATES = 65536;
 
   /** The bound on local reads that wait for {@link #checkLocalReads}. */
-  public static final int MAX_UNCHECKED_READS = 64;
+  public static final int MAX_UNCHECKED_READS = 256;
 
   /** The records that all processes' rings hold together: a second at two million updates/s. */
   private static final int TOTAL_RING_CAPACITY = 1 << 21;
@@ -57,11 +56,6 @@ public final class HistoryRecorder implements AutoCloseable {
   private final ReadCheck readCheck;
   private final Value<RiskResult> result = RiskResult.SCHEMA.newValue();
 
-  /** The answered local reads that are not yet checked, then the one in progress. */
-  private final ReadTicket[] localReads =
-      Stream.generate(ReadTicket::new).limit(MAX_UNCHECKED_READS).toArray(ReadTicket[]::new);
-
-  private int uncheckedCount;
   private int[] slotBooks = new int[64];
   private @Nullable BookSummaries summaries;
   private int samplingInterval = 1;
@@ -254,25 +248,25 @@ public final class HistoryRecorder implements AutoCloseable {
   }
 
   /** Call this just before a read of the local copy. One that is refused needs no further call. */
-  public void beginLocalRead(ReadKind kind, int book, int position) {
-    if (uncheckedCount == MAX_UNCHECKED_READS) {
-      checkLocalReads();
-    }
-    ReadTicket ticket = localReads[uncheckedCount];
-    ticket.setKeys(kind, book, position);
+  public void beginLocalRead(ReadTicket ticket, ReadKind kind, int book, int position) {
+    ticket.beginRead(kind, book, position);
     if (floors.isShared()) {
       readCheck.captureFloors(ticket);
     }
-    sampleRead(ticket, kind, position);
+    ticket.isSampled = writer.isFinal() || sampler.sampleRead(kind, position);
+    if (ticket.isSampled) {
+      ticket.startNs = clock.nanoTime();
+    }
   }
 
   /**
-   * Takes the answer of the local read. Its check is deferred, unless other threads share the
-   * floors: their next reads must be compared with it.
+   * Takes the answer of a local read. Its check is deferred, unless other threads share the floors:
+   * their next reads must be compared with it.
    */
   public void completeLocalRead(
-      Row<Position> position, Row<BookExposure> exposure, Row<BookLimit> limit) {
-    takeAnswer(localReads[uncheckedCount++], position, exposure, limit);
+      ReadTicket ticket, Row<Position> position, Row<BookExposure> exposure, Row<BookLimit> limit) {
+    readCheck.addAnswer(ticket, position, exposure, limit);
+    unwrittenReadCount++;
     if (floors.isShared()) {
       checkLocalReads();
     }
@@ -283,18 +277,17 @@ public final class HistoryRecorder implements AutoCloseable {
    * first, so each check finds the floors as they were when its read began.
    */
   public void checkLocalReads() {
-    for (int index = 0; index < uncheckedCount; index++) {
-      if (!floors.isShared()) {
-        readCheck.captureFloors(localReads[index]);
-      }
-      readCheck.checkRead(localReads[index]);
-    }
-    uncheckedCount = 0;
+    readCheck.checkQueuedRows();
   }
 
-  /** Moves the local read, which has missed, to {@code ticket}. Call it before forwarding. */
+  /** Runs the deferred checks, whose reads were all made by one call and so have no order. */
+  public void checkBatchReads() {
+    readCheck.captureQueuedFloors();
+    checkLocalReads();
+  }
+
+  /** Call this just before the read of {@code ticket}, which has missed, is forwarded. */
   public void forwardLocalRead(ReadTicket ticket) {
-    ticket.continueRead(localReads[uncheckedCount]);
     checkLocalReads();
     readCheck.captureFloors(ticket);
     ticket.isSampled |= sampler.sampleForwardedRead();
@@ -303,28 +296,11 @@ public final class HistoryRecorder implements AutoCloseable {
     }
   }
 
-  private void takeAnswer(
-      ReadTicket ticket, Row<Position> position, Row<BookExposure> exposure, Row<BookLimit> limit) {
-    if (ticket.isSampled) {
-      ticket.endNs = clock.nanoTime();
-    }
-    ticket.copyAnswer(position, exposure, limit);
-    unwrittenReadCount++;
-  }
-
-  private void sampleRead(ReadTicket ticket, ReadKind kind, int position) {
-    ticket.isSampled = writer.isFinal() || sampler.sampleRead(kind, position);
-    if (ticket.isSampled) {
-      ticket.startNs = clock.nanoTime();
-    }
-  }
-
   /** Checks a forwarded read that returned present or absent. */
   public void completeForwardedRead(
       ReadTicket ticket, Row<Position> position, Row<BookExposure> exposure, Row<BookLimit> limit) {
-    takeAnswer(ticket, position, exposure, limit);
+    completeLocalRead(ticket, position, exposure, limit);
     checkLocalReads();
-    readCheck.checkRead(ticket);
   }
 
   /** Records that a key of {@code book} stayed unavailable to this caller after the last fault. */

@@ -1,14 +1,38 @@
 package io.stategrid.scenario.history;
 
+import io.stategrid.Row;
+import io.stategrid.risk.BookExposure;
+import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
 import org.agrona.concurrent.NanoClock;
 
-/** Checks every read in its own process, and records the sampled ones. */
+/**
+ * Checks every read in its own process, and records the sampled ones. Rows of all tables wait in
+ * one queue, so that their check is a short loop without an unpredictable branch.
+ */
 final class ReadCheck {
+  /** Stands for the key's floor at the time of the check. */
+  static final int CURRENT_FLOOR = -1;
+
+  private static final int MAX_ROWS_PER_READ = 3;
+
+  // The words of a queued row.
+  private static final int KEY = 0;
+  private static final int FLOOR = 1;
+  private static final int SEQUENCE = 2;
+  private static final int FIRST_VALUE = 3;
+  private static final int SECOND_VALUE = 4;
+  private static final int CHECKSUM = 5;
+  private static final int ROW_LENGTH = 6;
+
   private final KeySpace keys;
   private final RecordWriter writer;
   private final NanoClock clock;
   private final VersionFloors floors;
+  private final long[] queue =
+      new long[HistoryRecorder.MAX_UNCHECKED_READS * MAX_ROWS_PER_READ * ROW_LENGTH];
+  private int queueLength;
 
   ReadCheck(KeySpace keys, VersionFloors floors, RecordWriter writer, NanoClock clock) {
     this.keys = keys;
@@ -30,80 +54,147 @@ final class ReadCheck {
     }
   }
 
-  void checkRead(ReadTicket ticket) {
+  /** Queues the rows of an answer. Rows outside the read's kind are not accessed. */
+  void addAnswer(
+      ReadTicket ticket, Row<Position> position, Row<BookExposure> exposure, Row<BookLimit> limit) {
+    long endNs = ticket.isSampled ? clock.nanoTime() : 0;
+    if (queueLength > queue.length - MAX_ROWS_PER_READ * ROW_LENGTH) {
+      checkQueuedRows();
+    }
+    int firstOffset = queueLength;
     if (ticket.hasPosition) {
-      checkPosition(ticket);
+      addRow(
+          ticket.position,
+          ticket.positionFloor,
+          position.getLong(Position.SEQUENCE),
+          position.getLong(Position.QUANTITY),
+          position.getLong(Position.MARK_PRICE),
+          position.getLong(Position.CHECKSUM));
     }
     if (ticket.hasExposure) {
-      checkExposure(ticket);
+      addExposure(ticket, exposure);
     }
     if (ticket.hasLimit) {
-      checkLimit(ticket);
+      addLimit(ticket, limit);
+    }
+    if (ticket.isSampled) {
+      writeSamples(ticket, firstOffset, endNs);
     }
   }
 
-  private void checkPosition(ReadTicket ticket) {
-    int key = ticket.position;
-    long sequence = ticket.positionSequence;
-    long checksum = RiskModel.computeChecksum(ticket.quantity, ticket.markPrice, sequence);
-    if (checkIntegrity(ticket.positionExists, checksum == ticket.positionChecksum, key, sequence)) {
-      checkVersion(ticket, key, ticket.positionFloor, sequence, ticket.quantity, ticket.markPrice);
+  /** Makes the queued reads concurrent: none is compared with another one. */
+  void captureQueuedFloors() {
+    for (int offset = 0; offset < queueLength; offset += ROW_LENGTH) {
+      queue[offset + FLOOR] = getFloor(offset);
     }
   }
 
-  private void checkExposure(ReadTicket ticket) {
-    int key = keys.getExposureKey(ticket.book);
-    long sequence = ticket.exposureSequence;
-    long checksum = RiskModel.computeChecksum(ticket.exposure, 0, sequence);
-    if (checkIntegrity(ticket.exposureExists, checksum == ticket.exposureChecksum, key, sequence)) {
-      checkVersion(ticket, key, ticket.exposureFloor, sequence, ticket.exposure, 0);
-      if (ticket.hasPosition && ticket.positionSequence > sequence) {
-        reportViolation(ViolationKind.TORN, ticket.position, ticket.positionSequence, sequence);
+  /** Checks the queued rows, in the order of their reads. */
+  void checkQueuedRows() {
+    for (int offset = 0; offset < queueLength; offset += ROW_LENGTH) {
+      int key = (int) queue[offset + KEY];
+      long sequence = queue[offset + SEQUENCE];
+      int floor = getFloor(offset);
+      if (isIntact(offset) && sequence >= VersionFloors.getSequence(floor)) {
+        floors.recordRead(key, (int) sequence);
+      } else {
+        reportRow(offset, floor);
       }
     }
+    queueLength = 0;
   }
 
-  private void checkLimit(ReadTicket ticket) {
+  private void addExposure(ReadTicket ticket, Row<BookExposure> row) {
+    long sequence = row.getLong(BookExposure.SEQUENCE);
+    if (ticket.hasPosition) {
+      long positionSequence = queue[queueLength - ROW_LENGTH + SEQUENCE];
+      if (positionSequence > sequence && row.exists()) {
+        reportViolation(ViolationKind.TORN, ticket.position, positionSequence, sequence);
+      }
+    }
+    addRow(
+        keys.getExposureKey(ticket.book),
+        ticket.exposureFloor,
+        sequence,
+        row.getLong(BookExposure.EXPOSURE),
+        0,
+        row.getLong(BookExposure.CHECKSUM));
+  }
+
+  private void addLimit(ReadTicket ticket, Row<BookLimit> row) {
     int key = keys.getLimitKey(ticket.book);
-    long sequence = ticket.limitSequence;
-    long checksum = RiskModel.computeChecksum(ticket.limit, ticket.used, sequence);
-    if (checkIntegrity(ticket.limitExists, checksum == ticket.limitChecksum, key, sequence)) {
-      checkVersion(ticket, key, ticket.limitFloor, sequence, ticket.used, 0);
-      if (ticket.used > ticket.limit) {
-        reportViolation(ViolationKind.LIMIT_EXCEEDED, key, sequence, sequence);
+    long sequence = row.getLong(BookLimit.SEQUENCE);
+    long limit = row.getLong(BookLimit.LIMIT);
+    long used = row.getLong(BookLimit.USED);
+    addRow(key, ticket.limitFloor, sequence, limit, used, row.getLong(BookLimit.CHECKSUM));
+    if (used > limit && isIntact(queueLength - ROW_LENGTH)) {
+      reportViolation(ViolationKind.LIMIT_EXCEEDED, key, sequence, sequence);
+    }
+  }
+
+  private void addRow(
+      int key, int floor, long sequence, long firstValue, long secondValue, long checksum) {
+    int offset = queueLength;
+    queue[offset + KEY] = key;
+    queue[offset + FLOOR] = floor;
+    queue[offset + SEQUENCE] = sequence;
+    queue[offset + FIRST_VALUE] = firstValue;
+    queue[offset + SECOND_VALUE] = secondValue;
+    queue[offset + CHECKSUM] = checksum;
+    queueLength = offset + ROW_LENGTH;
+  }
+
+  private int getFloor(int offset) {
+    int floor = (int) queue[offset + FLOOR];
+    return floor == CURRENT_FLOOR ? floors.getFloor((int) queue[offset + KEY]) : floor;
+  }
+
+  private boolean isIntact(int offset) {
+    return queue[offset + CHECKSUM]
+        == RiskModel.computeChecksum(
+            queue[offset + FIRST_VALUE], queue[offset + SECOND_VALUE], queue[offset + SEQUENCE]);
+  }
+
+  private void writeSamples(ReadTicket ticket, int firstOffset, long endNs) {
+    long snapshotSequence = 0;
+    for (int offset = firstOffset; offset < queueLength; offset += ROW_LENGTH) {
+      snapshotSequence = Math.max(snapshotSequence, queue[offset + SEQUENCE]);
+    }
+    for (int offset = firstOffset; offset < queueLength; offset += ROW_LENGTH) {
+      int key = (int) queue[offset + KEY];
+      boolean isLimit = key == keys.getLimitKey(ticket.book);
+      if (isIntact(offset)) {
+        writer.writeRead(
+            key,
+            (int) queue[offset + SEQUENCE],
+            (int) snapshotSequence,
+            ticket.startNs,
+            endNs,
+            queue[offset + (isLimit ? SECOND_VALUE : FIRST_VALUE)],
+            isLimit ? 0 : queue[offset + SECOND_VALUE]);
       }
     }
   }
 
-  private boolean checkIntegrity(boolean exists, boolean isIntact, int key, long sequence) {
-    if (!isIntact) {
-      reportViolation(exists ? ViolationKind.TORN : ViolationKind.LOST, key, sequence, sequence);
-    }
-    return isIntact;
-  }
-
-  private void checkVersion(
-      ReadTicket ticket, int key, int floor, long sequence, long amount, long markPrice) {
-    int floorSequence = VersionFloors.getSequence(floor);
-    if (sequence < floorSequence) {
+  private void reportRow(int offset, int floor) {
+    int key = (int) queue[offset + KEY];
+    long sequence = queue[offset + SEQUENCE];
+    if (isIntact(offset)) {
       ViolationKind kind =
           VersionFloors.isOwnWrite(floor)
               ? ViolationKind.READ_YOUR_WRITES
               : ViolationKind.NON_MONOTONIC;
-      reportViolation(kind, key, sequence, floorSequence);
-    } else if (sequence > floorSequence) {
-      floors.recordRead(key, (int) sequence);
+      reportViolation(kind, key, sequence, VersionFloors.getSequence(floor));
+      return;
     }
-    if (ticket.isSampled) {
-      writer.writeRead(
-          key,
-          (int) sequence,
-          ticket.getSnapshotSequence(),
-          ticket.startNs,
-          ticket.endNs,
-          amount,
-          markPrice);
-    }
+    // All components of an absent row read as zero.
+    boolean isAbsent =
+        (sequence
+                | queue[offset + FIRST_VALUE]
+                | queue[offset + SECOND_VALUE]
+                | queue[offset + CHECKSUM])
+            == 0;
+    reportViolation(isAbsent ? ViolationKind.LOST : ViolationKind.TORN, key, sequence, sequence);
   }
 
   private void reportViolation(ViolationKind kind, int key, long sequence, long expectedSequence) {

@@ -78,6 +78,9 @@ final class ReadSampler {
         return true;
       }
     }
+    if (credits[COLD] == 0 && (credits[HOT] == 0 || hotPositions.length == 0)) {
+      return intervalNs == 0; // Nearly every read ends here, before the unpredictable branches.
+    }
     return takeCredit(kind.hasPosition && isHot(position) ? HOT : COLD);
   }
 

@@ -55,18 +55,17 @@ final class VersionFloors {
 
   private void raiseFloor(int key, int floor) {
     int index = keys.getTableIndex(key);
-    for (int current = loadFloor(index); current < floor; current = loadFloor(index)) {
-      if (!isShared) {
-        floors[index] = floor;
-        return;
-      }
-      if (ELEMENT.compareAndSet(floors, index, current, floor)) {
-        return;
-      }
+    if (!isShared) {
+      floors[index] = Math.max(floors[index], floor); // A branch would be unpredictable.
+      return;
+    }
+    int current = loadFloor(index);
+    while (current < floor && !ELEMENT.compareAndSet(floors, index, current, floor)) {
+      current = loadFloor(index);
     }
   }
 
   private int loadFloor(int index) {
-    return (int) ELEMENT.getAcquire(floors, index);
+    return isShared ? (int) ELEMENT.getAcquire(floors, index) : floors[index];
   }
 }

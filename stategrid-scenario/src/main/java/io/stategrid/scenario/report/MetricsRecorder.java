@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * which leaves at least 50,000 samples per second.
  */
 public final class MetricsRecorder implements AutoCloseable {
-  private static final long NOT_TIMED = Long.MIN_VALUE;
+  /** The token of a read whose latency is not recorded. */
+  public static final long NOT_TIMED = Long.MIN_VALUE;
+
   private static final long MIN_TIMED_READS_PER_SECOND = 50_000;
   private static final int MAX_SAMPLING_WEIGHT = 32;
 
@@ -116,10 +118,15 @@ public final class MetricsRecorder implements AutoCloseable {
     return ((randomState >>> 48) & (localReadWeight - 1)) == 0 ? System.nanoTime() : NOT_TIMED;
   }
 
-  public void recordLocalRead(long token, int partitionId) {
-    if (token != NOT_TIMED) {
-      current.recordLatency(Latency.READ, System.nanoTime() - token, localReadWeight);
+  /** Records the whole time since {@link #beginRead} for each of {@code readCount} reads. */
+  public void recordReadLatency(long token, int readCount) {
+    if (token != NOT_TIMED && readCount > 0) {
+      current.recordLatency(Latency.READ, System.nanoTime() - token, localReadWeight * readCount);
     }
+  }
+
+  public void recordLocalRead(long token, int partitionId) {
+    recordReadLatency(token, 1);
     current.addCount(Count.LOCAL_READS, 1);
     if (readOutages.isFailing(partitionId)) {
       long nowNs = System.nanoTime();

@@ -3,6 +3,7 @@ package io.stategrid.scenario.worker;
 import io.stategrid.Grid;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
+import io.stategrid.RowHandle;
 import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.Position;
@@ -10,6 +11,7 @@ import io.stategrid.scenario.history.HistoryRecorder;
 import io.stategrid.scenario.history.ReadKind;
 import io.stategrid.scenario.history.ReadTicket;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The reusable rows and state of one read, from its start to its entry in the history. */
 final class Read {
@@ -17,7 +19,8 @@ final class Read {
   private final HistoryRecorder history;
 
   private final ReadTicket ticket = new ReadTicket();
-  private final Row<Position> positionRow = Position.TABLE.newRow();
+  private final Row<Position> positionRow;
+  private final @Nullable RowHandle<Position> handle;
   private final Row<BookExposure> exposureRow =
       BookExposure.TABLE.newRow().setKey(BookExposure.KEY);
   private final Row<BookLimit> limitRow = BookLimit.TABLE.newRow().setKey(BookLimit.KEY);
@@ -29,8 +32,15 @@ final class Read {
   private CompletableFuture<ReadStatus> forwardedStatus = new CompletableFuture<>();
 
   Read(Grid grid, HistoryRecorder history) {
+    this(grid, history, null);
+  }
+
+  /** With a {@code handle}, every read must be a {@link ReadKind#POSITION} of that key. */
+  Read(Grid grid, HistoryRecorder history, @Nullable RowHandle<Position> handle) {
     this.grid = grid;
     this.history = history;
+    this.handle = handle;
+    positionRow = handle != null ? handle : Position.TABLE.newRow();
 
     for (ReadKind kind : ReadKind.values()) {
       rowsByKind[kind.ordinal()] =
@@ -48,13 +58,22 @@ final class Read {
     this.book = book;
     this.instrument = instrument;
     kindIndex = kind.ordinal();
-    positionRow.setKey(instrument);
-    history.beginLocalRead(kind, book, position);
+    if (handle == null) {
+      positionRow.setKey(instrument);
+    }
+    history.beginLocalRead(ticket, kind, book, position);
+  }
+
+  Row<?>[] getRows() {
+    return rowsByKind[kindIndex];
   }
 
   /** Returns whether the local copy has answered. */
   boolean tryLocalRead() {
-    Row<?>[] rows = rowsByKind[kindIndex];
+    if (handle != null) {
+      return isAnswer(handle.tryRead());
+    }
+    Row<?>[] rows = getRows();
     return isAnswer(rows.length == 1 ? grid.tryRead(book, rows[0]) : grid.tryRead(book, rows));
   }
 
@@ -67,8 +86,9 @@ final class Read {
     positionRow.setKey(missed.instrument);
 
     this.tag = tag;
+    ticket.continueRead(missed.ticket);
     history.forwardLocalRead(ticket);
-    forwardedStatus = grid.readAsync(book, rowsByKind[kindIndex]);
+    forwardedStatus = grid.readAsync(book, getRows());
   }
 
   boolean hasForwardingEnded() {
@@ -81,7 +101,7 @@ final class Read {
 
   /** Takes the fields of the local copy's answer, which the history checks later. */
   void recordLocalAnswer() {
-    history.completeLocalRead(positionRow, exposureRow, limitRow);
+    history.completeLocalRead(ticket, positionRow, exposureRow, limitRow);
   }
 
   /** Checks and records the primary's answer. */

@@ -1,5 +1,7 @@
 package io.stategrid.scenario.worker;
 
+import io.stategrid.risk.Position;
+import io.stategrid.scenario.definition.Phase;
 import io.stategrid.scenario.definition.Scenario;
 import io.stategrid.scenario.history.HistoryRecorder;
 import io.stategrid.scenario.history.ReadKind;
@@ -8,6 +10,7 @@ import io.stategrid.scenario.worker.CallCounts.Kind;
 import io.stategrid.scenario.workload.ArrivalSchedule;
 import io.stategrid.scenario.workload.DataSet;
 import io.stategrid.scenario.workload.ReadGenerator;
+import java.util.Arrays;
 
 /**
  * One thread's share of the open-loop reads of a process. Keys are drawn, read and checked in
@@ -16,14 +19,19 @@ import io.stategrid.scenario.workload.ReadGenerator;
  */
 final class ReadLoad {
   /** Bounds the time between two polls for completions. */
-  private static final int MAX_READS_PER_CYCLE = 256;
+  private static final int MAX_READS_PER_CYCLE = HistoryRecorder.MAX_UNCHECKED_READS;
 
-  private static final int BLOCK_LENGTH = HistoryRecorder.MAX_UNCHECKED_READS;
+  private static final int BLOCK_LENGTH = 64;
   private static final ReadKind[] KINDS = ReadKind.values();
 
   private final DataSet dataSet;
   private final HistoryRecorder history;
   private final ReadPool reads;
+  private final ReadBatch batch;
+
+  /** By the index in {@code hot_keys}; empty unless a phase uses row handles. */
+  private final Read[] handleReads;
+
   private final MetricsRecorder metrics;
   private final CallCounts counts;
   private final int[] partitionIds;
@@ -31,10 +39,11 @@ final class ReadLoad {
   private final ArrivalSchedule schedule;
   private final ReadPool.Listener forwardingListener = this::onForwardingEnded;
   private final CpuStopwatch stopwatch = new CpuStopwatch();
-  private final int[] kindIndexes = new int[BLOCK_LENGTH];
-  private final int[] positions = new int[BLOCK_LENGTH];
-  private final int[] books = new int[BLOCK_LENGTH];
-  private final int[] instruments = new int[BLOCK_LENGTH];
+  private final int[] kindIndexes = new int[MAX_READS_PER_CYCLE];
+  private final int[] hotKeyIndexes = new int[MAX_READS_PER_CYCLE];
+  private final int[] positions = new int[MAX_READS_PER_CYCLE];
+  private final int[] books = new int[MAX_READS_PER_CYCLE];
+  private final int[] instruments = new int[MAX_READS_PER_CYCLE];
   private long dueCount;
   private long nextOrdinal;
 
@@ -53,6 +62,15 @@ final class ReadLoad {
     this.counts = counts;
     dataSet = caller.dataSet();
     history = caller.history();
+    batch = new ReadBatch(caller.grid(), history);
+    handleReads =
+        new Read
+            [scenario.phases().stream()
+                .filter(Phase::usesRowHandles)
+                .mapToInt(phase -> phase.hotKeys().size())
+                .max()
+                .orElse(0)];
+    Arrays.setAll(handleReads, index -> createHandleRead(caller, index));
     partitionIds = caller.computePartitionIds();
     schedule = ArrivalSchedule.createForReads(scenario, share.processIndex(), share.threadCount());
     generator =
@@ -78,35 +96,69 @@ final class ReadLoad {
     long scheduledNs = schedule.getTimeNs(nextOrdinal);
     metrics.recordGeneratorLag(Math.max(0, elapsedNs - scheduledNs));
     generator.advanceTo(scheduledNs);
+    int batchLength = generator.getPhase().readBatchLength();
+    if (count > batchLength) {
+      count -= count % batchLength; // The rest begins the next batch.
+    }
     nextOrdinal += count;
-    for (; count > 0; count -= BLOCK_LENGTH) {
-      runBlock(Math.min(count, BLOCK_LENGTH));
+    int blockLength = Math.max(1, BLOCK_LENGTH / batchLength) * batchLength;
+    for (; count > 0; count -= blockLength) {
+      runBlock(Math.min(count, blockLength), batchLength);
     }
     return nextOrdinal < dueCount;
   }
 
   /** Makes and checks one read beside the schedule. */
   void runRead(ReadKind kind, int book, int position) {
-    startRead(kind, book, position, dataSet.getInstrument(book, position));
+    Read read = reads.getLocalRead();
+    read.beginRead(kind, book, position, dataSet.getInstrument(book, position));
+    runSingleRead(read);
     history.checkLocalReads();
   }
 
-  private void runBlock(int count) {
+  private static Read createHandleRead(Caller caller, int hotKeyIndex) {
+    DataSet dataSet = caller.dataSet();
+    int position = dataSet.getHotPosition(hotKeyIndex);
+    return new Read(
+        caller.grid(),
+        caller.history(),
+        caller
+            .grid()
+            .newRowHandle(
+                Position.TABLE, dataSet.getBook(position), dataSet.getInstrument(position)));
+  }
+
+  private void runBlock(int count, int batchLength) {
     boolean isTimed = stopwatch.startIfSampled();
     drawKeys(count);
     history.prefetchPositions(positions, count);
-    long drawNs = stopwatch.takeElapsedNs();
-    boolean areAllLocal = startReads(count);
-    long readNs = stopwatch.takeElapsedNs();
-    history.checkLocalReads();
+    long generatorNs = stopwatch.takeElapsedNs();
+    long readNs = 0;
+    boolean areAllLocal = true;
+    if (batchLength == 1) {
+      areAllLocal = runSingleReads(count);
+      readNs = stopwatch.takeElapsedNs();
+      history.checkLocalReads();
+      generatorNs += stopwatch.takeElapsedNs();
+    } else {
+      for (int startIndex = 0; startIndex < count; startIndex += batchLength) {
+        int readCount = Math.min(batchLength, count - startIndex);
+        long token = runBatch(startIndex, readCount);
+        readNs += stopwatch.takeElapsedNs();
+        history.checkBatchReads();
+        areAllLocal &= forwardBatchMisses(readCount, token);
+        generatorNs += stopwatch.takeElapsedNs();
+      }
+    }
     if (isTimed && areAllLocal) {
-      metrics.recordReadCpuTime(count, readNs, drawNs + stopwatch.takeElapsedNs());
+      metrics.recordReadCpuTime(count, readNs, generatorNs);
     }
   }
 
   private void drawKeys(int count) {
     for (int index = 0; index < count; index++) {
       kindIndexes[index] = generator.drawRead().ordinal();
+      hotKeyIndexes[index] = generator.getHotKeyIndex();
       positions[index] = generator.getPosition();
     }
     for (int index = 0; index < count; index++) {
@@ -115,33 +167,72 @@ final class ReadLoad {
     }
   }
 
-  private boolean startReads(int count) {
+  private boolean runSingleReads(int count) {
+    boolean usesHandles = generator.getPhase().usesRowHandles();
     boolean areAllLocal = true;
     for (int index = 0; index < count; index++) {
-      areAllLocal &=
-          startRead(KINDS[kindIndexes[index]], books[index], positions[index], instruments[index]);
+      Read read =
+          usesHandles && hotKeyIndexes[index] >= 0
+              ? handleReads[hotKeyIndexes[index]]
+              : reads.getLocalRead();
+      read.beginRead(KINDS[kindIndexes[index]], books[index], positions[index], instruments[index]);
+      areAllLocal &= runSingleRead(read);
     }
     return areAllLocal;
   }
 
   /** Returns whether the local copy has answered; otherwise the read is forwarded or refused. */
-  private boolean startRead(ReadKind kind, int book, int position, int instrument) {
-    Read read = reads.getLocalRead();
-    read.beginRead(kind, book, position, instrument);
+  private boolean runSingleRead(Read read) {
     long token = metrics.beginRead();
-    if (read.tryLocalRead()) {
-      metrics.recordLocalRead(token, partitionIds[book]);
-      read.recordLocalAnswer();
-      counts.countCall(Kind.LOCAL_READ);
-      return true;
+    if (!read.tryLocalRead()) {
+      forwardMiss(read, token);
+      return false;
     }
-    long readStartNs = metrics.recordReadMiss(token, partitionIds[book]);
+    recordAnswer(read, token);
+    return true;
+  }
+
+  /** Each read counts the duration of the whole call. Returns the call's latency token. */
+  private long runBatch(int startIndex, int readCount) {
+    batch.clear();
+    for (int index = startIndex; index < startIndex + readCount; index++) {
+      batch.addRead(KINDS[kindIndexes[index]], books[index], positions[index], instruments[index]);
+    }
+    long token = metrics.beginRead();
+    metrics.recordReadLatency(token, batch.runReads());
+    for (int index = 0; index < readCount; index++) {
+      if (batch.isAnswered(index)) {
+        recordAnswer(batch.getRead(index), MetricsRecorder.NOT_TIMED);
+      }
+    }
+    return token;
+  }
+
+  /** Returns whether the batch had no miss. */
+  private boolean forwardBatchMisses(int readCount, long token) {
+    boolean areAllLocal = true;
+    for (int index = 0; index < readCount; index++) {
+      if (!batch.isAnswered(index)) {
+        forwardMiss(batch.getRead(index), token);
+        areAllLocal = false;
+      }
+    }
+    return areAllLocal;
+  }
+
+  private void recordAnswer(Read read, long token) {
+    metrics.recordLocalRead(token, partitionIds[read.getBook()]);
+    read.recordLocalAnswer();
+    counts.countCall(Kind.LOCAL_READ);
+  }
+
+  private void forwardMiss(Read read, long token) {
+    long readStartNs = metrics.recordReadMiss(token, partitionIds[read.getBook()]);
     if (reads.isFull()) {
       recordRefusedRead(readStartNs);
     } else {
-      reads.forwardLocalRead(readStartNs);
+      reads.forwardLocalRead(read, readStartNs);
     }
-    return false;
   }
 
   void pollForwardedReads() {

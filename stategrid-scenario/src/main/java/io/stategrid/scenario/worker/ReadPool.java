@@ -42,12 +42,12 @@ final class ReadPool {
     return forwardedCount >= maxForwardedCount;
   }
 
-  /** Forwards the local read, which has missed. The pool must not be full. */
-  void forwardLocalRead(long tag) {
+  /** Forwards a local read that has missed. The pool must not be full. */
+  void forwardLocalRead(Read missed, long tag) {
     if (forwardedCount == reads.size()) {
       reads.add(readFactory.get());
     }
-    reads.get(forwardedCount++).forwardRead(localRead, tag);
+    reads.get(forwardedCount++).forwardRead(missed, tag);
   }
 
   void pollForwardedReads(Listener listener) {

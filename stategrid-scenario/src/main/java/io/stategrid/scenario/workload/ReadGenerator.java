@@ -3,6 +3,7 @@ package io.stategrid.scenario.workload;
 import io.stategrid.scenario.definition.Phase;
 import io.stategrid.scenario.definition.Scenario;
 import io.stategrid.scenario.history.ReadKind;
+import java.util.List;
 
 /** Draws the kind and the key of one process's reads, without allocating. */
 public final class ReadGenerator {
@@ -15,8 +16,11 @@ public final class ReadGenerator {
   private final FastRandom random;
   private final PositionChooser positions;
   private final OperationMix[] mixes;
+  private final List<Phase> phases;
   private OperationMix mix;
   private int position;
+  private int hotKeyIndex;
+  private Phase phase;
 
   /** Creates the generator of a thread that begins its load at {@code startNs}. */
   public ReadGenerator(
@@ -24,20 +28,29 @@ public final class ReadGenerator {
     this.dataSet = dataSet;
     random = new FastRandom(scenario.seed(), SEED_SALT, processIndex, threadIndex, startNs);
     positions = new PositionChooser(scenario, Phase::readSkew);
+    phases = scenario.phases();
+    phase = phases.getFirst();
     mixes = scenario.phases().stream().map(ReadGenerator::createMix).toArray(OperationMix[]::new);
     mix = mixes[0];
   }
 
   /** Selects the distribution that holds at a scheduled time, which must not decrease. */
   public void advanceTo(long timeNs) {
-    mix = mixes[positions.advanceTo(timeNs)];
+    int phaseIndex = positions.advanceTo(timeNs);
+    mix = mixes[phaseIndex];
+    phase = phases.get(phaseIndex);
+  }
+
+  public Phase getPhase() {
+    return phase;
   }
 
   /** Draws a read and returns its kind; {@link #getPosition} then gives its key. */
   public ReadKind drawRead() {
     int index = mix.chooseIndex(random.nextDouble());
-    if (index >= OperationMix.OPERATION_COUNT) {
-      position = dataSet.getHotPosition(index - OperationMix.OPERATION_COUNT);
+    hotKeyIndex = index - OperationMix.OPERATION_COUNT;
+    if (hotKeyIndex >= 0) {
+      position = dataSet.getHotPosition(hotKeyIndex);
       return ReadKind.POSITION;
     }
     position = positions.choosePosition(random.nextLong());
@@ -47,6 +60,11 @@ public final class ReadGenerator {
   /** Returns the position of the last drawn read; a limit read uses that position's book. */
   public int getPosition() {
     return position;
+  }
+
+  /** Returns the last drawn read's index in {@code hot_keys}, or a negative number. */
+  public int getHotKeyIndex() {
+    return hotKeyIndex;
   }
 
   private static OperationMix createMix(Phase phase) {

@@ -79,6 +79,8 @@ class ScenarioParserTest {
             0.001,
             20_000_000,
             new Phase.Allocation(200, 64),
+            false,
+            1,
             false);
     Fault expectedFault =
         new Fault(
@@ -113,7 +115,7 @@ class ScenarioParserTest {
       delimiter = '|',
       textBlock =
           """
-          read_batch: 16          | kill      | no batch reads
+          read_batch: 257         | kill      | read_batch
           orders: {per_second: 1} | kill      | no orders from an allowance
           read_batch: 1           | halt      | no firm-wide halt
           read_batch: 1           | bandwidth | missing field faults[0].megabits

@@ -360,6 +360,18 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void comparesReadsOfBatchWithEarlierCallsButNotWithEachOther() {
+    second.runUpdate(book, FILL);
+    first.runRead(book, ReadKind.POSITION, 0);
+    first.runRead(initialBook, ReadKind.POSITION, 0);
+    first.recorder.checkBatchReads();
+    assertKinds(checkHistory());
+    first.runRead(initialBook, ReadKind.POSITION, 0);
+    first.recorder.checkBatchReads();
+    assertKinds(checkHistory(), NON_MONOTONIC);
+  }
+
+  @Test
   void comparesDeferredReadOnlyWithEarlierWrites() {
     first.runRead(initialBook, ReadKind.POSITION, 0);
     first.runUpdate(book, FILL);

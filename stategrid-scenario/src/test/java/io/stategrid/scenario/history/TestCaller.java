@@ -35,14 +35,14 @@ final class TestCaller {
 
   /** Begins a read, and fills the rows, which a test may change before it completes the read. */
   void beginRead(ReferenceBook book, ReadKind kind, int positionIndex) {
-    recorder.beginLocalRead(kind, positionIndex / state.positionsPerBook(), positionIndex);
+    recorder.beginLocalRead(ticket, kind, positionIndex / state.positionsPerBook(), positionIndex);
     book.copyPosition(positionIndex, position);
     book.copyExposure(exposure);
     book.copyLimit(limit);
   }
 
   void completeRead() {
-    recorder.completeLocalRead(position, exposure, limit);
+    recorder.completeLocalRead(ticket, position, exposure, limit);
   }
 
   void completeForwardedRead() {

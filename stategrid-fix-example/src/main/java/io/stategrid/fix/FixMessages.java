@@ -1,12 +1,13 @@
 package io.stategrid.fix;
 
-import io.stategrid.risk.RiskModel;
-import java.math.BigDecimal;
+import io.stategrid.risk.Firm;
+import io.stategrid.risk.Instrument;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.function.LongFunction;
 import quickfix.Message;
 import quickfix.field.Account;
 import quickfix.field.ClOrdID;
@@ -37,19 +38,25 @@ final class FixMessages {
 
   private FixMessages() {}
 
-  static Message createNewOrder(Order order) {
+  static Message createNewOrder(Order order, LongFunction<String> idFormatter) {
     Message message = new NewOrderSingle();
     message.setField(new ClOrdID(order.clientOrderId()));
-    message.setField(new Account(Long.toString(order.book())));
+    message.setField(new Account(idFormatter.apply(order.book())));
     message.setField(new Symbol("[N/A]"));
-    message.setField(new SecurityID(Long.toString(order.instrument())));
+    message.setField(new SecurityID(idFormatter.apply(order.instrument())));
     message.setField(new SecurityIDSource(SecurityIDSource.EXCHANGE_SYMBOL));
     message.setField(new Side(order.quantity() > 0 ? Side.BUY : Side.SELL));
     message.setField(new TransactTime(LocalDateTime.now(ZoneOffset.UTC)));
     message.setField(new OrdType(OrdType.LIMIT));
     message.setField(new TimeInForce(TimeInForce.DAY));
-    message.setDecimal(OrderQty.FIELD, BigDecimal.valueOf(order.quantity()).abs());
-    message.setDecimal(Price.FIELD, BigDecimal.valueOf(order.price(), RiskModel.DECIMAL_PLACES));
+    message.setDecimal(
+        OrderQty.FIELD,
+        Instrument.decodeQuantity(
+                order.quantity(), Firm.getQuantityDecimalPlaces(order.instrument()))
+            .abs());
+    message.setDecimal(
+        Price.FIELD,
+        Instrument.decodePrice(order.price(), Firm.getPriceDecimalPlaces(order.instrument())));
     return message;
   }
 

@@ -5,7 +5,9 @@ import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.TerminationCause;
 import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.NameEntry;
 import io.stategrid.risk.OpenOrder;
+import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskModel;
 import java.io.IOException;
 import java.io.Reader;
@@ -53,8 +55,13 @@ public final class GatewayMain {
         GridConfig.builder()
             .addTable(OpenOrder.TABLE)
             .addTable(BookLimit.TABLE)
+            .addTable(NameEntry.TABLE)
             .setOwnPartitions(false)
-            .setCopiedTables(List.of(OpenOrder.TABLE.getName(), BookLimit.TABLE.getName()));
+            .setCopiedTables(
+                List.of(
+                    OpenOrder.TABLE.getName(),
+                    BookLimit.TABLE.getName(),
+                    NameEntry.TABLE.getName()));
     properties
         .stringPropertyNames()
         .forEach(name -> builder.set(name, properties.getProperty(name)));
@@ -69,9 +76,10 @@ public final class GatewayMain {
       Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "fix-shutdown"));
       CompletableFuture<Void> exit =
           grid.getTermination().thenAcceptAsync(cause -> exitAfterTermination(cause, gateway));
+      Registry registry = new Registry(grid);
       for (String line = IO.readln(); line != null; line = IO.readln()) {
         try {
-          Order order = parseOrder(line);
+          Order order = parseOrder(line, registry);
           IO.println(order.clientOrderId() + " " + gateway.submitOrder(order));
         } catch (IllegalArgumentException
             | ArithmeticException
@@ -94,16 +102,16 @@ public final class GatewayMain {
     }
   }
 
-  private static Order parseOrder(String line) {
+  private static Order parseOrder(String line, Registry registry) {
     String[] fields = line.strip().split("\\s+", -1);
     if (fields.length != 5) {
       throw new IllegalArgumentException("expected ORDER_ID BOOK INSTRUMENT QUANTITY PRICE");
     }
     return new Order(
         fields[0],
-        Long.parseLong(fields[1]),
-        Long.parseLong(fields[2]),
-        Long.parseLong(fields[3]),
-        new BigDecimal(fields[4]).movePointRight(RiskModel.DECIMAL_PLACES).longValueExact());
+        registry.getBookId(fields[1]),
+        registry.getInstrument(fields[2]),
+        new BigDecimal(fields[3]),
+        new BigDecimal(fields[4]));
   }
 }

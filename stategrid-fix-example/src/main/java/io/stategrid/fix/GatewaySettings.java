@@ -1,5 +1,7 @@
 package io.stategrid.fix;
 
+import io.stategrid.risk.NameKind;
+import io.stategrid.risk.Registry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -43,7 +45,8 @@ record GatewaySettings(SessionID sessionId, Set<Long> books, Duration statementT
           // message.
           Session.SETTING_PERSIST_MESSAGES, false);
 
-  static GatewaySettings parseSettings(SessionSettings settings) throws ConfigError {
+  static GatewaySettings parseSettings(SessionSettings settings, Registry registry)
+      throws ConfigError {
     List<SessionID> sessionIds = new ArrayList<>();
     settings.sectionIterator().forEachRemaining(sessionIds::add);
     if (sessionIds.size() != 1) {
@@ -56,7 +59,7 @@ record GatewaySettings(SessionID sessionId, Set<Long> books, Duration statementT
     }
     return new GatewaySettings(
         sessionId,
-        parseBooks(getValue(settings, sessionId, BOOKS, "")),
+        parseBooks(getValue(settings, sessionId, BOOKS, ""), registry),
         Duration.ofSeconds(Long.parseLong(timeout)));
   }
 
@@ -74,15 +77,20 @@ record GatewaySettings(SessionID sessionId, Set<Long> books, Duration statementT
         : defaultValue;
   }
 
-  private static Set<Long> parseBooks(String text) throws ConfigError {
+  private static Set<Long> parseBooks(String text, Registry registry) throws ConfigError {
     String error =
-        "%s=%s must list the session's 1 to %d books, such as %s=42,43,100-199"
+        "%s=%s must list the session's 1 to %d books, by number or registered name, such as %s=42,100-199,EQ-LDN"
             .formatted(BOOKS, text, MAX_BOOK_COUNT, BOOKS);
     Set<Long> books = new HashSet<>();
     for (String item : text.split(",", -1)) {
       Matcher range = BOOK_RANGE.matcher(item.strip());
       if (!range.matches()) {
-        throw new ConfigError(error);
+        Long id = registry.findId(NameKind.BOOK, item.strip());
+        if (id == null || books.size() >= MAX_BOOK_COUNT) {
+          throw new ConfigError(error);
+        }
+        books.add(id);
+        continue;
       }
       try {
         long first = Long.parseLong(range.group(1));

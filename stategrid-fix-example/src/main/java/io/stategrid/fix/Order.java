@@ -1,13 +1,16 @@
 package io.stategrid.fix;
 
+import io.stategrid.risk.Instrument;
+import java.math.BigDecimal;
+
 /**
  * A limit order for the day.
  *
  * @param clientOrderId the ClOrdID, not used again within 7 days
- * @param book the routing key, sent as Account
- * @param instrument the position's row key, sent as SecurityID
+ * @param book the routing key, whose name or number is sent as Account
+ * @param instrument the position's row key, whose name or number is sent as SecurityID
  * @param quantity positive to buy, negative to sell
- * @param price the fixed-point limit price
+ * @param price the limit price; it and {@code quantity} have the instrument's decimal places
  */
 public record Order(String clientOrderId, long book, long instrument, long quantity, long price) {
   public Order {
@@ -15,5 +18,20 @@ public record Order(String clientOrderId, long book, long instrument, long quant
       throw new IllegalArgumentException(
           "clientOrderId=" + clientOrderId + " must be 1 to 64 visible ASCII characters");
     }
+  }
+
+  /** Takes the venue's quantity and price, and throws if one has too many decimal places. */
+  public Order(
+      String clientOrderId,
+      long book,
+      Instrument instrument,
+      BigDecimal quantity,
+      BigDecimal price) {
+    this(
+        clientOrderId,
+        book,
+        instrument.id(),
+        instrument.encodeQuantity(quantity),
+        instrument.encodePrice(price));
   }
 }

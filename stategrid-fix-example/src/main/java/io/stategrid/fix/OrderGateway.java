@@ -1,6 +1,7 @@
 package io.stategrid.fix;
 
 import io.stategrid.Grid;
+import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
 import java.lang.System.Logger.Level;
@@ -44,7 +45,7 @@ public final class OrderGateway implements AutoCloseable {
    * @param settings exactly one initiator session, with Books, FileStorePath and FileLogPath
    */
   public OrderGateway(Grid grid, RiskModel model, SessionSettings settings) throws ConfigError {
-    GatewaySettings gatewaySettings = GatewaySettings.parseSettings(settings);
+    GatewaySettings gatewaySettings = GatewaySettings.parseSettings(settings, new Registry(grid));
     gatewaySettings.applyRequiredSettings(settings);
     sessionId = gatewaySettings.sessionId();
     risk = new RiskClient(grid, model, sessionId.toString());

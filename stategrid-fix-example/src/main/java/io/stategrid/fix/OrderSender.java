@@ -58,6 +58,7 @@ final class OrderSender implements AutoCloseable {
     if (!books.getBooks().contains(book)) {
       return RiskStatus.UNKNOWN_BOOK;
     }
+    risk.getNames().prepareOrder(order);
     if (!pendingIds.add(order.clientOrderId())) {
       return RiskStatus.DUPLICATE;
     }
@@ -162,7 +163,7 @@ final class OrderSender implements AutoCloseable {
         return false;
       }
       orders.putOrder(tracked);
-      if (session.sendMessage(FixMessages.createNewOrder(order))) {
+      if (session.sendMessage(FixMessages.createNewOrder(order, risk.getNames()::formatId))) {
         return true;
       }
     }

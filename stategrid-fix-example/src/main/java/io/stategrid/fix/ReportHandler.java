@@ -28,14 +28,15 @@ final class ReportHandler {
     this.copies = copies;
   }
 
-  void handleReport(VenueReport report) {
+  void handleReport(FixFields fields) {
+    VenueReport report = new VenueReport(fields, risk.getNames());
     synchronized (orders.bookingLock) {
       Long book = report.findBook();
       TrackedOrder order = null;
       try {
         order = report.isDropCopy() ? null : orders.findOrder(report);
-        if (order != null && !amendsEndedOrder(report, order)) {
-          applyToOpenOrder(report, order);
+        if (order != null && !amendsEndedOrder(report.withOrder(order), order)) {
+          applyToOpenOrder(report.withOrder(order), order);
         } else if (report.getType() != ReportType.REJECTION) {
           applyToOtherOrder(report, book);
         } else {

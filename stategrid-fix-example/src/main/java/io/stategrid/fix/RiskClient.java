@@ -33,13 +33,19 @@ final class RiskClient {
 
   private final Grid grid;
   private final Reconciler reconciler;
+  private final SessionNames names;
   private final CompletableFuture<TerminationCause> termination;
   private volatile boolean isStopped;
 
   RiskClient(Grid grid, RiskModel model, String sessionName) {
     this.grid = grid;
     reconciler = new Reconciler(grid, model, sessionName);
+    names = new SessionNames(grid, this);
     termination = grid.getTermination();
+  }
+
+  SessionNames getNames() {
+    return names;
   }
 
   Reconciler getReconciler() {

@@ -113,7 +113,7 @@ final class SessionHandler extends ApplicationAdapter {
       return;
     }
     switch (type) {
-      case MsgType.EXECUTION_REPORT -> reports.handleReport(new VenueReport(fields));
+      case MsgType.EXECUTION_REPORT -> reports.handleReport(fields);
       case MsgType.REJECT, MsgType.BUSINESS_MESSAGE_REJECT -> reports.handleReject(fields);
       case MsgType.LOGOUT ->
           hasVenueLoggedOut =

@@ -77,7 +77,7 @@ final class StatementApplier {
           parts.keySet(),
           haltCauses,
           (book, entry) -> {
-            if (!entry.isLeg() && entry.getLeavesQuantity() > 0) {
+            if (!entry.isLeg() && isWorking(entry)) {
               addOrder(book, entry, Objects.requireNonNull(parts.get(book)));
               if (entry.isSummary() && entry.findClientId() != null) {
                 spreadIds.add(entry.findClientId());
@@ -156,6 +156,12 @@ final class StatementApplier {
     }
   }
 
+  /** An entry without a SecurityID has the decimal places of its order. */
+  private boolean isWorking(VenueReport entry) {
+    TrackedOrder order = orders.findListedOrder(entry);
+    return (order == null ? entry : entry.withOrder(order)).getLeavesQuantity() > 0;
+  }
+
   private void addOrder(long book, VenueReport entry, BookStatement part) {
     if (orders.wasRejectedDuringStatement(entry.findClientId())) {
       // Only a later statement shows whether the venue rejected this order or a duplicate.
@@ -165,7 +171,7 @@ final class StatementApplier {
     if (order == null || part.ordersByKey.containsKey(order.rowKey())) {
       order = orders.createOrder(entry, book, part.ordersByKey.keySet());
     }
-    part.ordersByKey.put(order.rowKey(), entry.createListedOrder(order));
+    part.ordersByKey.put(order.rowKey(), entry.withOrder(order).createListedOrder(order));
     if (entry.getVenueOrderId() != 0) {
       part.ordersByVenueId.put(entry.getVenueOrderId(), order);
     }

@@ -56,6 +56,7 @@ final class StatementReply {
 
   private final Kind kind;
   private final String requestId;
+  private final SessionNames names;
   private final Map<String, VenueReport> entries = new LinkedHashMap<>();
   private long expectedCount = -1;
   private boolean hasLastEntry;
@@ -66,7 +67,8 @@ final class StatementReply {
   /** The newest MsgSeqNum at the timeout, or 0. The reply may be queued behind other reports. */
   private int timeoutNumber;
 
-  StatementReply(Kind kind, String requestId) {
+  StatementReply(Kind kind, String requestId, SessionNames names) {
+    this.names = names;
     this.kind = kind;
     this.requestId = requestId;
   }
@@ -120,7 +122,7 @@ final class StatementReply {
   }
 
   private void readMessage(FixFields message) {
-    VenueReport entry = new VenueReport(message);
+    VenueReport entry = new VenueReport(message, names);
     if (sendingTimeMs == 0) {
       sendingTimeMs = entry.getTimeMs(SendingTime.FIELD);
     }

@@ -136,7 +136,7 @@ final class StatementRequester {
   /** Returns the id of the request, which no earlier process has used either. */
   private String expectReply(Kind kind) {
     String requestId = Long.toUnsignedString(UUID.randomUUID().getLeastSignificantBits(), 36);
-    pendingReply = new StatementReply(kind, requestId);
+    pendingReply = new StatementReply(kind, requestId, risk.getNames());
     return requestId;
   }
 

@@ -1,8 +1,8 @@
 package io.stategrid.fix;
 
+import io.stategrid.risk.Firm;
 import io.stategrid.risk.OrderReport;
 import io.stategrid.risk.ReportType;
-import io.stategrid.risk.RiskModel;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
@@ -43,13 +43,23 @@ import quickfix.field.TransactTime;
  * Reads an ExecutionReport or a TradeCaptureReport in the risk model's terms. Adapt it to the
  * venue. A value that cannot be read throws an {@link IllegalArgumentException} or an {@link
  * ArithmeticException}.
+ *
+ * @param orderInstrument gives the decimal places if the report has no SecurityID
  */
-record VenueReport(FixFields fields) {
+record VenueReport(FixFields fields, SessionNames names, long orderInstrument) {
   private static final DateTimeFormatter TIME_FORMAT =
       new DateTimeFormatterBuilder()
           .appendPattern("uuuuMMdd-")
           .append(DateTimeFormatter.ISO_LOCAL_TIME)
           .toFormatter(Locale.ROOT);
+
+  VenueReport(FixFields fields, SessionNames names) {
+    this(fields, names, 0);
+  }
+
+  VenueReport withOrder(TrackedOrder order) {
+    return new VenueReport(fields, names, order.instrument());
+  }
 
   /** Also reads the codes of FIX 4.2, which some venues keep. */
   ReportType getType() {
@@ -113,10 +123,10 @@ record VenueReport(FixFields fields) {
     return fields.hasValue(CopyMsgIndicator.FIELD, "Y");
   }
 
-  /** Returns the Account, or null unless it is a number. */
+  /** Returns the Account, or null unless it is a number or a registered name. */
   @Nullable Long findBook() {
     try {
-      return Long.valueOf(fields.getValue(Account.FIELD));
+      return names.getBook(fields.getValue(Account.FIELD));
     } catch (IllegalArgumentException _) {
       return null;
     }
@@ -158,7 +168,7 @@ record VenueReport(FixFields fields) {
   }
 
   long getInstrument() {
-    return Long.parseLong(fields.getValue(SecurityID.FIELD));
+    return names.getInstrument(fields.getValue(SecurityID.FIELD));
   }
 
   boolean isBuy() {
@@ -304,7 +314,8 @@ record VenueReport(FixFields fields) {
     if (isLeg()) {
       builder.setLeg(findQuantity(OrderQty.FIELD));
     } else if (isSummary()) {
-      builder.setSummary(Math.toIntExact(findQuantity(NoLegs.FIELD)), findQuantity(OrderQty.FIELD));
+      int legCount = fields.hasTag(NoLegs.FIELD) ? Math.toIntExact(getNumber(NoLegs.FIELD, 0)) : 0;
+      builder.setSummary(legCount, findQuantity(OrderQty.FIELD));
     }
   }
 
@@ -322,19 +333,28 @@ record VenueReport(FixFields fields) {
   }
 
   private long getQuantity(int tag) {
-    BigDecimal quantity = fields.getDecimal(tag);
-    if (quantity.signum() < 0 || quantity.stripTrailingZeros().scale() > 0) {
+    return getNumber(tag, Firm.getQuantityDecimalPlaces(findInstrument()));
+  }
+
+  private long findInstrument() {
+    return fields.hasTag(SecurityID.FIELD) ? getInstrument() : orderInstrument;
+  }
+
+  private long getNumber(int tag, int decimalPlaces) {
+    BigDecimal number = fields.getDecimal(tag);
+    if (number.signum() < 0 || number.stripTrailingZeros().scale() > decimalPlaces) {
       throw new IllegalArgumentException(
-          "tag=" + tag + " value=" + quantity + " must be a whole number that is not negative");
+          "tag=%d value=%s must not be negative, and have at most %d decimal places"
+              .formatted(tag, number, decimalPlaces));
     }
-    return quantity.longValueExact();
+    return number.movePointRight(decimalPlaces).longValueExact();
   }
 
   /** It is rounded, because a finer price must still be booked. */
   private long getPrice(int tag) {
     return fields
         .getDecimal(tag)
-        .movePointRight(RiskModel.DECIMAL_PLACES)
+        .movePointRight(Firm.getPriceDecimalPlaces(findInstrument()))
         .setScale(0, RoundingMode.HALF_EVEN)
         .longValueExact();
   }

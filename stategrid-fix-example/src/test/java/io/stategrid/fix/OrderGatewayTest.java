@@ -78,7 +78,7 @@ class OrderGatewayTest extends VenueModelFixture {
     DataDictionary dictionary = new DataDictionary("FIX44.xml");
     for (Message request :
         List.of(
-            FixMessages.createNewOrder(new Order("a", book, INSTRUMENT, 1, PRICE)),
+            FixMessages.createNewOrder(new Order("a", book, INSTRUMENT, 1, PRICE), Long::toString),
             FixMessages.createMassStatusRequest("id"),
             FixMessages.createTradeRequest("id", 0),
             FixMessages.createTradeRequest("id", 1))) {

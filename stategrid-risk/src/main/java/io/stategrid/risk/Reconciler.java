@@ -13,7 +13,9 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -33,6 +35,11 @@ public final class Reconciler {
 
   private final Grid grid;
   private final RiskModel model;
+  private final Registry registry;
+
+  /** The instruments whose terms this instance has added. */
+  private final Map<Long, Set<Long>> instrumentsByBook = new ConcurrentHashMap<>();
+
   private final String source;
   private final long writerId = ThreadLocalRandom.current().nextLong() | 1;
 
@@ -44,6 +51,7 @@ public final class Reconciler {
     BookSources.checkName(source);
     this.grid = grid;
     this.model = model;
+    registry = new Registry(grid);
     this.source = source;
   }
 
@@ -114,6 +122,15 @@ public final class Reconciler {
   private StatementResult applyStatement(
       long book, SourceState begun, Statement statement, long senderId) {
     long statementId = begun.statementId();
+    // An accepted loss may have removed terms, and always causes a statement.
+    instrumentsByBook.remove(book);
+    try {
+      statement.orders().forEach(report -> addTerms(book, report));
+      statement.executions().forEach(report -> addTerms(book, report));
+    } catch (IllegalArgumentException exception) {
+      return new StatementResult(
+          RiskStatus.UNKNOWN_TERMS, String.valueOf(exception.getMessage()), List.of());
+    }
     StatementEntries entries =
         new StatementEntries(
             begun.cutoffMs(),
@@ -154,16 +171,32 @@ public final class Reconciler {
 
   /** Applies a live report. One that is outside the venue contract suspends the source. */
   public ReportOutcome applyReport(long book, OrderReport report) {
+    addTerms(book, report);
     return grid.update(
             model.getOrderReportProcessor(), book, report.withSender(source, writerId, 0))
         .getValueOrThrow();
   }
 
-  /** Submits {@link #applyReport} without waiting for the outcome. */
+  /**
+   * Submits {@link #applyReport} without waiting for the outcome. A book's first report of an
+   * instrument with terms waits until the book has them.
+   */
   public CompletableFuture<UpdateResult<ReportOutcome>> submitReport(
       long book, OrderReport report) {
+    addTerms(book, report);
     return grid.updateAsync(
         model.getOrderReportProcessor(), book, report.withSender(source, writerId, 0));
+  }
+
+  private void addTerms(long book, OrderReport report) {
+    if (Firm.hasTerms(report.instrument()) && !report.copy()) {
+      Set<Long> instruments =
+          instrumentsByBook.computeIfAbsent(book, _ -> ConcurrentHashMap.newKeySet());
+      if (!instruments.contains(report.instrument())) {
+        registry.addInstrument(book, registry.getInstrument(report.instrument()));
+        instruments.add(report.instrument());
+      }
+    }
   }
 
   /**

@@ -30,6 +30,7 @@ public final class Registry {
   public static final List<Table<?>> TABLES = List.of(NameEntry.TABLE, FxRate.TABLE);
 
   private static final Pattern NUMBER = Pattern.compile("[-+]?\\d{1,19}");
+  private static final Pattern PLAIN_ID = Pattern.compile("-?\\d{1,18}");
   private static final int MAX_IN_FLIGHT = 4096;
 
   private final Grid grid;
@@ -178,7 +179,8 @@ public final class Registry {
   }
 
   private long getId(NameKind kind, String text) {
-    Long id = findId(kind, text);
+    Long id =
+        kind != NameKind.INSTRUMENT && PLAIN_ID.matcher(text).matches() ? null : findId(kind, text);
     if (id == null && !NUMBER.matcher(text).matches()) {
       throw new IllegalArgumentException(
           "%s=%s is not a registered name".formatted(kind.getLabel(), text));
@@ -189,7 +191,7 @@ public final class Registry {
   /** Commands could no longer address the book or desk with that id. */
   private static void checkNewName(NameKind kind, String name) {
     kind.checkName(name);
-    if (name.matches("0|[1-9]\\d{0,17}")) {
+    if (PLAIN_ID.matcher(name).matches()) {
       throw new IllegalArgumentException(
           "%s=%s is an id, and needs no name".formatted(kind.getLabel(), name));
     }

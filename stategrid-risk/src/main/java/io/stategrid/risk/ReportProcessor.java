@@ -25,6 +25,12 @@ final class ReportProcessor {
       throw new IllegalArgumentException(
           "orderId=%s must start with source=%s and / or #".formatted(orderId, report.source()));
     }
+    if (!Valuation.knowsTerms(context, report.instrument())) {
+      // An accepted loss has removed them. The sender suspends its source, as for any invalid
+      // report.
+      throw new IllegalArgumentException(
+          "the book lacks the terms of instrument=" + report.instrument());
+    }
     Row<BookSource> source = BookSources.getSource(context, report.source());
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     long sequence = BookRows.getSequence(BookRows.getExposureRow(context), limit) + 1;

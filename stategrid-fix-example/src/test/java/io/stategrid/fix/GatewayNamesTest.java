@@ -1,0 +1,98 @@
+package io.stategrid.fix;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.stategrid.risk.AmountArguments;
+import io.stategrid.risk.BookExposure;
+import io.stategrid.risk.FxRate;
+import io.stategrid.risk.Instrument;
+import io.stategrid.risk.PricePublisher;
+import io.stategrid.risk.Registry;
+import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.RiskStatus;
+import java.math.BigDecimal;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import quickfix.ConfigError;
+
+/**
+ * A named book with a limit of 1,000,000 dollars, and a future in euros with a multiplier of 25.
+ */
+class GatewayNamesTest extends VenueModelFixture {
+  private Registry registry;
+  private String bookName;
+  private Instrument future;
+
+  @BeforeEach
+  void registerNames() {
+    registry = new Registry(grid);
+    registry.setBaseCurrency("USD");
+    registry.setFxRate(FxRate.of("EUR", new BigDecimal("1.1")));
+    future = registry.registerInstrument(new Instrument("FDAX MAR27", "EUR", new BigDecimal(25)));
+    bookName = "EQ-" + book;
+    book = registry.registerBook(bookName);
+    grid.update(RiskModel.CREATE_BOOK, book, new AmountArguments(1_000_000_0000L));
+  }
+
+  @Test
+  void sendsNamesAndVenuePricesAndValuesFillsWithTerms() throws Exception {
+    CompletableFuture<Map<Integer, String>> request = new CompletableFuture<>();
+    session.orderHandler = request::complete;
+    startGateway("Books=" + bookName + "," + otherBook);
+    try (PricePublisher publisher = new PricePublisher(grid)) {
+      publisher.publishPrice(future, new BigDecimal("18000"));
+      assertEquals(RiskStatus.LIMIT_EXCEEDED, submitFuture("large", "2.5"));
+      assertEquals(RiskStatus.APPLIED, submitFuture("a", "1.5"));
+    }
+    assertEquals(
+        List.of(bookName, "FDAX MAR27", "1.5", "17999.12345678"),
+        Stream.of(1, 48, 38, 44).map(request.get()::get).toList());
+
+    // A report on an open order needs no SecurityID.
+    sendFill("11=a|37=V1|39=1|38=1.5|32=0.25|14=0.25|151=1.25");
+    assertEquals(123_750_0000L, getExposure());
+    assertEquals(618_750_0000L, getLimit().openBuyAmount());
+    assertEquals(1, countMessages("AF"), "statementCount");
+  }
+
+  @Test
+  void booksFillOfInstrumentThatBookHasNeverHeld() throws Exception {
+    startGateway("Books=" + bookName + "," + otherBook);
+    sendFill("11=manual|37=V1|48=FDAX MAR27|39=2|38=2|32=2|14=2|151=0");
+    assertEquals(989_945_0000L, getExposure());
+  }
+
+  @Test
+  void refusesUnknownBookAndIdThatIsAnotherInstrumentsName() throws Exception {
+    assertThrows(ConfigError.class, () -> createGateway(grid, session, "Books=EQ-UNKNOWN"));
+    startGateway("Books=" + bookName + "," + otherBook);
+    registry.registerInstrument(new Instrument("7203", "", BigDecimal.TEN));
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> gateway.submitOrder(new Order("a", book, 7203, 1, PRICE)));
+  }
+
+  private RiskStatus submitFuture(String id, String quantity) {
+    return gateway.submitOrder(
+        new Order(id, book, future, new BigDecimal(quantity), new BigDecimal("17999.12345678")));
+  }
+
+  private void sendFill(String fields) throws InterruptedException {
+    String time = SocketVenue.TIME_FORMAT.format(LocalDateTime.now(ZoneOffset.UTC));
+    session.sendMessage(
+        "8",
+        "1=%s|17=E1|150=F|54=1|31=17999|75=%.8s|60=%s|%s".formatted(bookName, time, time, fields));
+    session.awaitProcessing();
+  }
+
+  private long getExposure() {
+    return grid.get(BookExposure.TABLE, book, BookExposure.KEY).getValueOrThrow().exposure();
+  }
+}

@@ -85,7 +85,7 @@ public class CompletionData implements Completion {
     if (!hasResult || processor == null) {
       throw new GridException("the update has no result: outcome=" + outcome + ", " + getError());
     }
-    ValueBuffer<R> value = (ValueBuffer<R>) target;
+    ValueBuffer<R> value = ValueBuffer.from(target);
     Class<?> resultType = processor.getResultSchema().getRecordType();
     if (value.getSchema().getRecordType() != resultType) {
       throw new IllegalArgumentException(

@@ -43,7 +43,7 @@ public abstract class PendingUpdate extends CompletionData {
   /** Makes this a call of {@code processor}. */
   public final void setCall(
       Processor<?, ?> processor, long routingKey, Value<?> arguments, long correlationId) {
-    ValueBuffer<?> value = (ValueBuffer<?>) arguments;
+    ValueBuffer<?> value = ValueBuffer.from(arguments);
     this.processor = processor;
     this.routingKey = routingKey;
     this.correlationId = correlationId;
@@ -58,7 +58,7 @@ public abstract class PendingUpdate extends CompletionData {
    */
   public final void setWrite(
       long routingKey, Row<?> row, long correlationId, UnsafeBuffer encoder) {
-    RowBuffer<?> source = (RowBuffer<?>) row;
+    RowBuffer<?> source = RowBuffer.from(row);
     RowData data = source.getData();
     this.processor = null;
     this.routingKey = routingKey;

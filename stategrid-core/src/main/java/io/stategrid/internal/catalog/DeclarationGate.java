@@ -51,7 +51,7 @@ public final class DeclarationGate {
   /** Throws an IllegalArgumentException unless the catalog includes the table of {@code row}. */
   public void requireDeclared(Row<?> row) {
     Catalog current = catalog;
-    if (!((RowBuffer<?>) row).wasCheckedAgainst(current)) {
+    if (!RowBuffer.from(row).wasCheckedAgainst(current)) {
       requireDeclared(row.getTable());
       ((RowBuffer<?>) row).setCheckedCatalog(current);
     }

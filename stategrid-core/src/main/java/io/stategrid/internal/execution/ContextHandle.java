@@ -1,22 +1,24 @@
 package io.stategrid.internal.execution;
 
+import io.stategrid.internal.schema.CallLoan;
+import org.jspecify.annotations.Nullable;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.internal.schema.AccessGuard;
 import java.util.function.Consumer;
 
-/** The reusable context, as one call of a processor sees it. */
-final class ContextHandle extends AccessGuard implements ProcessorContext {
-  private final Invocation invocation;
+/** The reusable context, as one call of a processor sees it. See {@link CallLoan}. */
+final class ContextHandle implements ProcessorContext {
+  private @Nullable Invocation invocation;
 
-  private ContextHandle(Invocation invocation) {
-    super(true);
+  ContextHandle(Invocation invocation) {
     this.invocation = invocation;
   }
 
-  static ContextHandle lendOnce(Invocation invocation) {
-    return lend(new ContextHandle(invocation));
+  /** Makes every later use throw. */
+  void revoke() {
+    invocation = null;
   }
 
   @Override
@@ -69,13 +71,11 @@ final class ContextHandle extends AccessGuard implements ProcessorContext {
     getInvocation().reject();
   }
 
-  @Override
-  protected String getTypeName() {
-    return "ProcessorContext";
-  }
-
   private Invocation getInvocation() {
-    requireLent();
-    return invocation;
+    Invocation current = invocation;
+    if (current == null || !current.isOnCurrentThread()) {
+      throw CallLoan.createLifetimeError("ProcessorContext");
+    }
+    return current;
   }
 }

@@ -1,5 +1,8 @@
 package io.stategrid.internal.execution;
 
+import io.stategrid.internal.schema.CallLoan;
+import io.stategrid.internal.schema.CallRow;
+import java.util.Arrays;
 import io.stategrid.GridException;
 import io.stategrid.Limits;
 import io.stategrid.ProcessorContext;
@@ -30,21 +33,31 @@ final class Invocation implements ProcessorContext {
   private static final int MAX_POOLED_ROW_COUNT = 64;
   private static final long NOT_READ = Long.MIN_VALUE;
 
-  /** A pooled row and its link in the hash chain of the rows that this call has accessed. */
+  private static final int NO_SLOT = -1;
+
+  /**
+   * A pooled row and its link in the hash chain of the rows that this call has accessed. Links are
+   * indexes into {@link #slots}, because under G1 each stored reference can cost a fence.
+   */
   private static final class Slot {
     final RowBuffer<?> row;
+    final RowData data;
+    final CallLoan<?> loan;
     final RowPool pool;
 
     /** What the current call has received for the row, if it has accessed this slot. */
-    RowBuffer<?> handle;
+    CallRow<?> handle;
 
+    int index;
     int bucket;
-    @Nullable Slot next;
+    int nextIndex;
 
     Slot(RowPool pool) {
       this.pool = pool;
-      this.row = new RowBuffer<>(pool.table);
-      handle = row;
+      row = new RowBuffer<>(pool.table);
+      data = row.getData();
+      loan = new CallLoan<>(row);
+      handle = loan.lendRow();
     }
   }
 
@@ -60,9 +73,17 @@ final class Invocation implements ProcessorContext {
 
   private final DeclarationGate declarations;
   private final Int2ObjectHashMap<RowPool> pools = new Int2ObjectHashMap<>();
-  private final List<Slot> accessed = new ArrayList<>();
-  private final @Nullable Slot[] buckets = new Slot[BUCKET_COUNT];
+  private final int[] accessedIndexes = new int[MAX_ROW_COUNT];
+  private final int[] buckets = new int[BUCKET_COUNT];
+
+  /** The slots of all pools. It keeps those of a replaced pool until {@link #indexSlots}. */
+  private final List<Slot> slots = new ArrayList<>();
+
+  private int accessedCount;
+  private boolean hasReplacedPool;
   private @Nullable RowSource source;
+  private long threadId;
+  private long startNs;
   private long routingKey;
   private long partitionTimeMs;
   private long wallTimeMs;
@@ -73,9 +94,12 @@ final class Invocation implements ProcessorContext {
 
   Invocation(DeclarationGate declarations) {
     this.declarations = declarations;
+    Arrays.fill(buckets, NO_SLOT);
   }
 
-  void begin(RowSource source, long routingKey) {
+  void begin(RowSource source, long routingKey, long startNs) {
+    threadId = Thread.currentThread().threadId();
+    this.startNs = startNs;
     this.source = source;
     this.routingKey = routingKey;
     partitionTimeMs = NOT_READ;
@@ -85,26 +109,35 @@ final class Invocation implements ProcessorContext {
 
   /** Returns the rows to their pools, and makes the context unusable until the next call. */
   void end() {
-    for (int i = 0; i < accessed.size(); i++) {
-      Slot slot = accessed.get(i);
+    for (int i = 0; i < accessedCount; i++) {
+      Slot slot = getAccessedSlot(i);
       slot.handle.revoke();
-      buckets[slot.bucket] = null;
+      buckets[slot.bucket] = NO_SLOT;
       slot.pool.usedCount = 0;
     }
-    hasWideCall |= accessed.size() > MAX_POOLED_ROW_COUNT;
-    accessed.clear();
+    hasWideCall |= accessedCount > MAX_POOLED_ROW_COUNT;
+    accessedCount = 0;
     source = null;
+    if (hasReplacedPool) {
+      indexSlots();
+    }
   }
 
-  /** Drops the pooled rows, so that later calls get new ones. */
+  boolean isOnCurrentThread() {
+    return threadId == Thread.currentThread().threadId();
+  }
+
+  /** Drops the pooled rows, so that later calls get new ones. {@link #end} must follow. */
   void discardRows() {
     pools.clear();
+    hasReplacedPool = true;
   }
 
   /** Drops the large pools, unless a call has accessed many rows since the last time. */
   void trimPools() {
-    if (!hasWideCall) {
-      pools.values().removeIf(pool -> pool.slots.size() > MAX_POOLED_ROW_COUNT + 1);
+    if (!hasWideCall
+        && pools.values().removeIf(pool -> pool.slots.size() > MAX_POOLED_ROW_COUNT + 1)) {
+      indexSlots();
     }
     hasWideCall = false;
   }
@@ -124,11 +157,11 @@ final class Invocation implements ProcessorContext {
   }
 
   int getAccessedCount() {
-    return accessed.size();
+    return accessedCount;
   }
 
   RowData getAccessedRow(int index) {
-    return accessed.get(index).row.getData();
+    return getAccessedSlot(index).data;
   }
 
   boolean isRejected() {
@@ -138,8 +171,8 @@ final class Invocation implements ProcessorContext {
   /** Encodes the modified rows at {@code offset}, and returns the end offset. */
   int encodeWrites(MutableDirectBuffer buffer, int offset) {
     int position = offset;
-    for (int i = 0; i < accessed.size(); i++) {
-      RowBuffer<?> row = accessed.get(i).row;
+    for (int i = 0; i < accessedCount; i++) {
+      RowBuffer<?> row = getAccessedSlot(i).row;
       if (row.isModified()) {
         int length = position - offset + RowRecord.getEncodedLength(row.getData());
         if (length > Limits.MAX_UPDATE_LENGTH) {
@@ -161,7 +194,7 @@ final class Invocation implements ProcessorContext {
   @Override
   public <T> Row<T> getRow(Table<T> table, long key) {
     Slot slot = getFreeSlot(table);
-    slot.row.getData().setKey(key);
+    slot.data.setKey(key);
     return accessRow(table, slot, Long.hashCode(key));
   }
 
@@ -205,12 +238,13 @@ final class Invocation implements ProcessorContext {
   private void visitRows(Table<?> table, Predicate<RowData> visitor) {
     declarations.requireRetained(table);
     List<RowData> accessedRows = new ArrayList<>();
-    for (Slot slot : accessed) {
+    for (int i = 0; i < accessedCount; i++) {
+      Slot slot = getAccessedSlot(i);
       if (slot.pool.table.getId() == table.getId()) {
         RowData copy = new RowData();
         copy.setTableId(table.getId());
-        copy.copyKey(slot.row.getData());
-        copy.copyContent(slot.row.getData());
+        copy.copyKey(slot.data);
+        copy.copyContent(slot.data);
         accessedRows.add(copy);
       }
     }
@@ -236,7 +270,7 @@ final class Invocation implements ProcessorContext {
   public long getPartitionTimeMs() {
     PartitionTime time = getSource().getTime();
     if (partitionTimeMs == NOT_READ) {
-      partitionTimeMs = time.readPartitionTimeMs();
+      partitionTimeMs = time.readPartitionTimeMs(startNs);
     }
     return partitionTimeMs;
   }
@@ -279,44 +313,69 @@ final class Invocation implements ProcessorContext {
     return source;
   }
 
+  private Slot getAccessedSlot(int accessIndex) {
+    return slots.get(accessedIndexes[accessIndex]);
+  }
+
+  /** Forgets the slots of the pools that were dropped. No call may be running. */
+  private void indexSlots() {
+    hasReplacedPool = false;
+    slots.clear();
+    pools.values().forEach(pool -> pool.slots.forEach(this::indexSlot));
+  }
+
+  private void indexSlot(Slot slot) {
+    slot.index = slots.size();
+    slots.add(slot);
+  }
+
   private Slot getFreeSlot(Table<?> table) {
+    RowPool pool = pools.get(table.getId());
+    return pool != null && pool.table == table && pool.usedCount < pool.slots.size()
+        ? pool.slots.get(pool.usedCount)
+        : createSlot(table);
+  }
+
+  private Slot createSlot(Table<?> table) {
     RowPool pool = pools.get(table.getId());
     if (pool == null || (pool.table != table && pool.usedCount == 0)) {
       declarations.requireRetained(table);
+      hasReplacedPool |= pool != null;
       pool = new RowPool(table);
       pools.put(table.getId(), pool);
     } else if (pool.table != table) {
       throw new GridException(
           "one call uses two Table objects with name=" + table.getName() + "; share one");
     }
-    if (pool.usedCount == pool.slots.size()) {
-      pool.slots.add(new Slot(pool));
-    }
-    return pool.slots.get(pool.usedCount);
+    Slot slot = new Slot(pool);
+    indexSlot(slot);
+    pool.slots.add(slot);
+    return slot;
   }
 
   /** Returns the row that this call already has for the slot's key, or else loads the slot. */
   @SuppressWarnings("unchecked") // A pool holds rows of one Table<T> object.
   private <T> Row<T> accessRow(Table<T> table, Slot slot, int keyHash) {
     RowSource rows = getSource();
-    RowData data = slot.row.getData();
     int bucket = Hashing.hash(keyHash + table.getId(), BUCKET_COUNT - 1);
-    for (Slot other = buckets[bucket]; other != null; other = other.next) {
-      if (other.row.getData().hasSameKey(data)) {
+    for (int index = buckets[bucket]; index != NO_SLOT; ) {
+      Slot other = slots.get(index);
+      if (other.data.hasSameKey(slot.data)) {
         return (Row<T>) other.handle;
       }
+      index = other.nextIndex;
     }
-    if (accessed.size() == MAX_ROW_COUNT) {
+    if (accessedCount == MAX_ROW_COUNT) {
       throw new GridException("one update may access at most " + MAX_ROW_COUNT + " rows");
     }
-    rows.readRow(routingKey, data);
+    rows.readRow(routingKey, slot.data);
     slot.row.resetModified();
-    slot.handle = slot.row.lendWithFixedKey();
+    slot.handle = slot.loan.lendRow();
     // No method is called after this one, so a StackOverflowError cannot leave half a link.
-    accessed.add(slot);
+    accessedIndexes[accessedCount++] = slot.index;
     slot.bucket = bucket;
-    slot.next = buckets[bucket];
-    buckets[bucket] = slot;
+    slot.nextIndex = buckets[bucket];
+    buckets[bucket] = slot.index;
     slot.pool.usedCount++;
     return (Row<T>) slot.handle;
   }

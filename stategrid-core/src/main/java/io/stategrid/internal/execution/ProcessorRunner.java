@@ -1,5 +1,7 @@
 package io.stategrid.internal.execution;
 
+import io.stategrid.internal.schema.CallLoan;
+import io.stategrid.internal.schema.CallValue;
 import io.stategrid.GridException;
 import io.stategrid.HotKey;
 import io.stategrid.Limits;
@@ -46,13 +48,15 @@ public final class ProcessorRunner {
   /** Odd, so that a workload that alternates between kinds of calls has all of them sampled. */
   private static final int CALLS_PER_SAMPLE = 127;
 
-  private static final int MAX_PREDICTED_ROW_COUNT = 4;
+  private static final int MAX_PREDICTED_ROW_COUNT = 8;
 
   /** A processor with its reusable arguments and result. */
   private static final class Registration<A, R> {
     final Processor<A, R> processor;
     final ValueBuffer<A> arguments;
     final ValueBuffer<R> result;
+    final CallLoan<A> argumentLoan;
+    final CallLoan<R> resultLoan;
     final Invocation invocation;
     final String name;
     final List<KeyPredictor> predictors = new ArrayList<>();
@@ -64,6 +68,8 @@ public final class ProcessorRunner {
       this.processor = processor;
       arguments = new ValueBuffer<>(processor.getArgumentSchema());
       result = new ValueBuffer<>(processor.getResultSchema());
+      argumentLoan = new CallLoan<>(arguments);
+      resultLoan = new CallLoan<>(result);
       this.invocation = invocation;
       name = processor.getName() + " version " + processor.getVersion();
     }
@@ -74,9 +80,9 @@ public final class ProcessorRunner {
         declarations.requireAllArguments(processor);
       }
       result.getData().setValueLength(0);
-      ContextHandle contextHandle = ContextHandle.lendOnce(invocation);
-      ValueBuffer<A> argumentHandle = arguments.lendOnce();
-      ValueBuffer<R> resultHandle = result.lendOnce();
+      ContextHandle contextHandle = new ContextHandle(invocation);
+      CallValue<A> argumentHandle = argumentLoan.lendValue();
+      CallValue<R> resultHandle = resultLoan.lendValue();
       try {
         processor.getFunction().process(contextHandle, argumentHandle, resultHandle);
       } finally {
@@ -154,16 +160,27 @@ public final class ProcessorRunner {
 
   /**
    * Starts consecutive calls for one caller, whose arguments are in {@code buffer} and whose
-   * entries are built in {@code entry}. Each call then costs one clock read, not two.
+   * entries are built in {@code entry}.
    */
+  @SuppressWarnings("ReferenceEquality") // Under G1, storing a reference can cost a fence.
   public void beginBatch(long memberId, DirectBuffer buffer, DirectBuffer entry) {
-    requests = buffer;
     callerMemberId = memberId;
-    runningEntry = entry;
-    callStartNs = context.readClockNs();
+    if (requests != buffer || runningEntry != entry) {
+      requests = buffer;
+      runningEntry = entry;
+    }
   }
 
-  /** Returns the time at which the last call ended, or the batch began. */
+  /**
+   * Reads the clock, which must precede a series of calls. The end of each call is then the start of
+   * the next, so a call costs one clock read.
+   */
+  public long readClockNs() {
+    callStartNs = context.readClockNs();
+    return callStartNs;
+  }
+
+  /** Returns the time at which the last call ended, or of a later {@link #readClockNs}. */
   public long getLastClockReadNs() {
     return callStartNs;
   }
@@ -215,7 +232,7 @@ public final class ProcessorRunner {
       writeFailure(entry, "it is not registered on host " + context.getConfig().getHostName());
       return;
     }
-    invocation.begin(source, LogEntry.getRoutingKey(entry, 0));
+    invocation.begin(source, LogEntry.getRoutingKey(entry, 0), callStartNs);
     runningProcessorId = processorId;
     argumentsOffset = offset;
     argumentsLength = length;

@@ -1,5 +1,6 @@
 package io.stategrid.internal.partition;
 
+import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
@@ -33,6 +34,7 @@ final class AdmissionQueue {
 
   private final MemberContext context;
   private final SaturationMeter saturation;
+  private final ProcessorRunner runner;
   private final WriteBatch batch;
   private final Handler prefetcher;
   private final Handler server;
@@ -47,11 +49,13 @@ final class AdmissionQueue {
   AdmissionQueue(
       MemberContext context,
       SaturationMeter saturation,
+      ProcessorRunner runner,
       WriteBatch batch,
       Handler prefetcher,
       Handler server) {
     this.context = context;
     this.saturation = saturation;
+    this.runner = runner;
     this.batch = batch;
     this.prefetcher = prefetcher;
     this.server = server;
@@ -86,7 +90,7 @@ final class AdmissionQueue {
   }
 
   private void serveMessages() {
-    long nowNs = context.readClockNs();
+    long nowNs = runner.readClockNs();
     long endNs = nowNs + context.getTickIntervalNs();
     do {
       if (groupMessageCount == 0) {
@@ -94,7 +98,7 @@ final class AdmissionQueue {
       }
       messages.consume(serveConsumer, 1);
       long startNs = nowNs;
-      nowNs = context.readClockNs();
+      nowNs = runner.getLastClockReadNs() > startNs ? runner.getLastClockReadNs() : runner.readClockNs();
       saturation.recordService(lastPartitionId, nowNs - startNs);
     } while (!messages.isEmpty() && nowNs < endNs);
   }

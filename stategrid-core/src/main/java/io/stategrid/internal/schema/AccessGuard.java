@@ -299,9 +299,7 @@ public abstract class AccessGuard {
   }
 
   private IllegalStateException createLifetimeError() {
-    return new IllegalStateException(
-        "this %s is valid only during the call that received it, and on that thread; copy its content instead"
-            .formatted(getTypeName()));
+    return CallLoan.createLifetimeError(getTypeName());
   }
 
   private static VarHandle findField(String name, Class<?> type) {

@@ -1,21 +1,14 @@
 package io.stategrid.internal.schema;
 
-/** A row that is lent for one call, with the checks of a {@link BorrowedValue}. */
+/** A row that is lent for one call. Only one thread passes its check, so it needs no sequence. */
 final class BorrowedRow<T> extends RowBuffer<T> {
-  private final boolean isKeyFixed;
-
-  BorrowedRow(RowBuffer<T> source, boolean isKeyFixed) {
+  BorrowedRow(RowBuffer<T> source) {
     super(source);
-    this.isKeyFixed = isKeyFixed;
   }
 
   @Override
   void beginWrite(int parts) {
     requireLent();
-    if (isKeyFixed && (parts & KEY) != 0) {
-      throw new IllegalStateException(
-          "an entry processor must not change the key of a row; call getRow for the other key");
-    }
   }
 
   @Override

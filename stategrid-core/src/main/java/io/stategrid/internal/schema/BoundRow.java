@@ -15,7 +15,7 @@ public final class BoundRow<T> extends RowBuffer<T> implements RowHandle<T> {
     super(source.getTable());
     this.grid = grid;
     this.routingKey = routingKey;
-    getData().copyKey(((RowBuffer<T>) source).getData());
+    getData().copyKey(from(source).getData());
   }
 
   @Override

@@ -33,14 +33,13 @@ public sealed class RowBuffer<T> extends ValueBuffer<T> implements Row<T>
   }
 
   /** Lends a row that shares this one's key and content, and that is never lent again. */
-  @Override
   public RowBuffer<T> lendOnce() {
-    return lend(new BorrowedRow<>(this, false));
+    return lend(new BorrowedRow<>(this));
   }
 
-  /** Lends such a row to a processor, which must not change its key. */
-  public RowBuffer<T> lendWithFixedKey() {
-    return lend(new BorrowedRow<>(this, true));
+  /** Returns the buffer behind {@code row}. Throws if a processor's call has received it. */
+  public static <T> RowBuffer<T> from(Row<T> row) {
+    return (RowBuffer<T>) ValueBuffer.from(row);
   }
 
   /** Starts a read of the grid into this row. {@link #endReadInto(ReadStatus)} must follow. */
@@ -61,7 +60,7 @@ public sealed class RowBuffer<T> extends ValueBuffer<T> implements Row<T>
   private static void beginReadInto(Row<?>[] rows, int count) {
     for (int index = 0; index < count; index++) {
       try {
-        ((RowBuffer<?>) rows[index]).beginFill();
+        from(rows[index]).beginFill();
       } catch (RuntimeException exception) {
         endReadInto(rows, index, ReadStatus.STALE);
         throw exception;
@@ -94,7 +93,7 @@ public sealed class RowBuffer<T> extends ValueBuffer<T> implements Row<T>
   @SuppressWarnings("ReferenceEquality") // The later read would overwrite the earlier one's answer.
   public static void beginBatchRead(Row<?>[] rows, int count) {
     for (int index = 0; index < count; index++) {
-      RowBuffer<?> row = (RowBuffer<?>) rows[index];
+      RowBuffer<?> row = from(rows[index]);
       int previousIndex = row.batchIndex;
       if (previousIndex < index && rows[previousIndex] == row) {
         throw new IllegalArgumentException(

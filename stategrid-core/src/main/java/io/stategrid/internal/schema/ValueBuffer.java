@@ -13,7 +13,7 @@ import io.stategrid.internal.store.RowData;
 
 /** A {@link FieldAccessor} as the application sees it: behind an {@link AccessGuard}. */
 public sealed class ValueBuffer<T> extends AccessGuard implements Value<T>
-    permits BorrowedValue, RowBuffer {
+    permits RowBuffer {
   final FieldAccessor<T> accessor;
 
   /** Creates a present value whose components are all zero or empty. */
@@ -26,9 +26,12 @@ public sealed class ValueBuffer<T> extends AccessGuard implements Value<T>
     this.accessor = accessor;
   }
 
-  /** Lends a value that shares this one's content, and that is never lent again. */
-  public ValueBuffer<T> lendOnce() {
-    return lend(new BorrowedValue<>(this));
+  /** Returns the buffer behind {@code value}. Throws if a processor's call has received it. */
+  public static <T> ValueBuffer<T> from(Value<T> value) {
+    if (value instanceof CallValue) {
+      throw CallLoan.createLifetimeError(value instanceof CallRow ? "Row" : "Value");
+    }
+    return (ValueBuffer<T>) value;
   }
 
   /** Returns the content, without any guard. */

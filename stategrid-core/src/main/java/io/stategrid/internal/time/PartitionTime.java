@@ -141,10 +141,10 @@ public final class PartitionTime {
     return tableIndex >= 0 && storedRow.getVersion() <= getMarks(tableIndex).getExpiredVersion();
   }
 
-  /** Returns the upper clock, for a processor. */
-  public long readPartitionTimeMs() {
+  /** Returns the upper clock, for a processor whose call began at {@code callStartNs}. */
+  public long readPartitionTimeMs(long callStartNs) {
     dueTimeNs = Math.min(dueTimeNs, recordTimeNs + MILLISECONDS.toNanos(RECORD_INTERVAL_MS));
-    return getUpperTimeMs(host.readMonotonicNs());
+    return getUpperTimeMs(callStartNs);
   }
 
   /** Returns the upper clock at the last start for which no host had kept its monotonic clock. */

@@ -359,7 +359,8 @@ final class SharedObjectTest {
             old -> old.context().getRow(COUNTS, 2).setLong(VALUE, 7),
             old -> old.context().reject(),
             old -> old.amount().getLong(VALUE),
-            old -> old.result().setLong(VALUE, 7));
+            old -> old.result().setLong(VALUE, 7),
+            old -> grid.tryRead(1, old.row()));
     long routingKey = lastRoutingKey.incrementAndGet();
     for (Consumer<Kept> action : misuses) {
       misuse.set(_ -> {});

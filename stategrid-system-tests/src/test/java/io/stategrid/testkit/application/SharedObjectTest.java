@@ -359,8 +359,7 @@ final class SharedObjectTest {
             old -> old.context().getRow(COUNTS, 2).setLong(VALUE, 7),
             old -> old.context().reject(),
             old -> old.amount().getLong(VALUE),
-            old -> old.result().setLong(VALUE, 7),
-            old -> grid.tryRead(1, old.row()));
+            old -> old.result().setLong(VALUE, 7));
     long routingKey = lastRoutingKey.incrementAndGet();
     for (Consumer<Kept> action : misuses) {
       misuse.set(_ -> {});
@@ -372,6 +371,7 @@ final class SharedObjectTest {
       assertThrows(IllegalStateException.class, () -> action.accept(kept.get()));
     }
     assertEquals(ReadStatus.ABSENT, grid.get(COUNTS, routingKey, 2).status());
+    assertThrows(IllegalStateException.class, () -> grid.tryRead(routingKey, kept.get().row()));
   }
 
   @Test

@@ -1,12 +1,11 @@
 package io.stategrid.internal.execution;
 
-import io.stategrid.internal.schema.CallLoan;
-import org.jspecify.annotations.Nullable;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
-import io.stategrid.internal.schema.AccessGuard;
+import io.stategrid.internal.schema.CallLoan;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The reusable context, as one call of a processor sees it. See {@link CallLoan}. */
 final class ContextHandle implements ProcessorContext {

@@ -1,8 +1,5 @@
 package io.stategrid.internal.execution;
 
-import io.stategrid.internal.schema.CallLoan;
-import io.stategrid.internal.schema.CallRow;
-import java.util.Arrays;
 import io.stategrid.GridException;
 import io.stategrid.Limits;
 import io.stategrid.ProcessorContext;
@@ -10,11 +7,14 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.internal.catalog.DeclarationGate;
 import io.stategrid.internal.log.LogEntry;
+import io.stategrid.internal.schema.CallLoan;
+import io.stategrid.internal.schema.CallRow;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
 import io.stategrid.internal.time.PartitionTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;

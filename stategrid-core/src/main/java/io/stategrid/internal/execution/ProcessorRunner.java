@@ -1,7 +1,5 @@
 package io.stategrid.internal.execution;
 
-import io.stategrid.internal.schema.CallLoan;
-import io.stategrid.internal.schema.CallValue;
 import io.stategrid.GridException;
 import io.stategrid.HotKey;
 import io.stategrid.Limits;
@@ -13,6 +11,8 @@ import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.schema.CallLoan;
+import io.stategrid.internal.schema.CallValue;
 import io.stategrid.internal.schema.ValueBuffer;
 import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.internal.store.RowData;
@@ -172,8 +172,8 @@ public final class ProcessorRunner {
   }
 
   /**
-   * Reads the clock, which must precede a series of calls. The end of each call is then the start of
-   * the next, so a call costs one clock read.
+   * Reads the clock, which must precede a series of calls. The end of each call is then the start
+   * of the next, so a call costs one clock read.
    */
   public long readClockNs() {
     callStartNs = context.readClockNs();

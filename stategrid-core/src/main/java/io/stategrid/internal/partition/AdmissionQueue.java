@@ -98,7 +98,10 @@ final class AdmissionQueue {
       }
       messages.consume(serveConsumer, 1);
       long startNs = nowNs;
-      nowNs = runner.getLastClockReadNs() > startNs ? runner.getLastClockReadNs() : runner.readClockNs();
+      nowNs =
+          runner.getLastClockReadNs() > startNs
+              ? runner.getLastClockReadNs()
+              : runner.readClockNs();
       saturation.recordService(lastPartitionId, nowNs - startNs);
     } while (!messages.isEmpty() && nowNs < endNs);
   }

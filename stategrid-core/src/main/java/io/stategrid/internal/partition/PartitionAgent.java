@@ -133,7 +133,12 @@ public final class PartitionAgent {
     diskHealth = new DiskHealth(partitionCount);
     admissionQueue =
         new AdmissionQueue(
-            context, saturation, runner, rowMemory.getWriteBatch(), this::prefetchRows, this::serveCaller);
+            context,
+            saturation,
+            runner,
+            rowMemory.getWriteBatch(),
+            this::prefetchRows,
+            this::serveCaller);
     congestion = new CongestionMonitor(context);
     releaseDelayPolicy = new ReleaseDelayPolicy(context, congestion);
   }

@@ -3,9 +3,9 @@ package io.stategrid.internal.schema;
 import io.stategrid.Table;
 
 /**
- * Lends one reusable buffer to the calls of processors, through a new handle for each call. A handle
- * that is used again could not be told from one that a processor has kept, so handles are instead as
- * small as an object can be: they hold nothing but a reference to this loan.
+ * Lends one reusable buffer to the calls of processors, through a new handle for each call. A
+ * handle that is used again could not be told from one that a processor has kept, so handles are
+ * instead as small as an object can be: they hold nothing but a reference to this loan.
  */
 public final class CallLoan<T> {
   final FieldAccessor<T> accessor;

@@ -12,8 +12,7 @@ import io.stategrid.Value;
 import io.stategrid.internal.store.RowData;
 
 /** A {@link FieldAccessor} as the application sees it: behind an {@link AccessGuard}. */
-public sealed class ValueBuffer<T> extends AccessGuard implements Value<T>
-    permits RowBuffer {
+public sealed class ValueBuffer<T> extends AccessGuard implements Value<T> permits RowBuffer {
   final FieldAccessor<T> accessor;
 
   /** Creates a present value whose components are all zero or empty. */

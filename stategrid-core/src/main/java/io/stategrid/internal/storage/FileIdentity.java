@@ -1,6 +1,5 @@
 package io.stategrid.internal.storage;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.stategrid.internal.libc.Libc;
 import io.stategrid.internal.libc.Libc.SystemCall;
 import io.stategrid.internal.libc.NativeMemory;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The device and inode to which a path led when this object was created. Checking them allocates

@@ -164,8 +164,13 @@ class UpdateCasesTest {
     try (CounterCluster grid = new CounterCluster(4)) {
       SimulatedProcess source = beginMove(grid, hasSibling, new ArrayList<>());
       startTimeNs = grid.cluster.getScheduler().getNowNs();
+      // A backup is the primary for a short time before the sibling is.
       grid.cluster.runUntil(
-          () -> grid.getPartition().isActive() && !grid.getPrimary().equals(source), TIMEOUT);
+          () ->
+              grid.getPartition().isActive()
+                  && !grid.getPrimary().equals(source)
+                  && (!hasSibling || grid.getPrimary().getHost().equals(source.getHost())),
+          TIMEOUT);
       endTimeNs = grid.cluster.getScheduler().getNowNs();
       destinationIndex = grid.cluster.getProcesses().indexOf(grid.getPrimary());
       assertEquals(hasSibling, grid.getPrimary().getHost().equals(source.getHost()));

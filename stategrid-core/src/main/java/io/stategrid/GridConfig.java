@@ -148,6 +148,16 @@ public final class GridConfig {
     return findValue(values, Setting.COPIED_TABLES);
   }
 
+  /** Returns where this member keeps its copy (default: in the host's shared memory). */
+  public LocalCopy getLocalCopy() {
+    return getValue(Setting.LOCAL_COPY);
+  }
+
+  /** Returns whether this member may keep a second shared copy for its host (default true). */
+  public boolean isStandbyCopy() {
+    return getValue(Setting.STANDBY_COPY);
+  }
+
   /** Returns how many processes of each host hold replicas (default 1). */
   public int getOwnersPerHost() {
     return getValue(Setting.OWNERS_PER_HOST);
@@ -399,6 +409,14 @@ public final class GridConfig {
 
     public Builder setCopiedTables(@Nullable List<String> tableNames) {
       return setValue(Setting.COPIED_TABLES, tableNames == null ? null : List.copyOf(tableNames));
+    }
+
+    public Builder setLocalCopy(LocalCopy localCopy) {
+      return setValue(Setting.LOCAL_COPY, localCopy);
+    }
+
+    public Builder setStandbyCopy(boolean standbyCopy) {
+      return setValue(Setting.STANDBY_COPY, standbyCopy);
     }
 
     public Builder setOwnersPerHost(int ownersPerHost) {

@@ -67,6 +67,8 @@ record Setting<T>(
           null,
           (_, text) -> text.strip().equals("*") ? null : SettingParser.parseList(text),
           (name, tables) -> tables.forEach(table -> Identifiers.checkName(name, table)));
+  static final Setting<LocalCopy> LOCAL_COPY = defineEnum("local_copy", LocalCopy.SHARED);
+  static final Setting<Boolean> STANDBY_COPY = defineBoolean("standby_copy", true);
   static final Setting<Integer> OWNERS_PER_HOST = defineInt("owners_per_host", 1, 1, 64);
   static final Setting<Duration> RELEASE_DELAY =
       defineDuration("release_delay", null, "0", "100ms");
@@ -110,6 +112,8 @@ record Setting<T>(
           REQUIRED_BACKUPS,
           OWN_PARTITIONS,
           COPIED_TABLES,
+          LOCAL_COPY,
+          STANDBY_COPY,
           OWNERS_PER_HOST,
           RELEASE_DELAY,
           MAX_STALENESS,

@@ -10,6 +10,8 @@ import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.copy.CopyWriter;
+import io.stategrid.internal.copy.LocalReader;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.LogTail;
@@ -19,15 +21,13 @@ import io.stategrid.internal.replication.BackupApplier;
 import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.storage.ReplicaStorage;
-import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.stream.ConflationPolicy;
 import io.stategrid.internal.stream.Frame;
 import io.stategrid.internal.stream.FramePublisher;
-import io.stategrid.internal.stream.LocalReader;
-import io.stategrid.internal.stream.StreamSubscriber;
 import io.stategrid.internal.time.SystemRows;
+import io.stategrid.internal.transfer.FetchScheduler;
 import io.stategrid.internal.transport.Transport;
 import io.stategrid.risk.Position;
 import java.lang.reflect.InvocationHandler;
@@ -97,7 +97,7 @@ public final class ApplyBenchmark {
   private final Frame frame = new Frame();
   private final FramePublisher publisher;
   private final LocalReader reader;
-  private final StreamSubscriber subscriber;
+  private final CopyWriter copyWriter;
   private final BackupApplier backupApplier;
   private long nowNs = 1;
   private long frameEntryCount;
@@ -123,8 +123,9 @@ public final class ApplyBenchmark {
     updates = new UpdateStream(logMemory, callerCount);
     context = new MemberContext(1, config, () -> nowNs, transport);
     publisher = new FramePublisher(context, new ConflationPolicy(context));
-    reader = new LocalReader(config, () -> nowNs);
-    subscriber = new StreamSubscriber(context, new CopyMemory(pool), reader);
+    reader = new LocalReader(config, () -> nowNs, () -> {});
+    copyWriter =
+        CopyWriter.createDetached(context, Capacities.STANDARD, new FetchScheduler(pool), reader);
     Arrays.setAll(
         replicas,
         id ->
@@ -208,7 +209,7 @@ public final class ApplyBenchmark {
   private boolean receiveFrame(DirectBuffer buffer, int length) {
     long startNs = System.nanoTime();
     message.wrap(buffer, 0, length).getByte();
-    subscriber.onFrame(1, frame.readFrom(message), _ -> {});
+    copyWriter.onFrame(1, frame.readFrom(message));
     copyTimer.recordCall(startNs, frameEntryCount);
     frameEntryCount = 0;
     return true;

@@ -32,7 +32,8 @@ final class StatusPrinter {
           "COPY LAG",
           "RELEASE DELAY",
           "FORWARDED",
-          "REFUSED");
+          "REFUSED",
+          "COPY");
 
   private StatusPrinter() {}
 
@@ -114,10 +115,21 @@ final class StatusPrinter {
               formatMilliseconds(figures.copyLagNs()),
               formatMilliseconds(figures.releaseDelayNs()),
               figures.forwardedReadCount(),
-              figures.refusedReadCount())
+              figures.refusedReadCount(),
+              describeCopyRole(figures.counters()))
           .forEach(value -> row.add(value.toString()));
     }
     return row;
+  }
+
+  private static String describeCopyRole(Map<String, Long> counters) {
+    if (counters.getOrDefault("private_copies", 0L) > 0) {
+      return "private";
+    }
+    if (counters.getOrDefault("leading_copies_written", 0L) > 0) {
+      return "writer";
+    }
+    return counters.getOrDefault("copies_written", 0L) > 0 ? "standby" : "reader";
   }
 
   private static void printLoad(List<MemberReport> members, PrintWriter output) {

@@ -4,6 +4,8 @@ import io.stategrid.GridException;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.copy.LocalReader;
+import io.stategrid.internal.copy.PrimaryDirectory;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
@@ -14,9 +16,6 @@ import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
-import io.stategrid.internal.stream.LocalReader;
-import io.stategrid.internal.stream.PartitionCopy;
-import io.stategrid.internal.stream.StreamSubscriber;
 import io.stategrid.internal.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -110,7 +109,7 @@ public final class ReadForwarder {
   }
 
   private final MemberContext context;
-  private final StreamSubscriber subscriber;
+  private final PrimaryDirectory primaries;
   private final LocalReader localReader;
 
   private final int maxReadCount;
@@ -135,10 +134,9 @@ public final class ReadForwarder {
   /** What is left of the rows that the current step of the duty cycle may read. */
   private long rowBudget;
 
-  public ReadForwarder(
-      MemberContext context, StreamSubscriber subscriber, LocalReader localReader) {
+  public ReadForwarder(MemberContext context, PrimaryDirectory primaries, LocalReader localReader) {
     this.context = context;
-    this.subscriber = subscriber;
+    this.primaries = primaries;
     this.localReader = localReader;
     waitingReads = new WaitingReads[context.getConfig().getPartitionCount()];
     Arrays.setAll(waitingReads, _ -> new WaitingReads());
@@ -380,7 +378,7 @@ public final class ReadForwarder {
     if (waiting.reads.isEmpty() || !isRetryDue(partitionId, waiting)) {
       return;
     }
-    waiting.epoch = subscriber.getCopy(partitionId).getEpoch();
+    waiting.epoch = primaries.getEpoch(partitionId);
     waiting.nextRetryRunTimeNs = context.getRunTimeNs() + context.getRetryTimeoutNs();
     for (int count = waiting.reads.size(); count > 0; count--) {
       if (rowBudget <= 0) {
@@ -394,7 +392,7 @@ public final class ReadForwarder {
   /** A stale partition costs one check per duty cycle, however many reads wait for it. */
   private boolean isRetryDue(int partitionId, WaitingReads waiting) {
     return context.getRunTimeNs() > waiting.nextRetryRunTimeNs
-        || waiting.epoch != subscriber.getCopy(partitionId).getEpoch()
+        || waiting.epoch != primaries.getEpoch(partitionId)
         || localReader.isFresh(partitionId, waiting.reads.getFirst().startNs);
   }
 
@@ -413,12 +411,13 @@ public final class ReadForwarder {
       completeRead(read, status == ReadStatus.STALE ? ReadStatus.UNAVAILABLE : status);
       return;
     }
-    PartitionCopy copy = subscriber.getCopy(partitionId);
-    if (copy.getReachablePrimaryId() != 0
+    long primaryMemberId = primaries.getReachablePrimaryId(partitionId);
+    if (primaryMemberId != 0
         && !read.isOversized
-        && !isWaitingFaster(read, partitionId, copy)
-        && (read.sendEpoch != copy.getEpoch() || context.getRunTimeNs() > read.resendRunTimeNs)) {
-      sendRead(read, partitionId, copy);
+        && !isWaitingFaster(read, partitionId)
+        && (read.sendEpoch != primaries.getEpoch(partitionId)
+            || context.getRunTimeNs() > read.resendRunTimeNs)) {
+      sendRead(read, partitionId, primaryMemberId);
     }
     waitingReads[partitionId].reads.add(read);
     activePartitionIds.set(partitionId);
@@ -446,7 +445,7 @@ public final class ReadForwarder {
    * A copy that is late but advancing answers sooner than the primary could over the same path, and
    * forwarding would add to the load that has made it late.
    */
-  private boolean isWaitingFaster(PendingRead read, int partitionId, PartitionCopy copy) {
+  private boolean isWaitingFaster(PendingRead read, int partitionId) {
     if (!read.areRowsCopied) {
       return false;
     }
@@ -454,7 +453,7 @@ public final class ReadForwarder {
       return true;
     }
     long retryTimeoutNs = context.getRetryTimeoutNs();
-    return copy.hasAdvancedWithin(retryTimeoutNs)
+    return localReader.hasAdvancedSince(partitionId, context.getNowNs() - retryTimeoutNs)
         && context.getNowNs() - read.startNs < MAX_HOLD_RETRY_TIMEOUTS * retryTimeoutNs
         && (!localReader.isFresh(partitionId, read.startNs)
             || localReader.isReleaseUncertain(partitionId, read.startNs, context.getNowNs()));
@@ -498,7 +497,7 @@ public final class ReadForwarder {
     } else if (Objects.requireNonNull(read.bounds).getLowNs(context.getNowNs())
         >= read.releaseTimeNs) {
       int partitionId = Partitioner.getPartitionId(read.routingKey, waitingReads.length);
-      subscriber.getCopy(partitionId).raiseFloor(read.epoch, read.releaseTimeNs);
+      localReader.raiseMinimumReadTime(partitionId, read.epoch, read.releaseTimeNs);
       completeRead(read, read.isAnyPresent ? ReadStatus.PRESENT : ReadStatus.ABSENT);
     } else {
       return false;
@@ -506,7 +505,7 @@ public final class ReadForwarder {
     return true;
   }
 
-  private void sendRead(PendingRead read, int partitionId, PartitionCopy copy) {
+  private void sendRead(PendingRead read, int partitionId, long primaryMemberId) {
     if (read.sendCount == 0) {
       context.increment(Counter.READS_FORWARDED);
       read.readId = ++lastReadId;
@@ -516,7 +515,7 @@ public final class ReadForwarder {
       read.isAwaitingPrimary = true;
       waitingReads[partitionId].sentCount++;
     }
-    read.sendEpoch = copy.getEpoch();
+    read.sendEpoch = primaries.getEpoch(partitionId);
     read.resendRunTimeNs =
         context.getRunTimeNs() + (context.getRetryTimeoutNs() << Math.min(++read.sendCount, 5));
     MessageWriter writer = context.getWriter().begin(MessageType.READ, partitionId);
@@ -525,7 +524,7 @@ public final class ReadForwarder {
       writer.setPosition(
           RowRecord.encodeKey(getData(row), writer.getBuffer(), writer.getPosition()));
     }
-    writer.send(copy.getReachablePrimaryId());
+    writer.send(primaryMemberId);
   }
 
   private void completeRead(PendingRead read, ReadStatus status) {

@@ -2,11 +2,12 @@ package io.stategrid.internal.caller;
 
 import io.stategrid.Outcome;
 import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.copy.LocalReader;
+import io.stategrid.internal.copy.PrimaryDirectory;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.MessageWriter;
-import io.stategrid.internal.stream.PartitionCopy;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,8 @@ final class RequestChannel {
 
   private final MemberContext context;
   private final int partitionId;
-  private final PartitionCopy copy;
+  private final PrimaryDirectory primaries;
+  private final LocalReader localReader;
   private final long updateTimeoutNs;
   private final TimeoutStreak timeoutStreak;
   private final OverloadDetector overloadDetector = new OverloadDetector();
@@ -54,10 +56,12 @@ final class RequestChannel {
   private long progressRunTimeNs;
   private long nextRewindRunTimeNs;
 
-  RequestChannel(MemberContext context, int partitionId, PartitionCopy copy) {
+  RequestChannel(
+      MemberContext context, int partitionId, PrimaryDirectory primaries, LocalReader localReader) {
     this.context = context;
     this.partitionId = partitionId;
-    this.copy = copy;
+    this.primaries = primaries;
+    this.localReader = localReader;
     updateTimeoutNs = context.getConfig().getUpdateTimeout().toNanos();
     timeoutStreak = new TimeoutStreak(updateTimeoutNs);
   }
@@ -88,7 +92,7 @@ final class RequestChannel {
   }
 
   long getReachablePrimaryId() {
-    return copy.getReachablePrimaryId();
+    return primaries.getReachablePrimaryId(partitionId);
   }
 
   /** Returns whether a lasting backlog precedes the next update. */
@@ -143,8 +147,8 @@ final class RequestChannel {
   int sendRequests(int callerId, SendWindow window, int budgetBytes) {
     long runTimeNs = context.getRunTimeNs();
     retryTimeoutNs = context.getRetryTimeoutNs() + 2 * window.getLatencyNs();
-    if (sendEpoch != copy.getEpoch() || !isAwaitingResults()) {
-      sendEpoch = copy.getEpoch();
+    if (sendEpoch != primaries.getEpoch(partitionId) || !isAwaitingResults()) {
+      sendEpoch = primaries.getEpoch(partitionId);
       sendSequence = awaitedSequence;
       recordProgress();
     } else if (runTimeNs - progressRunTimeNs > retryTimeoutNs << timeoutCount) {
@@ -256,7 +260,7 @@ final class RequestChannel {
         if (lowNs < update.releaseTimeNs) {
           return nowNs + Math.min(idleNs, update.releaseTimeNs - lowNs);
         }
-        copy.raiseFloor(update.epoch, update.releaseTimeNs);
+        localReader.raiseMinimumReadTime(partitionId, update.epoch, update.releaseTimeNs);
       }
       deliverOldest();
     }

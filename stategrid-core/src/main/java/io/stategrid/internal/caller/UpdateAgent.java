@@ -9,12 +9,13 @@ import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.Member;
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.config.SettingParser;
+import io.stategrid.internal.copy.LocalReader;
+import io.stategrid.internal.copy.PrimaryDirectory;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.protocol.ResultRecord;
-import io.stategrid.internal.stream.StreamSubscriber;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -60,7 +61,10 @@ public final class UpdateAgent {
   private volatile boolean isFull;
 
   public UpdateAgent(
-      MemberContext context, StreamSubscriber subscriber, Capacities.Requests capacities) {
+      MemberContext context,
+      PrimaryDirectory primaries,
+      LocalReader localReader,
+      Capacities.Requests capacities) {
     this.context = context;
     processorGate = new ProcessorGate(context);
     queueCapacity = capacities.queueCapacity();
@@ -75,7 +79,7 @@ public final class UpdateAgent {
             });
     channels = new RequestChannel[context.getConfig().getPartitionCount()];
     dueTimesNs = new long[channels.length];
-    Arrays.setAll(channels, id -> new RequestChannel(context, id, subscriber.getCopy(id)));
+    Arrays.setAll(channels, id -> new RequestChannel(context, id, primaries, localReader));
     context.addProblemSource(this::collectProblems);
   }
 

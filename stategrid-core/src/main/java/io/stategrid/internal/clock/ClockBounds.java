@@ -75,20 +75,49 @@ public final class ClockBounds {
    * call, whichever is later. It never decreases while {@code localNs} does not.
    */
   public long getLowNs(long localNs) {
-    long offsetNs = lowOffsetNs;
-    return offsetNs == Long.MIN_VALUE ? UNKNOWN_LOW_NS : localNs - getDriftNs(localNs) + offsetNs;
+    return computeLowNs(localNs, isExact(), lowOffsetNs);
   }
 
   /** Returns a time that the remote clock had not passed at {@code localNs}. */
   public long getHighNs(long localNs) {
-    long offsetNs = highOffsetNs;
-    if (offsetNs == Long.MAX_VALUE) {
+    return computeHighNs(localNs, isExact(), highOffsetNs, highSampleLocalNs);
+  }
+
+  /** Returns {@link #getLowNs} of bounds whose state has been copied. */
+  public static long computeLowNs(long localNs, boolean isExact, long lowOffsetNs) {
+    return lowOffsetNs == Long.MIN_VALUE
+        ? UNKNOWN_LOW_NS
+        : localNs - Math.multiplyHigh(localNs, isExact ? 0 : DRIFT_FACTOR) + lowOffsetNs;
+  }
+
+  /**
+   * Returns {@link #getHighNs} of bounds whose state has been copied. {@code highSampleLocalNs}
+   * must be at least as new as {@code highOffsetNs}.
+   */
+  public static long computeHighNs(
+      long localNs, boolean isExact, long highOffsetNs, long highSampleLocalNs) {
+    if (highOffsetNs == Long.MAX_VALUE) {
       return UNKNOWN_HIGH_NS;
     }
     // A thread that pauses after reading its clock can see a later sample. Extrapolating that
     // sample backwards must assume the slowest remote clock instead of the fastest.
-    long backwardsNs = Math.max(0, highSampleLocalNs - localNs);
-    return localNs + getDriftNs(localNs + 2 * Math.min(backwardsNs, 1L << 60)) + offsetNs;
+    long backwardsNs = Math.min(Math.max(0, highSampleLocalNs - localNs), 1L << 60);
+    return localNs
+        + Math.multiplyHigh(localNs + 2 * backwardsNs, isExact ? 0 : DRIFT_FACTOR)
+        + highOffsetNs;
+  }
+
+  /** Returns whether these are the bounds of the local clock. */
+  public boolean isExact() {
+    return driftFactor == 0;
+  }
+
+  public long getLowOffsetNs() {
+    return lowOffsetNs;
+  }
+
+  public long getHighOffsetNs() {
+    return highOffsetNs;
   }
 
   /**

@@ -387,11 +387,13 @@ public final class ClusterAgent {
     if (isLeaveRequested) {
       departure.continueLeave(dataPlane.getHandoverProgressCount(), activeNs);
     }
+    boolean isHandingOverCopy = isLeaveRequested && !dataPlane.handOverCopy();
     heartbeats.setLossAcceptance(operatorRequests.pollLossAcceptance(previousNs, nowNs));
     hasJoined = hasJoined || dataPlane.isReady();
     heartbeats.setFlags(
         (hasJoined ? 0 : Heartbeat.JOINING)
             | (departure.isDeparting() ? Heartbeat.LEAVING : 0)
+            | (isHandingOverCopy ? Heartbeat.HANDING_OVER_COPY : 0)
             | (operatorRequests.pollStop(previousNs, nowNs) ? Heartbeat.STOP_CLUSTER : 0)
             | (linkProbe.isDegraded() ? Heartbeat.DEGRADED_LINK : 0)
             | (transport.isHostSlow() ? Heartbeat.SLOW_HOST : 0));

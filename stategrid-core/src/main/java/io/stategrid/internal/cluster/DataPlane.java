@@ -21,6 +21,11 @@ public interface DataPlane {
     return 0;
   }
 
+  /** Hands the host's copy over for a leave, and returns true once nothing is left to wait for. */
+  default boolean handOverCopy() {
+    return true;
+  }
+
   /** Adds every condition that holds now. Reports are level-triggered: repeat them on each call. */
   void collectReports(ReportSink sink);
 }

@@ -303,6 +303,11 @@ final class FailureDetector {
     return heartbeat != null && !heartbeat.hasFlag(Heartbeat.JOINING);
   }
 
+  boolean isHandingOverCopy(long memberId) {
+    Heartbeat heartbeat = getHistory(memberId).heartbeat;
+    return heartbeat != null && heartbeat.hasFlag(Heartbeat.HANDING_OVER_COPY);
+  }
+
   /**
    * Returns whether the member is too slow, or was suspected too recently, to be chosen as a
    * primary.

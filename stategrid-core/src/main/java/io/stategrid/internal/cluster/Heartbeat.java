@@ -68,6 +68,9 @@ record Heartbeat(
   /** The sender is not admitted yet, and its saved state names it as a voter. */
   static final int RESTARTED_VOTER = 128;
 
+  /** The sender is leaving, and must stay a member until a sibling writes its host's copy. */
+  static final int HANDING_OVER_COPY = 256;
+
   private static final long MIN_INTERVAL_NS = 40_000_000;
 
   /** Limits the coordinator to 1,250 heartbeats and as many replies per second. */
@@ -124,7 +127,7 @@ record Heartbeat(
     writer.writeVarint(nextCallerId).writeVarint(unansweredNs);
     writer
         .writeVarint(longestPauseNs)
-        .writeByte(flags)
+        .writeVarint(flags)
         .writeList(reports, report -> report.write(writer));
     writer.writeBoolean(joinRequest != null);
     if (joinRequest != null) {
@@ -151,7 +154,7 @@ record Heartbeat(
         reader.readInt(),
         reader.readVarint(),
         reader.readVarint(),
-        reader.readByte(),
+        reader.readInt(),
         reader.readList(() -> Report.read(reader, partitionCount, reportCache)),
         reader.readBoolean() ? JoinRequest.read(reader, knownDeclarations) : null,
         reader.readBoolean() ? LossAcceptance.read(reader) : null,

@@ -176,7 +176,9 @@ final class MembershipPlanner {
     members.removeIf(member ->
         isRemovable(member)
             && !usedNodeIds.contains(member.nodeId())
-            && !(member.isRunning() && VoterPlanner.hasVote(voters, member)));
+            && !(member.isRunning()
+                && (VoterPlanner.hasVote(voters, member)
+                    || detector.isHandingOverCopy(member.memberId()))));
   }
 
   /** A state shows a member as leaving before its removal, so that it does not count as failed. */

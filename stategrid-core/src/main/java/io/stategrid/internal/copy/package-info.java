@@ -1,4 +1,4 @@
-/** Local copies: the subscriber of the change streams, and the freshness proof of a read. */
+/** A host's copy: its writer, the election of that writer, and the freshness proof of a read. */
 @NullMarked
 package io.stategrid.internal.copy;
 

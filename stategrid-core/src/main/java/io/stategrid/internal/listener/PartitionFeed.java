@@ -1,10 +1,10 @@
 package io.stategrid.internal.listener;
 
 import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.copy.LocalReader;
 import io.stategrid.internal.log.ChangeBatch;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.store.RowRecord;
-import io.stategrid.internal.stream.LocalReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

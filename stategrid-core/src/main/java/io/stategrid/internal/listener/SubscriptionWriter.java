@@ -1,7 +1,7 @@
 package io.stategrid.internal.listener;
 
+import io.stategrid.internal.copy.LocalReader;
 import io.stategrid.internal.listener.SubscriptionChannel.ScanStatus;
-import io.stategrid.internal.stream.LocalReader;
 import java.util.BitSet;
 import java.util.Set;
 import java.util.function.IntFunction;

@@ -2,9 +2,9 @@ package io.stategrid.internal.listener;
 
 import io.stategrid.GridConfig;
 import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.copy.LocalReader;
 import io.stategrid.internal.copy.PartitionView;
 import io.stategrid.internal.protocol.MemberContext;
-import io.stategrid.internal.stream.LocalReader;
 
 /**
  * Tells when every read of a partition in this process includes a version. It only reads the copy,

@@ -103,10 +103,11 @@ final class HostShare {
   }
 
   /**
-   * Returns this member's part of {@code budgetBytes}. Beyond the budget, all parts shrink alike.
+   * Returns the limit for this member's {@code rowBytes}, of which it holds {@code heldBytes}, and
+   * reads the rest from a sibling's copy. Beyond {@code budgetBytes}, all limits shrink alike.
    */
-  long computeShare(long budgetBytes, long rowBytes) {
-    long totalBytes = rowBytes;
+  long computeShare(long budgetBytes, long heldBytes, long rowBytes) {
+    long totalBytes = heldBytes;
     for (Neighbor neighbor : neighbors) {
       totalBytes += neighbor.rowBytes;
     }

@@ -12,6 +12,7 @@ import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.ProblemSource;
+import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.MemoryPool;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -22,7 +23,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares this member's rows with its {@code max_row_memory}. A member must store whatever has
  * been committed, so a full owner asks every primary's {@link GrowthGate} to commit no more. A
- * member without replicas must not stop the others: it fails alone, well beyond its limit.
+ * member without replicas must not stop the others: if it writes a copy, it fails alone, well
+ * beyond its limit.
+ *
+ * <p>A shared copy counts in each member that reads it, because any of them may have to write it.
+ * In the host's budget, each copy counts once, as a part of what its writer <em>holds</em>.
  *
  * <p>The default limit is half of the memory that the <em>overhead</em> leaves, which is everything
  * that the members' processes use besides rows. See journal/decisions/process-memory.md.
@@ -49,6 +54,7 @@ public final class RowMemoryMonitor implements ProblemSource {
 
   private final MemberContext context;
   private final MemoryPool pool;
+  private final CopyUsage copy;
   private final MachineMemory machine;
   private final @Nullable Long configuredLimitBytes;
   private final long[] nextLogTimesNs = new long[Usage.values().length];
@@ -62,9 +68,11 @@ public final class RowMemoryMonitor implements ProblemSource {
   private int remainingAnnouncementCount;
   private long nextAnnouncementNs;
 
-  public RowMemoryMonitor(MemberContext context, MemoryPool pool, MachineMemory machine) {
+  public RowMemoryMonitor(
+      MemberContext context, MemoryPool pool, CopyUsage copy, MachineMemory machine) {
     this.context = context;
     this.pool = pool;
+    this.copy = copy;
     this.machine = machine;
     hostShare = new HostShare(context, machine.getProcessId());
     configuredLimitBytes = context.getConfig().getMaxRowMemory();
@@ -93,8 +101,11 @@ public final class RowMemoryMonitor implements ProblemSource {
       sampleOverhead();
     }
     long limitBytes = getLimitBytes();
-    hostShare.announceUsage(pool.getRowBytes(), overheadBytes);
-    if (!isOwner && pool.getRowBytes() > limitBytes + limitBytes / 2 && !isDueToNewerMember()) {
+    hostShare.announceUsage(getHeldRowBytes(), overheadBytes);
+    if (!isOwner
+        && copy.getWrittenMemory() != null
+        && getRowBytes() > limitBytes + limitBytes / 2
+        && !isDueToNewerMember()) {
       throw new GridException(describeUsage() + ", so this member stops. " + describeRemedy());
     }
     Usage previous = usage;
@@ -113,6 +124,16 @@ public final class RowMemoryMonitor implements ProblemSource {
     }
   }
 
+  /** Returns what counts towards {@code max_row_memory}. */
+  public long getRowBytes() {
+    return Math.max(getHeldRowBytes(), pool.getRowBytes() + copy.getRowBytes());
+  }
+
+  /** Returns whether the rows exceed a limit of this process, whatever its host has left. */
+  public boolean isProcessFull() {
+    return usage == Usage.FULL && getLimitBytes() == getProcessLimitBytes();
+  }
+
   @Override
   public void collectProblems(Consumer<MemberProblem> consumer) {
     if (usage != Usage.NORMAL) {
@@ -121,16 +142,29 @@ public final class RowMemoryMonitor implements ProblemSource {
   }
 
   public void collectCounters(ObjLongConsumer<String> consumer) {
-    consumer.accept("row_memory_bytes", pool.getRowBytes());
+    consumer.accept("row_memory_bytes", getRowBytes());
     consumer.accept("row_memory_limit_bytes", getLimitBytes());
-    consumer.accept("off_heap_bytes", pool.getFootprintByteCount());
+    consumer.accept("off_heap_bytes", pool.getFootprintByteCount() + getWrittenFootprintBytes());
+  }
+
+  private long getHeldRowBytes() {
+    CopyMemory written = copy.getWrittenMemory();
+    return pool.getRowBytes() + (written == null ? 0 : written.getRowBytes());
+  }
+
+  private long getWrittenFootprintBytes() {
+    CopyMemory written = copy.getWrittenMemory();
+    return written == null ? 0 : written.getFootprintByteCount();
   }
 
   /** New rows reuse the pool's gaps, and the duplicate rows of a reload are temporary. */
   private void sampleOverhead() {
     long gapBytes = pool.getFootprintByteCount() - pool.getAllocatedByteCount();
-    long rowBytes = pool.getRowBytes() + pool.getDuplicateRowBytes();
-    overheadBytes = Math.max(0, machine.readResidentBytes() - gapBytes - rowBytes);
+    CopyMemory written = copy.getWrittenMemory();
+    gapBytes += written == null ? 0 : getWrittenFootprintBytes() - written.getAllocatedByteCount();
+    long rowBytes = getHeldRowBytes() + pool.getDuplicateRowBytes();
+    long sharedBytes = copy.hasPrivateCopy() ? 0 : getWrittenFootprintBytes();
+    overheadBytes = Math.max(0, machine.readResidentBytes(sharedBytes) - gapBytes - rowBytes);
     reservedBytes = machine.getReservedBytes();
     hostOverheadBytes = overheadBytes + hostShare.sumNeighborOverheadBytes();
   }
@@ -149,27 +183,27 @@ public final class RowMemoryMonitor implements ProblemSource {
     return Math.max(0, containerBytes - Math.max(overheadBytes, minOverheadBytes)) / 2;
   }
 
-  /** The last quarter of the pool is for the replicas that a failure adds, and for free slots. */
   private long getLimitBytes() {
-    long limitBytes =
-        configuredLimitBytes != null
-            ? configuredLimitBytes
-            : hostShare.computeShare(getHostBudgetBytes(), pool.getRowBytes());
-    return capLimit(limitBytes);
+    return configuredLimitBytes != null
+        ? getProcessLimitBytes()
+        : Math.min(
+            getProcessLimitBytes(),
+            hostShare.computeShare(getHostBudgetBytes(), getHeldRowBytes(), getRowBytes()));
   }
 
-  private long capLimit(long limitBytes) {
-    long containerBytes = configuredLimitBytes != null ? Long.MAX_VALUE : getContainerBudgetBytes();
+  /** The last quarter of the pool is for the replicas that a failure adds, and for free slots. */
+  private long getProcessLimitBytes() {
     return Math.min(
-        Math.min(limitBytes, containerBytes), pool.getCapacities().poolLength() / 4 * 3);
+        configuredLimitBytes != null ? configuredLimitBytes : getContainerBudgetBytes(),
+        pool.getCapacities().poolLength() / 4 * 3);
   }
 
   /** If a host's members together hold too much, the newest one stops. */
   private boolean isDueToNewerMember() {
-    long ownLimitBytes = capLimit(Long.MAX_VALUE / 2);
+    long ownLimitBytes = getProcessLimitBytes();
     return configuredLimitBytes == null
-        && pool.getRowBytes() <= ownLimitBytes + ownLimitBytes / 2
-        && pool.getRowBytes() + hostShare.sumOlderRowBytes() <= getHostBudgetBytes() / 2 * 3;
+        && getRowBytes() <= ownLimitBytes + ownLimitBytes / 2
+        && getHeldRowBytes() + hostShare.sumOlderRowBytes() <= getHostBudgetBytes() / 2 * 3;
   }
 
   private Usage classifyUsage(long limitBytes) {
@@ -185,8 +219,11 @@ public final class RowMemoryMonitor implements ProblemSource {
   /** Free slots count once they exceed a quarter of the rows: no other table can use them. */
   private long getUsedBytes() {
     long allocatedBytes =
-        pool.getAllocatedByteCount() - pool.getDuplicateRowBytes() - OTHER_ALLOCATIONS_BYTES;
-    return Math.max(pool.getRowBytes(), allocatedBytes / 5 * 4);
+        pool.getAllocatedByteCount()
+            + copy.getAllocatedBytes()
+            - pool.getDuplicateRowBytes()
+            - OTHER_ALLOCATIONS_BYTES;
+    return Math.max(getRowBytes(), allocatedBytes / 5 * 4);
   }
 
   private boolean isRejectingGrowth() {
@@ -204,14 +241,14 @@ public final class RowMemoryMonitor implements ProblemSource {
     String consequence =
         isOwner
             ? "; at the limit, updates that add rows or bytes are rejected. "
-            : "; at 1.5 times the limit, this member stops. ";
+            : "; at 1.5 times the limit, this member stops if it has to write a copy. ";
     return MemberProblem.createWarning(
         Kind.ROW_MEMORY_FULL, describeUsage() + consequence + describeRemedy());
   }
 
   private String describeUsage() {
     String subject =
-        getUsedBytes() > pool.getRowBytes() ? "rows and the free slots of their tables" : "rows";
+        getUsedBytes() > getRowBytes() ? "rows and the free slots of their tables" : "rows";
     return "%s take %s of max_row_memory=%s"
         .formatted(subject, formatByteCount(getUsedBytes()), formatByteCount(getLimitBytes()));
   }

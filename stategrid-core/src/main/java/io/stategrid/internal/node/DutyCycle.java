@@ -3,12 +3,12 @@ package io.stategrid.internal.node;
 import io.stategrid.internal.caller.ReadForwarder;
 import io.stategrid.internal.caller.UpdateAgent;
 import io.stategrid.internal.cluster.ClusterAgent;
+import io.stategrid.internal.copy.HostCopy;
 import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.listener.ListenerAgent;
 import io.stategrid.internal.memory.RowMemoryMonitor;
 import io.stategrid.internal.partition.PartitionAgent;
 import io.stategrid.internal.protocol.MemberContext;
-import io.stategrid.internal.stream.StreamSubscriber;
 import io.stategrid.internal.transport.HostTransport;
 import io.stategrid.internal.transport.MessageHandler;
 import java.util.function.BooleanSupplier;
@@ -22,7 +22,7 @@ final class DutyCycle {
   private final ClusterAgent cluster;
   private final PartitionAgent partitions;
   private final ProcessorRunner runner;
-  private final StreamSubscriber subscriber;
+  private final HostCopy hostCopy;
   private final UpdateAgent updates;
   private final ReadForwarder forwarder;
   private final ListenerAgent listeners;
@@ -37,7 +37,7 @@ final class DutyCycle {
       ClusterAgent cluster,
       PartitionAgent partitions,
       ProcessorRunner runner,
-      StreamSubscriber subscriber,
+      HostCopy hostCopy,
       UpdateAgent updates,
       ReadForwarder forwarder,
       ListenerAgent listeners,
@@ -49,7 +49,7 @@ final class DutyCycle {
     this.cluster = cluster;
     this.partitions = partitions;
     this.runner = runner;
-    this.subscriber = subscriber;
+    this.hostCopy = hostCopy;
     this.updates = updates;
     this.forwarder = forwarder;
     this.listeners = listeners;
@@ -63,18 +63,19 @@ final class DutyCycle {
     boolean isTick = tickPolicy.beginCycle(context.advanceTime(tickIntervalNs), tickIntervalNs);
     int messageCount = transport.poll(messageHandler);
     cluster.doWork(context.advanceTime(tickIntervalNs));
+    hostCopy.doWork(isTick);
     updates.doWork();
     forwarder.doWork();
     if (!isTick) {
       listeners.doWork();
       return messageCount;
     }
-    subscriber.doWork();
     if (!wasReady && readiness.getAsBoolean()) {
       wasReady = true;
       partitions.allowDiscards();
     }
     rowMemoryMonitor.doWork();
+    hostCopy.setMemoryFull(rowMemoryMonitor.isProcessFull());
     runner.getQuarantine().doWork();
     partitions.doWork(true);
     transport.flush();

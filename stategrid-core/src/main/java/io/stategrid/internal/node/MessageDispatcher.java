@@ -3,6 +3,7 @@ package io.stategrid.internal.node;
 import io.stategrid.internal.caller.ReadForwarder;
 import io.stategrid.internal.caller.UpdateAgent;
 import io.stategrid.internal.cluster.ClusterAgent;
+import io.stategrid.internal.copy.HostCopy;
 import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.listener.ListenerAgent;
 import io.stategrid.internal.memory.RowMemoryMonitor;
@@ -13,10 +14,7 @@ import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.stream.ConflationPolicy;
 import io.stategrid.internal.stream.Frame;
-import io.stategrid.internal.stream.StreamSubscriber;
-import io.stategrid.internal.transfer.LogFollower;
 import io.stategrid.internal.transport.MessageHandler;
-import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 
@@ -27,7 +25,7 @@ final class MessageDispatcher implements MessageHandler {
   private final ClusterAgent cluster;
   private final PartitionAgent partitions;
   private final ProcessorRunner runner;
-  private final StreamSubscriber subscriber;
+  private final HostCopy hostCopy;
   private final ListenerAgent listeners;
   private final Frame frame = new Frame();
   private final UpdateAgent updates;
@@ -35,7 +33,6 @@ final class MessageDispatcher implements MessageHandler {
   private final ConflationPolicy conflation;
   private final RowMemoryMonitor rowMemoryMonitor;
   private final LongConsumer statisticsRequestHandler;
-  private final IntConsumer primaryListener;
   private final MessageReader reader;
 
   MessageDispatcher(
@@ -43,7 +40,7 @@ final class MessageDispatcher implements MessageHandler {
       ClusterAgent cluster,
       PartitionAgent partitions,
       ProcessorRunner runner,
-      StreamSubscriber subscriber,
+      HostCopy hostCopy,
       ListenerAgent listeners,
       UpdateAgent updates,
       ReadForwarder forwarder,
@@ -54,14 +51,13 @@ final class MessageDispatcher implements MessageHandler {
     this.cluster = cluster;
     this.partitions = partitions;
     this.runner = runner;
-    this.subscriber = subscriber;
+    this.hostCopy = hostCopy;
     this.listeners = listeners;
     this.updates = updates;
     this.forwarder = forwarder;
     this.conflation = conflation;
     this.rowMemoryMonitor = rowMemoryMonitor;
     this.statisticsRequestHandler = statisticsRequestHandler;
-    primaryListener = updates::onNewPrimary;
     reader = new MessageReader(context.getConfig().getPartitionCount());
   }
 
@@ -81,13 +77,17 @@ final class MessageDispatcher implements MessageHandler {
   private void dispatchMessage(long sourceId, byte type) {
     switch (type) {
       case MessageType.FRAME -> {
-        frame.readFrom(reader);
-        subscriber.onFrame(sourceId, frame, primaryListener);
-        listeners.onFrame(sourceId, frame);
+        if (hostCopy.isWriting() || listeners.hasSubscriptions()) {
+          frame.readFrom(reader);
+          hostCopy.onFrame(sourceId, frame);
+          listeners.onFrame(sourceId, frame);
+        }
       }
       case MessageType.CHANGES -> listeners.onChanges(reader.getPartitionId(), reader);
       case MessageType.FRAME_AGE -> partitions.getReleaseDelayPolicy().onReport(sourceId, reader);
       case MessageType.STATISTICS_REQUEST -> statisticsRequestHandler.accept(reader.getLong());
+      case MessageType.COPY_CANDIDATE -> hostCopy.onCandidate(sourceId, reader);
+      case MessageType.COPY_STALL -> hostCopy.onStall();
       case MessageType.READ_RESULT -> forwarder.onResult(sourceId, reader);
       case MessageType.EVERY_CHANGE -> conflation.onAnnouncement(reader);
       case MessageType.ROW_MEMORY -> partitions.onRowMemory(sourceId, reader);
@@ -98,11 +98,11 @@ final class MessageDispatcher implements MessageHandler {
       case MessageType.CALL_RUNNING -> updates.onCallRunning(reader.getPartitionId(), reader);
       case MessageType.FETCH_ENTRIES, MessageType.FETCH_CHUNK -> {
         int partitionId = reader.getPartitionId();
-        LogFollower follower =
-            reader.getBoolean()
-                ? subscriber.getCopy(partitionId).getFollower()
-                : partitions.getFollower(partitionId);
-        follower.onResponse(type, sourceId, reader);
+        if (reader.getBoolean()) {
+          hostCopy.onFetchResponse(type, sourceId, partitionId, reader);
+        } else {
+          partitions.getFollower(partitionId).onResponse(type, sourceId, reader);
+        }
       }
       default -> partitions.onMessage(type, sourceId, reader.getPartitionId(), reader);
     }

@@ -18,6 +18,8 @@ import io.stategrid.internal.cluster.DataPlane;
 import io.stategrid.internal.cluster.Member;
 import io.stategrid.internal.cluster.NodeIdentity;
 import io.stategrid.internal.cluster.ReportSink;
+import io.stategrid.internal.copy.HostCopy;
+import io.stategrid.internal.copy.LocalReader;
 import io.stategrid.internal.execution.CallWatchdog;
 import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.execution.RowSource;
@@ -32,12 +34,8 @@ import io.stategrid.internal.platform.Waker;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.storage.DataDirectory;
-import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.stream.ConflationPolicy;
-import io.stategrid.internal.stream.LocalReader;
-import io.stategrid.internal.stream.PartitionCopy;
-import io.stategrid.internal.stream.StreamSubscriber;
 import io.stategrid.internal.time.HostClocks;
 import io.stategrid.internal.transport.HostTransport;
 import io.stategrid.internal.transport.MessageHandler;
@@ -70,7 +68,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   private final PartitionAgent partitions;
   private final LocalReader localReader;
   private final LocalReads localReads;
-  private final StreamSubscriber subscriber;
+  private final HostCopy hostCopy;
   private final UpdateAgent updates;
   private final ReadForwarder forwarder;
   private final ListenerAgent listeners;
@@ -106,7 +104,8 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       exitReporter = new ExitReporter(transport);
       context = new MemberContext(memberId, config, platform.clock(), waker, transport);
       declarations = context.getDeclarationGate();
-      rowMemoryMonitor = new RowMemoryMonitor(context, rowMemory, platform.memory());
+      hostCopy = new HostCopy(context, platform, rowMemory);
+      rowMemoryMonitor = new RowMemoryMonitor(context, rowMemory, hostCopy, platform.memory());
       context.addProblemSource(rowMemoryMonitor);
       LogMemory logMemory = new LogMemory(rowMemory);
       runner = new ProcessorRunner(context);
@@ -123,11 +122,13 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               logMemory,
               runner,
               conflation);
-      localReader = new LocalReader(config, platform.clock());
+      localReader = hostCopy.getReader();
       localReads = new LocalReads(declarations, localReader);
-      subscriber = new StreamSubscriber(context, new CopyMemory(rowMemory), localReader);
-      updates = new UpdateAgent(context, subscriber, platform.capacities().requests());
-      forwarder = new ReadForwarder(context, subscriber, localReader);
+      updates =
+          new UpdateAgent(
+              context, hostCopy.getPrimaries(), localReader, platform.capacities().requests());
+      hostCopy.getPrimaries().setListener(updates::onNewPrimary);
+      forwarder = new ReadForwarder(context, hostCopy.getPrimaries(), localReader);
       listeners = new ListenerAgent(context, localReader, conflation, rowMemory);
       tickPolicy = new TickPolicy(config, transport, platform.capacities());
       cluster =
@@ -148,7 +149,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               cluster,
               partitions,
               runner,
-              subscriber,
+              hostCopy,
               updates,
               forwarder,
               listeners,
@@ -160,7 +161,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               cluster,
               partitions,
               runner,
-              subscriber,
+              hostCopy,
               listeners,
               updates,
               forwarder,
@@ -168,8 +169,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               rowMemoryMonitor,
               this::sendStatistics);
       context.addProblemSource(cluster::collectProblems);
-      context.addProblemSource(
-          consumer -> subscriber.collectProblems(cluster.getStatus(), consumer));
+      context.addProblemSource(consumer -> hostCopy.collectProblems(cluster.getStatus(), consumer));
     } catch (RuntimeException | Error exception) {
       directory.close();
       rowMemory.close();
@@ -213,7 +213,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   /** Returns whether the member is admitted and has a copy of every partition. */
   @Override
   public boolean isReady() {
-    return isAdmitted && subscriber.getReadableCount() == partitionCount;
+    return isAdmitted && hostCopy.getReadableCount() == partitionCount;
   }
 
   /** Returns whether every submitted update has been completed. */
@@ -227,7 +227,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
 
   /** Returns what counts towards {@code max_row_memory}. Agent thread only. */
   public long getRowBytes() {
-    return rowMemory.getRowBytes();
+    return rowMemoryMonitor.getRowBytes();
   }
 
   /** Returns the current figures. Agent thread only. */
@@ -238,6 +238,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     cluster.collectCounters(counters::put);
     partitions.collectCounters(counters::put);
     rowMemoryMonitor.collectCounters(counters::put);
+    hostCopy.collectCounters(counters::put);
     runner.collectCounters(counters::put);
     collectReadCounters(counters::put);
     counters.put("is_relay", transport.isRelay() ? 1L : 0L);
@@ -247,7 +248,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     return new MemberStatistics(
         releaseDelayNs,
         primaryCount,
-        subscriber.getReadableCount(),
+        hostCopy.getReadableCount(),
         localReader.getMaxLagNs(context.getNowNs()),
         runner.getHotKeys(),
         counters,
@@ -272,9 +273,9 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     StatisticsMessages.sendReply(transport, createReply(requestId));
   }
 
-  /** Returns the local copy of a partition. Agent thread only. */
-  public PartitionCopy getCopy(int partitionId) {
-    return subscriber.getCopy(partitionId);
+  /** Returns this member's part in its host's copy. Agent thread only. */
+  public HostCopy getHostCopy() {
+    return hostCopy;
   }
 
   /** Returns the rows of a partition if this member is its open primary in {@code epoch}. */
@@ -352,7 +353,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       firstAssignmentListener.run();
     }
     rowMemoryMonitor.onClusterState(state, partitions.isOwner());
-    subscriber.onClusterState(state);
+    hostCopy.onClusterState(state, cluster.getClusterId(), partitions.hasAssignment());
     updates.onClusterState(state);
   }
 
@@ -372,6 +373,11 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   }
 
   @Override
+  public boolean handOverCopy() {
+    return hostCopy.handOver();
+  }
+
+  @Override
   public void collectReports(ReportSink sink) {
     partitions.collectReports(sink);
   }
@@ -383,7 +389,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   @Override
   public void close() {
     CloseHelper.closeAll(
-        subscriber::close,
+        hostCopy::close,
         updates::close,
         forwarder::close,
         listeners::close,

@@ -157,7 +157,6 @@ public final class PartitionAgent {
     assignedPartitions =
         Arrays.stream(partitions).filter(Partition::isAssigned).toArray(Partition[]::new);
     cycle.setAssignedPartitions(assignedPartitions);
-    context.getTransport().setRelayPreferred(hasAssignment());
     if (!wasOwner && Arrays.stream(assignedPartitions).anyMatch(Partition::isLearner)) {
       // Loading the snapshots with cold code will saturate this agent.
       relayBackoff.recordSaturation(context.getNowNs());

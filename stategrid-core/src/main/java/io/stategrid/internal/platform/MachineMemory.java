@@ -12,10 +12,11 @@ public interface MachineMemory {
   long getProcessId();
 
   /**
-   * Returns the memory that this process uses and the kernel cannot reclaim, including its rows. It
+   * Returns this process's resident memory without mapped files, but with its rings and with the
+   * {@code sharedCopyBytes} of the copy that it writes. The kernel cannot reclaim that memory. It
    * allocates nothing. Agent thread only.
    */
-  long readResidentBytes();
+  long readResidentBytes(long sharedCopyBytes);
 
   /**
    * Returns what this process is expected to use besides its rows once its heap is at its maximum.

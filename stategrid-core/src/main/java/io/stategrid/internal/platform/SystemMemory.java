@@ -54,7 +54,7 @@ public final class SystemMemory implements MachineMemory {
 
   /** Returns the previous value while the process is at its limit of file descriptors. */
   @Override
-  public long readResidentBytes() {
+  public long readResidentBytes(long sharedCopyBytes) {
     int descriptor = libc.openFile(statisticsPath, Libc.O_RDONLY);
     if (descriptor >= 0) {
       int length =
@@ -64,7 +64,7 @@ public final class SystemMemory implements MachineMemory {
         residentBytes = parseAnonymousPageCount() * PAGE_LENGTH + RING_BYTES;
       }
     }
-    return residentBytes;
+    return residentBytes + sharedCopyBytes;
   }
 
   @Override

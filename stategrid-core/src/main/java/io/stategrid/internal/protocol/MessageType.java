@@ -29,6 +29,8 @@ public final class MessageType {
   public static final byte ROW_MEMORY = 91;
   public static final byte BLOCKING_CALLS = 92;
   public static final byte ROW_USAGE = 93;
+  public static final byte COPY_CANDIDATE = 100;
+  public static final byte COPY_STALL = 101;
   public static final byte LOAD_PROGRESS = 110;
 
   public static final byte EXIT_REPORT = 125;

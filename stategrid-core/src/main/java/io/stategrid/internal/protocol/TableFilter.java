@@ -55,6 +55,16 @@ public final class TableFilter {
     return (tableId & 1) == 0;
   }
 
+  /** Returns a hash that is equal for filters that select the same tables. */
+  public long computeFingerprint() {
+    return tableIds == null
+        ? 0
+        : Arrays.stream(tableIds)
+            .distinct()
+            .asLongStream()
+            .reduce(1, (hash, tableId) -> hash * 0x1_0000_000fL + tableId);
+  }
+
   public boolean isUnrestricted() {
     return tableIds == null;
   }

@@ -164,6 +164,10 @@ public final class Replica implements LogSink {
     return getNewestContent().log().getLastIndex();
   }
 
+  /** The buffered ranges of a replica are applied outside any write batch. */
+  @Override
+  public void flushWrites() {}
+
   @Override
   public void applyEntries(LogRange entries) {
     if (loadingContent != null) {

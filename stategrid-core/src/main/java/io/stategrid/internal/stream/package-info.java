@@ -1,4 +1,4 @@
-/** Change streams and local copies: publication, the freshness proof, and the release delay. */
+/** Change streams: frames, their publication and repair, and the release delay. */
 @NullMarked
 package io.stategrid.internal.stream;
 

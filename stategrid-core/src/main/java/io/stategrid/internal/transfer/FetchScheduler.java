@@ -22,6 +22,7 @@ public final class FetchScheduler {
   private final List<LogFollower> catchingUp = new ArrayList<>();
   private final ArrayDeque<LogFollower> waiting = new ArrayDeque<>();
   private final List<LogFollower> outstanding = new ArrayList<>();
+  private long firstRequestId = 1;
 
   /** Buffers the entries that arrive after a gap in {@code memory}. */
   public FetchScheduler(MemoryPool memory) {
@@ -30,6 +31,15 @@ public final class FetchScheduler {
 
   BlockPool getBlockPool() {
     return blockPool;
+  }
+
+  long getFirstRequestId() {
+    return firstRequestId;
+  }
+
+  /** A source ignores a request whose id is below an earlier one of that member and partition. */
+  void skipRequestIds(long lastRequestId) {
+    firstRequestId = Math.max(firstRequestId, lastRequestId + 1);
   }
 
   void enqueue(LogFollower follower) {

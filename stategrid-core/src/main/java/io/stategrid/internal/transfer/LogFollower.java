@@ -87,7 +87,8 @@ public final class LogFollower {
   private long firstAttemptRunTimeNs;
   private int epoch;
   private long sourceMemberId;
-  private long requestId = 1;
+  private long requestId;
+  private boolean isSuspended;
   private boolean isFetching;
   private int attemptCount;
   private long deadlineNs;
@@ -119,6 +120,7 @@ public final class LogFollower {
     this.partitionId = partitionId;
     this.isCopy = isCopy;
     this.sink = sink;
+    requestId = scheduler.getFirstRequestId();
     fetchedRange = new LogRange(isCopy);
     bufferedRanges = new RangeBuffer(scheduler.getBlockPool());
   }
@@ -141,6 +143,24 @@ public final class LogFollower {
     gapEndIndex = 0;
     pushedIndex = 0;
     requestPushedIndex = 0;
+  }
+
+  /** Only buffers pushed sections from now on, while the sink is filled by other means. */
+  public void suspend() {
+    isSuspended = true;
+  }
+
+  /** Applies the buffered sections that continue the sink's log. The next one shows any gap. */
+  public void resume() {
+    isSuspended = false;
+    applyBufferedRanges();
+  }
+
+  /** Leaves the scheduler and releases its buffers, without a call of the sink. */
+  public void close() {
+    finishRequest();
+    bufferedRanges.clear();
+    scheduler.skipRequestIds(requestId);
   }
 
   /** Returns a number that rises with each response. */
@@ -174,6 +194,10 @@ public final class LogFollower {
    */
   public boolean offer(LogRange range) {
     pushedIndex = Math.max(pushedIndex, range.getLastIndex());
+    if (isSuspended) {
+      gapEndIndex = Math.max(gapEndIndex, bufferedRanges.add(range));
+      return false;
+    }
     if (transferId != 0) {
       if (isPassive && hasTimedOut()) {
         finishRequest();
@@ -201,15 +225,6 @@ public final class LogFollower {
     }
     fetch();
     return false;
-  }
-
-  /** Fetches the entries of a pushed section that the sink cannot use, as if it had been lost. */
-  public void refetch(LogRange range) {
-    pushedIndex = Math.max(pushedIndex, range.getLastIndex());
-    if (transferId == 0 && range.getLastIndex() > sink.getLastIndex()) {
-      gapEndIndex = Math.max(gapEndIndex, range.getLastIndex());
-      fetch();
-    }
   }
 
   /** Asks the source for whatever follows the sink's position, unless that is under way. */

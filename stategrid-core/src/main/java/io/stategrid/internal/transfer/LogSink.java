@@ -19,7 +19,7 @@ public interface LogSink {
   void applyEntries(LogRange entries);
 
   /** Ends every use of the bytes that {@link #applyEntries} has received, which will be reused. */
-  default void flushWrites() {}
+  void flushWrites();
 
   /** Starts to load new content. Chunks follow, interleaved with entries. */
   void beginSnapshot(int startEpoch, long startIndex);

@@ -14,7 +14,7 @@ final class SystemMemoryTest {
     try (Arena arena = Arena.ofConfined()) {
       arena.allocate(length).fill((byte) 1);
 
-      long residentBytes = memory.readResidentBytes();
+      long residentBytes = memory.readResidentBytes(0);
       assertTrue(
           residentBytes > length && residentBytes < memory.getHostBytes(),
           "residentBytes=" + residentBytes);

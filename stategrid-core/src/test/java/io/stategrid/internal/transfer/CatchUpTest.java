@@ -309,6 +309,9 @@ class CatchUpTest {
     int snapshotCount;
 
     @Override
+    public void flushWrites() {}
+
+    @Override
     public int getLastEpoch() {
       return lastIndex > 0 ? EPOCH : 0;
     }

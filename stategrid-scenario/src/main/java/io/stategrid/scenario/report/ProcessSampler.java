@@ -4,7 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
 import io.stategrid.MemberProblem;
 import io.stategrid.MemberStatistics;
-import io.stategrid.internal.stream.StaleReason;
+import io.stategrid.internal.copy.StaleReason;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

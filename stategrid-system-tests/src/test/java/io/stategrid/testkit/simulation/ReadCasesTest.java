@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.LocalCopy;
 import io.stategrid.Outcome;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
@@ -111,7 +112,8 @@ class ReadCasesTest {
 
   @Test
   void pausedSubscriberDelaysNoWriterAndIsNotBufferedFor() {
-    try (CounterCluster grid = new CounterCluster(3)) {
+    try (CounterCluster grid =
+        new CounterCluster(1, 3, config -> config.setLocalCopy(LocalCopy.PRIVATE))) {
       SimulatedProcess subscriber = grid.cluster.getHosts().getFirst().addProcess();
       grid.cluster.startAll();
       SimulatedProcess writer = grid.getPrimary();

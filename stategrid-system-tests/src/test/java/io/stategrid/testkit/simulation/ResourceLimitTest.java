@@ -5,6 +5,7 @@ import static io.stategrid.testkit.simulation.CounterCluster.KEY;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.LocalCopy;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.Row;
@@ -103,7 +104,9 @@ class ResourceLimitTest {
 
   @Test
   void pausedProcessThatItsSiblingHasLappedCatchesUp() {
-    try (CounterCluster grid = new CounterCluster(1, 3, config -> config.addProcessor(PAD))) {
+    try (CounterCluster grid =
+        new CounterCluster(
+            1, 3, config -> config.addProcessor(PAD).setLocalCopy(LocalCopy.PRIVATE))) {
       grid.cluster.setRingCapacity(256 << 10);
       SimulatedProcess caller = grid.addVoterProcesses().getFirst();
       SimulatedProcess sibling = caller.getHost().addProcess();

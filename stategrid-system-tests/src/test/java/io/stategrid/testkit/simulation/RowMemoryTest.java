@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.LocalCopy;
 import io.stategrid.MemberProblem;
 import io.stategrid.MemberProblem.Severity;
 import io.stategrid.Outcome;
@@ -105,7 +106,8 @@ class RowMemoryTest {
 
   @Test
   void defaultLimitIsHalfOfMembersShareOfHost() {
-    try (CounterCluster grid = new CounterCluster(3)) {
+    try (CounterCluster grid =
+        new CounterCluster(1, 3, config -> config.setLocalCopy(LocalCopy.PRIVATE))) {
       SimulatedProcess process = grid.getPrimary();
       process.getMemory().setHostBytes(120 * MIB);
       assertEquals(60 * MIB, getStatistic(process, "row_memory_limit_bytes"));
@@ -115,6 +117,32 @@ class RowMemoryTest {
           30 * MIB,
           getStatistic(process, "row_memory_limit_bytes"),
           getStatistic(process, "row_memory_bytes") / 2.0 + 1);
+    }
+  }
+
+  @Test
+  void sharedCopyCountsInEachMemberButOnceInTheBudgetOfItsHost() {
+    try (CounterCluster grid = new CounterCluster(1, 3, config -> config.setStandbyCopy(false))) {
+      SimulatedHost host = grid.cluster.addHost(4);
+      grid.cluster.startAll();
+      host.getProcesses().forEach(process -> process.getMemory().setHostBytes(120 * MIB));
+      grid.cluster.runFor(Duration.ofSeconds(3));
+      long emptyFreeBytes = sumFreeRowBytes(host);
+      SimulatedProcess primary = grid.getPrimary();
+      for (int key = 2; key < 202; key++) {
+        grid.submitWrite(primary, key, new CounterCluster.Counter(0, "x".repeat(10_000)));
+        grid.cluster.runFor(Duration.ofMillis(2));
+      }
+      grid.cluster.runFor(Duration.ofSeconds(2));
+
+      long heldBytes = 0;
+      long copyBytes = Long.MAX_VALUE;
+      for (SimulatedProcess process : host.getProcesses()) {
+        heldBytes += getStatistic(process, "row_memory_bytes");
+        copyBytes = Math.min(copyBytes, getStatistic(process, "row_memory_bytes"));
+      }
+      assertTrue(copyBytes > 2_000_000);
+      assertEquals(heldBytes - 3 * copyBytes, emptyFreeBytes - sumFreeRowBytes(host), MIB / 2.0);
     }
   }
 
@@ -151,7 +179,8 @@ class RowMemoryTest {
   @Test
   void processWithoutRowsLeavesNeighborWhatItUses() {
     try (SimulatedCluster shared =
-        new SimulatedCluster(1, (_, builder) -> builder.addTable(UNCOPIED))) {
+        new SimulatedCluster(
+            1, (_, builder) -> builder.addTable(UNCOPIED).setLocalCopy(LocalCopy.PRIVATE))) {
       IntStream.range(0, 3).forEach(_ -> shared.addHost(1));
       shared.startAll();
       SimulatedProcess owner = shared.getProcesses().getFirst();
@@ -389,5 +418,13 @@ class RowMemoryTest {
 
   private SimulatedClient getClient() {
     return cluster.getProcesses().getFirst().getClient();
+  }
+
+  private static long sumFreeRowBytes(SimulatedHost host) {
+    return host.getProcesses().stream()
+        .mapToLong(process ->
+            getStatistic(process, "row_memory_limit_bytes")
+                - getStatistic(process, "row_memory_bytes"))
+        .sum();
   }
 }

@@ -5,6 +5,7 @@ import static io.stategrid.testkit.simulation.CounterCluster.getStatistic;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.LocalCopy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,7 @@ class SaturationTest {
 
   @Test
   void slowOwnerGivesUpPrimaryAndRelayRolesUntilItRecovers() {
-    try (CounterCluster grid = startCluster()) {
+    try (CounterCluster grid = startCluster(LocalCopy.PRIVATE)) {
       List<SimulatedProcess> siblings = grid.addVoterProcesses();
       SimulatedProcess owner = grid.getPrimary();
       SimulatedProcess sibling = siblings.get(grid.cluster.getHosts().indexOf(owner.getHost()));
@@ -110,7 +111,7 @@ class SaturationTest {
 
   @Test
   void successorOfOwnerDoesNotRelayWhileItLoadsItsReplicas() {
-    try (CounterCluster grid = startCluster()) {
+    try (CounterCluster grid = startCluster(LocalCopy.PRIVATE)) {
       SimulatedProcess owner = grid.getPrimary();
       var siblings = List.of(owner.getHost().addProcess(), owner.getHost().addProcess());
       grid.cluster.startAll();
@@ -152,7 +153,13 @@ class SaturationTest {
   }
 
   private static CounterCluster startCluster() {
-    return new CounterCluster(1, 3, config -> config.setPartitionCount(PARTITION_COUNT));
+    return startCluster(LocalCopy.SHARED);
+  }
+
+  /** Only an owner with a private copy is the preferred relay of its host. */
+  private static CounterCluster startCluster(LocalCopy localCopy) {
+    return new CounterCluster(
+        1, 3, config -> config.setPartitionCount(PARTITION_COUNT).setLocalCopy(localCopy));
   }
 
   private static long countPrimaries(SimulatedProcess process) {

@@ -56,7 +56,7 @@ public final class SimulatedMemory implements MachineMemory {
   }
 
   @Override
-  public long readResidentBytes() {
+  public long readResidentBytes(long sharedCopyBytes) {
     return residentBytes;
   }
 

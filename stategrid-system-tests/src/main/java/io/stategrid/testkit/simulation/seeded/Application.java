@@ -42,6 +42,7 @@ final class Application {
   private static final int READER_COUNT = 2;
   private static final int STEPS_PER_BATCH = 4;
   private static final int BATCH_KEY_COUNT = 3;
+  private static final int HOT_KEY_COUNT = 3;
 
   private final Workload workload;
   private final Scheduler scheduler;
@@ -81,6 +82,7 @@ final class Application {
     this.unwrittenRoutingKeys = new LinkedHashSet<>(workload.getRoutingKeys());
     this.unreadRoutingKeys = new LinkedHashSet<>(workload.getRoutingKeys());
     process.startThread(this::runSessionStep);
+    CopySwitchProbe.attach(process, scheduler, random, this::readHotKeys);
     for (int i = 0; i < READER_COUNT; i++) {
       process.startThread(this::runReaderStep);
     }
@@ -117,6 +119,14 @@ final class Application {
 
   void requestBurst() {
     isBurstRequested = true;
+  }
+
+  private void readHotKeys() {
+    if (hasJoined && workload.getPhase() == Workload.Phase.LOAD) {
+      workload.getRoutingKeys().stream()
+          .limit(HOT_KEY_COUNT)
+          .forEach(routingKey -> readRows(routingKey, List.of(Slot.HEAD), 0));
+    }
   }
 
   /** An application gets its grid only after the join has completed. */

@@ -3,11 +3,11 @@ package io.stategrid.testkit.simulation.seeded;
 import static io.stategrid.testkit.simulation.seeded.RandomSource.MILLISECOND_NS;
 
 import io.stategrid.Row;
+import io.stategrid.internal.copy.LocalReader;
+import io.stategrid.internal.copy.PartitionView;
 import io.stategrid.internal.execution.RowSource;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowData;
-import io.stategrid.internal.stream.CopyPosition;
-import io.stategrid.internal.stream.PartitionCopy;
 import io.stategrid.testkit.simulation.SimulatedCluster;
 import io.stategrid.testkit.simulation.SimulatedProcess;
 import io.stategrid.testkit.simulation.oracle.Cell;
@@ -51,28 +51,35 @@ final class CopyCheck {
 
   /** Compares the readable copies of one running process. It takes no simulated time. */
   void compareNewestRows(SimulatedProcess process) {
-    if (process.isAgentInStep()) {
+    // A writer that is interrupted within a row keeps it locked.
+    if (process.getHost().getProcesses().stream().anyMatch(SimulatedProcess::isAgentInStep)) {
       return;
     }
+    LocalReader reader = process.getNode().getLocalReader();
     for (long routingKey : workload.getRoutingKeys()) {
       int partitionId = process.getNode().getPartitionId(routingKey);
-      PartitionCopy copy = process.getNode().getCopy(partitionId);
-      SimulatedProcess primary = cluster.findProcess(copy.getReachablePrimaryId());
-      CopyPosition position = copy.getPosition();
+      PartitionView view = reader.openView(partitionId);
+      if (view == null) {
+        continue;
+      }
+      long appliedIndex = view.getAppliedIndex();
+      SimulatedProcess primary =
+          cluster.findProcess(
+              process.getNode().getHostCopy().getPrimaries().getReachablePrimaryId(partitionId));
       RowSource primaryRows =
           primary == null || primary.isAgentInStep()
               ? null
-              : primary.getNode().findPrimaryRows(partitionId, copy.getEpoch());
-      if (position == null || primaryRows == null) {
+              : primary.getNode().findPrimaryRows(partitionId, view.getEpoch());
+      if (primaryRows == null) {
         continue;
       }
       for (Slot slot : Slot.ALL.subList(0, Slot.COPIED_COUNT)) {
         RowData expected = getData(slot.newRow());
         RowData actual = getData(slot.newRow());
         primaryRows.readRow(routingKey, expected);
-        if (expected.isPresent() && expected.getVersion() <= position.version()) {
+        if (expected.isPresent() && expected.getVersion() <= appliedIndex) {
           comparedRowCount++;
-          if (!copy.readNewestRow(routingKey, actual) || !isEqual(expected, actual)) {
+          if (!reader.readNewestRow(routingKey, actual) || !isEqual(expected, actual)) {
             throw cluster
                 .getScheduler()
                 .recordFailure(

@@ -255,7 +255,7 @@ final class CrashFaults {
     }
   }
 
-  private boolean tryKillProcess(String name, SimulatedProcess target, Damage damage) {
+  boolean tryKillProcess(String name, SimulatedProcess target, Damage damage) {
     if (context.isStopped()
         || (damage == Damage.NONE && !target.isRunning())
         || !model.tryAddFailure(target.getHost(), damage)) {

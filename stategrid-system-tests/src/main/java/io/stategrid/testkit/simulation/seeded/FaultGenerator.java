@@ -47,6 +47,7 @@ final class FaultGenerator implements ProcessListener {
   private final DirectoryFaults directories;
   private final DeclarationFaults declarations;
   private final FileFaults files;
+  private final CopyFaults copies;
   private final List<Consumer<SimulatedProcess>> enabledFaults = new ArrayList<>();
 
   private final long meanGapNs;
@@ -70,6 +71,7 @@ final class FaultGenerator implements ProcessListener {
     this.directories = new DirectoryFaults(context, crashes, membership);
     this.declarations = new DeclarationFaults(context, membership::startProcess);
     this.files = new FileFaults(context, crashes);
+    this.copies = new CopyFaults(context, crashes, membership);
     this.network = new NetworkFaults(context);
     this.owners = new OwnerFaults(context, oracle);
     this.seedLayout = membership.getSeedLayout();
@@ -146,6 +148,11 @@ final class FaultGenerator implements ProcessListener {
         pauses::pauseInDutyCycle,
         pauses::pauseInRead,
         pauses::slowDownAgent,
+        copies::pauseWriter,
+        copies::pauseWriterInRowWrite,
+        copies::killWriterInRowWrite,
+        copies::closeWriter,
+        copies::fillSharedMemory,
         crashes::killProcess,
         crashes::killInDutyCycle,
         crashes::killInDiskOperation,
@@ -195,6 +202,7 @@ final class FaultGenerator implements ProcessListener {
 
   void configureProcess(GridConfig.Builder builder) {
     seedLayout.configureProcess(builder);
+    copies.configureProcess(builder);
   }
 
   /** Chooses how the cluster is created. Call it before the first process starts. */

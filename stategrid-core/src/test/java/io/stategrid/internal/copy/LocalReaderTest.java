@@ -1,4 +1,4 @@
-package io.stategrid.internal.stream;
+package io.stategrid.internal.copy;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,7 +12,6 @@ import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.CopyRows;
-import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.RowRecord;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +22,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -38,22 +38,29 @@ class LocalReaderTest {
 
   public record Cell(long version) {}
 
-  private final MemoryPool pool = new MemoryPool(Capacities.SMALL, 0);
-  private final CopyMemory memory = new CopyMemory(pool);
+  private final CopyLayout layout = new CopyLayout(1);
+  private final CopyMemory memory = CopyMemory.createPrivate(Capacities.SMALL, layout.getLength());
+  private final PartitionPublisher publisher = new PartitionPublisher(memory, layout, 0);
   private final RowBuffer<Cell> writtenRow = new RowBuffer<>(CELLS);
   private final UnsafeBuffer encodedRow = new UnsafeBuffer(new byte[64]);
   private final LongAdder answerCount = new LongAdder();
   private final LocalReader reader =
       new LocalReader(
           GridConfig.builder().setDataDirectory(Path.of("unused")).setPartitionCount(1).build(),
-          this::readClockNs);
+          this::readClockNs,
+          () -> {});
   private CopyRows rows = new CopyRows(memory);
   private Runnable clockHook = () -> {};
   private volatile boolean isStopped;
 
+  @BeforeEach
+  void installCopy() {
+    reader.switchCopy(new MappedCopy(memory.getReader(), layout));
+  }
+
   @AfterEach
-  void closePool() {
-    pool.close();
+  void closeMemory() {
+    memory.close();
   }
 
   @Test
@@ -62,7 +69,7 @@ class LocalReaderTest {
     assertEquals(ReadStatus.PRESENT, reader.read(0, createRows()));
     clockHook =
         () -> {
-          reader.setView(0, null);
+          publisher.withdrawView();
           loadRow(0, 2);
         };
 
@@ -118,7 +125,7 @@ class LocalReaderTest {
 
   /** Does what a new epoch does to a copy, and sometimes what a snapshot does. */
   private void replaceView(int version) {
-    reader.setView(0, null);
+    publisher.withdrawView();
     if (version % 16 == 0) {
       rows.close();
       rows = new CopyRows(memory);
@@ -126,8 +133,8 @@ class LocalReaderTest {
     for (int key = 0; key < ROW_COUNT; key++) {
       loadRow(key, version);
     }
-    reader.setClosedTimestampNs(0, NOW_NS);
-    reader.setView(0, new CopyView(version, rows, rows, ClockBounds.createExact(), version, 0));
+    publisher.publishClosedTimestamp(NOW_NS, ClockBounds.createExact(), NOW_NS);
+    publisher.installView(version, rows.getRoot(), version, 0, ClockBounds.createExact());
     for (int i = 0; i < version % 64; i++) {
       Thread.onSpinWait();
     }

@@ -1,4 +1,4 @@
-package io.stategrid.internal.stream;
+package io.stategrid.internal.copy;
 
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;

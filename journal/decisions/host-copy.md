@@ -1,5 +1,3 @@
-**Not shipped.** This describes the data path rewrite, whose code is in commit 87df54d. No release contains it.
-
 # One copy per host
 
 Every process applied every update and kept every row: for 240 processes, 240 copies and 240 agents that woke at each tick. This entry covers the protocol

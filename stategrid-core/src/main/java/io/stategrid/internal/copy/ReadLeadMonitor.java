@@ -1,6 +1,7 @@
-package io.stategrid.internal.stream;
+package io.stategrid.internal.copy;
 
 import io.stategrid.MemberProblem;
+import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.protocol.MemberContext;
@@ -25,7 +26,6 @@ final class ReadLeadMonitor implements ProblemSource {
 
   private final MemberContext context;
   private final LocalReader reader;
-  private final PartitionCopy[] copies;
   private long nextSampleRunTimeNs;
   private long widthNs;
   private long loggedLeadMs;
@@ -33,10 +33,9 @@ final class ReadLeadMonitor implements ProblemSource {
   private boolean isTooWide;
   private int contradictingSampleCount;
 
-  ReadLeadMonitor(MemberContext context, LocalReader reader, PartitionCopy[] copies) {
+  ReadLeadMonitor(MemberContext context, LocalReader reader) {
     this.context = context;
     this.reader = reader;
-    this.copies = copies;
   }
 
   void doWork() {
@@ -46,7 +45,9 @@ final class ReadLeadMonitor implements ProblemSource {
     nextSampleRunTimeNs = context.getRunTimeNs() + SAMPLE_INTERVAL_NS;
     long sampleNs = measureMaxWidthNs();
     boolean isSampleTooWide =
-        sampleNs > reader.getStalenessNs() + context.getConfig().getMaxReadLead().toNanos();
+        sampleNs
+            > LocalReader.computeStalenessNs(context.getConfig())
+                + context.getConfig().getMaxReadLead().toNanos();
     if (isSampleTooWide) {
       widthNs = sampleNs;
     }
@@ -79,11 +80,17 @@ final class ReadLeadMonitor implements ProblemSource {
   private long measureMaxWidthNs() {
     long nowNs = context.getNowNs();
     long maxWidthNs = 0;
-    for (int partitionId = 0; partitionId < copies.length; partitionId++) {
-      CopyView view = reader.getView(partitionId);
-      if (view != null && view.bounds.isKnown() && copies[partitionId].isReadable()) {
-        maxWidthNs =
-            Math.max(maxWidthNs, view.bounds.getHighNs(nowNs) - view.bounds.getLowNs(nowNs));
+    MappedCopy copy = reader.getCopy();
+    int partitionCount = context.getConfig().getPartitionCount();
+    for (int partitionId = 0; copy != null && partitionId < partitionCount; partitionId++) {
+      long viewId = copy.getViewId(partitionId);
+      long lowNs = copy.getLowNs(partitionId, viewId, nowNs);
+      long highNs = copy.getHighNs(partitionId, viewId, nowNs);
+      if (lowNs != ClockBounds.UNKNOWN_LOW_NS
+          && highNs != ClockBounds.UNKNOWN_HIGH_NS
+          && copy.hasAdvancedSince(partitionId, nowNs - PrimaryDirectory.SILENCE_TIMEOUT_NS)
+          && copy.getViewId(partitionId) == viewId) {
+        maxWidthNs = Math.max(maxWidthNs, highNs - lowNs);
       }
     }
     return maxWidthNs;

@@ -1,4 +1,4 @@
-package io.stategrid.internal.stream;
+package io.stategrid.internal.copy;
 
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.log.ChangeBatch;
@@ -7,59 +7,47 @@ import io.stategrid.internal.log.SnapshotChunk;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.CopyRows;
-import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
 import io.stategrid.internal.transfer.FetchScheduler;
 import io.stategrid.internal.transfer.LogFollower;
 import io.stategrid.internal.transfer.LogSink;
-import java.lang.invoke.VarHandle;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maintains this process's copy of one partition from the change stream, and knows its primary.
+ * Maintains one partition of a copy from the change stream.
  *
- * <p>Readers see the copy only through a {@link CopyView}. It is withdrawn at the first sign of a
- * newer epoch and during a snapshot, and installed once the copy has a closed timestamp and the
- * primary's clock has certainly passed every release that the copy cannot undo (I11).
+ * <p>Readers see it only through its view. That is withdrawn at the first sign of a newer epoch and
+ * during a snapshot, and installed once the copy has a closed timestamp and the primary's clock has
+ * certainly passed every release that the copy cannot undo (I11).
  */
 public final class PartitionCopy implements LogSink {
   private static final long PURGE_INTERVAL_NS = 250_000_000;
 
-  /** Callers stop sending to a primary whose frames have been missing for this long. */
-  private static final long SILENCE_TIMEOUT_NS = 250_000_000;
-
-  /** A copy that has missed published entries for this long is stalled. */
-  private static final long STALL_TIMEOUT_NS = 3_000_000_000L;
-
   private final MemberContext context;
   private final int partitionId;
   private final CopyMemory memory;
-  private final LocalReader reader;
+  private final PartitionPublisher publisher;
   private final LogFollower follower;
-
+  private final StallMonitor stallMonitor;
   private CopyRows rows;
-  private @Nullable CopyView view;
 
   private int epoch;
-  private long primaryMemberId;
-  private long lastFrameRunTimeNs;
-  private long lastCloseRunTimeNs;
-
-  /** How long frames have kept arriving without one that this copy could apply completely. */
-  private long behindDurationNs;
-
   private int lastEpoch;
   private long lastIndex;
   private long lastReleaseTimeNs;
   private long baseVersion;
-  private long floorNs = Long.MIN_VALUE;
+  private long openTimeNs = Long.MIN_VALUE;
   private long closedTimestampNs = Long.MIN_VALUE;
 
   /**
    * A snapshot may hold uncommitted rows. It counts once the stream has passed the base version.
    */
   private boolean isSnapshotUnconfirmed;
+
+  /** Imported rows may hold writes up to this index, of entries of {@link #lastEpoch}. */
+  private long importEndIndex;
 
   private long purgeIndex;
   private long purgeTimeNs = Long.MIN_VALUE;
@@ -69,78 +57,32 @@ public final class PartitionCopy implements LogSink {
       MemberContext context,
       int partitionId,
       CopyMemory memory,
-      LocalReader reader,
+      CopyLayout layout,
       FetchScheduler scheduler) {
     this.context = context;
     this.partitionId = partitionId;
     this.memory = memory;
-    this.reader = reader;
+    this.publisher = new PartitionPublisher(memory, layout, partitionId);
     this.rows = new CopyRows(memory);
     this.follower = new LogFollower(context, scheduler, partitionId, true, this);
+    this.stallMonitor = new StallMonitor(context);
+  }
+
+  int getPartitionId() {
+    return partitionId;
   }
 
   /** Returns the highest epoch that is known to have opened. */
-  public int getEpoch() {
+  int getEpoch() {
     return epoch;
   }
 
-  /** Returns the primary of that epoch, or 0 if its frames are not arriving. */
-  public long getReachablePrimaryId() {
-    return context.getRunTimeNs() - lastFrameRunTimeNs < SILENCE_TIMEOUT_NS ? primaryMemberId : 0;
+  StallMonitor getStallMonitor() {
+    return stallMonitor;
   }
 
-  /** Returns whether readers have a view whose closed timestamp has risen that recently. */
-  public boolean hasAdvancedWithin(long durationNs) {
-    return view != null && context.getRunTimeNs() - lastCloseRunTimeNs < durationNs;
-  }
-
-  /** Returns whether this copy has been missing changes for seconds, although frames arrive. */
-  public boolean isStalled() {
-    return behindDurationNs > STALL_TIMEOUT_NS;
-  }
-
-  /** Returns whether this copy has received frames, but none for seconds. */
-  boolean hasSilentPrimary() {
-    return epoch > 0 && context.getRunTimeNs() - lastFrameRunTimeNs > STALL_TIMEOUT_NS;
-  }
-
-  public LogFollower getFollower() {
+  LogFollower getFollower() {
     return follower;
-  }
-
-  /**
-   * Makes every later local read include what {@code resultEpoch} has released by {@code
-   * releaseTimeNs}, a time that the primary's clock has certainly passed.
-   */
-  public void raiseFloor(int resultEpoch, long releaseTimeNs) {
-    if (resultEpoch > epoch) {
-      beginEpoch(resultEpoch, 0);
-    }
-    // At or below the closed timestamp, the read time is already at least releaseTimeNs.
-    if (resultEpoch == epoch && releaseTimeNs > closedTimestampNs) {
-      floorNs = Math.max(floorNs, releaseTimeNs);
-      if (view != null) {
-        view.raiseFloor(releaseTimeNs);
-      }
-    }
-  }
-
-  /** Returns the last applied entry, or null while readers have no view. */
-  public @Nullable CopyPosition getPosition() {
-    return view == null ? null : new CopyPosition(lastIndex, lastReleaseTimeNs);
-  }
-
-  /** Reads a row as of the last applied entry, released or not. Returns false without a view. */
-  public boolean readNewestRow(long routingKey, RowData row) {
-    return view != null && rows.read(routingKey, row, Long.MAX_VALUE, view.baseVersion);
-  }
-
-  boolean isNewPrimary(int sectionEpoch) {
-    return sectionEpoch > epoch || (sectionEpoch == epoch && primaryMemberId == 0);
-  }
-
-  boolean isReadable() {
-    return view != null && getReachablePrimaryId() != 0;
   }
 
   /**
@@ -148,47 +90,66 @@ public final class PartitionCopy implements LogSink {
    * end. Only then may {@link #closeSection} follow, after the write batch has ended.
    */
   boolean applySection(long memberId, int sectionEpoch, LogRange range) {
-    if (isNewPrimary(sectionEpoch)) {
-      beginEpoch(sectionEpoch, memberId);
-    }
     if (sectionEpoch < epoch) {
       return false;
     }
-    behindDurationNs += Math.min(context.getRunTimeNs() - lastFrameRunTimeNs, SILENCE_TIMEOUT_NS);
-    lastFrameRunTimeNs = context.getRunTimeNs();
-    if (!follower.offer(range)) {
-      return false;
+    publisher.publishFrameTime(context.getNowNs());
+    if (sectionEpoch > epoch) {
+      beginEpoch(sectionEpoch, memberId);
     }
-    behindDurationNs = 0;
-    return true;
+    boolean isApplied = follower.offer(range);
+    stallMonitor.recordSection(isApplied);
+    return isApplied;
   }
 
   /** Publishes a section's closed timestamp, which is Long.MIN_VALUE if it closes nothing. */
   void closeSection(int sectionEpoch, ClockBounds bounds, LogRange range, long closedNs) {
+    // A copy that has just discarded an import no longer holds the section.
     if (sectionEpoch != epoch
         || closedNs <= closedTimestampNs
-        || range.getLastIndex() < baseVersion) {
+        || range.getLastIndex() < baseVersion
+        || range.getLastIndex() > lastIndex) {
       return;
     }
     closedTimestampNs = closedNs;
-    lastCloseRunTimeNs = context.getRunTimeNs();
-    reader.setClosedTimestampNs(partitionId, closedNs);
+    rows.promoteReleased(bounds.getLowNs(context.getNowNs()));
+    publisher.publishAppliedIndex(
+        lastIndex, lastIndex <= baseVersion ? Long.MIN_VALUE : lastReleaseTimeNs);
+    publisher.publishClosedTimestamp(closedNs, bounds, context.getNowNs());
     if (isSnapshotUnconfirmed) {
       isSnapshotUnconfirmed = false;
-      floorNs = Math.max(floorNs, closedNs);
+      openTimeNs = Math.max(openTimeNs, closedNs);
     }
-    if (view == null) {
-      if (bounds.getLowNs(context.readClockNs()) >= floorNs) {
-        view = new CopyView(epoch, rows, memory.getMapping(), bounds, baseVersion, floorNs);
-        view.setPosition(lastIndex, lastReleaseTimeNs);
-        reader.setView(partitionId, view);
+    if (!publisher.hasView()) {
+      if (bounds.getLowNs(context.readClockNs()) >= openTimeNs) {
+        publisher.installView(epoch, rows.getRoot(), baseVersion, openTimeNs, bounds);
       }
-      return;
+    } else if (context.getNowNs() > nextPurgeNs) {
+      purgeTombstones(bounds, range.getLastIndex());
     }
-    view.setPosition(lastIndex, lastReleaseTimeNs);
-    if (context.getNowNs() > nextPurgeNs) {
-      purgeTombstones(view, range.getLastIndex());
+  }
+
+  /** Starts to fill this empty copy from the newest of {@code sources}, if any has a view. */
+  @Nullable PartitionImport openImport(List<MappedCopy> sources) {
+    return PartitionImport.openNewest(sources, partitionId, rows);
+  }
+
+  /** Continues the log after the imported rows, with the frames that were buffered meanwhile. */
+  void completeImport(PartitionImport imported) {
+    if (imported.epoch > epoch) {
+      publisher.publishFrameTime(context.getNowNs());
+      beginEpoch(imported.epoch, imported.primaryMemberId);
     }
+    if (imported.epoch == epoch) {
+      openTimeNs = imported.openTimeNs;
+    }
+    lastEpoch = imported.epoch;
+    lastIndex = imported.appliedIndex;
+    lastReleaseTimeNs = imported.appliedReleaseTimeNs;
+    baseVersion = imported.baseVersion;
+    importEndIndex = imported.writtenIndex;
+    publisher.publishWrittenIndex(importEndIndex);
+    follower.resume();
   }
 
   @Override
@@ -203,6 +164,7 @@ public final class PartitionCopy implements LogSink {
 
   @Override
   public void applyEntries(LogRange changes) {
+    publisher.publishWrittenIndex(Math.max(importEndIndex, changes.getLastIndex()));
     DirectBuffer buffer = changes.getBuffer();
     int limit = changes.getOffset() + changes.getLength();
     memory.getWriteBatch().begin();
@@ -210,6 +172,10 @@ public final class PartitionCopy implements LogSink {
       for (int batch = changes.getOffset();
           batch < limit;
           batch += ChangeBatch.getLength(buffer, batch)) {
+        if (lastIndex < importEndIndex && ChangeBatch.getEpoch(buffer, batch) != lastEpoch) {
+          abortSnapshot(); // An accepted loss has removed entries whose rows were imported.
+          return;
+        }
         applyBatch(buffer, batch);
       }
     } finally {
@@ -233,7 +199,7 @@ public final class PartitionCopy implements LogSink {
     lastReleaseTimeNs = releaseTimeNs;
     if (isBase) {
       baseVersion = lastIndex;
-      floorNs = lastEpoch == epoch ? Math.max(floorNs, releaseTimeNs) : floorNs;
+      openTimeNs = lastEpoch == epoch ? Math.max(openTimeNs, releaseTimeNs) : openTimeNs;
     }
     long firstIndex = ChangeBatch.getFirstIndex(buffer, batch);
     int end = batch + ChangeBatch.getLength(buffer, batch);
@@ -270,6 +236,7 @@ public final class PartitionCopy implements LogSink {
   public void completeSnapshot() {
     baseVersion = lastIndex;
     isSnapshotUnconfirmed = true;
+    publisher.publishWrittenIndex(lastIndex);
   }
 
   @Override
@@ -278,41 +245,29 @@ public final class PartitionCopy implements LogSink {
     lastIndex = -1;
   }
 
-  /** Makes every read of this partition stale. */
-  void withdrawView() {
-    if (view != null) {
-      reader.setView(partitionId, null);
-      floorNs = Math.max(floorNs, view.getFloorNs());
-      view = null;
-    }
-  }
-
-  private void beginEpoch(int newEpoch, long memberId) {
-    if (newEpoch > epoch) {
-      withdrawView();
-      epoch = newEpoch;
-      floorNs = Long.MIN_VALUE;
-      closedTimestampNs = Long.MIN_VALUE;
-      purgeIndex = 0;
-      purgeTimeNs = Long.MIN_VALUE;
-    }
-    primaryMemberId = memberId;
-    follower.follow(epoch, memberId);
-  }
-
-  private void clearRows() {
-
-    withdrawView();
+  void clearRows() {
+    publisher.withdrawView();
+    importEndIndex = 0;
     rows.close();
     rows = new CopyRows(memory);
   }
 
+  private void beginEpoch(int newEpoch, long memberId) {
+    publisher.withdrawView();
+    epoch = newEpoch;
+    openTimeNs = Long.MIN_VALUE;
+    closedTimestampNs = Long.MIN_VALUE;
+    purgeIndex = 0;
+    purgeTimeNs = Long.MIN_VALUE;
+    publisher.publishEpoch(epoch, memberId);
+    follower.follow(epoch, memberId);
+  }
+
   /** Forgets the deletes of the previous interval, which no new read time can precede. */
-  private void purgeTombstones(CopyView current, long closedIndex) {
+  private void purgeTombstones(ClockBounds bounds, long closedIndex) {
     nextPurgeNs = context.getNowNs() + PURGE_INTERVAL_NS;
-    if (current.bounds.getLowNs(context.getNowNs()) >= purgeTimeNs) {
-      current.purgedUntilNs = purgeTimeNs;
-      VarHandle.storeStoreFence();
+    if (bounds.getLowNs(context.getNowNs()) >= purgeTimeNs) {
+      publisher.publishPurgeTime(purgeTimeNs);
       rows.purgeTombstones(purgeIndex);
       purgeIndex = closedIndex;
       purgeTimeNs = closedTimestampNs;

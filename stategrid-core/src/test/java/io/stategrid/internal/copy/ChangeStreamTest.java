@@ -1,4 +1,4 @@
-package io.stategrid.internal.stream;
+package io.stategrid.internal.copy;
 
 import static io.stategrid.internal.log.SnapshotChunk.FIRST;
 import static io.stategrid.internal.log.SnapshotChunk.LAST;
@@ -56,7 +56,7 @@ class ChangeStreamTest {
 
   @Test
   void sectionOfAnOlderEpochIsIgnored() {
-    stream.copy.raiseFloor(2, 0);
+    stream.deliverEntries(2, 1, 1, 0);
     stream.appendPut(1, KEY, 1);
     stream.deliverEntries(1, 1, 2, 1);
     assertEquals(1, stream.copy.getLastIndex());

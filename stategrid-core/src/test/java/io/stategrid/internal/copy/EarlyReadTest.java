@@ -1,4 +1,4 @@
-package io.stategrid.internal.stream;
+package io.stategrid.internal.copy;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -11,7 +11,6 @@ import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.CopyRows;
-import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.RowRecord;
 import java.nio.file.Path;
 import org.agrona.ExpandableArrayBuffer;
@@ -49,25 +48,29 @@ class EarlyReadTest {
             .set("max_read_lead", maxReadLead)
             .addTable(COUNTS)
             .build();
-    try (MemoryPool pool = new MemoryPool(Capacities.SMALL, 0)) {
+    CopyLayout layout = new CopyLayout(1);
+    try (CopyMemory memory = CopyMemory.createPrivate(Capacities.SMALL, layout.getLength())) {
       Row<Count> row = COUNTS.newRow().setKey(1);
       row.set(new Count(7));
       ExpandableArrayBuffer record = new ExpandableArrayBuffer();
       RowRecord.encode(((RowBuffer<?>) row).getData(), record, 0);
-      CopyRows rows = new CopyRows(new CopyMemory(pool));
-      pool.getWriteBatch().begin();
+      CopyRows rows = new CopyRows(memory);
+      memory.getWriteBatch().begin();
       // The lower bound is 4 ms behind, so the row may be 6 ms from its release.
       rows.apply(0, record, 0, 1, nowNs + 2 * MILLISECOND_NS);
-      pool.getWriteBatch().end();
-      LocalReader reader = new LocalReader(config, () -> nowNs);
-      reader.setView(0, new CopyView(1, rows, rows, bounds, 0, Long.MIN_VALUE));
-      reader.setClosedTimestampNs(0, nowNs + 25 * MILLISECOND_NS);
+      memory.getWriteBatch().end();
+      LocalReader reader = new LocalReader(config, () -> nowNs, () -> {});
+      reader.switchCopy(new MappedCopy(memory.getReader(), layout));
+      PartitionPublisher publisher = new PartitionPublisher(memory, layout, 0);
+      publisher.publishClosedTimestamp(nowNs + 25 * MILLISECOND_NS, bounds, nowNs);
+      publisher.installView(1, rows.getRoot(), 0, Long.MIN_VALUE, bounds);
 
       assertEquals(expected, reader.read(0, row));
       assertEquals(ReadStatus.ABSENT, reader.read(0, row.setKey(2)));
 
       // A tighter bound lowers the read time, but not below a row that was returned (I10).
       observeRoundTrip(bounds, nowNs, WIDE_DELAY_NS / 100);
+      publisher.publishClosedTimestamp(nowNs + 26 * MILLISECOND_NS, bounds, nowNs);
       assertEquals(
           expected == ReadStatus.PRESENT ? ReadStatus.PRESENT : ReadStatus.ABSENT,
           reader.read(0, row.setKey(1)));

@@ -1,4 +1,4 @@
-package io.stategrid.internal.stream;
+package io.stategrid.internal.copy;
 
 import io.stategrid.GridConfig;
 import io.stategrid.Row;
@@ -21,6 +21,10 @@ import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
+import io.stategrid.internal.stream.ConflationPolicy;
+import io.stategrid.internal.stream.Frame;
+import io.stategrid.internal.stream.FramePublisher;
+import io.stategrid.internal.transfer.FetchScheduler;
 import io.stategrid.internal.transport.Transport;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -44,7 +48,7 @@ final class ScriptedStream implements AutoCloseable {
   private static final long MILLISECOND_NS = 1_000_000;
 
   final LocalReader reader;
-  final PartitionCopy copy;
+  PartitionCopy copy;
 
   /** Runs once, between the next read's clock read and its row loads. */
   Runnable readerPause = () -> {};
@@ -55,7 +59,8 @@ final class ScriptedStream implements AutoCloseable {
   private final List<DirectBuffer> sentFrames = new ArrayList<>();
   private final MemberContext context;
   private final FramePublisher publisher;
-  private final StreamSubscriber subscriber;
+  private final List<CopyMemory> memories = new ArrayList<>();
+  private CopyWriter copyWriter;
   private long nowNs;
 
   ScriptedStream() {
@@ -69,10 +74,12 @@ final class ScriptedStream implements AutoCloseable {
         Proxy.newProxyInstance(
             getClass().getClassLoader(), new Class<?>[] {Transport.class}, this::invokeTransport);
     context = new MemberContext(MEMBER_ID, config, () -> nowNs, (Transport) transport);
-    reader = new LocalReader(config, this::readClockAndPause);
+    reader = new LocalReader(config, this::readClockAndPause, () -> {});
     publisher = new FramePublisher(context, new ConflationPolicy(context));
-    subscriber = new StreamSubscriber(context, new CopyMemory(pool), reader);
-    copy = subscriber.getCopy(0);
+    copyWriter =
+        CopyWriter.createDetached(context, Capacities.SMALL, new FetchScheduler(pool), reader);
+    copy = copyWriter.getCopy(0);
+    memories.add(copyWriter.getMemory());
     log.setEvictionLimit(0);
     advanceTime(1000); // A new member does not conflate.
   }
@@ -82,8 +89,28 @@ final class ScriptedStream implements AutoCloseable {
   }
 
   void advanceTime(long durationMs) {
-    nowNs += durationMs * MILLISECOND_NS;
-    context.advanceTime(durationMs * MILLISECOND_NS);
+    advanceTimeNs(durationMs * MILLISECOND_NS);
+  }
+
+  void advanceTimeNs(long durationNs) {
+    nowNs += durationNs;
+    context.advanceTime(durationNs);
+  }
+
+  /** Returns the copy that receives the frames. */
+  MappedCopy getWrittenCopy() {
+    return new MappedCopy(copyWriter.getMemory().getReader(), new CopyLayout(1));
+  }
+
+  /** Gives all later frames to a new copy, which has imported {@code source}. */
+  void replaceWriter(MappedCopy source) {
+    CopyLayout layout = new CopyLayout(1);
+    memories.add(CopyMemory.createPrivate(Capacities.SMALL, layout.getLength()));
+    copyWriter =
+        new CopyWriter(
+            context, memories.getLast(), layout, new FetchScheduler(pool), List.of(source));
+    copy = copyWriter.getCopy(0);
+    copyWriter.doWork();
   }
 
   /** Appends an entry that sets a row to the entry's index. */
@@ -106,8 +133,7 @@ final class ScriptedStream implements AutoCloseable {
   }
 
   void deliverFrame(DirectBuffer frame) {
-    subscriber.onFrame(
-        MEMBER_ID, new Frame().readFrom(openMessage(frame, frame.capacity())), _ -> {});
+    copyWriter.onFrame(MEMBER_ID, new Frame().readFrom(openMessage(frame, frame.capacity())));
   }
 
   void deliverEntries(int epoch, long previousIndex, long lastIndex, long closedMs) {
@@ -136,6 +162,7 @@ final class ScriptedStream implements AutoCloseable {
 
   @Override
   public void close() {
+    memories.forEach(CopyMemory::close);
     pool.close();
   }
 

@@ -1,0 +1,131 @@
+package io.stategrid.internal.copy;
+
+import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageType;
+
+/**
+ * Rates this process as a writer of its host's copy, and reports that to the present writer.
+ *
+ * <pre>
+ * COPY_CANDIDATE: priority u8, which is 0 if the process must not be chosen, and otherwise has the
+ *                 bits: eligible, healthy, not an owner, and 2 for fewer pauses
+ * </pre>
+ */
+final class Candidacy {
+  static final long REPORT_INTERVAL_NS = 500_000_000;
+
+  /** No process sleeps for this long, so a longer gap between two duty cycles is a pause. */
+  static final long MIN_PAUSE_NS = 100_000_000;
+
+  /** A report is lost while the writer does not know the new member yet. */
+  private static final long FIRST_REPORT_INTERVAL_NS = 20_000_000;
+
+  private static final int ELIGIBLE = 1 << 4;
+  private static final int HEALTHY = 1 << 3;
+  private static final int NOT_OWNER = 1 << 2;
+
+  /** This many recent pauses count as much as one that reaches the writer's timeout. */
+  private static final int PAUSE_LIMIT = 3;
+
+  private static final long PAUSE_DECAY_INTERVAL_NS = 20_000_000_000L;
+
+  /**
+   * A process must be at that limit for this long to lose HEALTHY. While a host is short of CPU
+   * time or its code is cold, whichever process writes seems to pause, and each import makes that
+   * worse.
+   */
+  private static final long LASTING_PAUSES_NS = 30_000_000_000L;
+
+  private final MemberContext context;
+  private boolean isOwner;
+  private boolean isMemoryFull;
+  private boolean isWithdrawn;
+  private int pauseCount;
+  private long pauseLimitStartNs = Long.MAX_VALUE;
+  private long nextDecayNs;
+  private long reportedWriterId;
+  private int reportedPriority;
+  private long reportIntervalNs;
+  private long nextReportNs;
+
+  Candidacy(MemberContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Returns whether {@code priority} is so much higher that it is worth building another copy. On a
+   * machine where every process pauses, having paused less is not.
+   */
+  static boolean isClearlyHigher(int priority, int otherPriority) {
+    int pauseCount = PAUSE_LIMIT - (priority & PAUSE_LIMIT);
+    boolean isOtherHealthy = (otherPriority & HEALTHY) != 0;
+    int mask = ELIGIBLE | NOT_OWNER | (pauseCount == 0 || isOtherHealthy ? HEALTHY : 0);
+    return (priority & mask) > (otherPriority & mask)
+        && !(isOtherHealthy && pauseCount == PAUSE_LIMIT);
+  }
+
+  boolean isOwner() {
+    return isOwner;
+  }
+
+  void setOwner(boolean isOwner) {
+    this.isOwner = isOwner;
+  }
+
+  boolean isMemoryFull() {
+    return isMemoryFull;
+  }
+
+  void setMemoryFull(boolean isMemoryFull) {
+    this.isMemoryFull = isMemoryFull;
+  }
+
+  /** Makes this process ineligible for good. */
+  void withdraw() {
+    isWithdrawn = true;
+  }
+
+  boolean isEligible() {
+    return !isWithdrawn;
+  }
+
+  void recordPause(long durationNs) {
+    int weight = durationNs < KnownCopy.PAUSE_TIMEOUT_NS ? 1 : PAUSE_LIMIT;
+    pauseCount = Math.min(pauseCount + weight, 2 * PAUSE_LIMIT);
+    nextDecayNs = context.getNowNs() + PAUSE_DECAY_INTERVAL_NS;
+  }
+
+  int computePriority() {
+    if (pauseCount > 0 && context.getNowNs() > nextDecayNs) {
+      pauseCount--;
+      nextDecayNs = context.getNowNs() + PAUSE_DECAY_INTERVAL_NS;
+    }
+    long nowNs = context.getNowNs();
+    pauseLimitStartNs =
+        pauseCount < PAUSE_LIMIT ? Long.MAX_VALUE : Math.min(pauseLimitStartNs, nowNs);
+    boolean keepsPausing = pauseLimitStartNs < nowNs - LASTING_PAUSES_NS;
+    if (isWithdrawn) {
+      return 0;
+    }
+    return ELIGIBLE
+        | (keepsPausing || isMemoryFull ? 0 : HEALTHY)
+        | (isOwner ? 0 : NOT_OWNER)
+        | Math.max(0, PAUSE_LIMIT - pauseCount);
+  }
+
+  /** Sends the priority to {@code writerId}, if either is new or the last report is old. */
+  void reportTo(long writerId) {
+    int priority = computePriority();
+    if (writerId != reportedWriterId || priority != reportedPriority) {
+      reportedWriterId = writerId;
+      reportedPriority = priority;
+      reportIntervalNs = FIRST_REPORT_INTERVAL_NS;
+      nextReportNs = Long.MIN_VALUE;
+    }
+    if (context.getNowNs() > nextReportNs) {
+      nextReportNs = context.getNowNs() + reportIntervalNs;
+      reportIntervalNs = Math.min(2 * reportIntervalNs, REPORT_INTERVAL_NS);
+      context.getWriter().begin(MessageType.COPY_CANDIDATE).putByte((byte) priority).send(writerId);
+    }
+  }
+}

@@ -1,0 +1,248 @@
+package io.stategrid.internal.copy;
+
+import io.stategrid.internal.cluster.ClusterState;
+import io.stategrid.internal.platform.Platform;
+import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.store.CopyMemory;
+import io.stategrid.internal.store.CopyReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.agrona.CloseHelper;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds, creates and unmaps the copies of this host that suit this member. Agent thread only.
+ *
+ * <p>Members share a copy if they have the same key: the cluster id, the partition count, {@code
+ * copied_tables}, {@code max_staleness} and the layout. A copy counts only if its writer has been
+ * seen running as a member of this cluster. A file that an earlier run has left may hold another
+ * history under the same epochs, for example after a restore.
+ */
+final class CopyDirectory {
+  /** The directory is listed at doubling intervals between these, from when a copy is expected. */
+  private static final long MIN_DISCOVERY_INTERVAL_NS = 10_000_000;
+
+  private static final long MAX_DISCOVERY_INTERVAL_NS = 1_000_000_000;
+
+  private static final long KEY_MASK = 0xffff_0000_0000_0000L;
+
+  private final MemberContext context;
+  private final Platform platform;
+  private final CopyLayout layout;
+  private final List<KnownCopy> copies = new ArrayList<>();
+
+  /** Copies that have ended. Their files stay listed until their writers have closed them too. */
+  private final LongHashSet closedIds = new LongHashSet();
+
+  private long key;
+  private long expectedWriterId;
+  private long discoveryIntervalNs;
+  private long nextDiscoveryNs = Long.MIN_VALUE;
+  private long createdCount;
+
+  CopyDirectory(MemberContext context, Platform platform, CopyLayout layout) {
+    this.context = context;
+    this.platform = platform;
+    this.layout = layout;
+  }
+
+  /** Computes the key. The first call must precede any use of a shared copy. */
+  void setClusterId(long clusterId) {
+    if (key == 0) {
+      long hash = mixBits(mixBits(clusterId + CopyLayout.VERSION) + layout.getPartitionCount());
+      hash = mixBits(hash + context.getTableFilter().computeFingerprint());
+      // The writer asks the primaries for a release delay that suits its own max_staleness.
+      key = mixBits(hash + context.getConfig().getMaxStaleness().toNanos()) | 1;
+    }
+  }
+
+  /** Returns whether a copy may have appeared, as far as the headers tell. */
+  boolean isDiscoveryDue() {
+    KnownCopy leader = findLeader();
+    if (leader == null) {
+      discoveryIntervalNs = MIN_DISCOVERY_INTERVAL_NS;
+      return true;
+    }
+    boolean isExpected = leader.isHandingOver || context.getConfig().isStandbyCopy();
+    long writerId = isExpected && !hasLiveCopyOf(leader.successorId) ? leader.successorId : 0;
+    if (writerId != expectedWriterId || (writerId != 0 && leader.isHandingOver)) {
+      expectedWriterId = writerId;
+      discoveryIntervalNs = MIN_DISCOVERY_INTERVAL_NS;
+      return true;
+    }
+    return context.getNowNs() >= nextDiscoveryNs;
+  }
+
+  /** Maps the shared copies that are new. It lists a directory. */
+  void discoverCopies() {
+    nextDiscoveryNs = context.getNowNs() + discoveryIntervalNs;
+    discoveryIntervalNs =
+        Math.clamp(2 * discoveryIntervalNs, MIN_DISCOVERY_INTERVAL_NS, MAX_DISCOVERY_INTERVAL_NS);
+    long[] mappingIds = platform.mappings().listMappings();
+    if (!closedIds.isEmpty()) {
+      closedIds.removeIfLong(closed -> Arrays.stream(mappingIds).noneMatch(id -> id == closed));
+    }
+    for (long mappingId : mappingIds) {
+      if (((mappingId ^ key) & KEY_MASK) != 0
+          || isMapped(mappingId)
+          || closedIds.contains(mappingId)) {
+        continue;
+      }
+      CopyReader rows = CopyReader.open(platform, mappingId, layout.getLength());
+      if (rows == null) {
+        continue;
+      }
+      if (rows.getControlWord(CopyLayout.KEY) == key) {
+        copies.add(new KnownCopy(mappingId, new MappedCopy(rows, layout), null));
+      } else {
+        rows.close();
+      }
+    }
+  }
+
+  /** Loads every header, after this process has been running for {@code elapsedNs} more. */
+  void refreshCopies(@Nullable ClusterState state, long elapsedNs) {
+    for (int i = 0; i < copies.size(); i++) {
+      KnownCopy known = copies.get(i);
+      known.refresh(context.getNowNs(), elapsedNs);
+      if (!known.isTrusted && !known.hasEnded() && state != null) {
+        known.isTrusted = state.findMember(known.writerId) != null;
+      }
+    }
+  }
+
+  /**
+   * Creates an empty copy, which the other processes find after {@link #publishCopy}.
+   *
+   * @throws io.stategrid.internal.platform.SharedMemoryException if a shared one does not fit
+   */
+  KnownCopy createCopy(long term) {
+    long mappingId =
+        (key & KEY_MASK) | (mixBits(context.getMemberId() + ++createdCount) & ~KEY_MASK);
+    CopyMemory memory =
+        term == KnownCopy.PRIVATE_TERM
+            ? CopyMemory.createPrivate(platform, layout.getLength())
+            : CopyMemory.createShared(platform, mappingId, layout.getLength());
+    KnownCopy known = new KnownCopy(mappingId, new MappedCopy(memory.getReader(), layout), memory);
+    copies.add(known);
+    memory.setControlWord(CopyLayout.WRITER_ID, context.getMemberId());
+    memory.setControlWord(CopyLayout.TERM, term);
+    return known;
+  }
+
+  void publishCopy(CopyMemory memory) {
+    memory.setControlWord(CopyLayout.KEY, key);
+  }
+
+  /** Returns the live copy of the highest rank, or null. */
+  @Nullable KnownCopy findLeader() {
+    return findHighest(true);
+  }
+
+  /** Returns the trusted copy of the highest rank, whatever has become of its writer, or null. */
+  @Nullable KnownCopy findNewest() {
+    return findHighest(false);
+  }
+
+  /** Returns a live standby that could replace the leader, or null. */
+  @Nullable KnownCopy findStandby() {
+    for (int i = 0; i < copies.size(); i++) {
+      KnownCopy known = copies.get(i);
+      if (known.isStandby() && known.isLive() && known.isReady()) {
+        return known;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the copy that this process should read: {@code current}, or a better one. */
+  @Nullable KnownCopy selectCopy(@Nullable KnownCopy current) {
+    KnownCopy best = findLeader();
+    if (best == null) {
+      return current;
+    }
+    for (int i = 0; i < copies.size(); i++) {
+      KnownCopy known = copies.get(i);
+      if (known != best
+          && known.isLive()
+          && !known.isStandby()
+          && !best.canReplace(known, context.getNowNs())) {
+        best = known;
+      }
+    }
+    return current != null && current.isLive() && best.isLate(context.getNowNs()) ? current : best;
+  }
+
+  /** Returns the copies from which a new one may import. */
+  List<MappedCopy> listSources() {
+    return copies.stream().filter(known -> known.isTrusted).map(known -> known.copy).toList();
+  }
+
+  /** Unmaps the copies that have ended, other than {@code current} and a possible source. */
+  void closeEndedCopies(@Nullable KnownCopy current) {
+    KnownCopy leader = findLeader();
+    boolean needsSource = leader == null || !leader.isReady();
+    for (int i = copies.size() - 1; i >= 0; i--) {
+      KnownCopy known = copies.get(i);
+      if (known.hasEnded() && known != current && !(needsSource && isSource(known))) {
+        closedIds.add(known.mappingId);
+        copies.remove(i).close();
+      }
+    }
+  }
+
+  void close() {
+    CloseHelper.closeAll(copies.stream().<AutoCloseable>map(known -> known::close).toList());
+    copies.clear();
+  }
+
+  /** Returns whether {@code known} is trusted, and no copy of a higher rank has more partitions. */
+  private boolean isSource(KnownCopy known) {
+    int viewCount = known.copy.countAdvancedSince(Long.MIN_VALUE);
+    return known.isTrusted
+        && viewCount > 0
+        && copies.stream()
+            .noneMatch(other ->
+                other.isTrusted
+                    && other.outranks(known)
+                    && other.copy.countAdvancedSince(Long.MIN_VALUE) >= viewCount
+                    && other.hasEnded());
+  }
+
+  private @Nullable KnownCopy findHighest(boolean mustBeLive) {
+    KnownCopy highest = null;
+    for (int i = 0; i < copies.size(); i++) {
+      KnownCopy known = copies.get(i);
+      if ((mustBeLive ? known.isLive() : known.isTrusted)
+          && (highest == null || known.outranks(highest))) {
+        highest = known;
+      }
+    }
+    return highest;
+  }
+
+  private boolean hasLiveCopyOf(long writerId) {
+    for (int i = 0; i < copies.size(); i++) {
+      if (copies.get(i).writerId == writerId && copies.get(i).isLive()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isMapped(long mappingId) {
+    for (int i = 0; i < copies.size(); i++) {
+      if (copies.get(i).mappingId == mappingId) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long mixBits(long value) {
+    return new SplittableRandom(value).nextLong();
+  }
+}

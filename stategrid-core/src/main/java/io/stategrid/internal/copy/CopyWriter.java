@@ -1,0 +1,190 @@
+package io.stategrid.internal.copy;
+
+import io.stategrid.ClusterStatus;
+import io.stategrid.MemberProblem;
+import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.cluster.ClusterState;
+import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.store.CopyMemory;
+import io.stategrid.internal.store.WriteBatch;
+import io.stategrid.internal.stream.Frame;
+import io.stategrid.internal.stream.FrameAgeMonitor;
+import io.stategrid.internal.transfer.FetchScheduler;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only writer of one copy, for that copy's whole life (I18). Its inputs are frames, fetch
+ * responses and the time; its outputs are the mapping, fetches and FRAME_AGE. Any method may throw
+ * a SharedMemoryException, after which the writer must be discarded.
+ */
+public final class CopyWriter {
+  /** The writer runs at least once in a tick. After this many without that, it is late. */
+  private static final int HEARTBEAT_TICK_COUNT = 3;
+
+  private final MemberContext context;
+  private final CopyMemory memory;
+  private final WriteBatch writeBatch;
+  private final PartitionCopy[] copies;
+  private final FetchScheduler fetchScheduler;
+  private final Long2ObjectHashMap<FrameAgeMonitor> monitors = new Long2ObjectHashMap<>();
+  private @Nullable CopyImporter importer;
+  private boolean isReportingFrameAge;
+
+  /** Creates the writer of the empty {@code memory}, which first imports from {@code sources}. */
+  CopyWriter(
+      MemberContext context,
+      CopyMemory memory,
+      CopyLayout layout,
+      FetchScheduler fetchScheduler,
+      List<MappedCopy> sources) {
+    this.fetchScheduler = fetchScheduler;
+    this.context = context;
+    this.memory = memory;
+    writeBatch = memory.getWriteBatch();
+    copies = new PartitionCopy[layout.getPartitionCount()];
+    Arrays.setAll(copies, id -> new PartitionCopy(context, id, memory, layout, fetchScheduler));
+    importer = sources.isEmpty() ? null : new CopyImporter(context, sources, copies);
+    memory.reserve(sources.stream().mapToLong(copy -> copy.rows.getUsedLength()).max().orElse(0));
+    memory.setControlWord(
+        CopyLayout.STATE, importer == null ? CopyLayout.READY : CopyLayout.LOADING);
+  }
+
+  /** Creates the writer of a private copy outside any host, and lets {@code reader} read it. */
+  public static CopyWriter createDetached(
+      MemberContext context, Capacities capacities, FetchScheduler scheduler, LocalReader reader) {
+    CopyLayout layout = new CopyLayout(context.getConfig().getPartitionCount());
+    CopyMemory memory = CopyMemory.createPrivate(capacities, layout.getLength());
+    reader.switchCopy(new MappedCopy(memory.getReader(), layout));
+    return new CopyWriter(context, memory, layout, scheduler, List.of());
+  }
+
+  public CopyMemory getMemory() {
+    return memory;
+  }
+
+  PartitionCopy getCopy(int partitionId) {
+    return copies[partitionId];
+  }
+
+  boolean isImporting() {
+    return importer != null;
+  }
+
+  /** Returns the local time of the import's next step, or Long.MAX_VALUE. */
+  long getNextImportStepNs() {
+    return importer == null ? Long.MAX_VALUE : importer.getNextStepNs();
+  }
+
+  /** Sets whether the primaries' release delays should cover this copy. */
+  void setReportingFrameAge(boolean isReporting) {
+    isReportingFrameAge = isReporting;
+  }
+
+  void onClusterState(ClusterState state) {
+    monitors.keySet().removeIf(memberId -> state.findMember(memberId) == null);
+  }
+
+  public void onFrame(long memberId, Frame frame) {
+    ClockBounds bounds = context.observeClock(memberId, frame.getSendTimeNs());
+    if (bounds == null) {
+      return;
+    }
+    int sectionCount = frame.getSectionCount();
+    writeBatch.begin();
+    try {
+      for (int i = 0; i < sectionCount; i++) {
+        Frame.Section section = frame.getSection(i);
+        section.isApplied =
+            copies[section.partitionId].applySection(memberId, section.epoch, section.range);
+      }
+    } finally {
+      writeBatch.end();
+    }
+    for (int i = 0; i < sectionCount; i++) {
+      Frame.Section section = frame.getSection(i);
+      if (section.isApplied) {
+        copies[section.partitionId].closeSection(
+            section.epoch, bounds, section.range, section.closedNs);
+      }
+    }
+    publishHeartbeat(context.readClockNs()); // A duty cycle with a backlog of frames is no pause.
+    if (frame.isHeartbeat() && isReportingFrameAge && importer == null) {
+      getMonitor(memberId).onHeartbeat(frame.getSendTimeNs(), bounds);
+    }
+  }
+
+  /** Handles FETCH_ENTRIES or FETCH_CHUNK, after its flag. */
+  void onFetchResponse(byte type, long memberId, int partitionId, MessageReader reader) {
+    copies[partitionId].getFollower().onResponse(type, memberId, reader);
+  }
+
+  void doWork() {
+    publishHeartbeat(context.getNowNs());
+    if (importer != null && importer.doWork()) {
+      importer = null;
+      memory.setControlWord(CopyLayout.STATE, CopyLayout.READY);
+    }
+  }
+
+  /** Sends the fetches, for which reordered frames have had a tick to arrive, and the sizes. */
+  void doTickWork() {
+    if (importer == null) {
+      memory.doWork();
+      memory.setControlWord(CopyLayout.ALLOCATED_BYTES, memory.getAllocatedByteCount());
+    }
+    fetchScheduler.doWork();
+  }
+
+  /** Abandons the fetches. It stores nothing in the mapping. */
+  void close() {
+    for (PartitionCopy copy : copies) {
+      copy.getFollower().close();
+    }
+  }
+
+  /** Reports the partitions that lag. Missing frames count unless {@code status} explains them. */
+  void collectProblems(ClusterStatus status, Consumer<MemberProblem> consumer) {
+    int[] partitionIds =
+        IntStream.range(0, copies.length)
+            .filter(id ->
+                copies[id].getStallMonitor().isStalled()
+                    || (copies[id].getStallMonitor().hasSilentPrimary() && isAvailable(status, id)))
+            .toArray();
+    if (partitionIds.length > 0) {
+      consumer.accept(
+          MemberProblem.createWarning(
+              MemberProblem.Kind.COPY_BEHIND,
+              "its copies of %d partitions have been loading, missing changes or without frames from a primary for seconds, first partitionId=%d. Until they catch up, the members that read them forward their reads, and their scans throw and their subscriptions wait."
+                  .formatted(partitionIds.length, partitionIds[0])));
+    }
+  }
+
+  private static boolean isAvailable(ClusterStatus status, int partitionId) {
+    return status.coordinatorMemberId() != 0
+        && !status.partitions().isEmpty()
+        && status.partitions().get(partitionId).unavailableReason() == null;
+  }
+
+  void publishHeartbeat(long nowNs) {
+    long deadlineNs = nowNs + HEARTBEAT_TICK_COUNT * context.getTickIntervalNs();
+    memory.setControlWord(CopyLayout.HEARTBEAT_DEADLINE, deadlineNs);
+  }
+
+  private FrameAgeMonitor getMonitor(long memberId) {
+    FrameAgeMonitor monitor = monitors.get(memberId);
+    if (monitor == null) {
+      monitor =
+          new FrameAgeMonitor(
+              context, memberId, LocalReader.computeStalenessNs(context.getConfig()));
+      monitors.put(memberId, monitor);
+    }
+    return monitor;
+  }
+}

@@ -1,0 +1,365 @@
+package io.stategrid.internal.copy;
+
+import io.stategrid.GridConfig;
+import io.stategrid.ReadStatus;
+import io.stategrid.Row;
+import io.stategrid.internal.clock.Clock;
+import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.protocol.Partitioner;
+import io.stategrid.internal.protocol.TableFilter;
+import io.stategrid.internal.schema.RowBuffer;
+import io.stategrid.internal.store.RowData;
+import io.stategrid.internal.store.RowVisitor;
+import java.lang.invoke.VarHandle;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads this process's current copy. Any thread may call it; it takes no lock and allocates
+ * nothing.
+ *
+ * <p>Each read proves its own freshness (I9). With {@code [low, high]} the bounds of the primary's
+ * clock, it reads as of {@code max(high - staleness, high(switchTime), min(low, closed), minimum)},
+ * provided that the primary has closed that time.
+ *
+ * <p>In one copy {@code low} and {@code closed} only rise. Another copy may have lower ones, but no
+ * read of the previous copy used a {@code low} that the clock had not reached at {@code
+ * switchTime}. {@code high} falls when its bound tightens. That matters only to a read that finds a
+ * version released after {@code low}, whose release time may lie in the future. The read is refused
+ * unless that time is at most {@code low + max_read_lead}. Otherwise it raises the minimum to that
+ * release time, so no later read of any thread returns an older version (I10).
+ */
+public final class LocalReader {
+  /** The share of the staleness limit that reads may use. The rest is slack. */
+  private static final int STALENESS_PERCENT = 95;
+
+  private static final long STARTS_NOW = Long.MAX_VALUE;
+
+  /** A copy from one switch to the next. A read validates the identity of this object. */
+  private static final class Installation {
+    final MappedCopy copy;
+    final long switchTimeNs;
+
+    Installation(MappedCopy copy, long switchTimeNs) {
+      this.copy = copy;
+      this.switchTimeNs = switchTimeNs;
+    }
+  }
+
+  private final Clock clock;
+  private final Runnable agentWaker;
+  private final TableFilter tableFilter;
+  private final long stalenessNs;
+  private final int partitionCount;
+  private final long maxLeadNs;
+  private final MinimumReadTimes minimumReadTimes;
+  private volatile @Nullable Installation installation;
+  private volatile boolean hasSeenStall;
+  private boolean hasHadCopy;
+
+  /** Creates a reader that calls {@code agentWaker} when it finds its copy's writer stalled. */
+  public LocalReader(GridConfig config, Clock clock, Runnable agentWaker) {
+    this.clock = clock;
+    this.agentWaker = agentWaker;
+    tableFilter = TableFilter.of(config);
+    stalenessNs = computeStalenessNs(config);
+    maxLeadNs = config.getMaxReadLead().toNanos();
+    partitionCount = config.getPartitionCount();
+    minimumReadTimes = new MinimumReadTimes(partitionCount);
+  }
+
+  /** Returns how far a read time may be behind the primary's clock. */
+  static long computeStalenessNs(GridConfig config) {
+    return config.getMaxStaleness().toNanos() / 100 * STALENESS_PERCENT;
+  }
+
+  /** Reads one row. Returns PRESENT, ABSENT or STALE. */
+  public ReadStatus read(long routingKey, Row<?> row) {
+    ReadStatus status = read(routingKey, row, null, STARTS_NOW);
+    if (status == ReadStatus.STALE) {
+      ((RowBuffer<?>) row).getData().invalidate();
+    }
+    return status;
+  }
+
+  /** Reads rows at one time. Returns PRESENT if any exists, ABSENT if none does, or STALE. */
+  public ReadStatus read(long routingKey, Row<?>[] rows) {
+    if (rows.length == 0) {
+      throw new IllegalArgumentException("rows must not be empty");
+    }
+    ReadStatus status = read(routingKey, rows[0], rows, STARTS_NOW);
+    if (status == ReadStatus.STALE) {
+      RowBuffer.invalidateRows(rows);
+    }
+    return status;
+  }
+
+  /**
+   * Completes a read whose call had begun by {@code startNs}. Staleness counts from the start of a
+   * call, so a copy that is always late can still answer it after one more frame.
+   */
+  public ReadStatus readStartedAt(long startNs, long routingKey, Row<?>[] rows) {
+    return read(routingKey, rows[0], rows, startNs);
+  }
+
+  private ReadStatus read(
+      long routingKey, Row<?> firstRow, Row<?> @Nullable [] rows, long startNs) {
+    int partitionId = Partitioner.getPartitionId(routingKey, partitionCount);
+    Installation installed = installation;
+    if (installed == null) {
+      return ReadStatus.STALE;
+    }
+    MappedCopy copy = installed.copy;
+    long viewId = copy.getViewId(partitionId);
+    long nowNs = clock.getTimeNs();
+    long closedNs = copy.getClosedTimestampNs(partitionId);
+    long lowNs = copy.getLowNs(partitionId, viewId, nowNs);
+    long releasedNs =
+        Math.max(Math.min(lowNs, closedNs), getMinimumTimeNs(copy, partitionId, viewId));
+    long readTimeNs =
+        Math.max(
+            getFreshTimeNs(installed, partitionId, viewId, Math.min(nowNs, startNs)), releasedNs);
+    if (readTimeNs > closedNs || viewId == 0) {
+      reportStall(copy, nowNs);
+      return ReadStatus.STALE;
+    }
+    long root = copy.getViewWord(partitionId, CopyLayout.ROOT);
+    long baseVersion = copy.getViewWord(partitionId, CopyLayout.BASE_VERSION);
+    for (int i = 1; rows != null && i < rows.length; i++) {
+      copy.rows.prefetch(root, routingKey, ((RowBuffer<?>) rows[i]).getData());
+    }
+    boolean isAnyPresent = false;
+    long newestReleaseTimeNs = Long.MIN_VALUE;
+    for (int i = 0, rowCount = rows == null ? 1 : rows.length; i < rowCount; i++) {
+      RowData data = ((RowBuffer<?>) (rows == null ? firstRow : rows[i])).getData();
+      if (!tableFilter.isCopied(data.getTableId())
+          || !copy.rows.read(root, routingKey, data, readTimeNs, baseVersion)) {
+        return ReadStatus.STALE;
+      }
+      if (data.isPresent()) {
+        isAnyPresent = true;
+      } else {
+        data.setVersion(0);
+      }
+      newestReleaseTimeNs = Math.max(newestReleaseTimeNs, data.getReleaseTimeNs());
+    }
+    VarHandle.acquireFence(); // The row loads precede the validation.
+    if (readTimeNs < copy.getViewWord(partitionId, CopyLayout.PURGE_TIME)
+        || !isCurrent(installed, partitionId, viewId)) {
+      return ReadStatus.STALE;
+    }
+    if (newestReleaseTimeNs > releasedNs) {
+      if (newestReleaseTimeNs > lowNs + maxLeadNs) {
+        return ReadStatus.STALE;
+      }
+      minimumReadTimes.raiseTime(partitionId, CopyLayout.getEpoch(viewId), newestReleaseTimeNs);
+    }
+    return isAnyPresent ? ReadStatus.PRESENT : ReadStatus.ABSENT;
+  }
+
+  /** Returns a partition of the current copy, or null while it is not readable. */
+  public @Nullable PartitionView openView(int partitionId) {
+    Installation installed = installation;
+    long viewId = installed == null ? 0 : installed.copy.getViewId(partitionId);
+    return installed == null || viewId == 0 ? null : new View(installed, partitionId, viewId);
+  }
+
+  /**
+   * Makes every later read of this process include what {@code epoch} has released by {@code
+   * timeNs}, a time that its primary's clock has certainly passed.
+   */
+  public void raiseMinimumReadTime(int partitionId, int epoch, long timeNs) {
+    minimumReadTimes.raiseTime(partitionId, epoch, timeNs);
+  }
+
+  /** Returns whether a partition's copy is recent enough at {@code timeNs}. It proves no read. */
+  public boolean isFresh(int partitionId, long timeNs) {
+    Installation installed = installation;
+    long viewId = installed == null ? 0 : installed.copy.getViewId(partitionId);
+    return installed != null
+        && viewId != 0
+        && Math.max(
+                getFreshTimeNs(installed, partitionId, viewId, timeNs),
+                getMinimumTimeNs(installed.copy, partitionId, viewId))
+            <= installed.copy.getClosedTimestampNs(partitionId);
+  }
+
+  /**
+   * Returns whether a read that began at {@code startNs} can find a row whose release cannot be
+   * proven at {@code nowNs}. That ends by itself, within the width of the clock bounds.
+   */
+  public boolean isReleaseUncertain(int partitionId, long startNs, long nowNs) {
+    Installation installed = installation;
+    long viewId = installed == null ? 0 : installed.copy.getViewId(partitionId);
+    return installed != null
+        && viewId != 0
+        && getFreshTimeNs(installed, partitionId, viewId, startNs)
+            > installed.copy.getLowNs(partitionId, viewId, nowNs) + maxLeadNs;
+  }
+
+  /** Diagnoses a read that has just returned STALE, so that a successful read pays nothing. */
+  public StaleReason findStaleReason(long routingKey) {
+    int partitionId = Partitioner.getPartitionId(routingKey, partitionCount);
+    MappedCopy copy = getCopy();
+    long viewId = copy == null ? 0 : copy.getViewId(partitionId);
+    if (copy == null || viewId == 0) {
+      return StaleReason.NO_COPY;
+    }
+    long nowNs = clock.getTimeNs();
+    long lowNs = copy.getLowNs(partitionId, viewId, nowNs);
+    if (lowNs == ClockBounds.UNKNOWN_LOW_NS
+        || copy.getHighNs(partitionId, viewId, nowNs) == ClockBounds.UNKNOWN_HIGH_NS) {
+      return StaleReason.CLOCK_BOUNDS;
+    }
+    if (Math.max(lowNs - stalenessNs, getMinimumTimeNs(copy, partitionId, viewId))
+        > copy.getClosedTimestampNs(partitionId)) {
+      return StaleReason.LATE_COPY;
+    }
+    return isFresh(partitionId, nowNs) && !isReleaseUncertain(partitionId, nowNs, nowNs)
+        ? StaleReason.OTHER
+        : StaleReason.CLOCK_BOUNDS;
+  }
+
+  /** Reads a row as of the last applied entry, released or not. It proves nothing; for checks. */
+  public boolean readNewestRow(long routingKey, RowData row) {
+    int partitionId = Partitioner.getPartitionId(routingKey, partitionCount);
+    MappedCopy copy = getCopy();
+    return copy != null
+        && copy.rows.read(
+            copy.getViewWord(partitionId, CopyLayout.ROOT),
+            routingKey,
+            row,
+            Long.MAX_VALUE,
+            copy.getViewWord(partitionId, CopyLayout.BASE_VERSION));
+  }
+
+  /** Returns whether a partition is readable, and its closed timestamp rose after a local time. */
+  public boolean hasAdvancedSince(int partitionId, long timeNs) {
+    MappedCopy copy = getCopy();
+    return copy != null && copy.hasAdvancedSince(partitionId, timeNs);
+  }
+
+  /** Returns how far the most delayed partition may be behind its primary. */
+  public long getMaxLagNs(long nowNs) {
+    MappedCopy copy = getCopy();
+    long maxLagNs = 0;
+    for (int partitionId = 0; copy != null && partitionId < partitionCount; partitionId++) {
+      long viewId = copy.getViewId(partitionId);
+      long highNs = copy.getHighNs(partitionId, viewId, nowNs);
+      long lagNs = highNs - copy.getClosedTimestampNs(partitionId);
+      if (viewId != 0
+          && highNs != ClockBounds.UNKNOWN_HIGH_NS
+          && copy.getViewId(partitionId) == viewId) {
+        maxLagNs = Math.max(maxLagNs, lagNs);
+      }
+    }
+    return maxLagNs;
+  }
+
+  @Nullable MappedCopy getCopy() {
+    Installation installed = installation;
+    return installed == null ? null : installed.copy;
+  }
+
+  /** Makes every later read use {@code copy}, or be stale if it is null. Agent thread only. */
+  void switchCopy(@Nullable MappedCopy copy) {
+    installation = null; // This volatile store precedes the clock reading.
+    if (copy != null) {
+      installation = new Installation(copy, hasHadCopy ? clock.getTimeNs() : 0);
+      hasHadCopy = true;
+    }
+  }
+
+  /** Returns whether a read has been refused by a copy whose writer was late. */
+  boolean hasSeenStall() {
+    return hasSeenStall;
+  }
+
+  void clearStall() {
+    hasSeenStall = false;
+  }
+
+  /** The agent may be asleep, and only it can switch to another copy or replace the writer. */
+  private void reportStall(MappedCopy copy, long nowNs) {
+    if (!hasSeenStall && copy.isLate(nowNs)) {
+      hasSeenStall = true;
+      agentWaker.run();
+    }
+  }
+
+  /** Returns the lowest read time for a call that began at {@code startNs}. */
+  private long getFreshTimeNs(Installation installed, int partitionId, long viewId, long startNs) {
+    long timeNs = installed.copy.getHighNs(partitionId, viewId, startNs) - stalenessNs;
+    // Otherwise the primary's clock has advanced by more than stalenessNs since the switch.
+    return startNs - installed.switchTimeNs <= 2 * stalenessNs
+        ? Math.max(timeNs, installed.copy.getHighNs(partitionId, viewId, installed.switchTimeNs))
+        : timeNs;
+  }
+
+  private long getMinimumTimeNs(MappedCopy copy, int partitionId, long viewId) {
+    return Math.max(
+        copy.getViewWord(partitionId, CopyLayout.OPEN_TIME),
+        minimumReadTimes.getTimeNs(partitionId, CopyLayout.getEpoch(viewId)));
+  }
+
+  private boolean isCurrent(Installation installed, int partitionId, long viewId) {
+    return installed.copy.getViewId(partitionId) == viewId && installation == installed;
+  }
+
+  private final class View implements PartitionView {
+    private final Installation installed;
+    private final MappedCopy copy;
+    private final int partitionId;
+    private final long viewId;
+
+    View(Installation installed, int partitionId, long viewId) {
+      this.installed = installed;
+      this.copy = installed.copy;
+      this.partitionId = partitionId;
+      this.viewId = viewId;
+    }
+
+    @Override
+    public int getEpoch() {
+      return CopyLayout.getEpoch(viewId);
+    }
+
+    @Override
+    public long getReleasedTimeNs() {
+      long nowNs = clock.getTimeNs();
+      reportStall(copy, nowNs); // A scan or a version wait may be all that needs this copy.
+      long lowNs = copy.getLowNs(partitionId, viewId, nowNs);
+      return Math.min(lowNs, copy.getClosedTimestampNs(partitionId));
+    }
+
+    @Override
+    public long getMinReadTimeNs() {
+      return Math.max(
+          getFreshTimeNs(installed, partitionId, viewId, clock.getTimeNs()),
+          getMinimumTimeNs(copy, partitionId, viewId));
+    }
+
+    @Override
+    public long getAppliedIndex() {
+      return copy.getProgressWord(partitionId, CopyLayout.APPLIED_INDEX);
+    }
+
+    @Override
+    public long getAppliedReleaseTimeNs() {
+      return copy.getProgressWord(partitionId, CopyLayout.APPLIED_RELEASE_TIME);
+    }
+
+    @Override
+    public long scan(int tableId, OptionalLong routingKey, long readTimeNs, RowVisitor visitor) {
+      long root = copy.getViewWord(partitionId, CopyLayout.ROOT);
+      long baseVersion = copy.getViewWord(partitionId, CopyLayout.BASE_VERSION);
+      return copy.rows.scan(root, tableId, routingKey, readTimeNs, baseVersion, visitor);
+    }
+
+    @Override
+    public boolean isValid() {
+      VarHandle.acquireFence(); // The row loads precede the validation.
+      return isCurrent(installed, partitionId, viewId);
+    }
+  }
+}

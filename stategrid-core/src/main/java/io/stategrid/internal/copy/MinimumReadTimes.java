@@ -1,0 +1,53 @@
+package io.stategrid.internal.copy;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
+/**
+ * For each partition, the (epoch, time) that every later read of this process must reach (I10).
+ * Thread-safe. Only the first raise in an epoch allocates.
+ *
+ * <p>A time is recorded even if the current copy has closed it: the next copy may not have.
+ */
+final class MinimumReadTimes {
+  /** A time on the clock of one epoch's primary. */
+  private static final class EpochTime extends AtomicLong {
+    private static final long serialVersionUID = 1;
+
+    final int epoch;
+
+    EpochTime(int epoch, long timeNs) {
+      super(timeNs);
+      this.epoch = epoch;
+    }
+  }
+
+  private final AtomicReferenceArray<EpochTime> times;
+
+  MinimumReadTimes(int partitionCount) {
+    times = new AtomicReferenceArray<>(partitionCount);
+    for (int partitionId = 0; partitionId < partitionCount; partitionId++) {
+      times.set(partitionId, new EpochTime(0, Long.MIN_VALUE));
+    }
+  }
+
+  /** Returns the minimum for a copy in {@code epoch}; Long.MAX_VALUE if that epoch is too old. */
+  long getTimeNs(int partitionId, int epoch) {
+    EpochTime minimum = times.get(partitionId);
+    if (minimum.epoch == epoch) {
+      return minimum.get();
+    }
+    return minimum.epoch < epoch ? Long.MIN_VALUE : Long.MAX_VALUE;
+  }
+
+  void raiseTime(int partitionId, int epoch, long timeNs) {
+    EpochTime minimum = times.get(partitionId);
+    while (minimum.epoch < epoch) {
+      times.compareAndSet(partitionId, minimum, new EpochTime(epoch, timeNs));
+      minimum = times.get(partitionId);
+    }
+    if (minimum.epoch == epoch && minimum.get() < timeNs) {
+      minimum.accumulateAndGet(timeNs, Math::max);
+    }
+  }
+}

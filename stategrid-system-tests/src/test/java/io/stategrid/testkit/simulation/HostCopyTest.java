@@ -1,0 +1,344 @@
+package io.stategrid.testkit.simulation;
+
+import static io.stategrid.testkit.simulation.CounterCluster.COUNTERS;
+import static io.stategrid.testkit.simulation.CounterCluster.KEY;
+import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
+import static io.stategrid.testkit.simulation.CounterCluster.getStatistic;
+import static io.stategrid.testkit.simulation.CounterCluster.newRow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.GridConfig;
+import io.stategrid.Outcome;
+import io.stategrid.PartitionInfo;
+import io.stategrid.ReadStatus;
+import io.stategrid.Row;
+import io.stategrid.testkit.simulation.CounterCluster.Counter;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Who writes a host's copy, and what its readers see while that changes. All times are simulated.
+ */
+class HostCopyTest {
+  private static final int PARTITION_COUNT = 6;
+  private static final long MILLISECOND_NS = 1_000_000;
+  private static final Duration READ_INTERVAL = Duration.ofNanos(200_000);
+
+  /** Configures the processes that start from now on. */
+  private Consumer<GridConfig.Builder> configurer = _ -> {};
+
+  private final CounterCluster grid =
+      new CounterCluster(
+          1,
+          3,
+          config ->
+              configurer.accept(config.setPartitionCount(PARTITION_COUNT).setStandbyCopy(false)));
+  private final SimulatedHost host = grid.cluster.addHost(0);
+
+  @BeforeEach
+  void writeCounter() {
+    grid.assertIncrementReturns(grid.getPrimary(), 1);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    grid.close();
+  }
+
+  @Test
+  void readerNeedsNoFramesAndNoAgent() {
+    startClients(2, _ -> {});
+    SimulatedProcess reader = getReader();
+    CounterCluster.dropFrames(reader);
+    reader.getThreads().getFirst().pause(TIMEOUT.toNanos());
+    grid.assertIncrementReturns(grid.getPrimary(), 2);
+    grid.assertEveryCopyHolds(2);
+    assertEquals(0, getStatistic(reader, "copy_snapshots") + getStatistic(reader, "copy_imports"));
+  }
+
+  @Test
+  void ownerGivesTheCopyAndTheRelayToAProcessWithoutReplicas() {
+    SimulatedProcess owner = grid.getPrimary();
+    configurer = config -> config.setOwnPartitions(false);
+    SimulatedProcess added = owner.getHost().addProcess();
+    grid.cluster.startAll();
+
+    assertEquals(0, measureOutageMs(owner, 1000));
+    assertEquals(List.of(added), listWriters(owner.getHost()));
+    assertEquals(PARTITION_COUNT, getStatistic(added, "copy_imports"));
+    assertEquals(1, getStatistic(added, "is_relay"));
+    assertEquals(0, getStatistic(owner, "is_relay"));
+  }
+
+  @Test
+  void successorOfAKilledWriterImportsItsRowsAtOnce() {
+    startClients(3, _ -> {});
+    getWriter().kill();
+
+    assertTrue(measureOutageMs(getReader(), 500) < 60);
+    assertEquals(PARTITION_COUNT, getStatistic(getWriter(), "copy_imports"));
+    assertEquals(0, getStatistic(getWriter(), "copy_snapshots"));
+    assertEquals(1, listWriters(host).size());
+  }
+
+  @Test
+  void leavingWriterHandsOverFirst() {
+    startClients(2, _ -> {});
+    SimulatedProcess writer = getWriter();
+    SimulatedProcess reader = getReader();
+    writer.leave();
+
+    assertEquals(0, measureOutageMs(reader, 1000));
+    assertFalse(writer.isRunning());
+  }
+
+  @Test
+  void leavingWriterGetsNoReplicaWhileItHandsOver() {
+    SimulatedProcess owner = grid.getPrimary();
+    SimulatedProcess writer = owner.getHost().addProcess();
+    grid.cluster.startAll();
+    grid.cluster.runFor(Duration.ofSeconds(1));
+    configurer = config -> config.setOwnPartitions(false);
+    SimulatedProcess successor = owner.getHost().addProcess();
+    grid.cluster.startAll();
+    grid.cluster.runFor(Duration.ofSeconds(1));
+    assertEquals(List.of(writer), listWriters(owner.getHost()));
+    long writerId = writer.getClusterStatus().localMemberId();
+    // With a fourth host, the owner's replicas can move although its whole host leaves.
+    configurer = _ -> {};
+    SimulatedProcess observer = host.addProcess();
+    grid.cluster.startAll();
+    grid.cluster.runFor(Duration.ofSeconds(2));
+
+    successor.pause(200 * MILLISECOND_NS);
+    owner.leave();
+    writer.leave();
+    for (int elapsedMs = 0; elapsedMs < 1000; elapsedMs++) {
+      grid.cluster.runFor(Duration.ofMillis(1));
+      for (PartitionInfo partition : observer.getClusterStatus().partitions()) {
+        assertNotEquals(writerId, partition.primaryMemberId());
+        assertFalse(partition.backupMemberIds().contains(writerId), partition::toString);
+      }
+    }
+    assertFalse(owner.isRunning() || writer.isRunning());
+    assertEquals(List.of(successor), listWriters(owner.getHost()));
+  }
+
+  @Test
+  void processesThatLeaveTogetherDoNotWaitForEachOther() {
+    startClients(3, _ -> {});
+    getWriter().leave();
+    for (SimulatedProcess process : host.getProcesses()) {
+      grid.cluster.runFor(Duration.ofMillis(15));
+      if (process.isRunning()) { // The writer may have left already.
+        process.leave();
+      }
+    }
+
+    grid.cluster.runUntil(
+        () -> host.getProcesses().stream().noneMatch(SimulatedProcess::isRunning),
+        Duration.ofMillis(500));
+    assertEquals(0, host.getMappingCount());
+  }
+
+  @Test
+  void writerKeepsItsRoleThroughACollectorPauseAndAPauseOfTheHost() {
+    startClients(3, _ -> {});
+    SimulatedProcess writer = getWriter();
+    writer.pause(200 * MILLISECOND_NS);
+    measureOutageMs(getReader(), 1000);
+    host.getProcesses().forEach(process -> process.pause(1000 * MILLISECOND_NS));
+    grid.cluster.runFor(Duration.ofSeconds(2));
+
+    assertEquals(List.of(writer), listWriters(host));
+    assertEquals(1, host.getMappingCount());
+  }
+
+  @Test
+  void writerIsReplacedOnlyAfterItHasKeptPausing() {
+    startClients(2, config -> config.setTickInterval(Duration.ofMillis(5)));
+    SimulatedProcess writer = getWriter();
+    int pauseCount = 0;
+    for (; pauseCount < 20 && writer.equals(getWriter()); pauseCount++) {
+      writer.pause(150 * MILLISECOND_NS);
+      grid.cluster.runFor(Duration.ofSeconds(3));
+    }
+
+    assertEquals(13, pauseCount); // The third pause, and then 30 s.
+  }
+
+  @Test
+  void repeatedLongPausesLeaveOneMapping() {
+    startClients(3, _ -> {});
+    for (int value = 2; value < 7; value++) {
+      SimulatedProcess writer = getWriter();
+      SimulatedProcess reader = getReader();
+      writer.pause(800 * MILLISECOND_NS);
+
+      assertTrue(measureOutageMs(reader, 700) < 350);
+      grid.assertIncrementReturns(reader, value);
+      grid.cluster.runFor(Duration.ofMillis(500));
+      grid.assertEveryCopyHolds(value);
+      assertNotEquals(writer, getWriter());
+      assertEquals(1, host.getMappingCount());
+    }
+  }
+
+  @Test
+  void updatesAndReadsFindANewPrimaryWhileTheCopyStandsStill() {
+    startClients(2, _ -> {});
+    SimulatedProcess caller = getReader();
+    CounterCluster.dropFrames(getWriter());
+    grid.getPrimary().kill();
+
+    grid.assertIncrementReturns(caller, 2);
+    Row<Counter> row = newRow();
+    assertEquals(ReadStatus.STALE, caller.getClient().tryRead(KEY, row));
+  }
+
+  @Test
+  void readersSwitchToTheStandbyWhichThenLeadsWithoutAnImport() {
+    startClients(3, config -> config.setStandbyCopy(true));
+    SimulatedProcess writer = getWriter();
+    SimulatedProcess reader = getReader();
+    SimulatedProcess standby =
+        listWriters(host).stream().filter(each -> !each.equals(writer)).findFirst().orElseThrow();
+    long importCount = getStatistic(standby, "copy_imports");
+    writer.pause(800 * MILLISECOND_NS);
+
+    assertTrue(measureOutageMs(reader, 1500) < 30);
+    assertEquals(standby, getWriter());
+    assertEquals(importCount, getStatistic(standby, "copy_imports"));
+    assertEquals(2, host.getMappingCount());
+  }
+
+  @Test
+  void standbySleepsAndTradesRolesWithAWriterThatStalls() {
+    startClients(3, config -> config.setStandbyCopy(true));
+    List<SimulatedProcess> writers = listWriters(host);
+    SimulatedProcess reader = getReader();
+    for (int count = 0; count < 3; count++) {
+      SimulatedProcess writer = getWriter();
+      writer.pause(50 * MILLISECOND_NS);
+
+      assertTrue(measureOutageMs(reader, 400) < 30);
+      assertNotEquals(writer, getWriter());
+      assertTrue(writer.getNode().getHostCopy().isStandby());
+      assertEquals(writers, listWriters(host));
+    }
+  }
+
+  @Test
+  void hostWithoutSharedMemoryUsesPrivateCopiesUntilItHasSome() {
+    host.setSharedMemoryCapacity(0);
+    startClients(2, _ -> {});
+    grid.assertEveryCopyHolds(1);
+    for (SimulatedProcess process : host.getProcesses()) {
+      assertEquals(1, getStatistic(process, "private_copies"));
+      assertEquals(1, getStatistic(process, "shared_copy_failures"));
+    }
+
+    host.setSharedMemoryCapacity(Long.MAX_VALUE);
+    startClients(1, _ -> {});
+    assertEquals(List.of(host.getProcesses().getLast()), listWriters(host));
+    grid.assertEveryCopyHolds(1);
+  }
+
+  @Test
+  void copyThatCannotGrowIsImportedIntoPrivateOnes() {
+    startClients(2, _ -> {});
+    host.setSharedMemoryCapacity(0);
+    Row<Counter> row = COUNTERS.newRow();
+    int rowCount = 0;
+    for (; listWriters(host).size() < 2; rowCount++) {
+      row.setKey(KEY + 1 + rowCount).set(new Counter(rowCount, "x".repeat(10_000)));
+      assertEquals(Outcome.APPLIED, grid.getPrimary().getClient().write(KEY, row).outcome());
+    }
+    grid.assertEveryCopyHolds(1);
+    grid.cluster.runFor(Duration.ofMillis(100));
+
+    assertEquals(0, host.getMappingCount());
+    for (SimulatedProcess process : host.getProcesses()) {
+      assertEquals(1, getStatistic(process, "private_copies"));
+      for (int index = 0; index < rowCount; index++) {
+        row.setKey(KEY + 1 + index);
+        assertEquals(ReadStatus.PRESENT, process.getClient().tryRead(KEY, row));
+        assertEquals(index, row.get().value());
+      }
+    }
+  }
+
+  @Test
+  void membersShareACopyOnlyWithTheSameCopiedTables() {
+    startClients(2, config -> config.setCopiedTables(List.of()));
+    startClients(2, _ -> {});
+
+    assertEquals(2, listWriters(host).size());
+    assertEquals(ReadStatus.STALE, host.getProcesses().get(1).getClient().tryRead(KEY, newRow()));
+    assertEquals(ReadStatus.PRESENT, host.getProcesses().get(3).getClient().tryRead(KEY, newRow()));
+  }
+
+  @Test
+  void mappingThatAnEarlierRunHasLeftIsRemovedUnread() {
+    startClients(1, _ -> {});
+    getWriter().kill();
+    grid.cluster.startAll();
+
+    grid.assertEveryCopyHolds(1);
+    assertEquals(0, getStatistic(getWriter(), "copy_imports"));
+    assertEquals(1, host.getMappingCount());
+  }
+
+  /** Adds members without replicas to the host, and lets their roles settle. */
+  private void startClients(int count, Consumer<GridConfig.Builder> clientConfigurer) {
+    configurer = config -> clientConfigurer.accept(config.setOwnPartitions(false));
+    for (int i = 0; i < count; i++) {
+      host.addProcess();
+    }
+    grid.cluster.startAll();
+    grid.cluster.runFor(Duration.ofSeconds(1));
+  }
+
+  /** Reads for {@code durationMs}, and returns the longest sequence of refusals in whole ms. */
+  private long measureOutageMs(SimulatedProcess reader, long durationMs) {
+    Scheduler scheduler = grid.cluster.getScheduler();
+    long endNs = scheduler.getNowNs() + durationMs * MILLISECOND_NS;
+    long lastAnswerNs = scheduler.getNowNs();
+    long longestNs = 0;
+    while (scheduler.getNowNs() < endNs) {
+      grid.cluster.runFor(READ_INTERVAL);
+      if (reader.getClient().tryRead(KEY, newRow()) == ReadStatus.PRESENT) {
+        lastAnswerNs = scheduler.getNowNs();
+      }
+      longestNs = Math.max(longestNs, scheduler.getNowNs() - lastAnswerNs);
+    }
+    return longestNs / MILLISECOND_NS;
+  }
+
+  private SimulatedProcess getWriter() {
+    return listWriters(host).stream()
+        .filter(process -> process.getNode().getHostCopy().isHostWriter())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private SimulatedProcess getReader() {
+    return host.getProcesses().stream()
+        .filter(process -> process.isRunning() && !process.getNode().getHostCopy().isWriting())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static List<SimulatedProcess> listWriters(SimulatedHost host) {
+    return host.getProcesses().stream()
+        .filter(process -> process.isRunning() && process.getNode().getHostCopy().isWriting())
+        .toList();
+  }
+}

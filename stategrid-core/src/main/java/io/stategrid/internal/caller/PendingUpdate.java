@@ -99,7 +99,12 @@ public abstract class PendingUpdate extends CompletionData {
     return routingKey;
   }
 
-  public final int getPayloadLength() {
+  /** Returns the bytes of heap that the arguments take. */
+  public final int getPayloadCapacity() {
+    return payload.length;
+  }
+
+  final int getPayloadLength() {
     return payloadLength;
   }
 

@@ -6,12 +6,9 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +21,6 @@ final class CallTracker {
   /** The agent has the same timeouts and knows more about a call, so it may answer first. */
   private static final long GRACE_NS = 100_000_000;
 
-  /** Bounds the futures that are outstanding, or whose callbacks are queued or running. */
-  private static final int MAX_FUTURE_COUNT = 32_768;
-
   /**
    * A wait for the agent.
    *
@@ -38,82 +32,23 @@ final class CallTracker {
   record Call<S extends @Nullable Object>(
       CompletableFuture<S> answer, long deadlineNs, String timeoutError, Consumer<String> abort) {}
 
-  private static class Entry<S extends @Nullable Object> {
-    final Call<S> call;
-
-    Entry(Call<S> call) {
-      this.call = call;
-    }
-
-    void abort(String error) {
-      call.abort().accept(error);
-    }
-  }
-
-  /** It stays registered until its future has a result, so a task that was lost is repeated. */
-  private final class FutureEntry<S, T> extends Entry<S> implements Runnable {
-    private final Semaphore permits;
-    private final CompletableFuture<T> future;
-    private final Function<S, T> decoder;
-    private final AtomicBoolean isStarted = new AtomicBoolean();
-
-    FutureEntry(
-        Call<S> call, Semaphore permits, CompletableFuture<T> future, Function<S, T> decoder) {
-      super(call);
-      this.permits = permits;
-      this.future = future;
-      this.decoder = decoder;
-    }
-
-    @Override
-    void abort(String error) {
-      if (!call.answer().isDone()) {
-        super.abort(error);
-      } else if (!isStarted.get()) {
-        callbacks.execute(this);
-      }
-    }
-
-    @Override
-    public void run() {
-      if (!isStarted.compareAndSet(false, true)) {
-        return;
-      }
-      try {
-        completeFuture();
-      } catch (OutOfMemoryError _) {
-        if (!future.isDone()) {
-          isStarted.set(false);
-          return;
-        }
-      }
-      entries.remove(this);
-      permits.release();
-    }
-
-    private void completeFuture() {
-      T result;
-      try {
-        result = decoder.apply(getAnswer(call));
-      } catch (RuntimeException | Error failure) {
-        future.completeExceptionally(failure);
-        return;
-      }
-      future.complete(result);
-    }
-  }
-
+  private final Set<Call<?>> blockingCalls = ConcurrentHashMap.newKeySet();
   private final Executor callbacks;
-  private final Set<Entry<?>> entries = ConcurrentHashMap.newKeySet();
-  private final Semaphore futurePermits = new Semaphore(MAX_FUTURE_COUNT);
+  private final FutureTable futures;
 
   /** For the calls of callbacks, which would wait for themselves if they shared the others'. */
-  private final Semaphore nestedFuturePermits = new Semaphore(MAX_FUTURE_COUNT);
+  private final FutureTable nestedFutures;
 
   private volatile @Nullable String stopError;
 
   CallTracker(Executor callbacks) {
     this.callbacks = callbacks;
+    futures = new FutureTable(callbacks);
+    nestedFutures = new FutureTable(callbacks);
+  }
+
+  Executor getCallbackExecutor() {
+    return callbacks;
   }
 
   /** Returns why every call now ends at once, or null while the member runs. */
@@ -121,78 +56,68 @@ final class CallTracker {
     return stopError;
   }
 
-  /** Returns the semaphore of which the current thread needs a permit for {@link #track}. */
-  Semaphore getFuturePermits() {
-    return CallbackExecutor.isInCallback() ? nestedFuturePermits : futurePermits;
-  }
-
   /** Waits for the answer. After an interrupt, the thread's flag stays set. */
   <S extends @Nullable Object> S await(Call<S> call) {
-    Entry<S> entry = new Entry<>(call);
     try {
-      register(entry);
+      blockingCalls.add(call);
+      String error = stopError;
+      if (error != null) {
+        call.abort().accept(error);
+      }
       call.answer().get(call.deadlineNs() + GRACE_NS - System.nanoTime(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-      entry.abort(INTERRUPT_ERROR);
+      call.abort().accept(INTERRUPT_ERROR);
     } catch (TimeoutException _) {
-      entry.abort(call.timeoutError());
+      call.abort().accept(call.timeoutError());
     } catch (ExecutionException _) {
       // getAnswer throws its cause.
     } finally {
-      entries.remove(entry);
+      blockingCalls.remove(call);
     }
     return getAnswer(call);
   }
 
   /**
-   * Completes {@code future} with the decoded answer, on a callback thread. Releases one of {@code
-   * permits} after the future's callbacks have returned.
+   * Tracks {@code future} until its callbacks have returned. Returns false if too many futures are
+   * tracked.
    */
-  <S, T> void track(
-      Call<S> call, Semaphore permits, CompletableFuture<T> future, Function<S, T> decoder) {
-    FutureEntry<S, T> entry = new FutureEntry<>(call, permits, future, decoder);
-    var _ = call.answer().whenComplete((_, _) -> callbacks.execute(entry));
-    register(entry);
-    if (future.isDone()) {
-      entries.remove(entry); // Its task has overtaken the registration.
+  boolean tryTrack(TrackedFuture<?> future) {
+    if (!(CallbackExecutor.isInCallback() ? nestedFutures : futures).tryAdd(future)) {
+      return false;
     }
+    String error = stopError;
+    if (error != null) {
+      future.abort(error);
+    }
+    return true;
   }
 
-  /** Ends the calls whose deadline has passed. */
+  /** Ends the futures whose deadline has passed. A blocking call has a timed wait instead. */
   void abortOverdueCalls() {
     long nowNs = System.nanoTime();
-    for (Entry<?> entry : entries) {
-      if (nowNs - entry.call.deadlineNs() > GRACE_NS) {
-        entry.abort(entry.call.timeoutError());
+    forEachFuture(future -> {
+      if (nowNs - future.getDeadlineNs() > GRACE_NS) {
+        future.abort(future.getTimeoutError());
       }
-    }
+    });
   }
 
   /** Ends every call, now and from now on. */
   void abortAllCalls(String error) {
     stopError = error;
-    for (Entry<?> entry : entries) {
-      entry.abort(error);
-    }
+    blockingCalls.forEach(call -> call.abort().accept(error));
+    forEachFuture(future -> future.abort(error));
   }
 
   /** Returns whether a future still has to be completed. */
   boolean hasIncompleteFutures() {
-    for (Entry<?> entry : entries) {
-      if (entry instanceof FutureEntry<?, ?> futureEntry && !futureEntry.future.isDone()) {
-        return true;
-      }
-    }
-    return false;
+    return futures.hasIncompleteFutures() || nestedFutures.hasIncompleteFutures();
   }
 
-  private void register(Entry<?> entry) {
-    entries.add(entry);
-    String error = stopError;
-    if (error != null) {
-      entry.abort(error);
-    }
+  private void forEachFuture(Consumer<TrackedFuture<?>> action) {
+    futures.forEach(action);
+    nestedFutures.forEach(action);
   }
 
   private static <S extends @Nullable Object> S getAnswer(Call<S> call) {

@@ -51,16 +51,15 @@ final class ForwardedReads {
       return CompletableFuture.completedFuture(ReadStatus.UNAVAILABLE);
     }
     DetachedRows detached = new DetachedRows(rows, true);
-    ReadFuture future = new ReadFuture(detached);
     Call<ReadStatus> call =
         createCall(
             forwarder.submit(routingKey, detached.getCopies(), callbacks), System.nanoTime());
-    Semaphore permits = calls.getFuturePermits();
-    if (call.answer().isDone() || !permits.tryAcquire()) {
+    ReadFuture future = new ReadFuture(call, detached);
+    if (call.answer().isDone() || !calls.tryTrack(future)) {
       forwarder.refuseRead(call.answer());
       return call.answer().thenApply(future::deliverRows);
     }
-    calls.track(call, permits, future, future::deliverRows);
+    var _ = call.answer().whenComplete((_, _) -> future.scheduleCompletion());
     return future;
   }
 

@@ -1,6 +1,7 @@
 package io.stategrid.internal.node;
 
 import io.stategrid.ReadStatus;
+import io.stategrid.internal.node.CallTracker.Call;
 import io.stategrid.internal.schema.DetachedRows;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -11,12 +12,35 @@ import org.jspecify.annotations.Nullable;
  * The future of a forwarded read. Every way to complete it first returns the rows to the
  * application; {@code orTimeout} and {@code completeOnTimeout} use the methods below too.
  */
-final class ReadFuture extends CompletableFuture<ReadStatus> {
+final class ReadFuture extends TrackedFuture<ReadStatus> {
+  private final Call<ReadStatus> call;
   private final Object lock = new Object();
   private @Nullable DetachedRows rows;
 
-  ReadFuture(DetachedRows rows) {
+  ReadFuture(Call<ReadStatus> call, DetachedRows rows) {
+    super(call.deadlineNs());
+    this.call = call;
     this.rows = rows;
+  }
+
+  @Override
+  String getTimeoutError() {
+    return call.timeoutError();
+  }
+
+  @Override
+  void abortCall(String error) {
+    call.abort().accept(error);
+  }
+
+  @Override
+  ReadStatus createResult() {
+    return deliverRows(call.answer().join());
+  }
+
+  @Override
+  void releaseCall() {
+    releaseRows();
   }
 
   /** Writes the application's rows, if the grid still may. Returns the status that they have. */

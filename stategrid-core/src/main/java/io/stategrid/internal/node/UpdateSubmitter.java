@@ -4,149 +4,166 @@ import io.stategrid.UpdateResult;
 import io.stategrid.internal.caller.GuardedThread;
 import io.stategrid.internal.caller.UpdateAgent;
 import io.stategrid.internal.node.CallTracker.Call;
+import io.stategrid.internal.node.FutureUpdates.Delivery;
 import io.stategrid.internal.node.FutureUpdates.Update;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Submits the updates of the convenient API, with back pressure. Thread-safe. */
 final class UpdateSubmitter {
-  /** Above this, a submission waits. It leaves room in the agent's queue for sessions. */
-  private static final int MAX_IN_FLIGHT = 16_384;
+  /** Bounds the heap of the arguments in flight. Above this, a submission waits. */
+  private static final int BUDGET_BYTES = 32 << 20;
 
-  /**
-   * Longer updates also have a lower limit, which bounds their heap. Permits by length would let
-   * short updates starve long ones.
-   */
-  private static final int MAX_SHORT_LENGTH = 2048;
+  /** Limits short updates to a number that leaves room in the agent's queue for sessions. */
+  private static final int MIN_CHARGE_BYTES = 2048;
 
-  private static final int MAX_LONG_IN_FLIGHT = 2048;
+  /** A submission at a limit has milliseconds of work ahead of it, so it can afford to poll. */
+  private static final long MIN_RETRY_INTERVAL_NS = 100_000;
 
-  private static final long QUEUE_RETRY_NS = 100_000;
-  private static final long PERMIT_RETRY_MS = 20;
+  private static final long MAX_RETRY_INTERVAL_NS = 20_000_000;
 
   private static final long MAX_LOW_PRIORITY_WAIT_NS = 1_000_000_000;
   private static final String LOW_PRIORITY_ERROR =
       "too many updates stayed in flight for 1 s, and the processor has a low priority";
   private static final String TIMEOUT_ERROR = "no result arrived within update_timeout";
   private static final String IN_FLIGHT_ERROR =
-      MAX_IN_FLIGHT + " updates stayed in flight until update_timeout";
-  private static final String LONG_IN_FLIGHT_ERROR =
-      "%d updates of over %d bytes stayed in flight until update_timeout"
-          .formatted(MAX_LONG_IN_FLIGHT, MAX_SHORT_LENGTH);
+      "%d updates, or fewer with %d MiB of arguments, stayed in flight until update_timeout"
+          .formatted(BUDGET_BYTES / MIN_CHARGE_BYTES, BUDGET_BYTES >> 20);
   private static final String CALLBACK_ERROR =
       "too many futures or their callbacks stayed unfinished until update_timeout";
 
+  private static final class UpdateFuture<R> extends TrackedFuture<UpdateResult<R>> {
+    /** Null after the decoding, since the application may keep this future. */
+    private @Nullable Update<R> update;
+
+    UpdateFuture(Update<R> update, long deadlineNs) {
+      super(deadlineNs);
+      this.update = update;
+    }
+
+    @Override
+    String getTimeoutError() {
+      return TIMEOUT_ERROR;
+    }
+
+    @Override
+    void abortCall(String error) {
+      Update<R> current = update;
+      if (current != null) {
+        current.abort(error);
+      }
+    }
+
+    @Override
+    UpdateResult<R> createResult() {
+      return Objects.requireNonNull(update).createResult();
+    }
+
+    @Override
+    void releaseCall() {
+      update = null;
+    }
+  }
+
   private final CallTracker calls;
   private final long timeoutNs;
-  private final Semaphore inFlightPermits = new Semaphore(MAX_IN_FLIGHT);
-  private final Runnable permitReleaser = inFlightPermits::release;
-  private final Semaphore longPermits = new Semaphore(MAX_LONG_IN_FLIGHT);
-  private final Runnable longPermitReleaser =
-      () -> {
-        inFlightPermits.release();
-        longPermits.release();
-      };
+  private final Budget budget = new Budget(BUDGET_BYTES);
+  private final IntConsumer releaser = capacity -> budget.release(computeCharge(capacity));
+  private final Delivery blockingDelivery = new Delivery(releaser, Runnable::run);
+  private final Delivery futureDelivery;
 
   UpdateSubmitter(CallTracker calls, Duration timeout) {
     this.calls = calls;
     timeoutNs = timeout.toNanos();
+    futureDelivery = new Delivery(releaser, calls.getCallbackExecutor());
   }
 
   /** Submits the update and waits. The agent wakes this thread directly. */
   <R> UpdateResult<R> run(Update<R> update) {
-    Call<Supplier<UpdateResult<R>>> call = createCall(update);
-    if (Thread.currentThread().isInterrupted()) {
-      update.abort(CallTracker.INTERRUPT_ERROR);
-    } else {
-      submit(update, call);
+    GuardedThread.checkCallingThread();
+    long deadlineNs = System.nanoTime() + timeoutNs;
+    CompletableFuture<Update<R>> answer = new CompletableFuture<>();
+    String error =
+        Thread.currentThread().isInterrupted()
+            ? CallTracker.INTERRUPT_ERROR
+            : submit(update, deadlineNs, blockingDelivery, () -> answer.complete(update));
+    if (error != null) {
+      update.abort(error);
+      return update.createResult();
     }
-    return calls.await(call).get();
+    Call<Update<R>> call =
+        new Call<>(
+            answer,
+            deadlineNs,
+            TIMEOUT_ERROR,
+            abortError -> {
+              update.abort(abortError);
+              answer.complete(update);
+            });
+    return calls.await(call).createResult();
   }
 
   /** Submits the update. It waits only for back pressure. */
   <R> CompletableFuture<UpdateResult<R>> start(Update<R> update) {
-    Call<Supplier<UpdateResult<R>>> call = createCall(update);
-    Semaphore futurePermits = calls.getFuturePermits();
-    if (!acquirePermit(futurePermits, update, call, CALLBACK_ERROR)) {
-      return CompletableFuture.completedFuture(call.answer().join().get());
+    GuardedThread.checkCallingThread();
+    long deadlineNs = System.nanoTime() + timeoutNs;
+    UpdateFuture<R> future = new UpdateFuture<>(update, deadlineNs);
+    for (int retryCount = 0; !calls.tryTrack(future); retryCount++) {
+      String error = awaitRetry(update, retryCount, deadlineNs, CALLBACK_ERROR);
+      if (error != null) {
+        update.abort(error);
+        return CompletableFuture.completedFuture(update.createResult());
+      }
     }
-    CompletableFuture<UpdateResult<R>> future = new CompletableFuture<>();
-    calls.track(call, futurePermits, future, Supplier::get);
-    submit(update, call);
+    String error = submit(update, deadlineNs, futureDelivery, future);
+    if (error != null) {
+      future.abort(error);
+    }
     return future;
   }
 
-  private <R> Call<Supplier<UpdateResult<R>>> createCall(Update<R> update) {
-    GuardedThread.checkCallingThread();
-    return new Call<>(
-        update.getAnswer(), System.nanoTime() + timeoutNs, TIMEOUT_ERROR, update::abort);
-  }
-
-  /** Queues the update, or else aborts its call. */
-  private void submit(Update<?> update, Call<?> call) {
-    boolean isLong = update.getPayloadLength() > MAX_SHORT_LENGTH;
-    if (abortIfStopped(call)
-        || (isLong && !acquirePermit(longPermits, update, call, LONG_IN_FLIGHT_ERROR))) {
-      return;
-    }
-    if (!acquirePermit(inFlightPermits, update, call, IN_FLIGHT_ERROR)) {
-      if (isLong) {
-        longPermits.release();
-      }
-      return;
-    }
-    Runnable releaser = isLong ? longPermitReleaser : permitReleaser;
-    while (!update.trySubmit(releaser)) {
-      if (abortIfDue(update, call, TIMEOUT_ERROR)) {
-        releaser.run();
-        return;
-      }
-      LockSupport.parkNanos(QUEUE_RETRY_NS); // The agent empties its queue in each duty cycle.
-    }
-  }
-
-  /** Returns false after it has aborted the call. */
-  private boolean acquirePermit(
-      Semaphore permits, Update<?> update, Call<?> call, String timeoutError) {
-    if (permits.tryAcquire()) {
-      return true;
-    }
-    while (!abortIfDue(update, call, timeoutError)) {
-      try {
-        if (permits.tryAcquire(PERMIT_RETRY_MS, TimeUnit.MILLISECONDS)) {
-          return true;
-        }
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-      }
-    }
-    return false;
-  }
-
-  private boolean abortIfDue(Update<?> update, Call<?> call, String timeoutError) {
-    if (Thread.currentThread().isInterrupted()) {
-      call.abort().accept(CallTracker.INTERRUPT_ERROR);
-    } else if (System.nanoTime() - call.deadlineNs() > 0) {
-      call.abort().accept(timeoutError);
-    } else if (update.isRefusedForOverload()) {
-      call.abort().accept(UpdateAgent.OVERLOAD_ERROR);
-    } else if (update.isLowPriority()
-        && System.nanoTime() - call.deadlineNs() + timeoutNs > MAX_LOW_PRIORITY_WAIT_NS) {
-      call.abort().accept(LOW_PRIORITY_ERROR);
-    }
-    return abortIfStopped(call);
-  }
-
-  /** Returns whether the call has ended, now or earlier. */
-  private boolean abortIfStopped(Call<?> call) {
+  /** Queues the update and returns null, or else returns why it must be aborted. */
+  private @Nullable String submit(
+      Update<?> update, long deadlineNs, Delivery delivery, Runnable completionTask) {
+    int chargeBytes = computeCharge(update.getPayloadCapacity());
     String error = calls.getStopError();
-    if (error != null) {
-      call.abort().accept(error);
+    for (int retryCount = 0; error == null; retryCount++) {
+      boolean isAdmitted = budget.tryAcquire(chargeBytes);
+      if (isAdmitted) {
+        if (update.trySubmit(delivery, completionTask)) {
+          return null;
+        }
+        budget.release(chargeBytes);
+      }
+      error =
+          awaitRetry(update, retryCount, deadlineNs, isAdmitted ? TIMEOUT_ERROR : IN_FLIGHT_ERROR);
     }
-    return call.answer().isDone();
+    return error;
+  }
+
+  private static int computeCharge(int payloadCapacity) {
+    return Math.max(MIN_CHARGE_BYTES, payloadCapacity);
+  }
+
+  /** Waits for an interval that grows with {@code retryCount}. Returns why to abort, or null. */
+  private @Nullable String awaitRetry(
+      Update<?> update, int retryCount, long deadlineNs, String timeoutError) {
+    LockSupport.parkNanos(
+        this, Math.min(MAX_RETRY_INTERVAL_NS, MIN_RETRY_INTERVAL_NS * (retryCount + 1L)));
+    long remainingNs = deadlineNs - System.nanoTime();
+    if (Thread.currentThread().isInterrupted()) {
+      return CallTracker.INTERRUPT_ERROR;
+    } else if (remainingNs < 0) {
+      return timeoutError;
+    } else if (update.isRefusedForOverload()) {
+      return UpdateAgent.OVERLOAD_ERROR;
+    } else if (update.isLowPriority() && timeoutNs - remainingNs > MAX_LOW_PRIORITY_WAIT_NS) {
+      return LOW_PRIORITY_ERROR;
+    }
+    return calls.getStopError();
   }
 }

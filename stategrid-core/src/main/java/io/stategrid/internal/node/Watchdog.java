@@ -13,8 +13,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * The thread that keeps a member's promises to the application when the agent cannot: it ends
- * overdue calls, starts delayed callbacks, and declares the member terminated. It counts time in
- * its own ticks, so a pause of the whole process does not look like a blocked agent.
+ * overdue calls, and declares the member terminated. It counts time in its own ticks, so a pause of
+ * the whole process does not look like a blocked agent.
  */
 final class Watchdog {
   /** An agent that completes no duty cycle for this long counts as blocked. */
@@ -147,7 +147,6 @@ final class Watchdog {
     long cycleCount = agent.getCycleCount();
     stallNs = cycleCount == lastCycleCount ? stallNs + TICK_NS : 0;
     lastCycleCount = cycleCount;
-    callbacks.startDelayedTasks();
     checkTermination();
     if (hasTerminated && !calls.hasIncompleteFutures() && !callbacks.hasQueuedTasks()) {
       callbacks.close();

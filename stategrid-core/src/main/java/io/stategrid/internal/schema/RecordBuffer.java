@@ -53,6 +53,10 @@ public final class RecordBuffer<T> {
     return (RowBuffer<T>) value;
   }
 
+  public ValueBuffer<T> getValue() {
+    return value;
+  }
+
   public RowData getData() {
     return accessor.getData();
   }

@@ -116,7 +116,7 @@ public final class ProcessSampler {
     if (primaryCount > 0) {
       return ThreadRole.OWNER_AGENT;
     }
-    return counters.getOrDefault("is_relay", 0L) > 0
+    return counters.getOrDefault("is_relay", 0L) + counters.getOrDefault("copies_written", 0L) > 0
         ? ThreadRole.RELAY_AGENT
         : ThreadRole.NO_ROLE_AGENT;
   }

@@ -7,7 +7,6 @@ import io.stategrid.UpdateResult;
 import io.stategrid.internal.node.FutureUpdates;
 import io.stategrid.internal.node.Node;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * The application of one start of a simulated process. Its methods behave like those of {@link
@@ -68,11 +67,15 @@ public final class SimulatedClient {
   }
 
   private <R> CompletableFuture<UpdateResult<R>> submitCall(FutureUpdates.Update<R> update) {
-    if (inFlightCount == MAX_IN_FLIGHT || !update.trySubmit(() -> inFlightCount--)) {
+    CompletableFuture<FutureUpdates.Update<R>> answer = new CompletableFuture<>();
+    FutureUpdates.Delivery delivery =
+        new FutureUpdates.Delivery(_ -> inFlightCount--, Runnable::run);
+    if (inFlightCount == MAX_IN_FLIGHT
+        || !update.trySubmit(delivery, () -> answer.complete(update))) {
       throw new IllegalStateException(
           "MAX_IN_FLIGHT=" + MAX_IN_FLIGHT + " updates are in flight; run the cluster first");
     }
     inFlightCount++;
-    return update.getAnswer().thenApply(Supplier::get);
+    return answer.thenApply(FutureUpdates.Update::createResult);
   }
 }

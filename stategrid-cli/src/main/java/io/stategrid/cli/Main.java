@@ -1,6 +1,12 @@
 package io.stategrid.cli;
 
 import io.stategrid.cli.operator.AcceptLossCommand;
+import io.stategrid.cli.operator.LimitsCommand;
+import io.stategrid.cli.operator.SetLimitCommand;
+import io.stategrid.cli.operator.HaltCommand;
+import io.stategrid.cli.operator.ResumeCommand;
+import io.stategrid.cli.operator.OrdersCommand;
+import io.stategrid.cli.operator.CloseOrderCommand;
 import io.stategrid.cli.operator.CatalogCommand;
 import io.stategrid.cli.operator.ExportCommand;
 import io.stategrid.cli.operator.GetCommand;
@@ -26,6 +32,12 @@ import picocli.CommandLine.Command;
       ImportCommand.class,
       ExportCommand.class,
       ReconcileCommand.class,
+      LimitsCommand.class,
+      SetLimitCommand.class,
+      HaltCommand.class,
+      ResumeCommand.class,
+      OrdersCommand.class,
+      CloseOrderCommand.class,
       CatalogCommand.class,
       SafeToStopCommand.class,
       StopCommand.class,

@@ -19,7 +19,8 @@ import io.stategrid.Table;
  * @param openBuyAmount how much the open orders can increase the exposure: mainly the buys, and the
  *     sells of instruments with a negative mark
  * @param openSellAmount how much they can decrease it, as a positive amount
- * @param halted whether new reservations are rejected
+ * @param halted whether new reservations are rejected: the book has a {@link Halt} that is not
+ *     reduce-only
  * @param hasOrders whether the book has had an order, so that its limit covers its exposure
  * @param unreconciledOrderCount the number of orders whose booked quantity differs from their
  *     venue's, plus 1 during a {@link BookSuspension}; new reservations are rejected unless it is 0

@@ -28,6 +28,7 @@ final class BookRows {
   static void writeExposure(Row<BookExposure> exposure, long amount, long sequence) {
     if (!exposure.exists()) {
       exposure.setBoolean(BookExposure.UNTRADED, true);
+      exposure.setBoolean(BookExposure.HAS_WORST_GROSS, true);
     }
     exposure.setLong(BookExposure.EXPOSURE, amount);
     exposure.setLong(BookExposure.SEQUENCE, sequence);
@@ -53,9 +54,8 @@ final class BookRows {
 
   /** Halts the book, unless it has no limit. The caller writes the sequence. */
   static void haltBook(ProcessorContext context) {
-    Row<BookLimit> limit = getLimitRow(context);
-    if (limit.exists()) {
-      limit.setBoolean(BookLimit.HALTED, true);
+    if (getLimitRow(context).exists()) {
+      HaltProcessor.setBookHalted(context, true);
     }
   }
 

@@ -89,6 +89,7 @@ final class BookUpgrade {
     if (!limit.exists() || isValuingOrders(context, limit)) {
       return true;
     }
+    GrossAmounts.discardAmount(BookRows.getExposureRow(context));
     // A tick reads the levels through the totals, so those are deleted first.
     if (deleteRows(context, OrderTotals.TABLE) || deleteRows(context, PriceLevels.TABLE)) {
       return false;

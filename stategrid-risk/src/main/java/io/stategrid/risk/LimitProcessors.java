@@ -72,7 +72,7 @@ final class LimitProcessors {
       ProcessorContext context, Value<HaltArguments> arguments, Value<RiskResult> result) {
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     RiskStatus status = checkExistence(limit);
-    limit.setBoolean(BookLimit.HALTED, arguments.getBoolean(HaltArguments.HALTED));
+    HaltProcessor.setBookHalted(context, arguments.getBoolean(HaltArguments.HALTED));
     BookRows.finishLimitUpdate(context, status, limit, result);
   }
 
@@ -107,13 +107,9 @@ final class LimitProcessors {
   /**
    * Returns whether the limit holds after any fills of the open orders, above (1) or below (-1).
    */
-  static boolean isWithinLimit(ProcessorContext context, Row<BookLimit> limit, int direction) {
-    long exposure = BookRows.getExposureRow(context).getLong(BookExposure.EXPOSURE);
-    long worstExposure =
-        Math.addExact(
-            Math.multiplyExact(exposure, direction),
-            limit.getLong(OpenAmounts.getOpenAmountField(direction)));
-    return Math.addExact(getUsedAmount(limit), worstExposure) <= limit.getLong(BookLimit.LIMIT);
+  private static boolean isWithinLimit(ProcessorContext context, Row<BookLimit> limit, int direction) {
+    return WorstCases.computeNetAmount(BookRows.getExposureRow(context), limit, direction)
+        <= limit.getLong(BookLimit.LIMIT);
   }
 
   static long getLimitAmount(Value<AmountArguments> arguments) {
@@ -126,6 +122,12 @@ final class LimitProcessors {
 
   /** An amount has no side, so in a book with orders it must fit on both. */
   private static RiskStatus checkAmount(ProcessorContext context, Row<BookLimit> limit) {
+    Row<BookControls> controls = BookControls.getRow(context);
+    RiskStatus status =
+        controls.exists() ? checkControls(context, controls, limit) : RiskStatus.APPLIED;
+    if (status != RiskStatus.APPLIED) {
+      return status;
+    }
     boolean hasOrders = limit.getBoolean(BookLimit.HAS_ORDERS);
     if (getUsedAmount(limit) > limit.getLong(BookLimit.LIMIT)) {
       return RiskStatus.LIMIT_EXCEEDED;
@@ -137,8 +139,19 @@ final class LimitProcessors {
     return RiskStatus.APPLIED;
   }
 
+  private static RiskStatus checkControls(
+      ProcessorContext context, Row<BookControls> controls, Row<BookLimit> limit) {
+    if (controls.getBoolean(BookControls.NEEDS_VERIFICATION)) {
+      return RiskStatus.VERIFICATION_REQUIRED;
+    }
+    return WorstCases.computeGrossAmount(BookRows.getExposureRow(context), limit)
+            > controls.getLong(BookControls.GROSS_LIMIT)
+        ? RiskStatus.GROSS_LIMIT_EXCEEDED
+        : HaltProcessor.checkBookHalts(context, false);
+  }
+
   /** Stored data can have a negative counter, from a repeated release. It grants no headroom. */
-  private static long getUsedAmount(Row<BookLimit> limit) {
+  static long getUsedAmount(Row<BookLimit> limit) {
     return Math.max(0, limit.getLong(BookLimit.USED));
   }
 

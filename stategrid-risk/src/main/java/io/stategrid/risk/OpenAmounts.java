@@ -73,7 +73,8 @@ final class OpenAmounts {
   /** Values {@code levels} at their position's last mark. Returns whether the limit row changed. */
   static boolean storeTotals(ProcessorContext context, long instrument, PriceLevels levels) {
     Row<OrderTotals> totals = context.getRow(OrderTotals.TABLE, instrument);
-    long markPrice = context.getRow(Position.TABLE, instrument).getLong(Position.MARK_PRICE);
+    Row<Position> position = context.getRow(Position.TABLE, instrument);
+    long markPrice = position.getLong(Position.MARK_PRICE);
     if (totals.getInt(LEVEL_COUNT) != levels.getLevelCount()) {
       totals.setInt(LEVEL_COUNT, levels.getLevelCount());
     }
@@ -83,6 +84,7 @@ final class OpenAmounts {
       return false;
     }
     Row<BookLimit> limit = BookRows.getLimitRow(context);
+    GrossAmounts.changeOrderTotals(context, position, totals, increaseChange, decreaseChange);
     addValue(totals, INCREASE, increaseChange);
     addValue(totals, DECREASE, decreaseChange);
     addValue(limit, BookLimit.OPEN_BUY_AMOUNT, increaseChange);

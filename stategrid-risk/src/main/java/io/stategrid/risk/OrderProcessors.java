@@ -10,39 +10,30 @@ final class OrderProcessors {
 
   static void reserveOrder(
       ProcessorContext context, Value<OrderArguments> arguments, Value<RiskResult> result) {
-    if (arguments.getLong(OrderArguments.QUANTITY) == 0) {
-      throw new IllegalArgumentException("quantity=0 must be positive to buy or negative to sell");
-    }
-    CharSequence orderId = StringKeys.copyKey(arguments, OrderArguments.ORDER_ID);
-    Row<OrderState> order = OrderRows.getState(context, orderId);
-    Row<BookLimit> limit = BookRows.getLimitRow(context);
-    RiskStatus status;
-    if (order.exists()) {
-      status = OrderRows.isOpen(order) ? RiskStatus.DUPLICATE : RiskStatus.ORDER_CLOSED;
-    } else {
-      status = LimitProcessors.checkBook(context, limit);
-    }
-    if (status == RiskStatus.APPLIED) {
-      status = addOrder(context, arguments, orderId, order, limit);
-    }
-    BookRows.finishLimitUpdate(context, status, limit, result);
+    OrderCheck check =
+        addOrder(
+            context,
+            StringKeys.copyKey(arguments, OrderArguments.ORDER_ID),
+            arguments.getLong(OrderArguments.INSTRUMENT),
+            arguments.getLong(OrderArguments.QUANTITY),
+            arguments.getLong(OrderArguments.PRICE),
+            0);
+    BookRows.finishLimitUpdate(context, check.status(), BookRows.getLimitRow(context), result);
   }
 
   static void checkOrder(
       ProcessorContext context, Value<IdArguments> arguments, Value<RiskResult> result) {
     Row<OrderState> order =
         OrderRows.getState(context, StringKeys.copyKey(arguments, IdArguments.ID));
-    Row<BookLimit> limit = BookRows.getLimitRow(context);
-    RiskStatus status =
+    long instrument = order.getLong(OrderState.INSTRUMENT);
+    OrderCheck check =
         OrderRows.isOpen(order)
-            ? LimitProcessors.checkBook(context, limit)
-            : RiskStatus.UNKNOWN_ORDER;
-    if (status == RiskStatus.APPLIED) {
-      status =
-          checkValue(
-              context, limit, order.getLong(OrderState.INSTRUMENT), order.getInt(OrderState.SIDE));
+            ? OrderLimits.checkBook(context, instrument, false)
+            : OrderCheck.createRefusal(RiskStatus.UNKNOWN_ORDER);
+    if (check == null) {
+      check = OrderLimits.checkTotals(context, instrument, order.getInt(OrderState.SIDE));
     }
-    BookRows.finishLimitUpdate(context, status, limit, result);
+    BookRows.finishLimitUpdate(context, check.status(), BookRows.getLimitRow(context), result);
   }
 
   static void closeOrder(
@@ -90,36 +81,38 @@ final class OrderProcessors {
         context, status, BookRows.getExposureRow(context), BookRows.getLimitRow(context), result);
   }
 
-  /** Writes the reservation and then checks the totals, since a rejection discards the writes. */
-  private static RiskStatus addOrder(
+  /**
+   * Writes the reservation and then checks the totals, so the caller must reject a refusal.
+   *
+   * @param token the {@link OrderState#reservationToken}; 0 unless the caller verifies the parents
+   */
+  static OrderCheck addOrder(
       ProcessorContext context,
-      Value<OrderArguments> arguments,
       CharSequence orderId,
-      Row<OrderState> order,
-      Row<BookLimit> limit) {
-    long instrument = arguments.getLong(OrderArguments.INSTRUMENT);
-    long quantity = arguments.getLong(OrderArguments.QUANTITY);
-    long price = arguments.getLong(OrderArguments.PRICE);
-    if (!Valuation.knowsTerms(context, instrument)) {
-      return RiskStatus.UNKNOWN_TERMS;
+      long instrument,
+      long quantity,
+      long price,
+      long token) {
+    if (quantity == 0) {
+      throw new IllegalArgumentException("quantity=0 must be positive to buy or negative to sell");
+    }
+    Row<OrderState> order = OrderRows.getState(context, orderId);
+    if (order.exists()) {
+      return OrderCheck.createRefusal(
+          OrderRows.isOpen(order) ? RiskStatus.DUPLICATE : RiskStatus.ORDER_CLOSED);
+    }
+    OrderCheck refusal = OrderLimits.checkBook(context, instrument, token != 0);
+    if (refusal == null) {
+      refusal = OrderLimits.checkTerms(context, instrument, quantity, price);
+    }
+    if (refusal != null) {
+      return refusal;
     }
     OrderRows.initializeState(context, order, instrument, quantity > 0, price);
     order.setBoolean(OrderState.RESERVED, true);
     order.setLong(OrderState.LEAVES, Math.absExact(quantity));
+    order.setLong(OrderState.RESERVATION_TOKEN, token);
     OrderRows.saveState(context, orderId, order);
-    return checkValue(context, limit, instrument, Long.signum(quantity));
-  }
-
-  /** Checks the mark of a reserved order, and the limit on the side that its fills move to. */
-  private static RiskStatus checkValue(
-      ProcessorContext context, Row<BookLimit> limit, long instrument, int side) {
-    Row<Position> position = context.getRow(Position.TABLE, instrument);
-    if (!Marks.hasValidMark(context, position, limit)) {
-      return RiskStatus.NO_VALID_MARK;
-    }
-    int direction = side * Long.signum(position.getLong(Position.MARK_PRICE));
-    return LimitProcessors.isWithinLimit(context, limit, direction)
-        ? RiskStatus.APPLIED
-        : RiskStatus.LIMIT_EXCEEDED;
+    return OrderLimits.checkTotals(context, instrument, Long.signum(quantity));
   }
 }

@@ -154,6 +154,7 @@ final class OrderRows {
     target.setLong(OrderState.STATEMENT_ID, source.getLong(OrderState.STATEMENT_ID));
     target.setLong(OrderState.UPDATE_TIME_MS, source.getLong(OrderState.UPDATE_TIME_MS));
     target.setLong(OrderState.REPORT_TIME_MS, source.getLong(OrderState.REPORT_TIME_MS));
+    target.setLong(OrderState.RESERVATION_TOKEN, source.getLong(OrderState.RESERVATION_TOKEN));
     if (source.getLength(OrderState.CLIENT_ORDER_ID) > 0) {
       target.setString(OrderState.CLIENT_ORDER_ID, source.getString(OrderState.CLIENT_ORDER_ID));
     }

@@ -45,6 +45,7 @@ import java.time.Duration;
  * @param statementId its source's statement id at its last report, listing or omission
  * @param updateTimeMs the wall time of its reservation or its newest live report
  * @param reportTimeMs the venue's time of that report, or 0
+ * @param reservationToken identifies the call of an {@link OrderChecker} that may release the order
  */
 public record OrderState(
     long instrument,
@@ -76,7 +77,8 @@ public record OrderState(
     boolean valued,
     long statementId,
     long updateTimeMs,
-    long reportTimeMs) {
+    long reportTimeMs,
+    long reservationToken) {
   /** How long a closed order is remembered. */
   public static final Duration CLOSED_RETENTION = Duration.ofDays(7);
 
@@ -107,5 +109,6 @@ public record OrderState(
   static final LongField<OrderState> STATEMENT_ID = SCHEMA.getLongField("statementId");
   static final LongField<OrderState> UPDATE_TIME_MS = SCHEMA.getLongField("updateTimeMs");
   static final LongField<OrderState> REPORT_TIME_MS = SCHEMA.getLongField("reportTimeMs");
+  static final LongField<OrderState> RESERVATION_TOKEN = SCHEMA.getLongField("reservationToken");
   static final BytesField<OrderState> CLIENT_ORDER_ID = SCHEMA.getBytesField("clientOrderId");
 }

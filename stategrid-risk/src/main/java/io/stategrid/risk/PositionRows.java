@@ -22,7 +22,7 @@ final class PositionRows {
     }
     long markPrice = Marks.recordMark(context, position, price, true);
     writePosition(
-        context, position, exposure, position.getLong(Position.QUANTITY), markPrice, sequence);
+        context, position, exposure, limit, position.getLong(Position.QUANTITY), markPrice, sequence);
     OpenAmounts.revalueOrders(context, position, limit, sequence);
   }
 
@@ -47,15 +47,17 @@ final class PositionRows {
     if (isNewer) {
       stored.set(terms);
     }
+    Row<BookLimit> limit = BookRows.getLimitRow(context);
     replacePosition(
         context,
         position,
         BookRows.getExposureRow(context),
+        limit,
         oldValue,
         position.getLong(Position.QUANTITY),
         position.getLong(Position.MARK_PRICE),
         sequence);
-    OpenAmounts.revalueOrders(context, position, BookRows.getLimitRow(context), sequence);
+    OpenAmounts.revalueOrders(context, position, limit, sequence);
   }
 
   /**
@@ -78,8 +80,9 @@ final class PositionRows {
       position.setBoolean(Position.TICKED, false);
     }
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
+    Row<BookLimit> limit = BookRows.getLimitRow(context);
     writePosition(
-        context, position, exposure, Math.addExact(oldQuantity, quantity), markPrice, sequence);
+        context, position, exposure, limit, Math.addExact(oldQuantity, quantity), markPrice, sequence);
     position.setBoolean(Position.MARK_ONLY, false);
     // With the time, two clusters that have booked equal quantities differ.
     long fillChecksum =
@@ -89,7 +92,7 @@ final class PositionRows {
     if (exposure.getBoolean(BookExposure.UNTRADED)) {
       recordFirstTrade(context, exposure);
     }
-    OpenAmounts.revalueOrders(context, position, BookRows.getLimitRow(context), sequence);
+    OpenAmounts.revalueOrders(context, position, limit, sequence);
   }
 
   /** Sets a position to a file's values. The mark's age and the order of ticks start again. */
@@ -102,7 +105,7 @@ final class PositionRows {
     long markPrice = Marks.recordMark(context, position, price, isTick);
     if (isNew || markPrice != oldPrice || position.getLong(Position.QUANTITY) != quantity) {
       writePosition(
-          context, position, BookRows.getExposureRow(context), quantity, markPrice, sequence);
+          context, position, BookRows.getExposureRow(context), limit, quantity, markPrice, sequence);
     }
     position.setBoolean(Position.MARK_ONLY, false);
     position.setLong(Position.MARK_TIME, 0);
@@ -115,7 +118,7 @@ final class PositionRows {
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     long sequence = BookRows.getSequence(exposure, limit);
     writePosition(
-        context, position, exposure, quantity, position.getLong(Position.MARK_PRICE), sequence);
+        context, position, exposure, limit, quantity, position.getLong(Position.MARK_PRICE), sequence);
     position.setBoolean(Position.MARK_ONLY, false);
     OpenAmounts.revalueOrders(context, position, limit, sequence);
   }
@@ -127,7 +130,7 @@ final class PositionRows {
     }
   }
 
-  private static long computeValue(ProcessorContext context, Row<Position> position) {
+  static long computeValue(ProcessorContext context, Row<Position> position) {
     return Valuation.computeValue(
         context,
         position.getLongKey(),
@@ -139,6 +142,7 @@ final class PositionRows {
       ProcessorContext context,
       Row<Position> position,
       Row<BookExposure> exposure,
+      Row<BookLimit> limit,
       long quantity,
       long markPrice,
       long sequence) {
@@ -146,6 +150,7 @@ final class PositionRows {
         context,
         position,
         exposure,
+        limit,
         computeValue(context, position),
         quantity,
         markPrice,
@@ -156,6 +161,7 @@ final class PositionRows {
       ProcessorContext context,
       Row<Position> position,
       Row<BookExposure> exposure,
+      Row<BookLimit> limit,
       long oldValue,
       long quantity,
       long markPrice,
@@ -164,6 +170,8 @@ final class PositionRows {
     long valueChange = Math.subtractExact(newValue, oldValue);
     BookRows.writeExposure(
         exposure, Math.addExact(exposure.getLong(BookExposure.EXPOSURE), valueChange), sequence);
+    GrossAmounts.changePositionValue(
+        context, exposure, limit, position.getLongKey(), oldValue, newValue);
     position.setLong(Position.QUANTITY, quantity);
     position.setLong(Position.MARK_PRICE, markPrice);
     position.setLong(Position.SEQUENCE, sequence);

@@ -78,6 +78,15 @@ final class PriceLevels {
     return sum;
   }
 
+  /** Returns the positive quantity of the buys ({@code side} 1) or of the sells (-1). */
+  long sumQuantities(int side) {
+    long sum = 0;
+    for (int index = 0; index < levelCount; index++) {
+      sum = Math.addExact(sum, Math.max(0, getQuantity(index) * side));
+    }
+    return sum;
+  }
+
   /** Adds an order's signed {@code quantity}, unless it is 0, and stores the change. */
   void addOrder(ProcessorContext context, long quantity, long price) {
     if (quantity == 0) {

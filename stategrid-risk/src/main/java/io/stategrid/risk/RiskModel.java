@@ -73,7 +73,7 @@ public final class RiskModel {
       Processor.of(
           "risk.check_book", 1, AmountArguments.class, RiskResult.class, LoadProcessors::checkBook);
 
-  /** Halts or resumes a book. */
+  /** Sets or clears the halt of a book that has the {@link Halt#UNSPECIFIED_REASON}. */
   public static final Processor<HaltArguments, RiskResult> SET_HALTED =
       Processor.of(
           "risk.set_halted", 1, HaltArguments.class, RiskResult.class, LimitProcessors::setHalted);
@@ -104,7 +104,8 @@ public final class RiskModel {
    * Reserves an order's value, at the greater magnitude of its price and the mark, on the side to
    * which it moves the exposure. It is rejected if the book is halted or unreconciled, if the
    * instrument has no valid mark in this book, or if the limit counter plus the exposure after
-   * fills of the open orders could exceed the limit on that side.
+   * fills of the open orders could exceed the limit on that side. The book's other limits
+   * apply too. A book of the hierarchy needs an {@link OrderChecker} instead.
    */
   public static final Processor<OrderArguments, RiskResult> RESERVE_ORDER =
       Processor.of(
@@ -262,6 +263,13 @@ public final class RiskModel {
             Position.TABLE,
             BookExposure.TABLE,
             BookLimit.TABLE,
+            BookControls.TABLE,
+            BookControls.POSITION_TABLE,
+            HaltSet.TABLE,
+            HierarchyRows.HEAD_TABLE,
+            HierarchyRows.ENTRY_TABLE,
+            HierarchyRows.INDEX_TABLE,
+            HierarchyRows.LIMIT_TABLE,
             BookSuspension.TABLE,
             OpenOrder.TABLE,
             OrderState.OPEN_TABLE,
@@ -329,6 +337,12 @@ public final class RiskModel {
             SET_MAX_MARK_AGE,
             RESERVE_ORDER,
             CHECK_ORDER,
+            CheckedOrders.RESERVE,
+            CheckedOrders.CHECK_AGAIN,
+            CheckedOrders.RELEASE,
+            BookControlProcessor.CHANGE_BOOK,
+            HierarchyRows.CHANGE_HIERARCHY,
+            HaltProcessor.CHANGE_HALT,
             CHECK_MARK,
             CHECK_BOOK,
             CLOSE_ORDER,

@@ -8,6 +8,7 @@ public enum RiskStatus {
   APPLIED,
   /** The execution id was already booked or busted, or the order id is already reserved. */
   DUPLICATE,
+  /** A net limit would be exceeded. */
   LIMIT_EXCEEDED,
   HALTED,
   /** The position has a newer mark. */
@@ -44,5 +45,18 @@ public enum RiskStatus {
   /** The source has been suspended, or has begun another statement, since this one. */
   STALE_STATEMENT,
   /** The book lacks the instrument's multiplier and FX rate; see {@link Registry#addInstrument}. */
-  UNKNOWN_TERMS
+  UNKNOWN_TERMS,
+  /** The gross worst case would exceed its limit, and the order is not a closing one. */
+  GROSS_LIMIT_EXCEEDED,
+  /** Fills of the open orders on this side could take the quantity past the position limit. */
+  POSITION_LIMIT_EXCEEDED,
+  ORDER_TOO_LARGE,
+  PRICE_OUTSIDE_COLLAR,
+  /** A halt admits only orders that, with their side's open orders, at most close the position. */
+  REDUCE_ONLY,
+  /** The book has been added to the hierarchy, so only an {@link OrderChecker} reserves in it. */
+  VERIFICATION_REQUIRED,
+  /** The book has been removed from the hierarchy, or is not in one that has a limit. */
+  UNLISTED_BOOK,
+  UNKNOWN_DESK
 }

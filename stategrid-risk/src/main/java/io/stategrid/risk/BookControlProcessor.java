@@ -1,0 +1,103 @@
+package io.stategrid.risk;
+
+import static io.stategrid.risk.LimitChange.NO_LIMIT;
+import static io.stategrid.risk.LimitChange.UNCHANGED;
+import static io.stategrid.risk.LimitChange.selectValue;
+
+import io.stategrid.Processor;
+import io.stategrid.ProcessorContext;
+import io.stategrid.Row;
+import io.stategrid.Value;
+
+/** Changes the limits of a book. */
+final class BookControlProcessor {
+  enum Verification {
+    UNCHANGED,
+    /** Changes nothing, but is rejected if {@link #REQUIRED} would be. */
+    POSSIBLE,
+    REQUIRED,
+    NOT_REQUIRED
+  }
+
+  /**
+   * The components are those of {@link LimitChange}.
+   *
+   * @param positionLimits pairs of an instrument and its greatest quantity
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
+  record Arguments(
+      long netLimit,
+      long grossLimit,
+      long maxOrderAmount,
+      long collarBasisPoints,
+      Verification verification,
+      byte[] positionLimits) {
+    Arguments(Verification verification) {
+      this(UNCHANGED, UNCHANGED, UNCHANGED, UNCHANGED, verification, new byte[0]);
+    }
+  }
+
+  static final Processor<Arguments, ChangeResult> CHANGE_BOOK =
+      Processor.of(
+          "risk.change_book_limits",
+          1,
+          Arguments.class,
+          ChangeResult.class,
+          BookControlProcessor::applyChange);
+
+  private BookControlProcessor() {}
+
+  private static void applyChange(
+      ProcessorContext context, Value<Arguments> arguments, Value<ChangeResult> result) {
+    RiskStatus status = changeLimits(context, arguments.get());
+    if (status == RiskStatus.APPLIED) {
+      BookRows.incrementSequence(context);
+    } else {
+      context.reject();
+    }
+    result.set(new ChangeResult(status));
+  }
+
+  private static RiskStatus changeLimits(ProcessorContext context, Arguments change) {
+    Row<BookLimit> limit = BookRows.getLimitRow(context);
+    if (!limit.exists()) {
+      return RiskStatus.UNKNOWN_BOOK;
+    }
+    Row<BookControls> row = BookControls.getRow(context);
+    BookControls stored = row.exists() ? row.get() : BookControls.NONE;
+    BookControls controls =
+        new BookControls(
+            selectValue(change.grossLimit(), stored.grossLimit()),
+            selectValue(change.maxOrderAmount(), stored.maxOrderAmount()),
+            selectValue(change.collarBasisPoints(), stored.collarBasisPoints()),
+            switch (change.verification()) {
+              case UNCHANGED, POSSIBLE -> stored.needsVerification();
+              case REQUIRED -> true;
+              case NOT_REQUIRED -> false;
+            });
+    if (controls.grossLimit() != NO_LIMIT
+        || controls.needsVerification()
+        || change.verification() == Verification.POSSIBLE) {
+      // Valid amounts stay valid, so the sums of the hierarchy need not check them again.
+      if (!BookUpgrade.hasValidAmounts(context, limit)) {
+        return RiskStatus.UNRECONCILED;
+      }
+      GrossAmounts.initializeAmount(context);
+    }
+    if (!controls.equals(stored)) {
+      row.set(controls);
+    }
+    limit.setLong(BookLimit.LIMIT, selectValue(change.netLimit(), limit.getLong(BookLimit.LIMIT)));
+    long[] pairs = LongLists.decodeList(change.positionLimits());
+    for (int index = 0; index < pairs.length; index += 2) {
+      Row<BookControls.PositionLimit> positionLimit =
+          context.getRow(BookControls.POSITION_TABLE, pairs[index]);
+      if (pairs[index + 1] == NO_LIMIT) {
+        positionLimit.delete();
+      } else {
+        positionLimit.setLong(BookControls.MAX_QUANTITY, pairs[index + 1]);
+      }
+    }
+    return RiskStatus.APPLIED;
+  }
+}

@@ -1,0 +1,54 @@
+package io.stategrid.risk;
+
+import static io.stategrid.risk.LimitChange.NO_LIMIT;
+
+import io.stategrid.BooleanField;
+import io.stategrid.DecimalPlaces;
+import io.stategrid.LongField;
+import io.stategrid.ProcessorContext;
+import io.stategrid.Row;
+import io.stategrid.Table;
+
+/**
+ * A book's limits other than the net one. Ticks and fills neither read nor write the row. It
+ * exists if the book has a {@link HaltSet}, so that its absence saves that lookup.
+ *
+ * @param needsVerification whether the hierarchy may list the book, so that only an {@link
+ *     OrderChecker} may reserve in it
+ */
+record BookControls(
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long grossLimit,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long maxOrderAmount,
+    long collarBasisPoints,
+    boolean needsVerification) {
+  /**
+   * The greatest quantity, long or short, of the instrument that is the row key.
+   *
+   * @param maxQuantity in the units of {@link Position#quantity}
+   */
+  record PositionLimit(long maxQuantity) {}
+
+  static final BookControls NONE = new BookControls(NO_LIMIT, NO_LIMIT, NO_LIMIT, false);
+  static final long KEY = 0;
+  static final Table<BookControls> TABLE = Table.of("risk.book_controls", BookControls.class);
+  static final LongField<BookControls> GROSS_LIMIT = TABLE.getSchema().getLongField("grossLimit");
+  static final LongField<BookControls> MAX_ORDER_AMOUNT =
+      TABLE.getSchema().getLongField("maxOrderAmount");
+  static final LongField<BookControls> COLLAR = TABLE.getSchema().getLongField("collarBasisPoints");
+  static final BooleanField<BookControls> NEEDS_VERIFICATION =
+      TABLE.getSchema().getBooleanField("needsVerification");
+
+  static final Table<PositionLimit> POSITION_TABLE =
+      Table.of("risk.position_limits", PositionLimit.class);
+  static final LongField<PositionLimit> MAX_QUANTITY =
+      POSITION_TABLE.getSchema().getLongField("maxQuantity");
+
+  static Row<BookControls> getRow(ProcessorContext context) {
+    return context.getRow(TABLE, KEY);
+  }
+
+  /** Returns {@link LimitChange#NO_LIMIT} for an absent row. */
+  static <T> long getLimit(Row<T> row, LongField<T> field) {
+    return row.exists() ? row.getLong(field) : NO_LIMIT;
+  }
+}

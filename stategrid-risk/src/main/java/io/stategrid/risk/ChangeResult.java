@@ -1,0 +1,4 @@
+package io.stategrid.risk;
+
+/** How a change of limits or halts ended. */
+record ChangeResult(RiskStatus status) {}

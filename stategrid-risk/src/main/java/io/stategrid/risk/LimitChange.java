@@ -1,0 +1,84 @@
+package io.stategrid.risk;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The values that {@link RiskControls#changeLimits} sets. Any other stays as it is. Amounts are
+ * fixed-point, and no value is negative.
+ */
+public final class LimitChange {
+  /** Removes a limit. */
+  public static final long NO_LIMIT = Long.MAX_VALUE;
+
+  static final long UNCHANGED = -1;
+
+  final Map<Long, Long> maxQuantitiesByInstrument = new LinkedHashMap<>();
+  final List<Long> addedBooks = new ArrayList<>();
+  final List<Long> removedBooks = new ArrayList<>();
+  long netLimit = UNCHANGED;
+  long grossLimit = UNCHANGED;
+  long maxOrderAmount = UNCHANGED;
+  long collarBasisPoints = UNCHANGED;
+
+  public LimitChange() {}
+
+  /** Bounds the long and the short {@linkplain WorstCases worst case}. */
+  public LimitChange setNetLimit(long amount) {
+    netLimit = checkValue("netLimit", amount);
+    return this;
+  }
+
+  /** Bounds the gross {@linkplain WorstCases worst case}. A closing order is exempt. */
+  public LimitChange setGrossLimit(long amount) {
+    grossLimit = checkValue("grossLimit", amount);
+    return this;
+  }
+
+  /** Bounds the value of each order of a book. */
+  public LimitChange setMaxOrderAmount(long amount) {
+    maxOrderAmount = checkValue("maxOrderAmount", amount);
+    return this;
+  }
+
+  /** Bounds the distance of the price of each order of a book from the mark. 100 is 1%. */
+  public LimitChange setPriceCollar(long basisPoints) {
+    collarBasisPoints = checkValue("basisPoints", basisPoints);
+    return this;
+  }
+
+  /** Bounds a book's quantity of {@code instrument}, long and short, after any fills. */
+  public LimitChange setPositionLimit(long instrument, long maxQuantity) {
+    maxQuantitiesByInstrument.put(instrument, checkValue("maxQuantity", maxQuantity));
+    return this;
+  }
+
+  /**
+   * Moves books to the desk, which this creates if necessary, or lists them in the firm without a
+   * desk. From then on only an {@link OrderChecker} can reserve in them.
+   */
+  public LimitChange addBooks(Collection<Long> books) {
+    addedBooks.addAll(books);
+    return this;
+  }
+
+  /** Removes books from the hierarchy. They count in no sum, and their orders are refused. */
+  public LimitChange removeBooks(Collection<Long> books) {
+    removedBooks.addAll(books);
+    return this;
+  }
+
+  static long selectValue(long newValue, long storedValue) {
+    return newValue == UNCHANGED ? storedValue : newValue;
+  }
+
+  private static long checkValue(String name, long value) {
+    if (value < 0) {
+      throw new IllegalArgumentException(name + "=" + value + " must not be negative");
+    }
+    return value;
+  }
+}

@@ -1,0 +1,27 @@
+package io.stategrid.risk;
+
+/**
+ * The answer of a book's owner to an {@link OrderChecker}.
+ *
+ * @param value what the order would have made of the quantity that refuses it
+ * @param limit that quantity's limit
+ * @param direction 1 if the order's fills raise the exposure, and -1 if they lower it
+ * @param closing whether the order, with its side's open orders, at most closes its position
+ * @param needsVerification {@link BookControls#needsVerification} at the reservation
+ */
+record OrderCheck(
+    RiskStatus status,
+    long value,
+    long limit,
+    int direction,
+    boolean closing,
+    boolean needsVerification,
+    long lossEpoch) {
+  static OrderCheck createRefusal(RiskStatus status) {
+    return createRefusal(status, 0, 0);
+  }
+
+  static OrderCheck createRefusal(RiskStatus status, long value, long limit) {
+    return new OrderCheck(status, value, limit, 0, false, false, 0);
+  }
+}

@@ -1,0 +1,44 @@
+package io.stategrid.risk;
+
+import java.math.BigDecimal;
+
+/**
+ * Whether an order may be sent, or why not.
+ *
+ * @param status {@link RiskStatus#APPLIED} if it may
+ * @param scope the book, desk or firm that refuses it; otherwise its book
+ * @param detail the values or the halts behind a refusal; may be empty
+ */
+public record OrderDecision(RiskStatus status, RiskScope scope, String detail) {
+  public boolean isAccepted() {
+    return status == RiskStatus.APPLIED;
+  }
+
+  /**
+   * Describes a comparison.
+   *
+   * @param value what the order would have made of the limited quantity
+   */
+  static OrderDecision fromValues(RiskStatus status, RiskScope scope, long value, long limit) {
+    String detail =
+        switch (status) {
+          case LIMIT_EXCEEDED -> describeAmounts("worstNet", value, "netLimit", limit);
+          case GROSS_LIMIT_EXCEEDED -> describeAmounts("worstGross", value, "grossLimit", limit);
+          case ORDER_TOO_LARGE -> describeAmounts("orderAmount", value, "maxOrderAmount", limit);
+          case POSITION_LIMIT_EXCEEDED ->
+              "worstQuantity=%d exceeds maxQuantity=%d".formatted(value, limit);
+          case PRICE_OUTSIDE_COLLAR ->
+              "the price is basisPoints=%d from the mark, beyond collar=%d".formatted(value, limit);
+          default -> "";
+        };
+    return new OrderDecision(status, scope, detail);
+  }
+
+  private static String describeAmounts(String name, long amount, String limitName, long limit) {
+    return "%s=%s exceeds %s=%s".formatted(name, formatAmount(amount), limitName, formatAmount(limit));
+  }
+
+  private static String formatAmount(long amount) {
+    return BigDecimal.valueOf(amount, RiskModel.DECIMAL_PLACES).stripTrailingZeros().toPlainString();
+  }
+}

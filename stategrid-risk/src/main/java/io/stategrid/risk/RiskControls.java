@@ -1,0 +1,312 @@
+package io.stategrid.risk;
+
+import static io.stategrid.risk.GridCalls.callProcessor;
+import static io.stategrid.risk.LimitChange.NO_LIMIT;
+import static io.stategrid.risk.LimitChange.UNCHANGED;
+
+import io.stategrid.Grid;
+import io.stategrid.GridException;
+import io.stategrid.Row;
+import io.stategrid.Table;
+import io.stategrid.risk.BookControlProcessor.Verification;
+import io.stategrid.risk.HaltProcessor.Action;
+import io.stategrid.PartitionInfo;
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sets the limits, the hierarchy and the halts that an {@link OrderChecker} enforces. Thread-safe.
+ *
+ * <p>A change binds every check that starts {@code max_staleness} after the call has returned. Each
+ * call is safe to repeat. It throws a {@link GridException} if the grid did not answer, and an
+ * {@link IllegalArgumentException} for an unknown book or desk.
+ */
+public final class RiskControls {
+  /** What a member must copy to halt or resume the firm, and to list position limits. */
+  public static final List<Table<?>> SCANNED_TABLES =
+      List.of(BookLimit.TABLE, HaltSet.TABLE, BookControls.POSITION_TABLE);
+
+  private static final int MAX_POSITION_LIMIT_COUNT = 1000;
+  private static final int MAX_CONCURRENT_UPDATE_COUNT = 32;
+
+  private final Grid grid;
+
+  public RiskControls(Grid grid) {
+    this.grid = grid;
+  }
+
+  /**
+   * Applies {@code change} in one update, even if the scope is then past a limit.
+   *
+   * @throws IllegalArgumentException for more than 500 books or 1,000 position limits, or a value
+   *     that the kind of scope does not have
+   */
+  public void changeLimits(RiskScope scope, LimitChange change) {
+    if (scope.kind() == RiskScope.Kind.BOOK) {
+      changeBook(scope, change);
+    } else {
+      changeParent(scope, change);
+    }
+  }
+
+  /**
+   * Lets a book that has been removed from the hierarchy grant {@link RiskModel#RESERVE} and {@link
+   * RiskModel#RESERVE_ORDER} again, which no desk or firm limit or halt covers.
+   */
+  public void detachBook(long book) {
+    if (findParent(book) != null) {
+      throw new IllegalArgumentException("remove book=" + book + " from the hierarchy first");
+    }
+    setVerification(book, Verification.NOT_REQUIRED);
+  }
+
+  /** Returns the book's desk, the firm if it is listed without one, or null. */
+  public @Nullable RiskScope findParent(long book) {
+    Hierarchy hierarchy = Hierarchy.readHierarchy(grid);
+    return hierarchy.listParents(book).isEmpty() ? null : hierarchy.getParentScope(book);
+  }
+
+  /** Returns the desks that have a book. */
+  public List<RiskScope> listDesks() {
+    return Hierarchy.readHierarchy(grid).parents().keySet().stream()
+        .filter(scope -> scope.kind() == RiskScope.Kind.DESK)
+        .toList();
+  }
+
+  /** Returns the scope's books. It reads none of a desk or the firm. */
+  public List<Long> listBooks(RiskScope scope) {
+    return scope.kind() == RiskScope.Kind.BOOK ? getUsage(scope).books() : readParent(scope).books();
+  }
+
+  public LimitUsage getUsage(RiskScope scope) {
+    if (scope.kind() != RiskScope.Kind.BOOK) {
+      Hierarchy.Parent parent = readParent(scope);
+      return new LimitUsage(
+          parent.limits().netLimit(),
+          parent.limits().grossLimit(),
+          NO_LIMIT,
+          NO_LIMIT,
+          SharedSum.sumBooks(grid, parent.books()),
+          true,
+          parent.books());
+    }
+    Row<BookLimit> limit = BookLimit.TABLE.newRow().setKey(BookLimit.KEY);
+    Row<BookExposure> exposure = BookExposure.TABLE.newRow().setKey(BookExposure.KEY);
+    Row<BookControls> row = BookControls.TABLE.newRow().setKey(BookControls.KEY);
+    GridCalls.readRows(grid, scope, limit, exposure, row);
+    checkStatus(scope, limit.exists() ? RiskStatus.APPLIED : RiskStatus.UNKNOWN_BOOK);
+    BookControls controls = row.exists() ? row.get() : BookControls.NONE;
+    return new LimitUsage(
+        limit.getLong(BookLimit.LIMIT),
+        controls.grossLimit(),
+        controls.maxOrderAmount(),
+        controls.collarBasisPoints(),
+        WorstCases.fromRows(exposure, limit),
+        exposure.getBoolean(BookExposure.HAS_WORST_GROSS),
+        List.of(scope.id()));
+  }
+
+  /** Returns the greatest quantity by instrument. */
+  public SortedMap<Long, Long> listPositionLimits(long book) {
+    SortedMap<Long, Long> limits = new TreeMap<>();
+    grid.scan(book, BookControls.POSITION_TABLE)
+        .forEachRow(
+            BookControls.POSITION_TABLE,
+            (_, row) -> limits.put(row.getLongKey(), row.getLong(BookControls.MAX_QUANTITY)));
+    return limits;
+  }
+
+  /**
+   * Refuses new orders until {@code reason} is resumed. It blocks no fill, report or close. The
+   * firm's halt is then also set in each book outside the hierarchy, with {@link Halt#FIRM_PREFIX},
+   * because the callers of {@link RiskModel#RESERVE_ORDER} read no other.
+   *
+   * @param isReduceOnly admits closing orders. It replaces the mode of a halt with the same reason.
+   */
+  public void haltScope(RiskScope scope, String reason, boolean isReduceOnly) {
+    if (isReduceOnly && List.of(Halt.UNSPECIFIED_REASON, Halt.LOSS_REASON).contains(reason)) {
+      throw new IllegalArgumentException("reason=" + reason + " is reserved for automatic halts");
+    }
+    Halt.checkReason(reason);
+    Action action = isReduceOnly ? Action.HALT_TO_REDUCE_ONLY : Action.HALT;
+    changeHalt(scope, action, reason);
+    if (scope.kind() == RiskScope.Kind.FIRM) {
+      Set<Long> listedBooks = Set.copyOf(listBooks(scope));
+      changeBookHalts(BookLimit.TABLE, book -> !listedBooks.contains(book), action, reason);
+    }
+  }
+
+  /** Clears one halt, and returns false if the scope has none with this reason. */
+  public boolean resumeScope(RiskScope scope, String reason) {
+    boolean wasHalted = changeHalt(scope, Action.RESUME, reason);
+    if (scope.kind() == RiskScope.Kind.FIRM) {
+      wasHalted |=
+          changeBookHalts(
+              HaltSet.TABLE, book -> book != Firm.KEY, Action.RESUME, reason);
+    }
+    return wasHalted;
+  }
+
+  /** Returns the scope's own halts, oldest first, without those of its parents. */
+  public List<Halt> listHalts(RiskScope scope) {
+    Row<HaltSet> row = HaltSet.createRow(scope);
+    Row<BookLimit> limit = BookLimit.TABLE.newRow().setKey(BookLimit.KEY);
+    if (scope.kind() == RiskScope.Kind.FIRM) {
+      refreshFirmHalts(grid);
+    }
+    GridCalls.readRows(grid, scope, row, limit);
+    return HaltSet.listHalts(
+        row, scope.kind() == RiskScope.Kind.BOOK && limit.getBoolean(BookLimit.HALTED));
+  }
+
+  static void refreshFirmHalts(Grid grid) {
+    callProcessor(
+        grid,
+        HaltProcessor.CHANGE_HALT,
+        RiskScope.FIRM,
+        new HaltProcessor.Arguments(Action.REFRESH, RiskScope.Kind.FIRM, 0, ""));
+  }
+
+  private boolean changeHalt(RiskScope scope, Action action, String reason) {
+    HaltProcessor.Arguments arguments =
+        new HaltProcessor.Arguments(action, scope.kind(), scope.id(), reason);
+    RiskStatus status = callProcessor(grid, HaltProcessor.CHANGE_HALT, scope, arguments).status();
+    checkStatus(scope, status);
+    return status == RiskStatus.APPLIED;
+  }
+
+  /** Passes a change of the firm's halt on to the selected books. Returns whether any changed. */
+  private <T> boolean changeBookHalts(
+      Table<T> table, LongPredicate isSelected, Action action, String firmReason) {
+    List<Long> books = new ArrayList<>();
+    List<Integer> skippedIds = new ArrayList<>();
+    List<PartitionInfo> partitions = grid.getClusterStatus().partitions();
+    for (int partitionId = 0; partitionId < partitions.size(); partitionId++) {
+      if (partitions.get(partitionId).isActive()) {
+        grid.scanPartition(partitionId, table).forEachRow(table, (book, _) -> books.add(book));
+      } else {
+        skippedIds.add(partitionId);
+      }
+    }
+    books.removeIf(book -> !isSelected.test(book));
+    String reason = Halt.FIRM_PREFIX + firmReason;
+    boolean hasChanged =
+        mapBooks(books, book -> changeHalt(RiskScope.ofBook(book), action, reason)).contains(true);
+    if (!skippedIds.isEmpty()) {
+      throw new GridException(
+          "the firm's halt has changed, except in any book outside the hierarchy in the unavailable"
+              + " partitionIds="
+              + skippedIds
+              + "; repeat the call once they are served");
+    }
+    return hasChanged;
+  }
+
+  private void changeBook(RiskScope book, LimitChange change) {
+    if (!change.addedBooks.isEmpty() || !change.removedBooks.isEmpty()) {
+      throw new IllegalArgumentException("only a desk or the firm has books, not " + book);
+    }
+    checkCount("positionLimitCount", change.maxQuantitiesByInstrument.size(), MAX_POSITION_LIMIT_COUNT);
+    List<Long> pairs =
+        change.maxQuantitiesByInstrument.entrySet().stream()
+            .flatMap(entry -> Stream.of(entry.getKey(), entry.getValue()))
+            .toList();
+    updateBook(
+        book,
+        new BookControlProcessor.Arguments(
+            change.netLimit,
+            change.grossLimit,
+            change.maxOrderAmount,
+            change.collarBasisPoints,
+            Verification.UNCHANGED,
+            LongLists.encodeList(pairs)));
+  }
+
+  private void changeParent(RiskScope parent, LimitChange change) {
+    if (change.maxOrderAmount != UNCHANGED
+        || change.collarBasisPoints != UNCHANGED
+        || !change.maxQuantitiesByInstrument.isEmpty()) {
+      throw new IllegalArgumentException(
+          "only a book has a largest order, a collar or a position limit, not " + parent);
+    }
+    checkCount(
+        "bookCount",
+        change.addedBooks.size() + change.removedBooks.size(),
+        HierarchyRows.MAX_CHANGED_BOOK_COUNT);
+    if (!change.removedBooks.isEmpty()
+        && !change.addedBooks.isEmpty()) {
+      throw new IllegalArgumentException("add and remove books in separate changes");
+    }
+    // A book refuses orders until it is listed, so none changes unless all can.
+    mapBooks(change.addedBooks, book -> setVerification(book, Verification.POSSIBLE));
+    mapBooks(change.addedBooks, book -> setVerification(book, Verification.REQUIRED));
+    HierarchyRows.Change arguments =
+        new HierarchyRows.Change(
+            parent.kind(),
+            parent.id(),
+            change.netLimit,
+            change.grossLimit,
+            LongLists.encodeList(change.addedBooks),
+            LongLists.encodeList(change.removedBooks));
+    checkStatus(
+        parent, callProcessor(grid, HierarchyRows.CHANGE_HIERARCHY, parent, arguments).status());
+  }
+
+  private static <R> List<R> mapBooks(List<Long> books, Function<Long, R> mapper) {
+    return books.size() == 1
+        ? List.of(mapper.apply(books.getFirst()))
+        : books.stream()
+            .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_UPDATE_COUNT, mapper))
+            .toList();
+  }
+
+  private RiskStatus setVerification(long book, Verification verification) {
+    return updateBook(RiskScope.ofBook(book), new BookControlProcessor.Arguments(verification));
+  }
+
+  private RiskStatus updateBook(RiskScope book, BookControlProcessor.Arguments arguments) {
+    RiskStatus status = callProcessor(grid, BookControlProcessor.CHANGE_BOOK, book, arguments).status();
+    checkStatus(book, status);
+    return status;
+  }
+
+  private Hierarchy.Parent readParent(RiskScope scope) {
+    Hierarchy.Parent parent = Hierarchy.readHierarchy(grid).parents().get(scope);
+    if (parent != null) {
+      return parent;
+    }
+    Row<HierarchyRows.Limits> limits = HierarchyRows.LIMIT_TABLE.newRow().setKey(scope.getRowKey());
+    GridCalls.readRows(grid, scope, limits);
+    checkStatus(scope, limits.exists() ? RiskStatus.APPLIED : RiskStatus.UNKNOWN_DESK);
+    return new Hierarchy.Parent(scope, limits.get(), List.of());
+  }
+
+  private static void checkCount(String name, int count, int maxCount) {
+    if (count > maxCount) {
+      throw new IllegalArgumentException(
+          "%s=%d must be at most %d in one change".formatted(name, count, maxCount));
+    }
+  }
+
+  private void checkStatus(RiskScope scope, RiskStatus status) {
+    String problem =
+        switch (status) {
+          case UNKNOWN_BOOK -> " has no limit; create or import it first";
+          case UNKNOWN_DESK -> " does not exist; adding its first book creates it";
+          case UNLISTED_BOOK -> " does not have each removed book";
+          case UNRECONCILED -> " has orders that precede an upgrade or its limit; reconcile it first";
+          default -> null;
+        };
+    if (problem != null) {
+      throw new IllegalArgumentException(scope.formatName(new Registry(grid)) + problem);
+    }
+  }
+}

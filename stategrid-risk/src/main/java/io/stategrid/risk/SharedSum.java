@@ -1,0 +1,63 @@
+package io.stategrid.risk;
+
+import io.stategrid.Grid;
+import io.stategrid.GridException;
+import io.stategrid.Row;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The worst cases of the books of a desk or the firm. The orders that wait share one sum. */
+final class SharedSum {
+  private final Grid grid;
+  private final Timer timer;
+  private final List<Long> books;
+  private @Nullable WorstCases sum;
+  private long sumStartNs;
+  private @Nullable GridException failure;
+  private long failureTimeNs;
+
+  SharedSum(Grid grid, Timer timer, List<Long> books) {
+    this.grid = grid;
+    this.timer = timer;
+    this.books = books;
+  }
+
+  /** Reads each book's rows at one version. No book is skipped. */
+  static WorstCases sumBooks(Grid grid, List<Long> books) {
+    Row<BookExposure> exposure = BookExposure.TABLE.newRow().setKey(BookExposure.KEY);
+    Row<BookLimit> limit = BookLimit.TABLE.newRow().setKey(BookLimit.KEY);
+    Row<?>[] rows = {exposure, limit};
+    WorstCases total = WorstCases.ZERO;
+    for (long book : books) {
+      GridCalls.readRows(grid, RiskScope.ofBook(book), rows);
+      total = total.addAmounts(WorstCases.fromRows(exposure, limit));
+    }
+    return total;
+  }
+
+  /**
+   * Returns a sum whose first read started at or after {@code earliestStartNs}, which has passed.
+   *
+   * @throws GridException if a sum has failed since then, so that waiting orders share one timeout
+   */
+  synchronized WorstCases getSum(long earliestStartNs) {
+    if (sum != null && sumStartNs - earliestStartNs >= 0) {
+      return sum;
+    }
+    if (failure != null && failureTimeNs - earliestStartNs > 0) {
+      throw new GridException(String.valueOf(failure.getMessage()));
+    }
+    long startNs = timer.getTimeNs();
+    try {
+      sum = sumBooks(grid, books);
+      sumStartNs = startNs;
+      return sum;
+    } catch (GridException exception) {
+      if (!Thread.currentThread().isInterrupted()) {
+        failure = exception;
+        failureTimeNs = timer.getTimeNs();
+      }
+      throw exception;
+    }
+  }
+}

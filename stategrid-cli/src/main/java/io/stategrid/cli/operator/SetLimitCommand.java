@@ -146,7 +146,7 @@ public final class SetLimitCommand extends ControlCommand {
   }
 
   private static boolean isId(String text) {
-    return text.matches("[-+]?\\d+");
+    return text.matches("-?(0|[1-9]\\d*)");
   }
 
   private static void parseLimit(

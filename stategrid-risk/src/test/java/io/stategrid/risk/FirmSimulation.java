@@ -1,0 +1,307 @@
+package io.stategrid.risk;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.Grid;
+import io.stategrid.GridConfig;
+import io.stategrid.GridException;
+import io.stategrid.Processor;
+import io.stategrid.testkit.simulation.SimulatedCluster;
+import io.stategrid.testkit.simulation.SimulatedNetwork;
+import io.stategrid.testkit.simulation.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+
+/**
+ * Callers in different processes compete for the limits of two desks and the firm, while processes
+ * crash, pause and are cut off, and an operator sets halts. Each order is for 1 at a mark of 1. The
+ * venue's own record of positions and working orders is the oracle.
+ */
+final class FirmSimulation implements AutoCloseable {
+  private enum VenueState {
+    UNSENT,
+    WORKING,
+    FILLED,
+    CANCELED
+  }
+
+  private static final class VenueOrder {
+    final String id;
+    final int book;
+    final int side;
+    VenueState state = VenueState.UNSENT;
+
+    VenueOrder(String id, int book, int side) {
+      this.id = id;
+      this.book = book;
+      this.side = side;
+    }
+  }
+
+  private record Limit(RiskScope scope, List<Long> books, long netLimit, long grossLimit) {}
+
+  static final Duration MAX_STALENESS = Duration.ofMillis(10);
+
+  private static final RiskModel MODEL = new RiskModel();
+  private static final int PROCESS_COUNT = 5;
+  private static final int BOOK_COUNT = 4;
+  private static final long INSTRUMENT = 7;
+  private static final long MILLISECOND_NS = 1_000_000;
+  private static final List<Limit> LIMITS =
+      List.of(
+          new Limit(RiskScope.ofDesk(1), List.of(0L, 1L), 2, 9),
+          new Limit(RiskScope.ofDesk(2), List.of(2L, 3L), 9, 3),
+          new Limit(RiskScope.FIRM, List.of(0L, 1L, 2L, 3L), 2, 5));
+
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final List<SimulatedCaller> callers = new ArrayList<>();
+  private final Timer timer = SimulatedCaller.createTimer();
+  private final Grid grid;
+  private final Grid checkerGrid;
+  private final Map<SimulatedProcess, VenueOrder> ordersByProcess = new HashMap<>();
+  private final Map<SimulatedProcess, SimulatedCaller> tradersByProcess = new LinkedHashMap<>();
+  private final Map<SimulatedProcess, List<VenueOrder>> failedOrdersByProcess = new HashMap<>();
+  private final long[] positions = new long[BOOK_COUNT];
+  private final Map<RiskStatus, Integer> countsByStatus = new HashMap<>();
+  private GridConfig config;
+  private Limit haltedLimit;
+  private long haltBindingNs;
+  private int orderCount;
+  private boolean isStopping;
+
+  /** Only the checkers see the changes that {@code mutation} makes to their member. */
+  FirmSimulation(long seed, UnaryOperator<Grid> mutation) {
+    cluster =
+        new SimulatedCluster(
+            seed,
+            (_, builder) ->
+                config =
+                    MODEL
+                        .registerWith(builder)
+                        .setPartitionCount(4)
+                        .setMaxStaleness(MAX_STALENESS)
+                        .setReadTimeout(Duration.ofMillis(100))
+                        .setUpdateTimeout(Duration.ofMillis(200))
+                        .build());
+    for (int index = 0; index < PROCESS_COUNT; index++) {
+      cluster.addHost(1);
+    }
+    cluster.startAll();
+    random = cluster.splitRandom();
+    grid = SimulatedCaller.createGrid(config);
+    checkerGrid = mutation.apply(grid);
+  }
+
+  /** Returns the number of decisions by status. */
+  Map<RiskStatus, Integer> runFaults(int faultCount) {
+    SimulatedProcess operatorProcess = cluster.getProcesses().getFirst();
+    awaitCaller(startCaller(operatorProcess, this::createFirm));
+    cluster.getProcesses().forEach(this::startTrader);
+    SimulatedCaller operator = startCaller(operatorProcess, this::runOperator);
+    for (int index = 0; index < faultCount; index++) {
+      injectFault(index, cluster.getProcesses().get(1 + random.nextInt(PROCESS_COUNT - 1)));
+      cluster.runFor(Duration.ofMillis(200));
+    }
+    isStopping = true;
+    awaitCaller(operator);
+    tradersByProcess.values().forEach(this::awaitCaller);
+    cluster.runFor(Duration.ofSeconds(1));
+    awaitCaller(startCaller(operatorProcess, this::checkNoLeak));
+    return countsByStatus;
+  }
+
+  @Override
+  public void close() {
+    callers.forEach(SimulatedCaller::stopThread);
+    cluster.close();
+  }
+
+  private void injectFault(int index, SimulatedProcess process) {
+    Duration duration = Duration.ofMillis(random.nextInt(20, 500));
+    switch (index % 4) {
+      case 0 -> {
+        // Copies lag, but stay within max_staleness.
+        SimulatedNetwork.Rule rule =
+            cluster.getNetwork().delayPackets(packet -> packet.target().equals(process), 6 * MILLISECOND_NS);
+        cluster.runFor(Duration.ofMillis(600));
+        rule.remove();
+      }
+      case 1 -> {
+        process.pause(duration.toNanos());
+        cluster.runFor(duration);
+      }
+      case 2 -> {
+        process.kill();
+        cluster.runFor(duration);
+        process.start();
+        cluster.runUntil(process::isReady, Duration.ofSeconds(30));
+        startTrader(process);
+      }
+      default -> {
+        SimulatedNetwork.Rule rule =
+            cluster
+                .getNetwork()
+                .dropPackets(packet -> packet.crossesBoundaryOf(process.getHost()));
+        cluster.runFor(duration);
+        rule.remove();
+      }
+    }
+  }
+
+  private void createFirm() {
+    RiskControls controls = new RiskControls(grid);
+    for (long book = 0; book < BOOK_COUNT; book++) {
+      repeatUpdate(RiskModel.CREATE_BOOK, book, new AmountArguments(100));
+      repeatUpdate(RiskModel.MARK, book, new MarkArguments(INSTRUMENT, 1, 1));
+      controls.changeLimits(
+          RiskScope.ofDesk(1 + book / 2), new LimitChange().addBooks(List.of(book)));
+    }
+    LIMITS.forEach(limit -> controls.changeLimits(limit.scope(), createChange(limit)));
+  }
+
+  private static LimitChange createChange(Limit limit) {
+    return new LimitChange().setNetLimit(limit.netLimit()).setGrossLimit(limit.grossLimit());
+  }
+
+  /** Also changes the hierarchy's version, with the same limits. */
+  private void runOperator() {
+    while (!isStopping) {
+      timer.parkThread(random.nextLong(300 * MILLISECOND_NS));
+      Limit limit = LIMITS.get(random.nextInt(LIMITS.size()));
+      changeHalt(limit.scope(), HaltProcessor.Action.HALT);
+      haltedLimit = limit;
+      haltBindingNs = timer.getTimeNs() + MAX_STALENESS.toNanos();
+      timer.parkThread(60 * MILLISECOND_NS);
+      haltedLimit = null;
+      changeHalt(limit.scope(), HaltProcessor.Action.RESUME);
+      try {
+        new RiskControls(grid).changeLimits(limit.scope(), createChange(limit));
+      } catch (GridException _) {
+        // The limits are the same with either outcome.
+      }
+    }
+  }
+
+  private void changeHalt(RiskScope scope, HaltProcessor.Action action) {
+    repeatUpdate(
+        HaltProcessor.CHANGE_HALT,
+        Firm.KEY,
+        new HaltProcessor.Arguments(action, scope.kind(), scope.id(), "test"));
+  }
+
+  private void startTrader(SimulatedProcess process) {
+    tradersByProcess.put(process, startCaller(process, () -> runTrader(process)));
+  }
+
+  private void runTrader(SimulatedProcess process) {
+    OrderChecker checker = new OrderChecker(checkerGrid, timer);
+    // A restarted process reconciles its last order, and those whose release may have been pending.
+    List<VenueOrder> failedOrders = failedOrdersByProcess.computeIfAbsent(process, _ -> new ArrayList<>());
+    failedOrders.forEach(this::settleOrder);
+    if (ordersByProcess.containsKey(process)) {
+      settleOrder(ordersByProcess.get(process));
+    }
+    while (!isStopping) {
+      VenueOrder order =
+          new VenueOrder("o" + orderCount++, random.nextInt(BOOK_COUNT), random.nextBoolean() ? 1 : -1);
+      ordersByProcess.put(process, order);
+      long startNs = timer.getTimeNs();
+      RiskStatus status = reserveOrder(checker, order);
+      if (status != RiskStatus.APPLIED && timer.getTimeNs() - startNs > 50 * MILLISECOND_NS) {
+        failedOrders.add(order);
+      }
+      countsByStatus.merge(status, 1, Integer::sum);
+      if (status == RiskStatus.APPLIED) {
+        order.state = VenueState.WORKING;
+        checkAcceptance(order, startNs);
+        timer.parkThread(random.nextLong(30 * MILLISECOND_NS));
+        settleOrder(order);
+      }
+      // Callers that start together compete.
+      timer.parkThread(20 * MILLISECOND_NS - timer.getTimeNs() % (20 * MILLISECOND_NS));
+    }
+  }
+
+  private static RiskStatus reserveOrder(OrderChecker checker, VenueOrder order) {
+    try {
+      return checker
+          .reserveOrder(order.book, new OrderArguments(INSTRUMENT, order.side, 1, order.id))
+          .status();
+    } catch (GridException _) {
+      return RiskStatus.UNRECONCILED;
+    }
+  }
+
+  private void settleOrder(VenueOrder order) {
+    if (order.state == VenueState.WORKING) {
+      order.state = random.nextBoolean() ? VenueState.FILLED : VenueState.CANCELED;
+      positions[order.book] += order.state == VenueState.FILLED ? order.side : 0;
+    }
+    if (order.state == VenueState.FILLED) {
+      repeatUpdate(
+          MODEL.getTradeProcessor(),
+          order.book,
+          new TradeArguments(INSTRUMENT, order.side, 1, order.id, order.id));
+    } else {
+      repeatUpdate(RiskModel.CLOSE_ORDER, order.book, new IdArguments(order.id));
+    }
+  }
+
+  private void checkAcceptance(VenueOrder order, long startNs) {
+    assertTrue(
+        haltedLimit == null
+            || startNs < haltBindingNs
+            || !haltedLimit.books().contains((long) order.book),
+        "an order was accepted during a halt");
+    for (Limit limit : LIMITS) {
+      WorstCases cases = computeWorstCases(limit.books());
+      assertTrue(
+          Math.max(cases.longAmount(), cases.shortAmount()) <= limit.netLimit()
+              && cases.grossAmount() <= limit.grossLimit(),
+          "accepted orders are past a limit: " + cases + ", " + limit);
+    }
+  }
+
+  private WorstCases computeWorstCases(List<Long> books) {
+    WorstCases sum = WorstCases.ZERO;
+    for (long book : books) {
+      long longAmount = positions[(int) book] + countWorkingOrders(book, 1);
+      long shortAmount = countWorkingOrders(book, -1) - positions[(int) book];
+      sum = sum.addAmounts(new WorstCases(longAmount, shortAmount, Math.max(longAmount, shortAmount)));
+    }
+    return sum;
+  }
+
+  private long countWorkingOrders(long book, int side) {
+    return ordersByProcess.values().stream()
+        .filter(order -> order.state == VenueState.WORKING && order.book == book && order.side == side)
+        .count();
+  }
+
+  private void checkNoLeak() {
+    List<Long> books = LIMITS.getLast().books();
+    assertEquals(computeWorstCases(books), SharedSum.sumBooks(grid, books), "leaked capacity");
+  }
+
+  private <A> void repeatUpdate(Processor<A, ?> processor, long routingKey, A arguments) {
+    while (grid.update(processor, routingKey, arguments).value() == null) {
+      timer.parkThread(MILLISECOND_NS);
+    }
+  }
+
+  private SimulatedCaller startCaller(SimulatedProcess process, Runnable code) {
+    return new SimulatedCaller(process, cluster.getScheduler(), callers, code);
+  }
+
+  private void awaitCaller(SimulatedCaller caller) {
+    cluster.runUntil(caller::isDone, Duration.ofSeconds(30));
+  }
+}

@@ -1,0 +1,100 @@
+package io.stategrid.risk;
+
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.Grid;
+import io.stategrid.Row;
+import io.stategrid.Table;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** I22, and the proof that its oracle fails without each rule. */
+@Timeout(300)
+class FirmSimulationTest {
+  private static final int FAULT_COUNT = 8;
+  private static final int MAX_MUTANT_SEED = 20;
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("stategrid.seeds", 2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void acceptedOrdersStayWithinLimitsAndHaltsThroughFaults(long seed) {
+    Map<RiskStatus, Integer> counts = runSimulation(seed, grid -> grid);
+    for (RiskStatus status :
+        List.of(
+            RiskStatus.APPLIED,
+            RiskStatus.LIMIT_EXCEEDED,
+            RiskStatus.GROSS_LIMIT_EXCEEDED,
+            RiskStatus.HALTED)) {
+      assertTrue(counts.containsKey(status), "no order had status=" + status + ": " + counts);
+    }
+  }
+
+  @Test
+  void oracleFailsWithoutSum() {
+    assertViolation("past a limit", grid -> hideRows(grid, BookExposure.TABLE, BookLimit.TABLE));
+  }
+
+  @Test
+  void oracleFailsWithoutWait() {
+    assertViolation(
+        "past a limit",
+        grid ->
+            createProxy(
+                (_, method, arguments) ->
+                    method.getName().equals("getConfig")
+                        ? grid.getConfig().toBuilder().setMaxStaleness(Duration.ofNanos(100_000)).build()
+                        : method.invoke(grid, arguments)));
+  }
+
+  @Test
+  void oracleFailsWithoutHaltRead() {
+    assertViolation("during a halt", grid -> hideRows(grid, HaltSet.TABLE));
+  }
+
+  private static void assertViolation(String expectedMessage, UnaryOperator<Grid> mutation) {
+    AssertionError error =
+        assertThrows(
+            AssertionError.class,
+            () -> LongStream.rangeClosed(1, MAX_MUTANT_SEED).forEach(seed -> runSimulation(seed, mutation)));
+    assertTrue(error.getMessage().contains(expectedMessage), error.getMessage());
+  }
+
+  private static Map<RiskStatus, Integer> runSimulation(long seed, UnaryOperator<Grid> mutation) {
+    try (FirmSimulation simulation = new FirmSimulation(seed, mutation)) {
+      return simulation.runFaults(FAULT_COUNT);
+    }
+  }
+
+  /** Returns a member whose reads show the rows of {@code tables} as absent. */
+  private static Grid hideRows(Grid grid, Table<?>... tables) {
+    return createProxy((_, method, arguments) -> {
+      Object result = method.invoke(grid, arguments);
+      if (method.getName().equals("read") || method.getName().equals("tryRead")) {
+        for (Row<?> row : (Row<?>[]) arguments[1]) {
+          if (List.of(tables).contains(row.getTable())) {
+            row.delete();
+          }
+        }
+      }
+      return result;
+    });
+  }
+
+  private static Grid createProxy(InvocationHandler handler) {
+    return (Grid)
+        Proxy.newProxyInstance(Grid.class.getClassLoader(), new Class<?>[] {Grid.class}, handler);
+  }
+}

@@ -4,7 +4,9 @@ import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.TerminationCause;
-import io.stategrid.risk.BookLimit;
+import io.stategrid.Table;
+import io.stategrid.risk.OrderChecker;
+import java.util.ArrayList;
 import io.stategrid.risk.NameEntry;
 import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.Registry;
@@ -51,17 +53,13 @@ public final class GatewayMain {
     try (Reader reader = Files.newBufferedReader(propertiesFile)) {
       properties.load(reader);
     }
+    List<Table<?>> tables = new ArrayList<>(List.of(OpenOrder.TABLE, NameEntry.TABLE));
+    tables.addAll(OrderChecker.TABLES);
     GridConfig.Builder builder =
         GridConfig.builder()
-            .addTable(OpenOrder.TABLE)
-            .addTable(BookLimit.TABLE)
-            .addTable(NameEntry.TABLE)
             .setOwnPartitions(false)
-            .setCopiedTables(
-                List.of(
-                    OpenOrder.TABLE.getName(),
-                    BookLimit.TABLE.getName(),
-                    NameEntry.TABLE.getName()));
+            .setCopiedTables(tables.stream().map(Table::getName).toList());
+    tables.forEach(builder::addTable);
     properties
         .stringPropertyNames()
         .forEach(name -> builder.set(name, properties.getProperty(name)));

@@ -1,9 +1,6 @@
 package io.stategrid.fix;
 
 import io.stategrid.GridException;
-import io.stategrid.Outcome;
-import io.stategrid.UpdateResult;
-import io.stategrid.risk.RiskResult;
 import io.stategrid.risk.RiskStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -69,17 +66,15 @@ final class OrderSender implements AutoCloseable {
       for (Long generation; (generation = awaitBook(book, startNs)) != null; ) {
         RiskStatus status;
         if (needsRelease) {
-          status = risk.checkOrder(tracked);
+          status = risk.verifyOrder(order, tracked.rowKey());
           if (status == RiskStatus.UNKNOWN_ORDER) {
             break; // A statement has released the reservation.
           }
         } else if (orders.findOrder(order.clientOrderId()) != null) {
           return RiskStatus.DUPLICATE;
         } else {
-          needsRelease = true;
-          UpdateResult<RiskResult> result = risk.reserveOrder(order, tracked.rowKey());
-          needsRelease = result.outcome() == Outcome.APPLIED || result.outcome() == Outcome.UNKNOWN;
-          status = RiskClient.getValue(result).status();
+          status = risk.reserveOrder(order, tracked.rowKey());
+          needsRelease = status == RiskStatus.APPLIED;
         }
         if (status == RiskStatus.UNRECONCILED) {
           waitStartTimesNs.putIfAbsent(book, startNs);
@@ -94,7 +89,7 @@ final class OrderSender implements AutoCloseable {
         if (status != RiskStatus.APPLIED) {
           return status;
         }
-        // The acknowledgement may have taken long enough for a halt to follow the reservation.
+        // The acknowledgement may have taken long enough for a suspension to follow it.
         if (risk.checkBook(book) == RiskStatus.APPLIED && sendOrder(order, tracked, generation)) {
           needsRelease = false;
           return status;

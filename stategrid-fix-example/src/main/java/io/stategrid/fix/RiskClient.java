@@ -8,13 +8,14 @@ import io.stategrid.TerminationCause;
 import io.stategrid.UpdateResult;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.HaltArguments;
-import io.stategrid.risk.IdArguments;
+import io.stategrid.risk.OrderChecker;
+import io.stategrid.risk.OrderDecision;
+import io.stategrid.risk.Registry;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.OrderReport;
 import io.stategrid.risk.Reconciler;
 import io.stategrid.risk.ReportOutcome;
 import io.stategrid.risk.RiskModel;
-import io.stategrid.risk.RiskResult;
 import io.stategrid.risk.RiskStatus;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -33,6 +34,8 @@ final class RiskClient {
 
   private final Grid grid;
   private final Reconciler reconciler;
+  private final OrderChecker checker;
+  private final Registry registry;
   private final SessionNames names;
   private final CompletableFuture<TerminationCause> termination;
   private volatile boolean isStopped;
@@ -41,6 +44,8 @@ final class RiskClient {
     this.grid = grid;
     reconciler = new Reconciler(grid, model, sessionName);
     names = new SessionNames(grid, this);
+    checker = new OrderChecker(grid);
+    registry = new Registry(grid);
     termination = grid.getTermination();
   }
 
@@ -78,17 +83,32 @@ final class RiskClient {
     isStopped = true;
   }
 
-  UpdateResult<RiskResult> reserveOrder(Order order, String rowKey) {
-    return grid.update(
-        RiskModel.RESERVE_ORDER,
-        order.book(),
-        new OrderArguments(order.instrument(), order.quantity(), order.price(), rowKey));
+  /** An order stays reserved only if this returns {@code APPLIED}. */
+  RiskStatus reserveOrder(Order order, String rowKey) {
+    return logDecision(order, checker.reserveOrder(order.book(), createArguments(order, rowKey)));
   }
 
   /** Returns {@code APPLIED} if a reserved order could still be granted. */
-  RiskStatus checkOrder(TrackedOrder order) {
-    IdArguments orderId = new IdArguments(order.rowKey());
-    return getValue(grid.update(RiskModel.CHECK_ORDER, order.book(), orderId)).status();
+  RiskStatus verifyOrder(Order order, String rowKey) {
+    return logDecision(order, checker.verifyOrder(order.book(), createArguments(order, rowKey)));
+  }
+
+  private static OrderArguments createArguments(Order order, String rowKey) {
+    return new OrderArguments(order.instrument(), order.quantity(), order.price(), rowKey);
+  }
+
+  private RiskStatus logDecision(Order order, OrderDecision decision) {
+    if (!decision.detail().isEmpty()) {
+      LOGGER.log(
+          Level.INFO,
+          "%s refuses ClOrdID=%s as %s: %s"
+              .formatted(
+                  decision.scope().formatName(registry),
+                  order.clientOrderId(),
+                  decision.status(),
+                  decision.detail()));
+    }
+    return decision.status();
   }
 
   ReportOutcome applyReport(long book, OrderReport report) {

@@ -32,6 +32,7 @@ import quickfix.field.BeginString;
  * An order is sent only while it is reserved, and a failure of the grid or the store loses nothing.
  */
 class OrderGatewayTest extends VenueModelFixture {
+  private static final String RESERVATION_PROCESSOR = "risk.reserve_checked_order";
   @Test
   void sendsOnlyReservedOrders() throws Exception {
     startGateway();
@@ -138,7 +139,7 @@ class OrderGatewayTest extends VenueModelFixture {
   @Test
   void releasesReservationWhoseOutcomeIsUnknown() throws Exception {
     startWithInterceptor(
-        RiskModel.RESERVE_ORDER.getName(),
+        RESERVATION_PROCESSOR,
         (_, update) -> new UpdateResult<>(Outcome.UNKNOWN, null, update.call().version(), null));
     assertThrows(GridException.class, () -> submitOrder("a", 100));
     assertReleasedUnsent();
@@ -214,7 +215,7 @@ class OrderGatewayTest extends VenueModelFixture {
   /** Runs {@code action} between each reservation and its result. */
   private void startAfterReservation(Action action) throws Exception {
     startWithInterceptor(
-        RiskModel.RESERVE_ORDER.getName(),
+        RESERVATION_PROCESSOR,
         (_, update) -> {
           UpdateResult<?> result = update.call();
           action.run();

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.Row;
+import io.stategrid.Table;
 import io.stategrid.TerminationCause;
 import io.stategrid.risk.CheckedOrders.Request;
 import java.security.SecureRandom;
@@ -22,6 +23,16 @@ import org.jspecify.annotations.Nullable;
  * or network partition. Two callers that compete for the last headroom may both be refused.
  */
 public final class OrderChecker {
+  /** The tables that it reads. For each that the member does not copy, it asks the primaries. */
+  public static final List<Table<?>> TABLES =
+      List.of(
+          BookLimit.TABLE,
+          BookExposure.TABLE,
+          HaltSet.TABLE,
+          HierarchyRows.HEAD_TABLE,
+          HierarchyRows.ENTRY_TABLE,
+          HierarchyRows.LIMIT_TABLE);
+
   private static final Duration RELEASE_RETRY_INTERVAL = Duration.ofMillis(100);
 
   private final Grid grid;
@@ -30,7 +41,7 @@ public final class OrderChecker {
   private final CompletableFuture<TerminationCause> termination;
   private final AtomicLong lastToken = new AtomicLong(new SecureRandom().nextLong() >>> 2);
 
-  /** Creates a checker on a member that has registered the {@link RiskModel}. */
+  /** Creates a checker on a member that has registered the {@link RiskModel} or {@link #TABLES}. */
   public OrderChecker(Grid grid) {
     this(grid, Timer.SYSTEM);
   }

@@ -1,0 +1,115 @@
+package io.stategrid.cli.operator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.stategrid.Grid;
+import io.stategrid.risk.Instrument;
+import io.stategrid.risk.MarkArguments;
+import io.stategrid.risk.OrderArguments;
+import io.stategrid.risk.OrderChecker;
+import io.stategrid.risk.Registry;
+import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.RiskStatus;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The book EQ-1 of the desk Equities trades a future with a multiplier of 50 at a mark of 100. */
+@Timeout(180)
+class ControlCommandsTest {
+  private OperatedCluster cluster;
+  private OrderChecker checker;
+  private Instrument future;
+  private long book;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new OperatedCluster(directory);
+    runCommand("set-limit --book EQ-1 --create --net 1000000").assertMatches(0, "book=EQ-1");
+    runCommand("set-limit --desk Equities --add-books EQ-1 --net 50000").assertMatches(0);
+    Grid grid = cluster.members.getMember(0);
+    Registry registry = new Registry(grid);
+    book = registry.getBookId("EQ-1");
+    future = registry.registerInstrument(new Instrument("ESH7", "", new BigDecimal(50)));
+    registry.addInstrument(book, future);
+    long price = future.encodePrice(new BigDecimal(100));
+    grid.update(RiskModel.MARK, book, new MarkArguments(future.id(), price, 1)).getValueOrThrow();
+    checker = new OrderChecker(grid);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void setsLimitsAndListsAndClosesOrders() {
+    runCommand("set-limit --book EQ-1 --gross 90000 --max-order 40000 --collar 2.5% --position ESH7=12.5")
+        .assertMatches(0);
+    assertEquals(RiskStatus.ORDER_TOO_LARGE, reserveOrder("a", "8.1", "100"));
+    assertEquals(RiskStatus.PRICE_OUTSIDE_COLLAR, reserveOrder("a", "1", "97.49"));
+    assertEquals(RiskStatus.APPLIED, reserveOrder("a", "7.5", "97.5"));
+    assertEquals(RiskStatus.POSITION_LIMIT_EXCEEDED, reserveOrder("b", "5.1", "100"));
+    assertEquals(RiskStatus.LIMIT_EXCEEDED, reserveOrder("b", "2.6", "100"));
+    runCommand("limits --book EQ-1")
+        .assertMatches(
+            0,
+            "book=EQ-1 net_limit=1000000 gross_limit=90000 worst_long=37500 worst_short=0",
+            "max_order=40000 collar=2.5%, in desk=Equities",
+            "instrument=ESH7 max_position=12.5");
+    runCommand("orders --desk Equities")
+        .assertMatches(0, "book=EQ-1 instrument=ESH7 quantity=7.5 reserved_price=100.0000 order=a");
+    runCommand("close-order --book EQ-1 a c")
+        .assertMatches(1, "order=a is closed", "order=c is not reserved");
+    runCommand("set-limit --desk Equities --net none").assertMatches(0);
+    runCommand("limits").assertMatches(0, "desk=Equities net_limit=none", "books=EQ-1");
+    assertEquals(RiskStatus.APPLIED, reserveOrder("c", "8", "100"));
+    runCommand("orders").assertMatches(0, "order=c", "1 orders are reserved");
+  }
+
+  @Test
+  void resumesEachHaltSeparately() {
+    runCommand("set-limit --book 5 --create --net 10").assertMatches(0);
+    runCommand("halt --firm --reason outage").assertMatches(0, "firm is halted since");
+    runCommand("halt --firm --reason margin --reduce-only").assertMatches(0, "is reduce-only");
+    runCommand("limits --book 5").assertMatches(0, "book=5 is halted", "firm: outage");
+    assertEquals(RiskStatus.HALTED, reserveOrder("a", "1", "100"));
+    runCommand("resume --firm").assertMatches(2, "firm has 2 halts");
+    runCommand("resume --firm --reason outage").assertMatches(1, "Cleared", "margin");
+    assertEquals(RiskStatus.REDUCE_ONLY, reserveOrder("a", "1", "100"));
+    runCommand("resume --book EQ-1").assertMatches(1, "has no halt", "firm is reduce-only");
+    runCommand("resume --firm").assertMatches(0, "Cleared the halt of firm: margin");
+    runCommand("resume --book 5").assertMatches(0, "book=5 has no halt");
+    assertEquals(RiskStatus.APPLIED, reserveOrder("b", "1", "100"));
+  }
+
+  @Test
+  void refusesBadInput() {
+    runCommand("halt --desk Equity --reason x").assertMatches(2, "Equity");
+    runCommand("halt --book 77 --reason x").assertMatches(2, "book=77 has no limit");
+    runCommand("halt --reason x").assertMatches(2, "--firm");
+    runCommand("set-limit --firm --net 1,000").assertMatches(2, "no thousands separators");
+    runCommand("set-limit --firm --collar 1").assertMatches(2, "only a book");
+    runCommand("orders --book 77").assertMatches(2, "book=77");
+    assertEquals(RiskStatus.APPLIED, reserveOrder("a", "1", "100"));
+  }
+
+  private OperatedCluster.Result runCommand(String line) {
+    return cluster.runCommand((Object[]) line.split(" "));
+  }
+
+  private RiskStatus reserveOrder(String orderId, String quantity, String price) {
+    OrderArguments order =
+        new OrderArguments(
+            future.id(),
+            future.encodeQuantity(new BigDecimal(quantity)),
+            future.encodePrice(new BigDecimal(price)),
+            orderId);
+    return checker.reserveOrder(book, order).status();
+  }
+}

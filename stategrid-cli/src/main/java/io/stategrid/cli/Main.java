@@ -1,20 +1,20 @@
 package io.stategrid.cli;
 
 import io.stategrid.cli.operator.AcceptLossCommand;
-import io.stategrid.cli.operator.LimitsCommand;
-import io.stategrid.cli.operator.SetLimitCommand;
-import io.stategrid.cli.operator.HaltCommand;
-import io.stategrid.cli.operator.ResumeCommand;
-import io.stategrid.cli.operator.OrdersCommand;
-import io.stategrid.cli.operator.CloseOrderCommand;
 import io.stategrid.cli.operator.CatalogCommand;
+import io.stategrid.cli.operator.CloseOrderCommand;
 import io.stategrid.cli.operator.ExportCommand;
 import io.stategrid.cli.operator.GetCommand;
+import io.stategrid.cli.operator.HaltCommand;
 import io.stategrid.cli.operator.ImportCommand;
 import io.stategrid.cli.operator.InitCommand;
+import io.stategrid.cli.operator.LimitsCommand;
 import io.stategrid.cli.operator.MemberCommand;
+import io.stategrid.cli.operator.OrdersCommand;
 import io.stategrid.cli.operator.ReconcileCommand;
+import io.stategrid.cli.operator.ResumeCommand;
 import io.stategrid.cli.operator.SafeToStopCommand;
+import io.stategrid.cli.operator.SetLimitCommand;
 import io.stategrid.cli.operator.StatusCommand;
 import io.stategrid.cli.operator.StopCommand;
 import picocli.CommandLine;

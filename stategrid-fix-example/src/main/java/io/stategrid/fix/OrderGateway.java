@@ -87,8 +87,9 @@ public final class OrderGateway implements AutoCloseable {
   }
 
   /**
-   * Checks {@code order} against the limits and halts of its book, its desk and the firm, and sends it only if the result is {@code APPLIED}. It is sent once: if
-   * the venue does not receive it, the next statement releases it.
+   * Checks {@code order} against the limits and halts of its book, its desk and the firm, and sends
+   * it only if the result is {@code APPLIED}. It is sent once: if the venue does not receive it,
+   * the next statement releases it.
    *
    * <p>The order first waits until the session is logged on, the reports that have arrived are
    * booked, and its book is reconciled. After 5 s, the result is {@code UNRECONCILED}. A book that

@@ -10,7 +10,6 @@ import io.stategrid.Outcome;
 import io.stategrid.TerminationCause;
 import io.stategrid.UpdateResult;
 import io.stategrid.fix.VenueModel.ModelOrder;
-import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
 import java.io.Closeable;
 import java.io.UncheckedIOException;
@@ -33,6 +32,7 @@ import quickfix.field.BeginString;
  */
 class OrderGatewayTest extends VenueModelFixture {
   private static final String RESERVATION_PROCESSOR = "risk.reserve_checked_order";
+
   @Test
   void sendsOnlyReservedOrders() throws Exception {
     startGateway();

@@ -10,8 +10,8 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 
 /**
- * A book's limits other than the net one. Ticks and fills neither read nor write the row. It
- * exists if the book has a {@link HaltSet}, so that its absence saves that lookup.
+ * A book's limits other than the net one. Ticks and fills neither read nor write the row. It exists
+ * if the book has a {@link HaltSet}, so that its absence saves that lookup.
  *
  * @param needsVerification whether the hierarchy may list the book, so that only an {@link
  *     OrderChecker} may reserve in it

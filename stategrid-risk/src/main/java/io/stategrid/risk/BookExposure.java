@@ -13,10 +13,10 @@ import io.stategrid.Table;
  * @param sequence the book's update counter at this row's last write
  * @param checksum {@link RiskModel#computeChecksum} of {@code exposure}, 0 and {@code sequence}
  * @param untraded whether the book is known to have had no fill, trade or bust
- * @param worstGross the greatest sum of the positions' absolute values that fills of the open orders
- *     can produce. An order changes it without changing {@code sequence}.
- * @param hasWorstGross false, with a {@code worstGross} of 0, for a book of an earlier release until
- *     it has a gross limit or a parent
+ * @param worstGross the greatest sum of the positions' absolute values that fills of the open
+ *     orders can produce. An order changes it without changing {@code sequence}.
+ * @param hasWorstGross false, with a {@code worstGross} of 0, for a book of an earlier release
+ *     until it has a gross limit or a parent
  */
 public record BookExposure(
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long exposure,

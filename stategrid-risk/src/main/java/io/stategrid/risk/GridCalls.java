@@ -25,7 +25,8 @@ final class GridCalls {
    *
    * @throws IllegalArgumentException if the processor refused its arguments
    */
-  static <A, R> R callProcessor(Grid grid, Processor<A, R> processor, RiskScope scope, A arguments) {
+  static <A, R> R callProcessor(
+      Grid grid, Processor<A, R> processor, RiskScope scope, A arguments) {
     UpdateResult<R> result = grid.update(processor, scope.getRoutingKey(), arguments);
     R value = result.value();
     if (value != null) {

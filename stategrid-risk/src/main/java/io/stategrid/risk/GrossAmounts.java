@@ -12,7 +12,8 @@ import java.util.Map;
 
 /**
  * Keeps {@link BookExposure#worstGross} equal to the sum of one term for each instrument. A term
- * depends on the position's value and on its {@link OrderTotals}, and follows each change of either.
+ * depends on the position's value and on its {@link OrderTotals}, and follows each change of
+ * either.
  */
 final class GrossAmounts {
   private GrossAmounts() {}

@@ -107,7 +107,8 @@ final class LimitProcessors {
   /**
    * Returns whether the limit holds after any fills of the open orders, above (1) or below (-1).
    */
-  private static boolean isWithinLimit(ProcessorContext context, Row<BookLimit> limit, int direction) {
+  private static boolean isWithinLimit(
+      ProcessorContext context, Row<BookLimit> limit, int direction) {
     return WorstCases.computeNetAmount(BookRows.getExposureRow(context), limit, direction)
         <= limit.getLong(BookLimit.LIMIT);
   }

@@ -137,7 +137,8 @@ public final class OrderChecker {
         return new OrderDecision(RiskStatus.HALTED, RiskScope.FIRM, Halt.LOSS_REASON);
       }
       if (head.getLong(HierarchyRows.VERSION) == view.hierarchy().version()) {
-        OrderDecision refusal = parentHalt != null ? parentHalt : bookHalt != null ? bookHalt : excess;
+        OrderDecision refusal =
+            parentHalt != null ? parentHalt : bookHalt != null ? bookHalt : excess;
         return refusal != null ? refusal : new OrderDecision(RiskStatus.APPLIED, book, "");
       }
       if (timer.getTimeNs() - acknowledgedNs > timeoutNs) {
@@ -170,11 +171,13 @@ public final class OrderChecker {
       return null;
     }
     List<Halt> halts = HaltSet.listHalts(row, isBookHalted);
-    return new OrderDecision(status, scope, halts.stream().map(Halt::reason).collect(joining("; ")));
+    return new OrderDecision(
+        status, scope, halts.stream().map(Halt::reason).collect(joining("; ")));
   }
 
   private OrderDecision describeRefusal(RiskScope book, OrderCheck check) {
-    boolean isHalt = check.status() == RiskStatus.HALTED || check.status() == RiskStatus.REDUCE_ONLY;
+    boolean isHalt =
+        check.status() == RiskStatus.HALTED || check.status() == RiskStatus.REDUCE_ONLY;
     OrderDecision halt = isHalt ? readBookHalts(book, false) : null;
     return halt != null
         ? halt
@@ -183,7 +186,8 @@ public final class OrderChecker {
 
   /** Makes one attempt, and repeats it in the background for as long as the member runs. */
   private void releaseOrder(long book, Request request) {
-    if (!termination.isDone() && grid.update(CheckedOrders.RELEASE, book, request).value() == null) {
+    if (!termination.isDone()
+        && grid.update(CheckedOrders.RELEASE, book, request).value() == null) {
       timer.scheduleTask(RELEASE_RETRY_INTERVAL.toNanos(), () -> releaseOrder(book, request));
     }
   }

@@ -35,10 +35,13 @@ public record OrderDecision(RiskStatus status, RiskScope scope, String detail) {
   }
 
   private static String describeAmounts(String name, long amount, String limitName, long limit) {
-    return "%s=%s exceeds %s=%s".formatted(name, formatAmount(amount), limitName, formatAmount(limit));
+    return "%s=%s exceeds %s=%s"
+        .formatted(name, formatAmount(amount), limitName, formatAmount(limit));
   }
 
   private static String formatAmount(long amount) {
-    return BigDecimal.valueOf(amount, RiskModel.DECIMAL_PLACES).stripTrailingZeros().toPlainString();
+    return BigDecimal.valueOf(amount, RiskModel.DECIMAL_PLACES)
+        .stripTrailingZeros()
+        .toPlainString();
   }
 }

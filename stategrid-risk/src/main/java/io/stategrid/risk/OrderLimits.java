@@ -69,7 +69,8 @@ final class OrderLimits {
       return createRefusal(haltStatus);
     }
     long maxQuantity =
-        getLimit(context.getRow(BookControls.POSITION_TABLE, instrument), BookControls.MAX_QUANTITY);
+        getLimit(
+            context.getRow(BookControls.POSITION_TABLE, instrument), BookControls.MAX_QUANTITY);
     if (worstQuantity > maxQuantity) {
       return createRefusal(RiskStatus.POSITION_LIMIT_EXCEEDED, worstQuantity, maxQuantity);
     }

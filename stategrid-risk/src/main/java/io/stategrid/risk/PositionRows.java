@@ -22,7 +22,13 @@ final class PositionRows {
     }
     long markPrice = Marks.recordMark(context, position, price, true);
     writePosition(
-        context, position, exposure, limit, position.getLong(Position.QUANTITY), markPrice, sequence);
+        context,
+        position,
+        exposure,
+        limit,
+        position.getLong(Position.QUANTITY),
+        markPrice,
+        sequence);
     OpenAmounts.revalueOrders(context, position, limit, sequence);
   }
 
@@ -82,7 +88,13 @@ final class PositionRows {
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     writePosition(
-        context, position, exposure, limit, Math.addExact(oldQuantity, quantity), markPrice, sequence);
+        context,
+        position,
+        exposure,
+        limit,
+        Math.addExact(oldQuantity, quantity),
+        markPrice,
+        sequence);
     position.setBoolean(Position.MARK_ONLY, false);
     // With the time, two clusters that have booked equal quantities differ.
     long fillChecksum =
@@ -105,7 +117,13 @@ final class PositionRows {
     long markPrice = Marks.recordMark(context, position, price, isTick);
     if (isNew || markPrice != oldPrice || position.getLong(Position.QUANTITY) != quantity) {
       writePosition(
-          context, position, BookRows.getExposureRow(context), limit, quantity, markPrice, sequence);
+          context,
+          position,
+          BookRows.getExposureRow(context),
+          limit,
+          quantity,
+          markPrice,
+          sequence);
     }
     position.setBoolean(Position.MARK_ONLY, false);
     position.setLong(Position.MARK_TIME, 0);
@@ -118,7 +136,13 @@ final class PositionRows {
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     long sequence = BookRows.getSequence(exposure, limit);
     writePosition(
-        context, position, exposure, limit, quantity, position.getLong(Position.MARK_PRICE), sequence);
+        context,
+        position,
+        exposure,
+        limit,
+        quantity,
+        position.getLong(Position.MARK_PRICE),
+        sequence);
     position.setBoolean(Position.MARK_ONLY, false);
     OpenAmounts.revalueOrders(context, position, limit, sequence);
   }

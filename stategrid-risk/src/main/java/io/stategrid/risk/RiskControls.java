@@ -6,18 +6,18 @@ import static io.stategrid.risk.LimitChange.UNCHANGED;
 
 import io.stategrid.Grid;
 import io.stategrid.GridException;
+import io.stategrid.PartitionInfo;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.risk.BookControlProcessor.Verification;
 import io.stategrid.risk.HaltProcessor.Action;
-import io.stategrid.PartitionInfo;
 import java.util.ArrayList;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +83,9 @@ public final class RiskControls {
 
   /** Returns the scope's books. It reads none of a desk or the firm. */
   public List<Long> listBooks(RiskScope scope) {
-    return scope.kind() == RiskScope.Kind.BOOK ? getUsage(scope).books() : readParent(scope).books();
+    return scope.kind() == RiskScope.Kind.BOOK
+        ? getUsage(scope).books()
+        : readParent(scope).books();
   }
 
   public LimitUsage getUsage(RiskScope scope) {
@@ -148,9 +150,7 @@ public final class RiskControls {
   public boolean resumeScope(RiskScope scope, String reason) {
     boolean wasHalted = changeHalt(scope, Action.RESUME, reason);
     if (scope.kind() == RiskScope.Kind.FIRM) {
-      wasHalted |=
-          changeBookHalts(
-              HaltSet.TABLE, book -> book != Firm.KEY, Action.RESUME, reason);
+      wasHalted |= changeBookHalts(HaltSet.TABLE, book -> book != Firm.KEY, Action.RESUME, reason);
     }
     return wasHalted;
   }
@@ -214,7 +214,8 @@ public final class RiskControls {
     if (!change.addedBooks.isEmpty() || !change.removedBooks.isEmpty()) {
       throw new IllegalArgumentException("only a desk or the firm has books, not " + book);
     }
-    checkCount("positionLimitCount", change.maxQuantitiesByInstrument.size(), MAX_POSITION_LIMIT_COUNT);
+    checkCount(
+        "positionLimitCount", change.maxQuantitiesByInstrument.size(), MAX_POSITION_LIMIT_COUNT);
     List<Long> pairs =
         change.maxQuantitiesByInstrument.entrySet().stream()
             .flatMap(entry -> Stream.of(entry.getKey(), entry.getValue()))
@@ -241,8 +242,7 @@ public final class RiskControls {
         "bookCount",
         change.addedBooks.size() + change.removedBooks.size(),
         HierarchyRows.MAX_CHANGED_BOOK_COUNT);
-    if (!change.removedBooks.isEmpty()
-        && !change.addedBooks.isEmpty()) {
+    if (!change.removedBooks.isEmpty() && !change.addedBooks.isEmpty()) {
       throw new IllegalArgumentException("add and remove books in separate changes");
     }
     // A book refuses orders until it is listed, so none changes unless all can.
@@ -273,7 +273,8 @@ public final class RiskControls {
   }
 
   private RiskStatus updateBook(RiskScope book, BookControlProcessor.Arguments arguments) {
-    RiskStatus status = callProcessor(grid, BookControlProcessor.CHANGE_BOOK, book, arguments).status();
+    RiskStatus status =
+        callProcessor(grid, BookControlProcessor.CHANGE_BOOK, book, arguments).status();
     checkStatus(book, status);
     return status;
   }
@@ -302,7 +303,8 @@ public final class RiskControls {
           case UNKNOWN_BOOK -> " has no limit; create or import it first";
           case UNKNOWN_DESK -> " does not exist; adding its first book creates it";
           case UNLISTED_BOOK -> " does not have each removed book";
-          case UNRECONCILED -> " has orders that precede an upgrade or its limit; reconcile it first";
+          case UNRECONCILED ->
+              " has orders that precede an upgrade or its limit; reconcile it first";
           default -> null;
         };
     if (problem != null) {

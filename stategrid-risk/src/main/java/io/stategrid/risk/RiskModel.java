@@ -104,8 +104,8 @@ public final class RiskModel {
    * Reserves an order's value, at the greater magnitude of its price and the mark, on the side to
    * which it moves the exposure. It is rejected if the book is halted or unreconciled, if the
    * instrument has no valid mark in this book, or if the limit counter plus the exposure after
-   * fills of the open orders could exceed the limit on that side. The book's other limits
-   * apply too. A book of the hierarchy needs an {@link OrderChecker} instead.
+   * fills of the open orders could exceed the limit on that side. The book's other limits apply
+   * too. A book of the hierarchy needs an {@link OrderChecker} instead.
    */
   public static final Processor<OrderArguments, RiskResult> RESERVE_ORDER =
       Processor.of(

@@ -20,7 +20,8 @@ interface Timer {
 
         @Override
         public void scheduleTask(long delayNs, Runnable task) {
-          CompletableFuture.delayedExecutor(delayNs, TimeUnit.NANOSECONDS, Thread::startVirtualThread)
+          CompletableFuture.delayedExecutor(
+                  delayNs, TimeUnit.NANOSECONDS, Thread::startVirtualThread)
               .execute(task);
         }
       };

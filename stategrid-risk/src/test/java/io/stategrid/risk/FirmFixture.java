@@ -77,13 +77,17 @@ abstract class FirmFixture {
   /** Returns a checker whose reservations pass their results through {@code interceptor}. */
   OrderChecker createChecker(UnaryOperator<Object> interceptor) {
     return new OrderChecker(
-        interceptCalls("update", (arguments, result) -> {
-          releaseCount.addAndGet(arguments[0] == CheckedOrders.RELEASE ? 1 : 0);
-          return arguments[0] == CheckedOrders.RESERVE ? interceptor.apply(result) : result;
-        }));
+        interceptCalls(
+            "update",
+            (arguments, result) -> {
+              releaseCount.addAndGet(arguments[0] == CheckedOrders.RELEASE ? 1 : 0);
+              return arguments[0] == CheckedOrders.RESERVE ? interceptor.apply(result) : result;
+            }));
   }
 
-  /** Returns a member that passes the arguments and the result of a method to {@code interceptor}. */
+  /**
+   * Returns a member that passes the arguments and the result of a method to {@code interceptor}.
+   */
   Grid interceptCalls(String methodName, BiFunction<Object[], Object, Object> interceptor) {
     return (Grid)
         Proxy.newProxyInstance(
@@ -91,7 +95,9 @@ abstract class FirmFixture {
             new Class<?>[] {Grid.class},
             (_, method, arguments) -> {
               Object result = method.invoke(grid, arguments);
-              return method.getName().equals(methodName) ? interceptor.apply(arguments, result) : result;
+              return method.getName().equals(methodName)
+                  ? interceptor.apply(arguments, result)
+                  : result;
             });
   }
 
@@ -99,7 +105,8 @@ abstract class FirmFixture {
   static long runConcurrently(int threadCount, IntToLongFunction task) {
     return IntStream.range(0, threadCount)
         .mapToObj(index ->
-            CompletableFuture.supplyAsync(() -> task.applyAsLong(index), Thread.ofPlatform()::start))
+            CompletableFuture.supplyAsync(
+                () -> task.applyAsLong(index), Thread.ofPlatform()::start))
         .toList()
         .stream()
         .mapToLong(CompletableFuture::join)

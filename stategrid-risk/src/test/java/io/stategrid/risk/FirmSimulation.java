@@ -130,7 +130,9 @@ final class FirmSimulation implements AutoCloseable {
       case 0 -> {
         // Copies lag, but stay within max_staleness.
         SimulatedNetwork.Rule rule =
-            cluster.getNetwork().delayPackets(packet -> packet.target().equals(process), 6 * MILLISECOND_NS);
+            cluster
+                .getNetwork()
+                .delayPackets(packet -> packet.target().equals(process), 6 * MILLISECOND_NS);
         cluster.runFor(Duration.ofMillis(600));
         rule.remove();
       }
@@ -147,9 +149,7 @@ final class FirmSimulation implements AutoCloseable {
       }
       default -> {
         SimulatedNetwork.Rule rule =
-            cluster
-                .getNetwork()
-                .dropPackets(packet -> packet.crossesBoundaryOf(process.getHost()));
+            cluster.getNetwork().dropPackets(packet -> packet.crossesBoundaryOf(process.getHost()));
         cluster.runFor(duration);
         rule.remove();
       }
@@ -204,14 +204,16 @@ final class FirmSimulation implements AutoCloseable {
   private void runTrader(SimulatedProcess process) {
     OrderChecker checker = new OrderChecker(checkerGrid, timer);
     // A restarted process reconciles its last order, and those whose release may have been pending.
-    List<VenueOrder> failedOrders = failedOrdersByProcess.computeIfAbsent(process, _ -> new ArrayList<>());
+    List<VenueOrder> failedOrders =
+        failedOrdersByProcess.computeIfAbsent(process, _ -> new ArrayList<>());
     failedOrders.forEach(this::settleOrder);
     if (ordersByProcess.containsKey(process)) {
       settleOrder(ordersByProcess.get(process));
     }
     while (!isStopping) {
       VenueOrder order =
-          new VenueOrder("o" + orderCount++, random.nextInt(BOOK_COUNT), random.nextBoolean() ? 1 : -1);
+          new VenueOrder(
+              "o" + orderCount++, random.nextInt(BOOK_COUNT), random.nextBoolean() ? 1 : -1);
       ordersByProcess.put(process, order);
       long startNs = timer.getTimeNs();
       RiskStatus status = reserveOrder(checker, order);
@@ -275,14 +277,17 @@ final class FirmSimulation implements AutoCloseable {
     for (long book : books) {
       long longAmount = positions[(int) book] + countWorkingOrders(book, 1);
       long shortAmount = countWorkingOrders(book, -1) - positions[(int) book];
-      sum = sum.addAmounts(new WorstCases(longAmount, shortAmount, Math.max(longAmount, shortAmount)));
+      sum =
+          sum.addAmounts(
+              new WorstCases(longAmount, shortAmount, Math.max(longAmount, shortAmount)));
     }
     return sum;
   }
 
   private long countWorkingOrders(long book, int side) {
     return ordersByProcess.values().stream()
-        .filter(order -> order.state == VenueState.WORKING && order.book == book && order.side == side)
+        .filter(
+            order -> order.state == VenueState.WORKING && order.book == book && order.side == side)
         .count();
   }
 

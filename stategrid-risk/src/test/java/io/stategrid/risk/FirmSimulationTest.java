@@ -52,11 +52,12 @@ class FirmSimulationTest {
     assertViolation(
         "past a limit",
         grid ->
-            createProxy(
-                (_, method, arguments) ->
-                    method.getName().equals("getConfig")
-                        ? grid.getConfig().toBuilder().setMaxStaleness(Duration.ofNanos(100_000)).build()
-                        : method.invoke(grid, arguments)));
+            createProxy((_, method, arguments) ->
+                method.getName().equals("getConfig")
+                    ? grid.getConfig().toBuilder()
+                        .setMaxStaleness(Duration.ofNanos(100_000))
+                        .build()
+                    : method.invoke(grid, arguments)));
   }
 
   @Test
@@ -68,7 +69,9 @@ class FirmSimulationTest {
     AssertionError error =
         assertThrows(
             AssertionError.class,
-            () -> LongStream.rangeClosed(1, MAX_MUTANT_SEED).forEach(seed -> runSimulation(seed, mutation)));
+            () ->
+                LongStream.rangeClosed(1, MAX_MUTANT_SEED)
+                    .forEach(seed -> runSimulation(seed, mutation)));
     assertTrue(error.getMessage().contains(expectedMessage), error.getMessage());
   }
 

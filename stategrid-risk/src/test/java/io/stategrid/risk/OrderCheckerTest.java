@@ -33,7 +33,9 @@ class OrderCheckerTest extends FirmFixture {
     assertEquals(APPLIED, reserveOrder(2, 40).status());
     assertEquals(
         new OrderDecision(
-            RiskStatus.GROSS_LIMIT_EXCEEDED, RiskScope.FIRM, "worstGross=151 exceeds grossLimit=150"),
+            RiskStatus.GROSS_LIMIT_EXCEEDED,
+            RiskScope.FIRM,
+            "worstGross=151 exceeds grossLimit=150"),
         reserveOrder(3, -51));
     assertEquals(APPLIED, reserveOrder(3, -50).status());
     assertEquals(
@@ -108,7 +110,8 @@ class OrderCheckerTest extends FirmFixture {
     assertEquals(APPLIED, reserveOrder(3, 1).status());
     assertEquals(new OrderDecision(HALTED, DESK, "desk"), reserveOrder(1, 1));
     assertEquals(
-        new OrderDecision(RiskStatus.REDUCE_ONLY, RiskScope.ofBook(4), "audit"), reserveOrder(4, 1));
+        new OrderDecision(RiskStatus.REDUCE_ONLY, RiskScope.ofBook(4), "audit"),
+        reserveOrder(4, 1));
   }
 
   @Test
@@ -120,7 +123,8 @@ class OrderCheckerTest extends FirmFixture {
             controls.haltScope(scope, "late", false);
             return result;
           });
-      assertEquals(new OrderDecision(HALTED, scope, "late"), delayed.reserveOrder(1, createOrder(1)));
+      assertEquals(
+          new OrderDecision(HALTED, scope, "late"), delayed.reserveOrder(1, createOrder(1)));
       controls.resumeScope(scope, "late");
     }
     assertEquals(WorstCases.ZERO, controls.getUsage(DESK).worstCases());
@@ -132,14 +136,17 @@ class OrderCheckerTest extends FirmFixture {
     controls.changeLimits(DESK, new LimitChange().setNetLimit(100 * UNIT));
     boolean[] isLowered = {false};
     Grid delayed =
-        interceptCalls("read", (arguments, result) -> {
-          if (arguments[0].equals(2L) && !isLowered[0]) {
-            isLowered[0] = true;
-            controls.changeLimits(DESK, new LimitChange().setNetLimit(9 * UNIT));
-          }
-          return result;
-        });
-    assertEquals(LIMIT_EXCEEDED, new OrderChecker(delayed).reserveOrder(1, createOrder(10)).status());
+        interceptCalls(
+            "read",
+            (arguments, result) -> {
+              if (arguments[0].equals(2L) && !isLowered[0]) {
+                isLowered[0] = true;
+                controls.changeLimits(DESK, new LimitChange().setNetLimit(9 * UNIT));
+              }
+              return result;
+            });
+    assertEquals(
+        LIMIT_EXCEEDED, new OrderChecker(delayed).reserveOrder(1, createOrder(10)).status());
   }
 
   @Test
@@ -149,7 +156,8 @@ class OrderCheckerTest extends FirmFixture {
     OrderChecker isolated =
         new OrderChecker(
             interceptCalls(
-                "read", (arguments, result) -> arguments[0].equals(2L) ? ReadStatus.UNAVAILABLE : result));
+                "read",
+                (arguments, result) -> arguments[0].equals(2L) ? ReadStatus.UNAVAILABLE : result));
     assertThrows(GridException.class, () -> isolated.reserveOrder(1, createOrder(1)));
     assertEquals(APPLIED, isolated.reserveOrder(3, createOrder(1)).status());
     waitUntil(() -> controls.getUsage(DESK).worstCases().equals(WorstCases.ZERO));
@@ -205,20 +213,26 @@ class OrderCheckerTest extends FirmFixture {
     createHierarchy();
     controls.changeLimits(RiskScope.FIRM, new LimitChange().setNetLimit(200 * UNIT));
     List<OrderChecker> checkers =
-        IntStream.range(0, MEMBER_COUNT).mapToObj(index -> new OrderChecker(cluster.getMember(index))).toList();
+        IntStream.range(0, MEMBER_COUNT)
+            .mapToObj(index -> new OrderChecker(cluster.getMember(index)))
+            .toList();
     long acceptedCount =
         runConcurrently(
             9,
             index -> {
               long count = 0;
-              while (checkers.get(index % MEMBER_COUNT).reserveOrder(1 + index / 3, createOrder(1)).isAccepted()) {
+              while (checkers
+                  .get(index % MEMBER_COUNT)
+                  .reserveOrder(1 + index / 3, createOrder(1))
+                  .isAccepted()) {
                 count++;
               }
               return count;
             });
     // A refusal needs 201 reservations, and each of the 9 callers has only one that is refused.
     assertTrue(acceptedCount >= 192 && acceptedCount <= 200, "acceptedCount=" + acceptedCount);
-    waitUntil(() -> controls.getUsage(RiskScope.FIRM).worstCases().longAmount() == acceptedCount * UNIT);
+    waitUntil(
+        () -> controls.getUsage(RiskScope.FIRM).worstCases().longAmount() == acceptedCount * UNIT);
   }
 
   private RiskStatus reserveDirectly(long book) {

@@ -95,16 +95,22 @@ final class SimulatedCaller {
                 case "tryRead" ->
                     caller.awaitCall(() ->
                         CompletableFuture.completedFuture(
-                            process.getClient().tryRead((long) arguments[0], (Row<?>[]) arguments[1])));
+                            process
+                                .getClient()
+                                .tryRead((long) arguments[0], (Row<?>[]) arguments[1])));
                 case "read" ->
                     caller.awaitCall(() ->
-                        process.getClient().readAsync((long) arguments[0], (Row<?>[]) arguments[1]));
+                        process
+                            .getClient()
+                            .readAsync((long) arguments[0], (Row<?>[]) arguments[1]));
                 case "update" ->
                     caller.awaitCall(() ->
                         process
                             .getClient()
                             .updateAsync(
-                                (Processor<Object, ?>) arguments[0], (long) arguments[1], arguments[2]));
+                                (Processor<Object, ?>) arguments[0],
+                                (long) arguments[1],
+                                arguments[2]));
                 default -> throw new UnsupportedOperationException(method.getName());
               };
             });

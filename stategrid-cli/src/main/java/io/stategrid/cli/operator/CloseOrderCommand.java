@@ -28,7 +28,10 @@ public final class CloseOrderCommand extends ControlCommand {
   @Option(names = "--book", paramLabel = "BOOK", required = true, description = "A name or an id.")
   String bookText;
 
-  @Parameters(paramLabel = "ORDER_ID", arity = "1..*", description = "As 'stategrid orders' lists it.")
+  @Parameters(
+      paramLabel = "ORDER_ID",
+      arity = "1..*",
+      description = "As 'stategrid orders' lists it.")
   List<String> orderIds;
 
   @Override

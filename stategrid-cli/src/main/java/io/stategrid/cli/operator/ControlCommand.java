@@ -36,7 +36,8 @@ abstract class ControlCommand extends ClusterCommand {
 
     /** Also prints the halts of the scope's parents. */
     int printBindingHalts(RiskScope scope) {
-      RiskScope parent = scope.kind() == RiskScope.Kind.BOOK ? controls.findParent(scope.id()) : null;
+      RiskScope parent =
+          scope.kind() == RiskScope.Kind.BOOK ? controls.findParent(scope.id()) : null;
       return printHalts(scope)
           + (parent == null || parent.equals(RiskScope.FIRM) ? 0 : printHalts(parent))
           + (scope.equals(RiskScope.FIRM) ? 0 : printHalts(RiskScope.FIRM));

@@ -107,7 +107,8 @@ public final class SetLimitCommand extends ControlCommand {
     if (Stream.of(netText, grossText, maxOrderText, collarText).allMatch(Objects::isNull)
         && Stream.of(positionTexts, addedBooks, removedBooks).allMatch(List::isEmpty)
         && !detachesBook) {
-      throw new IllegalArgumentException("pass a value to change, such as --net; 'stategrid limits' shows them");
+      throw new IllegalArgumentException(
+          "pass a value to change, such as --net; 'stategrid limits' shows them");
     }
     LimitChange change = new LimitChange();
     parseLimit("--net", netText, RiskModel.DECIMAL_PLACES, change::setNetLimit);
@@ -139,7 +140,8 @@ public final class SetLimitCommand extends ControlCommand {
     if (netText == null) {
       throw new IllegalArgumentException("--create needs --net");
     }
-    long book = isId(name) ? session.registry().getBookId(name) : session.registry().registerBook(name);
+    long book =
+        isId(name) ? session.registry().getBookId(name) : session.registry().registerBook(name);
     // The limit is 0 until the change sets it together with the others.
     session.grid().update(RiskModel.CREATE_BOOK, book, new AmountArguments(0)).getValueOrThrow();
     return RiskScope.ofBook(book);

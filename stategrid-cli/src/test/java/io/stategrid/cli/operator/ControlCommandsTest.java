@@ -49,7 +49,9 @@ class ControlCommandsTest {
 
   @Test
   void setsLimitsAndListsAndClosesOrders() {
-    runCommand("set-limit --book EQ-1 --gross 90000 --max-order 40000 --collar 2.5% --position ESH7=12.5")
+    runCommand(
+            "set-limit --book EQ-1 --gross 90000 --max-order 40000 --collar 2.5% --position"
+                + " ESH7=12.5")
         .assertMatches(0);
     assertEquals(RiskStatus.ORDER_TOO_LARGE, reserveOrder("a", "8.1", "100"));
     assertEquals(RiskStatus.PRICE_OUTSIDE_COLLAR, reserveOrder("a", "1", "97.49"));

@@ -21,7 +21,8 @@ class DeskLimitTest extends ClusterFixture {
       importPositions(system.books, 0);
       system.startGateway();
       system.awaitResumption();
-      runCommand("set-limit", "--desk=Rates", "--net=1000", "--add-books=" + first.id + "," + second.id);
+      runCommand(
+          "set-limit", "--desk=Rates", "--net=1000", "--add-books=" + first.id + "," + second.id);
       system.venue.fillOrder(system.sendOrder(first, INSTRUMENT, 60, PRICE), 60, PRICE);
       assertEquals(RiskStatus.LIMIT_EXCEEDED, submitOrder(system, second, 41));
       system.sendOrder(second, INSTRUMENT, 40, PRICE);

@@ -40,6 +40,16 @@ public final class Firm {
     return isNamed(instrument) ? (int) (instrument >>> QUANTITY_SHIFT) & 15 : 0;
   }
 
+  /** Returns the id that a book's name gets after {@code collisionCount} others were taken. */
+  public static long computeBookId(String name, int collisionCount) {
+    return computeId(NameEntry.of(NameKind.BOOK, name), collisionCount);
+  }
+
+  /** Works as {@link #computeBookId}. */
+  public static long computeInstrumentId(Instrument instrument, int collisionCount) {
+    return computeId(instrument.toEntry(), collisionCount);
+  }
+
   /**
    * Returns the id that {@code entry} gets after {@code collisionCount} others were taken. A hash,
    * unlike a counter, gives a name its old id after a loss, and the same id in another cluster.

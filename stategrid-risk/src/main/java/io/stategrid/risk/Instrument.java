@@ -81,6 +81,11 @@ public record Instrument(
     return decodeNumber(quantity, decimalPlaces, 0);
   }
 
+  public Instrument withId(long newId) {
+    return new Instrument(
+        newId, name, currency, multiplier, priceDecimalPlaces, quantityDecimalPlaces);
+  }
+
   Instrument withCurrency(String newCurrency) {
     return new Instrument(
         id, name, newCurrency, multiplier, priceDecimalPlaces, quantityDecimalPlaces);

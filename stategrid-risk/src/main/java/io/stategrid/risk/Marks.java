@@ -39,7 +39,11 @@ final class Marks {
     }
     long timeMs =
         context.getRow(PositionTerms.TABLE, instrument).getLong(PositionTerms.FX_RATE_TIME_MS);
-    return timeMs == 0 || context.getWallTimeMs() - timeMs < getMaxAgeSeconds(limit) * 1000L;
+    return isRateValid(context.getWallTimeMs(), timeMs, getMaxAgeSeconds(limit));
+  }
+
+  static boolean isRateValid(long wallTimeMs, long rateTimeMs, int maxAgeSeconds) {
+    return rateTimeMs == 0 || wallTimeMs - rateTimeMs < maxAgeSeconds * 1000L;
   }
 
   static boolean hasValidTick(
@@ -90,16 +94,26 @@ final class Marks {
   }
 
   private static int getMaxAgeSeconds(Row<BookLimit> limit) {
-    int maxAgeSeconds = limit.getInt(BookLimit.MAX_MARK_AGE_SECONDS);
-    return maxAgeSeconds == 0 ? DEFAULT_MAX_AGE_SECONDS : maxAgeSeconds;
+    return getMaxAgeSeconds(limit.getInt(BookLimit.MAX_MARK_AGE_SECONDS));
+  }
+
+  static int getMaxAgeSeconds(int storedSeconds) {
+    return storedSeconds == 0 ? DEFAULT_MAX_AGE_SECONDS : storedSeconds;
+  }
+
+  private static boolean isYoungerThan(
+      ProcessorContext context, Row<Position> position, long ageSeconds) {
+    return isYoungerThan(
+        context.getPartitionTimeMs(),
+        context.getLastRebootTimeMs(),
+        position.getInt(Position.MARK_WRITE_SECONDS),
+        ageSeconds);
   }
 
   /** A row without a write time reads as 0. Nothing has measured a reboot of every host. */
-  private static boolean isYoungerThan(
-      ProcessorContext context, Row<Position> position, long ageSeconds) {
-    int writeSeconds = position.getInt(Position.MARK_WRITE_SECONDS);
-    int elapsedSeconds = getTimeSeconds(context) - writeSeconds;
-    long rebootTimeMs = context.getLastRebootTimeMs();
+  static boolean isYoungerThan(
+      long partitionTimeMs, long rebootTimeMs, int writeSeconds, long ageSeconds) {
+    int elapsedSeconds = (int) (partitionTimeMs / 1000) - writeSeconds;
     boolean hasUnknownAge =
         rebootTimeMs != Long.MIN_VALUE && writeSeconds - (int) (rebootTimeMs / 1000) < 0;
     return writeSeconds != 0

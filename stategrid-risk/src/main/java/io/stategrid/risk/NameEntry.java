@@ -36,7 +36,8 @@ public record NameEntry(
     return multiplier != UNIT_MULTIPLIER || !currency.isEmpty();
   }
 
-  Instrument toInstrument() {
+  /** Call it only for an instrument. */
+  public Instrument toInstrument() {
     return new Instrument(
         id,
         name,

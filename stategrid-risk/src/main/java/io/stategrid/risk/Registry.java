@@ -9,6 +9,7 @@ import io.stategrid.Table;
 import io.stategrid.UpdateResult;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -126,6 +127,11 @@ public final class Registry {
   public String formatId(long id) {
     NameEntry entry = findEntry(id);
     return entry == null ? Long.toString(id) : entry.name();
+  }
+
+  /** Calls {@link #formatId} for each id. */
+  public List<String> formatIds(Collection<Long> ids) {
+    return ids.stream().map(this::formatId).toList();
   }
 
   /** Returns the currency of all amounts, or an empty string until it is set. */

@@ -45,7 +45,7 @@ final class RegistryProcessors {
   static final List<Table<?>> TABLES =
       List.of(NameEntry.TABLE, FxRate.TABLE, PositionTerms.TABLE, BOOK_NAME_TABLE);
   static final List<Processor<?, ?>> PROCESSORS =
-      List.of(REGISTER_NAME, CLAIM_ID, SET_BASE_CURRENCY, SET_FX_RATE);
+      List.of(REGISTER_NAME, CLAIM_ID, SET_BASE_CURRENCY, SET_FX_RATE, MarkClock.READ_CLOCK);
 
   private RegistryProcessors() {}
 

@@ -1,6 +1,7 @@
 package io.stategrid.cli.csv;
 
 import java.util.BitSet;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class Book {
   private static final int ITEM_LENGTH = 3;
 
-  private final long id;
+  private long id;
 
   /** Instrument, quantity and mark price of each position. */
   private final LongArrayList items = new LongArrayList();
@@ -24,6 +25,20 @@ public final class Book {
 
   public long getId() {
     return id;
+  }
+
+  void setId(long newId) {
+    id = newId;
+  }
+
+  /** Replaces the instruments that are keys of {@code newIds}, whose missing value is 0. */
+  void replaceInstruments(Long2LongHashMap newIds) {
+    for (int index = 0; index < getPositionCount() && !newIds.isEmpty(); index++) {
+      long newId = newIds.get(getInstrument(index));
+      if (newId != 0) {
+        items.setLong(index * ITEM_LENGTH, newId);
+      }
+    }
   }
 
   public @Nullable Long getLimit() {

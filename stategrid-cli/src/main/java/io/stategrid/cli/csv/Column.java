@@ -26,6 +26,9 @@ enum Column {
   MARK_INVALID(0, "markinvalid"),
   ROW_COUNT(0, "rowcount"),
   FILE_QUANTITY(0, "filequantity"),
+  PRICE_DECIMAL_PLACES(0, "pricedecimalplaces"),
+  QUANTITY_DECIMAL_PLACES(0, "quantitydecimalplaces"),
+  BASE_CURRENCY(0, "basecurrency"),
 
   // Only a statement has these.
   RECORD_TYPE(0, ""),
@@ -41,18 +44,20 @@ enum Column {
 
   SIDE(0, "side positionside direction longshort longorshort ls buysell buyorsell bs"),
 
-  // These are only checked, and a file may have several of each.
+  // A file may have several of each of these.
   CURRENCY(0, "currency ccy curr"),
   MULTIPLIER(
       0,
       "multiplier contractmultiplier pricemultiplier contractsize lotsize pointvalue pricefactor"
           + " factor"),
-  EXCHANGE_RATE(0, "exchangerate fxrate fx conversionrate"),
+  FX_RATE(0, "exchangerate fxrate fxratetobase fx conversionrate"),
   MARKET_VALUE(
       RiskModel.DECIMAL_PLACES,
       "marketvalue mktvalue mktval mv positionvalue value notional notionalvalue exposure"),
   PRODUCT_TYPE(
       0, "type assetclass assettype instrumenttype securitytype sectype product producttype"),
+  /** A further {@code --column} of the instrument's name. */
+  NAME_PART(0, ""),
   /** A label, a date or a past figure, which changes no meaning. */
   DESCRIPTION(0, ""),
   /** Its title is not understood, so it must be empty. */
@@ -104,7 +109,7 @@ enum Column {
     return decimalPlaces;
   }
 
-  /** Returns whether an import takes values from it. A file has at most one such column. */
+  /** Returns whether a file has at most one such column. */
   boolean isImported() {
     return compareTo(SIDE) <= 0;
   }

@@ -22,6 +22,8 @@ record ColumnTitle(
   private static final Pattern UNIT =
       Pattern.compile(
           "1?0{2,}s?|[kmb%\\u00a2\\uFFFD]|mm|mn|mio|bn|bps?|pct|percent|pence|cents|lots|contracts|(?:thousand|million|billion)s?");
+  private static final Pattern PRICE =
+      Pattern.compile("(?i)(?:(?:last|close|closing|market)[ _]?)?price(?: ?\\(.*\\))?");
   private static final Set<String> FILLER_WORDS = Set.of("in", "x", "shares", "units", "signed");
 
   /** A title that ends with one of these words names a label, a date or a past figure. */
@@ -105,16 +107,29 @@ record ColumnTitle(
     if (column != null && (column.isAmount() || currencies.isEmpty())) {
       return new ColumnTitle(index, text, column, currencies, unit);
     }
+    if (PRICE.matcher(text).matches()) {
+      return new ColumnTitle(index, text, Column.DESCRIPTION, currencies, unit);
+    }
     // A unit or a currency does not change what a figure is, as in "Cost (USD)".
     column = classifyWords(allWords);
     if (column == Column.UNKNOWN && classifyWords(nameWords) == Column.DESCRIPTION) {
       column = Column.DESCRIPTION;
     }
-    return new ColumnTitle(index, text, column, List.of(), null);
+    return new ColumnTitle(index, text, column, currencies, unit);
   }
 
-  static ColumnTitle createIgnored(int index, String text) {
-    return new ColumnTitle(index, text, Column.IGNORED, List.of(), null);
+  ColumnTitle withColumn(Column newColumn) {
+    return new ColumnTitle(index, text, newColumn, currencies, unit);
+  }
+
+  /** Returns whether {@code name} is this title in any letter case, or the column's number. */
+  boolean hasName(String name) {
+    return text.equalsIgnoreCase(name) || name.equals(Integer.toString(index + 1));
+  }
+
+  /** Returns whether it is a price, which a market value can confirm as the mark. */
+  boolean isPrice() {
+    return PRICE.matcher(text).matches();
   }
 
   /** Returns the title for a message. */

@@ -1,5 +1,6 @@
 package io.stategrid.cli.csv;
 
+import io.stategrid.risk.Firm;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
@@ -13,21 +14,33 @@ import org.jspecify.annotations.Nullable;
  */
 public record ControlTotals(
     BigDecimal quantity, BigDecimal markPrice, BigDecimal exposure, BigDecimal limit) {
-  public static ControlTotals sumBooks(List<Book> books) {
+  static ControlTotals sumBooks(List<Book> books, FileNames names) {
     BigDecimal quantity = BigDecimal.ZERO;
     BigDecimal markPrice = PositionWriter.toDecimal(0);
     BigDecimal exposure = markPrice;
     BigDecimal limit = markPrice;
     for (Book book : books) {
       for (int index = 0; index < book.getPositionCount(); index++) {
-        quantity = quantity.add(BigDecimal.valueOf(book.getQuantity(index)));
-        markPrice = markPrice.add(PositionWriter.toDecimal(book.getMarkPrice(index)));
+        long instrument = book.getInstrument(index);
+        quantity =
+            quantity.add(
+                BigDecimal.valueOf(
+                    book.getQuantity(index), Firm.getQuantityDecimalPlaces(instrument)));
+        markPrice =
+            markPrice.add(
+                BigDecimal.valueOf(
+                    book.getMarkPrice(index), Firm.getPriceDecimalPlaces(instrument)));
         exposure =
             exposure.add(
-                PositionWriter.toDecimal(book.getQuantity(index) * book.getMarkPrice(index)));
+                PositionWriter.toDecimal(
+                    names
+                        .getTerms(instrument)
+                        .computeValue(
+                            instrument, book.getQuantity(index), book.getMarkPrice(index))));
       }
       limit = limit.add(PositionWriter.toDecimal(Objects.requireNonNullElse(book.getLimit(), 0L)));
     }
+    quantity = quantity.setScale(Math.max(0, quantity.stripTrailingZeros().scale()));
     return new ControlTotals(quantity, markPrice, exposure, limit);
   }
 

@@ -1,6 +1,7 @@
 package io.stategrid.cli.csv;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
+import io.stategrid.risk.NameKind;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
@@ -19,13 +20,20 @@ final class FieldReader {
   static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
   static final String ENCODING_ERROR =
-      "is not UTF-8; the file's encoding may be Windows-1252. Save it as CSV in UTF-8";
+      "is not UTF-8; the file's encoding may be Windows-1252. If so, pass --encoding windows-1252";
 
   static final int MAX_FIELD_LENGTH = 64;
   private static final Pattern TOTAL = Pattern.compile("(?i).*\\b(?:(?:sub)?totals?|sum)\\b.*");
+  private static final Pattern SUBTOTAL =
+      Pattern.compile("(?i)(?:.*\\b)?(?:sub)?totals?:?|sub-?totals?\\b.*|totals? (?:for|of) .*");
+  private static final Pattern EXPONENT = Pattern.compile("[-+]?[\\d.,]+[eE][-+]?\\d+");
+  private static final Pattern ACCOUNT_NUMBER = Pattern.compile("\\d[-\\d]*\\d");
   private static final Pattern DASH = Pattern.compile("\\p{Sc}?\\h*[-\\u2013\\u2014\\u2212]+");
 
   private static final Pattern ZERO_FRACTION = Pattern.compile("(?<=^[01])[.,]0+$");
+  private static final String MISSING_INSTRUMENT_REMEDY =
+      "; to name it by another column where this one has no name, pass --column instrument=TITLE"
+          + " for both";
   private static final String MISSING_BOOK_REMEDY =
       "; give every row its book, and remove a row of units or totals";
 
@@ -33,14 +41,20 @@ final class FieldReader {
   private final @Nullable DecimalSeparator decimalSeparator;
   private final CurrencyCheck currencies;
 
-  /** Without a {@code decimalSeparator}, the first number that fits only one decides it. */
-  FieldReader(
-      CsvLayout layout, @Nullable DecimalSeparator decimalSeparator, CurrencyCheck currencies)
-      throws IOException {
+  /**
+   * Unless an option gives the decimal separator, the first number that fits only one decides it.
+   */
+  FieldReader(CsvLayout layout, CurrencyCheck currencies) throws IOException {
     this.layout = layout;
-    this.decimalSeparator =
-        decimalSeparator != null ? decimalSeparator : findDecimalSeparator(layout);
+    DecimalSeparator separator = layout.format().getDecimalSeparator();
+    decimalSeparator = separator != null ? separator : findDecimalSeparator(layout);
     this.currencies = currencies;
+  }
+
+  static boolean isDash(String text) {
+    return !text.isEmpty()
+        && !Character.isLetterOrDigit(text.charAt(text.length() - 1))
+        && DASH.matcher(text).matches();
   }
 
   /** Returns the user's {@code text} in quotes, shortened and without control characters. */
@@ -54,11 +68,40 @@ final class FieldReader {
     return layout.getField(record, column).isEmpty();
   }
 
+  /**
+   * Returns the name in the book or instrument column, or null if the field is meant as an id.
+   *
+   * @param isName whether digits alone are a name too
+   */
+  @Nullable String readName(CsvRecord record, Column column, boolean isName) {
+    String text = unwrapText(layout.getField(record, column));
+    if (text.isEmpty() || isDash(text) || (!isName && !hasLetter(text) && !isAccountNumber(text))) {
+      return null;
+    }
+    ColumnTitle title = getTitle(column);
+    // A CUSIP such as 03783E105 differs from a spreadsheet's exponent only in the sign.
+    if (EXPONENT.matcher(text).matches() && !(isName && text.indexOf('+') < 0)
+        || text.indexOf(REPLACEMENT_CHARACTER) >= 0
+        || text.startsWith("=")
+        || text.equalsIgnoreCase(title.text())
+        || (SUBTOTAL.matcher(text).matches()
+            && (column == Column.BOOK
+                ? isEmpty(record, Column.MARK_PRICE)
+                : text.indexOf(' ') > 0 && isEmpty(record, Column.MARK_PRICE)))) {
+      throw createError(record, title, describeSyntaxError(title, text, DecimalSeparator.POINT));
+    }
+    (column == Column.BOOK ? NameKind.BOOK : NameKind.INSTRUMENT).checkName(text);
+    return text;
+  }
+
   /** Returns a number of an imported column in fixed point. It never rounds. */
   long readNumber(CsvRecord record, Column column) {
-    ColumnTitle title = Objects.requireNonNull(layout.importedTitles().get(column));
-    BigDecimal number = readDecimal(record, title);
-    int decimalPlaces = column.getDecimalPlaces();
+    return encodeNumber(record, column, readDecimal(record, column), column.getDecimalPlaces(), "");
+  }
+
+  /** {@code remedy} ends the message for a number with too many decimal places. */
+  long encodeNumber(
+      CsvRecord record, Column column, BigDecimal number, int decimalPlaces, String remedy) {
     try {
       return number.movePointRight(decimalPlaces).longValueExact();
     } catch (ArithmeticException e) {
@@ -66,13 +109,24 @@ final class FieldReader {
           decimalPlaces == 0
               ? "is not a whole number"
               : "has more than " + decimalPlaces + " decimal places";
-      throw createError(
-          record,
-          title,
-          number.stripTrailingZeros().scale() > decimalPlaces
-              ? fractionError
-              : "does not fit 64 bits");
+      String text = layout.getField(record, column);
+      throw new IllegalArgumentException(
+          "%s=%s %s"
+              .formatted(
+                  column.getTitle(),
+                  quoteText(text.isEmpty() ? number.toPlainString() : text),
+                  number.stripTrailingZeros().scale() > decimalPlaces
+                      ? fractionError + remedy
+                      : "does not fit 64 bits"),
+          e);
     }
+  }
+
+  BigDecimal readDecimal(CsvRecord record, Column column) {
+    if (!layout.importedTitles().containsKey(column)) {
+      throw new IllegalArgumentException(column.getTitle() + " is missing");
+    }
+    return parseDecimal(record, getTitle(column), layout.getField(record, column));
   }
 
   /** Returns a number that is not negative; 0 for an empty field. */
@@ -96,12 +150,20 @@ final class FieldReader {
 
   /** Returns a number with the decimal places that it is written with. */
   BigDecimal readDecimal(CsvRecord record, ColumnTitle title) {
-    String text = CsvLayout.getField(record, title);
+    return parseDecimal(record, title, CsvLayout.getField(record, title));
+  }
+
+  private BigDecimal parseDecimal(CsvRecord record, ColumnTitle title, String field) {
+    String text = isIdentifier(title) ? unwrapText(field) : field;
+    if (layout.format().isDashZero && !isIdentifier(title) && isDash(text)) {
+      return BigDecimal.ZERO;
+    }
     if (text.isEmpty()) {
       throw new IllegalArgumentException(
           getName(title)
               + " is empty"
-              + (title.column() == Column.BOOK ? MISSING_BOOK_REMEDY : ""));
+              + (title.column() == Column.BOOK ? MISSING_BOOK_REMEDY : "")
+              + (title.column() == Column.INSTRUMENT ? MISSING_INSTRUMENT_REMEDY : ""));
     }
     if (text.length() > MAX_FIELD_LENGTH) {
       throw createError(record, title, "is longer than " + MAX_FIELD_LENGTH + " characters");
@@ -123,21 +185,56 @@ final class FieldReader {
           throw createError(
               record, title, "has a currency symbol, but must not be an amount of money");
         }
-        currencies.addCurrency(text.substring(index, index + 1), record.getStartingLineNumber());
+        String symbol = text.substring(index, index + 1);
+        if (title.column() == Column.MARK_PRICE || title.column() == Column.MARKET_VALUE) {
+          currencies.addRowSymbol(symbol, record.getStartingLineNumber());
+        } else {
+          currencies.addCurrency(symbol, record.getStartingLineNumber());
+        }
       }
     }
     return number;
   }
 
   IllegalArgumentException createError(CsvRecord record, Column column, String problem) {
+    return createError(record, getTitle(column), problem);
+  }
+
+  /** Adds that the user may ignore the column. */
+  IllegalArgumentException createIgnorableError(
+      CsvRecord record, ColumnTitle title, String problem) {
     return createError(
-        record, Objects.requireNonNull(layout.importedTitles().get(column)), problem);
+        record, title, problem + ". If the figures are right, pass " + title.formatIgnoreOption());
   }
 
   IllegalArgumentException createError(CsvRecord record, ColumnTitle title, String problem) {
     return new IllegalArgumentException(
         "%s=%s %s"
             .formatted(getName(title), quoteText(CsvLayout.getField(record, title)), problem));
+  }
+
+  private ColumnTitle getTitle(Column column) {
+    return Objects.requireNonNull(layout.importedTitles().get(column));
+  }
+
+  /** A program writes {@code ="007"} to keep a spreadsheet from reading text as a number. */
+  private static String unwrapText(String text) {
+    return text.length() > 2 && text.startsWith("=\"") && text.indexOf('"', 2) == text.length() - 1
+        ? text.substring(2, text.length() - 1)
+        : text;
+  }
+
+  private static boolean isAccountNumber(String text) {
+    return text.indexOf('-') > 0 && ACCOUNT_NUMBER.matcher(text).matches();
+  }
+
+  private static boolean hasLetter(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isLetter(text.charAt(index))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static String getName(ColumnTitle title) {
@@ -164,9 +261,11 @@ final class FieldReader {
           + " the book column";
     }
     if (DASH.matcher(text).matches()) {
-      return title.column() == Column.BOOK
-          ? "is no id" + MISSING_BOOK_REMEDY
-          : "is a dash, which may mean zero or no value; write 0, or leave the field empty";
+      return isIdentifier(title)
+          ? "is no id"
+              + (title.column() == Column.BOOK ? MISSING_BOOK_REMEDY : MISSING_INSTRUMENT_REMEDY)
+          : "is a dash, which may mean zero or no value; pass --dash-is-zero, or leave the field"
+              + " empty";
     }
     if (text.chars().anyMatch(character -> character > '9' && Character.isDigit(character))) {
       return "has digits other than 0 to 9, such as full-width ones";
@@ -175,15 +274,15 @@ final class FieldReader {
     if (notationError != null) {
       return notationError;
     }
-    return isIdentifier(title)
-        ? "is not a number; names, tickers and ISINs are not supported as ids"
-        : "is not a number";
+    return isIdentifier(title) ? "is not a number, and a name needs a letter" : "is not a number";
   }
 
   private static @Nullable DecimalSeparator findDecimalSeparator(CsvLayout layout)
       throws IOException {
     List<ColumnTitle> titles =
-        layout.titles().stream().filter(title -> title.column().isNumeric()).toList();
+        layout.titles().stream()
+            .filter(title -> title.column().isNumeric() && !isIdentifier(title))
+            .toList();
     try (Stream<CsvRecord> records = layout.openRecords()) {
       return records
           .flatMap(record -> titles.stream().map(title -> CsvLayout.getField(record, title)))

@@ -23,6 +23,7 @@ final class FileErrors {
 
   private final List<String> errors = new ArrayList<>();
   private long errorCount;
+  private @Nullable CsvRecord footer;
 
   /** Runs {@code parser}, and names {@code file} in the errors of its size, syntax or I/O. */
   static <T> T parseFile(Path file, Parser<T> parser) {
@@ -45,14 +46,27 @@ final class FileErrors {
   /** Checks the header and the text above it, passes on each row, and throws if any is invalid. */
   void readRecords(CsvLayout layout, CurrencyCheck currencies, Consumer<CsvRecord> rowReader)
       throws IOException {
-    for (CsvRecord record : layout.preamble()) {
+    for (CsvRecord record :
+        layout.format().ignoresPreamble ? List.<CsvRecord>of() : layout.preamble()) {
       runCheck(record, () -> HeaderCheck.checkPreamble(layout, record, currencies));
     }
     for (ColumnTitle title : layout.titles()) {
       runCheck(layout.header(), () -> HeaderCheck.checkTitle(layout, title, currencies));
     }
-    try (Stream<CsvRecord> records = layout.openRecords()) {
+    try (Stream<CsvRecord> records = layout.openRecordsAndProse()) {
       records.forEachOrdered(record -> {
+        if (CsvLayout.isProse(record)) {
+          footer = record;
+          runCheck(record, () -> HeaderCheck.checkFooter(record));
+          return;
+        }
+        if (footer != null) {
+          addError(
+              footer,
+              "it is text between rows, which may change the meaning of those below; remove it, or"
+                  + " pass --footer-rows if it begins the footer");
+          footer = null;
+        }
         if (layout.hasExtraFields(record)) {
           addError(
               record,

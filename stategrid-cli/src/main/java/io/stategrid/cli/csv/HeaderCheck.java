@@ -117,6 +117,8 @@ final class HeaderCheck {
                 .filter(HeaderCheck::isNumber)
                 .count()
             >= Column.REQUIRED.size() - 1
+        || (isNumber(layout.getField(record, Column.QUANTITY))
+            && isNumber(layout.getField(record, Column.MARK_PRICE)))
         || (isNumber(layout.getField(record, Column.BOOK))
             && isNumber(layout.getField(record, Column.LIMIT)))) {
       throw new IllegalArgumentException(
@@ -137,9 +139,21 @@ final class HeaderCheck {
         .forEach(code -> currencies.addCurrency(code, record.getStartingLineNumber()));
   }
 
+  /** Checks a line of text below the rows. */
+  static void checkFooter(CsvRecord record) {
+    try {
+      checkScale(record.getFields());
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "the text below the rows may give a unit or a scale. If it does not, pass --footer-rows",
+          e);
+    }
+  }
+
   static void checkTitle(CsvLayout layout, ColumnTitle title, CurrencyCheck currencies) {
+    boolean isUsed = title.column().compareTo(Column.NAME_PART) < 0;
     String unit = title.unit();
-    if (unit != null) {
+    if (isUsed && unit != null) {
       throw new IllegalArgumentException(
           title.formatName()
               + " "
@@ -158,10 +172,12 @@ final class HeaderCheck {
             e);
       }
     }
-    title
-        .currencies()
-        .forEach(
-            currency -> currencies.addCurrency(currency, layout.header().getStartingLineNumber()));
+    if (title.column().isAmount()) {
+      title
+          .currencies()
+          .forEach(currency ->
+              currencies.addCurrency(currency, layout.header().getStartingLineNumber()));
+    }
   }
 
   private static boolean isNote(String text) {
@@ -197,7 +213,7 @@ final class HeaderCheck {
     Matcher power = POWER_OF_THOUSAND.matcher(String.join(", ", fields));
     if (power.find()) {
       throw new IllegalArgumentException(
-          "the text above the header is ambiguous: it either gives the unit %s or another number; convert any scaled figures to whole units, and remove it"
+          "the text above the header is ambiguous: it either gives the unit %s or another number; convert any scaled figures to whole units, and remove it. If it is no unit, pass --ignore-preamble"
               .formatted(FieldReader.quoteText(power.group())));
     }
     // A file name is no sentence, so statements are read as written.
@@ -234,7 +250,7 @@ final class HeaderCheck {
 
   private static IllegalArgumentException createUnitError(String unit) {
     return new IllegalArgumentException(
-        "the text above the header gives the unit %s; convert the figures to whole units, and remove it"
+        "the text above the header gives the unit %s; convert the figures to whole units, and remove it. If it is no unit, pass --ignore-preamble"
             .formatted(FieldReader.quoteText(unit)));
   }
 

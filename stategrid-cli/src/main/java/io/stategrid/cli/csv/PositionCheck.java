@@ -5,13 +5,12 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * Checks that the other columns of a row agree with its value being quantity times mark price, in
- * the file's one currency. Each method throws an {@link IllegalArgumentException} if one does not.
+ * Checks a row's side, labels and unknown columns. Each method throws an {@link
+ * IllegalArgumentException} if one may change the meaning of its figures.
  */
 final class PositionCheck {
   private static final Set<String> LONG_SIDES = Set.of("long", "l", "buy", "b", "+");
@@ -25,21 +24,16 @@ final class PositionCheck {
               + " )?(?:eq|equity|equities|stk|stocks?|shares?)|etfs?|funds?|adr|reit|(?:fx"
               + " )?spot|fx|cash|position|long|buy");
 
-  /** The most by which rounding the price may have changed a market value. */
-  private static final BigDecimal MAX_ROUNDING_RATIO = new BigDecimal("0.001");
-
   private final CsvLayout layout;
   private final FieldReader fields;
-  private final CurrencyCheck currencies;
   private final List<ColumnTitle> checkedTitles;
   private final List<ColumnTitle> unknownTitles = new ArrayList<>();
   private long firstSignedShortLine;
   private long firstUnsignedShortLine;
 
-  PositionCheck(CsvLayout layout, FieldReader fields, CurrencyCheck currencies) {
+  PositionCheck(CsvLayout layout, FieldReader fields) {
     this.layout = layout;
     this.fields = fields;
-    this.currencies = currencies;
     checkedTitles = layout.titles().stream().filter(title -> !title.column().isImported()).toList();
     checkedTitles.stream()
         .filter(title -> title.column() == Column.UNKNOWN)
@@ -53,12 +47,7 @@ final class PositionCheck {
       if (text.isEmpty()) {
         continue;
       }
-      if (title.column() == Column.CURRENCY) {
-        if (!CurrencyCheck.isCurrency(text) && !CurrencyCheck.isMinorUnit(text)) {
-          throw createError(record, title, "is not a currency's ISO 4217 code or symbol");
-        }
-        currencies.addCurrency(text, record.getStartingLineNumber());
-      } else if (title.column() == Column.UNKNOWN
+      if (title.column() == Column.UNKNOWN
           && !isRowNumber(title, text)
           && unknownTitles.remove(title)) {
         throw new IllegalArgumentException(
@@ -66,37 +55,38 @@ final class PositionCheck {
                 + " "
                 + (title.text().indexOf(FieldReader.REPLACEMENT_CHARACTER) >= 0
                     ? FieldReader.ENCODING_ERROR
-                    : "is not understood, and its value %s may change the meaning of the figures. If it does not, pass %s"
+                    : "is not understood, and its value %s may change the meaning of the figures. If it does not, pass %s or --ignore-other-columns"
                         .formatted(FieldReader.quoteText(text), title.formatIgnoreOption())));
       }
     }
   }
 
   /** Returns the row's quantity, negative for a short position. */
-  long readQuantity(CsvRecord record) {
-    long quantity = fields.readNumber(record, Column.QUANTITY);
-    if (quantity == 0 || !layout.importedTitles().containsKey(Column.SIDE)) {
+  BigDecimal readQuantity(CsvRecord record) {
+    BigDecimal quantity = fields.readDecimal(record, Column.QUANTITY);
+    int sign = quantity.signum();
+    if (sign == 0 || !layout.importedTitles().containsKey(Column.SIDE)) {
       return quantity;
     }
     if (readIsBuy(layout, fields, record)) {
-      if (quantity < 0) {
+      if (sign < 0) {
         throw fields.createError(record, Column.SIDE, "contradicts quantity=" + quantity);
       }
       return quantity;
     }
-    long otherLine = quantity < 0 ? firstUnsignedShortLine : firstSignedShortLine;
+    long otherLine = sign < 0 ? firstUnsignedShortLine : firstSignedShortLine;
     if (otherLine != 0) {
       throw fields.createError(
           record,
           Column.QUANTITY,
           "is ambiguous: the short position on line %d has the other sign".formatted(otherLine));
     }
-    if (quantity < 0 && firstSignedShortLine == 0) {
+    if (sign < 0 && firstSignedShortLine == 0) {
       firstSignedShortLine = record.getStartingLineNumber();
-    } else if (quantity > 0 && firstUnsignedShortLine == 0) {
+    } else if (sign > 0 && firstUnsignedShortLine == 0) {
       firstUnsignedShortLine = record.getStartingLineNumber();
     }
-    return quantity < 0 ? quantity : -quantity;
+    return quantity.abs().negate();
   }
 
   static boolean readIsBuy(CsvLayout layout, FieldReader fields, CsvRecord record) {
@@ -107,20 +97,43 @@ final class PositionCheck {
     return LONG_SIDES.contains(side);
   }
 
-  void checkPosition(CsvRecord record, long quantity) {
+  /** {@code hasValueEvidence} is whether the multiplier is stated, confirmed or registered. */
+  void checkLabels(CsvRecord record, BigDecimal quantity, boolean hasValueEvidence) {
     for (ColumnTitle title : checkedTitles) {
-      String text = CsvLayout.getField(record, title);
-      if (text.isEmpty() || quantity == 0) {
+      if (quantity.signum() == 0
+          || (title.column() != Column.PRODUCT_TYPE && title.column() != Column.DESCRIPTION)) {
         continue;
       }
-      switch (title.column()) {
-        case MULTIPLIER -> requireOne(record, title, "include the multiplier in mark_price");
-        case EXCHANGE_RATE -> requireOne(record, title, "convert all amounts to one currency");
-        case MARKET_VALUE -> checkMarketValue(record, title, quantity);
-        case PRODUCT_TYPE, DESCRIPTION -> checkLabel(record, title, text, quantity);
-        default -> {}
+      String text = CsvLayout.getField(record, title);
+      boolean isShort = SHORT_LABEL.matcher(text).matches();
+      if (isShort && quantity.signum() > 0) {
+        throw fields.createIgnorableError(
+            record,
+            title,
+            "contradicts quantity="
+                + quantity
+                + "; if it is the side, name it with --column side=TITLE");
+      }
+      if (title.column() == Column.PRODUCT_TYPE
+          && !hasValueEvidence
+          && !isShort
+          && !text.isEmpty()
+          && !UNSCALED_PRODUCT.matcher(text).matches()) {
+        throw fields.createIgnorableError(
+            record,
+            title,
+            "may not be worth quantity times price; add a market_value column that confirms it, or"
+                + " pass --multiplier");
       }
     }
+  }
+
+  /** Returns whether the row says that it is a share, a fund or cash. */
+  boolean isUnscaledProduct(CsvRecord record) {
+    return checkedTitles.stream()
+        .anyMatch(title ->
+            title.column() == Column.PRODUCT_TYPE
+                && UNSCALED_PRODUCT.matcher(CsvLayout.getField(record, title)).matches());
   }
 
   /** Data frame libraries write the row number into a first column without a title. */
@@ -128,65 +141,5 @@ final class PositionCheck {
     return title.index() == 0
         && title.text().isEmpty()
         && text.chars().allMatch(Character::isDigit);
-  }
-
-  private void requireOne(CsvRecord record, ColumnTitle title, String remedy) {
-    if (fields.readDecimal(record, title).compareTo(BigDecimal.ONE) != 0) {
-      throw createError(
-          record,
-          title,
-          "is not 1, but a position's value is quantity times mark_price; " + remedy);
-    }
-  }
-
-  private void checkMarketValue(CsvRecord record, ColumnTitle title, long quantity) {
-    BigDecimal value = fields.readDecimal(record, title);
-    BigDecimal price =
-        fields.readDecimal(
-            record, Objects.requireNonNull(layout.importedTitles().get(Column.MARK_PRICE)));
-    BigDecimal expected = price.multiply(BigDecimal.valueOf(quantity));
-    BigDecimal priceRounding = price.ulp().multiply(BigDecimal.valueOf(quantity)).abs();
-    BigDecimal tolerance =
-        value.ulp().add(priceRounding.min(expected.abs().multiply(MAX_ROUNDING_RATIO)));
-    // A gross value has no sign. A negative one beside a positive quantity reveals a short.
-    BigDecimal signedValue = quantity < 0 && expected.signum() < 0 ? value.abs().negate() : value;
-    if (signedValue.subtract(expected).abs().compareTo(tolerance) > 0) {
-      throw createError(
-          record,
-          title,
-          "contradicts quantity times mark_price, which is %s; give the quantity its sign, and include any multiplier or exchange rate in mark_price"
-              .formatted(expected.toPlainString()));
-    }
-  }
-
-  private void checkLabel(CsvRecord record, ColumnTitle title, String text, long quantity) {
-    if (quantity > 0 && SHORT_LABEL.matcher(text).matches()) {
-      throw createError(
-          record,
-          title,
-          "contradicts quantity=" + quantity + "; if it is the side, title the column side");
-    }
-    if (title.column() == Column.PRODUCT_TYPE
-        && !UNSCALED_PRODUCT.matcher(text).matches()
-        && !SHORT_LABEL.matcher(text).matches()
-        && !hasValueEvidence(record)) {
-      throw createError(
-          record,
-          title,
-          "may not be worth quantity times price; add a market_value column that confirms it");
-    }
-  }
-
-  private boolean hasValueEvidence(CsvRecord record) {
-    return checkedTitles.stream()
-        .filter(
-            title -> title.column() == Column.MARKET_VALUE || title.column() == Column.MULTIPLIER)
-        .anyMatch(title -> !CsvLayout.getField(record, title).isEmpty());
-  }
-
-  private IllegalArgumentException createError(
-      CsvRecord record, ColumnTitle title, String problem) {
-    return fields.createError(
-        record, title, problem + ". If the figures are right, pass " + title.formatIgnoreOption());
   }
 }

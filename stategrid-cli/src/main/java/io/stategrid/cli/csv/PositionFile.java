@@ -1,33 +1,53 @@
 package io.stategrid.cli.csv;
 
 import io.stategrid.risk.RiskModel;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a valid position file.
  *
  * @param books in the order of their first lines
+ * @param marketValueSum null unless each position has a market value
  * @param ignoredTitles the columns that an import does not use
  * @param rowCount the number of rows below the header, without blank rows and the total row
  * @param hasPositionColumns false for a file of limits, which says nothing about positions
  */
 public record PositionFile(
-    List<Book> books, List<String> ignoredTitles, long rowCount, boolean hasPositionColumns) {
+    List<Book> books,
+    FileNames names,
+    ControlTotals totals,
+    @Nullable BigDecimal marketValueSum,
+    List<String> ignoredTitles,
+    long rowCount,
+    boolean hasPositionColumns) {
   /** Creates the file that an export of {@code books} writes. */
-  public PositionFile(List<Book> books) {
+  public PositionFile(List<Book> books, FileNames names) {
     this(
         books,
+        names,
+        ControlTotals.sumBooks(books, names),
+        null,
         List.of(),
-        books.stream().mapToLong(book -> Math.max(1, book.getPositionCount())).sum(),
+        countExportedRows(books),
         true);
   }
 
-  /** Returns this file with further books. */
+  static long countExportedRows(List<Book> books) {
+    return books.stream().mapToLong(book -> Math.max(1, book.getPositionCount())).sum();
+  }
+
+  /** Returns this file with further books, which are empty. */
   public PositionFile withBooks(List<Book> addedBooks) {
     return new PositionFile(
         Stream.concat(books.stream(), addedBooks.stream()).toList(),
+        names,
+        totals,
+        marketValueSum,
         ignoredTitles,
         rowCount,
         hasPositionColumns);
@@ -89,8 +109,16 @@ public record PositionFile(
 
   /** Returns the control totals, to compare with those of the system that has the other copy. */
   public String describeTotals() {
-    ControlTotals totals = ControlTotals.sumBooks(books);
-    return "%d positions in %d books, total exposure %s, total limit %s."
-        .formatted(getPositionCount(), books.size(), totals.exposure(), totals.limit());
+    return "%d positions in %d books, total exposure %s, total limit %s.%s"
+        .formatted(
+            getPositionCount(),
+            books.size(),
+            totals.exposure(),
+            totals.limit(),
+            marketValueSum == null
+                ? ""
+                : " The market values add up to "
+                    + marketValueSum.setScale(RiskModel.DECIMAL_PLACES, RoundingMode.HALF_UP)
+                    + ".");
   }
 }

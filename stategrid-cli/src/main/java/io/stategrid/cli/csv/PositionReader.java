@@ -1,8 +1,11 @@
 package io.stategrid.cli.csv;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
+import io.stategrid.risk.Firm;
+import io.stategrid.risk.NameKind;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +32,11 @@ public final class PositionReader {
   private final CurrencyCheck currencies = new CurrencyCheck();
   private final FieldReader fields;
   private final PositionCheck positionCheck;
+  private final FileNames names = new FileNames();
+  private final RowCurrencies rowCurrencies;
+  private final HoldingReader holdings;
+  private final @Nullable Long onlyBook;
+  private final Map<String, BookEntry> booksByText = new HashMap<>();
   private final List<Column> stateColumns;
   private final Map<Long, BookEntry> books = new LinkedHashMap<>();
   private final FileErrors errors = new FileErrors();
@@ -37,29 +45,76 @@ public final class PositionReader {
   private @Nullable CsvRecord lastRecord;
   private long rowCount;
 
-  private PositionReader(CsvLayout layout, @Nullable DecimalSeparator decimalSeparator)
+  private PositionReader(CsvLayout layout, PositionFormat format, KnownNames known)
       throws IOException {
     this.layout = layout;
-    fields = new FieldReader(layout, decimalSeparator, currencies);
-    positionCheck = new PositionCheck(layout, fields, currencies);
+    fields = new FieldReader(layout, currencies);
+    positionCheck = new PositionCheck(layout, fields);
+    rowCurrencies = new RowCurrencies(layout, format, fields, currencies, known, names);
+    holdings =
+        new HoldingReader(layout, format, fields, positionCheck, rowCurrencies, known, names);
     totalsCheck = new TotalsCheck(layout, fields);
     stateColumns = Column.STATE.stream().filter(layout::hasColumn).toList();
+    if (format.book != null && layout.hasColumn(Column.BOOK)) {
+      throw new IllegalArgumentException(
+          "--book needs a file without a book column; pass --ignore-column for it");
+    }
+    onlyBook = format.book == null ? null : parseBook(format.book);
   }
 
   /**
-   * Reads {@code file}. Without a {@code decimalSeparator}, the first number that can be read in
-   * only one way decides it.
+   * Reads {@code file}.
    *
-   * @param ignoredColumns the titles, or numbers from 1, of columns that are not checked
+   * @param known gives the terms and rates that the file does not state
    * @throws IllegalArgumentException that lists the invalid lines
    */
-  public static PositionFile readFile(
-      Path file, @Nullable DecimalSeparator decimalSeparator, List<String> ignoredColumns) {
+  public static PositionFile readFile(Path file, PositionFormat format, KnownNames known) {
     return FileErrors.parseFile(
         file,
-        () ->
-            new PositionReader(CsvLayout.findLayout(file, ignoredColumns), decimalSeparator)
-                .readRecords());
+        () -> {
+          PositionReader reader =
+              new PositionReader(CsvLayout.findLayout(file, format), format, known);
+          try {
+            return reader.readRecords();
+          } catch (IllegalArgumentException e) {
+            throw reader.holdings.hasNames() ? new NamedFileException(e) : e;
+          }
+        });
+  }
+
+  private long parseBook(String text) {
+    if (text.matches("-?\\d{1,19}")) {
+      return Long.parseLong(text);
+    }
+    NameKind.BOOK.checkName(text);
+    return names.addBook(text);
+  }
+
+  private BookEntry readBook(CsvRecord record) {
+    String text = layout.getField(record, Column.BOOK);
+    BookEntry entry = booksByText.get(text);
+    if (entry == null) {
+      String name = onlyBook == null ? fields.readName(record, Column.BOOK, false) : null;
+      if (name != null && booksByText.containsKey(name.replaceFirst("(?i)^total ", ""))) {
+        throw fields.createError(record, Column.BOOK, "marks a subtotal; remove it");
+      }
+      long id =
+          onlyBook != null
+              ? onlyBook
+              : name != null
+                  ? names.addBook(name)
+                  : checkId(fields.readNumber(record, Column.BOOK));
+      entry = books.computeIfAbsent(id, BookEntry::new);
+      booksByText.put(text, entry);
+    }
+    return entry;
+  }
+
+  private static long checkId(long book) {
+    if (Firm.isNamed(book)) {
+      throw new IllegalArgumentException("book=" + book + " is reserved for a name");
+    }
+    return book;
   }
 
   private PositionFile readRecords() throws IOException {
@@ -69,9 +124,17 @@ public final class PositionReader {
       throw new IllegalArgumentException(layout.file() + " has no rows below its header");
     }
     books.values().forEach(this::checkStateHasLimit);
+    holdings.checkOptions();
+    // A file with ids alone sets no base currency, as none is needed to value it.
+    names.setCurrencies(
+        names.hasNames() ? rowCurrencies.getDeclaredBase() : "", currencies.getCurrencies());
+    List<Book> bookList = books.values().stream().map(entry -> entry.book).toList();
     PositionFile file =
         new PositionFile(
-            books.values().stream().map(entry -> entry.book).toList(),
+            bookList,
+            names,
+            ControlTotals.sumBooks(bookList, names),
+            holdings.getMarketValueSum(),
             layout.getIgnoredTitles(),
             rowCount,
             layout.hasColumn(Column.QUANTITY));
@@ -91,9 +154,10 @@ public final class PositionReader {
     }
     rowCount++;
     lastRecord = record;
-    BookEntry entry = books.computeIfAbsent(fields.readNumber(record, Column.BOOK), BookEntry::new);
+    BookEntry entry = readBook(record);
     checkFieldCount(record);
     positionCheck.checkRow(record);
+    String currency = rowCurrencies.readCurrency(record);
     boolean hasLimit = !fields.isEmpty(record, Column.LIMIT);
     if (hasLimit) {
       readLimit(record, entry);
@@ -104,10 +168,11 @@ public final class PositionReader {
     if (!fields.isEmpty(record, Column.INSTRUMENT)
         || !fields.isEmpty(record, Column.QUANTITY)
         || !fields.isEmpty(record, Column.MARK_PRICE)) {
-      readPosition(record, entry);
+      readPosition(record, entry, currency);
     } else if (!hasLimit) {
       throw new IllegalArgumentException(
-          "book=%d has neither a position nor a limit on this line".formatted(entry.book.getId()));
+          "book=%s has neither a position nor a limit on this line; if it begins the footer, pass --footer-rows"
+              .formatted(names.formatBook(entry.book.getId())));
     }
   }
 
@@ -116,7 +181,8 @@ public final class PositionReader {
     int titleCount = layout.titles().size();
     if (record.getFieldCount() < titleCount && !layout.startsWithRequiredColumns()) {
       throw new IllegalArgumentException(
-          "it has %d fields, but the header has %d".formatted(record.getFieldCount(), titleCount));
+          "it has %d fields, but the header has %d; if it begins the footer, pass --footer-rows"
+              .formatted(record.getFieldCount(), titleCount));
     }
     firstRecord = firstRecord == null ? record : firstRecord;
     int headerCount = layout.header().getFieldCount();
@@ -188,36 +254,42 @@ public final class PositionReader {
         && entry.book.getLimit() == null
         && (state.halted() || state.reserved() != 0 || state.maxMarkAgeSeconds() != 0)) {
       throw new IllegalArgumentException(
-          "line %d: book=%d needs a limit to have %s"
+          "line %d: book=%s needs a limit to have %s"
               .formatted(
                   entry.stateLine,
-                  entry.book.getId(),
+                  names.formatBook(entry.book.getId()),
                   stateColumns.stream().map(Column::getTitle).toList()));
     }
   }
 
-  private void readPosition(CsvRecord record, BookEntry entry) {
-    long instrument = fields.readNumber(record, Column.INSTRUMENT);
+  private void readPosition(CsvRecord record, BookEntry entry, @Nullable String currency) {
+    HoldingReader.Holding holding = holdings.readHolding(record, currency);
+    long instrument = holding.instrument().id();
     long firstLine =
         entry.linesByInstrument.putIfAbsent(instrument, record.getStartingLineNumber());
     if (firstLine != 0) {
       throw new IllegalArgumentException(
-          "book=%d instrument=%d is a duplicate of line %d"
-              .formatted(entry.book.getId(), instrument, firstLine));
+          "book=%s instrument=%s is a duplicate of line %d"
+              .formatted(
+                  names.formatBook(entry.book.getId()), holding.instrument().name(), firstLine));
     }
-    long quantity = positionCheck.readQuantity(record);
-    long markPrice = fields.readNumber(record, Column.MARK_PRICE);
-    positionCheck.checkPosition(record, quantity);
     try {
-      entry.exposure = Math.addExact(entry.exposure, Math.multiplyExact(quantity, markPrice));
+      entry.exposure =
+          Math.addExact(
+              entry.exposure,
+              names
+                  .getTerms(instrument)
+                  .computeValue(instrument, holding.quantity(), holding.markPrice()));
     } catch (ArithmeticException e) {
       throw new IllegalArgumentException(
-          "quantity times mark_price overflows the exposure of book=" + entry.book.getId(), e);
+          "quantity times mark_price overflows the exposure of book="
+              + names.formatBook(entry.book.getId()),
+          e);
     }
     entry.book.addPosition(
         instrument,
-        quantity,
-        markPrice,
+        holding.quantity(),
+        holding.markPrice(),
         !fields.isEmpty(record, Column.MARK_INVALID)
             && fields.readFlag(record, Column.MARK_INVALID));
   }

@@ -1,6 +1,9 @@
 package io.stategrid.cli.csv;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
+import io.stategrid.risk.Firm;
+import io.stategrid.risk.FxRate;
+import io.stategrid.risk.Instrument;
 import io.stategrid.risk.RiskModel;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -11,14 +14,25 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Writes position files. Every field is a number or empty, so none can become a formula. */
+/** Writes position files. No name can begin as a formula does. */
 public final class PositionWriter {
+  private static final List<Column> TERMS =
+      List.of(
+          Column.CURRENCY,
+          Column.FX_RATE,
+          Column.MULTIPLIER,
+          Column.PRICE_DECIMAL_PLACES,
+          Column.QUANTITY_DECIMAL_PLACES,
+          Column.BASE_CURRENCY);
+
   private PositionWriter() {}
 
   /** Formats a fixed-point amount. With all four decimal places, it is never ambiguous. */
@@ -32,10 +46,12 @@ public final class PositionWriter {
   }
 
   /**
-   * Writes {@code books} by book and instrument, with the columns of {@link BookState} if any book
-   * needs them. The file appears complete or not at all.
+   * Writes the rows by book and instrument, with the columns of {@link BookState} and of terms if
+   * any book needs them. The file appears complete or not at all.
    */
-  public static void writeFile(Path file, List<Book> books) throws IOException {
+  public static void writeFile(Path file, PositionFile content) throws IOException {
+    List<Book> books = content.books();
+    FileNames names = content.names();
     boolean exists = Files.exists(file, LinkOption.NOFOLLOW_LINKS);
     if (exists && !Files.isRegularFile(file)) {
       throw new IllegalArgumentException(file + " must be a regular file, or a link to one");
@@ -52,17 +68,19 @@ public final class PositionWriter {
                     List.of(Column.LIMIT),
                     hasState ? Column.STATE : List.<Column>of(),
                     hasInvalidMarks ? List.of(Column.MARK_INVALID) : List.<Column>of(),
+                    names.hasInstruments() ? TERMS : List.<Column>of(),
                     List.of(Column.FILE_QUANTITY, Column.ROW_COUNT))
                 .flatMap(List::stream)
                 .map(Column::getTitle)
                 .toList());
         List<String> totals =
             List.of(
-                ControlTotals.sumBooks(books).quantity().toPlainString(),
-                Long.toString(new PositionFile(books).rowCount()));
+                formatQuantity(content.totals().quantity()),
+                Long.toString(PositionFile.countExportedRows(books)));
         books.stream()
-            .sorted(Comparator.comparingLong(Book::getId))
-            .forEachOrdered(book -> writeBook(writer, book, hasState, hasInvalidMarks, totals));
+            .sorted(Comparator.comparing(Book::getId, compareIds(names::formatBook)))
+            .forEachOrdered(
+                book -> writeBook(writer, names, book, hasState, hasInvalidMarks, totals));
       }
       try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
         channel.force(true);
@@ -74,12 +92,21 @@ public final class PositionWriter {
   }
 
   private static void writeBook(
-      CsvWriter writer, Book book, boolean hasState, boolean hasInvalidMarks, List<String> totals) {
+      CsvWriter writer,
+      FileNames names,
+      Book book,
+      boolean hasState,
+      boolean hasInvalidMarks,
+      List<String> totals) {
     Long limit = book.getLimit();
     List<String> fields =
         new ArrayList<>(
             List.of(
-                Long.toString(book.getId()), "", "", "", limit == null ? "" : formatAmount(limit)));
+                names.formatBook(book.getId()),
+                "",
+                "",
+                "",
+                limit == null ? "" : formatAmount(limit)));
     if (hasState) {
       BookState state = getState(book);
       fields.addAll(
@@ -97,25 +124,64 @@ public final class PositionWriter {
     if (hasInvalidMarks) {
       fields.add("");
     }
+    int termsIndex = fields.size();
+    if (names.hasInstruments()) {
+      fields.addAll(List.of("", "", "", "", "", names.getBaseCurrency()));
+    }
     fields.addAll(totals);
     if (book.getPositionCount() == 0) {
       writer.writeRecord(fields);
     }
     IntStream.range(0, book.getPositionCount())
         .boxed()
-        .sorted(Comparator.comparingLong(book::getInstrument))
+        .sorted(
+            Comparator.comparing(
+                book::getInstrument, compareIds(id -> names.getInstrument(id).name())))
         .forEachOrdered(index -> {
+          Instrument instrument = names.getInstrument(book.getInstrument(index));
+          fields.set(Column.REQUIRED.indexOf(Column.INSTRUMENT), instrument.name());
           fields.set(
-              Column.REQUIRED.indexOf(Column.INSTRUMENT), Long.toString(book.getInstrument(index)));
+              Column.REQUIRED.indexOf(Column.QUANTITY),
+              formatQuantity(instrument.decodeQuantity(book.getQuantity(index))));
           fields.set(
-              Column.REQUIRED.indexOf(Column.QUANTITY), Long.toString(book.getQuantity(index)));
-          fields.set(
-              Column.REQUIRED.indexOf(Column.MARK_PRICE), formatAmount(book.getMarkPrice(index)));
+              Column.REQUIRED.indexOf(Column.MARK_PRICE),
+              instrument.decodePrice(book.getMarkPrice(index)).toPlainString());
+          if (names.hasInstruments()) {
+            Collections.copy(
+                fields.subList(termsIndex, fields.size()), formatTerms(names, instrument));
+          }
           if (hasInvalidMarks) {
             fields.set(flagIndex, formatFlag(book.isMarkInvalid(index)));
           }
           writer.writeRecord(fields);
         });
+  }
+
+  /** Returns the values of {@link #TERMS}, without the last. */
+  private static List<String> formatTerms(FileNames names, Instrument instrument) {
+    if (!Firm.isNamed(instrument.id())) {
+      return List.of("", "", "", "", "");
+    }
+    FxRate rate = names.getRatesByCurrency().get(instrument.currency());
+    return List.of(
+        instrument.currency().isEmpty() ? names.getBaseCurrency() : instrument.currency(),
+        rate == null ? "" : formatQuantity(rate.decodeRate()),
+        formatQuantity(instrument.multiplier()),
+        Integer.toString(instrument.priceDecimalPlaces()),
+        Integer.toString(instrument.quantityDecimalPlaces()));
+  }
+
+  /** Three decimal places would look like a group of thousands. */
+  private static String formatQuantity(BigDecimal number) {
+    return (number.scale() == 3 ? number.setScale(4) : number).toPlainString();
+  }
+
+  /** Orders names alphabetically, where their range of ids is among the numbers. */
+  private static Comparator<Long> compareIds(LongFunction<String> formatter) {
+    return (first, second) ->
+        Firm.isNamed(first) && Firm.isNamed(second)
+            ? formatter.apply(first).compareTo(formatter.apply(second))
+            : Long.compare(first, second);
   }
 
   private static BookState getState(Book book) {

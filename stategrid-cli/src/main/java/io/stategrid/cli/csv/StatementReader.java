@@ -1,6 +1,9 @@
 package io.stategrid.cli.csv;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
+import io.stategrid.risk.Firm;
+import io.stategrid.risk.Instrument;
+import io.stategrid.risk.NameKind;
 import io.stategrid.risk.OrderReport;
 import io.stategrid.risk.ReportType;
 import java.io.IOException;
@@ -44,6 +47,7 @@ public final class StatementReader {
   private final CurrencyCheck currencies = new CurrencyCheck();
   private final FieldReader fields;
   private final String source;
+  private final @Nullable KnownNames known;
   private final @Nullable ZoneId zone;
   private final Map<Long, List<OrderReport>> reportsByBook = new TreeMap<>();
   private final Map<String, String> tradeDatesByText = new HashMap<>();
@@ -51,18 +55,21 @@ public final class StatementReader {
   private final List<BigDecimal> declaredCounts = new ArrayList<>();
 
   private StatementReader(
-      CsvLayout layout, String source, @Nullable ZoneId zone, @Nullable DecimalSeparator separator)
+      CsvLayout layout, String source, @Nullable ZoneId zone, @Nullable KnownNames known)
       throws IOException {
     this.layout = layout;
     this.source = source;
     this.zone = zone;
-    fields = new FieldReader(layout, separator, currencies);
+    this.known = known;
+    fields = new FieldReader(layout, currencies);
   }
 
   /**
    * Returns the entries of each book.
    *
    * @param zone the zone of times that have none
+   * @param known must have each name; if null, the file is only validated, and its names have no
+   *     usable ids or numbers
    * @param rowCount the expected number of entries; required unless the file has a count row
    * @throws IllegalArgumentException that lists the invalid lines
    */
@@ -70,8 +77,8 @@ public final class StatementReader {
       Path file,
       String source,
       @Nullable ZoneId zone,
-      @Nullable DecimalSeparator separator,
-      List<String> ignoredColumns,
+      CsvFormat format,
+      @Nullable KnownNames known,
       @Nullable BigDecimal rowCount) {
     return FileErrors.parseFile(
         file,
@@ -79,12 +86,10 @@ public final class StatementReader {
           CsvLayout layout =
               CsvLayout.findLayout(
                   file,
-                  record ->
-                      CsvLayout.parseTitles(record, ignoredColumns).stream()
-                          .map(StatementReader::classifyTitle)
-                          .toList(),
+                  format,
+                  record -> CsvLayout.parseTitles(record, format, StatementReader::classifyTitle),
                   StatementReader::findMissingColumns);
-          return new StatementReader(layout, source, zone, separator).readRecords(rowCount);
+          return new StatementReader(layout, source, zone, known).readRecords(rowCount);
         });
   }
 
@@ -97,19 +102,18 @@ public final class StatementReader {
   private static ColumnTitle classifyTitle(ColumnTitle title) {
     String name = title.text().replaceAll("[-_\\s]", "");
     Column column =
-        title.column() == Column.IGNORED
-            ? Column.IGNORED
-            : Stream.concat(REQUIRED.stream(), OPTIONAL.stream())
-                .filter(known ->
-                    known == title.column() || known.name().replace("_", "").equalsIgnoreCase(name))
-                .findFirst()
-                .orElse(title.column() == Column.DESCRIPTION ? Column.DESCRIPTION : Column.UNKNOWN);
-    return new ColumnTitle(title.index(), title.text(), column, title.currencies(), title.unit());
+        Stream.concat(REQUIRED.stream(), OPTIONAL.stream())
+            .filter(candidate ->
+                candidate == title.column()
+                    || candidate.name().replace("_", "").equalsIgnoreCase(name))
+            .findFirst()
+            .orElse(title.column() == Column.DESCRIPTION ? Column.DESCRIPTION : Column.UNKNOWN);
+    return title.withColumn(column);
   }
 
   private Map<Long, List<OrderReport>> readRecords(@Nullable BigDecimal rowCount)
       throws IOException {
-    PositionCheck otherColumns = new PositionCheck(layout, fields, currencies);
+    PositionCheck otherColumns = new PositionCheck(layout, fields);
     new FileErrors()
         .readRecords(
             layout,
@@ -148,12 +152,10 @@ public final class StatementReader {
   }
 
   private void readEntry(CsvRecord record, ReportType type) {
-    long book = fields.readNumber(record, Column.BOOK);
+    long book = readBook(record);
+    Instrument instrument = readInstrument(record);
     OrderReport.Builder report =
-        OrderReport.builder(
-            type,
-            fields.readNumber(record, Column.INSTRUMENT),
-            PositionCheck.readIsBuy(layout, fields, record));
+        OrderReport.builder(type, instrument.id(), PositionCheck.readIsBuy(layout, fields, record));
     boolean isOrder = type == ReportType.STATUS;
     String orderId =
         isOrder ? readText(record, Column.ORDER_ID) : layout.getField(record, Column.ORDER_ID);
@@ -164,15 +166,15 @@ public final class StatementReader {
     if (!clientOrderId.isEmpty()) {
       report.setClientOrderId(clientOrderId).setOrder(source + "/" + clientOrderId);
     }
-    long quantity = readNumber(record, Column.QUANTITY, type == ReportType.BUST);
-    long price = readNumber(record, Column.PRICE, isOrder || type == ReportType.BUST);
+    long quantity = readNumber(record, instrument, Column.QUANTITY, type == ReportType.BUST);
+    long price = readNumber(record, instrument, Column.PRICE, isOrder || type == ReportType.BUST);
     if (isOrder) {
       if (!orderKeys.add(book + "#" + orderId)
           || !(clientOrderId.isEmpty() || orderKeys.add(book + "/" + clientOrderId))) {
         throw fields.createError(record, Column.ORDER_ID, "or its client_order_id is a duplicate");
       }
       report
-          .setTotals(readNumber(record, Column.FILLED_QUANTITY, false), quantity)
+          .setTotals(readNumber(record, instrument, Column.FILLED_QUANTITY, false), quantity)
           .setOrderPrice(price);
     } else {
       String tradeDate =
@@ -198,9 +200,56 @@ public final class StatementReader {
     reportsByBook.computeIfAbsent(book, _ -> new ArrayList<>()).add(report.build());
   }
 
-  private long readNumber(CsvRecord record, Column column, boolean isOptional) {
+  private long readBook(CsvRecord record) {
+    String name = fields.readName(record, Column.BOOK, false);
+    if (name == null) {
+      return fields.readNumber(record, Column.BOOK);
+    }
+    Long id =
+        known == null
+            ? (Long) Firm.computeBookId(name, 0)
+            : known.booksByKey().get(NameKind.BOOK.formatKey(name));
+    if (id == null) {
+      throw fields.createError(record, Column.BOOK, "is not a registered name");
+    }
+    return id;
+  }
+
+  private Instrument readInstrument(CsvRecord record) {
+    boolean isName =
+        known != null
+            && known.instrumentsByName().containsKey(layout.getField(record, Column.INSTRUMENT));
+    String name =
+        fields.readName(record, Column.INSTRUMENT, isName || layout.format().hasInstrumentNames);
+    if (name == null) {
+      return Instrument.ofUnnamedId(fields.readNumber(record, Column.INSTRUMENT));
+    }
+    if (known == null) {
+      // Only the cluster knows its decimal places.
+      return new Instrument(0, name, "", BigDecimal.ONE, 0, 0);
+    }
+    Instrument instrument = known.instrumentsByName().get(name);
+    if (instrument == null) {
+      throw fields.createError(record, Column.INSTRUMENT, "is not a registered name");
+    }
+    return instrument;
+  }
+
+  private long readNumber(
+      CsvRecord record, Instrument instrument, Column column, boolean isOptional) {
     String text = isOptional ? layout.getField(record, column) : readText(record, column);
-    return text.isEmpty() ? 0 : fields.readNumber(record, column);
+    BigDecimal number = text.isEmpty() ? BigDecimal.ZERO : fields.readDecimal(record, column);
+    if (known == null && instrument.priceDecimalPlaces() == 0) {
+      return number.signum();
+    }
+    return fields.encodeNumber(
+        record,
+        column,
+        number,
+        column == Column.PRICE
+            ? instrument.priceDecimalPlaces()
+            : instrument.quantityDecimalPlaces(),
+        "");
   }
 
   private String readText(CsvRecord record, Column column) {

@@ -28,7 +28,8 @@ final class TotalsCheck {
             .filter(title ->
                 title.column() == Column.LIMIT
                     || title.column() == Column.MARKET_VALUE
-                    || title.column() == Column.QUANTITY)
+                    || title.column() == Column.QUANTITY
+                    || title.column() == Column.MARK_PRICE)
             .toList();
     columnSums = layout.titles().stream().map(_ -> BigDecimal.ZERO).toArray(BigDecimal[]::new);
   }
@@ -53,7 +54,7 @@ final class TotalsCheck {
 
   /** Checks a file whose rows are valid. A cut within {@code lastRow} leaves it without a count. */
   void checkTotals(PositionFile file, CsvRecord lastRow, FileErrors errors) throws IOException {
-    ControlTotals totals = ControlTotals.sumBooks(file.books());
+    ControlTotals totals = file.totals();
     BigDecimal rowCount = BigDecimal.valueOf(file.rowCount());
     CsvRecord row = totalRow;
     if (row != null) {
@@ -76,7 +77,7 @@ final class TotalsCheck {
       if (actual == null) {
         continue;
       }
-      if (row != null && !CsvLayout.getField(row, title).isEmpty()) {
+      if (row != null && hasFigure(row, title)) {
         errors.runCheck(row, () -> checkField(row, title, actual));
       } else if (title.column() == Column.ROW_COUNT || title.column() == Column.FILE_QUANTITY) {
         errors.runCheck(lastRow, () -> checkField(lastRow, title, actual));
@@ -85,7 +86,29 @@ final class TotalsCheck {
   }
 
   private boolean isTotalRow(CsvRecord record) {
-    return LABEL.matcher(layout.getField(record, Column.BOOK)).matches();
+    if (isLabel(layout.getField(record, Column.BOOK))) {
+      return true;
+    }
+    // A position has a price, and TOTAL and SUM are tickers too.
+    if (!fields.isEmpty(record, Column.MARK_PRICE) || !layout.hasColumn(Column.QUANTITY)) {
+      return false;
+    }
+    return record.getFields().stream()
+        .filter(text -> !text.isBlank())
+        .findFirst()
+        .filter(text -> isLabel(text.strip()) && !text.equals("SUM"))
+        .isPresent();
+  }
+
+  private static boolean isLabel(String text) {
+    return !text.isEmpty()
+        && "tTgGsS".indexOf(text.charAt(0)) >= 0
+        && LABEL.matcher(text).matches();
+  }
+
+  private static boolean hasFigure(CsvRecord record, ColumnTitle title) {
+    String text = CsvLayout.getField(record, title);
+    return !text.isEmpty() && !isLabel(text);
   }
 
   private void addToSums(CsvRecord record) {

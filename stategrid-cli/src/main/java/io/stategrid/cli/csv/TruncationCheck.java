@@ -12,12 +12,13 @@ import java.util.stream.Stream;
  * that too, so the last row must also be shorter than the format of the rows above it.
  */
 final class TruncationCheck {
+  private final CsvLayout layout;
   private final FieldReader fields;
 
   /** The column in which the file ends. */
   private final ColumnTitle title;
 
-  private final Set<Long> books = new HashSet<>();
+  private final Set<String> books = new HashSet<>();
   private final Set<Integer> scales = new HashSet<>();
   private int previousFieldCount;
   private boolean hasValue;
@@ -26,6 +27,7 @@ final class TruncationCheck {
   private boolean hasTrailingSign;
 
   private TruncationCheck(CsvLayout layout, FieldReader fields, ColumnTitle title) {
+    this.layout = layout;
     this.fields = fields;
     this.title = title;
     previousFieldCount = layout.header().getFieldCount();
@@ -35,7 +37,9 @@ final class TruncationCheck {
   static boolean isTruncated(CsvLayout layout, FieldReader fields, CsvRecord lastRecord)
       throws IOException {
     int fieldCount = lastRecord.getFieldCount();
-    if (layout.endsWithLineEnd() || fieldCount > layout.titles().size()) {
+    if (layout.endsWithLineEnd()
+        || layout.format().footerRowCount > 0
+        || fieldCount > layout.titles().size()) {
       return false;
     }
     TruncationCheck check =
@@ -62,7 +66,7 @@ final class TruncationCheck {
         hasTrailingSign |= endsWithSign(record);
       }
     }
-    books.add(fields.readNumber(record, Column.BOOK));
+    books.add(layout.getField(record, Column.BOOK));
   }
 
   private boolean hasShortField(CsvRecord record) {
@@ -87,7 +91,7 @@ final class TruncationCheck {
   private boolean expectsValue(CsvRecord record) {
     Column column = title.column();
     if (column == Column.LIMIT || Column.STATE.contains(column)) {
-      return !books.contains(fields.readNumber(record, Column.BOOK));
+      return !books.contains(layout.getField(record, Column.BOOK));
     }
     return column.compareTo(Column.DESCRIPTION) < 0 && !fields.isEmpty(record, Column.INSTRUMENT);
   }

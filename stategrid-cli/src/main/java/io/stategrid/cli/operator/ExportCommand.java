@@ -1,17 +1,28 @@
 package io.stategrid.cli.operator;
 
 import io.stategrid.Grid;
+import io.stategrid.Table;
 import io.stategrid.cli.csv.Book;
+import io.stategrid.cli.csv.FileNames;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionWriter;
 import io.stategrid.cli.operator.StoredBooks.StoredBook;
+import io.stategrid.risk.Firm;
+import io.stategrid.risk.MarkClock;
 import io.stategrid.risk.OrderHistory;
+import io.stategrid.risk.PositionTerms;
+import io.stategrid.risk.Registry;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -34,20 +45,37 @@ public final class ExportCommand extends ClusterCommand {
       throw new IllegalArgumentException(path + " must name a file in a writable directory");
     }
     List<Book> books = new ArrayList<>();
+    PositionFile file;
     try (ClusterConnection connection = openConnection()) {
-      Grid grid = connection.joinCluster(StoredBooks.TABLES);
+      Grid grid =
+          connection.joinCluster(
+              Stream.concat(Stream.of(StoredBooks.TABLES), Stream.of(PositionTerms.TABLE))
+                  .toArray(Table<?>[]::new));
+      Map<Integer, Optional<MarkClock>> clocks = new HashMap<>();
       StoredBooks.scanBooks(
           grid,
           _ -> true,
           stored -> {
             if (!stored.hasOnlyTicks()
                 && (stored.limit != null || !stored.positionsByInstrument.isEmpty())) {
-              books.add(copyBook(grid, stored));
+              // After one failure, each further partition could cost another timeout.
+              Optional<MarkClock> clock =
+                  clocks.computeIfAbsent(
+                      grid.getPartitionId(stored.id),
+                      _ ->
+                          clocks.containsValue(Optional.empty())
+                              ? Optional.empty()
+                              : Optional.ofNullable(MarkClock.readClock(grid, stored.id)));
+              books.add(copyBook(grid, stored, clock.orElse(null)));
             }
           });
+      file = new PositionFile(books, FileNames.lookUpNames(new Registry(grid), books));
+      if (clocks.containsValue(Optional.empty())) {
+        output.println(
+            "A partition ran no update, so marks of unknown age are exported as invalid.");
+      }
     }
-    PositionFile file = new PositionFile(books);
-    PositionWriter.writeFile(path, file.books());
+    PositionWriter.writeFile(path, file);
     output.println("Exported " + file.describeTotals());
     long incompleteCount =
         books.stream()
@@ -63,7 +91,7 @@ public final class ExportCommand extends ClusterCommand {
     return 0;
   }
 
-  private static Book copyBook(Grid grid, StoredBook stored) {
+  private static Book copyBook(Grid grid, StoredBook stored, @Nullable MarkClock clock) {
     Book book = new Book(stored.id);
     if (stored.limit != null) {
       book.setLimit(stored.limit.limit());
@@ -76,7 +104,13 @@ public final class ExportCommand extends ClusterCommand {
             instrument,
             position.quantity(),
             position.markPrice(),
-            !position.ticked() && !position.imported()));
+            clock == null
+                || !clock.isMarkValid(
+                    position,
+                    Firm.hasTerms(instrument)
+                        ? grid.get(PositionTerms.TABLE, stored.id, instrument).getValueOrThrow()
+                        : null,
+                    stored.limit)));
     return book;
   }
 }

@@ -9,7 +9,11 @@ import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.operator.StoredBooks.StoredBook;
 import io.stategrid.risk.BookClaim;
 import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.Firm;
+import io.stategrid.risk.FxRate;
+import io.stategrid.risk.Instrument;
 import io.stategrid.risk.Position;
+import io.stategrid.risk.Registry;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,7 +48,9 @@ final class FileComparison {
 
   private static final int MAX_LISTED_COUNT = 50;
 
+  private final Registry registry;
   private final Options options;
+  private final List<FxRate> newRates = new ArrayList<>();
   private final List<String> differences = new ArrayList<>();
   private final Set<Long> booksLosingOrders = new TreeSet<>();
   private final Set<Long> booksLosingExecutions = new TreeSet<>();
@@ -61,13 +67,16 @@ final class FileComparison {
   private long unlistedPositionCount;
   private long missingLimitCount;
 
-  private FileComparison(Options options) {
+  private FileComparison(Registry registry, Options options) {
+    this.registry = registry;
     this.options = options;
   }
 
   /** Compares {@code file} with a member that copies {@link StoredBooks#TABLES}. */
   static FileComparison compareFile(Grid grid, PositionFile file, Options options) {
-    FileComparison comparison = new FileComparison(options);
+    FileComparison comparison = new FileComparison(new Registry(grid), options);
+    List.copyOf(file.names().getRatesByCurrency().values())
+        .forEach(rate -> comparison.compareRate(file, rate));
     Map<Long, Book> remainingBooks = new HashMap<>();
     file.books().forEach(book -> remainingBooks.put(book.getId(), book));
     StoredBooks.scanBooks(
@@ -150,6 +159,15 @@ final class FileComparison {
     return omittedBookIds;
   }
 
+  String formatOmittedBooks() {
+    return formatNames(registry, omittedBookIds);
+  }
+
+  /** Returns the rates that the load must store. */
+  List<FxRate> getNewRates() {
+    return newRates;
+  }
+
   /** Returns how many of the file's positions the load must create. */
   long getMissingPositionCount() {
     return missingPositionCount;
@@ -195,7 +213,7 @@ final class FileComparison {
         output.printf(
             "%d open orders stay reserved in the books %s. To close those that have ended, see"
                 + " 'stategrid reconcile --help'.%n",
-            openOrderCount, formatIds(booksWithOrders));
+            openOrderCount, formatNames(registry, booksWithOrders));
       }
     }
   }
@@ -205,6 +223,22 @@ final class FileComparison {
         && !(booksLosingOrders.isEmpty() && booksLosingExecutions.isEmpty());
   }
 
+  /** A rate that the file states is set as its marks are. One that it lacks is the cluster's. */
+  private void compareRate(PositionFile file, FxRate rate) {
+    FxRate stored = registry.findFxRate(rate.currency());
+    boolean isSame = stored == null || stored.rate() == rate.rate();
+    if (stored != null
+        && (rate.timeMs() != 0 || (!isSame && options.isResumed() && !options.overwrites()))) {
+      file.names().putRate(stored);
+    } else {
+      newRates.add(rate);
+      if (stored != null) {
+        compareValue(
+            "currency=" + rate.currency(), "fx_rate", rate.decodeRate(), stored.decodeRate());
+      }
+    }
+  }
+
   private void compareBook(Book book, StoredBook stored) {
     BookLimit storedLimit = stored.limit;
     Long limit = book.getLimit();
@@ -212,7 +246,10 @@ final class FileComparison {
     if (limit != null && storedLimit != null && limit != storedLimit.limit()) {
       correctedLimitsByBook.put(book.getId(), limit);
       compareValue(
-          "book=" + book.getId(), "limit", formatAmount(limit), formatAmount(storedLimit.limit()));
+          "book=" + registry.formatId(book.getId()),
+          "limit",
+          formatAmount(limit),
+          formatAmount(storedLimit.limit()));
     }
     BookState state = book.getState();
     if (state != null) {
@@ -239,7 +276,12 @@ final class FileComparison {
         }
         if (position.quantity() != 0) {
           unlistedPositionCount++;
-          compareValue(formatPosition(book, instrument), "quantity", "absent", position.quantity());
+          compareValue(
+              formatPosition(book, instrument),
+              "quantity",
+              "absent",
+              Instrument.decodeQuantity(
+                  position.quantity(), Firm.getQuantityDecimalPlaces(instrument)));
         }
       });
     }
@@ -260,7 +302,7 @@ final class FileComparison {
       booksLosingExecutions.add(stored.id);
     }
     if (storedLimit != null) {
-      String location = "book=" + stored.id;
+      String location = "book=" + registry.formatId(stored.id);
       if (!losesOrders(stored.id) || options.wasComplete()) {
         compareValue(
             location, "halted", state.halted() || losesOrders(stored.id), storedState.halted());
@@ -287,11 +329,25 @@ final class FileComparison {
     if (position.quantity() == book.getQuantity(index) && position.markPrice() == markPrice) {
       return;
     }
-    String location = formatPosition(book, book.getInstrument(index));
-    compareValue(location, "quantity", book.getQuantity(index), position.quantity());
+    if (differenceCount >= MAX_LISTED_COUNT) {
+      differenceCount += position.quantity() == book.getQuantity(index) ? 0 : 1;
+      differenceCount +=
+          position.markPrice() == markPrice || (position.ticked() && options.isResumed()) ? 0 : 1;
+      return;
+    }
+    Instrument instrument = registry.getInstrument(book.getInstrument(index));
+    String location = formatPosition(book, instrument.id());
+    compareValue(
+        location,
+        "quantity",
+        instrument.decodeQuantity(book.getQuantity(index)),
+        instrument.decodeQuantity(position.quantity()));
     if (!(position.ticked() && options.isResumed())) {
       compareValue(
-          location, "mark_price", formatAmount(markPrice), formatAmount(position.markPrice()));
+          location,
+          "mark_price",
+          instrument.decodePrice(markPrice),
+          instrument.decodePrice(position.markPrice()));
     }
   }
 
@@ -303,15 +359,18 @@ final class FileComparison {
     }
   }
 
-  private static String formatPosition(Book book, long instrument) {
-    return "book=" + book.getId() + " instrument=" + instrument;
+  private String formatPosition(Book book, long instrument) {
+    return "book="
+        + registry.formatId(book.getId())
+        + " instrument="
+        + registry.formatId(instrument);
   }
 
-  private static void printLoss(Set<Long> books, String loss, PrintWriter output) {
+  private void printLoss(Set<Long> books, String loss, PrintWriter output) {
     if (!books.isEmpty()) {
       output.printf(
           "The file does not have, and this cluster may not have, the books' %s: %s%n",
-          loss, formatIds(books));
+          loss, formatNames(registry, books));
     }
   }
 
@@ -319,6 +378,10 @@ final class FileComparison {
     if (count > 0) {
       output.print(format.formatted(count));
     }
+  }
+
+  static String formatNames(Registry registry, Collection<Long> ids) {
+    return formatIds(registry.formatIds(ids));
   }
 
   static String formatIds(Collection<?> ids) {

@@ -8,9 +8,15 @@ import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.Firm;
+import io.stategrid.risk.FxRate;
+import io.stategrid.risk.Instrument;
 import io.stategrid.risk.InstrumentArguments;
 import io.stategrid.risk.Position;
+import io.stategrid.risk.PositionTerms;
+import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.Valuation;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
@@ -19,7 +25,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -36,31 +41,38 @@ public final class GetCommand extends ClusterCommand {
   private static final String UNCHECKED_MARK =
       " (the mark's validity is unknown, because the partition ran no update)";
 
-  @Parameters(index = "0", paramLabel = "BOOK")
-  long book;
+  @Parameters(index = "0", paramLabel = "BOOK", description = "A name or a number.")
+  String bookText = "";
 
-  @Parameters(index = "1..*", paramLabel = "INSTRUMENT")
-  List<Long> instruments = new ArrayList<>();
+  @Parameters(index = "1..*", paramLabel = "INSTRUMENT", description = "A name or a number.")
+  List<String> instrumentTexts = new ArrayList<>();
+
+  private final Row<BookLimit> limit = BookLimit.TABLE.newRow().setKey(BookLimit.KEY);
+  private final Row<BookExposure> exposure = BookExposure.TABLE.newRow().setKey(BookExposure.KEY);
+  private final List<Row<Position>> positions = new ArrayList<>();
+  private final List<Row<PositionTerms>> terms = new ArrayList<>();
+  private final List<Instrument> instruments = new ArrayList<>();
+  private long book;
 
   @Override
   int execute(PrintWriter output) throws IOException, InterruptedException {
-    Row<BookLimit> limit = BookLimit.TABLE.newRow().setKey(BookLimit.KEY);
-    Row<BookExposure> exposure = BookExposure.TABLE.newRow().setKey(BookExposure.KEY);
-    List<Row<Position>> positions =
-        instruments.stream().map(instrument -> Position.TABLE.newRow().setKey(instrument)).toList();
-    Row<?>[] rows =
-        Stream.concat(Stream.of(limit, exposure), positions.stream()).toArray(Row<?>[]::new);
     List<String> markNotes;
     try (ClusterConnection connection = openConnection()) {
       // It does not wait for the other partitions, which may be unavailable.
       Grid grid = connection.startMember();
-      int partitionId = grid.getPartitionId(book);
-      if (grid.read(book, rows) == ReadStatus.UNAVAILABLE) {
-        throw connection.diagnoseTimeout(
-            "book=%d is in partitionId=%d, which did not answer".formatted(book, partitionId),
-            id -> id == partitionId);
+      Registry registry = new Registry(grid);
+      book = registry.getBookId(bookText);
+      for (String text : instrumentTexts) {
+        instruments.add(
+            text.matches("-?\\d{1,18}")
+                ? Instrument.ofUnnamedId(Long.parseLong(text))
+                : registry.getInstrument(text));
       }
-      output.printf("book=%d partition=%d%n", book, partitionId);
+      readRows(connection, grid);
+      if (replaceNumericNames(registry)) {
+        readRows(connection, grid);
+      }
+      output.printf("book=%s partition=%d%n", registry.formatId(book), grid.getPartitionId(book));
       markNotes = describeMarks(grid);
     }
     printRow(
@@ -79,15 +91,71 @@ public final class GetCommand extends ClusterCommand {
     output.println("new orders: " + describeHeadroom(limit, exposure));
     for (int index = 0; index < positions.size(); index++) {
       String markNote = markNotes.get(index);
+      Instrument instrument = instruments.get(index);
+      Row<PositionTerms> termsRow = terms.get(index);
       printRow(
           output,
-          "instrument " + instruments.get(index),
+          "instrument " + instrument.name(),
           positions.get(index),
           value ->
-              "quantity=%d mark_price=%s%s"
-                  .formatted(value.quantity(), formatAmount(value.markPrice()), markNote));
+              "quantity=%s mark_price=%s%s%s"
+                  .formatted(
+                      instrument.decodeQuantity(value.quantity()).toPlainString(),
+                      instrument.decodePrice(value.markPrice()).toPlainString(),
+                      describeTerms(instrument, termsRow, value),
+                      markNote));
     }
     return exposure.exists() && positions.stream().allMatch(Row::exists) ? 0 : EXIT_NEGATIVE;
+  }
+
+  private void readRows(ClusterConnection connection, Grid grid) throws InterruptedException {
+    positions.clear();
+    terms.clear();
+    for (Instrument instrument : instruments) {
+      positions.add(Position.TABLE.newRow().setKey(instrument.id()));
+      terms.add(PositionTerms.TABLE.newRow().setKey(instrument.id()));
+    }
+    List<Row<?>> rows = new ArrayList<>(List.of(limit, exposure));
+    rows.addAll(positions);
+    terms.stream().filter(row -> Firm.hasTerms(row.getLongKey())).forEach(rows::add);
+    int partitionId = grid.getPartitionId(book);
+    if (grid.read(book, rows.toArray(Row<?>[]::new)) == ReadStatus.UNAVAILABLE) {
+      throw connection.diagnoseTimeout(
+          "book=%s is in partitionId=%d, which did not answer".formatted(bookText, partitionId),
+          id -> id == partitionId);
+    }
+  }
+
+  /**
+   * Only a number that the book does not hold needs the names' partition. Returns whether one is a
+   * name.
+   */
+  private boolean replaceNumericNames(Registry registry) {
+    List<Instrument> previous = List.copyOf(instruments);
+    for (int index = 0; index < previous.size(); index++) {
+      if (positions.get(index).getLong(Position.QUANTITY) == 0) {
+        instruments.set(index, registry.getInstrument(instrumentTexts.get(index)));
+      }
+    }
+    return !instruments.equals(previous);
+  }
+
+  private static String describeTerms(
+      Instrument instrument, Row<PositionTerms> terms, Position position) {
+    if (!Firm.hasTerms(instrument.id())) {
+      return "";
+    }
+    String rate =
+        Instrument.decodeQuantity(terms.get().fxRate(), FxRate.DECIMAL_PLACES).toPlainString();
+    return " multiplier=%s%s value=%s"
+        .formatted(
+            instrument.multiplier().toPlainString(),
+            instrument.currency().isEmpty()
+                ? ""
+                : " currency=" + instrument.currency() + " fx_rate=" + rate,
+            formatAmount(
+                Valuation.computeValue(
+                    terms, instrument.id(), position.quantity(), position.markPrice())));
   }
 
   /** Applies the rule of {@code RiskModel.RESERVE_ORDER}. */
@@ -117,7 +185,8 @@ public final class GetCommand extends ClusterCommand {
     List<CompletableFuture<String>> notes =
         instruments.stream()
             .map(instrument ->
-                grid.updateAsync(RiskModel.CHECK_MARK, book, new InstrumentArguments(instrument))
+                grid.updateAsync(
+                        RiskModel.CHECK_MARK, book, new InstrumentArguments(instrument.id()))
                     .thenApply(result ->
                         switch (result.outcome()) {
                           case APPLIED -> "";

@@ -1,16 +1,18 @@
 package io.stategrid.cli.operator;
 
 import io.stategrid.Grid;
+import io.stategrid.GridException;
 import io.stategrid.Table;
 import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.ControlTotals;
 import io.stategrid.cli.csv.PositionFile;
-import io.stategrid.cli.csv.PositionReader;
+import io.stategrid.cli.csv.PositionFormat;
 import io.stategrid.cli.csv.TimeParser;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.risk.BookLoad;
 import io.stategrid.risk.ImportState;
 import io.stategrid.risk.ImportStep;
+import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskModel;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -46,7 +48,7 @@ public final class ImportCommand extends ClusterCommand {
       paramLabel = "FILE",
       description =
           "Has the columns book, instrument, quantity, mark_price and optionally limit, or only"
-              + " book and limit.")
+              + " book and limit. Books and instruments are names or numbers.")
   Path path;
 
   @Option(
@@ -57,6 +59,7 @@ public final class ImportCommand extends ClusterCommand {
   @Nullable String name;
 
   @Mixin CsvOptions csv;
+  @Mixin PositionFormat format;
 
   @Option(
       names = "--partial",
@@ -102,7 +105,7 @@ public final class ImportCommand extends ClusterCommand {
   @Option(
       names = "--total-exposure",
       paramLabel = "AMOUNT",
-      description = "The expected sum of quantity times mark price.")
+      description = "The expected sum of the values of all positions.")
   @Nullable BigDecimal totalExposure;
 
   @Option(
@@ -114,14 +117,35 @@ public final class ImportCommand extends ClusterCommand {
   private Instant asOf;
   private Duration executionRetention;
   private OmittedBooks omittedBooks;
+  private String printedSummary = "";
 
   @Override
   int execute(PrintWriter output) throws IOException, InterruptedException {
     asOf = TimeParser.parsePastTime("--as-of", Objects.requireNonNullElse(asOfText, "now"));
     omittedBooks = SettingParser.parseEnum("--omitted-books", omittedBooksText, OmittedBooks.class);
-    PositionFile file =
-        PositionReader.readFile(path, csv.getDecimalSeparator(), csv.ignoredColumns);
-    ControlTotals totals = ControlTotals.sumBooks(file.books());
+    ImportSource source = new ImportSource(path, format, file -> checkFile(file, output));
+    if (csv.isDryRun) {
+      source.checkValidity();
+      return 0;
+    }
+    String importName = Objects.requireNonNullElse(name, String.valueOf(path.getFileName()));
+    try (ClusterConnection connection = openConnection()) {
+      try {
+        executionRetention = connection.fetchRetention(RiskModel.EXECUTION_LOG_NAME);
+      } catch (GridException e) {
+        source.checkValidity();
+        throw e;
+      }
+      checkCutoffAge("Nothing was loaded");
+      List<Table<?>> tables = new ArrayList<>(List.of(StoredBooks.TABLES));
+      tables.add(ImportState.TABLE);
+      Grid grid = connection.joinCluster(tables.toArray(Table<?>[]::new));
+      return importFile(connection, grid, source.registerNames(grid), importName, output);
+    }
+  }
+
+  private void checkFile(PositionFile file, PrintWriter output) {
+    ControlTotals totals = file.totals();
     ControlTotals.checkTotal("--row-count", csv.rowCount, BigDecimal.valueOf(file.rowCount()));
     ControlTotals.checkTotal("--total-quantity", totalQuantity, totals.quantity());
     ControlTotals.checkTotal("--total-exposure", totalExposure, totals.exposure());
@@ -131,27 +155,25 @@ public final class ImportCommand extends ClusterCommand {
       throw new IllegalArgumentException(
           "--omitted-books=flatten needs --overwrite and a file with all positions");
     }
-    output.println("The file is valid: " + file.describeTotals());
-    if (!file.ignoredTitles().isEmpty()) {
-      output.println("Ignored columns: " + file.ignoredTitles());
-    }
-    if (csv.isDryRun) {
-      return 0;
-    }
-    String importName = Objects.requireNonNullElse(name, String.valueOf(path.getFileName()));
-    try (ClusterConnection connection = openConnection()) {
-      return importFile(connection, file, importName, output);
+    String summary =
+        "The file is valid: "
+            + file.describeTotals()
+            + (file.ignoredTitles().isEmpty()
+                ? ""
+                : System.lineSeparator() + "Ignored columns: " + file.ignoredTitles());
+    if (!summary.equals(printedSummary)) {
+      output.println((printedSummary.isEmpty() ? "" : "With the cluster's terms: ") + summary);
+      printedSummary = summary;
     }
   }
 
   private int importFile(
-      ClusterConnection connection, PositionFile file, String importName, PrintWriter output)
+      ClusterConnection connection,
+      Grid grid,
+      PositionFile file,
+      String importName,
+      PrintWriter output)
       throws InterruptedException {
-    executionRetention = connection.fetchRetention(RiskModel.EXECUTION_LOG_NAME);
-    checkCutoffAge("Nothing was loaded");
-    List<Table<?>> tables = new ArrayList<>(List.of(StoredBooks.TABLES));
-    tables.add(ImportState.TABLE);
-    Grid grid = connection.joinCluster(tables.toArray(Table<?>[]::new));
     ImportRun run = new ImportRun(file, importName);
     ImportStep.Result claim = run.takeStep(grid, ImportStep.Kind.CLAIM);
     // Since its completion, the differences are the day's fills and ticks.
@@ -284,7 +306,7 @@ public final class ImportCommand extends ClusterCommand {
         output.printf(
             "These books are halted: %s. An import halts a book if a trade before --as-of was"
                 + " amended after it, or if later executions have expired.%n",
-            FileComparison.formatIds(haltedBooks));
+            FileComparison.formatNames(new Registry(grid), haltedBooks));
       }
     }
     return completeImport(connection, grid, run, importName, output);
@@ -307,7 +329,7 @@ public final class ImportCommand extends ClusterCommand {
     }
     output.println(
         "These books have positions in the cluster, but are not in the file: "
-            + FileComparison.formatIds(comparison.getOmittedBookIds()));
+            + comparison.formatOmittedBooks());
     if (omittedBooks == OmittedBooks.REFUSE) {
       output.printf(
           "The import \"%s\" has FAILED, and has loaded nothing. Pass --omitted-books=keep or"

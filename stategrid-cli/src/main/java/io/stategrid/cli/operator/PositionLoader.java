@@ -7,11 +7,17 @@ import io.stategrid.cli.csv.BookState;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.risk.BookArguments;
 import io.stategrid.risk.BookLoad;
+import io.stategrid.risk.Firm;
 import io.stategrid.risk.LoadArguments;
 import io.stategrid.risk.LoadResult;
 import io.stategrid.risk.PositionBatch;
+import io.stategrid.risk.PositionTerms;
+import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.TermsArguments;
 import java.io.PrintWriter;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Writes the books and positions of a file. Loads are idempotent. */
 final class PositionLoader {
@@ -66,6 +72,7 @@ final class PositionLoader {
     if (overwrites || !comparison.getCorrectedLimitsByBook().isEmpty()) {
       correctLimits();
     }
+    loadTerms();
     PositionBatch batch = new PositionBatch(0);
     for (Book book : file.books()) {
       submitBook(book);
@@ -113,6 +120,29 @@ final class PositionLoader {
       submitBook(book);
     }
     window.awaitLoads();
+  }
+
+  /** A load that is repeated may follow later ones, so all terms precede the first position. */
+  private void loadTerms() {
+    Registry registry = new Registry(grid);
+    comparison.getNewRates().forEach(rate -> file.names().putRate(registry.setFxRate(rate)));
+    LoadWindow termsWindow = ImportRun.createWindow(grid);
+    Map<Long, PositionTerms> terms = new HashMap<>();
+    for (Book book : file.books()) {
+      for (int index = 0; index < book.getPositionCount(); index++) {
+        long instrument = book.getInstrument(index);
+        if (Firm.hasTerms(instrument)) {
+          terms.put(instrument, file.names().getTerms(instrument));
+        }
+        if (terms.size() == TermsArguments.MAX_ITEM_COUNT
+            || (index == book.getPositionCount() - 1 && !terms.isEmpty())) {
+          termsWindow.submitLoad(
+              RiskModel.SET_TERMS, book.getId(), TermsArguments.of(terms), _ -> {});
+          terms.clear();
+        }
+      }
+    }
+    termsWindow.awaitLoads();
   }
 
   private void correctLimits() {

@@ -1,17 +1,22 @@
 package io.stategrid.cli.operator;
 
 import io.stategrid.Grid;
+import io.stategrid.cli.csv.CsvFormat;
+import io.stategrid.cli.csv.KnownNames;
 import io.stategrid.cli.csv.StatementReader;
 import io.stategrid.cli.csv.TimeParser;
 import io.stategrid.risk.BookLoad;
 import io.stategrid.risk.OrderReport;
+import io.stategrid.risk.Registry;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,7 +60,7 @@ public final class ReconcileCommand extends ClusterCommand {
       paramLabel = "BOOK",
       description =
           "The books to act on, also those without a row in FILE (default: the file's, or all).")
-  List<Long> books = new ArrayList<>();
+  List<String> books = new ArrayList<>();
 
   @Option(
       names = "--confirm",
@@ -86,6 +91,7 @@ public final class ReconcileCommand extends ClusterCommand {
   @Nullable String retiredSource;
 
   @Mixin CsvOptions csv;
+  @Mixin CsvFormat format;
 
   @Override
   int execute(PrintWriter output) throws IOException, InterruptedException {
@@ -99,9 +105,9 @@ public final class ReconcileCommand extends ClusterCommand {
       throw new IllegalArgumentException("--close-orders, --clear-halt and --retire need --book");
     }
     return reconcileBooks(
-        books,
         output,
-        run -> {
+        _ -> Map.of(),
+        (run, _) -> {
           if (closesOrders) {
             run.closeOrders();
           }
@@ -132,14 +138,9 @@ public final class ReconcileCommand extends ClusterCommand {
       throw new IllegalArgumentException("only an import resumes --source=" + sourceName);
     }
     long asOfMs = TimeParser.parsePastTime("--as-of", asOfText).toEpochMilli();
+    ZoneId zone = zoneText == null ? null : TimeParser.parseZone("--time-zone", zoneText);
     Map<Long, List<OrderReport>> reportsByBook =
-        StatementReader.readFile(
-            file,
-            sourceName,
-            zoneText == null ? null : TimeParser.parseZone("--time-zone", zoneText),
-            csv.getDecimalSeparator(),
-            csv.ignoredColumns,
-            csv.rowCount);
+        StatementReader.readFile(file, sourceName, zone, format, null, csv.rowCount);
     List<OrderReport> reports = reportsByBook.values().stream().flatMap(List::stream).toList();
     long executionCount = reports.stream().filter(OrderReport::isExecution).count();
     output.printf(
@@ -151,18 +152,27 @@ public final class ReconcileCommand extends ClusterCommand {
     return csv.isDryRun
         ? 0
         : reconcileBooks(
-            books.isEmpty() ? List.copyOf(reportsByBook.keySet()) : books,
             output,
-            run -> run.applyStatement(sourceName, asOfMs, reportsByBook));
+            grid ->
+                StatementReader.readFile(
+                    file, sourceName, zone, format, KnownNames.scanRegistry(grid), csv.rowCount),
+            (run, entries) -> run.applyStatement(sourceName, asOfMs, entries));
   }
 
   private int reconcileBooks(
-      List<Long> selectedBooks, PrintWriter output, Consumer<ReconcileRun> action)
+      PrintWriter output,
+      Function<Grid, Map<Long, List<OrderReport>>> reader,
+      BiConsumer<ReconcileRun, Map<Long, List<OrderReport>>> action)
       throws IOException, InterruptedException {
     try (ClusterConnection connection = openConnection()) {
       Grid grid = connection.joinCluster(ReconcileRun.TABLES);
+      Map<Long, List<OrderReport>> entries = reader.apply(grid);
+      List<Long> selectedBooks =
+          books.isEmpty()
+              ? List.copyOf(entries.keySet())
+              : books.stream().map(new Registry(grid)::getBookId).toList();
       ReconcileRun run = new ReconcileRun(grid, selectedBooks, output);
-      action.accept(run);
+      action.accept(run, entries);
       return run.printUnreconciledBooks() == 0 ? 0 : EXIT_NEGATIVE;
     }
   }

@@ -12,12 +12,15 @@ import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.BookLoad;
 import io.stategrid.risk.BookSuspension;
+import io.stategrid.risk.FxRate;
 import io.stategrid.risk.HaltArguments;
 import io.stategrid.risk.IdArguments;
+import io.stategrid.risk.NameEntry;
 import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.OrderHistory;
 import io.stategrid.risk.OrderReport;
 import io.stategrid.risk.Reconciler;
+import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskResult;
 import io.stategrid.risk.RiskStatus;
@@ -40,11 +43,14 @@ import org.jspecify.annotations.Nullable;
 /** The steps of one {@link ReconcileCommand} on a set of books. */
 final class ReconcileRun {
   /** The tables that the member must copy. */
-  static final Table<?>[] TABLES = {BookLimit.TABLE, OpenOrder.TABLE};
+  static final Table<?>[] TABLES = {
+    BookLimit.TABLE, OpenOrder.TABLE, NameEntry.TABLE, FxRate.TABLE
+  };
 
   private static final int MAX_CONCURRENT_BOOK_COUNT = 8;
 
   private final Grid grid;
+  private final Registry registry;
   private final PrintWriter output;
   private final Set<Long> books = new TreeSet<>();
   private final Map<Long, List<String>> orderIdsByBook = new HashMap<>();
@@ -53,6 +59,7 @@ final class ReconcileRun {
   /** An empty {@code selectedBooks} selects every book that has a limit. */
   ReconcileRun(Grid grid, List<Long> selectedBooks, PrintWriter output) {
     this.grid = grid;
+    registry = new Registry(grid);
     this.output = output;
     books.addAll(selectedBooks);
     int partitionCount = grid.getClusterStatus().partitions().size();
@@ -119,7 +126,8 @@ final class ReconcileRun {
       Processor<A, RiskResult> processor, long book, A arguments) {
     RiskResult result = grid.update(processor, book, arguments).value();
     if (result == null) {
-      throw new GridException("cannot reach book=" + book + "; see 'stategrid status'");
+      throw new GridException(
+          "cannot reach book=" + registry.formatId(book) + "; see 'stategrid status'");
     }
     return new StatementResult(result.status(), "processor=" + processor.getName(), List.of());
   }
@@ -156,7 +164,8 @@ final class ReconcileRun {
                 .forEach(reason ->
                     failuresByBook.merge(
                         entry.getKey(), reason, (first, second) -> first + "; " + second)));
-    failuresByBook.forEach((book, reason) -> output.printf("book=%d: %s%n", book, reason));
+    failuresByBook.forEach(
+        (book, reason) -> output.printf("book=%s: %s%n", registry.formatId(book), reason));
     output.printf(
         "%d of %d books are reconciled.%n", books.size() - failuresByBook.size(), books.size());
     return failuresByBook.size();
@@ -225,15 +234,16 @@ final class ReconcileRun {
   private void printReleasedOrders(long book, List<String> orderIds) {
     if (!orderIds.isEmpty()) {
       output.printf(
-          "Closed %d orders of book=%d: %s%n",
-          orderIds.size(), book, FileComparison.formatIds(orderIds));
+          "Closed %d orders of book=%s: %s%n",
+          orderIds.size(), registry.formatId(book), FileComparison.formatIds(orderIds));
     }
   }
 
   private <T> @Nullable T readRow(Table<T> table, long book, long key) {
     Row<T> row = table.newRow().setKey(key);
     if (grid.read(book, row) == ReadStatus.UNAVAILABLE) {
-      throw new GridException("cannot read book=" + book + "; see 'stategrid status'");
+      throw new GridException(
+          "cannot read book=" + registry.formatId(book) + "; see 'stategrid status'");
     }
     return row.exists() ? row.get() : null;
   }

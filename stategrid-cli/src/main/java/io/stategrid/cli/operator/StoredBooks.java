@@ -6,6 +6,8 @@ import io.stategrid.Table;
 import io.stategrid.cli.csv.BookState;
 import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.FxRate;
+import io.stategrid.risk.NameEntry;
 import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.ReservationHistory;
@@ -23,7 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class StoredBooks {
   /** The tables that the member must copy. */
   static final Table<?>[] TABLES = {
-    BookLimit.TABLE, BookExposure.TABLE, Position.TABLE, OpenOrder.TABLE
+    BookLimit.TABLE,
+    BookExposure.TABLE,
+    Position.TABLE,
+    OpenOrder.TABLE,
+    NameEntry.TABLE,
+    FxRate.TABLE
   };
 
   /** The rows of one book. */

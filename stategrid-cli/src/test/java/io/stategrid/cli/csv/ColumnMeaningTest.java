@@ -107,9 +107,9 @@ class ColumnMeaningTest {
           @,limit;1,6,5,2.5,;1,7,1,500,2.5,|line 3: it has 6 fields, but line 2 has 5
           book,instrument,Trader ID,qty,mark,limit;1,7,15,2.5,9|it has 5 fields, but the header has 6
           @;1,7-,15,2.5|instrument="7-" is not a number
-          @;EQ-LDN,7,15,2.5|book="EQ-LDN" is not a number; names
-          @;1,VOD.L,15,2.5|tickers and ISINs are not supported
-          @;="1",7,15,2.5|is a spreadsheet formula
+          @;EQ-LDN Total,,15,|book="EQ-LDN Total" marks a total row
+          @;1,+VOD.L,15,2.5|none of = + - @ first
+          @;=A1,7,15,2.5|is a spreadsheet formula
           @;-,-,shares,USD;1,7,15,2.5|line 2: book="-" is no id; give every row its book, and remove a row of units
           @;,,shares,USD;1,7,15,2.5|line 2: book is empty; give every row its book, and remove a row of units
           @,limit;4,,,,|line 2: book=4 has neither a position nor a limit
@@ -186,7 +186,7 @@ class ColumnMeaningTest {
 
   private void assertBook(PositionFile file) throws IOException {
     Path output = directory.resolve("output.csv");
-    PositionWriter.writeFile(output, file.books());
+    PositionWriter.writeFile(output, file);
     assertEquals(
         List.of(
             "book,instrument,quantity,mark_price,limit,file_quantity,row_count",
@@ -205,9 +205,11 @@ class ColumnMeaningTest {
   private PositionFile readText(String text, Charset charset, String... ignoredColumns)
       throws IOException {
     String content = text.replace(';', '\n').replace("@", "book,instrument,quantity,mark_price");
+    PositionFormat format = new PositionFormat();
+    format.ignoredColumns = List.of(ignoredColumns);
     return PositionReader.readFile(
         Files.writeString(directory.resolve("input.csv"), content, charset),
-        null,
-        List.of(ignoredColumns));
+        format,
+        KnownNames.NONE);
   }
 }

@@ -41,7 +41,7 @@ class PositionReaderTest {
       })
   void readsEverySpellingAsTheSameBooks(String text) throws IOException {
     Path output = directory.resolve("output.csv");
-    PositionWriter.writeFile(output, readText(text, null).books());
+    PositionWriter.writeFile(output, readText(text, null));
     assertEquals(
         List.of(
             HEADER.strip() + ",file_quantity,row_count",
@@ -186,7 +186,7 @@ class PositionReaderTest {
   void refusesEveryPrefixOfExport() throws IOException {
     Path export = directory.resolve("export.csv");
     PositionWriter.writeFile(
-        export, readText(HEADER + "1,7,100,10,5000\n2,7,0,0,\n3,,,,1\n", null).books());
+        export, readText(HEADER + "1,7,100,10,5000\n2,7,0,0,\n3,,,,1\n", null));
     String text = Files.readString(export).strip();
     assertEquals(3, readText(text, null).rowCount());
     for (int length = 0; length < text.length(); length++) {
@@ -416,7 +416,7 @@ class PositionReaderTest {
 
   @Test
   void reportsEveryInvalidLine() {
-    assertError(HEADER + "x,1,1,1\n".repeat(60), "errorCount=60");
+    assertError(HEADER + "1,1,x,1\n".repeat(60), "errorCount=60");
   }
 
   @Test
@@ -443,7 +443,9 @@ class PositionReaderTest {
 
   private PositionFile readText(String text, @Nullable DecimalSeparator separator)
       throws IOException {
+    PositionFormat format = new PositionFormat();
+    format.decimalSeparator = separator == null ? null : separator.name();
     return PositionReader.readFile(
-        Files.writeString(directory.resolve("input.csv"), text), separator, List.of());
+        Files.writeString(directory.resolve("input.csv"), text), format, KnownNames.NONE);
   }
 }

@@ -8,6 +8,7 @@ import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.FillArguments;
 import io.stategrid.risk.HaltArguments;
+import io.stategrid.risk.MarkAgeArguments;
 import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.OrderReport;
@@ -161,6 +162,16 @@ final class CutoffAndStatementTest {
     cluster
         .runCommand("get", 1, 8)
         .assertMatches(0, "exposure: 1050.0000", "mark_price=10.0000 version");
+  }
+
+  @Test
+  void importOfExportKeepsExpiredMarkInvalid() throws InterruptedException {
+    grid.update(RiskModel.SET_MAX_MARK_AGE, 1, new MarkAgeArguments(3)).getValueOrThrow();
+    cluster.waitForOutput("no valid mark", "get", 1, 7);
+    Path export = directory.resolve("export.csv");
+    cluster.runCommand("export", export).assertMatches(0);
+    cluster.runCommand("import", export).assertMatches(0);
+    assertEquals(RiskStatus.NO_VALID_MARK, reserveOrder("next", 1));
   }
 
   @Test

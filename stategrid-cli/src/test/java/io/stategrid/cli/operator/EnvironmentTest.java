@@ -10,6 +10,8 @@ import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.cli.Main;
 import io.stategrid.cli.RootCommand;
+import io.stategrid.cli.csv.FileNames;
+import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionWriter;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.testkit.cluster.TestCluster;
@@ -58,7 +60,8 @@ final class EnvironmentTest {
   void exportWritesThroughSymbolicLink(@TempDir Path directory) throws IOException {
     Path target = Files.writeString(directory.resolve("backup.csv"), "previous export");
     PositionWriter.writeFile(
-        Files.createSymbolicLink(directory.resolve("link.csv"), target), List.of());
+        Files.createSymbolicLink(directory.resolve("link.csv"), target),
+        new PositionFile(List.of(), new FileNames()));
     assertTrue(Files.readString(target).startsWith("book,instrument"));
   }
 

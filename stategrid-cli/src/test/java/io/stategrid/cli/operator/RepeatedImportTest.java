@@ -11,7 +11,9 @@ import io.stategrid.Outcome;
 import io.stategrid.UpdateResult;
 import io.stategrid.cli.Main;
 import io.stategrid.cli.RootCommand;
+import io.stategrid.cli.csv.KnownNames;
 import io.stategrid.cli.csv.PositionFile;
+import io.stategrid.cli.csv.PositionFormat;
 import io.stategrid.cli.csv.PositionReader;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookExposure;
@@ -32,7 +34,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -342,7 +343,8 @@ final class RepeatedImportTest {
   void overwriteThatFormatVersionTwoCompletedKeepsFillWithOtherLimit() throws IOException {
     Path file = writeFile("1,7,100,10,5000");
     cluster.runCommand("import", file, "--name=earlier").assertMatches(0);
-    long digest = PositionReader.readFile(file, null, List.of()).computeDigest();
+    long digest =
+        PositionReader.readFile(file, new PositionFormat(), KnownNames.NONE).computeDigest();
     grid.put(ImportState.TABLE, ImportState.ROUTING_KEY, "D", new ImportState(true, 1, digest));
     bookTrade(grid, 400);
 
@@ -400,7 +402,8 @@ final class RepeatedImportTest {
   void migratedCompletionOfFormatVersionTwoKeepsFillWithOtherLimit() throws IOException {
     Path file = writeFile("1,7,100,10,5000");
     cluster.runCommand("import", file, "--name=earlier").assertMatches(0);
-    long digest = PositionReader.readFile(file, null, List.of()).computeDigest();
+    long digest =
+        PositionReader.readFile(file, new PositionFormat(), KnownNames.NONE).computeDigest();
     // The rows of 4c25034 after it has refused another file under the name.
     grid.put(
         ImportState.TABLE,
@@ -589,7 +592,7 @@ final class RepeatedImportTest {
     Path export = directory.resolve("export.csv");
     cluster.runCommand("export", export).assertMatches(0);
     assertTrue(
-        PositionReader.readFile(export, null, List.of())
+        PositionReader.readFile(export, new PositionFormat(), KnownNames.NONE)
             .books()
             .getFirst()
             .getState()
@@ -599,7 +602,7 @@ final class RepeatedImportTest {
   @Test
   void loadWithUnknownOutcomeIsNotReportedAsFill() throws IOException {
     Path path = writeFile("1,7,100,10,5000");
-    PositionFile file = PositionReader.readFile(path, null, List.of());
+    PositionFile file = PositionReader.readFile(path, new PositionFormat(), KnownNames.NONE);
     ImportRun run = new ImportRun(file, "D");
     run.takeStep(grid, ImportStep.Kind.CLAIM);
     run.claimBooks(grid, file.books(), false);

@@ -1,0 +1,393 @@
+package io.stategrid.cli.csv;
+
+import de.siegmar.fastcsv.reader.CsvRecord;
+import io.stategrid.risk.Firm;
+import io.stategrid.risk.Instrument;
+import io.stategrid.risk.RiskModel;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a row's instrument, its terms, and a price at which the position has the row's market
+ * value. Each method throws an {@link IllegalArgumentException} if the row contradicts itself, an
+ * earlier row or the cluster. See journal/decisions/real-position-files.md.
+ */
+final class HoldingReader {
+  /** A position in its instrument's fixed-point numbers. */
+  record Holding(Instrument instrument, long quantity, long markPrice) {}
+
+  /** A lot size or a factor may be no multiplier, so only a market value can confirm it. */
+  private static final Pattern MULTIPLIER_TITLE = Pattern.compile("(?i).*multiplier|point.?value");
+
+  private static final String NAMES_REMEDY =
+      "only a named instrument has terms, so pass --instrument-names to read ids as names";
+
+  private final CsvLayout layout;
+  private final PositionFormat format;
+  private final FieldReader fields;
+  private final PositionCheck check;
+  private final RowCurrencies currencies;
+  private final KnownNames known;
+  private final FileNames names;
+  private final List<ColumnTitle> multiplierTitles;
+  private final List<ColumnTitle> valueTitles;
+  private final boolean isMultiplierMapped;
+  private final boolean isExport;
+  private final Map<String, Instrument> instrumentsByName = new HashMap<>();
+  private BigDecimal marketValueSum = BigDecimal.ZERO;
+  private boolean hasAllMarketValues = true;
+  private boolean hasNames;
+
+  HoldingReader(
+      CsvLayout layout,
+      PositionFormat format,
+      FieldReader fields,
+      PositionCheck check,
+      RowCurrencies currencies,
+      KnownNames known,
+      FileNames names) {
+    this.layout = layout;
+    this.format = format;
+    this.fields = fields;
+    this.check = check;
+    this.currencies = currencies;
+    this.known = known;
+    this.names = names;
+    multiplierTitles = layout.getTitles(Column.MULTIPLIER);
+    valueTitles = layout.getTitles(Column.MARKET_VALUE);
+    isMultiplierMapped = format.isMapped(Column.MULTIPLIER);
+    isExport = layout.hasColumn(Column.PRICE_DECIMAL_PLACES);
+  }
+
+  /** Returns the sum in the base currency, or null unless every position has a market value. */
+  @Nullable BigDecimal getMarketValueSum() {
+    return hasAllMarketValues && !valueTitles.isEmpty() ? marketValueSum : null;
+  }
+
+  /** Returns whether any row, valid or not, has named its instrument. */
+  boolean hasNames() {
+    return hasNames;
+  }
+
+  /** Throws if {@code --multiplier} names an instrument that no row has. */
+  void checkOptions() {
+    for (String name : format.multipliersByName.keySet()) {
+      if (!instrumentsByName.containsKey(name)) {
+        throw new IllegalArgumentException(
+            "--multiplier names instrument="
+                + FieldReader.quoteText(name)
+                + ", which is no name of the file");
+      }
+    }
+  }
+
+  /** {@code statedCurrency} is the result of {@link RowCurrencies#readCurrency}. */
+  Holding readHolding(CsvRecord record, @Nullable String statedCurrency) {
+    String name = readName(record);
+    hasNames |= name != null;
+    Instrument earlier =
+        name == null
+            ? Instrument.ofUnnamedId(fields.readNumber(record, Column.INSTRUMENT))
+            : instrumentsByName.get(name);
+    Instrument defined = earlier != null ? earlier : known.instrumentsByName().get(name);
+    ColumnTitle valueTitle = findTitle(record, valueTitles);
+    BigDecimal value = valueTitle == null ? null : fields.readDecimal(record, valueTitle);
+    boolean derivesValues = format.derivesPrices && value != null;
+    BigDecimal quantity =
+        derivesValues && fields.isEmpty(record, Column.QUANTITY)
+            ? BigDecimal.ZERO
+            : check.readQuantity(record);
+    BigDecimal price =
+        derivesValues && fields.isEmpty(record, Column.MARK_PRICE)
+            ? null
+            : fields.readDecimal(record, Column.MARK_PRICE);
+    if (derivesValues && value != null && quantity.signum() == 0 && value.signum() != 0) {
+      quantity = value;
+      price = BigDecimal.ONE;
+    }
+    MarketValue marketValue =
+        value == null
+            ? null
+            : new MarketValue(value, quantity, Objects.requireNonNullElse(price, BigDecimal.ZERO));
+    MarketValue evidence = price == null ? null : marketValue;
+    String currency =
+        statedCurrency != null ? statedCurrency : defined != null ? defined.currency() : "";
+    if (name == null && !currency.isEmpty()) {
+      throw new IllegalArgumentException(
+          "currency=" + currency + " is not the base currency; " + NAMES_REMEDY);
+    }
+    boolean isUnvalued = name == null && quantity.signum() == 0;
+    BigDecimal rate = isUnvalued ? BigDecimal.ONE : currencies.readRate(record, currency);
+    BigDecimal multiplier = isUnvalued ? null : readMultiplier(record, name, evidence != null);
+    check.checkLabels(
+        record,
+        quantity,
+        multiplier != null || evidence != null || (name != null && defined != null));
+    if (multiplier == null) {
+      multiplier =
+          defined != null ? defined.multiplier() : deriveMultiplier(record, evidence, rate);
+    }
+    Instrument instrument =
+        name == null
+            ? Objects.requireNonNull(earlier)
+            : defineInstrument(record, name, currency, multiplier, defined);
+    if (valueTitle != null && marketValue != null) {
+      price = fitPrice(record, valueTitle, marketValue, price == null, instrument, rate);
+    } else if (quantity.signum() != 0) {
+      hasAllMarketValues = false;
+      if (name != null && !valueTitles.isEmpty()) {
+        throw fields.createIgnorableError(
+            record,
+            valueTitles.getFirst(),
+            "is empty, so the exposure would not be the sum of the market values");
+      }
+    }
+    return new Holding(
+        instrument,
+        encodeNumber(record, Column.QUANTITY, quantity, instrument.quantityDecimalPlaces(), name),
+        encodeNumber(
+            record,
+            Column.MARK_PRICE,
+            Objects.requireNonNull(price),
+            instrument.priceDecimalPlaces(),
+            name));
+  }
+
+  /** An export marks its names, so that a number beside them is always an id. */
+  private @Nullable String readName(CsvRecord record) {
+    String text = layout.getField(record, Column.INSTRUMENT);
+    if (!isExport && instrumentsByName.containsKey(text)) {
+      return text;
+    }
+    boolean isName =
+        isExport
+            ? !fields.isEmpty(record, Column.PRICE_DECIMAL_PLACES)
+            : known.instrumentsByName().containsKey(text);
+    return fields.readName(record, Column.INSTRUMENT, isName || format.hasInstrumentNames);
+  }
+
+  /** Returns null if neither the row nor an option states it. */
+  private @Nullable BigDecimal readMultiplier(
+      CsvRecord record, @Nullable String name, boolean hasMarketValue) {
+    BigDecimal multiplier = null;
+    for (ColumnTitle title : multiplierTitles) {
+      if (CsvLayout.getField(record, title).isEmpty()) {
+        continue;
+      }
+      BigDecimal number = fields.readDecimal(record, title);
+      if (number.compareTo(BigDecimal.ONE) == 0) {
+        multiplier = Objects.requireNonNullElse(multiplier, number);
+        continue;
+      }
+      if (name == null) {
+        throw fields.createIgnorableError(record, title, "is not 1; " + NAMES_REMEDY);
+      }
+      if (multiplier != null
+          && multiplier.compareTo(BigDecimal.ONE) != 0
+          && multiplier.compareTo(number) != 0) {
+        throw fields.createIgnorableError(record, title, "differs from the row's other multiplier");
+      }
+      if (!hasMarketValue
+          && !isMultiplierMapped
+          && !MULTIPLIER_TITLE.matcher(title.text()).matches()) {
+        throw fields.createIgnorableError(
+            record,
+            title,
+            "is not 1; if it multiplies the value, pass --column multiplier="
+                + FieldReader.quoteText(title.text()));
+      }
+      multiplier = number;
+    }
+    if (name != null && !format.multipliersByName.isEmpty()) {
+      multiplier = format.multipliersByName.getOrDefault(name, multiplier);
+    }
+    if (!currencies.hasMinorUnit(record)) {
+      return multiplier;
+    }
+    if (name == null) {
+      throw new IllegalArgumentException(
+          "the price is in hundredths of a currency; " + NAMES_REMEDY);
+    }
+    return Objects.requireNonNullElse(multiplier, BigDecimal.ONE).movePointLeft(2);
+  }
+
+  /** A multiplier is permanent, so a row that cannot show it is refused unless it is a share. */
+  private BigDecimal deriveMultiplier(
+      CsvRecord record, @Nullable MarketValue value, BigDecimal rate) {
+    if (!format.derivesMultipliers || value == null) {
+      return BigDecimal.ONE;
+    }
+    // With a rate, any other ratio could be that of a value in the other currency.
+    BigDecimal multiplier =
+        Stream.of(rate, BigDecimal.ONE)
+            .map(value::findMultiplier)
+            .filter(Objects::nonNull)
+            .filter(ratio ->
+                rate.compareTo(BigDecimal.ONE) == 0
+                    || ratio.stripTrailingZeros().unscaledValue().equals(BigInteger.ONE))
+            .findFirst()
+            .orElse(null);
+    if (multiplier == null && !check.isUnscaledProduct(record)) {
+      throw new IllegalArgumentException(
+          "the market value shows no multiplier; pass --multiplier %s=N"
+              .formatted(FieldReader.quoteText(layout.getField(record, Column.INSTRUMENT))));
+    }
+    return Objects.requireNonNullElse(multiplier, BigDecimal.ONE);
+  }
+
+  private Instrument defineInstrument(
+      CsvRecord record,
+      String name,
+      String currency,
+      BigDecimal multiplier,
+      @Nullable Instrument defined) {
+    Instrument earlier = instrumentsByName.get(name);
+    if (defined != null
+        && !(defined.currency().equals(currency)
+            && defined.multiplier().compareTo(multiplier) == 0)) {
+      throw new IllegalArgumentException(
+          "instrument=%s has %s, but %s %s. Terms never change, so give it another name"
+              .formatted(
+                  FieldReader.quoteText(name),
+                  formatTerms(currency, multiplier),
+                  formatTerms(defined.currency(), defined.multiplier()),
+                  known.instrumentsByName().containsKey(name)
+                      ? "in the cluster"
+                      : "on an earlier line"));
+    }
+    if (earlier != null) {
+      return earlier;
+    }
+    Instrument instrument =
+        names.addInstrument(
+            defined != null
+                ? defined
+                : new Instrument(
+                    0,
+                    name,
+                    currency,
+                    multiplier,
+                    readDecimalPlaces(
+                        record, Column.PRICE_DECIMAL_PLACES, format.priceDecimalPlaces),
+                    readDecimalPlaces(
+                        record, Column.QUANTITY_DECIMAL_PLACES, format.quantityDecimalPlaces)));
+    instrumentsByName.put(name, instrument);
+    return instrument;
+  }
+
+  private int readDecimalPlaces(CsvRecord record, Column column, int defaultCount) {
+    return fields.isEmpty(record, column)
+        ? defaultCount
+        : Math.clamp(fields.readNumber(record, column), -1, Integer.MAX_VALUE);
+  }
+
+  /** Returns the written price, or the unrounded one that the market value implies. */
+  private BigDecimal fitPrice(
+      CsvRecord record,
+      ColumnTitle title,
+      MarketValue value,
+      boolean isPriceMissing,
+      Instrument instrument,
+      BigDecimal rate) {
+    BigDecimal multiplier = instrument.multiplier();
+    BigDecimal baseFactor = multiplier.multiply(rate);
+    if (isPriceMissing && !instrument.currency().isEmpty()) {
+      throw fields.createError(
+          record, title, "may be in either currency, so a foreign instrument needs a price");
+    }
+    // A broker gives values in the base currency, or in that of the price.
+    boolean isLocal =
+        value
+                .computeDifference(value.price(), multiplier)
+                .compareTo(value.computeDifference(value.price(), baseFactor))
+            < 0;
+    BigDecimal factor = isLocal ? multiplier : baseFactor;
+    marketValueSum = marketValueSum.add(isLocal ? value.value().multiply(rate) : value.value());
+    boolean isNamed = Firm.isNamed(instrument.id());
+    BigDecimal price = value.price();
+    if (value.quantity().signum() != 0
+        && (isPriceMissing
+            || (value.matchesRoundedPrice(factor) && (isNamed || !value.matchesPrice(factor))))) {
+      price = value.computePrice(factor, instrument.priceDecimalPlaces());
+      if (!isNamed
+          && !new MarketValue(value.value(), value.quantity(), price).matchesPrice(factor)) {
+        throw fields.createIgnorableError(
+            record, title, "needs a price with more than 4 decimal places; " + NAMES_REMEDY);
+      }
+    } else if (!value.matchesPrice(factor)) {
+      throw createContradiction(record, title, value, baseFactor);
+    }
+    for (ColumnTitle other : valueTitles) {
+      if (other.index() > title.index() && !CsvLayout.getField(record, other).isEmpty()) {
+        MarketValue otherValue =
+            new MarketValue(
+                fields.readDecimal(record, other),
+                value.quantity(),
+                isPriceMissing ? price : value.price());
+        if (!otherValue.matches(multiplier) && !otherValue.matches(baseFactor)) {
+          throw createContradiction(record, other, otherValue, baseFactor);
+        }
+      }
+    }
+    return price;
+  }
+
+  private IllegalArgumentException createContradiction(
+      CsvRecord record, ColumnTitle title, MarketValue value, BigDecimal factor) {
+    BigDecimal expected = value.quantity().multiply(value.price()).multiply(factor);
+    return fields.createIgnorableError(
+        record,
+        title,
+        "contradicts quantity times mark_price%s, which is %s; give the quantity its sign. A named option, future or bond may need --derive-multipliers, and cash --derive-prices"
+            .formatted(
+                factor.compareTo(BigDecimal.ONE) == 0 ? "" : " times " + factor.toPlainString(),
+                expected
+                    .setScale(
+                        Math.min(expected.scale(), RiskModel.DECIMAL_PLACES), RoundingMode.HALF_UP)
+                    .toPlainString()));
+  }
+
+  private long encodeNumber(
+      CsvRecord record,
+      Column column,
+      BigDecimal number,
+      int decimalPlaces,
+      @Nullable String name) {
+    boolean isNew =
+        name != null
+            && !known.instrumentsByName().containsKey(name)
+            && decimalPlaces < Instrument.MAX_DECIMAL_PLACES;
+    return fields.encodeNumber(
+        record,
+        column,
+        number,
+        decimalPlaces,
+        name == null
+            ? "; only a named instrument has more, so pass --instrument-names to read ids as names"
+            : isNew && column == Column.QUANTITY ? "; pass --quantity-decimal-places 8" : "");
+  }
+
+  private static @Nullable ColumnTitle findTitle(CsvRecord record, List<ColumnTitle> titles) {
+    for (ColumnTitle title : titles) {
+      if (!CsvLayout.getField(record, title).isEmpty()) {
+        return title;
+      }
+    }
+    return null;
+  }
+
+  private static String formatTerms(String currency, BigDecimal multiplier) {
+    return "multiplier=%s and %s"
+        .formatted(
+            multiplier.toPlainString(),
+            currency.isEmpty() ? "the base currency" : "currency=" + currency);
+  }
+}

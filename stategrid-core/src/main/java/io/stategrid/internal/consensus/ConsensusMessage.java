@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param ballot the sender's accepted ballot; in an accept reply, its synced one
  * @param isPositive in a vote reply, whether it is granted; in an accept request, whether {@code
  *     ballot} is committed; in an accept reply, whether the request's ballot has been received
- * @param proposal in an accept request, unless the receiver is known to have it
+ * @param proposal in an accept request, unless the receiver is known to have it; in a rejected
+ *     pre-vote, if the candidate should catch up
  */
 public record ConsensusMessage(
     MessageKind kind,

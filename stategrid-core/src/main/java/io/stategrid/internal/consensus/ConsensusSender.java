@@ -86,6 +86,21 @@ final class ConsensusSender {
     channel.send(receiver.address(), createReply(kind, term, isPositive));
   }
 
+  /** Repeats the rejection of a pre-vote, with the accepted proposal that the candidate lacks. */
+  void sendRejectionWithProposal(Voter candidate) {
+    Proposal accepted = storage.getAccepted();
+    channel.send(
+        candidate.address(),
+        new ConsensusMessage(
+            MessageKind.PRE_VOTE_REPLY,
+            self,
+            formerNodeId,
+            storage.getTerm(),
+            accepted.ballot(),
+            false,
+            accepted));
+  }
+
   /** Returns the positive reply with which this voter counts itself in the current term. */
   ConsensusMessage createOwnReply(MessageKind kind) {
     return createReply(kind, storage.getTerm(), true);

@@ -31,6 +31,9 @@ public final class ReplicatedRegister {
   /** A leader resigns if no quorum has received its proposal within this time. */
   private static final long PROPOSAL_TIMEOUT_NS = 3_000_000_000L;
 
+  /** A voter that has had no leader for this long helps outdated candidates to catch up. */
+  private static final long CATCH_UP_DELAY_NS = 1_000_000_000;
+
   /** The register's connection to its member. No method may call back into the register. */
   public interface Listener {
     /** Sends {@code message} unreliably. */
@@ -265,7 +268,7 @@ public final class ReplicatedRegister {
     }
     switch (kind) {
       case PRE_VOTE_REQUEST -> onPreVoteRequest(message);
-      case PRE_VOTE_REPLY -> onVoteReply(message, Role.PRE_CANDIDATE, getTerm() + 1);
+      case PRE_VOTE_REPLY -> onPreVoteReply(message);
       case VOTE_REQUEST -> onVoteRequest(message);
       case VOTE_REPLY -> onVoteReply(message, Role.CANDIDATE, getTerm());
       case ACCEPT_REQUEST -> onAcceptRequest(message);
@@ -288,6 +291,32 @@ public final class ReplicatedRegister {
         MessageKind.PRE_VOTE_REPLY,
         isGranted ? request.term() : getTerm(),
         isGranted);
+    Proposal accepted = storage.getAccepted();
+    if (!isUpToDate(request)
+        && nowNs - leaderContactNs > CATCH_UP_DELAY_NS
+        && role != Role.LEADER
+        && accepted.ballot().term() == getTerm()
+        && !accepted.isCreationRecord()) {
+      sender.sendRejectionWithProposal(request.sender());
+    }
+  }
+
+  /**
+   * The holder of the newest proposal may reach no quorum while an outdated voter does. That voter
+   * accepts a proposal of its current term from a rejection, as it would from a delayed request of
+   * that term's leader.
+   */
+  private void onPreVoteReply(ConsensusMessage reply) {
+    Proposal proposal = reply.proposal();
+    if (proposal == null) {
+      onVoteReply(reply, Role.PRE_CANDIDATE, getTerm() + 1);
+    } else if (role == Role.PRE_CANDIDATE
+        && proposal.ballot().term() == getTerm()
+        && proposal.ballot().isAfter(storage.getAccepted().ballot())) {
+      storage.setAccepted(proposal, false);
+      storage.requestSync();
+      becomeFollower();
+    }
   }
 
   private void onVoteRequest(ConsensusMessage request) {

@@ -106,6 +106,22 @@ final class ReplicatedRegisterTest {
   }
 
   @Test
+  void restartsAlthoughOnlyOneEndOfACutLinkHasTheNewestProposal() {
+    FakeGroup group = new FakeGroup(5, 3, 3);
+    Node leader = group.findReadyLeader();
+    group.setIsolated(leader, true);
+    group.proposeValue(leader, null);
+    group.runFor(10);
+    group.nodes.forEach(Node::crash);
+    int middleIndex = (leader.index + 1) % 3;
+    group.isCut[leader.index][middleIndex] = false;
+    group.isCut[middleIndex][leader.index] = false;
+    group.nodes.forEach(Node::start);
+
+    assertTrue(group.commitValue(null, 3_000));
+  }
+
+  @Test
   void replacesLeaderThatSendsButDoesNotReceive() {
     FakeGroup group = new FakeGroup(6, 3, 3);
     group.isCut[1][0] = true;

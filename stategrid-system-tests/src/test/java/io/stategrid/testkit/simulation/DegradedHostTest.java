@@ -328,7 +328,14 @@ class DegradedHostTest {
       value = "N146: the restart needs the vote behind the saturated link",
       withExceptions = AssertionError.class)
   void voterRestartsQuicklyBesideLinkOfOneMegabit() {
-    try (CounterCluster grid = startThreeHostsWithLongState()) {
+    // In some runs, the few packets that pass the link happen to be the votes.
+    for (int seed = 1; seed <= 8; seed++) {
+      assertVoterRestartsQuickly(seed);
+    }
+  }
+
+  private static void assertVoterRestartsQuickly(long seed) {
+    try (CounterCluster grid = startThreeHostsWithLongState(seed)) {
       List<SimulatedProcess> others =
           degradeHostAndAssertUpdatesApply(grid, LinkFault.RISING_DELAY, 2);
       SimulatedProcess degraded = grid.cluster.getProcesses().getLast();
@@ -551,7 +558,11 @@ class DegradedHostTest {
 
   /** The partition table makes the cluster state longer than one segment of 1,500 bytes. */
   private static CounterCluster startThreeHostsWithLongState() {
-    CounterCluster grid = new CounterCluster(1, 3, builder -> builder.setPartitionCount(120));
+    return startThreeHostsWithLongState(1);
+  }
+
+  private static CounterCluster startThreeHostsWithLongState(long seed) {
+    CounterCluster grid = new CounterCluster(seed, 3, builder -> builder.setPartitionCount(120));
     grid.cluster.runFor(Duration.ofSeconds(1));
     return grid;
   }

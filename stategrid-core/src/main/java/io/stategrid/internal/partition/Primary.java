@@ -216,7 +216,7 @@ final class Primary implements RowSource {
     sampleTimeNs = nowNs;
     context.increment(Counter.EPOCHS_OPENED);
     closedTimestampNs = nowNs;
-    releaseEntries(startIndex);
+    releaseEntries(startIndex, nowNs);
   }
 
   /** Publishes the newly committed entries with a closed timestamp, or that timestamp alone. */
@@ -233,11 +233,10 @@ final class Primary implements RowSource {
     long commitIndex = getCommitIndex();
     long targetNs = Math.min(context.getNowNs() + releaseDelayNs, leaseEndNs);
     if (commitIndex > publishedIndex && closedTimestampNs < leaseEndNs) {
-      closedTimestampNs = Math.max(targetNs, closedTimestampNs + 1);
-      releaseEntries(commitIndex);
+      closedTimestampNs = Math.max(context.getNowNs(), closedTimestampNs + 1);
+      releaseEntries(commitIndex, targetNs);
     } else if (isHeartbeatDue) {
-      closedTimestampNs = Math.max(targetNs, closedTimestampNs);
-      releaseEntries(publishedIndex);
+      releaseEntries(publishedIndex, targetNs);
     }
   }
 
@@ -274,8 +273,11 @@ final class Primary implements RowSource {
     replica.getLog().setEvictionLimit(Long.MAX_VALUE);
   }
 
-  /** Publishes the entries up to {@code index}, with the closed timestamp as their release time. */
-  private void releaseEntries(long index) {
+  /**
+   * Publishes the entries up to {@code index}, with the closed timestamp as their release time, and
+   * closes the time up to {@code targetNs} in the same frame. Only that keeps a copy fresh.
+   */
+  private void releaseEntries(long index, long targetNs) {
     LogTail log = replica.getLog();
     if (index > publishedIndex) {
       lastReleaseTimeNs = closedTimestampNs;
@@ -284,6 +286,7 @@ final class Primary implements RowSource {
           .resultSender()
           .addResults(replica.getPartitionId(), set.epoch(), log, publishedIndex, index);
     }
+    closedTimestampNs = Math.max(targetNs, closedTimestampNs);
     services
         .publisher()
         .publish(

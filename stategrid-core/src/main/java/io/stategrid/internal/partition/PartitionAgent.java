@@ -140,7 +140,7 @@ public final class PartitionAgent {
             this::prefetchRows,
             this::serveCaller);
     congestion = new CongestionMonitor(context);
-    releaseDelayPolicy = new ReleaseDelayPolicy(context, congestion);
+    releaseDelayPolicy = new ReleaseDelayPolicy(context);
   }
 
   public void onClusterState(ClusterState newState) {

@@ -51,9 +51,4 @@ public final class CongestionMonitor {
   public boolean isOverloaded() {
     return isCongested() && context.getNowNs() - congestionStartNs > MIN_OVERLOAD_DURATION_NS;
   }
-
-  /** Returns by how much the recent gaps exceed their usual variation, or 0. */
-  long getExcessGapNs() {
-    return Math.max(0, smoothedGapNs - context.getTickIntervalNs() * 3 / 2);
-  }
 }

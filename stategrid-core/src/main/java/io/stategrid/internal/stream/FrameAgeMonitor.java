@@ -7,8 +7,9 @@ import java.util.Arrays;
 
 /**
  * Measures how old one primary's newest heartbeat gets in this process, and tells the primary which
- * release delay would cover that. It takes the greatest age in each short window and a high
- * quantile over the recent windows, so a single pause of either side has no effect.
+ * release delay would cover that. It takes the greatest age in each short window, and covers all
+ * but two of the recent windows: a single pause of either side has no effect. Nor does it exceed
+ * the greatest age of the latest few, so the delay falls soon after a burst.
  *
  * <pre>
  * FRAME_AGE: neededDelayNs i64
@@ -17,19 +18,28 @@ import java.util.Arrays;
 public final class FrameAgeMonitor {
   static final long REPORT_INTERVAL_NS = 200_000_000;
 
-  private static final int WINDOWS_PER_REPORT = 4;
-  private static final long WINDOW_NS = REPORT_INTERVAL_NS / WINDOWS_PER_REPORT;
+  static final long WINDOW_NS = 25_000_000;
   private static final int WINDOW_COUNT = 32;
-  private static final int QUANTILE_PERCENT = 85;
+  private static final int UNCOVERED_WINDOW_COUNT = 2;
+  private static final int LATEST_WINDOW_COUNT = 12;
+
+  /** Without a margin, the usual jitter would exceed the delay several times a second. */
+  private static final int AGE_PER_MARGIN = 8;
+
+  /** An age that has changed by this fraction is reported at once. */
+  private static final int AGE_PER_REPORTED_CHANGE = 4;
 
   private final MemberContext context;
   private final long primaryMemberId;
   private final long stalenessNs;
   private final long[] windowAgesNs = new long[WINDOW_COUNT];
   private final long[] sortedAgesNs = new long[WINDOW_COUNT];
-  private long completedWindowCount;
+  private int windowIndex;
+  private long reportedAgeNs;
+  private long nextReportNs;
   private long windowEndNs;
   private long greatestAgeNs;
+  private long lastAgeNs;
   private long lastSendTimeNs;
 
   public FrameAgeMonitor(MemberContext context, long primaryMemberId, long stalenessNs) {
@@ -37,6 +47,7 @@ public final class FrameAgeMonitor {
     this.primaryMemberId = primaryMemberId;
     this.stalenessNs = stalenessNs;
     this.windowEndNs = context.getNowNs() + WINDOW_NS;
+    nextReportNs = context.getNowNs() + REPORT_INTERVAL_NS;
   }
 
   /** Records that a heartbeat has just been applied. */
@@ -46,24 +57,42 @@ public final class FrameAgeMonitor {
     }
     long nowNs = context.readClockNs();
     if (lastSendTimeNs != 0) {
-      greatestAgeNs = Math.max(greatestAgeNs, bounds.getHighNs(nowNs) - lastSendTimeNs);
+      long ageNs = bounds.getHighNs(nowNs) - lastSendTimeNs;
+      // The falling ages of a backlog belong to a pause that has been counted.
+      if (ageNs >= lastAgeNs) {
+        greatestAgeNs = Math.max(greatestAgeNs, ageNs);
+      }
+      lastAgeNs = ageNs;
     }
     lastSendTimeNs = sendTimeNs;
     if (nowNs > windowEndNs) {
-      windowAgesNs[(int) (completedWindowCount++ % WINDOW_COUNT)] = greatestAgeNs;
+      windowIndex = (windowIndex + 1) % WINDOW_COUNT;
+      windowAgesNs[windowIndex] = greatestAgeNs;
       greatestAgeNs = 0;
-      windowEndNs = Math.max(windowEndNs + WINDOW_NS, nowNs);
-      if (completedWindowCount % WINDOWS_PER_REPORT == 0) {
-        sendReport();
-      }
+      windowEndNs = nowNs + WINDOW_NS;
+      sendReportIfDue(nowNs);
     }
   }
 
-  private void sendReport() {
-    int count = (int) Math.min(completedWindowCount, WINDOW_COUNT);
-    System.arraycopy(windowAgesNs, 0, sortedAgesNs, 0, count);
-    Arrays.sort(sortedAgesNs, 0, count);
-    long neededDelayNs = sortedAgesNs[(count - 1) * QUANTILE_PERCENT / 100] - stalenessNs;
-    context.getWriter().begin(MessageType.FRAME_AGE).putLong(neededDelayNs).send(primaryMemberId);
+  private void sendReportIfDue(long nowNs) {
+    long ageNs = selectCoveredAgeNs();
+    if (nowNs >= nextReportNs
+        || Math.abs(ageNs - reportedAgeNs) > reportedAgeNs / AGE_PER_REPORTED_CHANGE) {
+      reportedAgeNs = ageNs;
+      nextReportNs = nowNs + REPORT_INTERVAL_NS;
+      long neededDelayNs = ageNs + ageNs / AGE_PER_MARGIN - stalenessNs;
+      context.getWriter().begin(MessageType.FRAME_AGE).putLong(neededDelayNs).send(primaryMemberId);
+    }
+  }
+
+  private long selectCoveredAgeNs() {
+    long latestAgeNs = 0;
+    for (int count = 0; count < LATEST_WINDOW_COUNT; count++) {
+      latestAgeNs =
+          Math.max(latestAgeNs, windowAgesNs[Math.floorMod(windowIndex - count, WINDOW_COUNT)]);
+    }
+    System.arraycopy(windowAgesNs, 0, sortedAgesNs, 0, WINDOW_COUNT);
+    Arrays.sort(sortedAgesNs);
+    return Math.min(latestAgeNs, sortedAgesNs[WINDOW_COUNT - 1 - UNCOVERED_WINDOW_COUNT]);
   }
 }

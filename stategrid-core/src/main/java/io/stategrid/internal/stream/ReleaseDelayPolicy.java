@@ -4,7 +4,8 @@ import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
 import java.time.Duration;
 import java.util.Arrays;
-import org.agrona.collections.Long2LongHashMap;
+import java.util.Iterator;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Chooses a primary's release delay: the configured one, or else the one that keeps at least two
@@ -17,31 +18,29 @@ public final class ReleaseDelayPolicy {
   /** Raises that limit in large clusters, where a frame waits for the ticks of four processes. */
   private static final int MAX_DELAY_TICK_COUNT = 10;
 
-  private static final long UPDATE_INTERVAL_NS = FrameAgeMonitor.REPORT_INTERVAL_NS * 5 / 4;
+  private static final long REPORT_LIFETIME_NS = 2 * FrameAgeMonitor.REPORT_INTERVAL_NS;
 
-  /** The most copies that the delay does not cover: those of a few hosts. */
-  private static final int MAX_UNCOVERED_COUNT = 16;
+  /** The most copies that the delay does not cover, unless that is under a sixteenth of them. */
+  private static final int MAX_UNCOVERED_COUNT = 4;
 
-  /** Among this many copies some are always slow, and a margin halves their stale reads. */
-  private static final int MANY_COPIES = 100;
-
-  private static final int MARGIN_TICK_COUNT = 2;
-
-  /** A frame waits for the next one, and for the equally busy relay and receiver. */
-  private static final int GAPS_PER_DELAY = 3;
+  /** The newest FRAME_AGE of one member. */
+  private static final class Report {
+    long neededDelayNs;
+    long expiryRunTimeNs;
+  }
 
   private final MemberContext context;
-  private final CongestionMonitor congestion;
+
   private final boolean isAdaptive;
   private final long fixedLeaseNs;
-  private final Long2LongHashMap neededDelaysNs = new Long2LongHashMap(-1);
+  private final Long2ObjectHashMap<Report> reports = new Long2ObjectHashMap<>();
   private long[] sortedDelaysNs = new long[0];
   private long delayNs;
   private long nextUpdateNs;
 
-  public ReleaseDelayPolicy(MemberContext context, CongestionMonitor congestion) {
+  public ReleaseDelayPolicy(MemberContext context) {
     this.context = context;
-    this.congestion = congestion;
+
     Duration fixed = context.getConfig().getReleaseDelay();
     Duration lease = context.getConfig().getLeaseDuration();
     fixedLeaseNs = lease == null ? Long.MAX_VALUE : lease.toNanos();
@@ -53,18 +52,18 @@ public final class ReleaseDelayPolicy {
   public void onReport(long memberId, MessageReader reader) {
     long neededDelayNs = Math.clamp(reader.getLong(), 0, getMaxDelayNs());
     if (isAdaptive) {
-      neededDelaysNs.put(memberId, neededDelayNs);
+      Report report = reports.computeIfAbsent(memberId, (long _) -> new Report());
+      report.neededDelayNs = neededDelayNs;
+      report.expiryRunTimeNs = context.getRunTimeNs() + REPORT_LIFETIME_NS;
     }
   }
 
   public long getDelayNs() {
     if (context.getNowNs() > nextUpdateNs) {
-      nextUpdateNs = context.getNowNs() + UPDATE_INTERVAL_NS;
+      nextUpdateNs = context.getNowNs() + FrameAgeMonitor.WINDOW_NS;
       updateDelay();
     }
-    // When duty cycles lengthen, the delay follows within a few; the reports would take a second.
-    long excessNs = isAdaptive ? congestion.getExcessGapNs() : 0;
-    return excessNs == 0 ? delayNs : Math.min(delayNs + GAPS_PER_DELAY * excessNs, getMaxDelayNs());
+    return delayNs;
   }
 
   private long getMaxDelayNs() {
@@ -77,25 +76,22 @@ public final class ReleaseDelayPolicy {
   }
 
   private void updateDelay() {
-    int count = neededDelaysNs.size();
-    if (count == 0) {
-      return;
+    if (sortedDelaysNs.length < reports.size()) {
+      sortedDelaysNs = new long[2 * reports.size()];
     }
-    if (sortedDelaysNs.length < count) {
-      sortedDelaysNs = new long[2 * count];
+    int count = 0;
+    for (Iterator<Report> iterator = reports.values().iterator(); iterator.hasNext(); ) {
+      Report report = iterator.next();
+      if (report.expiryRunTimeNs < context.getRunTimeNs()) {
+        iterator.remove();
+      } else {
+        sortedDelaysNs[count++] = report.neededDelayNs;
+      }
     }
-    Long2LongHashMap.ValueIterator values = neededDelaysNs.values().iterator();
-    for (int i = 0; i < count; i++) {
-      sortedDelaysNs[i] = values.nextValue();
+    if (count > 0) {
+      Arrays.sort(sortedDelaysNs, 0, count);
+      int uncoveredCount = Math.max(MAX_UNCOVERED_COUNT, count / 16);
+      delayNs = sortedDelaysNs[Math.max((count - 1) * 2 / 3, count - 1 - uncoveredCount)];
     }
-    Arrays.sort(sortedDelaysNs, 0, count);
-    delayNs =
-        sortedDelaysNs[
-            Math.max((count - 1) * 2 / 3, count - 1 - Math.max(MAX_UNCOVERED_COUNT, count / 16))];
-    if (count >= MANY_COPIES) {
-      delayNs =
-          Math.min(delayNs + MARGIN_TICK_COUNT * context.getTickIntervalNs(), getMaxDelayNs());
-    }
-    neededDelaysNs.clear();
   }
 }

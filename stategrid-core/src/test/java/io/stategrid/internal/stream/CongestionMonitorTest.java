@@ -1,13 +1,11 @@
 package io.stategrid.internal.stream;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridConfig;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.TestContexts;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -16,7 +14,7 @@ class CongestionMonitorTest {
 
   private long nowNs = SECOND_NS;
   private final MemberContext context =
-      TestContexts.createContext(GridConfig.builder().set("lease_duration", "25ms"), () -> nowNs);
+      TestContexts.createContext(GridConfig.builder(), () -> nowNs);
   private final CongestionMonitor monitor = new CongestionMonitor(context);
 
   /** 2.5 and 4.8 ms are the automatic ticks of 125 and 240 members. */
@@ -25,12 +23,10 @@ class CongestionMonitorTest {
   void reportsLongGapsAtEveryTickUntilTheyEnd(long tickNs) {
     recordHeartbeats(tickNs, tickNs, SECOND_NS);
     assertFalse(monitor.isCongested());
-    assertEquals(0, monitor.getExcessGapNs());
 
     recordHeartbeats(tickNs, 6 * tickNs, 2 * SECOND_NS);
     assertTrue(monitor.isCongested());
     assertTrue(monitor.isOverloaded());
-    assertTrue(monitor.getExcessGapNs() > 3 * tickNs);
 
     recordHeartbeats(tickNs, tickNs, SECOND_NS);
     assertFalse(monitor.isCongested());
@@ -42,12 +38,6 @@ class CongestionMonitorTest {
     recordHeartbeats(tickNs, tickNs, SECOND_NS);
     recordHeartbeats(tickNs, SECOND_NS, SECOND_NS);
     assertFalse(monitor.isCongested());
-  }
-
-  @Test
-  void adaptiveReleaseDelayLeavesTwoTicksOfFixedLease() {
-    recordHeartbeats(5_000_000, 30_000_000, SECOND_NS);
-    assertEquals(15_000_000, new ReleaseDelayPolicy(context, monitor).getDelayNs());
   }
 
   private void recordHeartbeats(long tickNs, long gapNs, long durationNs) {

@@ -36,6 +36,7 @@ final class FrameAgeMonitorTest {
   @Test
   void singlePauseChangesNoReport() {
     receiveHeartbeats(500, 3);
+    reportedDelaysMs.clear();
     sendTimeNs += 300 * MILLISECOND_NS;
     receiveHeartbeats(1000, 3);
     assertEquals(Set.of(4L), Set.copyOf(reportedDelaysMs));
@@ -47,10 +48,28 @@ final class FrameAgeMonitorTest {
       sendTimeNs += 10 * MILLISECOND_NS;
       receiveHeartbeats(95, 3);
     }
-    assertEquals(14, reportedDelaysMs.getLast());
+    assertEquals(15, reportedDelaysMs.getLast()); // The age of 15 ms has a margin of an eighth.
 
-    receiveHeartbeats(1000, 3);
+    receiveHeartbeats(100, 3);
     assertEquals(4, reportedDelaysMs.getLast());
+  }
+
+  @Test
+  void backlogOfOnePauseChangesNoReportEvenIfItSpansWindows() {
+    receiveHeartbeats(500, 3);
+    reportedDelaysMs.clear();
+    for (long transitTimeMs = 200; transitTimeMs > 3; transitTimeMs--) {
+      receiveHeartbeats(1, transitTimeMs);
+    }
+    receiveHeartbeats(500, 3);
+    assertEquals(Set.of(4L), Set.copyOf(reportedDelaysMs));
+  }
+
+  @Test
+  void lastingLatenessIsReportedWithin100Milliseconds() {
+    receiveHeartbeats(500, 3);
+    receiveHeartbeats(45, 14);
+    assertEquals(17, reportedDelaysMs.getLast());
   }
 
   @Test

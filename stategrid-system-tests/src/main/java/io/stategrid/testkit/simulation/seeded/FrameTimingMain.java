@@ -72,7 +72,8 @@ public final class FrameTimingMain {
     runPhase("loss", 3, 0, 0);
   }
 
-  private void runPhase(String name, int durationSeconds, double pausesPerSecond, double meanPauseMs) {
+  private void runPhase(
+      String name, int durationSeconds, double pausesPerSecond, double meanPauseMs) {
     this.pausesPerSecond = pausesPerSecond;
     this.meanPauseMs = meanPauseMs;
     latenciesNs.clear();
@@ -92,7 +93,8 @@ public final class FrameTimingMain {
 
   private long getRepairCount() {
     return cluster.getProcesses().stream()
-        .mapToLong(process -> process.getNode().getStatistics().counters().getOrDefault("copy_repairs", 0L))
+        .mapToLong(process ->
+            process.getNode().getStatistics().counters().getOrDefault("copy_repairs", 0L))
         .sum();
   }
 
@@ -110,7 +112,9 @@ public final class FrameTimingMain {
       Row<Cell> written = CELLS.newRow();
       written.set(new Cell(startNs));
       var _ =
-          process.getClient().writeAsync(random.nextInt(KEY_COUNT), written)
+          process
+              .getClient()
+              .writeAsync(random.nextInt(KEY_COUNT), written)
               .thenRun(() -> latenciesNs.add(cluster.getScheduler().getNowNs() - startNs));
       return random.nextLong(2 * MILLISECOND_NS);
     });

@@ -17,6 +17,7 @@ final class PartitionImport {
   final long baseVersion;
   final long appliedIndex;
   final long appliedReleaseTimeNs;
+  final long frameTimeNs;
 
   // These are known once the import is complete.
   long writtenIndex;
@@ -41,6 +42,7 @@ final class PartitionImport {
     baseVersion = source.getViewWord(partitionId, CopyLayout.BASE_VERSION);
     appliedIndex = source.getProgressWord(partitionId, CopyLayout.APPLIED_INDEX);
     appliedReleaseTimeNs = source.getProgressWord(partitionId, CopyLayout.APPLIED_RELEASE_TIME);
+    frameTimeNs = source.getProgressWord(partitionId, CopyLayout.FRAME_TIME);
     rowImport =
         new RowImport(source.rows, source.getViewWord(partitionId, CopyLayout.ROOT), target);
   }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class LogMemory {
   private final List<LogTail> logs = new ArrayList<>();
   private final ArrayDeque<LogSegment> freeSegments = new ArrayDeque<>();
+  private final EntryPacker packer = new EntryPacker();
   private final MemoryPool pool;
   private final int segmentLength;
   private final int segmentBudget;
@@ -24,6 +25,11 @@ public final class LogMemory {
     this.pool = pool;
     segmentLength = pool.getCapacities().logSegmentLength();
     segmentBudget = pool.getCapacities().logSegmentCount();
+  }
+
+  /** Returns the member's one packer. */
+  public EntryPacker getPacker() {
+    return packer;
   }
 
   /** Creates the empty tail of a log that ends at {@code lastIndex}. */

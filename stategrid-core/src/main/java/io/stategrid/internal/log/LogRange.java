@@ -1,7 +1,9 @@
 package io.stategrid.internal.log;
 
+import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageWriter;
+import io.stategrid.internal.transport.Transport;
 import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -19,6 +21,12 @@ public final class LogRange {
   int previousEpoch;
   long previousIndex;
   long lastIndex;
+
+  /** The same entries after {@link EntryPacker}. It has a length of 0 if they are not packed. */
+  private DirectBuffer packedBuffer = buffer;
+
+  private int packedOffset;
+  int packedLength;
 
   /** Creates a view of log entries. */
   public LogRange() {
@@ -46,10 +54,57 @@ public final class LogRange {
     return lastIndex;
   }
 
+  /** Returns the buffer of the entries as they are sent and stored: packed, or else plain. */
+  public DirectBuffer getEncodedBuffer() {
+    return packedLength == 0 ? buffer : packedBuffer;
+  }
+
+  public int getEncodedOffset() {
+    return packedLength == 0 ? offset : packedOffset;
+  }
+
+  public int getEncodedLength() {
+    return packedLength == 0 ? length : packedLength;
+  }
+
+  /** Packs the log entries if that shortens them. It holds until {@code packer} is used again. */
+  public void packEntries(EntryPacker packer) {
+    int newLength = length == 0 ? 0 : packer.packEntries(buffer, offset, length);
+    packedBuffer = packer.getPacked();
+    packedOffset = 0;
+    packedLength = newLength < length ? newLength : 0;
+  }
+
   /** Encodes the range as a section: previousEpoch i32, previousIndex i64, length u16, entries. */
   public MessageWriter writeTo(MessageWriter writer) {
-    writer.putInt(previousEpoch).putLong(previousIndex).putShort(length);
-    return length == 0 ? writer : writer.putBytes(buffer, offset, length);
+    writer.putInt(previousEpoch).putLong(previousIndex).putShort(getEncodedLength());
+    return length == 0
+        ? writer
+        : writer.putBytes(getEncodedBuffer(), getEncodedOffset(), getEncodedLength());
+  }
+
+  /**
+   * Decodes and validates a section whose log entries may be packed. The view is valid as long as
+   * the message, and until {@code packer} is used again.
+   */
+  public LogRange readFrom(MessageReader reader, EntryPacker packer) {
+    setPosition(reader.getInt(), reader.getLong());
+    length = reader.getUnsignedShort();
+    offset = reader.skip(length);
+    buffer = reader.getBuffer();
+    if (EntryPacker.isPacked(buffer, offset, length)) {
+      packedBuffer = buffer;
+      packedOffset = offset;
+      packedLength = length;
+      length = packer.unpackEntries(buffer, offset, length);
+      if (length > Transport.MAX_MESSAGE_LENGTH - offset) {
+        throw new MalformedMessageException("plainLength=" + length + " does not fit a message");
+      }
+      buffer = packer.getPlain();
+      offset = 0;
+    }
+    lastIndex += LogEntry.countValidEntries(buffer, offset, offset + length);
+    return this;
   }
 
   /** Decodes and validates a section. The view is valid as long as the message. */
@@ -65,6 +120,7 @@ public final class LogRange {
     lastIndex = index;
     offset = 0;
     length = 0;
+    packedLength = 0;
     return this;
   }
 
@@ -95,6 +151,7 @@ public final class LogRange {
    */
   public void skipTo(long index) {
     while (previousIndex < index) {
+      packedLength = 0;
       previousEpoch =
           holdsChanges ? ChangeBatch.getEpoch(buffer, offset) : LogEntry.getEpoch(buffer, offset);
       long endIndex = holdsChanges ? ChangeBatch.getLastIndex(buffer, offset) : previousIndex + 1;

@@ -3,11 +3,15 @@ package io.stategrid.internal.log;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The newest entries of one replica. It serves replication, publication and gap repair. */
 public final class LogTail {
   private final LogMemory memory;
   private final List<LogSegment> segments = new ArrayList<>();
+
+  /** The last of {@link #segments}, which saves most calls two cache misses. */
+  private @Nullable LogSegment lastSegment;
 
   // The position of the newest entry that is no longer retained.
   private int baseEpoch;
@@ -45,13 +49,14 @@ public final class LogTail {
 
   /** Appends whole entries. */
   public void append(DirectBuffer buffer, int offset, int length) {
-    LogSegment segment = segments.isEmpty() ? null : segments.getLast();
+    LogSegment segment = lastSegment;
     for (int position = offset; position < offset + length; ) {
       int entryLength = LogEntry.getLength(buffer, position);
       if (segment == null || !segment.hasSpace(entryLength)) {
         segment = memory.allocateSegment(entryLength);
         segment.firstIndex = lastIndex + 1;
         segments.add(segment);
+        lastSegment = segment;
       }
       position = segment.append(buffer, position, offset + length);
       lastIndex = segment.getLastIndex();
@@ -95,6 +100,7 @@ public final class LogTail {
     range.previousIndex = previousIndex;
     range.lastIndex = previousIndex;
     range.length = 0;
+    range.packedLength = 0;
     if (toIndex > previousIndex) {
       LogSegment segment = findSegment(previousIndex + 1);
       range.lastIndex = Math.min(toIndex, segment.getLastIndex());
@@ -125,6 +131,7 @@ public final class LogTail {
   public void close() {
     segments.forEach(memory::freeSegment);
     segments.clear();
+    lastSegment = null;
     memory.removeLog(this);
   }
 
@@ -154,8 +161,11 @@ public final class LogTail {
   }
 
   private LogSegment findSegment(long index) {
+    if (lastSegment != null && index >= lastSegment.firstIndex) {
+      return lastSegment;
+    }
     int high = segments.size() - 1;
-    int low = index >= segments.get(high).firstIndex ? high : 0;
+    int low = 0;
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
       if (segments.get(middle).firstIndex <= index) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * APPEND:     partitionId u16, epoch i32, sendTimeNs i64, leaseDurationNs i32, publishedIndex i64,
- *             section (empty for a lease renewal)
+ *             section (empty for a lease renewal; its entries may be packed)
  * APPEND_ACK: partitionId u16, epoch i32, sendTimeNs i64 and leaseDurationNs i32 of the newest
  *             grant, savedIndex i64 (0 until the follower holds an entry of this epoch),
  *             receivedIndex i64 (0 while savedIndex is), LoadLevel u8,
@@ -113,7 +113,9 @@ final class Followers {
     }
   }
 
-  /** Sends the new entries, or an empty section if the lease is due for renewal. */
+  /**
+   * Sends and stores the new entries, or sends an empty section if the lease is due for renewal.
+   */
   void sendEntries(long publishedIndex) {
     long lastIndex = replica.getLog().getLastIndex();
     long nowNs = context.getNowNs();
@@ -123,6 +125,7 @@ final class Followers {
     nextRenewalNs = nowNs + leasePolicy.getRenewalIntervalNs();
     do {
       sentIndex = replica.getLog().read(sentIndex, lastIndex, range).getLastIndex();
+      range.packEntries(replica.getPacker());
       MessageWriter writer =
           context
               .getWriter()
@@ -135,6 +138,7 @@ final class Followers {
       for (int i = 0; i < followers.size(); i++) {
         writer.sendDirect(followers.get(i).memberId);
       }
+      replica.storeIfNext(range);
     } while (sentIndex < lastIndex);
   }
 

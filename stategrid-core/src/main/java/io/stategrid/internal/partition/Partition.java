@@ -157,7 +157,7 @@ final class Partition implements LogSource {
     long sendTimeNs = reader.getLong();
     int leaseDurationNs = reader.getInt();
     long publishedIndex = reader.getLong();
-    range.readFrom(reader);
+    range.readFrom(reader, replica.getPacker());
     if (leaseDurationNs < 0 || leaseDurationNs > LeasePolicy.MAX_LEASE_NS) {
       throw new MalformedMessageException("leaseDurationNs=" + leaseDurationNs + " is too long");
     }

@@ -1,6 +1,7 @@
 package io.stategrid.internal.replication;
 
 import io.stategrid.internal.log.ConflictingTail;
+import io.stategrid.internal.log.EntryPacker;
 import io.stategrid.internal.log.KeyList;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.log.LogRange;
@@ -136,12 +137,21 @@ public final class Replica implements LogSink {
 
   /** Passes the entries appended since the last call to the storage. */
   public void storeEntries() {
-    long lastIndex = content.log().getLastIndex();
-    while (storedIndex < lastIndex) {
-      storedIndex = content.log().read(storedIndex, lastIndex, range).getLastIndex();
-      storage.append(
-          partitionId, storedIndex, range.getBuffer(), range.getOffset(), range.getLength());
+    LogTail log = content.log();
+    while (storedIndex < log.getLastIndex()) {
+      storeRange(log.read(storedIndex, log.getLastIndex(), range));
     }
+  }
+
+  /** Passes {@code entries} of the log to the storage, if they are the next ones that it lacks. */
+  public void storeIfNext(LogRange entries) {
+    if (entries.getPreviousIndex() == storedIndex && entries.getLength() > 0) {
+      storeRange(entries);
+    }
+  }
+
+  public EntryPacker getPacker() {
+    return logMemory.getPacker();
   }
 
   /** Makes the replica empty, in memory and on disk. */
@@ -189,9 +199,7 @@ public final class Replica implements LogSink {
     content.log().append(entries.getBuffer(), entries.getOffset(), entries.getLength());
     pendingLength += entries.getLength();
     applier.onEntriesReceived(this, entries.getLength());
-    storedIndex = entries.getLastIndex();
-    storage.append(
-        partitionId, storedIndex, entries.getBuffer(), entries.getOffset(), entries.getLength());
+    storeRange(entries);
   }
 
   @Override
@@ -249,6 +257,16 @@ public final class Replica implements LogSink {
     Objects.requireNonNull(loadingContent).close();
     loadingContent = null;
     patch = null;
+  }
+
+  private void storeRange(LogRange entries) {
+    storedIndex = entries.getLastIndex();
+    storage.append(
+        partitionId,
+        storedIndex,
+        entries.getEncodedBuffer(),
+        entries.getEncodedOffset(),
+        entries.getEncodedLength());
   }
 
   private void attachStorage() {

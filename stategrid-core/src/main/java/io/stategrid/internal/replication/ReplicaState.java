@@ -2,6 +2,7 @@ package io.stategrid.internal.replication;
 
 import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.EntryKind;
+import io.stategrid.internal.log.EntryPacker;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.log.LogTail;
@@ -135,6 +136,15 @@ public final class ReplicaState implements StoredReplica {
 
   @Override
   public void applyEntries(DirectBuffer buffer, int offset, int length) {
+    if (recoveryMemory != null && EntryPacker.isPacked(buffer, offset, length)) {
+      int plainLength = recoveryMemory.getPacker().unpackEntries(buffer, offset, length);
+      applyPlainEntries(recoveryMemory.getPacker().getPlain(), 0, plainLength);
+    } else {
+      applyPlainEntries(buffer, offset, length);
+    }
+  }
+
+  private void applyPlainEntries(DirectBuffer buffer, int offset, int length) {
     if (recoveryMemory != null) {
       if (recoveredLog == null) {
         recoveredLog = recoveryMemory.createLog(lastEpoch, lastIndex);
@@ -277,6 +287,14 @@ public final class ReplicaState implements StoredReplica {
 
   @Override
   public int countEntries(DirectBuffer buffer, int offset, int length) {
+    if (recoveryMemory != null && EntryPacker.isPacked(buffer, offset, length)) {
+      int plainLength = recoveryMemory.getPacker().unpackEntries(buffer, offset, length);
+      return countPlainEntries(recoveryMemory.getPacker().getPlain(), 0, plainLength);
+    }
+    return countPlainEntries(buffer, offset, length);
+  }
+
+  private static int countPlainEntries(DirectBuffer buffer, int offset, int length) {
     int entryCount = 0;
     for (int entry = offset; entry < offset + length; entry += LogEntry.getLength(buffer, entry)) {
       entryCount++;

@@ -65,7 +65,8 @@ class ClusterCommandsTest {
             "Unavailable: none",
             "Without a backup: none",
             "Hosts not safe to stop: none",
-            "coordinator");
+            "coordinator",
+            "  writer\n");
     JsonNode json = new JsonMapper().readTree(cluster.runCommand("status", "--json").text());
     assertEquals(
         8, json.findValues("primary_partition_count").stream().mapToInt(JsonNode::asInt).sum());

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Finds, creates and unmaps the copies of this host that suit this member. Agent thread only.
  *
  * <p>Members share a copy if they have the same key: the cluster id, the partition count, {@code
- * copied_tables}, {@code max_staleness} and the layout. A copy counts only if its writer has been
- * seen running as a member of this cluster. A file that an earlier run has left may hold another
- * history under the same epochs, for example after a restore.
+ * copied_tables} and the layout. A copy counts only if its writer has been seen running as a member
+ * of this cluster. A file that an earlier run has left may hold another history under the same
+ * epochs, for example after a restore.
  */
 final class CopyDirectory {
   /** The directory is listed at doubling intervals between these, from when a copy is expected. */
@@ -53,9 +53,7 @@ final class CopyDirectory {
   void setClusterId(long clusterId) {
     if (key == 0) {
       long hash = mixBits(mixBits(clusterId + CopyLayout.VERSION) + layout.getPartitionCount());
-      hash = mixBits(hash + context.getTableFilter().computeFingerprint());
-      // The writer asks the primaries for a release delay that suits its own max_staleness.
-      key = mixBits(hash + context.getConfig().getMaxStaleness().toNanos()) | 1;
+      key = mixBits(hash + context.getTableFilter().computeFingerprint()) | 1;
     }
   }
 

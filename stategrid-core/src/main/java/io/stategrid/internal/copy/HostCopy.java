@@ -28,7 +28,10 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
   /** A process without a role checks whenever it wakes, and asks for no duty cycle of its own. */
   private static final long CHECK_INTERVAL_NS = 10_000_000;
 
-  /** The interval while reads are refused because the writer is late. */
+  /**
+   * The first interval while reads are refused because the writer is late. It grows by a quarter of
+   * the stall's duration, so that a host that is short of CPU time gets few more wake-ups (I23).
+   */
   private static final long STALL_CHECK_INTERVAL_NS = 500_000;
 
   /** A longer gap between two checks may be a pause of the whole host, so no more of it counts. */
@@ -49,6 +52,7 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
   private @Nullable CopyWriter writer;
   private long epochChangeCount;
   private boolean isStallReported;
+  private long stallStartNs = Long.MAX_VALUE;
   private long lastCheckNs;
   private long nextCheckNs = Long.MIN_VALUE;
   private long handoverDeadlineNs = Long.MAX_VALUE;
@@ -256,9 +260,11 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
   }
 
   private long getNextCheckNs() {
-    return reader.hasSeenStall()
-        ? Math.min(nextCheckNs, lastCheckNs + STALL_CHECK_INTERVAL_NS)
-        : nextCheckNs;
+    if (!reader.hasSeenStall()) {
+      return nextCheckNs;
+    }
+    long stallDurationNs = lastCheckNs - Math.min(stallStartNs, lastCheckNs);
+    return Math.min(nextCheckNs, lastCheckNs + STALL_CHECK_INTERVAL_NS + stallDurationNs / 4);
   }
 
   private void checkCopies(ClusterState knownState) {
@@ -287,7 +293,11 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
     KnownCopy standby = directory.findStandby();
     if (!stalled.isLate(context.getNowNs())) {
       reader.clearStall();
-    } else if (standby != null && !isStandby()) {
+      stallStartNs = Long.MAX_VALUE;
+      return;
+    }
+    stallStartNs = Math.min(stallStartNs, context.getNowNs());
+    if (standby != null && !isStandby()) {
       context.getWriter().begin(MessageType.COPY_STALL).send(standby.writerId);
     }
   }

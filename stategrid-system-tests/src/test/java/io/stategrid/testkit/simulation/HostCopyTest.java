@@ -18,6 +18,7 @@ import io.stategrid.Row;
 import io.stategrid.testkit.simulation.CounterCluster.Counter;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -236,6 +237,49 @@ class HostCopyTest {
   }
 
   @Test
+  void hostWhoseAgentsAreAllSlowKeepsItsRoles() {
+    startClients(4, config -> config.setStandbyCopy(true));
+    SimulatedProcess reader = getReader();
+    long takeoverCount = sumStatistic("copy_takeovers");
+    long importCount = sumStatistic("copy_imports");
+    host.getProcesses().forEach(process -> process.setCycleDelayNs(15 * MILLISECOND_NS));
+
+    assertTrue(measureOutageMs(reader, 5000) > 0);
+    assertTrue(sumStatistic("copy_takeovers") - takeoverCount <= 1, "only at the onset");
+    assertEquals(importCount, sumStatistic("copy_imports"));
+  }
+
+  @Test
+  void hostWhoseProcessesAllStallAtRandomBuildsNoFurtherCopy() {
+    startClients(4, config -> config.setStandbyCopy(true));
+    List<SimulatedProcess> writers = listWriters(host);
+    SimulatedProcess reader = getReader();
+    long takeoverCount = sumStatistic("copy_takeovers");
+    long importCount = sumStatistic("copy_imports");
+    SplittableRandom random = new SplittableRandom(1);
+    for (int step = 0; step < 500; step++) {
+      host.getProcesses().get(random.nextInt(4)).pause(random.nextLong(30 * MILLISECOND_NS));
+      measureOutageMs(reader, 10);
+    }
+
+    assertTrue(sumStatistic("copy_takeovers") - takeoverCount <= 50, "at most one in 100 ms");
+    assertEquals(importCount, sumStatistic("copy_imports"));
+    assertEquals(writers, listWriters(host));
+  }
+
+  @Test
+  void restartedProcessJoinsWithoutLoadingARow() {
+    startClients(3, config -> config.setStandbyCopy(true));
+    SimulatedProcess reader = getReader();
+    reader.kill();
+    grid.cluster.startAll();
+
+    grid.assertEveryCopyHolds(1);
+    assertEquals(0, getStatistic(reader, "copies_written"));
+    assertEquals(0, getStatistic(reader, "copy_snapshots") + getStatistic(reader, "copy_imports"));
+  }
+
+  @Test
   void hostWithoutSharedMemoryUsesPrivateCopiesUntilItHasSome() {
     host.setSharedMemoryCapacity(0);
     startClients(2, _ -> {});
@@ -320,6 +364,10 @@ class HostCopyTest {
       longestNs = Math.max(longestNs, scheduler.getNowNs() - lastAnswerNs);
     }
     return longestNs / MILLISECOND_NS;
+  }
+
+  private long sumStatistic(String name) {
+    return host.getProcesses().stream().mapToLong(process -> getStatistic(process, name)).sum();
   }
 
   private SimulatedProcess getWriter() {

@@ -6,7 +6,6 @@ import static io.stategrid.benchmarks.store.RowWorkload.getRoutingKey;
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.CopyRows;
-import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
 import java.util.Arrays;
@@ -50,7 +49,7 @@ public class CopyRowsBenchmark {
   public int valueLength;
 
   private final CopyRows[] partitions = new CopyRows[RowWorkload.PARTITION_COUNT];
-  private MemoryPool pool;
+  private CopyMemory memory;
 
   /** One thread's access sequence and buffers. */
   @State(Scope.Thread)
@@ -76,8 +75,8 @@ public class CopyRowsBenchmark {
 
   @Setup
   public void loadCopy() {
-    pool = new MemoryPool(Capacities.STANDARD, 1);
-    CopyMemory memory = new CopyMemory(pool);
+    memory = CopyMemory.createPrivate(Capacities.STANDARD, 0);
+    memory.promoteReleased(Long.MAX_VALUE); // PacedCopyBenchmark measures the overlay.
     Arrays.setAll(partitions, _ -> new CopyRows(memory));
     RowWorkload workload = new RowWorkload(keyLength, valueLength);
     UnsafeBuffer record = new UnsafeBuffer(new byte[RowRecord.MAX_LENGTH]);
@@ -88,8 +87,8 @@ public class CopyRowsBenchmark {
   }
 
   @TearDown
-  public void closePool() {
-    pool.close();
+  public void closeMemory() {
+    memory.close();
   }
 
   /** Independent reads, whose cache misses the CPU may overlap. With {@code -bm sample}: tails. */
@@ -117,9 +116,9 @@ public class CopyRowsBenchmark {
   @OperationsPerInvocation(BATCH_LENGTH)
   public void applyInWriteBatch(Caller caller) {
     int firstSample = encodeBatch(caller);
-    pool.getWriteBatch().begin();
+    memory.getWriteBatch().begin();
     applyBatch(caller, firstSample);
-    pool.getWriteBatch().end();
+    memory.getWriteBatch().end();
   }
 
   /** The benchmark's own share of the two apply figures. */
@@ -147,10 +146,12 @@ public class CopyRowsBenchmark {
     caller.workload.selectKey(keyNumber, caller.row);
     CopyRows rows = partitions[getPartitionId(keyNumber)];
     long routingKey = getRoutingKey(keyNumber);
-    boolean hasAnswer = rows.read(routingKey, caller.row, Long.MAX_VALUE, 0);
+    boolean hasAnswer =
+        memory.getReader().read(rows.getRoot(), routingKey, caller.row, Long.MAX_VALUE, 0);
     if (!hasAnswer) {
       // A reader that is descheduled while the undo ring wraps gets no answer once.
-      hasAnswer = rows.read(routingKey, caller.row, Long.MAX_VALUE, 0);
+      hasAnswer =
+          memory.getReader().read(rows.getRoot(), routingKey, caller.row, Long.MAX_VALUE, 0);
     }
     return RowWorkload.checkRow(keyNumber, hasAnswer, caller.row);
   }

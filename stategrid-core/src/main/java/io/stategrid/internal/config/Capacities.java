@@ -19,7 +19,7 @@ public record Capacities(
   /** For a process with at least 4 cores. */
   public static final Capacities STANDARD =
       new Capacities(
-          new Memory(64L << 30, true, 64 << 10, 16 << 20, 56_000, 1200),
+          new Memory(64L << 30, true, 64 << 10, 2 << 20, 16 << 20, 56_000, 1200),
           new Requests(32_768, 1 << 20),
           new DiskLog(
               16 << 20, 32 << 20, 512 << 20, 2L << 30, 5 * MILLISECOND_NS, 100 * MILLISECOND_NS),
@@ -28,7 +28,7 @@ public record Capacities(
   /** For many members in one JVM. A small load reaches every limit, and no thread is started. */
   public static final Capacities SMALL =
       new Capacities(
-          new Memory(256L << 20, false, 4 << 10, 128 << 10, 1024, 48),
+          new Memory(256L << 20, false, 4 << 10, 4 << 10, 128 << 10, 1024, 48),
           new Requests(256, 48 << 10),
           new DiskLog(
               8 << 10, 256 << 10, 32 << 10, 4 << 20, 2 * MILLISECOND_NS, 20 * MILLISECOND_NS),
@@ -39,9 +39,12 @@ public record Capacities(
    *
    * @param poolLength the address space of the pool, a power of two of at most 64 GiB
    * @param usesHugePages whether the pool has huge pages, which a thread populates ahead of use
-   * @param segmentSplitLength the length at which a hash segment is split
+   * @param segmentSplitLength the length at which a replica's hash segment is split
+   * @param copySegmentSplitLength the same for a copy. Longer segments save reads a cache miss in
+   *     the directory, and stop the writer for longer when they grow.
    * @param undoRingLength the length of the ring of older row versions. 16 MiB hold 116 ms of
-   *     48-byte values at 2 million writes per second.
+   *     48-byte values at 2 million writes per second. The ring of unreleased writes is half as
+   *     long.
    * @param logSegmentLength the length of a log tail's segment, whose entries must fit one message
    * @param logSegmentCount how many segments the log tails of all partitions share
    */
@@ -49,6 +52,7 @@ public record Capacities(
       long poolLength,
       boolean usesHugePages,
       int segmentSplitLength,
+      int copySegmentSplitLength,
       int undoRingLength,
       int logSegmentLength,
       int logSegmentCount) {}

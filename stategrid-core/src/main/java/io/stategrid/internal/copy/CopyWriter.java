@@ -37,6 +37,9 @@ public final class CopyWriter {
   private @Nullable CopyImporter importer;
   private boolean isReportingFrameAge;
 
+  /** The overlay only makes reads faster, so a copy that serves none saves its cost. */
+  private boolean isBypassingOverlay;
+
   /** Creates the writer of the empty {@code memory}, which first imports from {@code sources}. */
   CopyWriter(
       MemberContext context,
@@ -82,9 +85,10 @@ public final class CopyWriter {
     return importer == null ? Long.MAX_VALUE : importer.getNextStepNs();
   }
 
-  /** Sets whether the primaries' release delays should cover this copy. */
+  /** Sets whether this copy serves reads, so that the primaries' release delays should cover it. */
   void setReportingFrameAge(boolean isReporting) {
     isReportingFrameAge = isReporting;
+    isBypassingOverlay = !isReporting;
   }
 
   void onClusterState(ClusterState state) {
@@ -127,6 +131,7 @@ public final class CopyWriter {
 
   void doWork() {
     publishHeartbeat(context.getNowNs());
+    memory.promoteReleased(isBypassingOverlay ? Long.MAX_VALUE : context.getNowNs());
     if (importer != null && importer.doWork()) {
       importer = null;
       memory.setControlWord(CopyLayout.STATE, CopyLayout.READY);

@@ -112,7 +112,7 @@ public final class PartitionCopy implements LogSink {
       return;
     }
     closedTimestampNs = closedNs;
-    rows.promoteReleased(bounds.getLowNs(context.getNowNs()));
+    rows.setClockOffsetNs(bounds.getLowNs(context.getNowNs()) - context.getNowNs());
     publisher.publishAppliedIndex(
         lastIndex, lastIndex <= baseVersion ? Long.MIN_VALUE : lastReleaseTimeNs);
     publisher.publishClosedTimestamp(closedNs, bounds, context.getNowNs());
@@ -137,7 +137,7 @@ public final class PartitionCopy implements LogSink {
   /** Continues the log after the imported rows, with the frames that were buffered meanwhile. */
   void completeImport(PartitionImport imported) {
     if (imported.epoch > epoch) {
-      publisher.publishFrameTime(context.getNowNs());
+      publisher.publishFrameTime(imported.frameTimeNs); // A silent primary stays silent.
       beginEpoch(imported.epoch, imported.primaryMemberId);
     }
     if (imported.epoch == epoch) {
@@ -254,6 +254,7 @@ public final class PartitionCopy implements LogSink {
 
   private void beginEpoch(int newEpoch, long memberId) {
     publisher.withdrawView();
+    rows.promoteAll();
     epoch = newEpoch;
     openTimeNs = Long.MIN_VALUE;
     closedTimestampNs = Long.MIN_VALUE;

@@ -17,7 +17,8 @@ import java.util.Objects;
  * 128 usedLength
  * 256 rowBytes
  * 384 the state of the {@link UndoRing}
- * 640 control area
+ * 640 the state of the {@link PendingRing}
+ * 896 control area
  * </pre>
  *
  * <p>Every offset that a reader can find is below {@code usedLength}, which never falls.
@@ -27,7 +28,7 @@ final class CopyHeader {
   static final int ALIGNMENT = 128;
 
   /** "SGCOPY" and the version of the layout, which includes everything that a reader loads. */
-  private static final long FORMAT = 0x5347_434F_5059_0002L;
+  private static final long FORMAT = 0x5347_434F_5059_0003L;
 
   private static final int HOST_INSTANCE_ID_OFFSET = 8;
   private static final int HASH_SEED_OFFSET = 16;
@@ -37,7 +38,8 @@ final class CopyHeader {
   private static final int USED_LENGTH_OFFSET = ALIGNMENT;
   private static final int ROW_BYTES_OFFSET = 2 * ALIGNMENT;
   private static final int UNDO_STATE_OFFSET = 3 * ALIGNMENT;
-  private static final int CONTROL_OFFSET = UNDO_STATE_OFFSET + UndoRing.STATE_LENGTH;
+  private static final int PENDING_STATE_OFFSET = UNDO_STATE_OFFSET + RecordRing.STATE_LENGTH;
+  private static final int CONTROL_OFFSET = PENDING_STATE_OFFSET + RecordRing.STATE_LENGTH;
 
   private final long address;
   private final Capacities.Memory capacities;
@@ -106,5 +108,9 @@ final class CopyHeader {
 
   UndoRing wrapUndoRing(PoolMemory memory) {
     return new UndoRing(memory, address + UNDO_STATE_OFFSET, capacities.undoRingLength());
+  }
+
+  PendingRing wrapPendingRing(PoolMemory memory) {
+    return new PendingRing(memory, address + PENDING_STATE_OFFSET, capacities.undoRingLength() / 2);
   }
 }

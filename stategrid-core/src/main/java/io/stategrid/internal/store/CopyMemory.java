@@ -8,7 +8,6 @@ import io.stategrid.internal.platform.SharedMemoryException;
 import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 import org.agrona.collections.LongArrayList;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The write side of a mapping that holds the {@link CopyRows} of all partitions. One thread writes
@@ -22,14 +21,14 @@ public final class CopyMemory implements AutoCloseable {
   private final MemoryPool pool;
   private final CopyHeader header;
   private final UndoRing undoRing;
+  private final Overlay overlay;
   private final CopyReader reader;
   private final LongArrayList freeRootOffsets = new LongArrayList();
-  private boolean hasUndoRecords;
+  private boolean hasRecords;
   private long rootGeneration;
   private long publishedRowBytes;
 
-  private CopyMemory(
-      MemoryPool pool, @Nullable Mapping mapping, long hostInstanceId, int controlLength) {
+  private CopyMemory(MemoryPool pool, long hostInstanceId, int controlLength) {
     this.pool = pool;
     Capacities.Memory capacities = pool.getCapacities();
     long offset = allocateAligned(CopyHeader.computeLength(controlLength));
@@ -37,17 +36,11 @@ public final class CopyMemory implements AutoCloseable {
     pool.setUsedLengthListener(header::setUsedLength);
     undoRing = header.wrapUndoRing(pool);
     undoRing.format();
+    overlay = new Overlay(pool, header.wrapPendingRing(pool), undoRing);
+    overlay.getRing().format();
     prepareGrowth();
     header.format(hostInstanceId, pool.getHashSeed());
-    reader = new CopyReader(mapping, pool, header, Long.MAX_VALUE, pool::isWritable);
-  }
-
-  /**
-   * Creates a private copy without a control area in {@code pool}, which other stores may use. A
-   * reading thread must hold the result of {@link #getMapping}.
-   */
-  public CopyMemory(MemoryPool pool) {
-    this(pool, null, 0, 0);
+    reader = new CopyReader(pool.getMapping(), pool, header, Long.MAX_VALUE, pool::isWritable);
   }
 
   /**
@@ -68,8 +61,7 @@ public final class CopyMemory implements AutoCloseable {
 
   /** Creates a private copy that belongs to no host. */
   public static CopyMemory createPrivate(Capacities capacities, int controlLength) {
-    MemoryPool pool = new MemoryPool(capacities, 0);
-    return new CopyMemory(pool, pool.getMapping(), 0, controlLength);
+    return new CopyMemory(new MemoryPool(capacities, 0), 0, controlLength);
   }
 
   private static CopyMemory formatMapping(Platform platform, Mapping mapping, int controlLength) {
@@ -99,7 +91,7 @@ public final class CopyMemory implements AutoCloseable {
             mappings.getPreemptionPoint(),
             mappings.getThreadFactory());
     try {
-      return new CopyMemory(pool, mapping, hostInstanceId, controlLength);
+      return new CopyMemory(pool, hostInstanceId, controlLength);
     } catch (RuntimeException | Error failure) {
       pool.close();
       throw failure;
@@ -123,6 +115,17 @@ public final class CopyMemory implements AutoCloseable {
     }
   }
 
+  /**
+   * Moves the writes that are released by the local time {@code nowNs} from the overlay to their
+   * slots. It affects only the speed of reads, which is best if each duty cycle calls it. With a
+   * time far ahead, writes bypass the overlay, which suits a copy that nobody reads.
+   */
+  public void promoteReleased(long nowNs) {
+    if (pool.isWritable()) {
+      overlay.promoteReleased(nowNs);
+    }
+  }
+
   /** Lets a background thread prepare the pages for a mapping of {@code byteCount} bytes. */
   public void reserve(long byteCount) {
     pool.populateAhead(byteCount);
@@ -137,7 +140,7 @@ public final class CopyMemory implements AutoCloseable {
       publishedRowBytes = pool.getRowBytes();
       header.setRowBytes(publishedRowBytes);
     }
-    if (!hasUndoRecords) {
+    if (!hasRecords) {
       try {
         prepareGrowth();
       } catch (SharedMemoryException _) {
@@ -168,12 +171,7 @@ public final class CopyMemory implements AutoCloseable {
     pool.close();
   }
 
-  /** Returns an object that keeps the memory mapped for as long as it is reachable. */
-  public Object getMapping() {
-    return pool.getMapping();
-  }
-
-  public MemoryPool getPool() {
+  MemoryPool getPool() {
     return pool;
   }
 
@@ -183,21 +181,27 @@ public final class CopyMemory implements AutoCloseable {
 
   /**
    * Returns whether the pages for the next rows are ready, so that work that can wait does not wait
-   * for the kernel. It allocates the undo ring's records as soon as their pages are.
+   * for the kernel. It allocates the rings' records as soon as their pages are.
    */
   boolean prepareGrowth() {
-    if (!hasUndoRecords && pool.preparePages(undoRing.getRecordsLength())) {
-      allocateUndoRecords();
+    if (!hasRecords
+        && pool.preparePages(undoRing.getRecordsLength() + overlay.getRing().getRecordsLength())) {
+      allocateRecords();
     }
-    return hasUndoRecords && pool.preparePages(0);
+    return hasRecords && pool.preparePages(0);
   }
 
-  /** Must precede an append to the undo ring. */
-  void allocateUndoRecords() {
-    if (!hasUndoRecords) {
+  /** Must precede an append to either ring. */
+  void allocateRecords() {
+    if (!hasRecords) {
       undoRing.setRecordsOffset(pool.allocate(undoRing.getRecordsLength()));
-      hasUndoRecords = true;
+      overlay.setRecordsOffset(allocateAligned(overlay.getRing().getRecordsLength()));
+      hasRecords = true;
     }
+  }
+
+  Overlay getOverlay() {
+    return overlay;
   }
 
   /** Returns the handle of a new {@link PartitionRoot} without tables. */

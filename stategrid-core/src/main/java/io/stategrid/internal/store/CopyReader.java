@@ -5,11 +5,12 @@ import io.stategrid.internal.platform.HostMappings;
 import io.stategrid.internal.platform.Mapping;
 import io.stategrid.internal.platform.Platform;
 import java.lang.ref.Reference;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.function.BooleanSupplier;
-import org.agrona.ExpandableArrayBuffer;
+import java.util.function.LongPredicate;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
@@ -31,23 +32,22 @@ public final class CopyReader implements AutoCloseable {
   /** The result of a {@link #scan} that has no answer. */
   public static final long INCOMPLETE = -1;
 
-  private static final int MAX_ROW_ATTEMPTS = 4;
-
   /** The segments of a scan are disjoint, but a running writer can reuse their memory. */
   private static final int MAX_SCAN_AMPLIFICATION = 4;
 
   private static final AtomicLongFieldUpdater<CopyReader> MAPPED_LENGTH =
       AtomicLongFieldUpdater.newUpdater(CopyReader.class, "mappedLength");
 
-  private final @Nullable Mapping mapping;
+  private final Mapping mapping;
   private final PoolMemory memory;
   private final CopyHeader header;
+  private final PendingRing pendingRing;
   private final RowLookup lookup;
   private final BooleanSupplier writerProbe;
   private volatile long mappedLength;
 
   CopyReader(
-      @Nullable Mapping mapping,
+      Mapping mapping,
       PoolMemory memory,
       CopyHeader header,
       long mappedLength,
@@ -57,7 +57,8 @@ public final class CopyReader implements AutoCloseable {
     this.memory = memory;
     this.header = header;
     this.mappedLength = mappedLength;
-    lookup = new RowLookup(memory, header.wrapUndoRing(memory));
+    pendingRing = header.wrapPendingRing(memory);
+    lookup = new RowLookup(memory, header.wrapUndoRing(memory), pendingRing);
   }
 
   /**
@@ -112,20 +113,29 @@ public final class CopyReader implements AutoCloseable {
    *     retries are exhausted, or the root or this reader is closed
    */
   public boolean read(long root, long routingKey, RowData row, long readTimeNs, long baseVersion) {
-    long lengthBefore = mappedLength;
-    long base = memory.getAddress(root);
-    // The first check makes the miss of the root's cache line overlap those of the lookup.
-    boolean hasAnswer =
-        PartitionRoot.isOpen(base, root)
-            && lookup.readRow(base, routingKey, row, readTimeNs, baseVersion);
-    return header.getUsedLength() <= lengthBefore
-        ? isOpen(base, root) && hasAnswer
-        : readAfterGrowth(lengthBefore, root, routingKey, row, readTimeNs, baseVersion);
+    return read(root, routingKey, row, readTimeNs, baseVersion, true);
   }
 
   /** Starts to load the slot of {@code row}, so that the misses of several reads overlap. */
   public void prefetch(long root, long routingKey, RowData row) {
-    lookup.prefetchRow(memory.getAddress(root), routingKey, row);
+    locateRow(root, routingKey, row);
+    prefetchLocatedRow(row);
+  }
+
+  /**
+   * Notes in {@code row} where its slot probably is. Misses overlap best if this is called for many
+   * rows, and then {@link #prefetchLocatedRow} for each. Neither affects the result of a read.
+   */
+  public void locateRow(long root, long routingKey, RowData row) {
+    long base = memory.getAddress(root);
+    row.setHomeSlotOffset(lookup.findHomeSlot(base, routingKey, row) - memory.getAddress(0));
+    row.consumeWord(PendingRing.getReleaseTimeNs(PartitionRoot.getQueue(base)));
+    Reference.reachabilityFence(this);
+  }
+
+  /** Starts to load the slot that {@link #locateRow} has noted. */
+  public void prefetchLocatedRow(RowData row) {
+    row.consumeWord(Segment.loadHomeLines(memory.getAddress(row.getHomeSlotOffset())));
     Reference.reachabilityFence(this);
   }
 
@@ -144,47 +154,8 @@ public final class CopyReader implements AutoCloseable {
       long readTimeNs,
       long baseVersion,
       RowVisitor visitor) {
-    long base = memory.getAddress(root);
-    long table;
-    for (int attempt = 0; ; attempt++) {
-      long lengthBefore = mappedLength;
-      table = PartitionRoot.findTable(memory, base, tableId);
-      if (confirmMapped(lengthBefore)) {
-        break;
-      } else if (attempt == RowLookup.MAX_ATTEMPTS) {
-        return INCOMPLETE;
-      }
-    }
-    long maxVersion = baseVersion;
-    if (table != TableRoot.NO_TABLE) {
-      KeyScanner scanner =
-          new KeyScanner(memory, table, tableId, routingKey, new ExpandableArrayBuffer());
-      RowData row = new RowData();
-      while (!scanner.isDone()) {
-        if (!loadKeys(root, scanner)) {
-          return INCOMPLETE;
-        }
-        visitor.onSegment();
-        for (; scanner.hasKey(); scanner.skipKey()) {
-          long rowRoutingKey = scanner.getKey(row);
-          for (int attempt = 1;
-              !read(root, rowRoutingKey, row, readTimeNs, baseVersion);
-              attempt++) {
-            // A pause within a read can lose the undo record of an overlapping write.
-            if (attempt == MAX_ROW_ATTEMPTS) {
-              return INCOMPLETE;
-            }
-          }
-          maxVersion = Math.max(maxVersion, row.getVersion());
-          if (row.isPresent()) {
-            visitor.onRow(rowRoutingKey, row);
-          }
-        }
-      }
-    }
-    maxVersion = Math.max(maxVersion, PartitionRoot.getPurgedVersion(base));
-    boolean isPurgeVisible = PartitionRoot.isPurgeVisible(base, readTimeNs, baseVersion);
-    return isOpen(root) && isPurgeVisible ? maxVersion : INCOMPLETE;
+    return new CopyScanner(this, root, readTimeNs, baseVersion, visitor)
+        .scanTable(tableId, routingKey);
   }
 
   /** Loads a word of the control area with acquire ordering. It is 0 after the close. */
@@ -231,8 +202,54 @@ public final class CopyReader implements AutoCloseable {
   public void close() {
     if (!(memory instanceof MemoryPool)) {
       memory.markClosed();
-      Objects.requireNonNull(mapping).close();
+      mapping.close();
     }
+  }
+
+  /** Reads as {@link RowLookup#readRow} does, from an open root and mapped extents. */
+  boolean read(
+      long root,
+      long routingKey,
+      RowData row,
+      long readTimeNs,
+      long baseVersion,
+      boolean searchesOverlay) {
+    long base = memory.getAddress(root);
+    for (int attempt = 0; attempt < RowLookup.MAX_ATTEMPTS; attempt++) {
+      long lengthBefore = mappedLength;
+      // The first check makes the miss of the root's cache line overlap those of the lookup.
+      boolean hasAnswer =
+          PartitionRoot.isOpen(base, root)
+              && lookup.readRow(base, routingKey, row, readTimeNs, baseVersion, searchesOverlay);
+      if (confirmMapped(lengthBefore)) {
+        return isOpen(base, root) && hasAnswer;
+      }
+      if (mappedLength == lengthBefore) {
+        break; // A used length that no extent covers is corrupt.
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the visible writes in the overlay whose records {@code recordFilter} accepts, oldest
+   * first, or null if there is no answer. All earlier writes are in their slots.
+   */
+  @Nullable List<PendingRow> copyOverlay(
+      long root, long readTimeNs, long baseVersion, LongPredicate recordFilter) {
+    long queue = PartitionRoot.getQueue(memory.getAddress(root));
+    for (int attempt = 0; attempt < RowLookup.MAX_ATTEMPTS; attempt++) {
+      long lengthBefore = mappedLength;
+      long firstLink = PendingRing.getLink(queue);
+      List<PendingRow> rows = new ArrayList<>();
+      boolean isValid =
+          firstLink == PendingRing.NO_LINK
+              || pendingRing.copyRecords(firstLink, readTimeNs, baseVersion, recordFilter, rows);
+      if (confirmMapped(lengthBefore) && (isValid || !isOpen(root))) {
+        return isOpen(root) ? rows : null;
+      }
+    }
+    return null;
   }
 
   PoolMemory getMemory() {
@@ -253,12 +270,11 @@ public final class CopyReader implements AutoCloseable {
    */
   boolean confirmMapped(long lengthBefore) {
     long usedLength = getUsedLength();
-    if (usedLength <= lengthBefore) {
-      return true;
+    if (usedLength > lengthBefore) {
+      mapExtents(usedLength);
+      return false;
     }
-    MAPPED_LENGTH.accumulateAndGet(
-        this, Objects.requireNonNull(mapping).extendTo(usedLength), Math::max);
-    return false;
+    return true;
   }
 
   /** Returns whether a scan that has visited {@code byteCount} bytes can be of a valid table. */
@@ -277,38 +293,8 @@ public final class CopyReader implements AutoCloseable {
     return isOpen && root != 0;
   }
 
-  private boolean readAfterGrowth(
-      long firstLengthBefore,
-      long root,
-      long routingKey,
-      RowData row,
-      long readTimeNs,
-      long baseVersion) {
-    long base = memory.getAddress(root);
-    long lengthBefore = firstLengthBefore;
-    confirmMapped(lengthBefore);
-    // A used length that no extent covers is corrupt.
-    for (int attempt = 0;
-        attempt < RowLookup.MAX_ATTEMPTS && mappedLength > lengthBefore;
-        attempt++) {
-      lengthBefore = mappedLength;
-      boolean hasAnswer = lookup.readRow(base, routingKey, row, readTimeNs, baseVersion);
-      if (confirmMapped(lengthBefore)) {
-        return isOpen(root) && hasAnswer;
-      }
-    }
-    return false;
-  }
-
-  private boolean loadKeys(long root, KeyScanner scanner) {
-    for (int attempt = 0; attempt < RowLookup.MAX_ATTEMPTS; attempt++) {
-      long lengthBefore = mappedLength;
-      boolean isUnchanged = scanner.copyKeys();
-      if (confirmMapped(lengthBefore) && isUnchanged) {
-        scanner.acceptKeys();
-        return isOpen(root) && isPlausibleScan(scanner.getVisitedLength());
-      }
-    }
-    return false;
+  private void mapExtents(long usedLength) {
+    long length = mapping.extendTo(usedLength);
+    MAPPED_LENGTH.accumulateAndGet(this, length, Math::max);
   }
 }

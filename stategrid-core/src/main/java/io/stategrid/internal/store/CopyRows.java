@@ -1,7 +1,6 @@
 package io.stategrid.internal.store;
 
 import java.util.List;
-import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
 
 /**
@@ -20,6 +19,7 @@ public final class CopyRows extends PartitionRows {
   private final long root;
   private final long rootAddress;
   private final OverflowTables overflowTables;
+  private final PendingQueue queue;
   private long maxPurgeVersion = Slot.NO_VERSION;
   private int deleteCount;
 
@@ -36,10 +36,6 @@ public final class CopyRows extends PartitionRows {
         }
       };
 
-  /** The visitor of {@link #scan}. */
-  @FunctionalInterface
-  public interface RowVisitor extends io.stategrid.internal.store.RowVisitor {}
-
   public CopyRows(CopyMemory memory) {
     super(memory.getPool());
     this.memory = memory;
@@ -47,6 +43,7 @@ public final class CopyRows extends PartitionRows {
     root = memory.openRoot();
     rootAddress = pool.getAddress(root);
     overflowTables = new OverflowTables(pool, PartitionRoot.getOverflowField(rootAddress));
+    queue = new PendingQueue(this, memory.getOverlay(), rootAddress);
   }
 
   /** Returns the non-zero handle of these rows, through which reads fail once they are closed. */
@@ -54,28 +51,18 @@ public final class CopyRows extends PartitionRows {
     return root;
   }
 
-  /** Notes that the primary's clock has passed {@code lowNs}. It affects only reads' speed. */
-  public void promoteReleased(long lowNs) {}
-
-  /** Returns the reader of these rows for this process. */
-  public CopyReader getReader() {
-    return memory.getReader();
+  /**
+   * Sets about how far the primary's clock is ahead of the local one, for {@link
+   * CopyMemory#promoteReleased}. It affects only the speed of reads.
+   */
+  public void setClockOffsetNs(long clockOffsetNs) {
+    requireOpen();
+    queue.setClockOffsetNs(clockOffsetNs);
   }
 
-  /** Reads a row as {@link CopyReader#read} does. */
-  public boolean read(long routingKey, RowData row, long readTimeNs, long baseVersion) {
-    return getReader().read(root, routingKey, row, readTimeNs, baseVersion);
-  }
-
-  public void prefetch(long routingKey, RowData row) {
-    getReader().prefetch(root, routingKey, row);
-  }
-
-  /** Returns whether a {@link CopyReader#scan} is complete. */
-  public boolean scan(
-      int tableId, OptionalLong routingKey, long readTimeNs, long baseVersion, RowVisitor visitor) {
-    return getReader().scan(root, tableId, routingKey, readTimeNs, baseVersion, visitor)
-        != CopyReader.INCOMPLETE;
+  /** Moves all writes from the overlay to their slots, which suits the end of a primary's epoch. */
+  public void promoteAll() {
+    queue.promoteAll();
   }
 
   /**
@@ -84,9 +71,24 @@ public final class CopyRows extends PartitionRows {
    */
   public int apply(
       long routingKey, DirectBuffer buffer, int recordOffset, long version, long releaseTimeNs) {
-    memory.allocateUndoRecords();
+    requireOpen();
+    pool.requireOpen();
+    memory.allocateRecords();
     // ALWAYS_RELEASED selects a load.
     long timeNs = Math.max(releaseTimeNs, Slot.ALWAYS_RELEASED + 1);
+    if (!queue.isBypassable(timeNs)) {
+      RowData key = memory.getOverlay().getAppendedKey();
+      int valueOffset = RowRecord.decodeKey(buffer, recordOffset, key);
+      int valueLength = RowRecord.getCheckedValueLength(buffer, valueOffset);
+      try {
+        if (queue.tryAppend(routingKey, key, buffer, valueOffset, valueLength, version, timeNs)) {
+          return valueOffset + Math.max(valueLength, 0);
+        }
+      } catch (RuntimeException | Error failure) {
+        pool.markFailed(failure);
+        throw failure;
+      }
+    }
     return addWrite(routingKey, buffer, recordOffset, version, timeNs);
   }
 
@@ -95,6 +97,7 @@ public final class CopyRows extends PartitionRows {
    * no older version, so the result of a concurrent read must be discarded.
    */
   public int load(long routingKey, DirectBuffer buffer, int recordOffset, long version) {
+    queue.promoteAll();
     return addWrite(routingKey, buffer, recordOffset, version, Slot.ALWAYS_RELEASED);
   }
 
@@ -117,6 +120,9 @@ public final class CopyRows extends PartitionRows {
   @Override
   public void close() {
     flushWrites();
+    if (!isClosed()) {
+      queue.close();
+    }
     memory.closeRoot(root);
     overflowTables.free();
     super.close();
@@ -133,9 +139,14 @@ public final class CopyRows extends PartitionRows {
   }
 
   @Override
+  int getSegmentSplitLength() {
+    return pool.getCapacities().copySegmentSplitLength();
+  }
+
+  @Override
   RowTable createTable(int tableId) {
-    long bucket = PartitionRoot.getBucket(rootAddress, tableId);
-    if (!TableRoot.isUsed(bucket)) {
+    long bucket = PartitionRoot.findFreeBucket(rootAddress, tableId);
+    if (bucket != TableRoot.NO_TABLE) {
       return new RowTable(this, tableId, bucket);
     }
     RowTable table = new RowTable(this, tableId);
@@ -162,7 +173,7 @@ public final class CopyRows extends PartitionRows {
     if (write.slot == Segment.NO_SLOT) {
       writer.insertSlot(write);
     }
-    if (write.isDelete()) {
+    if (write.isDelete() && Segment.countDelete(pool.getAddress(write.segment), write.segment)) {
       writer.markRemovable(write);
     }
     long slot = write.slot;

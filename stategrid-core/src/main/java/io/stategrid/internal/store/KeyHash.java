@@ -2,7 +2,7 @@ package io.stategrid.internal.store;
 
 /**
  * The 64-bit hash of a routing key and a row key. Bits 40 to 63 select the segment, bits 8 to 39
- * the home slot, and bits 0 to 7 are the tag.
+ * the home slot, and bits 0 to 15 are the tag in a {@link PendingRing}.
  */
 final class KeyHash {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;

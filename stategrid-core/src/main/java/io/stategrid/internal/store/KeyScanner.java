@@ -79,7 +79,7 @@ final class KeyScanner {
       long slot = Segment.getSlot(base, segment, index);
       long routingKey = Slot.getRoutingKey(slot);
       if (routingKeyFilter.orElse(routingKey) == routingKey) {
-        loadKey(slot, Segment.getStride(segment));
+        Slot.copyKey(memory, slot, Segment.getStride(segment), scratchKey);
         keys.putLong(limit, routingKey);
         limit = RowRecord.encodeKey(scratchKey, keys, limit + Long.BYTES);
       }
@@ -95,15 +95,5 @@ final class KeyScanner {
     keysLimit = copiedLimit;
     position = RowTable.getRangeEnd(copiedSegment, position);
     visitedLength += Segment.getLength(copiedSegment);
-  }
-
-  private void loadKey(long slot, int stride) {
-    int keyLength = Slot.getKeyLength(Slot.getHeader(slot));
-    if (keyLength == 0) {
-      scratchKey.setKey(Slot.getKeyWord(slot));
-    } else {
-      long address = Slot.getKeyAddress(memory, slot, stride, keyLength);
-      Words.copy(address, scratchKey.prepareByteKey(keyLength), keyLength);
-    }
   }
 }

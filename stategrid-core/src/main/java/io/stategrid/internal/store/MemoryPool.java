@@ -77,7 +77,7 @@ public final class MemoryPool extends PoolMemory implements AutoCloseable {
     growthStep = capacities.usesHugePages() ? Mapping.HUGE_PAGE_LENGTH : SMALL_PAGE_LENGTH;
     allocator = new BlockAllocator(getAddress(0), capacities.poolLength(), this::growTo);
     populator = capacities.usesHugePages() ? new PagePopulator(mapping, threadFactory) : null;
-    writer = new RowWriter(this, capacities.segmentSplitLength());
+    writer = new RowWriter(this);
     writeBatch = new WriteBatch(this, writer);
   }
 

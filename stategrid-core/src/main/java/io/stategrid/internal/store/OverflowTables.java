@@ -8,10 +8,10 @@ import org.agrona.collections.Hashing;
 import org.agrona.collections.LongArrayList;
 
 /**
- * The tables of a {@link PartitionRoot} whose bucket holds another table: an array of the offsets
- * of their {@link TableRoot}s, with linear probing. An array that has been replaced by a longer one
- * is freed only with the root, so a search needs no validation of its own. The static methods are
- * safe on any thread and any bytes.
+ * The tables of a {@link PartitionRoot} whose buckets hold other tables: an array of the offsets of
+ * their {@link TableRoot}s, with linear probing. An array that has been replaced by a longer one is
+ * freed only with the root, so a search needs no validation of its own. The static methods are safe
+ * on any thread and any bytes.
  *
  * <pre>
  * descriptor, from bit 0: | offset (36) | log2(capacity) (5) |, or 0 without an array

@@ -4,6 +4,7 @@ import static org.agrona.UnsafeApi.getLongAcquire;
 import static org.agrona.UnsafeApi.putLongRelease;
 
 import java.lang.invoke.VarHandle;
+import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 import org.agrona.collections.LongArrayList;
 
@@ -14,7 +15,7 @@ import org.agrona.collections.LongArrayList;
  *
  * <pre>
  * | root i64 | purgedVersion i64 | purgedReleaseTimeNs i64 | {@link OverflowTables} i64 | padding |
- * | bucket: {@link TableRoot} x 16 |
+ * | bucket: {@link TableRoot} x 32 | padding | the queue of a {@link PendingRing} | padding |
  *
  * root, from bit 0: | offset (36) | generation (28) |
  * </pre>
@@ -24,16 +25,20 @@ import org.agrona.collections.LongArrayList;
  * have existed before it.
  */
 final class PartitionRoot {
-  private static final int BUCKET_BITS = 4;
+  private static final int BUCKET_BITS = 5;
   private static final int BUCKET_COUNT = 1 << BUCKET_BITS;
-  private static final int BUCKET_LENGTH = 32;
+  private static final int MAX_PROBE_COUNT = 4;
   private static final int GOLDEN_RATIO = 0x9E3779B9;
   private static final int PURGED_VERSION_OFFSET = 8;
   private static final int PURGED_RELEASE_TIME_OFFSET = 16;
   private static final int OVERFLOW_OFFSET = 24;
   private static final int BUCKETS_OFFSET = 64;
 
-  static final int LENGTH = BUCKETS_OFFSET + BUCKET_COUNT * BUCKET_LENGTH;
+  /** The queue changes with each frame, and everything else rarely. */
+  private static final int QUEUE_OFFSET =
+      BitUtil.align(BUCKETS_OFFSET + BUCKET_COUNT * TableRoot.LENGTH, CopyHeader.ALIGNMENT);
+
+  static final int LENGTH = QUEUE_OFFSET + CopyHeader.ALIGNMENT;
 
   private PartitionRoot() {}
 
@@ -57,22 +62,24 @@ final class PartitionRoot {
 
   /** Returns the table, or {@link TableRoot#NO_TABLE}. */
   static long findTable(PoolMemory memory, long base, int tableId) {
-    long bucket = getBucket(base, tableId);
-    return TableRoot.hasTableId(bucket, tableId)
-        ? bucket
-        : OverflowTables.findTable(memory, getLongAcquire(null, getOverflowField(base)), tableId);
+    long bucket = getBucket(base, tableId, 0);
+    return TableRoot.hasTableId(bucket, tableId) ? bucket : searchTable(memory, base, tableId);
   }
 
-  /** Returns the bucket of {@code tableId}. It may be unused, or hold another table. */
-  static long getBucket(long base, int tableId) {
-    int index = (tableId * GOLDEN_RATIO) >>> (Integer.SIZE - BUCKET_BITS);
-    return base + BUCKETS_OFFSET + (long) index * BUCKET_LENGTH;
+  /** Returns the bucket for a new table, or {@link TableRoot#NO_TABLE} if it overflows. */
+  static long findFreeBucket(long base, int tableId) {
+    for (int probe = 0; probe < MAX_PROBE_COUNT; probe++) {
+      if (!TableRoot.isUsed(getBucket(base, tableId, probe))) {
+        return getBucket(base, tableId, probe);
+      }
+    }
+    return TableRoot.NO_TABLE;
   }
 
   static LongArrayList listTables(PoolMemory memory, long base) {
     LongArrayList tables = new LongArrayList();
     for (int index = 0; index < BUCKET_COUNT; index++) {
-      long table = base + BUCKETS_OFFSET + (long) index * BUCKET_LENGTH;
+      long table = base + BUCKETS_OFFSET + (long) index * TableRoot.LENGTH;
       if (TableRoot.isUsed(table)) {
         tables.addLong(table);
       }
@@ -102,5 +109,23 @@ final class PartitionRoot {
 
   static long getOverflowField(long base) {
     return base + OVERFLOW_OFFSET;
+  }
+
+  static long getQueue(long base) {
+    return base + QUEUE_OFFSET;
+  }
+
+  private static long searchTable(PoolMemory memory, long base, int tableId) {
+    for (int probe = 1; probe < MAX_PROBE_COUNT; probe++) {
+      if (TableRoot.hasTableId(getBucket(base, tableId, probe), tableId)) {
+        return getBucket(base, tableId, probe);
+      }
+    }
+    return OverflowTables.findTable(memory, getLongAcquire(null, getOverflowField(base)), tableId);
+  }
+
+  private static long getBucket(long base, int tableId, int probe) {
+    int index = ((tableId * GOLDEN_RATIO) >>> (Integer.SIZE - BUCKET_BITS)) + probe;
+    return base + BUCKETS_OFFSET + (long) (index & (BUCKET_COUNT - 1)) * TableRoot.LENGTH;
   }
 }

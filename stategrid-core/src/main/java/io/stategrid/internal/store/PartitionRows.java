@@ -69,10 +69,19 @@ public abstract sealed class PartitionRows permits CopyRows, ReplicaRows {
     return registry.addTable(ownerId, tables.getLast());
   }
 
+  final boolean isClosed() {
+    return closed;
+  }
+
   final void requireOpen() {
     if (closed || pool.isClosed()) {
       throw new IllegalStateException("the partition's rows are closed");
     }
+  }
+
+  /** Returns the length at which a {@link Segment} is split. */
+  int getSegmentSplitLength() {
+    return pool.getCapacities().segmentSplitLength();
   }
 
   RowTable createTable(int tableId) {

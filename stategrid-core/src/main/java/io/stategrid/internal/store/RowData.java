@@ -33,6 +33,8 @@ public final class RowData {
   private long version;
   private long releaseTimeNs;
 
+  private long homeSlotOffset;
+
   @SuppressWarnings("UnusedVariable") // See consumeWord.
   private long consumedWord;
 
@@ -196,6 +198,15 @@ public final class RowData {
     keyLength = length;
     longKey = 0;
     return keyBytes;
+  }
+
+  /** Returns what {@link CopyReader#locateRow} has noted last, for any key and copy. */
+  long getHomeSlotOffset() {
+    return homeSlotOffset;
+  }
+
+  void setHomeSlotOffset(long offset) {
+    homeSlotOffset = offset;
   }
 
   /** Keeps the JIT compiler from removing a load whose only purpose is to fill the cache. */

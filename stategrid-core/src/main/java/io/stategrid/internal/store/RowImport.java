@@ -1,5 +1,7 @@
 package io.stategrid.internal.store;
 
+import java.util.List;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -7,10 +9,11 @@ import org.jspecify.annotations.Nullable;
  * Fills an empty {@link CopyRows} from another mapping of the host, whose writer may be running,
  * paused or dead, also within a write. It runs on the target's writer thread.
  *
- * <p>Each row gets a version that was its newest during the import, with its release time. Older
- * versions are not kept, so a read before that time has no answer. The caller then applies all
- * entries after those that the source had applied before the import began, also over newer
- * versions. From then on, every read at a time that those entries have closed is right.
+ * <p>Each row gets a version that its slot held during the import, with its release time, and then
+ * the writes that the overlay held before. Older versions are not kept, so a read before that time
+ * has no answer. The caller then applies all entries after those that the source had applied before
+ * the import began, also over newer versions. From then on, every read at a time that those entries
+ * have closed is right.
  */
 public final class RowImport {
   /** The state of an import. */
@@ -26,6 +29,7 @@ public final class RowImport {
   private final long sourceRoot;
   private final CopyRows target;
   private final SegmentCopier copier;
+  private @Nullable List<PendingRow> pendingRows;
   private @Nullable LongArrayList sourceTables;
   private int tableIndex;
   private @Nullable RowTable table;
@@ -49,7 +53,7 @@ public final class RowImport {
   }
 
   /**
-   * Copies whole segments of about 64 KiB until {@code byteBudget} is spent. It returns early
+   * Copies whole segments of up to 2 MiB until {@code byteBudget} is spent. It returns early
    * instead of waiting for new pages, which can take milliseconds each.
    */
   public Status copyRows(long byteBudget) {
@@ -82,6 +86,12 @@ public final class RowImport {
 
   private boolean takeStep() {
     long base = source.getMemory().getAddress(sourceRoot);
+    if (pendingRows == null) {
+      // This comes first, because each write may move to a slot that has already been copied.
+      pendingRows = source.copyOverlay(sourceRoot, Long.MAX_VALUE, Long.MIN_VALUE, _ -> true);
+      status = pendingRows == null ? Status.FAILED : status;
+      return true;
+    }
     if (sourceTables == null) {
       long lengthBefore = source.getMappedLength();
       LongArrayList tables = PartitionRoot.listTables(source.getMemory(), base);
@@ -94,8 +104,19 @@ public final class RowImport {
     // The mark covers the tombstones that were removed before their segments were copied.
     long purgedVersion = PartitionRoot.getPurgedVersion(base);
     target.raisePurgeMark(purgedVersion, PartitionRoot.getPurgedReleaseTimeNs(base));
+    applyPendingRows(pendingRows);
     status = Status.COMPLETE;
     return true;
+  }
+
+  private void applyPendingRows(List<PendingRow> writes) {
+    ExpandableArrayBuffer record = new ExpandableArrayBuffer();
+    for (PendingRow write : writes) {
+      RowData row = write.row();
+      RowRecord.encode(row, record, 0);
+      target.apply(write.routingKey(), record, 0, row.getVersion(), row.getReleaseTimeNs());
+      target.flushWrites();
+    }
   }
 
   private boolean copyNextSegment(long sourceTable) {

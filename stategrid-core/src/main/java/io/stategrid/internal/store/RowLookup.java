@@ -3,30 +3,55 @@ package io.stategrid.internal.store;
 import java.lang.invoke.VarHandle;
 
 /**
- * Finds the newest visible version of a row in a copy's memory. It is safe on any thread and any
- * bytes; a {@link CopyReader} decides whether the result counts.
+ * Finds the newest visible version of a row in a copy's memory: in the overlay, else in the row's
+ * slot, else in its undo chain. It is safe on any thread and any bytes; a {@link CopyReader}
+ * decides whether the result counts.
  */
 final class RowLookup {
-  /** Only a change of the table's structure during an attempt causes another one. */
+  /** Only a change of the table's structure, or a lap of the overlay's ring, causes another one. */
   static final int MAX_ATTEMPTS = 256;
 
   /** Ends a walk through memory that is not an undo ring. */
   private static final int MAX_UNDO_STEPS = 1 << 16;
 
+  // The results of a search.
+  private static final int FOUND = 0;
+  private static final int NOT_FOUND = 1;
+  private static final int NO_ANSWER = 2;
+  private static final int RETRY = 3;
+
   private final PoolMemory memory;
   private final UndoRing undoRing;
+  private final PendingRing pendingRing;
 
-  RowLookup(PoolMemory memory, UndoRing undoRing) {
+  RowLookup(PoolMemory memory, UndoRing undoRing, PendingRing pendingRing) {
     this.memory = memory;
     this.undoRing = undoRing;
+    this.pendingRing = pendingRing;
   }
 
-  /** Reads {@code row} from the {@link PartitionRoot} at {@code base}, if it has an answer. */
-  boolean readRow(long base, long routingKey, RowData row, long readTimeNs, long baseVersion) {
-    long table = PartitionRoot.findTable(memory, base, row.getTableId());
-    if (table == TableRoot.NO_TABLE) {
-      setNeverWritten(row);
-    } else if (!searchTable(table, routingKey, row, readTimeNs, baseVersion)) {
+  /**
+   * Reads {@code row} from the {@link PartitionRoot} at {@code base}, if it has an answer.
+   *
+   * @param searchesOverlay may be false only if the overlay has had no visible write of the row
+   */
+  boolean readRow(
+      long base,
+      long routingKey,
+      RowData row,
+      long readTimeNs,
+      long baseVersion,
+      boolean searchesOverlay) {
+    int result;
+    int attemptCount = 0;
+    do {
+      result = searchRow(base, routingKey, row, readTimeNs, baseVersion, searchesOverlay);
+    } while (result == RETRY && ++attemptCount < MAX_ATTEMPTS);
+    if (result == NOT_FOUND) {
+      row.setAbsent();
+      row.setVersion(Slot.NO_VERSION);
+      row.setReleaseTimeNs(Slot.ALWAYS_RELEASED);
+    } else if (result != FOUND) {
       return false;
     }
     return row.isPresent()
@@ -35,20 +60,87 @@ final class RowLookup {
             || PartitionRoot.isPurgeVisible(base, readTimeNs, baseVersion);
   }
 
-  void prefetchRow(long base, long routingKey, RowData row) {
+  /** Returns the address at which a search for {@code row} would begin, or else {@code base}. */
+  long findHomeSlot(long base, long routingKey, RowData row) {
     long table = PartitionRoot.findTable(memory, base, row.getTableId());
-    if (table != TableRoot.NO_TABLE) {
-      long hash = KeyHash.getHash(routingKey, row, memory.getHashSeed());
-      long segment = TableRoot.getSegment(memory, table, RowTable.getPosition(hash));
-      Segment.prefetchHomeSlot(memory, segment, hash, row);
-    }
+    return table == TableRoot.NO_TABLE
+        ? base
+        : TableRoot.getHomeSlot(
+            memory, table, KeyHash.getHash(routingKey, row, memory.getHashSeed()));
   }
 
   /**
-   * Reads the row in {@code slot}, and returns whether it has an answer. That counts only if the
-   * table's structure version is unchanged afterwards.
+   * Reads the newest complete version in {@code slot}, and returns whether it has an answer. That
+   * counts only if the table's structure version is unchanged afterwards.
    */
-  boolean readSlot(long slot, int stride, RowData row, long readTimeNs, long baseVersion) {
+  boolean readNewestVersion(long slot, int stride, RowData row) {
+    return readSlot(slot, stride, row, Long.MAX_VALUE, Long.MIN_VALUE) == FOUND;
+  }
+
+  private int searchRow(
+      long base,
+      long routingKey,
+      RowData row,
+      long readTimeNs,
+      long baseVersion,
+      boolean searchesOverlay) {
+    long keyWord = KeyHash.getKeyWord(row, memory.getHashSeed());
+    long hash = KeyHash.getHash(routingKey, keyWord, memory.getHashSeed());
+    long table = PartitionRoot.findTable(memory, base, row.getTableId());
+    long structureVersion = 0;
+    long segment = 0;
+    if (table != TableRoot.NO_TABLE) {
+      structureVersion = TableRoot.getStructureVersion(table);
+      segment = TableRoot.getSegment(memory, table, RowTable.getPosition(hash));
+      // The slot's cache miss overlaps the overlay's, but only later loads of the slot count.
+      row.consumeWord(
+          Segment.loadHomeLines(Segment.getHomeSlot(memory.getAddress(segment), segment, hash)));
+    }
+    memory.allowPreemption();
+    long queue = PartitionRoot.getQueue(base);
+    if (searchesOverlay && PendingRing.mayBeVisible(queue, readTimeNs, baseVersion)) {
+      int result = searchOverlay(queue, hash, routingKey, keyWord, row, readTimeNs, baseVersion);
+      if (result != NOT_FOUND) {
+        return result;
+      }
+    }
+    if (table == TableRoot.NO_TABLE) {
+      // A promotion may have created the table meanwhile.
+      return PartitionRoot.findTable(memory, base, row.getTableId()) == table ? NOT_FOUND : RETRY;
+    }
+    long slot = Segment.findSlot(memory, segment, hash, routingKey, keyWord, row);
+    int result =
+        slot == Segment.NO_SLOT
+            ? NOT_FOUND
+            : readSlot(slot, Segment.getStride(segment), row, readTimeNs, baseVersion);
+    return TableRoot.hasStructureVersion(table, structureVersion) ? result : RETRY;
+  }
+
+  private int searchOverlay(
+      long queue,
+      long hash,
+      long routingKey,
+      long keyWord,
+      RowData row,
+      long readTimeNs,
+      long baseVersion) {
+    long firstLink = PendingRing.getLink(queue);
+    if (firstLink == PendingRing.NO_LINK) {
+      return NOT_FOUND;
+    }
+    long record =
+        pendingRing.findRecord(firstLink, hash, routingKey, keyWord, row, readTimeNs, baseVersion);
+    int result = NOT_FOUND;
+    if (record != PendingRing.NO_RECORD) {
+      long header = Slot.getHeader(record);
+      long valueAddress = PendingRing.getValueAddress(record, header);
+      boolean isCopied = copyIfVisible(record, header, valueAddress, row, readTimeNs, baseVersion);
+      result = isCopied ? FOUND : RETRY;
+    }
+    return pendingRing.isIntact(firstLink) ? result : RETRY;
+  }
+
+  private int readSlot(long slot, int stride, RowData row, long readTimeNs, long baseVersion) {
     long header = Slot.getHeaderAcquire(slot);
     long valueAddress = Slot.getValueAddress(memory, slot, stride, header);
     boolean isCopied =
@@ -56,35 +148,16 @@ final class RowLookup {
             && copyIfVisible(slot, header, valueAddress, row, readTimeNs, baseVersion);
     VarHandle.acquireFence();
     long currentHeader = Slot.getHeaderAcquire(slot);
-    // If a write overlapped the copy, its undo record was the newest version during this read.
-    return (isCopied && currentHeader == header)
-        || readUndoChain(Slot.getLink(currentHeader), row, readTimeNs, baseVersion);
-  }
-
-  private boolean searchTable(
-      long table, long routingKey, RowData row, long readTimeNs, long baseVersion) {
-    long keyWord = KeyHash.getKeyWord(row, memory.getHashSeed());
-    long hash = KeyHash.getHash(routingKey, keyWord, memory.getHashSeed());
-    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      long structureVersion = TableRoot.getStructureVersion(table);
-      long segment = TableRoot.getSegment(memory, table, RowTable.getPosition(hash));
-      memory.allowPreemption();
-      Segment.prefetchHomeSlot(memory, segment, hash, row);
-      long slot = Segment.findSlot(memory, segment, hash, routingKey, keyWord, row);
-      boolean hasAnswer = true;
-      if (slot == Segment.NO_SLOT) {
-        setNeverWritten(row);
-      } else {
-        hasAnswer = readSlot(slot, Segment.getStride(segment), row, readTimeNs, baseVersion);
-      }
-      if (TableRoot.hasStructureVersion(table, structureVersion)) {
-        return hasAnswer;
-      }
+    if (!Slot.isUsed(currentHeader)) {
+      return RETRY;
     }
-    return false;
+    // If a write overlapped the copy, its undo record was the newest version during this read.
+    return isCopied && currentHeader == header
+        ? FOUND
+        : readUndoChain(Slot.getLink(currentHeader), row, readTimeNs, baseVersion);
   }
 
-  private boolean readUndoChain(long firstLink, RowData row, long readTimeNs, long baseVersion) {
+  private int readUndoChain(long firstLink, RowData row, long readTimeNs, long baseVersion) {
     long link = firstLink;
     for (int step = 0; step < MAX_UNDO_STEPS; step++) {
       long record = undoRing.getRecord(link);
@@ -92,17 +165,17 @@ final class RowLookup {
       long valueAddress = UndoRing.getValueAddress(record);
       boolean isCopied = copyIfVisible(record, header, valueAddress, row, readTimeNs, baseVersion);
       if (!undoRing.isIntact(link)) {
-        return false;
+        return NO_ANSWER;
       }
       if (isCopied) {
-        return true;
+        return FOUND;
       }
       link = Slot.getLink(header);
     }
-    return false;
+    return NO_ANSWER;
   }
 
-  /** Copies the version in a slot or an undo record at {@code address}, if it is visible. */
+  /** Copies the version in a slot or a ring's record at {@code address}, if it is visible. */
   private boolean copyIfVisible(
       long address,
       long header,
@@ -121,11 +194,5 @@ final class RowLookup {
     row.setVersion(version);
     row.setReleaseTimeNs(releaseTimeNs);
     return true;
-  }
-
-  private static void setNeverWritten(RowData row) {
-    row.setAbsent();
-    row.setVersion(Slot.NO_VERSION);
-    row.setReleaseTimeNs(Slot.ALWAYS_RELEASED);
   }
 }

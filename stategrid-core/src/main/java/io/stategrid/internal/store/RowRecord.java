@@ -110,9 +110,22 @@ public final class RowRecord {
     return offset + getPrefixLength(keyLength);
   }
 
-  /** Fills in the byte key that precedes the value at {@code valueOffset}. */
-  static void decodeByteKey(DirectBuffer buffer, int valueOffset, int keyLength, RowData row) {
-    row.setKey(buffer, valueOffset - Short.BYTES - keyLength, keyLength);
+  /** Returns the offset of the byte key that precedes the value at {@code valueOffset}. */
+  static int getByteKeyOffset(int valueOffset, int keyLength) {
+    return valueOffset - Short.BYTES - keyLength;
+  }
+
+  /** Returns the length of a value that is within {@code buffer}, or {@link Slot#ABSENT}. */
+  static int getCheckedValueLength(DirectBuffer buffer, int valueOffset) {
+    int valueLength = getValueLength(buffer, valueOffset);
+    if (valueLength == ABSENT) {
+      return Slot.ABSENT;
+    }
+    if (valueLength > RowData.MAX_VALUE_LENGTH || valueOffset + valueLength > buffer.capacity()) {
+      throw new IllegalArgumentException(
+          "the value at valueOffset=" + valueOffset + " has invalid valueLength=" + valueLength);
+    }
+    return valueLength;
   }
 
   /** Returns the length of the value at {@code valueOffset}, or {@link #ABSENT}. */

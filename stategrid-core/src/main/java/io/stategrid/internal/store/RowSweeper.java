@@ -74,10 +74,10 @@ final class RowSweeper {
   void removeSlot(RowTable table, long segment, long slot) {
     long header = Slot.getHeader(slot);
     table.chargeRow(Slot.getKeyLength(header), Slot.getValueLength(header), Slot.ABSENT);
-    Segment.unpublishSlot(pool.getAddress(segment), segment, slot);
-    if (Slot.hasBlocks(slot, Segment.getStride(segment))) {
+    Segment.releaseSlot(pool.getAddress(segment), segment, slot);
+    if (Slot.hasBlocks(header, Segment.getStride(segment))) {
       table.invalidateReads();
-      Slot.freeAllBlocks(pool, slot, Segment.getStride(segment));
+      Slot.freeBlocks(pool, slot, header, Segment.getStride(segment), Integer.MAX_VALUE);
     }
   }
 

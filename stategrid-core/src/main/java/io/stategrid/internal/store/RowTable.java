@@ -53,10 +53,10 @@ final class RowTable {
     pool = owner.pool;
     this.tableId = tableId;
     this.rootAddress = rootAddress;
-    long offset = pool.allocate(Long.BYTES);
+    long offset = rootAddress + TableRoot.INLINE_DIRECTORY_OFFSET - pool.getAddress(0);
+    setDirectory(offset | (long) TableRoot.INLINE_DEPTH << PoolMemory.OFFSET_BITS);
     // A segment without slots is full, so the first row selects the stride.
-    UnsafeApi.putLong(pool.getAddress(offset), Segment.allocate(pool, 0, Slot.getMinStride(0), 0));
-    setDirectory(offset);
+    publishSegment(Segment.allocate(pool, 0, Slot.getMinStride(0), 0), 0);
     TableRoot.publishTableId(rootAddress, tableId);
   }
 
@@ -93,10 +93,6 @@ final class RowTable {
   /** Returns the address that {@link #getSegment} loads. */
   long getEntryAddress(int position) {
     return TableRoot.getEntryAddress(pool, directory, position);
-  }
-
-  long getStructureVersion() {
-    return structureVersion;
   }
 
   /** Must precede the reuse of any memory that a reader may have reached through this table. */
@@ -166,7 +162,7 @@ final class RowTable {
       freeSegment(segment, Integer.MAX_VALUE);
       position = getRangeEnd(segment, position);
     }
-    pool.free(directory);
+    freeDirectory(directory);
     if (rootOffset != 0) {
       pool.free(rootOffset);
     }
@@ -178,7 +174,8 @@ final class RowTable {
     int stride = Segment.getStride(segment);
     if (newStride != stride && Segment.hasBlocks(base)) {
       for (int index = -1; (index = Segment.findRowIndex(base, segment, index + 1)) >= 0; ) {
-        Slot.freeBlocks(pool, Segment.getSlot(base, segment, index), stride, newStride);
+        long slot = Segment.getSlot(base, segment, index);
+        Slot.freeBlocks(pool, slot, Slot.getHeader(slot), stride, newStride);
       }
     }
     pool.free(segment);
@@ -197,7 +194,13 @@ final class RowTable {
     }
     setDirectory(offset | (long) (getDepth(previous) + 1) << PoolMemory.OFFSET_BITS);
     invalidateReads();
-    pool.free(previous);
+    freeDirectory(previous);
+  }
+
+  private void freeDirectory(long oldDirectory) {
+    if (getDepth(oldDirectory) > TableRoot.INLINE_DEPTH) {
+      pool.free(oldDirectory);
+    }
   }
 
   private void setDirectory(long newDirectory) {

@@ -16,6 +16,7 @@ final class RowWrite {
   long keyWord;
   long hash;
   int keyLength;
+  int keyOffset;
   int valueOffset;
 
   /** {@link Slot#ABSENT} for a delete. */
@@ -24,18 +25,23 @@ final class RowWrite {
   long version;
   long releaseTimeNs;
 
-  /** The table's structure version at which {@link #segment} and {@link #slot} were found. */
-  long structureVersion;
-
   long segment;
 
-  /**
-   * Until {@link RowWriter#seekRow}, a slot with a matching tag. Can be {@link Segment#NO_SLOT}.
-   */
+  /** Can be {@link Segment#NO_SLOT}. */
   long slot;
 
   RowWrite(TableRegistry registry) {
     this.registry = registry;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void setValue(DirectBuffer buffer, int valueOffset, int valueLength, long version) {
+    if (this.buffer != buffer) { // Saves the collector's barrier.
+      this.buffer = buffer;
+    }
+    this.valueOffset = valueOffset;
+    this.valueLength = valueLength;
+    this.version = version;
   }
 
   RowTable getTable() {

@@ -1,6 +1,5 @@
 package io.stategrid.internal.store;
 
-import java.lang.invoke.VarHandle;
 import org.agrona.UnsafeApi;
 
 /**
@@ -14,9 +13,9 @@ final class RowWriter {
   /** The key of the write that was last passed to {@link #seekRow}. */
   private final RowData key = new RowData();
 
-  RowWriter(MemoryPool pool, int segmentSplitLength) {
+  RowWriter(MemoryPool pool) {
     this.pool = pool;
-    rebuilder = new SegmentRebuilder(pool, segmentSplitLength);
+    rebuilder = new SegmentRebuilder(pool);
     sweeper = new RowSweeper(pool, rebuilder);
   }
 
@@ -24,22 +23,16 @@ final class RowWriter {
     return sweeper;
   }
 
-  /** Replaces the predicted slot of {@code write} with its row's slot, or with none. */
+  /** Sets the segment of {@code write}, and the slot if its row has one. */
   void seekRow(RowWrite write) {
     if (write.keyLength == 0) {
       key.setKey(write.keyWord);
     } else {
-      RowRecord.decodeByteKey(write.buffer, write.valueOffset, write.keyLength, key);
+      key.setKey(write.buffer, write.keyOffset, write.keyLength);
     }
-    // An earlier write of the batch may have moved, removed or inserted the row.
-    if (write.slot == Segment.NO_SLOT
-        || write.structureVersion != write.getTable().getStructureVersion()
-        || !Slot.hasKey(
-            pool, write.slot, write.getStride(), write.routingKey, write.keyWord, key)) {
-      write.segment = write.getTable().getSegment(write.getPosition());
-      write.slot =
-          Segment.findSlot(pool, write.segment, write.hash, write.routingKey, write.keyWord, key);
-    }
+    write.segment = write.getTable().getSegment(write.getPosition());
+    write.slot =
+        Segment.findSlot(pool, write.segment, write.hash, write.routingKey, write.keyWord, key);
   }
 
   /** Gives the key a slot that reads as never written. */
@@ -50,11 +43,8 @@ final class RowWriter {
       rebuilder.growSegment(write.getTable(), write.getPosition(), keyLength, write.valueLength);
       write.segment = write.getTable().getSegment(write.getPosition());
     }
-    long base = pool.getAddress(write.segment);
-    int index = Segment.findFreeIndex(base, write.segment, write.hash);
-    long slot = Segment.getSlot(base, write.segment, index);
+    long slot = Segment.claimSlot(pool.getAddress(write.segment), write.segment, write.hash);
     write.slot = slot;
-    Slot.setHeaderRelease(slot, Slot.encodeHeader(keyLength, Slot.ABSENT, 0));
     Slot.setVersion(slot, Slot.NO_VERSION, Slot.ALWAYS_RELEASED);
     Slot.setKey(slot, write.routingKey, write.keyWord);
     if (keyLength != 0) {
@@ -63,7 +53,8 @@ final class RowWriter {
       long target = isInline ? field : allocateBlock(write, field, keyLength);
       Words.copy(key.getKeyBytes(), target, keyLength);
     }
-    Segment.publishSlot(base, index, write.hash);
+    pool.allowPreemption();
+    Slot.setHeaderRelease(slot, Slot.encodeHeader(keyLength, Slot.ABSENT, 0));
   }
 
   /** Lets sweeps remove the row once the version of {@code write} is old enough. */
@@ -81,14 +72,11 @@ final class RowWriter {
     int valueLength = write.valueLength;
     int previousLength = Slot.getValueLength(Slot.getHeader(slot));
     long header = linkBits | Slot.encodeHeader(write.keyLength, valueLength, 0);
-    // The release store publishes the undo record; the fence keeps the stores below after it.
-    Slot.setHeaderRelease(slot, header | Slot.WRITING);
-    VarHandle.storeStoreFence();
+    Slot.beginWrite(slot, header, write.version, write.releaseTimeNs);
     boolean isResized = Words.pad(previousLength) != Words.pad(valueLength);
     if (isResized) {
       resizeValue(write, previousLength);
     }
-    Slot.setVersion(slot, write.version, write.releaseTimeNs);
     pool.allowPreemption();
     if (valueLength > 0) {
       long target = Slot.getValueAddress(pool, slot, write.getStride(), header);

@@ -4,9 +4,9 @@ import java.lang.invoke.VarHandle;
 import org.agrona.collections.LongArrayList;
 
 /**
- * Copies a {@link Segment} from another writer's mapping into the same slots of a new one, without
- * older versions. The source may change meanwhile and may hold any bytes, so everything that the
- * target's writer relies on is checked or recomputed.
+ * Copies a {@link Segment} from another writer's mapping into a new one of the same capacity,
+ * without older versions. The source may change meanwhile and may hold any bytes, so everything
+ * that the target's writer relies on is checked or recomputed.
  */
 final class SegmentCopier {
   /** The result of a copy that has failed. */
@@ -48,14 +48,18 @@ final class SegmentCopier {
     allocations.addLong(copy);
     long sourceBase = source.getAddress(segment);
     long base = pool.getAddress(copy);
-    if (!Segment.copyTags(source, segment, base)) {
-      return NO_SEGMENT;
-    }
     long link = undoRing.getOverwrittenLink();
     long minTombstoneVersion = Long.MAX_VALUE;
-    for (int index = -1; (index = Segment.findRowIndex(base, copy, index + 1)) >= 0; ) {
+    for (int index = -1; (index = Segment.findRowIndex(sourceBase, segment, index + 1)) >= 0; ) {
+      if (Segment.isFull(base, copy)) {
+        return NO_SEGMENT;
+      }
       long sourceSlot = Segment.getSlot(sourceBase, segment, index);
-      long slot = Segment.getSlot(base, copy, index);
+      // The same index would hide a row that was inserted after its empty predecessor was copied.
+      long hash =
+          KeyHash.getHash(
+              Slot.getRoutingKey(sourceSlot), Slot.getKeyWord(sourceSlot), pool.getHashSeed());
+      long slot = Segment.claimSlot(base, copy, hash);
       if (!copyInlineSlot(sourceSlot, slot, stride, link)
           && !copyFields(sourceSlot, slot, stride, link)) {
         return NO_SEGMENT;
@@ -98,8 +102,9 @@ final class SegmentCopier {
     VarHandle.acquireFence();
     int keyLength = Slot.getKeyLength(header);
     int valueLength = Slot.getValueLength(header);
-    Slot.setHeaderRelease(slot, Slot.encodeHeader(keyLength, valueLength, link));
+    Slot.setHeaderRelease(slot, Slot.replaceLink(header & ~Slot.SAME_RELEASE, link));
     return Slot.getHeaderAcquire(sourceSlot) == header
+        && Slot.isUsed(header)
         && (header & Slot.WRITING) == 0
         && Slot.getInlineStride(keyLength, valueLength) <= stride;
   }
@@ -108,7 +113,7 @@ final class SegmentCopier {
   private boolean copyFields(long sourceSlot, long slot, int stride, long link) {
     int keyLength = Slot.getKeyLength(Slot.getHeader(slot));
     if (stride < Slot.getMinStride(keyLength)
-        || !sourceLookup.readSlot(sourceSlot, stride, row, Long.MAX_VALUE, Long.MIN_VALUE)
+        || !sourceLookup.readNewestVersion(sourceSlot, stride, row)
         || row.getValueLength() > RowData.MAX_VALUE_LENGTH) {
       return false;
     }

@@ -1,7 +1,6 @@
 package io.stategrid.internal.store;
 
 import java.util.Arrays;
-import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
 /**
@@ -15,7 +14,6 @@ final class SegmentRebuilder {
   private static final int BLOCK_COST = 40;
 
   private final MemoryPool pool;
-  private final int splitLength;
 
   // The rows of the segment that is being rebuilt, by inline stride / 8. The last class is for all
   // rows that exceed MAX_STRIDE.
@@ -25,9 +23,8 @@ final class SegmentRebuilder {
   private long[] slots = new long[0];
   private long[] hashes = new long[0];
 
-  SegmentRebuilder(MemoryPool pool, int splitLength) {
+  SegmentRebuilder(MemoryPool pool) {
     this.pool = pool;
-    this.splitLength = splitLength;
   }
 
   /** Makes room in the segment at {@code position} for a new row with these lengths. */
@@ -54,12 +51,8 @@ final class SegmentRebuilder {
 
   /** Returns whether a copy of {@code segment} with {@code rowCount} rows would be much shorter. */
   static boolean isSparse(long segment, int rowCount) {
-    return rowCount == 0 || 3 * getCapacity(rowCount) <= 2 * Segment.getCapacity(segment);
-  }
-
-  /** A new segment is 2/3 full and is rebuilt at 7/8, so the mean load is 0.77. */
-  private static int getCapacity(int rowCount) {
-    return BitUtil.align((rowCount + 1) * 3 / 2, Segment.GROUP_LENGTH);
+    return rowCount == 0
+        || 3 * Segment.computeCapacity(rowCount) <= 2 * Segment.getCapacity(segment);
   }
 
   private void collectRows(long segment) {
@@ -97,7 +90,7 @@ final class SegmentRebuilder {
     long bestCost = Long.MAX_VALUE;
     long blockCost = 0;
     for (int stride = MAX_STRIDE; stride >= minStride; stride -= Long.BYTES) {
-      long cost = totalCount * stride * 4 / 3 + blockCost;
+      long cost = totalCount * stride * 7 / 5 + blockCost;
       if (cost <= bestCost) {
         bestCost = cost;
         bestStride = stride;
@@ -111,7 +104,8 @@ final class SegmentRebuilder {
   private void replaceSegment(RowTable table, int position, int stride) {
     long segment = table.getSegment(position);
     int depth = Segment.getDepth(segment);
-    if ((long) getCapacity(rowCount) * stride > splitLength && depth < RowTable.MAX_DEPTH) {
+    if ((long) Segment.computeCapacity(rowCount) * stride > table.getOwner().getSegmentSplitLength()
+        && depth < RowTable.MAX_DEPTH) {
       long splitBit = Long.MIN_VALUE >>> depth;
       int positionBit = RowTable.getPosition(splitBit);
       long lower = copyRows(segment, stride, depth + 1, splitBit, 0);
@@ -132,10 +126,11 @@ final class SegmentRebuilder {
     for (int row = 0; row < rowCount; row++) {
       count += (hashes[row] & mask) == expectedBits ? 1 : 0;
     }
-    if (getCapacity(count) > Segment.MAX_CAPACITY) {
+    int capacity = Segment.computeCapacity(count);
+    if (capacity > Segment.MAX_CAPACITY) {
       throw new IllegalStateException("rowCount=" + count + " keys have the same hash prefix");
     }
-    long target = Segment.allocate(pool, getCapacity(count), stride, depth);
+    long target = Segment.allocate(pool, capacity, stride, depth);
     long base = pool.getAddress(target);
     long sourceBase = pool.getAddress(source);
     int sourceStride = Segment.getStride(source);
@@ -145,9 +140,7 @@ final class SegmentRebuilder {
     }
     for (int row = 0; row < rowCount; row++) {
       if ((hashes[row] & mask) == expectedBits) {
-        int index = Segment.findFreeIndex(base, target, hashes[row]);
-        copySlot(slots[row], sourceStride, Segment.getSlot(base, target, index), stride);
-        Segment.publishSlot(base, index, hashes[row]);
+        copySlot(slots[row], sourceStride, Segment.claimSlot(base, target, hashes[row]), stride);
       }
     }
     return target;

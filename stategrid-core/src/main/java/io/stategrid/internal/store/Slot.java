@@ -3,6 +3,7 @@ package io.stategrid.internal.store;
 import static org.agrona.UnsafeApi.getLong;
 import static org.agrona.UnsafeApi.putLong;
 
+import java.lang.invoke.VarHandle;
 import org.agrona.UnsafeApi;
 
 /**
@@ -12,7 +13,7 @@ import org.agrona.UnsafeApi;
  * <pre>
  * | header i64 | version i64 | releaseTimeNs i64 | routingKey i64 | keyWord i64 | key | value |
  *
- * header, from bit 0: | valueLength + 1 (15) | keyLength (8) | WRITING | SAME_RELEASE | link (39) |
+ * header, from bit 0: | valueLength + 3 (15) | keyLength (8) | WRITING | SAME_RELEASE | link (39) |
  * </pre>
  *
  * <p>{@code keyWord} is the long key, or the hash of the byte key. The key and value fields are
@@ -23,6 +24,12 @@ import org.agrona.UnsafeApi;
 final class Slot {
   /** The value length of a tombstone, and of a slot that awaits its first write. */
   static final int ABSENT = -1;
+
+  /** The header of a slot without a row, which ends a search. */
+  static final long EMPTY = 0;
+
+  /** The header of a slot without a row, which passes a search on. */
+  static final long REMOVED = 1;
 
   /** The version of a row that was never written. */
   static final long NO_VERSION = 0;
@@ -44,6 +51,7 @@ final class Slot {
   static final int FIXED_LENGTH = 40;
 
   private static final int VALUE_LENGTH_MASK = 0x7FFF;
+  private static final int VALUE_LENGTH_BIAS = 3;
   private static final int KEY_LENGTH_SHIFT = 15;
   private static final int LINK_SHIFT = Long.SIZE - LINK_BITS;
   private static final int VERSION_OFFSET = 8;
@@ -54,7 +62,9 @@ final class Slot {
   private Slot() {}
 
   static long encodeHeader(int keyLength, int valueLength, long link) {
-    return (link << LINK_SHIFT) | ((long) keyLength << KEY_LENGTH_SHIFT) | (valueLength + 1);
+    return (link << LINK_SHIFT)
+        | ((long) keyLength << KEY_LENGTH_SHIFT)
+        | (valueLength + VALUE_LENGTH_BIAS);
   }
 
   static long replaceLink(long header, long link) {
@@ -62,7 +72,12 @@ final class Slot {
   }
 
   static int getValueLength(long header) {
-    return ((int) header & VALUE_LENGTH_MASK) - 1;
+    return ((int) header & VALUE_LENGTH_MASK) - VALUE_LENGTH_BIAS;
+  }
+
+  /** Returns whether {@code header} is that of a row or a tombstone. */
+  static boolean isUsed(long header) {
+    return getValueLength(header) >= ABSENT;
   }
 
   static int getKeyLength(long header) {
@@ -81,6 +96,10 @@ final class Slot {
     return UnsafeApi.getLongAcquire(null, slot);
   }
 
+  static void setHeader(long slot, long header) {
+    putLong(slot, header);
+  }
+
   static void setHeaderRelease(long slot, long header) {
     UnsafeApi.putLongRelease(null, slot, header);
   }
@@ -93,9 +112,25 @@ final class Slot {
     return getLong(slot + RELEASE_TIME_OFFSET);
   }
 
+  /** Returns whether the version is visible, as {@link CopyReader} defines that. */
+  static boolean isVisible(long slot, long readTimeNs, long baseVersion) {
+    return getReleaseTimeNs(slot) <= readTimeNs || getVersion(slot) <= baseVersion;
+  }
+
   static void setVersion(long slot, long version, long releaseTimeNs) {
     putLong(slot + VERSION_OFFSET, version);
     putLong(slot + RELEASE_TIME_OFFSET, releaseTimeNs);
+  }
+
+  /**
+   * Lets readers take the undo record that {@code header} links to, and stores the version. The
+   * store of {@code header} without the flag ends the write.
+   */
+  static void beginWrite(long slot, long header, long version, long releaseTimeNs) {
+    // The release store publishes the undo record; the fence keeps all later stores after it.
+    setHeaderRelease(slot, header | WRITING);
+    VarHandle.storeStoreFence();
+    setVersion(slot, version, releaseTimeNs);
   }
 
   static long getRoutingKey(long slot) {
@@ -150,26 +185,43 @@ final class Slot {
   }
 
   static boolean hasKey(
-      PoolMemory pool, long slot, int stride, long routingKey, long keyWord, RowData key) {
+      PoolMemory pool,
+      long slot,
+      long header,
+      int stride,
+      long routingKey,
+      long keyWord,
+      RowData key) {
     int keyLength = key.getKeyLength();
     return getKeyWord(slot) == keyWord
         && getRoutingKey(slot) == routingKey
-        && getKeyLength(getHeader(slot)) == keyLength
+        && getKeyLength(header) == keyLength
+        && isUsed(header)
         && (keyLength == 0
             || Words.areEqual(
                 getKeyAddress(pool, slot, stride, keyLength), key.getKeyBytes(), keyLength));
   }
 
+  /** Fills in the key of {@code row}. */
+  static void copyKey(PoolMemory pool, long slot, int stride, RowData row) {
+    int keyLength = getKeyLength(getHeader(slot));
+    if (keyLength == 0) {
+      row.setKey(getKeyWord(slot));
+    } else {
+      Words.copy(
+          getKeyAddress(pool, slot, stride, keyLength), row.prepareByteKey(keyLength), keyLength);
+    }
+  }
+
   /** Fills in the presence and the value of {@code row}, as {@code header} describes them. */
   static void copyValue(long valueAddress, long header, RowData row) {
     int valueLength = getValueLength(header);
-    row.setPresent(valueLength != ABSENT);
+    row.setPresent(valueLength >= 0);
     row.setValueLength(Math.max(valueLength, 0));
     Words.copy(valueAddress, row.getValueBytes(), valueLength);
   }
 
-  static boolean hasBlocks(long slot, int stride) {
-    long header = getHeader(slot);
+  static boolean hasBlocks(long header, int stride) {
     return getInlineStride(getKeyLength(header), getValueLength(header)) > stride;
   }
 
@@ -181,8 +233,7 @@ final class Slot {
   }
 
   /** Frees the blocks of the fields that would be inline with {@code newStride}. */
-  static void freeBlocks(MemoryPool pool, long slot, int stride, int newStride) {
-    long header = getHeader(slot);
+  static void freeBlocks(MemoryPool pool, long slot, long header, int stride, int newStride) {
     int keyLength = getKeyLength(header);
     int valueLength = getValueLength(header);
     if (!isKeyInline(stride, keyLength) && isKeyInline(newStride, keyLength)) {
@@ -192,9 +243,5 @@ final class Slot {
         && isValueInline(newStride, keyLength, valueLength)) {
       pool.free(getLong(getValueField(slot, stride, keyLength)));
     }
-  }
-
-  static void freeAllBlocks(MemoryPool pool, long slot, int stride) {
-    freeBlocks(pool, slot, stride, Integer.MAX_VALUE);
   }
 }

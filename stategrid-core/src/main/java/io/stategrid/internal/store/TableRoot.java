@@ -10,13 +10,18 @@ import java.lang.invoke.VarHandle;
  * address, which never changes. The getters are safe on any thread and any bytes.
  *
  * <pre>
- * | tableId i32, isUsed i32 | directory i64 | structureVersion i64 |
+ * | tableId i32, isUsed i32 | directory i64 | structureVersion i64 | padding |
+ * | the first directory: {@link Segment} x 4 |
  *
  * directory, from bit 0: | offset (36) | depth |
  * </pre>
  */
 final class TableRoot {
-  static final int LENGTH = 24;
+  /** A directory of this depth shares the root's cache line, and so costs no dependent miss. */
+  static final int INLINE_DEPTH = 2;
+
+  static final int INLINE_DIRECTORY_OFFSET = 32;
+  static final int LENGTH = INLINE_DIRECTORY_OFFSET + (Long.BYTES << INLINE_DEPTH);
 
   /** The result of a search that finds no table. */
   static final long NO_TABLE = 0;
@@ -52,6 +57,12 @@ final class TableRoot {
   static long getSegment(PoolMemory memory, long table, int position) {
     long directory = getLongAcquire(null, table + DIRECTORY_OFFSET);
     return getLongAcquire(null, getEntryAddress(memory, directory, position));
+  }
+
+  /** Returns the slot at which a search for {@code hash} begins. */
+  static long getHomeSlot(PoolMemory memory, long table, long hash) {
+    long segment = getSegment(memory, table, RowTable.getPosition(hash));
+    return Segment.getHomeSlot(memory.getAddress(segment), segment, hash);
   }
 
   static long getEntryAddress(PoolMemory memory, long directory, int position) {

@@ -1,6 +1,5 @@
 package io.stategrid.internal.store;
 
-import static org.agrona.BitUtil.CACHE_LINE_LENGTH;
 import static org.agrona.UnsafeApi.getLong;
 
 import java.util.Arrays;
@@ -17,7 +16,7 @@ import org.agrona.DirectBuffer;
  *
  * <p>Java has no prefetch instruction, and a load stays in the CPU's reorder buffer until it
  * completes, so misses overlap only if the loads are close together. Each level of a lookup
- * (directory, tags, slot) is therefore loaded for all rows in a short loop of its own.
+ * (directory, slot) is therefore loaded for all rows in a short loop of its own.
  */
 public final class WriteBatch {
   /** An index must fit a byte. */
@@ -28,8 +27,8 @@ public final class WriteBatch {
   private final RowData key = new RowData();
   private final RowWrite[] writes = new RowWrite[CAPACITY];
 
-  /** The cache lines that {@link #loadLines} loads next: up to three for each write. */
-  private final long[] addresses = new long[3 * CAPACITY];
+  /** For each write, the address of the next level of its lookup. */
+  private final long[] addresses = new long[CAPACITY];
 
   /** By hash bits, the index of the last write that had them. It may be from an earlier batch. */
   private final byte[] lastIndexes = new byte[4 * CAPACITY];
@@ -59,7 +58,6 @@ public final class WriteBatch {
   }
 
   /** Adds the write of the record at {@code recordOffset}, and returns the record's end offset. */
-  @SuppressWarnings("ReferenceEquality")
   int addWrite(
       PartitionRows rows,
       long routingKey,
@@ -67,34 +65,40 @@ public final class WriteBatch {
       int recordOffset,
       long version,
       long releaseTimeNs) {
-    pool.requireOpen();
     int valueOffset = RowRecord.decodeKey(buffer, recordOffset, key);
-    int encodedLength = RowRecord.getValueLength(buffer, valueOffset);
-    int valueLength = encodedLength == RowRecord.ABSENT ? Slot.ABSENT : encodedLength;
-    int endOffset = valueOffset + Math.max(valueLength, 0);
-    if (valueLength > RowData.MAX_VALUE_LENGTH || endOffset > buffer.capacity()) {
-      throw new IllegalArgumentException(
-          "the record at recordOffset=" + recordOffset + " has invalid valueLength=" + valueLength);
-    }
-    int tableNumber = rows.findTableNumber(key.getTableId());
-    if (tableNumber == TableRegistry.NO_NUMBER) {
-      tableNumber = rows.addTable(key.getTableId());
-    }
-    RowWrite write = selectWrite(tableNumber, routingKey, releaseTimeNs);
-    if (write.buffer != buffer) { // Saves the collector's barrier.
-      write.buffer = buffer;
-    }
-    write.valueOffset = valueOffset;
-    write.valueLength = valueLength;
-    write.version = version;
+    int valueLength = RowRecord.getCheckedValueLength(buffer, valueOffset);
+    long keyWord = KeyHash.getKeyWord(key, pool.getHashSeed());
+    int keyLength = key.getKeyLength();
+    RowWrite write =
+        selectWrite(rows, key.getTableId(), routingKey, keyWord, keyLength, releaseTimeNs);
+    write.keyOffset = RowRecord.getByteKeyOffset(valueOffset, keyLength);
+    write.setValue(buffer, valueOffset, valueLength, version);
     if (depth == 0) {
-      writeCount = 0;
-      write.slot = Segment.NO_SLOT;
-      performWrite(write);
+      performOnlyWrite(write);
     } else if (writeCount == CAPACITY) {
       flush();
     }
-    return endOffset;
+    return valueOffset + Math.max(valueLength, 0);
+  }
+
+  /**
+   * Performs the write of a {@link PendingRing}'s {@code record}, which is within {@code records}.
+   * No write may be deferred.
+   */
+  void performPendingWrite(PartitionRows rows, DirectBuffer records, long record) {
+    long header = Slot.getHeader(record);
+    RowWrite write =
+        selectWrite(
+            rows,
+            PendingRing.getTableId(record),
+            Slot.getRoutingKey(record),
+            Slot.getKeyWord(record),
+            Slot.getKeyLength(header),
+            Slot.getReleaseTimeNs(record));
+    write.keyOffset = (int) (Slot.getKeyField(record) - records.addressOffset());
+    int valueOffset = (int) (PendingRing.getValueAddress(record, header) - records.addressOffset());
+    write.setValue(records, valueOffset, Slot.getValueLength(header), Slot.getVersion(record));
+    performOnlyWrite(write);
   }
 
   /** Loads a row's cache lines together with those of the deferred writes. */
@@ -123,9 +127,7 @@ public final class WriteBatch {
     }
     writeCount = 0;
     pool.requireOpen();
-    loadLines(listDirectoryLines(count));
-    loadLines(listTagLines(count));
-    loadLines(listSlotLines(count));
+    loadSlots(count);
     for (int index = 0; index < count; index++) {
       if (writes[index].keyLength != RowWrite.PREFETCH_ONLY) {
         performWrite(writes[index]);
@@ -133,9 +135,19 @@ public final class WriteBatch {
     }
   }
 
-  /** Returns the deferred write that a write of {@link #key} supersedes, or adds a new one. */
-  private RowWrite selectWrite(int tableNumber, long routingKey, long releaseTimeNs) {
-    long keyWord = KeyHash.getKeyWord(key, pool.getHashSeed());
+  /** Returns the deferred write that this write supersedes, or adds a new one. */
+  private RowWrite selectWrite(
+      PartitionRows rows,
+      int tableId,
+      long routingKey,
+      long keyWord,
+      int keyLength,
+      long releaseTimeNs) {
+    pool.requireOpen();
+    int tableNumber = rows.findTableNumber(tableId);
+    if (tableNumber == TableRegistry.NO_NUMBER) {
+      tableNumber = rows.addTable(tableId);
+    }
     long hash = KeyHash.getHash(routingKey, keyWord, pool.getHashSeed());
     int bucket = (int) hash & (lastIndexes.length - 1);
     RowWrite write = writes[lastIndexes[bucket]];
@@ -146,7 +158,7 @@ public final class WriteBatch {
             && write.routingKey == routingKey
             && write.keyWord == keyWord
             && write.keyLength == 0
-            && key.getKeyLength() == 0
+            && keyLength == 0
             && write.releaseTimeNs == releaseTimeNs;
     if (!isSuperseded) {
       lastIndexes[bucket] = (byte) writeCount;
@@ -155,58 +167,29 @@ public final class WriteBatch {
       write.routingKey = routingKey;
       write.keyWord = keyWord;
       write.hash = hash;
-      write.keyLength = key.getKeyLength();
+      write.keyLength = keyLength;
       write.releaseTimeNs = releaseTimeNs;
     }
     return write;
   }
 
-  private int listDirectoryLines(int count) {
-    for (int index = 0; index < count; index++) {
-      RowWrite write = writes[index];
-      RowTable table = write.getTable();
-      write.structureVersion = table.getStructureVersion();
-      addresses[index] = table.getEntryAddress(write.getPosition());
-    }
-    return count;
+  /** Performs the only write, without the loops that overlap cache misses. */
+  private void performOnlyWrite(RowWrite write) {
+    writeCount = 0;
+    performWrite(write);
   }
 
-  private int listTagLines(int count) {
+  private void loadSlots(int count) {
     for (int index = 0; index < count; index++) {
-      RowWrite write = writes[index];
-      write.segment = getLong(addresses[index]);
-      addresses[index] =
-          Segment.getHomeTagsAddress(pool.getAddress(write.segment), write.segment, write.hash);
+      addresses[index] = writes[index].getTable().getEntryAddress(writes[index].getPosition());
     }
-    return count;
-  }
-
-  private int listSlotLines(int count) {
-    int lineCount = 0;
     for (int index = 0; index < count; index++) {
-      RowWrite write = writes[index];
-      long segment = write.segment;
-      long base = pool.getAddress(segment);
-      long slot = Segment.predictSlot(base, segment, write.hash);
-      write.slot = slot;
-      int lastOffset = Segment.getStride(segment) - Long.BYTES;
-      long secondAddress = slot + Math.min(lastOffset, CACHE_LINE_LENGTH);
-      if (slot == Segment.NO_SLOT) {
-        // An insert needs the segment's counters and a free slot.
-        secondAddress = base;
-        slot = Segment.predictFreeSlot(base, segment, write.hash);
-      }
-      addresses[lineCount++] = slot;
-      addresses[lineCount++] = secondAddress;
-      addresses[lineCount++] = slot + lastOffset;
+      long segment = getLong(addresses[index]);
+      addresses[index] = Segment.getHomeSlot(pool.getAddress(segment), segment, writes[index].hash);
     }
-    return lineCount;
-  }
-
-  private void loadLines(int lineCount) {
     long sum = 0;
-    for (int index = 0; index < lineCount; index++) {
-      sum += getLong(addresses[index]);
+    for (int index = 0; index < count; index++) {
+      sum += Segment.loadHomeLines(addresses[index]);
     }
     key.consumeWord(sum);
   }

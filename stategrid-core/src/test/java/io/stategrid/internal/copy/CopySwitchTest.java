@@ -63,10 +63,24 @@ class CopySwitchTest {
   void importedRowIsNotReadBeforeItsReleaseTime() {
     stream.appendPut(1, KEY, 2);
     stream.deliverEntries(1, 1, 2, 2);
+    stream.promoteAll();
     stream.replaceWriter(firstCopy);
     stream.reader.switchCopy(stream.getWrittenCopy());
     stream.deliverEntries(1, 2, 2, 2);
     assertStatus(stream, KEY, ReadStatus.STALE);
+
+    stream.advanceTime(2);
+    assertValue(stream, 2);
+  }
+
+  @Test
+  void importedOverlayKeepsThePreviousVersionUntilTheReleaseTime() {
+    stream.appendPut(1, KEY, 2);
+    stream.deliverEntries(1, 1, 2, 2);
+    stream.replaceWriter(firstCopy);
+    stream.reader.switchCopy(stream.getWrittenCopy());
+    stream.deliverEntries(1, 2, 2, 2);
+    assertValue(stream, 1);
 
     stream.advanceTime(2);
     assertValue(stream, 2);

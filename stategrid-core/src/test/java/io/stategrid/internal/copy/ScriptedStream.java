@@ -113,6 +113,11 @@ final class ScriptedStream implements AutoCloseable {
     copyWriter.doWork();
   }
 
+  /** Promotes all writes, also those that are not released. */
+  void promoteAll() {
+    copyWriter.getMemory().promoteReleased(Long.MAX_VALUE);
+  }
+
   /** Appends an entry that sets a row to the entry's index. */
   void appendPut(int epoch, long key, long releaseMs) {
     appendEntry(epoch, createData(key, log.getLastIndex() + 1), releaseMs);

@@ -150,7 +150,7 @@ class FileHostMappingsTest {
   void refusesGrowthBeyondFreeSpaceAndStaysUsable() throws IOException {
     long length = Long.highestOneBit(Files.getFileStore(directory).getTotalSpace()) * 2;
     try (Mapping writer =
-        mappings.createMapping(1, new Capacities.Memory(length, false, 0, 0, 0, 0))) {
+        mappings.createMapping(1, new Capacities.Memory(length, false, 0, 0, 0, 0, 0))) {
       SharedMemoryException failure =
           assertThrows(SharedMemoryException.class, () -> writer.extendTo(length));
       assertTrue(String.valueOf(failure.getMessage()).contains("must remain"), failure::toString);

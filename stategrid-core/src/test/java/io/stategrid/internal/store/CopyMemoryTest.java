@@ -14,25 +14,25 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CopyMemoryTest {
-  @AutoClose private final MemoryPool pool = new MemoryPool(Capacities.STANDARD, 1);
-  private final CopyRows rows = new CopyRows(new CopyMemory(pool));
+  @AutoClose private final CopyMemory memory = CopyMemory.createPrivate(Capacities.STANDARD, 0);
+  private final CopyRows rows = new CopyRows(memory);
 
   @ParameterizedTest
   @CsvSource({"0,8,200000", "0,48,200000", "12,48,100000", "0,200,50000", "20,1025,20000"})
   void takesAtMostTwiceKeysAndValuesPlus32BytesPerKey(
       int keyLength, int valueLength, int rowCount) {
-    long emptyByteCount = pool.getFootprintByteCount();
+    long emptyByteCount = memory.getFootprintByteCount();
     long limitPerKey =
         2L * (Long.BYTES + (keyLength == 0 ? Long.BYTES : keyLength) + valueLength) + 32;
     for (int number = 1; number <= rowCount; number++) {
       RowKey key = new RowKey(TestRows.TABLE_ID, number / 100, number, keyLength);
       rows.load(key.routingKey(), encodeRecord(key, 1, valueLength), 0, 1);
       if (number > rowCount / 2) {
-        long bytesPerKey = (pool.getAllocatedByteCount() - emptyByteCount) / number;
+        long bytesPerKey = (memory.getAllocatedByteCount() - emptyByteCount) / number;
         assertTrue(bytesPerKey <= limitPerKey, () -> "bytesPerKey=" + bytesPerKey);
       }
     }
-    long footprintPerKey = (pool.getFootprintByteCount() - emptyByteCount) / rowCount;
+    long footprintPerKey = (memory.getFootprintByteCount() - emptyByteCount) / rowCount;
     assertTrue(footprintPerKey <= 1.25 * limitPerKey, "footprintPerKey=" + footprintPerKey);
   }
 
@@ -45,7 +45,7 @@ class CopyMemoryTest {
       rows.apply(key.routingKey(), record, 0, version, 20 + version / 1000);
     }
     RowData row = key.selectIn(new RowData());
-    assertTrue(rows.read(key.routingKey(), row, 10, 0));
+    assertTrue(memory.getReader().read(rows.getRoot(), key.routingKey(), row, 10, 0));
     assertEquals(1, row.getVersion());
     assertEquals(48, checkValue(key, row));
   }

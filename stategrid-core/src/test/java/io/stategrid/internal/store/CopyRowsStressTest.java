@@ -47,6 +47,7 @@ class CopyRowsStressTest {
   private volatile int copyIndex;
   private volatile boolean stopped;
   private int keyCount;
+  private CopyReader copyReader;
 
   @ParameterizedTest
   @CsvSource({"true,2", "true,40", "true,3000", "false,3000"})
@@ -54,8 +55,9 @@ class CopyRowsStressTest {
     this.keyCount = keyCount;
     List<Future<?>> readers = new ArrayList<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(READER_COUNT)) {
-      try (MemoryPool pool = new MemoryPool(compact ? Capacities.SMALL : Capacities.STANDARD, 1)) {
-        CopyMemory memory = new CopyMemory(pool);
+      try (CopyMemory memory =
+          CopyMemory.createPrivate(compact ? Capacities.SMALL : Capacities.STANDARD, 0)) {
+        copyReader = memory.getReader();
         for (int index = 0; index < COPY_COUNT; index++) {
           copies.add(new Copy(memory));
         }
@@ -83,6 +85,7 @@ class CopyRowsStressTest {
         copy.rows.apply(
             key.routingKey(), encodeRecord(key, version, valueLength), 0, version, version);
         copy.appliedVersion = version;
+        copy.rows.getMemory().promoteReleased(RowHistory.getPromotionTimeNs(version));
         copy.rows.purgeTombstones(version - keyCount / 2);
         if (version == 1 && index > 0) {
           copies.get(index - 1).rows.close();
@@ -112,7 +115,8 @@ class CopyRowsStressTest {
       // Half of the reads are of the keys that the writer reaches next.
       long offset = random.nextInt(random.nextBoolean() ? 4 : keyCount);
       RowKey key = RowKey.ofAnyKind((int) ((appliedVersion + offset) % keyCount));
-      if (copy.rows.read(key.routingKey(), key.selectIn(row), readTimeNs, 0)) {
+      if (copyReader.read(
+          copy.rows.getRoot(), key.routingKey(), key.selectIn(row), readTimeNs, 0)) {
         long expected = getExpectedVersion(key, readTimeNs);
         assertEquals(expected, row.isPresent() ? row.getVersion() : 0);
         assertEquals(expected == 0 ? DELETE : getValueLength(expected), checkValue(key, row));
@@ -126,13 +130,14 @@ class CopyRowsStressTest {
 
   private void checkScan(CopyRows rows, int tableId, long readTimeNs) {
     Map<RowKey, Long> versions = new HashMap<>();
-    CopyRows.RowVisitor visitor =
+    RowVisitor visitor =
         (routingKey, row) -> {
           RowKey key = RowKey.readFrom(routingKey, row);
           checkValue(key, row);
           assertNull(versions.put(key, row.getVersion()));
         };
-    if (rows.scan(tableId, OptionalLong.empty(), readTimeNs, 0, visitor)) {
+    if (copyReader.scan(rows.getRoot(), tableId, OptionalLong.empty(), readTimeNs, 0, visitor)
+        != CopyReader.INCOMPLETE) {
       for (int number = 0; number < keyCount; number++) {
         RowKey key = RowKey.ofAnyKind(number);
         long expected = key.tableId() == tableId ? getExpectedVersion(key, readTimeNs) : 0;

@@ -6,6 +6,7 @@ import static io.stategrid.internal.store.TestRows.checkValue;
 import static io.stategrid.internal.store.TestRows.encodeRecord;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -31,13 +33,20 @@ class CopyRowsTest {
   private static final Version NEVER_WRITTEN = new Version(0, Long.MIN_VALUE, DELETE);
   private static final RowKey KEY = RowKey.ofLong(1);
 
-  private final MemoryPool pool = new MemoryPool(Capacities.SMALL, 0);
-  private final CopyRows rows = new CopyRows(new CopyMemory(pool));
+  private final CopyMemory memory = CopyMemory.createPrivate(Capacities.SMALL, 0);
+  private final MemoryPool pool = memory.getPool();
+  private final CopyReader reader = memory.getReader();
+  private final CopyRows rows = new CopyRows(memory);
   private final Map<RowKey, List<Version>> histories = new HashMap<>();
   private final RowData row = new RowData();
   private long lastVersion;
   private long baseVersion;
   private long maxPurgedVersion;
+
+  @BeforeEach
+  void bypassOverlay() {
+    memory.promoteReleased(Long.MAX_VALUE);
+  }
 
   @AfterEach
   void closePool() {
@@ -56,6 +65,7 @@ class CopyRowsTest {
       ValueShape shape = ValueShape.values()[random.nextInt(ValueShape.values().length)];
       int deletePercent = random.nextBoolean() ? 5 : 70;
       baseVersion = lastVersion;
+      int promotionLagNs = random.nextInt(3) == 0 ? -1 : 1 << random.nextInt(10);
       long nowNs = 1_000_000L * (epoch % 2 == 0 ? 10 - epoch : 20 + epoch);
       for (int step = 0; step < 5000; step++) {
         nowNs += random.nextInt(8) == 0 ? 1 : 0;
@@ -63,6 +73,7 @@ class CopyRowsTest {
         writeRow(
             key, nowNs, random.nextInt(100) < deletePercent ? DELETE : shape.getLength(random));
         if (step % 10 == 0) {
+          memory.promoteReleased(nowNs - promotionLagNs);
           purgeTombstones(lastVersion - 100);
         }
         RowKey readKey = random.nextBoolean() ? key : RowKey.ofAnyKind(random.nextInt(keyCount));
@@ -92,6 +103,9 @@ class CopyRowsTest {
       for (int count = random.nextInt(200); count > 0; count--) {
         RowKey key = RowKey.ofAnyKind(random.nextInt(keyCount));
         nowNs += random.nextInt(50) == 0 ? 1 : 0;
+        if (random.nextInt(100) == 0) {
+          memory.promoteReleased(nowNs + random.nextInt(-3, 3));
+        }
         writeRow(
             key, nowNs, random.nextInt(100) < deletePercent ? DELETE : shape.getLength(random));
       }
@@ -132,7 +146,9 @@ class CopyRowsTest {
     assertTrue(checkRead(KEY, 15));
     purgeTombstones(lastVersion);
     assertFalse(checkRead(KEY, 15));
-    assertFalse(rows.scan(TABLE_ID, OptionalLong.empty(), 15, 0, (_, _) -> {}));
+    assertEquals(
+        CopyReader.INCOMPLETE,
+        reader.scan(rows.getRoot(), TABLE_ID, OptionalLong.empty(), 15, 0, (_, _) -> {}));
     writeRow(KEY, 30, 48);
     assertFalse(checkRead(KEY, 15));
     assertTrue(checkRead(KEY, 25));
@@ -148,7 +164,7 @@ class CopyRowsTest {
     long slot = Segment.getSlot(base, segment, Segment.findRowIndex(base, segment, 0));
     Slot.setHeaderRelease(slot, Slot.getHeader(slot) | Slot.WRITING);
 
-    assertTrue(rows.read(KEY.routingKey(), KEY.selectIn(row), 30, 0));
+    assertTrue(reader.read(rows.getRoot(), KEY.routingKey(), KEY.selectIn(row), 30, 0));
     assertEquals(1, row.getVersion());
     assertEquals(48, checkValue(KEY, row));
   }
@@ -170,11 +186,11 @@ class CopyRowsTest {
   @Test
   void loadedRowIsVisibleAtEveryReadTime() {
     rows.load(KEY.routingKey(), encodeRecord(KEY, 7, 48), 0, 7);
-    assertTrue(rows.read(KEY.routingKey(), KEY.selectIn(row), -1, 0));
+    assertTrue(reader.read(rows.getRoot(), KEY.routingKey(), KEY.selectIn(row), -1, 0));
     assertEquals(new Version(7, Long.MIN_VALUE, 48), getVersion(KEY, row));
 
     rows.load(KEY.routingKey(), encodeRecord(KEY, 8, DELETE), 0, 8);
-    assertTrue(rows.read(KEY.routingKey(), row, -1, 0));
+    assertTrue(reader.read(rows.getRoot(), KEY.routingKey(), row, -1, 0));
     assertEquals(NEVER_WRITTEN, getVersion(KEY, row));
   }
 
@@ -208,7 +224,8 @@ class CopyRowsTest {
 
   /** Returns whether the read has an answer, and checks that answer against the model. */
   private boolean checkRead(RowKey key, long readTimeNs) {
-    if (!rows.read(key.routingKey(), key.selectIn(row), readTimeNs, baseVersion)) {
+    if (!reader.read(
+        rows.getRoot(), key.routingKey(), key.selectIn(row), readTimeNs, baseVersion)) {
       return false;
     }
     Version expected = getExpectedVersion(key, readTimeNs);
@@ -230,12 +247,14 @@ class CopyRowsTest {
       }
     }
     Map<RowKey, Version> scanned = new HashMap<>();
-    CopyRows.RowVisitor visitor =
+    RowVisitor visitor =
         (rowRoutingKey, scannedRow) -> {
           RowKey key = RowKey.readFrom(rowRoutingKey, scannedRow);
           assertNull(scanned.put(key, getVersion(key, scannedRow)));
         };
-    assertTrue(rows.scan(tableId, routingKey, readTimeNs, baseVersion, visitor));
+    assertNotEquals(
+        CopyReader.INCOMPLETE,
+        reader.scan(rows.getRoot(), tableId, routingKey, readTimeNs, baseVersion, visitor));
     assertEquals(expected, scanned);
   }
 

@@ -15,8 +15,9 @@ import org.junit.jupiter.api.Timeout;
 final class ManyTablesTest {
   private static final int TABLE_COUNT = 4000;
 
-  @AutoClose private final MemoryPool pool = new MemoryPool(Capacities.SMALL, 0);
-  private final CopyRows rows = new CopyRows(new CopyMemory(pool));
+  @AutoClose private final CopyMemory memory = CopyMemory.createPrivate(Capacities.SMALL, 0);
+  private final MemoryPool pool = memory.getPool();
+  private final CopyRows rows = new CopyRows(memory);
 
   @Test
   void tableCreationAllocatesLinearMemory() {

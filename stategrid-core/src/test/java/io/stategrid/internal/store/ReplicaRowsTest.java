@@ -67,8 +67,8 @@ class ReplicaRowsTest {
     writeRow(key, 200);
     writeRow(key, DELETE);
 
-    // A root, a directory and the header of a segment.
-    assertEquals(96, pool.getAllocatedByteCount() - startBytes);
+    // A root with its directory, and the header of a segment.
+    assertEquals(104, pool.getAllocatedByteCount() - startBytes);
     writeRow(key, 200);
     assertMatchesModel(key);
   }

@@ -22,12 +22,22 @@ record RowHistory(int keyCount) {
     return RowKey.ofAnyKind((int) (version % keyCount));
   }
 
-  /** Applies one entry, and purges the older tombstones. */
+  /** Applies one entry, promotes some or all earlier ones, and purges the older tombstones. */
   void applyEntry(CopyRows rows, long version) {
     RowKey key = getKey(version);
     rows.apply(
         key.routingKey(), encodeRecord(key, version, getValueLength(version)), 0, version, version);
+    rows.getMemory().promoteReleased(getPromotionTimeNs(version));
     rows.purgeTombstones(version - keyCount / 2);
+  }
+
+  /** Alternates between a bypassed overlay, and one of up to 8 or 32 writes. */
+  static long getPromotionTimeNs(long version) {
+    return switch ((int) (version / 100 % 3)) {
+      case 0 -> version - 1 - version % 8;
+      case 1 -> version + 1;
+      default -> version - 16 - version % 16;
+    };
   }
 
   void applyEntries(CopyRows rows, long firstVersion, long lastVersion) {

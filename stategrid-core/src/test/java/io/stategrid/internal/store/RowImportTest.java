@@ -68,35 +68,54 @@ class RowImportTest {
       history.applyEntry(target, version);
     }
     assertHoldsAppliedEntries(target);
+    source.promoteAll();
+    target.promoteAll();
     assertEquals(sourceMemory.getRowBytes(), targetMemory.getRowBytes());
   }
 
-  /** An insert can fill a group whose tags were copied, and overflow into one whose were not. */
+  /** A slot that was empty when it was copied can fill up, and displace a row to a later one. */
   @Test
-  void refusesTagsThatChangeWhileTheyAreCopied() {
-    MemoryPool pool = sourceMemory.getPool();
-    long segment = Segment.allocate(pool, 16, Slot.getMinStride(0), 0);
-    long base = pool.getAddress(segment);
-    long copyBase = pool.getAddress(Segment.allocate(pool, 16, Slot.getMinStride(0), 0));
-    oldProcess.setPreemptionHandler(() -> {
-      while (Segment.getRowCount(base) <= Segment.GROUP_LENGTH) {
-        Segment.publishSlot(base, Segment.findFreeIndex(base, segment, 0), 0);
+  void findsRowsThatAreInsertedWhileTheirSegmentIsCopied() {
+    sourceMemory.promoteReleased(Long.MAX_VALUE);
+    for (int round = 0; round < 200; round++) {
+      CopyRows rows = new CopyRows(sourceMemory);
+      int firstNumber = 100 * round;
+      appliedVersion = 0;
+      Runnable insert =
+          () -> {
+            RowKey key = RowKey.ofLong(firstNumber + (int) ++appliedVersion);
+            rows.apply(key.routingKey(), encodeRecord(key, 1, 8), 0, 1, 1);
+          };
+      insert.run();
+      newProcess.setPreemptionHandler(() -> {
+        while (appliedVersion < 6) {
+          insert.run();
+        }
+      });
+      CopyRows target = importRows(targetMemory, rows.getRoot());
+      RowTable table = target.getTables().getFirst();
+      long base = targetMemory.getPool().getAddress(table.getSegment(0));
+      int readableCount = 0;
+      for (int number = firstNumber + 1; number <= firstNumber + 6; number++) {
+        RowKey key = RowKey.ofLong(number);
+        RowData row = key.selectIn(new RowData());
+        assertTrue(targetMemory.getReader().read(target.getRoot(), key.routingKey(), row, 1, 0));
+        readableCount += row.isPresent() ? 1 : 0;
       }
-    });
-    assertFalse(Segment.copyTags(pool, segment, copyBase));
-    assertTrue(Segment.copyTags(pool, segment, copyBase));
+      assertEquals(Segment.getRowCount(base), readableCount);
+    }
   }
 
   /** An insert into such a segment would search for a free slot forever. */
   @Test
-  void failsWhenSegmentHasNoEmptyTag() {
+  void failsWhenSegmentHasNoEmptySlot() {
     applyEntries(1);
+    source.promoteAll();
     long segment = source.getTables().getFirst().getSegment(0);
     long base = sourceMemory.getPool().getAddress(segment);
     long rowSlot = Segment.getSlot(base, segment, Segment.findRowIndex(base, segment, 0));
     for (int index = 0; index < Segment.getCapacity(segment); index++) {
       Words.copy(rowSlot, Segment.getSlot(base, segment, index), Segment.getStride(segment));
-      Segment.publishSlot(base, index, 0);
     }
     RowImport rowImport = new RowImport(sourceReader, source.getRoot(), new CopyRows(targetMemory));
     assertEquals(Status.FAILED, rowImport.copyRows(Long.MAX_VALUE));
@@ -141,7 +160,7 @@ class RowImportTest {
   @Test
   void importsFromMappingThatCouldNotGrow() {
     Mapping mapping = oldProcess.createMapping(3, Capacities.SMALL.memory());
-    CopyMemory fullMemory = oldProcess.formatMapping(new LimitedMapping(mapping, 220_000));
+    CopyMemory fullMemory = oldProcess.formatMapping(new LimitedMapping(mapping, 310_000));
     CopyRows fullRows = new CopyRows(fullMemory);
     assertThrows(SharedMemoryException.class, () -> applyEntries(fullRows, 30_000));
     assertThrows(SharedMemoryException.class, () -> applyEntries(fullRows, 1));
@@ -157,6 +176,7 @@ class RowImportTest {
   @Test
   void hasNoAnswerBeforeReleaseOfImportedVersion() {
     applyEntries(3000);
+    source.promoteAll();
     CopyRows target = importRows(targetMemory, source.getRoot());
     RowKey key = history.getKey(3000);
     assertTrue(history.checkRead(sourceReader, source.getRoot(), key, 2999));
@@ -179,6 +199,7 @@ class RowImportTest {
   @Test
   void failsWhenWriterDiedInLoad() {
     applyEntries(10);
+    source.promoteAll();
     oldProcess.setPreemptionHandler(() -> {
       throw new WriterKilledError();
     });

@@ -18,6 +18,9 @@ import org.openjdk.jcstress.infra.results.I_Result;
 public final class CopyRowsRaces {
   private static final long NEWEST = Long.MAX_VALUE;
 
+  /** This many rows fill the first segment. */
+  private static final int FULL_ROW_COUNT = 7;
+
   private CopyRowsRaces() {}
 
   /** Two reads of the newest version overlap two writes. */
@@ -83,7 +86,7 @@ public final class CopyRowsRaces {
   @Outcome(expect = FORBIDDEN, desc = "A lost or torn row")
   @State
   public static class Growth {
-    private final RacedCopy copy = new RacedCopy(7);
+    private final RacedCopy copy = new RacedCopy(FULL_ROW_COUNT);
 
     @Actor
     public void writeRow() {
@@ -94,6 +97,67 @@ public final class CopyRowsRaces {
     @Actor
     public void readRow(II_Result result) {
       result.r1 = copy.read(7, NEWEST);
+      result.r2 = copy.read(0, NEWEST);
+    }
+
+    @Arbiter
+    public void closeCopy() {
+      copy.close();
+    }
+  }
+
+  /** A released update and a released insert move from the overlay to a new segment. */
+  @JCStressTest
+  @Outcome(id = "2, 2", expect = ACCEPTABLE, desc = "The versions at the read time")
+  @Outcome(expect = FORBIDDEN, desc = "A missed, unreleased or torn write")
+  @State
+  public static class Promotion {
+    private final RacedCopy copy = new RacedCopy(FULL_ROW_COUNT).useOverlay();
+
+    public Promotion() {
+      copy.write(0, 2, 48);
+      copy.write(7, 2, 48);
+      copy.write(0, 3, 48);
+    }
+
+    @Actor
+    public void promoteWrites() {
+      copy.promoteAll();
+    }
+
+    @Actor
+    public void readRow(II_Result result) {
+      result.r1 = copy.read(0, 2);
+      result.r2 = copy.read(7, 2);
+    }
+
+    @Arbiter
+    public void closeCopy() {
+      copy.close();
+    }
+  }
+
+  /** Two reads of the newest version overlap two writes that pass through the overlay. */
+  @JCStressTest
+  @Outcome(
+      id = {"1, 1", "1, 2", "1, 3", "2, 2", "2, 3", "3, 3"},
+      expect = ACCEPTABLE,
+      desc = "Whole versions, in order")
+  @Outcome(expect = FORBIDDEN, desc = "Torn, absent, refused or backwards")
+  @State
+  public static class OverlayAppend {
+    private final RacedCopy copy = new RacedCopy(1).useOverlay();
+
+    @Actor
+    public void writeRow() {
+      copy.write(0, 2, 48);
+      copy.promoteAll();
+      copy.write(0, 3, 48);
+    }
+
+    @Actor
+    public void readRow(II_Result result) {
+      result.r1 = copy.read(0, NEWEST);
       result.r2 = copy.read(0, NEWEST);
     }
 

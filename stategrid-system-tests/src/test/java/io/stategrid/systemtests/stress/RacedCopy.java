@@ -3,7 +3,6 @@ package io.stategrid.systemtests.stress;
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.CopyRows;
-import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
 import java.util.Arrays;
@@ -19,15 +18,20 @@ final class RacedCopy {
 
   private static final int NO_ANSWER = -1;
   private static final int TORN = -2;
-  private static final CopyMemory MEMORY = new CopyMemory(new MemoryPool(Capacities.STANDARD, 1));
+  private static final CopyMemory MEMORY = CopyMemory.createPrivate(Capacities.STANDARD, 0);
   private static final RowData WRITTEN = new RowData();
   private static final UnsafeBuffer RECORD = new UnsafeBuffer(new byte[RowRecord.MAX_LENGTH]);
 
-  private final CopyRows rows = new CopyRows(MEMORY);
+  private final CopyRows rows;
   private final RowData row = new RowData();
 
   /** Starts with version 1 of the keys below {@code rowCount}. */
   RacedCopy(int rowCount) {
+    synchronized (MEMORY) {
+      MEMORY.promoteReleased(0);
+      rows = new CopyRows(MEMORY);
+      rows.setClockOffsetNs(Integer.MAX_VALUE); // Every write is due, and bypasses the overlay.
+    }
     for (int key = 0; key < rowCount; key++) {
       write(key, 1, 48);
     }
@@ -41,6 +45,20 @@ final class RacedCopy {
       Arrays.fill(WRITTEN.getValueBytes(), 0, WRITTEN.getValueLength(), (byte) version);
       RowRecord.encode(WRITTEN, RECORD, 0);
       rows.apply(0, RECORD, 0, version, version);
+    }
+  }
+
+  /** Keeps later writes in the overlay until {@link #promoteAll}. */
+  RacedCopy useOverlay() {
+    synchronized (MEMORY) {
+      rows.setClockOffsetNs(0);
+    }
+    return this;
+  }
+
+  void promoteAll() {
+    synchronized (MEMORY) {
+      rows.promoteAll();
     }
   }
 
@@ -58,7 +76,7 @@ final class RacedCopy {
 
   int read(long key, long readTimeNs) {
     row.setKey(key);
-    if (!rows.read(0, row, readTimeNs, 0)) {
+    if (!MEMORY.getReader().read(rows.getRoot(), 0, row, readTimeNs, 0)) {
       return NO_ANSWER;
     }
     if (!row.isPresent()) {

@@ -14,6 +14,7 @@ import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.stream.Frame;
+import io.stategrid.internal.stream.ReorderMeter;
 import io.stategrid.internal.transfer.FetchScheduler;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -38,6 +39,7 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
   private static final long MAX_COUNTED_GAP_NS = Candidacy.MIN_PAUSE_NS / 2;
 
   private final MemberContext context;
+  private final ReorderMeter reorderMeter;
   private final boolean prefersShared;
   private final int partitionCount;
   private final LocalReader reader;
@@ -60,6 +62,7 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
   /** Buffers the entries that arrive after a gap in {@code pool}. */
   public HostCopy(MemberContext context, Platform platform, MemoryPool pool) {
     this.context = context;
+    reorderMeter = new ReorderMeter(context);
     prefersShared = context.getConfig().getLocalCopy() == LocalCopy.SHARED;
     partitionCount = context.getConfig().getPartitionCount();
     reader = new LocalReader(context.getConfig(), platform.clock(), context.getWaker()::wake);
@@ -72,7 +75,12 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
     selector = new SuccessorSelector(context);
     election =
         new WriterElection(
-            context, directory, layout, candidacy, selector, new FetchScheduler(pool));
+            context,
+            directory,
+            layout,
+            candidacy,
+            selector,
+            new FetchScheduler(pool, reorderMeter::getHoldTimeNs));
     applyRole();
   }
 
@@ -111,6 +119,7 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
   }
 
   public void onFrame(long memberId, Frame frame) {
+    reorderMeter.onFrame(memberId, frame.getSendTimeNs());
     try {
       if (writer != null) {
         writer.onFrame(memberId, frame);

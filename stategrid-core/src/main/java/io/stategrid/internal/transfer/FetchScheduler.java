@@ -4,6 +4,7 @@ import io.stategrid.internal.store.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Limits the outstanding fetches of a group of followers, so that the responses fit the socket
@@ -19,6 +20,7 @@ public final class FetchScheduler {
   private static final int MAX_CATCH_UP_COUNT = 9;
 
   private final BlockPool blockPool;
+  private final LongSupplier holdTimeNs;
   private final List<LogFollower> catchingUp = new ArrayList<>();
   private final ArrayDeque<LogFollower> waiting = new ArrayDeque<>();
   private final List<LogFollower> outstanding = new ArrayList<>();
@@ -26,7 +28,17 @@ public final class FetchScheduler {
 
   /** Buffers the entries that arrive after a gap in {@code memory}. */
   public FetchScheduler(MemoryPool memory) {
+    this(memory, () -> 0);
+  }
+
+  /** Also lets each new gap wait {@code holdTimeNs} for entries that are only late. */
+  public FetchScheduler(MemoryPool memory, LongSupplier holdTimeNs) {
     blockPool = new BlockPool(memory);
+    this.holdTimeNs = holdTimeNs;
+  }
+
+  long getHoldTimeNs() {
+    return holdTimeNs.getAsLong();
   }
 
   BlockPool getBlockPool() {
@@ -66,7 +78,7 @@ public final class FetchScheduler {
         count > 0 && outstanding.size() < MAX_OUTSTANDING_FETCHES;
         count--) {
       LogFollower follower = waiting.remove();
-      if (tryAdmit(follower)) {
+      if (!follower.isHeld() && tryAdmit(follower)) {
         outstanding.add(follower);
         follower.sendRequest();
       } else {

@@ -91,6 +91,7 @@ public final class LogFollower {
   private boolean isSuspended;
   private boolean isFetching;
   private int attemptCount;
+  private long holdEndNs;
   private long deadlineNs;
   private long routePreferenceEndNs;
   private long transferId;
@@ -222,6 +223,9 @@ public final class LogFollower {
     }
     if (range.getPreviousIndex() > sink.getLastIndex()) {
       gapEndIndex = Math.max(gapEndIndex, bufferedRanges.add(range));
+      if (!isFetching) {
+        holdEndNs = context.getRunTimeNs() + scheduler.getHoldTimeNs();
+      }
     }
     fetch();
     return false;
@@ -284,6 +288,11 @@ public final class LogFollower {
         && (isLoadingSnapshot()
             || sink.getLastIndex() <= 0
             || gapEndIndex - sink.getLastIndex() > MAX_NEAR_GAP);
+  }
+
+  /** Returns whether the missing entries may still arrive without a request. */
+  boolean isHeld() {
+    return context.getRunTimeNs() < holdEndNs;
   }
 
   boolean hasTimedOut() {
@@ -523,8 +532,10 @@ public final class LogFollower {
   }
 
   private void completeRepair() {
+    if (attemptCount > 0) {
+      context.increment(isCopy ? Counter.COPY_REPAIRS : Counter.REPLICA_REPAIRS);
+    }
     finishRequest();
-    context.increment(isCopy ? Counter.COPY_REPAIRS : Counter.REPLICA_REPAIRS);
   }
 
   private void finishRequest() {

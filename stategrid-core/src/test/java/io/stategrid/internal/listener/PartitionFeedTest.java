@@ -31,6 +31,7 @@ class PartitionFeedTest {
 
   private final MemberContext context = TestContexts.createContext(GridConfig.builder(), () -> 0);
   private final FeedBudget budget = new FeedBudget();
+  private long previousIndex;
 
   @Test
   void feedKeepsNoWriteOfOtherTablesOrRoutingKeys() {
@@ -39,6 +40,12 @@ class PartitionFeedTest {
     assertTrue(appendWrites(feed, TRADES, 0, 20 << 20));
     assertTrue(appendWrites(feed, HALTS, 1, 20 << 20));
     assertFalse(appendWrites(feed, HALTS, 0, 20 << 20));
+  }
+
+  @Test
+  void overlappingBatchRepeatsNoWrite() {
+    previousIndex = 1;
+    assertTrue(appendWrites(startFeed(), HALTS, 0, 20 << 20));
   }
 
   @Test
@@ -81,7 +88,7 @@ class PartitionFeedTest {
   }
 
   /** Repeats a batch of the inherited entry 1, and returns whether the feed has held them all. */
-  private static boolean appendWrites(
+  private boolean appendWrites(
       PartitionFeed feed, Table<Text> table, long routingKey, int byteCount) {
     Row<Text> row = table.newRow().setKey(1);
     row.set(new Text("x".repeat(ROW_LENGTH)));
@@ -93,7 +100,7 @@ class PartitionFeedTest {
     int record = ChangeBatch.getRecordOffset(batch, ChangeBatch.HEADER_LENGTH);
     batch.putChar(0, (char) RowRecord.encode(((RowBuffer<?>) row).getData(), batch, record));
     for (int count = 0; count < byteCount / ROW_LENGTH; count++) {
-      if (!feed.appendBatch(batch, 0, 0)) {
+      if (!feed.appendBatch(batch, 0, previousIndex)) {
         feed.stop();
         return false;
       }

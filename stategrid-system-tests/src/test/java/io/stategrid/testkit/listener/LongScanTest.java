@@ -27,7 +27,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A scan or a snapshot that takes longer than the copy keeps old versions still finishes. */
+/**
+ * A scan or a snapshot that takes longer than the copy keeps old versions still finishes, in a
+ * process that only maps the copy.
+ */
 final class LongScanTest {
   record Item(long step, String padding) {}
 
@@ -64,6 +67,7 @@ final class LongScanTest {
 
   private SimulatedCluster cluster;
 
+  private SimulatedProcess writer;
   private SimulatedProcess member;
   private long stepCount;
   private int stepsPerProgress;
@@ -73,16 +77,27 @@ final class LongScanTest {
     cluster =
         new SimulatedCluster(
             1,
-            (_, builder) ->
+            (process, builder) ->
                 builder
+                    .setOwnPartitions(process.equals(process.getHost().getProcesses().getFirst()))
+                    .setStandbyCopy(false)
                     .addTable(ITEMS)
                     .addProcessor(ADVANCE)
                     .setReleaseDelay(Duration.ofMillis(5))
                     .setPartitionCount(1)
                     .setInitialHostCount(1)
                     .setRequiredBackups(0));
-    member = cluster.addHost(1).getProcesses().getFirst();
+    List<SimulatedProcess> siblings = cluster.addHost(3).getProcesses().subList(1, 3);
     cluster.startAll();
+    cluster.runUntil(
+        () -> siblings.stream().anyMatch(each -> each.getNode().getHostCopy().isHostWriter()),
+        TIMEOUT);
+    cluster.runFor(Duration.ofSeconds(1));
+    int writerIndex = siblings.getFirst().getNode().getHostCopy().isHostWriter() ? 0 : 1;
+    writer = siblings.get(writerIndex);
+    member = siblings.get(1 - writerIndex);
+    assertTrue(writer.getNode().getHostCopy().isHostWriter());
+    assertFalse(member.getNode().getHostCopy().isWriting());
     runSteps(ROW_COUNT / ROWS_PER_STEP);
     cluster.runFor(Duration.ofMillis(10));
   }
@@ -113,6 +128,18 @@ final class LongScanTest {
 
       assertTrue(history.indexOf(collectRows(completeScan(scan))) > firstStep);
       assertEquals(2, scan.getPassCount());
+    }
+  }
+
+  @Test
+  void slowScanEndsAlthoughTheWriterDies() {
+    try (PartitionScan scan = createScan(() -> runSteps(stepsPerProgress))) {
+      stepsPerProgress = 10;
+      assertNull(scan.tryComplete());
+      stepsPerProgress = 1;
+      writer.kill();
+      long firstStep = stepCount - 1;
+      assertTrue(history.indexOf(collectRows(completeScan(scan))) > firstStep);
     }
   }
 

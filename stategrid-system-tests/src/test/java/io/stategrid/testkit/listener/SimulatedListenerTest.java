@@ -14,6 +14,7 @@ import io.stategrid.Subscription;
 import io.stategrid.UpdateResult;
 import io.stategrid.VersionToken;
 import io.stategrid.internal.copy.LocalReader;
+import io.stategrid.internal.copy.PartitionView;
 import io.stategrid.internal.listener.ListenerAgent;
 import io.stategrid.internal.listener.PartitionScan;
 import io.stategrid.internal.listener.VersionWait;
@@ -26,6 +27,7 @@ import io.stategrid.testkit.simulation.SimulatedNetwork;
 import io.stategrid.testkit.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -53,6 +55,9 @@ final class SimulatedListenerTest {
   // Two members that own no partitions, and so outlive every fault.
   private SimulatedProcess writer;
   private SimulatedProcess reader;
+
+  /** 0 selects the default. */
+  private int ringCapacity;
 
   /** Null selects the automatic tick. */
   private Duration tickInterval;
@@ -137,6 +142,91 @@ final class SimulatedListenerTest {
       cluster.startAll();
     }
     assertMirrorsCatchUp();
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void hasNoGapOrOverflowWhileTheWriterOfTheHostCopyChanges(long seed) {
+    startCluster(seed);
+    List<SimulatedProcess> siblings = addSiblings();
+    SimulatedProcess subscriber = findNonWriter();
+    startLoad(2_000_000);
+    RandomGenerator random = cluster.splitRandom();
+    for (int round = 0; round < 4; round++) {
+      startMirror(subscriber, OptionalLong.empty());
+      cluster.runFor(Duration.ofNanos(random.nextLong(20_000_000)));
+      SimulatedProcess target =
+          siblings.stream()
+              .filter(process -> !process.equals(subscriber))
+              .max(Comparator.comparing(SimulatedListenerTest::isCopyWriter))
+              .orElseThrow();
+      switch ((int) (seed + round) % 4) {
+        case 0 -> target.kill();
+        case 1 -> target.pause(400_000_000);
+        case 2 -> {
+          target.leave();
+          cluster.runUntil(() -> !target.isRunning(), TIMEOUT);
+        }
+        default -> subscriber.pause(100_000_000);
+      }
+      cluster.runFor(Duration.ofMillis(450));
+      cluster.startAll();
+    }
+    assertMirrorsCatchUp();
+    assertEquals(0, mirrors.stream().mapToInt(mirror -> mirror.overflowCount).sum());
+    assertTrue(subscriber.getNode().getStatistics().counters().get("copy_switches") > 0);
+  }
+
+  @Test
+  void changeArrivesWhileTheWriterIsPausedAndNoReadMissesIt() {
+    startCluster(1);
+    List<SimulatedProcess> siblings = addSiblings();
+    SimulatedProcess subscriber = findNonWriter();
+    LedgerMirror mirror = subscribeMirror(subscriber, OptionalLong.of(0));
+    pollUntilSnapshotsEnd(mirror);
+    siblings.stream()
+        .filter(SimulatedListenerTest::isCopyWriter)
+        .forEach(process -> process.pause(200_000_000));
+    cluster.runFor(Duration.ofMillis(100)); // A sibling relays by now.
+
+    var _ = submitUpdate(0, 0);
+    cluster.runUntil(
+        () -> {
+          mirror.poll();
+          return mirror.getCount(0) == 1;
+        },
+        Duration.ofMillis(50));
+    PartitionView view =
+        subscriber.getNode().getLocalReader().openView(subscriber.getNode().getPartitionId(0));
+    assertTrue(view.getReleasedTimeNs() < view.getMinReadTimeNs());
+    Row<Entry> row = Ledger.ENTRIES.newRow().setKey(Ledger.COUNT_KEY);
+    assertEquals(ReadStatus.PRESENT, subscriber.getClient().read(0, row));
+  }
+
+  @Test
+  void subscriberThatTheRingHasLappedFetchesTheMissingChanges() {
+    ringCapacity = 128 << 10;
+    startCluster(1);
+    addSiblings();
+    SimulatedProcess subscriber = findNonWriter();
+    LedgerMirror mirror = startMirror(subscriber, OptionalLong.of(0));
+    cluster.runUntil(mirror.subscription::hasAllSnapshots, TIMEOUT);
+    Node node = subscriber.getNode();
+
+    subscriber.pause(TIMEOUT.toNanos());
+    cluster.awaitResult(submitUpdate(0, 0));
+    int otherRoutingKey =
+        IntStream.range(1, ROUTING_KEY_COUNT)
+            .filter(key -> node.getPartitionId(key) != node.getPartitionId(0))
+            .findFirst()
+            .orElseThrow();
+    for (int i = 0; i < 20; i++) {
+      cluster.awaitResult(submitUpdate(otherRoutingKey, 8000));
+    }
+    subscriber.resume();
+    assertMirrorsCatchUp();
+    assertEquals(1, node.getStatistics().counters().get("subscription_repairs"));
+    assertEquals(0, mirror.overflowCount);
   }
 
   @Test
@@ -296,8 +386,31 @@ final class SimulatedListenerTest {
     IntStream.range(0, OWNER_COUNT).forEach(_ -> cluster.addHost(1));
     writer = cluster.addHost(1).getProcesses().getFirst();
     reader = cluster.addHost(1).getProcesses().getFirst();
+    if (ringCapacity != 0) {
+      cluster.setRingCapacity(ringCapacity);
+    }
 
     cluster.startAll();
+  }
+
+  /** Adds two processes without replicas to the reader's host, and returns all three. */
+  private List<SimulatedProcess> addSiblings() {
+    reader.getHost().addProcess();
+    reader.getHost().addProcess();
+    cluster.startAll();
+    cluster.runFor(Duration.ofSeconds(1));
+    return reader.getHost().getProcesses();
+  }
+
+  private SimulatedProcess findNonWriter() {
+    return reader.getHost().getProcesses().stream()
+        .filter(process -> !process.getNode().getHostCopy().isWriting())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static boolean isCopyWriter(SimulatedProcess process) {
+    return process.getNode().getHostCopy().isHostWriter();
   }
 
   private void startLoad(long intervalNs) {

@@ -28,7 +28,6 @@ class LateFrameTest {
         grid.submitWrite(grid.getPrimary(), key, new CounterCluster.Counter(key, PADDING));
       }
       grid.cluster.runUntil(delayer::isHoldingFrame, CounterCluster.TIMEOUT);
-      // A copy with a subscription skips the conflated section in the middle of the frame.
       reader
           .getNode()
           .getListenerAgent()

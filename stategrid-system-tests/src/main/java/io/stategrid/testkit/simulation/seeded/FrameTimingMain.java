@@ -4,6 +4,8 @@ import io.stategrid.Durability;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.Table;
+import io.stategrid.internal.node.Node;
+import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.testkit.simulation.NetworkConditions;
 import io.stategrid.testkit.simulation.SimulatedCluster;
 import io.stategrid.testkit.simulation.SimulatedProcess;
@@ -30,6 +32,7 @@ public final class FrameTimingMain {
   private final List<Long> latenciesNs = new ArrayList<>();
   private long readCount;
   private long staleCount;
+  private long fetchCount;
   private double pausesPerSecond;
   private double meanPauseMs;
 
@@ -68,6 +71,8 @@ public final class FrameTimingMain {
     runPhase("after burst", 2, 0, 0);
     cluster.getNetwork().setConditions(new NetworkConditions(30_000, 20_000, 0, 0, .02, 2_000_000));
     runPhase("reordering", 2, 0, 0);
+    cluster.getNetwork().setConditions(NetworkConditions.LAN);
+    runPhase("quiet again", 2, 0, 0);
     cluster.getNetwork().setConditions(new NetworkConditions(30_000, 20_000, .005, 0, 0, 0));
     runPhase("loss", 3, 0, 0);
   }
@@ -79,26 +84,27 @@ public final class FrameTimingMain {
     latenciesNs.clear();
     readCount = 0;
     staleCount = 0;
-    long previousRepairCount = getRepairCount();
+    fetchCount = 0;
     cluster.runFor(Duration.ofSeconds(durationSeconds));
     latenciesNs.sort(null);
     System.out.printf(
-        "%-16s local=%.3f%% p50=%.2f ms p99=%.2f ms repairs=%d%n",
+        "%-16s local=%.3f%% p50=%.2f ms p99=%.2f ms fetches=%d%n",
         name,
         100 - 100.0 * staleCount / readCount,
         latenciesNs.get(latenciesNs.size() / 2) / 1e6,
         latenciesNs.get(latenciesNs.size() * 99 / 100) / 1e6,
-        getRepairCount() - previousRepairCount);
-  }
-
-  private long getRepairCount() {
-    return cluster.getProcesses().stream()
-        .mapToLong(process ->
-            process.getNode().getStatistics().counters().getOrDefault("copy_repairs", 0L))
-        .sum();
+        fetchCount);
   }
 
   private void startLoad(SimulatedProcess process) {
+    Node node = process.getNode();
+    process.interceptMessages((sourceId, buffer, offset, length) -> {
+      // The byte after the partition id is isForCopy.
+      if (buffer.getByte(offset) == MessageType.FETCH && buffer.getByte(offset + 3) != 0) {
+        fetchCount++;
+      }
+      node.onMessage(sourceId, buffer, offset, length);
+    });
     Row<Cell> row = CELLS.newRow();
     process.startThread(() -> {
       readCount++;

@@ -5,7 +5,6 @@ import io.stategrid.risk.Firm;
 import io.stategrid.risk.Instrument;
 import io.stategrid.risk.RiskModel;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.HashMap;
 import java.util.List;
@@ -232,9 +231,12 @@ final class HoldingReader {
             .filter(Objects::nonNull)
             .filter(ratio ->
                 rate.compareTo(BigDecimal.ONE) == 0
-                    || ratio.stripTrailingZeros().unscaledValue().equals(BigInteger.ONE))
+                    || MarketValue.isPowerOfTen(ratio))
             .findFirst()
             .orElse(null);
+    if (multiplier == null && format.derivesPrices && value.value().signum() != 0) {
+      return value.estimateMultiplier();
+    }
     if (multiplier == null && !check.isUnscaledProduct(record)) {
       throw new IllegalArgumentException(
           "the market value shows no multiplier; pass --multiplier %s=N"
@@ -299,9 +301,9 @@ final class HoldingReader {
       BigDecimal rate) {
     BigDecimal multiplier = instrument.multiplier();
     BigDecimal baseFactor = multiplier.multiply(rate);
-    if (isPriceMissing && !instrument.currency().isEmpty()) {
-      throw fields.createError(
-          record, title, "may be in either currency, so a foreign instrument needs a price");
+    boolean derivesPrice = isPriceMissing || (format.derivesPrices && !value.matches(multiplier) && !value.matches(baseFactor));
+    if (derivesPrice && !instrument.currency().isEmpty()) {
+      throw fields.createError(record, title, "may be in either currency, so a foreign instrument needs a price that matches it");
     }
     // A broker gives values in the base currency, or in that of the price.
     boolean isLocal =
@@ -314,7 +316,7 @@ final class HoldingReader {
     boolean isNamed = Firm.isNamed(instrument.id());
     BigDecimal price = value.price();
     if (value.quantity().signum() != 0
-        && (isPriceMissing
+        && (derivesPrice
             || (value.matchesRoundedPrice(factor) && (isNamed || !value.matchesPrice(factor))))) {
       price = value.computePrice(factor, instrument.priceDecimalPlaces());
       if (!isNamed
@@ -331,7 +333,7 @@ final class HoldingReader {
             new MarketValue(
                 fields.readDecimal(record, other),
                 value.quantity(),
-                isPriceMissing ? price : value.price());
+                derivesPrice ? price : value.price());
         if (!otherValue.matches(multiplier) && !otherValue.matches(baseFactor)) {
           throw createContradiction(record, other, otherValue, baseFactor);
         }
@@ -346,7 +348,7 @@ final class HoldingReader {
     return fields.createIgnorableError(
         record,
         title,
-        "contradicts quantity times mark_price%s, which is %s; give the quantity its sign. A named option, future or bond may need --derive-multipliers, and cash --derive-prices"
+        "contradicts quantity times mark_price%s, which is %s; give the quantity its sign. A named option, future or bond may need --derive-multipliers, and a price without accrued interest or in another currency --derive-prices"
             .formatted(
                 factor.compareTo(BigDecimal.ONE) == 0 ? "" : " times " + factor.toPlainString(),
                 expected

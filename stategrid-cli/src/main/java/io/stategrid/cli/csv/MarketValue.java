@@ -1,5 +1,7 @@
 package io.stategrid.cli.csv;
 
+import java.math.BigInteger;
+import java.util.List;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -16,7 +18,11 @@ record MarketValue(BigDecimal value, BigDecimal quantity, BigDecimal price) {
   private static final BigDecimal MAX_ROUNDING_RATIO = new BigDecimal("0.001");
 
   private static final BigDecimal MAX_ROUNDING = new BigDecimal("0.01");
-  private static final BigDecimal HUNDRED = new BigDecimal(100);
+  private static final BigDecimal MAX_ACCRUAL_RATIO = new BigDecimal("0.2");
+
+  /** Of a share, an option and a bond. */
+  private static final List<BigDecimal> COMMON_MULTIPLIERS = List.of(BigDecimal.ONE, new BigDecimal(100), new BigDecimal("0.01"));
+
   private static final int MAX_MULTIPLIER_PRECISION = 3;
 
   /** A gross value has no sign. A negative one beside a positive quantity reveals a short. */
@@ -54,7 +60,8 @@ record MarketValue(BigDecimal value, BigDecimal quantity, BigDecimal price) {
   }
 
   /**
-   * Returns the most common or else the shortest multiplier that matches at {@code rate}, or null.
+   * Returns a power of ten or a short whole number that matches at {@code rate}, or null. Any other
+   * ratio is more likely an FX rate.
    */
   @Nullable BigDecimal findMultiplier(BigDecimal rate) {
     BigDecimal unscaledValue = quantity.multiply(price).multiply(rate);
@@ -62,11 +69,24 @@ record MarketValue(BigDecimal value, BigDecimal quantity, BigDecimal price) {
       return null;
     }
     return Stream.concat(
-            Stream.of(BigDecimal.ONE, HUNDRED, MAX_ROUNDING),
+            COMMON_MULTIPLIERS.stream(),
             IntStream.rangeClosed(1, unscaledValue.signum() == 0 ? 0 : MAX_MULTIPLIER_PRECISION)
-                .mapToObj(precision -> value.divide(unscaledValue, new MathContext(precision))))
+                .mapToObj(precision -> value.divide(unscaledValue, new MathContext(precision)).stripTrailingZeros())
+                .filter(ratio -> ratio.scale() <= 0 || isPowerOfTen(ratio)))
         .filter(multiplier -> multiplier.signum() > 0 && matches(multiplier.multiply(rate)))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns a common multiplier that explains the value apart from accrued interest, or else 1. */
+  BigDecimal estimateMultiplier() {
+    return COMMON_MULTIPLIERS.stream()
+        .filter(multiplier -> computeDifference(price, multiplier).compareTo(value.abs().multiply(MAX_ACCRUAL_RATIO)) < 0)
+        .findFirst()
+        .orElse(BigDecimal.ONE);
+  }
+
+  static boolean isPowerOfTen(BigDecimal number) {
+    return number.stripTrailingZeros().unscaledValue().equals(BigInteger.ONE);
   }
 }

@@ -47,7 +47,7 @@ public final class PositionFormat extends CsvFormat {
   @Option(
       names = "--derive-prices",
       description =
-          "A missing price is the market value divided by quantity and multiplier. A market value"
+          "A price that is missing or contradicts the market value becomes that value divided by quantity and multiplier. A market value"
               + " without a quantity is cash.")
   boolean derivesPrices;
 

@@ -41,6 +41,7 @@ class RealFileTest {
           book,instrument,qty,Price,Market Value;1,X,3000,10.33,31000.00||1 X 3000 10.33333333 31000.0000
           book,instrument,qty,Price,MV;1,CALL,-5,2.15,-1075;1,BILL,1000,99.5,995;1,ES,2,5912.25,591225|--derive-multipliers|1 CALL -5 2.1500 -1075.0000;1 BILL 1000 99.5000 995.0000;1 ES 2 5912.2500 591225.0000
           book,instrument,qty,MV;1,X,4,10;1,Cash,,-7.5|--derive-prices|1 X 4 2.5000 10.0000;1 Cash -7.5 1.0000 -7.5000
+          @,MV;1,BOND,1000,99.5,1005;1,LIRA,100,10,23.1|--derive-multipliers;--derive-prices|1 BOND 1000 100.5000 1005.0000;1 LIRA 100 0.2310 23.1000
           @;1,7, - ,3|--dash-is-zero|1 7 0 3.0000 0.0000
           Name,instrument,qty,mark;TotalEnergies,TOTAL,2,3;Total,,2,;Holdings are subject to change.|--book=F|F TOTAL 2 3.0000 6.0000
           In 1,000 ways;@,Risk;1,X,2,3,low;Page,1|--ignore-preamble;--ignore-other-columns;--footer-rows=1|1 X 2 3.0000 6.0000
@@ -78,6 +79,7 @@ class RealFileTest {
           @,Ccy,Limit (EUR);1,X,1,1,EUR,5|--base-currency=USD;--fx-rate=EUR=1.1|differs from currency="USD" of --base-currency
           @,MV;1,CALL,5,2.15,1075||may need --derive-multipliers
           @,MV;1,CALL,5,0,0|--derive-multipliers|shows no multiplier
+          @,MV;1,LIRA,100,10,23.1|--derive-multipliers|shows no multiplier
           @,MV;1,X,0,1,500||contradicts quantity times mark_price
           @,MV;1,X,1,1,1;1,Y,1,1,||the exposure would not be the sum
           @,MV;1,7,3000000,10.33,31000000.00||needs a price with more than 4 decimal places

@@ -3,6 +3,7 @@ package io.stategrid.risk;
 import io.stategrid.DecimalPlaces;
 import io.stategrid.Table;
 import java.math.BigDecimal;
+import java.util.regex.Pattern;
 
 /**
  * The value of one unit of a currency in the base currency. It is stored under {@link Firm#KEY},
@@ -22,6 +23,8 @@ public record FxRate(
   /** The row with this key names the base currency. */
   static final long BASE_KEY = 0;
 
+  private static final Pattern CODE = Pattern.compile("[A-Z]{3,5}");
+
   /** Describes a rate that has not been stored. */
   public static FxRate of(String currency, BigDecimal rate) {
     checkCurrency(currency);
@@ -37,7 +40,7 @@ public record FxRate(
   }
 
   static void checkCurrency(String currency) {
-    if (!currency.matches("[A-Z]{3,5}")) {
+    if (!CODE.matcher(currency).matches()) {
       throw new IllegalArgumentException(
           "currency=" + currency + " must have 3 to 5 capital letters, such as USD");
     }

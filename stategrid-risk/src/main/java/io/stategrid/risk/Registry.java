@@ -8,6 +8,7 @@ import io.stategrid.ReadStatus;
 import io.stategrid.Table;
 import io.stategrid.UpdateResult;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -32,7 +33,7 @@ public final class Registry {
 
   private static final Pattern NUMBER = Pattern.compile("[-+]?\\d{1,19}");
   private static final Pattern PLAIN_ID = Pattern.compile("-?\\d{1,18}");
-  private static final int MAX_IN_FLIGHT = 4096;
+  private static final int MAX_IN_FLIGHT = 256;
 
   private final Grid grid;
 
@@ -60,13 +61,13 @@ public final class Registry {
                   ? claimId(NameEntry.of(NameKind.BOOK, name), 0)
                   : CompletableFuture.completedFuture(entry);
             });
-    return registerEntries(claims).stream().map(NameEntry::id).toList();
+    return registerEntries(claims);
   }
 
   /** Returns the id of a desk's name, which it registers if it is new. */
   public long registerDesk(String name) {
     checkNewName(NameKind.DESK, name);
-    return registerEntries(List.of(NameEntry.of(NameKind.DESK, name))).getFirst().id();
+    return registerEntries(List.of(NameEntry.of(NameKind.DESK, name))).getFirst();
   }
 
   /**
@@ -83,15 +84,21 @@ public final class Registry {
     String baseCurrency = getBaseCurrency();
     List<NameEntry> expected =
         instruments.stream().map(instrument -> toEntry(instrument, baseCurrency)).toList();
-    List<NameEntry> stored = registerEntries(expected);
-    for (int index = 0; index < stored.size(); index++) {
-      if (!stored.get(index).equals(expected.get(index).withId(stored.get(index).id()))) {
+    List<Long> ids = registerEntries(expected);
+    List<Instrument> registered = new ArrayList<>();
+    for (int index = 0; index < ids.size(); index++) {
+      if (ids.get(index) == 0) {
         throw new IllegalArgumentException(
             "%s differs from the registered %s, whose terms never change"
-                .formatted(instruments.get(index), stored.get(index).toInstrument()));
+                .formatted(instruments.get(index), getInstrument(instruments.get(index).name())));
       }
+      registered.add(
+          instruments
+              .get(index)
+              .withCurrency(expected.get(index).currency())
+              .withId(ids.get(index)));
     }
-    return stored.stream().map(NameEntry::toInstrument).toList();
+    return registered;
   }
 
   /** Returns the id that {@code text} stands for, or throws an IllegalArgumentException. */
@@ -224,27 +231,30 @@ public final class Registry {
                 : CompletableFuture.completedFuture(result.getValueOrThrow()));
   }
 
-  private List<NameEntry> registerEntries(List<NameEntry> newEntries) {
-    return awaitAll(
-        newEntries,
-        entry -> {
-          NameEntry known = entries.get(entry.kind().formatKey(entry.name()));
-          return known != null
-              ? CompletableFuture.completedFuture(known)
-              : grid.updateAsync(RegistryProcessors.REGISTER_NAME, Firm.KEY, entry)
-                  .thenApply(UpdateResult::getValueOrThrow);
-        });
+  private List<Long> registerEntries(List<NameEntry> newEntries) {
+    List<Long> ids = new ArrayList<>();
+    for (NameBatch.Ids result :
+        awaitAll(
+            NameBatch.encodeEntries(newEntries),
+            batch ->
+                grid.updateAsync(RegistryProcessors.REGISTER_NAMES, Firm.KEY, batch)
+                    .thenApply(UpdateResult::getValueOrThrow))) {
+      for (ByteBuffer buffer = ByteBuffer.wrap(result.ids()); buffer.hasRemaining(); ) {
+        ids.add(buffer.getLong());
+      }
+    }
+    return ids;
   }
 
-  private static <T> List<NameEntry> awaitAll(
-      List<T> items, Function<T, CompletableFuture<NameEntry>> submitter) {
-    List<NameEntry> results = new ArrayList<>();
+  private static <T, R> List<R> awaitAll(
+      List<T> items, Function<T, CompletableFuture<R>> submitter) {
+    List<R> results = new ArrayList<>();
     for (int index = 0; index < items.size(); index += MAX_IN_FLIGHT) {
-      List<CompletableFuture<NameEntry>> futures =
+      List<CompletableFuture<R>> futures =
           items.subList(index, Math.min(items.size(), index + MAX_IN_FLIGHT)).stream()
               .map(submitter)
               .toList();
-      for (CompletableFuture<NameEntry> future : futures) {
+      for (CompletableFuture<R> future : futures) {
         Throwable failure = future.handle((_, error) -> error).join();
         if (failure != null) {
           throw new GridException(

@@ -14,14 +14,14 @@ final class RegistryProcessors {
   static final Table<NameEntry> BOOK_NAME_TABLE =
       Table.ofReplicasOnly("risk.book_names", NameEntry.class);
 
-  /** Returns the name's entry, which it creates if there is none. */
-  static final Processor<NameEntry, NameEntry> REGISTER_NAME =
+  /** Returns the id of each name, which it creates if there is none. */
+  static final Processor<NameBatch, NameBatch.Ids> REGISTER_NAMES =
       Processor.of(
-          "risk.register_name",
+          "risk.register_names",
           1,
-          NameEntry.class,
-          NameEntry.class,
-          RegistryProcessors::registerName);
+          NameBatch.class,
+          NameBatch.Ids.class,
+          RegistryProcessors::registerNames);
 
   /**
    * Takes the routing key for a name, and is rejected if it has another name or any book's rows.
@@ -45,7 +45,7 @@ final class RegistryProcessors {
   static final List<Table<?>> TABLES =
       List.of(NameEntry.TABLE, FxRate.TABLE, PositionTerms.TABLE, BOOK_NAME_TABLE);
   static final List<Processor<?, ?>> PROCESSORS =
-      List.of(REGISTER_NAME, CLAIM_ID, SET_BASE_CURRENCY, SET_FX_RATE, MarkClock.READ_CLOCK);
+      List.of(REGISTER_NAMES, CLAIM_ID, SET_BASE_CURRENCY, SET_FX_RATE, MarkClock.READ_CLOCK);
 
   private RegistryProcessors() {}
 
@@ -67,18 +67,28 @@ final class RegistryProcessors {
     BookRows.finishUpdate(context, RiskStatus.APPLIED, exposure, limit, result);
   }
 
-  private static void registerName(
-      ProcessorContext context, Value<NameEntry> arguments, Value<NameEntry> result) {
-    NameEntry entry = arguments.get();
-    entry.kind().checkName(entry.name());
+  private static void registerNames(
+      ProcessorContext context, Value<NameBatch> arguments, Value<NameBatch.Ids> result) {
+    List<NameEntry> entries = arguments.get().decodeEntries();
+    byte[] ids = new byte[entries.size() * Long.BYTES];
+    ByteBuffer buffer = ByteBuffer.wrap(ids);
+    entries.forEach(entry -> buffer.putLong(registerName(context, entry)));
+    result.set(new NameBatch.Ids(ids));
+  }
+
+  private static long registerName(ProcessorContext context, NameEntry entry) {
     Row<NameEntry> row = context.getRow(NameEntry.TABLE, entry.kind().formatKey(entry.name()));
     if (!row.exists()) {
       // Only a book has an id already, from CLAIM_ID.
       long id = entry.kind() == NameKind.BOOK ? entry.id() : findFreeId(context, entry);
       row.set(entry.withId(id));
       context.getRow(NameEntry.TABLE, id).set(entry.withId(id));
+      return id;
     }
-    result.set(row.get());
+    NameEntry stored = row.get();
+    return entry.kind() != NameKind.INSTRUMENT || stored.equals(entry.withId(stored.id()))
+        ? stored.id()
+        : 0;
   }
 
   private static long findFreeId(ProcessorContext context, NameEntry entry) {

@@ -90,12 +90,19 @@ final class HoldingReader {
 
   /** {@code statedCurrency} is the result of {@link RowCurrencies#readCurrency}. */
   Holding readHolding(CsvRecord record, @Nullable String statedCurrency) {
-    String name = readName(record);
-    hasNames |= name != null;
+    String text = layout.getField(record, Column.INSTRUMENT);
     Instrument earlier =
-        name == null
-            ? Instrument.ofUnnamedId(fields.readNumber(record, Column.INSTRUMENT))
-            : instrumentsByName.get(name);
+        isExport && fields.isEmpty(record, Column.PRICE_DECIMAL_PLACES)
+            ? null
+            : instrumentsByName.get(text);
+    String name = earlier != null ? earlier.name() : readName(record, text);
+    hasNames |= name != null;
+    if (earlier == null) {
+      earlier =
+          name == null
+              ? Instrument.ofUnnamedId(fields.readNumber(record, Column.INSTRUMENT))
+              : instrumentsByName.get(name);
+    }
     Instrument defined = earlier != null ? earlier : known.instrumentsByName().get(name);
     ColumnTitle valueTitle = findTitle(record, valueTitles);
     BigDecimal value = valueTitle == null ? null : fields.readDecimal(record, valueTitle);
@@ -137,7 +144,7 @@ final class HoldingReader {
     Instrument instrument =
         name == null
             ? Objects.requireNonNull(earlier)
-            : defineInstrument(record, name, currency, multiplier, defined);
+            : defineInstrument(record, name, currency, multiplier, defined, earlier);
     if (valueTitle != null && marketValue != null) {
       price = fitPrice(record, valueTitle, marketValue, price == null, instrument, rate);
     } else if (quantity.signum() != 0) {
@@ -161,11 +168,7 @@ final class HoldingReader {
   }
 
   /** An export marks its names, so that a number beside them is always an id. */
-  private @Nullable String readName(CsvRecord record) {
-    String text = layout.getField(record, Column.INSTRUMENT);
-    if (!isExport && instrumentsByName.containsKey(text)) {
-      return text;
-    }
+  private @Nullable String readName(CsvRecord record, String text) {
     boolean isName =
         isExport
             ? !fields.isEmpty(record, Column.PRICE_DECIMAL_PLACES)
@@ -229,9 +232,7 @@ final class HoldingReader {
         Stream.of(rate, BigDecimal.ONE)
             .map(value::findMultiplier)
             .filter(Objects::nonNull)
-            .filter(ratio ->
-                rate.compareTo(BigDecimal.ONE) == 0
-                    || MarketValue.isPowerOfTen(ratio))
+            .filter(ratio -> rate.compareTo(BigDecimal.ONE) == 0 || MarketValue.isPowerOfTen(ratio))
             .findFirst()
             .orElse(null);
     if (multiplier == null && format.derivesPrices && value.value().signum() != 0) {
@@ -250,8 +251,8 @@ final class HoldingReader {
       String name,
       String currency,
       BigDecimal multiplier,
-      @Nullable Instrument defined) {
-    Instrument earlier = instrumentsByName.get(name);
+      @Nullable Instrument defined,
+      @Nullable Instrument earlier) {
     if (defined != null
         && !(defined.currency().equals(currency)
             && defined.multiplier().compareTo(multiplier) == 0)) {
@@ -301,9 +302,14 @@ final class HoldingReader {
       BigDecimal rate) {
     BigDecimal multiplier = instrument.multiplier();
     BigDecimal baseFactor = multiplier.multiply(rate);
-    boolean derivesPrice = isPriceMissing || (format.derivesPrices && !value.matches(multiplier) && !value.matches(baseFactor));
+    boolean derivesPrice =
+        isPriceMissing
+            || (format.derivesPrices && !value.matches(multiplier) && !value.matches(baseFactor));
     if (derivesPrice && !instrument.currency().isEmpty()) {
-      throw fields.createError(record, title, "may be in either currency, so a foreign instrument needs a price that matches it");
+      throw fields.createError(
+          record,
+          title,
+          "may be in either currency, so a foreign instrument needs a price that matches it");
     }
     // A broker gives values in the base currency, or in that of the price.
     boolean isLocal =

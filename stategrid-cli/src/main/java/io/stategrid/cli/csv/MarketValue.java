@@ -1,10 +1,10 @@
 package io.stategrid.cli.csv;
 
-import java.math.BigInteger;
-import java.util.List;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,8 @@ record MarketValue(BigDecimal value, BigDecimal quantity, BigDecimal price) {
   private static final BigDecimal MAX_ACCRUAL_RATIO = new BigDecimal("0.2");
 
   /** Of a share, an option and a bond. */
-  private static final List<BigDecimal> COMMON_MULTIPLIERS = List.of(BigDecimal.ONE, new BigDecimal(100), new BigDecimal("0.01"));
+  private static final List<BigDecimal> COMMON_MULTIPLIERS =
+      List.of(BigDecimal.ONE, new BigDecimal(100), new BigDecimal("0.01"));
 
   private static final int MAX_MULTIPLIER_PRECISION = 3;
 
@@ -71,7 +72,8 @@ record MarketValue(BigDecimal value, BigDecimal quantity, BigDecimal price) {
     return Stream.concat(
             COMMON_MULTIPLIERS.stream(),
             IntStream.rangeClosed(1, unscaledValue.signum() == 0 ? 0 : MAX_MULTIPLIER_PRECISION)
-                .mapToObj(precision -> value.divide(unscaledValue, new MathContext(precision)).stripTrailingZeros())
+                .mapToObj(precision ->
+                    value.divide(unscaledValue, new MathContext(precision)).stripTrailingZeros())
                 .filter(ratio -> ratio.scale() <= 0 || isPowerOfTen(ratio)))
         .filter(multiplier -> multiplier.signum() > 0 && matches(multiplier.multiply(rate)))
         .findFirst()
@@ -81,7 +83,9 @@ record MarketValue(BigDecimal value, BigDecimal quantity, BigDecimal price) {
   /** Returns a common multiplier that explains the value apart from accrued interest, or else 1. */
   BigDecimal estimateMultiplier() {
     return COMMON_MULTIPLIERS.stream()
-        .filter(multiplier -> computeDifference(price, multiplier).compareTo(value.abs().multiply(MAX_ACCRUAL_RATIO)) < 0)
+        .filter(multiplier ->
+            computeDifference(price, multiplier).compareTo(value.abs().multiply(MAX_ACCRUAL_RATIO))
+                < 0)
         .findFirst()
         .orElse(BigDecimal.ONE);
   }

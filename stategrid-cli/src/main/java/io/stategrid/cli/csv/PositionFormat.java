@@ -47,8 +47,8 @@ public final class PositionFormat extends CsvFormat {
   @Option(
       names = "--derive-prices",
       description =
-          "A price that is missing or contradicts the market value becomes that value divided by quantity and multiplier. A market value"
-              + " without a quantity is cash.")
+          "A price that is missing or contradicts the market value becomes that value divided by"
+              + " quantity and multiplier. A market value without a quantity is cash.")
   boolean derivesPrices;
 
   @Option(

@@ -215,7 +215,8 @@ final class ReconcileRun {
       reasons.add("a gateway's lease has expired, or a loss was accepted");
     }
     if (check.status() == RiskStatus.HALTED) {
-      reasons.add("it is halted; check its positions, and pass --clear-halt or run 'stategrid resume'");
+      reasons.add(
+          "it is halted; check its positions, and pass --clear-halt or run 'stategrid resume'");
     }
     return reasons;
   }

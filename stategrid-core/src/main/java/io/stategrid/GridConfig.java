@@ -204,6 +204,14 @@ public final class GridConfig {
     return getValue(Setting.POLL_WHEN_PINNED);
   }
 
+  /**
+   * Returns whether the grid's thread spins briefly for the next step of an update, while no other
+   * thread needs its core (default true).
+   */
+  public boolean isAdaptiveSpin() {
+    return getValue(Setting.ADAPTIVE_SPIN);
+  }
+
   /** Returns how change streams travel between hosts (default automatic). */
   public FanOut getFanOut() {
     return getValue(Setting.FAN_OUT);
@@ -441,6 +449,10 @@ public final class GridConfig {
 
     public Builder setTickInterval(@Nullable Duration tickInterval) {
       return setValue(Setting.TICK_INTERVAL, tickInterval);
+    }
+
+    public Builder setAdaptiveSpin(boolean adaptiveSpin) {
+      return setValue(Setting.ADAPTIVE_SPIN, adaptiveSpin);
     }
 
     public Builder setBusySpin(boolean busySpin) {

@@ -79,6 +79,7 @@ record Setting<T>(
       defineDuration("lease_duration", null, "1ms", "1s");
   static final Setting<Duration> TICK_INTERVAL =
       defineDuration("tick_interval", null, "100us", "20ms");
+  static final Setting<Boolean> ADAPTIVE_SPIN = defineBoolean("adaptive_spin", true);
   static final Setting<Boolean> BUSY_SPIN = defineBoolean("busy_spin", false);
   static final Setting<Boolean> POLL_WHEN_PINNED = defineBoolean("poll_when_pinned", false);
   static final Setting<FanOut> FAN_OUT = defineEnum("fan_out", FanOut.AUTOMATIC);
@@ -120,6 +121,7 @@ record Setting<T>(
           MAX_READ_LEAD,
           LEASE_DURATION,
           TICK_INTERVAL,
+          ADAPTIVE_SPIN,
           BUSY_SPIN,
           POLL_WHEN_PINNED,
           FAN_OUT,

@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterAgent {
   private static final System.Logger LOGGER = MemberLogger.of(ClusterAgent.class);
   private static final long FINAL_SAVE_TIMEOUT_NS = 1_000_000_000;
+  /** The resolution of the timers. It is a little below 1 ms, so that a tick of 1 ms reaches it. */
+  private static final long STEP_INTERVAL_NS = 800_000;
+
   private static final long WAIT_DESCRIPTION_INTERVAL_NS = 100_000_000;
 
   private final GridConfig config;
@@ -80,6 +83,8 @@ public final class ClusterAgent {
   private long nextWaitDescriptionNs;
   private long lastClockNs;
 
+  private long lastStepNs;
+  private boolean hasNewMessage;
   private long activeNs;
   private long stateChangeNs;
   private long exitDeadlineNs = Long.MAX_VALUE;
@@ -105,6 +110,7 @@ public final class ClusterAgent {
         Member.createLocal(config, memberId, identity.getNodeId(), transport.getHostInstanceId())
             .withFormerNodeId(identity.getFormerNodeId());
     lastClockNs = clock.getTimeNs();
+    lastStepNs = lastClockNs;
     maxActiveStepNs = TimingLimits.getMaxControlStepNs(config);
     channel = new ControlChannel(transport);
     linkProbe = new LinkProbe(config, memberId, channel);
@@ -167,6 +173,7 @@ public final class ClusterAgent {
 
   /** Handles a message whose first byte is below {@code MessageType.FIRST_DATA_PLANE_TYPE}. */
   public void onMessage(long source, DirectBuffer buffer, int offset, int length) {
+    hasNewMessage = true;
     try {
       Message message = channel.decode(source, buffer, offset, length);
       if (message != null && !view.isRefused() && identity.pollSave()) {
@@ -182,15 +189,35 @@ public final class ClusterAgent {
     }
   }
 
-  /** Runs one duty cycle. Call it at least once per tick. */
+  /** Runs every step, whether or not it is due. */
   public void doWork(long nowNs) {
-    long previousNs = lastClockNs;
-    long gapNs = Math.max(0, nowNs - previousNs);
+    advanceTime(nowNs);
+    runSteps();
+  }
+
+  /** Advances the active time. Call it in each duty cycle, before any message. */
+  public void advanceTime(long nowNs) {
+    long gapNs = Math.max(0, nowNs - lastClockNs);
     if (activeNs > 0) {
       pauseMeter.recordGap(gapNs); // The first gap is the start of the process.
     }
     activeNs += Math.min(gapNs, maxActiveStepNs);
     lastClockNs = nowNs;
+    register.setTime(activeNs);
+  }
+
+  /** Runs the steps after a message, during a save, or at their interval. */
+  public void doWorkIfDue(long nowNs) {
+    if (hasNewMessage || nowNs - lastStepNs >= STEP_INTERVAL_NS || register.isSaving()) {
+      doWork(nowNs);
+    }
+  }
+
+  private void runSteps() {
+    long previousNs = lastStepNs;
+    long nowNs = lastClockNs;
+    lastStepNs = nowNs;
+    hasNewMessage = false;
     if (exitDeadlineNs != Long.MAX_VALUE) {
       register.doWork(activeNs);
       if (register.hasStopped() || activeNs >= exitDeadlineNs) {

@@ -253,6 +253,16 @@ public final class ReplicatedRegister {
     }
   }
 
+  /** Sets the time for the messages that precede the next {@link #doWork}. */
+  public void setTime(long nowNs) {
+    this.nowNs = nowNs;
+  }
+
+  /** Returns whether {@link #doWork} must be called as soon as the disk has made progress. */
+  public boolean isSaving() {
+    return storage.isSaving();
+  }
+
   /** Handles a message from a member of the same cluster. */
   public void onMessage(ConsensusMessage message) {
     if (role == Role.STOPPED || message.sender().nodeId() == self.nodeId()) {

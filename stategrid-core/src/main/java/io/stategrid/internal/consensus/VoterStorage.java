@@ -86,6 +86,11 @@ final class VoterStorage {
     return !isDirty && saving == null;
   }
 
+  /** Returns whether a save is under way, or has been requested. */
+  boolean isSaving() {
+    return saving != null || isSyncRequested;
+  }
+
   void setVote(long term, long votedMemberId) {
     update(new Content(term, votedMemberId, isCommitted(), getAccepted()));
   }

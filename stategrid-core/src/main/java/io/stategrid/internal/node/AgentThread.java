@@ -47,7 +47,7 @@ final class AgentThread implements CallWatchdog.AgentControl {
     this.callbacks = callbacks;
     this.calls = calls;
     this.failureLatch = failureLatch;
-    idlePolicy = new IdlePolicy(node.getContext());
+    idlePolicy = new IdlePolicy(node.getContext(), node.getSchedule());
   }
 
   /** Starts the thread, which unparks {@code watchdog} when it has ended. */
@@ -100,6 +100,7 @@ final class AgentThread implements CallWatchdog.AgentControl {
           }
         };
     tasks.add(runner);
+    node.getContext().getWaker().wake();
     return calls.await(
         new Call<>(
             result,
@@ -148,6 +149,7 @@ final class AgentThread implements CallWatchdog.AgentControl {
   /** Makes the thread close the node after its current duty cycle. */
   void requestStop() {
     isStopRequested = true;
+    node.getContext().getWaker().wake();
   }
 
   boolean isStopRequested() {
@@ -200,12 +202,17 @@ final class AgentThread implements CallWatchdog.AgentControl {
     long startNs = node.getContext().readClockNs();
     node.doWork();
     callbacks.flush();
-    Runnable task;
-    for (int count = 0; count < MAX_TASKS_PER_CYCLE && (task = tasks.poll()) != null; count++) {
+    int taskCount = 0;
+    for (Runnable task; taskCount < MAX_TASKS_PER_CYCLE && (task = tasks.poll()) != null; taskCount++) {
       task.run();
     }
     cycleCount.setOpaque(cycleCount.getPlain() + 1);
-    idlePolicy.awaitNextCycle(startNs, node.getPollIntervalNs());
+    if (taskCount > 0) {
+      node.getContext().getWaker().wake(); // A task may have left work, and more may be queued.
+    }
+    if (!isStopRequested) {
+      idlePolicy.awaitNextCycle(startNs);
+    }
   }
 
   /** Returns false if another thread has started to close the node. */

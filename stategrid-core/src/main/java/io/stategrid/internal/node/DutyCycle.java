@@ -1,5 +1,7 @@
 package io.stategrid.internal.node;
 
+import io.stategrid.internal.protocol.Counter;
+import io.stategrid.internal.node.CycleScheduler.CycleType;
 import io.stategrid.internal.caller.ReadForwarder;
 import io.stategrid.internal.caller.UpdateAgent;
 import io.stategrid.internal.cluster.ClusterAgent;
@@ -13,8 +15,8 @@ import io.stategrid.internal.transport.HostTransport;
 import io.stategrid.internal.transport.MessageHandler;
 import java.util.function.BooleanSupplier;
 
-/** Runs the steps of a member's agent in their order. */
-final class DutyCycle {
+/** Runs the steps of a member's agent in their order, and schedules the next duty cycle. */
+final class DutyCycle implements Schedule {
 
   private final MemberContext context;
   private final TickPolicy tickPolicy;
@@ -28,7 +30,10 @@ final class DutyCycle {
   private final ListenerAgent listeners;
   private final RowMemoryMonitor rowMemoryMonitor;
   private final BooleanSupplier readiness;
+  private final CycleScheduler scheduler = new CycleScheduler();
   private boolean wasReady;
+  private boolean hasSlept;
+  private boolean hasBackgroundWork;
 
   DutyCycle(
       MemberContext context,
@@ -59,17 +64,69 @@ final class DutyCycle {
 
   /** Runs one duty cycle, and returns the number of messages that it received. */
   int runSteps(MessageHandler messageHandler) {
+    context.getWaker().reset();
     long tickIntervalNs = tickPolicy.getIntervalNs();
-    boolean isTick = tickPolicy.beginCycle(context.advanceTime(tickIntervalNs), tickIntervalNs);
+    CycleType type = scheduler.beginCycle(context.advanceTime(tickIntervalNs), tickIntervalNs);
+    long datagramCount = transport.getDatagramCount();
+    long routedMessageCount = transport.getRoutedMessageCount();
+    cluster.advanceTime(context.getNowNs());
     int messageCount = transport.poll(messageHandler);
-    cluster.doWork(context.advanceTime(tickIntervalNs));
-    hostCopy.doWork(isTick);
+    cluster.doWorkIfDue(context.advanceTime(tickIntervalNs));
+    hostCopy.doWork(type == CycleType.TICK);
     updates.doWork();
     forwarder.doWork();
-    if (!isTick) {
-      listeners.doWork();
-      return messageCount;
+    switch (type) {
+      case TICK -> runTickSteps();
+      case EVENT -> runEventSteps();
+      case POLL -> listeners.doWork();
     }
+    long operationCount = transport.getRoutedMessageCount() - routedMessageCount;
+    if (type == CycleType.EVENT) {
+      operationCount += transport.getDatagramCount() - datagramCount + (hasSlept ? 1 : 0);
+    }
+    hasSlept = false;
+    scheduler.chargeOperations(operationCount);
+    scheduleNextCycle(tickIntervalNs);
+    while (hasBackgroundWork && isBatching() && context.readClockNs() < getDueTimeNs()) {
+      hasBackgroundWork = partitions.doBackgroundWork();
+    }
+    return messageCount;
+  }
+
+  @Override
+  public long getDueTimeNs() {
+    return scheduler.getDueTimeNs();
+  }
+
+  @Override
+  public boolean isBatching() {
+    return scheduler.isBatching();
+  }
+
+  @Override
+  public void awaitEvent(long nowNs) {
+    if (nowNs < getDueTimeNs() && transport.tryBeginSleep()) {
+      hasSlept = true;
+      context.getWaker().awaitEvent(getDueTimeNs() - nowNs);
+    }
+  }
+
+  @Override
+  public void endBatch() {
+    scheduler.endBatch();
+  }
+
+  @Override
+  public long getUpdateEventCount() {
+    return transport.getRoutedMessageCount() + context.getUpdateEventCount();
+  }
+
+  @Override
+  public boolean isExpectingMessages() {
+    return partitions.hasAssignment() || transport.isRelay() || !updates.isIdle();
+  }
+
+  private void runTickSteps() {
     if (!wasReady && readiness.getAsBoolean()) {
       wasReady = true;
       partitions.allowDiscards();
@@ -80,7 +137,27 @@ final class DutyCycle {
     partitions.doWork(true);
     transport.flush();
     listeners.doWork();
-    partitions.doBackgroundWork();
-    return messageCount;
+    hasBackgroundWork = partitions.doBackgroundWork();
+    transport.flushUrgent();
+  }
+
+  private void runEventSteps() {
+    partitions.doWork(false);
+    transport.flushUrgent();
+    listeners.doWork();
+    hasBackgroundWork = hasBackgroundWork && partitions.doBackgroundWork();
+  }
+
+  private void scheduleNextCycle(long tickIntervalNs) {
+    long nowNs = context.readClockNs();
+    long deadlineNs = context.takeRequestedCycleNs();
+    boolean hasWork = hasBackgroundWork || partitions.hasBacklog() || transport.hasLoopbackMessages();
+    transport.setLoaded(scheduler.isLoaded());
+    // A relay that sends only on its ticks makes its siblings' earlier duty cycles useless.
+    scheduler.scheduleNextCycle(
+        nowNs,
+        hasWork ? nowNs : deadlineNs,
+        tickPolicy.getPollIntervalNs(tickIntervalNs),
+        transport.isRelayLoaded());
   }
 }

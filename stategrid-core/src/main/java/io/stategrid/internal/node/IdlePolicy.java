@@ -6,11 +6,13 @@ import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
 
 /**
- * Chooses how the agent waits between duty cycles. It normally sleeps. With {@code
- * poll_when_pinned}, a primary that is executing requests and has been pinned to one core polls
- * instead. That halves the update latency on a fast network (journal/decisions/polling.md). It is
- * off by default because it starves any other thread on that core; turn it on when the core is
- * reserved for the agent.
+ * Chooses how the agent waits between duty cycles. It sleeps until an event, or spins briefly if
+ * the {@link SpinPolicy} expects one.
+ *
+ * <p>With {@code poll_when_pinned}, a primary that is executing requests and has been pinned to one
+ * core also polls between its batches. That halves the update latency under load on a fast network
+ * (journal/decisions/polling.md). It is off by default because it starves any other thread on that
+ * core; turn it on when the core is reserved for the agent.
  */
 final class IdlePolicy {
   /** Each duty cycle sends a packet to each neighbour for which anything is waiting. */
@@ -25,38 +27,61 @@ final class IdlePolicy {
   private static final long RATE_INTERVAL_NS = 4_000_000;
   private static final long AFFINITY_CHECK_INTERVAL_NS = 100_000_000;
 
+  /** Spinning would take too large a share of a smaller CPU quota. */
+  private static final int MIN_SPINNING_CORE_COUNT = 4;
+
   private final MemberContext context;
+  private final Schedule schedule;
+  private final boolean maySpin;
+  private final SpinPolicy spinPolicy = new SpinPolicy();
   private long rateStartNs;
   private long rateStartCount;
   private long updatesPerMs;
   private long affinityCheckNs;
   private boolean isPinned;
 
-  IdlePolicy(MemberContext context) {
+  IdlePolicy(MemberContext context, Schedule schedule) {
     this.context = context;
+    this.schedule = schedule;
+    maySpin =
+        context.getConfig().isAdaptiveSpin()
+            && Runtime.getRuntime().availableProcessors() >= MIN_SPINNING_CORE_COUNT;
   }
 
-  /**
-   * Waits for the next duty cycle, which is due {@code intervalNs} after {@code startNs} at most.
-   */
-  void awaitNextCycle(long startNs, long intervalNs) {
-    measureRate(startNs);
+  /** Waits for the duty cycle after the one that began at {@code startNs}. */
+  void awaitNextCycle(long startNs) {
+    long nowNs = context.readClockNs();
     if (context.getConfig().isBusySpin()) {
+      schedule.endBatch();
       Thread.onSpinWait();
-    } else if (updatesPerMs > 0
-        && context.getConfig().isPollWhenPinned()
-        && context.getTickIntervalNs() < MAX_POLLING_TICK_NS
-        && isPinned(startNs)) {
+    } else if (context.getConfig().isPollWhenPinned() && isPolling(nowNs)) {
       long cycleNs = Math.max(MIN_POLLING_CYCLE_NS, updatesPerMs * CYCLE_NS_PER_UPDATE_PER_MS);
-      while (context.readClockNs() - startNs < Math.min(cycleNs, intervalNs)) {
+      long endNs = Math.min(startNs + cycleNs, schedule.getDueTimeNs());
+      while (schedule.isBatching() && context.readClockNs() < endNs) {
         Thread.onSpinWait();
       }
-    } else {
-      long remainingNs = startNs + intervalNs - context.readClockNs();
-      if (remainingNs > 0) {
-        Platforms.sleepNs(remainingNs);
+      schedule.endBatch();
+    } else if (schedule.isBatching()) {
+      if (nowNs < schedule.getDueTimeNs()) {
+        Platforms.sleepNs(schedule.getDueTimeNs() - nowNs);
       }
+    } else if (maySpin
+        && spinPolicy.shouldSpin(nowNs, schedule.getUpdateEventCount(), schedule.isExpectingMessages())) {
+      yieldCore(nowNs);
+    } else {
+      schedule.awaitEvent(nowNs);
     }
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // No other thread may wait behind a spinning one.
+  private void yieldCore(long nowNs) {
+    Thread.yield();
+    spinPolicy.recordYield(nowNs, context.readClockNs());
+  }
+
+  private boolean isPolling(long nowNs) {
+    measureRate(nowNs);
+    return updatesPerMs > 0 && context.getTickIntervalNs() < MAX_POLLING_TICK_NS && isPinned(nowNs);
   }
 
   private void measureRate(long nowNs) {

@@ -187,9 +187,9 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     return dutyCycle.runSteps(messageHandler);
   }
 
-  /** Returns the longest time that should pass between two duty cycles. */
-  public long getPollIntervalNs() {
-    return tickPolicy.getPollIntervalNs();
+  /** Returns when the next duty cycle starts. Agent thread only. */
+  public Schedule getSchedule() {
+    return dutyCycle;
   }
 
   /** Any thread: returns whether this member has ever had a replica assigned. */

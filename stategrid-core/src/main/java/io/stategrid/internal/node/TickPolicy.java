@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Chooses the interval between duty cycles. Every cycle costs a wake-up and a packet to each
+ * Chooses the interval between ticks. Every tick costs a wake-up and a packet to each
  * neighbour, so the interval grows when the network is slow, the cluster large or the cores few.
  */
 final class TickPolicy {
@@ -29,8 +29,6 @@ final class TickPolicy {
   private final long fixedIntervalNs;
   private final long minimumIntervalNs;
   private long sizeIntervalNs;
-  private long nextTickNs = Long.MIN_VALUE;
-  private long pollIntervalNs;
 
   TickPolicy(GridConfig config, Transport transport, Capacities capacities) {
     this.transport = transport;
@@ -47,21 +45,10 @@ final class TickPolicy {
             Math.min(hostCount, MAX_NEIGHBOUR_COUNT) * INTERVAL_PER_NEIGHBOUR_NS);
   }
 
-  /**
-   * Starts a duty cycle, and returns whether it is a tick. The cycles between two ticks only
-   * receive and deliver, which shortens the waits inside a host without any more packets.
-   */
-  boolean beginCycle(long nowNs, long tickIntervalNs) {
-
-    long cycleCount =
-        Math.max(1, tickIntervalNs / Math.max(getTargetPollIntervalNs(), minimumIntervalNs));
-    pollIntervalNs = tickIntervalNs / cycleCount;
-    boolean isTick = cycleCount == 1 || nowNs + pollIntervalNs / 2 >= nextTickNs;
-    if (isTick) {
-      nextTickNs = nowNs + tickIntervalNs;
-    }
-    pollIntervalNs = Math.min(pollIntervalNs, nextTickNs - nowNs);
-    return isTick;
+  /** Returns the longest time between two duty cycles while the agent sends only on its ticks. */
+  long getPollIntervalNs(long tickIntervalNs) {
+    return tickIntervalNs
+        / Math.max(1, tickIntervalNs / Math.max(getTargetPollIntervalNs(), minimumIntervalNs));
   }
 
   /**
@@ -73,11 +60,6 @@ final class TickPolicy {
       return transport.isRelay() ? RELAY_POLL_INTERVAL_NS : SIBLING_POLL_INTERVAL_NS;
     }
     return transport.isRelay() ? 2 * RELAY_POLL_INTERVAL_NS : fixedIntervalNs;
-  }
-
-  /** Returns the time from the start of the last duty cycle to that of the next one. */
-  long getPollIntervalNs() {
-    return pollIntervalNs;
   }
 
   long getIntervalNs() {

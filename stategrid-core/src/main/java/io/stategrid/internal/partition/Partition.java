@@ -167,6 +167,9 @@ final class Partition implements LogSource {
     }
     knownPublishedIndex = publishedIndex;
     backup.grantLease(memberId, sendTimeNs, leaseDurationNs);
+    if (range.getLength() > 0) {
+      context.recordUpdateEvent();
+    }
     follower.offer(range);
   }
 

@@ -165,6 +165,11 @@ public final class BroadcastRing {
       return deliveredCount;
     }
 
+    @Override
+    public boolean hasUnreadRecords() {
+      return ring.getLongVolatile(PUBLISHED_OFFSET) > position;
+    }
+
     private void copyPayload(int offset, int length) {
       if (length > payload.capacity()) {
         payload.wrap(new byte[BitUtil.findNextPositivePowerOfTwo(length)]);

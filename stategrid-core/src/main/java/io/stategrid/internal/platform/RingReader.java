@@ -16,6 +16,9 @@ public interface RingReader {
   /** Reads records until {@code byteLimit} is reached, and returns how many were delivered. */
   int poll(RecordHandler handler, int byteLimit);
 
+  /** Returns whether {@link #poll} would find a record. */
+  boolean hasUnreadRecords();
+
   /** Returns the time at which the last heartbeat expires, or 0 before the first one. */
   long getHeartbeatDeadlineNs();
 

@@ -37,6 +37,7 @@ public final class MemberContext {
   private long tickIntervalNs;
   private long retryTimeoutNs;
   private long nextWarningNs;
+  private long updateEventCount;
   private long requestedCycleNs = Long.MAX_VALUE;
 
   /** Creates a context whose duty cycles a test or a benchmark runs. */
@@ -106,6 +107,15 @@ public final class MemberContext {
     long timeNs = requestedCycleNs;
     requestedCycleNs = Long.MAX_VALUE;
     return timeNs;
+  }
+
+  /** Records a step of an update that no routed message shows, so that the agent expects more. */
+  public void recordUpdateEvent() {
+    updateEventCount++;
+  }
+
+  public long getUpdateEventCount() {
+    return updateEventCount;
   }
 
   public long getStartTimeNs() {

@@ -14,7 +14,6 @@ final class Dispatcher implements RingReader.RecordHandler {
   private final TransportContext context;
   private final PeerTable peers;
   private final SiblingRings rings;
-  private final RelayElection election;
   private final Outbox outbox;
   private final HostStateExchange hostStates;
   private final DetourClockExchange detourClocks;
@@ -30,14 +29,12 @@ final class Dispatcher implements RingReader.RecordHandler {
       TransportContext context,
       PeerTable peers,
       SiblingRings rings,
-      RelayElection election,
       Outbox outbox,
       HostStateExchange hostStates,
       DetourClockExchange detourClocks) {
     this.context = context;
     this.peers = peers;
     this.rings = rings;
-    this.election = election;
     this.outbox = outbox;
     this.hostStates = hostStates;
     this.detourClocks = detourClocks;
@@ -66,8 +63,10 @@ final class Dispatcher implements RingReader.RecordHandler {
   @Override
   public boolean acceptsRecord(int type, long target) {
     return switch (type) {
-      case SiblingRings.LOCAL_MESSAGE -> target == context.memberId();
-      case SiblingRings.OUTBOUND_MESSAGE -> election.isRelay();
+      case SiblingRings.LOCAL_MESSAGE,
+          SiblingRings.OUTBOUND_MESSAGE,
+          SiblingRings.OUTBOUND_HOST_MESSAGE ->
+          target == context.memberId();
       default -> true;
     };
   }
@@ -75,11 +74,15 @@ final class Dispatcher implements RingReader.RecordHandler {
   @Override
   public void onRecord(int type, long source, long target, DirectBuffer buffer, int length) {
     switch (type) {
-      case SiblingRings.LOCAL_MESSAGE, SiblingRings.LOCAL_BROADCAST ->
-          handler.onMessage(source, buffer, 0, length);
-      case SiblingRings.OUTBOUND_MESSAGE -> routeMessage(source, target, buffer, length);
+      case SiblingRings.LOCAL_MESSAGE -> {
+        countRoutedMessage();
+        handler.onMessage(source, buffer, 0, length);
+      }
+      case SiblingRings.LOCAL_BROADCAST -> handler.onMessage(source, buffer, 0, length);
+      case SiblingRings.OUTBOUND_MESSAGE, SiblingRings.OUTBOUND_HOST_MESSAGE ->
+          routeMessage(type, source, buffer, length);
       case SiblingRings.OUTBOUND_BROADCAST -> {
-        if (election.isRelay()) {
+        if (target == context.memberId()) {
           outbox.addBroadcast(source, buffer, 0, length);
         }
         handler.onMessage(source, buffer, 0, length);
@@ -89,12 +92,16 @@ final class Dispatcher implements RingReader.RecordHandler {
     }
   }
 
-  private void routeMessage(long source, long target, DirectBuffer buffer, int length) {
-    Link link = peers.findLink(target);
+  private void routeMessage(int type, long targetId, DirectBuffer buffer, int length) {
+    Link link = peers.findLink(targetId);
+    long sourceId = rings.getPolledMemberId();
     if (link == null || link.host == null) {
       countDrop();
+    } else if (type == SiblingRings.OUTBOUND_MESSAGE) {
+      countRoutedMessage();
+      outbox.routeFrame(link.host, FrameBuffer.ROUTED, sourceId, targetId, buffer, 0, length);
     } else {
-      outbox.routeFrame(link.host, FrameBuffer.ROUTED, source, target, buffer, 0, length);
+      outbox.routeBroadcast(link.host, sourceId, buffer, 0, length);
     }
   }
 
@@ -110,7 +117,12 @@ final class Dispatcher implements RingReader.RecordHandler {
   private void onHeadFrame(
       int kind, long source, long target, DirectBuffer buffer, int offset, int length) {
     int baseKind = kind & ~FrameBuffer.FORWARDED;
-    if (baseKind == FrameBuffer.DIRECT && (target == context.memberId() || target == 0)) {
+    if (baseKind == FrameBuffer.ROUTED) {
+      countRoutedMessage();
+    }
+    if (baseKind == FrameBuffer.LOOPBACK) {
+      handler.onMessage(source, buffer, offset, length);
+    } else if (baseKind == FrameBuffer.DIRECT && (target == context.memberId() || target == 0)) {
       isDirectMessage = true;
       handler.onMessage(source, buffer, offset, length);
       isDirectMessage = false;
@@ -154,6 +166,10 @@ final class Dispatcher implements RingReader.RecordHandler {
     context.counters().increment(Counter.MESSAGES_FORWARDED);
     outbox.addFrame(
         host.getRelay(), kind | FrameBuffer.FORWARDED, source, target, buffer, offset, length);
+  }
+
+  private void countRoutedMessage() {
+    context.counters().increment(Counter.MESSAGES_ROUTED);
   }
 
   private void countDrop() {

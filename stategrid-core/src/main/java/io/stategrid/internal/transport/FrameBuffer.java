@@ -29,6 +29,9 @@ final class FrameBuffer {
   /** A sample of {@link DetourClockExchange}. The target is a host instance id. */
   static final int CLOCK_SAMPLE = 8;
 
+  /** A copy of a broadcast for its own sender. */
+  static final int LOOPBACK = 16;
+
   static final int HEADER_LENGTH = 20;
 
   private final int capacity;

@@ -94,7 +94,7 @@ public final class HostTransport implements Transport {
     prober = new HostProber(peers, router, writer, counters);
     addressSender = new AddressSender(context, writer);
     detourClocks = new DetourClockExchange(context, peers, router, outbox);
-    dispatcher = new Dispatcher(context, peers, rings, election, outbox, hostStates, detourClocks);
+    dispatcher = new Dispatcher(context, peers, rings, outbox, hostStates, detourClocks);
     receiver =
         new PacketReceiver(
             context, peers, router, election, hostStates, writer, addressSender, dispatcher);
@@ -106,12 +106,29 @@ public final class HostTransport implements Transport {
     if (link == null) {
       return;
     }
+    context.counters().increment(Counter.MESSAGES_ROUTED);
     if (link.host == null) {
       rings.write(SiblingRings.LOCAL_MESSAGE, memberId, targetId, buffer, offset, length);
     } else if (election.isRelay()) {
       outbox.routeFrame(link.host, FrameBuffer.ROUTED, memberId, targetId, buffer, offset, length);
     } else {
-      rings.write(SiblingRings.OUTBOUND_MESSAGE, memberId, targetId, buffer, offset, length);
+      writeToRelay(SiblingRings.OUTBOUND_MESSAGE, targetId, buffer, offset, length);
+    }
+  }
+
+  @Override
+  public void routeToHost(long targetId, DirectBuffer buffer, int offset, int length) {
+    checkMessage(length);
+    Link link = isClosed ? null : peers.findLink(targetId);
+    if (isClosed || (link == null && targetId != memberId)) {
+      context.counters().increment(Counter.MESSAGES_DROPPED);
+    } else if (link == null || link.host == null) {
+      addToLoopback(FrameBuffer.LOOPBACK, buffer, offset, length);
+      writeToRelay(SiblingRings.LOCAL_BROADCAST, memberId, buffer, offset, length);
+    } else if (election.isRelay()) {
+      outbox.routeBroadcast(link.host, memberId, buffer, offset, length);
+    } else {
+      writeToRelay(SiblingRings.OUTBOUND_HOST_MESSAGE, targetId, buffer, offset, length);
     }
   }
 
@@ -147,12 +164,12 @@ public final class HostTransport implements Transport {
     if (isClosed) {
       return;
     }
-    addToLoopback(FrameBuffer.ROUTED, buffer, offset, length);
+    addToLoopback(FrameBuffer.LOOPBACK, buffer, offset, length);
     if (election.isRelay()) {
       rings.write(SiblingRings.LOCAL_BROADCAST, memberId, 0, buffer, offset, length);
       outbox.addBroadcast(memberId, buffer, offset, length);
     } else {
-      rings.write(SiblingRings.OUTBOUND_BROADCAST, memberId, 0, buffer, offset, length);
+      writeToRelay(SiblingRings.OUTBOUND_BROADCAST, memberId, buffer, offset, length);
     }
   }
 
@@ -218,7 +235,48 @@ public final class HostTransport implements Transport {
     if (election.isRelay() || !election.isConnected()) {
       prober.sendProbes(pollTimeNs);
     }
+    rings.wakeTargets();
     context.endpoint().flush();
+  }
+
+  /** Transmits between two ticks. Forwarded broadcasts and probes wait for {@link #flush}. */
+  public void flushUrgent() {
+    if (!isClosed) {
+      outbox.sendUrgentPackets();
+      rings.wakeTargets();
+      context.endpoint().flush();
+    }
+  }
+
+  /** Returns whether this member has sent itself a message since the last poll. */
+  public boolean hasLoopbackMessages() {
+    return !loopback.isEmpty();
+  }
+
+  /** Asks the siblings for a wake-up until the next poll. Returns false if a record is waiting. */
+  public boolean tryBeginSleep() {
+    return isClosed || rings.tryBeginSleep();
+  }
+
+  /** Tells the siblings whether this member sends only on its ticks, because of its load. */
+  public void setLoaded(boolean isLoaded) {
+    rings.setLoaded(isLoaded);
+  }
+
+  /** Returns whether the relay is a sibling that has called {@link #setLoaded}. */
+  public boolean isRelayLoaded() {
+    return election.isRelayLoaded();
+  }
+
+  /** Returns how many datagrams this member has sent, including wake-ups. */
+  public long getDatagramCount() {
+    return context.counters().getCount(Counter.PACKETS_SENT)
+        + context.counters().getCount(Counter.SIBLING_WAKE_UPS);
+  }
+
+  /** Returns how many messages of {@link #send} this member has sent, forwarded or received. */
+  public long getRoutedMessageCount() {
+    return context.counters().getCount(Counter.MESSAGES_ROUTED);
   }
 
   @Override
@@ -332,6 +390,10 @@ public final class HostTransport implements Transport {
       context.counters().increment(Counter.MESSAGES_DROPPED);
     }
     return link;
+  }
+
+  private void writeToRelay(int type, long source, DirectBuffer buffer, int offset, int length) {
+    rings.write(type, source, election.getRelayMemberId(), buffer, offset, length);
   }
 
   private static void checkMessage(int length) {

@@ -16,6 +16,7 @@ final class Outbox {
   private final Router router;
   private final PacketWriter writer;
   private int rotation;
+  private boolean hasLocalBroadcast;
 
   Outbox(TransportContext context, Router router, PacketWriter writer) {
     this.endpoint = context.endpoint();
@@ -57,9 +58,14 @@ final class Outbox {
     addColumnBroadcast(source, buffer, offset, length);
     addToBody(rowBody, router.rowHosts, PacketFormat.FORWARD_BODY, source, buffer, offset, length);
     for (int index = 0; index < router.reroutedHosts.size(); index++) {
-      RemoteHost host = router.reroutedHosts.get(index);
-      routeFrame(host, FrameBuffer.BROADCAST, source, host.hostInstanceId, buffer, offset, length);
+      routeBroadcast(router.reroutedHosts.get(index), source, buffer, offset, length);
     }
+    hasLocalBroadcast = true;
+  }
+
+  /** Sends a broadcast of the local host to the members of {@code host} only. */
+  void routeBroadcast(RemoteHost host, long source, DirectBuffer buffer, int offset, int length) {
+    routeFrame(host, FrameBuffer.BROADCAST, source, host.hostInstanceId, buffer, offset, length);
   }
 
   /** Sends a broadcast to the other hosts of the local column. */
@@ -71,6 +77,23 @@ final class Outbox {
   void sendPackets() {
     sendBody(rowBody, router.rowHosts, PacketFormat.FORWARD_BODY);
     sendBody(columnBody, router.columnHosts, 0);
+    hasLocalBroadcast = false;
+    sendQueuedLinks();
+  }
+
+  /**
+   * Like {@link #sendPackets}, but forwarded broadcasts alone cause no packet: forwarding each on
+   * arrival would multiply the packets of a column by the length of a row.
+   */
+  void sendUrgentPackets() {
+    if (hasLocalBroadcast) {
+      sendPackets();
+    } else {
+      sendQueuedLinks();
+    }
+  }
+
+  private void sendQueuedLinks() {
     for (int index = 0; index < queuedLinks.size(); index++) {
       Link link = queuedLinks.get(index);
       link.isQueued = false;

@@ -68,6 +68,9 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
 
   @Override
   public void onDatagram(InetSocketAddress address, DirectBuffer datagram, int length) {
+    if (length == 0) {
+      return; // A sibling's wake-up.
+    }
     // Read after the packet has arrived: an earlier reading would make the clock sample false.
     long nowNs = context.clock().getTimeNs();
     polledByteCount += length;
@@ -110,9 +113,10 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
     int headEnd = datagram.getInt(PacketFormat.HEAD_END_OFFSET);
     int tagLength = context.guard().getTagLength();
     int framesOffset = PacketValidator.getFramesOffset(packet);
-    dispatcher.dispatchFrames(address, packet, framesOffset, headEnd - tagLength);
+    // The change stream precedes the results, so that a caller finds its update in the copy.
     dispatcher.dispatchBody(
         packet, headEnd, length - tagLength, (flags & PacketFormat.FORWARD_BODY) != 0);
+    dispatcher.dispatchFrames(address, packet, framesOffset, headEnd - tagLength);
   }
 
   private void observeHead(RemoteHost host, DirectBuffer packet, int flags, long nowNs) {

@@ -7,7 +7,8 @@ import java.util.List;
  * Selects the host's relay from the heartbeats in the rings: the live process with the highest
  * status, and among those the lowest member id.
  *
- * <p>Every process decides for itself. Two relays at once only duplicate messages.
+ * <p>Every process decides for itself. Each record names the relay that its writer has chosen, so
+ * two relays at once neither lose nor duplicate messages.
  */
 final class RelayElection {
   private static final int PREFERRED = 1;
@@ -35,6 +36,7 @@ final class RelayElection {
   private long lastHeartbeatNs;
   private long lastConnectedNs;
   private boolean isBlocked;
+  private boolean isRelayLoaded;
 
   RelayElection(long memberId, SiblingRings rings, long nowNs) {
     this.memberId = memberId;
@@ -46,6 +48,15 @@ final class RelayElection {
 
   boolean isRelay() {
     return relayMemberId == memberId;
+  }
+
+  long getRelayMemberId() {
+    return relayMemberId;
+  }
+
+  /** Returns whether the relay is a sibling that sends only on its ticks. */
+  boolean isRelayLoaded() {
+    return isRelayLoaded;
   }
 
   /** Returns false from when this process, as the relay, heard no other host until it hears one. */
@@ -109,16 +120,18 @@ final class RelayElection {
     boolean wasRelay = isRelay();
     int bestStatus = status;
     relayMemberId = memberId;
+    isRelayLoaded = false;
     List<Sibling> siblings = rings.getSiblings();
     for (int index = 0; index < siblings.size(); index++) {
       Sibling sibling = siblings.get(index);
-      int siblingStatus = sibling.reader().getStatus();
+      int siblingStatus = sibling.getRelayStatus();
       boolean isBetter =
           siblingStatus > bestStatus
-              || (siblingStatus == bestStatus && sibling.memberId() < relayMemberId);
-      if (isBetter && sibling.reader().getHeartbeatDeadlineNs() > nowNs) {
+              || (siblingStatus == bestStatus && sibling.memberId < relayMemberId);
+      if (isBetter && sibling.reader.getHeartbeatDeadlineNs() > nowNs) {
         bestStatus = siblingStatus;
-        relayMemberId = sibling.memberId();
+        relayMemberId = sibling.memberId;
+        isRelayLoaded = sibling.isLoaded();
       }
     }
     return isRelay() && !wasRelay;

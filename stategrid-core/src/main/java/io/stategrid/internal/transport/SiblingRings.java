@@ -1,5 +1,7 @@
 package io.stategrid.internal.transport;
 
+import java.net.InetSocketAddress;
+import java.lang.invoke.VarHandle;
 import io.stategrid.internal.platform.HostRings;
 import io.stategrid.internal.platform.RingReader;
 import io.stategrid.internal.platform.RingWriter;
@@ -8,30 +10,67 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 
-/** The local member's ring, and the rings of its siblings: the other members on its host. */
+/**
+ * The local member's ring, and the rings of its siblings: the other members on its host.
+ *
+ * <p>A record's target is the sibling that must act on it, or 0. If that sibling has announced a
+ * sleep in its heartbeat, it is woken by an empty datagram, once for each sleep.
+ *
+ * <pre>
+ * heartbeat status: bits 0 to 6 RelayElection, bit 7 isLoaded, bits 8 to 30 sleepNumber (0 = awake)
+ * </pre>
+ */
 final class SiblingRings {
   /** A record for the sibling that is its target. */
   static final int LOCAL_MESSAGE = 1;
 
-  /** A record for a member on another host, which the relay sends on. */
+  /** A record for a member on another host. That member is its source, and the relay its target. */
   static final int OUTBOUND_MESSAGE = 2;
 
   /** A record for every sibling. */
   static final int LOCAL_BROADCAST = 3;
 
-  /** A record for every sibling, which the relay also sends to the other hosts. */
+  /** A record for every sibling. Its target is the relay, which sends it to the other hosts. */
   static final int OUTBOUND_BROADCAST = 4;
 
   /** A record of {@link HostStateExchange}. */
   static final int HOST_STATE = 5;
 
+  /** Like {@link #OUTBOUND_MESSAGE}, but for every member on that member's host. */
+  static final int OUTBOUND_HOST_MESSAGE = 6;
+
+  private static final int LOADED = 1 << 7;
+  private static final int SLEEP_NUMBER_SHIFT = 8;
+  private static final int MAX_SLEEP_NUMBER = Integer.MAX_VALUE >> SLEEP_NUMBER_SHIFT;
+  private static final byte[] NO_BYTES = {};
   private static final int POLL_BYTE_LIMIT = 2 << 20;
 
   private static final int BACKLOG_RECORD_COUNT = 1000;
 
   private static final long REPAIR_INTERVAL_NS = 250_000_000;
 
-  record Sibling(long memberId, RingReader reader) {}
+  /** Another member on this host. */
+  static final class Sibling {
+    final long memberId;
+    final InetSocketAddress address;
+    final RingReader reader;
+    private boolean hasNewRecords;
+    private int wokenSleepNumber;
+
+    Sibling(Peer peer, RingReader reader) {
+      memberId = peer.memberId();
+      address = peer.address();
+      this.reader = reader;
+    }
+
+    int getRelayStatus() {
+      return reader.getStatus() & (LOADED - 1);
+    }
+
+    boolean isLoaded() {
+      return (reader.getStatus() & LOADED) != 0;
+    }
+  }
 
   private final HostRings rings;
   private final TransportContext context;
@@ -41,6 +80,12 @@ final class SiblingRings {
   private boolean hasMissingRing;
   private long nextRepairNs = Long.MIN_VALUE;
   private boolean hadBacklog;
+  private boolean hasNewRecords;
+  private boolean isLoaded;
+  private long polledMemberId;
+  private long heartbeatDeadlineNs;
+  private int status;
+  private int sleepNumber;
 
   /** Includes former siblings until the next poll, because one may be removed while it is read. */
   private final List<Sibling> openSiblings = new ArrayList<>();
@@ -58,7 +103,7 @@ final class SiblingRings {
     for (Peer peer : peers) {
       if (peer.hostInstanceId() == context.hostInstanceId()
           && peer.memberId() != context.memberId()) {
-        addSibling(peer.memberId());
+        addSibling(peer);
       }
     }
   }
@@ -72,8 +117,8 @@ final class SiblingRings {
       needsReopening = hasMissingRing;
     }
     for (int index = openSiblings.size() - 1; index >= 0; index--) {
-      if (openSiblings.get(index).reader().getStatus() == HostRings.REPLACED_STATUS) {
-        rings.closeRing(openSiblings.remove(index).memberId());
+      if (openSiblings.get(index).reader.getStatus() == HostRings.REPLACED_STATUS) {
+        rings.closeRing(openSiblings.remove(index).memberId);
         needsReopening = true;
       }
     }
@@ -86,14 +131,64 @@ final class SiblingRings {
     return siblings;
   }
 
-  /** Appends a record to the local ring, unless nobody reads it. */
+  /** Appends a record to the local ring, unless nobody reads it. {@link #wakeTargets} follows. */
   void write(int type, long source, long target, DirectBuffer buffer, int offset, int length) {
-    if (!siblings.isEmpty()) {
-      writer.write(type, source, target, buffer, offset, length);
+    if (siblings.isEmpty()) {
+      return;
+    }
+    writer.write(type, source, target, buffer, offset, length);
+    for (int index = 0; index < siblings.size(); index++) {
+      Sibling sibling = siblings.get(index);
+      if (sibling.memberId == target) {
+        sibling.hasNewRecords = true;
+        hasNewRecords = true;
+      }
     }
   }
 
-  void writeHeartbeat(long deadlineNs, int status) {
+  /** Passes a datagram to the endpoint for each sleeping sibling that has new records. */
+  void wakeTargets() {
+    if (!hasNewRecords) {
+      return;
+    }
+    hasNewRecords = false;
+    VarHandle.fullFence(); // Pairs with that of tryBeginSleep: one side sees the other's write.
+    for (int index = 0; index < siblings.size(); index++) {
+      Sibling sibling = siblings.get(index);
+      int number = sibling.hasNewRecords ? sibling.reader.getStatus() >> SLEEP_NUMBER_SHIFT : 0;
+      sibling.hasNewRecords = false;
+      if (number > 0 && number != sibling.wokenSleepNumber) {
+        sibling.wokenSleepNumber = number;
+        context.endpoint().send(sibling.address, NO_BYTES, 0, NO_BYTES, 0);
+        context.counters().increment(Counter.SIBLING_WAKE_UPS);
+      }
+    }
+  }
+
+  /** Asks the siblings for a wake-up until the next heartbeat. Returns false if a record waits. */
+  boolean tryBeginSleep() {
+    if (siblings.isEmpty()) {
+      return true;
+    }
+    sleepNumber = sleepNumber % MAX_SLEEP_NUMBER + 1;
+    writer.writeHeartbeat(heartbeatDeadlineNs, status | sleepNumber << SLEEP_NUMBER_SHIFT);
+    VarHandle.fullFence();
+    for (int index = 0; index < siblings.size(); index++) {
+      if (siblings.get(index).reader.hasUnreadRecords()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Sets whether the next heartbeats say that this member sends only on its ticks. */
+  void setLoaded(boolean isLoaded) {
+    this.isLoaded = isLoaded;
+  }
+
+  void writeHeartbeat(long deadlineNs, int relayStatus) {
+    heartbeatDeadlineNs = deadlineNs;
+    status = relayStatus | (isLoaded ? LOADED : 0);
     writer.writeHeartbeat(deadlineNs, status);
   }
 
@@ -106,7 +201,8 @@ final class SiblingRings {
     int recordCount = 0;
     long lapCount = 0;
     for (int index = 0; index < polledSiblings.size(); index++) {
-      RingReader reader = polledSiblings.get(index).reader();
+      RingReader reader = polledSiblings.get(index).reader;
+      polledMemberId = polledSiblings.get(index).memberId;
       long previousLapCount = reader.getLapCount();
       recordCount += reader.poll(handler, POLL_BYTE_LIMIT);
       lapCount += reader.getLapCount() - previousLapCount;
@@ -116,14 +212,20 @@ final class SiblingRings {
     return recordCount;
   }
 
+  /** Returns the writer of the record that {@link #poll} is delivering. */
+  long getPolledMemberId() {
+    return polledMemberId;
+  }
+
   /** Returns whether the last poll lost records or read very many. */
   boolean hadBacklog() {
     return hadBacklog;
   }
 
-  private void addSibling(long memberId) {
+  private void addSibling(Peer peer) {
+ long memberId = peer.memberId();
     for (Sibling sibling : openSiblings) {
-      if (sibling.memberId() == memberId) {
+      if (sibling.memberId == memberId) {
         siblings.add(sibling);
         return;
       }
@@ -133,7 +235,7 @@ final class SiblingRings {
     RingReader reader = rings.openRing(memberId);
     hasMissingRing |= reader == null;
     if (reader != null) {
-      openSiblings.add(new Sibling(memberId, reader));
+      openSiblings.add(new Sibling(peer, reader));
       siblings.add(openSiblings.getLast());
     }
   }
@@ -141,7 +243,7 @@ final class SiblingRings {
   private void closeFormerSiblings() {
     for (Sibling sibling : openSiblings) {
       if (!siblings.contains(sibling)) {
-        rings.closeRing(sibling.memberId());
+        rings.closeRing(sibling.memberId);
       }
     }
     openSiblings.retainAll(siblings);

@@ -36,6 +36,11 @@ public interface Transport extends AutoCloseable {
   /** Sends to a member's socket, and from there to the other members of its host. */
   void sendToHost(long memberId, DirectBuffer buffer, int offset, int length);
 
+  /** Sends to every member on the host of {@code memberId}, on the route of {@link #send}. */
+  default void routeToHost(long memberId, DirectBuffer buffer, int offset, int length) {
+    sendToHost(memberId, buffer, offset, length);
+  }
+
   /** Sends to every member, including the local one. */
   void broadcast(DirectBuffer buffer, int offset, int length);
 

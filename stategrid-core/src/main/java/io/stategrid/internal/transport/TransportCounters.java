@@ -15,6 +15,8 @@ final class TransportCounters {
     PACKETS_RECEIVED,
     BYTES_RECEIVED,
     PROBES_SENT,
+    SIBLING_WAKE_UPS,
+    MESSAGES_ROUTED,
     MESSAGES_FORWARDED,
     MESSAGES_REROUTED,
     MESSAGES_DROPPED,
@@ -49,6 +51,11 @@ final class TransportCounters {
   @SuppressWarnings("EnumOrdinal")
   void add(Counter counter, long amount) {
     values[counter.ordinal()] += amount;
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  long getCount(Counter counter) {
+    return values[counter.ordinal()];
   }
 
   /** Counts a dropped packet, and logs it unless one of its kind was logged recently. */

@@ -28,10 +28,40 @@ class IdlePolicyTest {
     long startNs = context.advanceTime(TICK_NS);
     context.add(Counter.UPDATES_EXECUTED, 10_000);
 
-    new IdlePolicy(context).awaitNextCycle(startNs, TICK_NS);
+    new IdlePolicy(context, new BatchingSchedule(startNs + TICK_NS)).awaitNextCycle(startNs);
 
     boolean hasSpun = nowNs - startNs > CLOCK_READ_NS;
     assertEquals(pollWhenPinned, hasSpun);
+  }
+
+  private record BatchingSchedule(long dueTimeNs) implements Schedule {
+    @Override
+    public long getDueTimeNs() {
+      return dueTimeNs;
+    }
+
+    @Override
+    public boolean isBatching() {
+      return true;
+    }
+
+    @Override
+    public void awaitEvent(long nowNs) {
+      throw new AssertionError("a batching agent must ignore events");
+    }
+
+    @Override
+    public void endBatch() {}
+
+    @Override
+    public long getUpdateEventCount() {
+      return 0;
+    }
+
+    @Override
+    public boolean isExpectingMessages() {
+      return true;
+    }
   }
 
   private long advanceClock() {

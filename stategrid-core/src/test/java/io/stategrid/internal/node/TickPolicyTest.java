@@ -1,5 +1,7 @@
 package io.stategrid.internal.node;
 
+import io.stategrid.internal.node.CycleScheduler.CycleType;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.GridConfig;
@@ -54,12 +56,16 @@ final class TickPolicyTest {
     TickPolicy policy = createPolicy(builder, 0, isRelay);
     policy.setMembers(TestMembers.createMembers(50, 4));
 
+    CycleScheduler scheduler = new CycleScheduler();
     int tickCount = 0;
     int cycleCount = 0;
     for (long nowNs = 0;
         nowNs < 1_000_000_000 && cycleCount <= expectedCycleCount;
-        nowNs += policy.getPollIntervalNs()) {
-      tickCount += policy.beginCycle(nowNs, policy.getIntervalNs()) ? 1 : 0;
+        nowNs = scheduler.getDueTimeNs()) {
+      CycleType type = scheduler.beginCycle(nowNs, policy.getIntervalNs());
+      assertNotEquals(CycleType.EVENT, type);
+      tickCount += type == CycleType.TICK ? 1 : 0;
+      scheduler.scheduleNextCycle(nowNs, Long.MAX_VALUE, policy.getPollIntervalNs(policy.getIntervalNs()), true);
       cycleCount++;
     }
 

@@ -85,6 +85,11 @@ final class FaultyRings implements HostRings {
     }
 
     @Override
+    public boolean hasUnreadRecords() {
+      return reader.hasUnreadRecords();
+    }
+
+    @Override
     public long getHeartbeatDeadlineNs() {
       return faults.blocksRingReads() ? 0 : reader.getHeartbeatDeadlineNs();
     }

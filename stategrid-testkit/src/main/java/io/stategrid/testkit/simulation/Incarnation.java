@@ -27,6 +27,7 @@ final class Incarnation {
   private final SimulatedMappings mappings;
   private final Node node;
   private final SimulatedClient client;
+  private final SimulatedAgent agent;
 
   private @Nullable SimulatedThread currentThread;
   private MessageHandler messageHandler;
@@ -40,6 +41,7 @@ final class Incarnation {
     this.random = cluster.splitRandom();
     SimulatedHost host = process.getHost();
     this.mappings = host.openMappings(this);
+    SimulatedEndpoint endpoint = new SimulatedEndpoint(cluster, process, this::beginPlatformCall, this::isAlive);
     this.node =
         new Node(
             config,
@@ -47,7 +49,7 @@ final class Incarnation {
                 createClock(host.getClock()),
                 host.openWallClock(),
                 cluster.splitRandom(),
-                new SimulatedEndpoint(cluster, process, this::beginPlatformCall, this::isAlive),
+endpoint,
                 cluster.getNameServer().openResolver(),
                 host.openRings(this),
                 mappings,
@@ -57,12 +59,17 @@ final class Incarnation {
                 Capacities.SMALL));
     this.client = new SimulatedClient(cluster, node);
     this.messageHandler = node;
-    startThread(this::runDutyCycle);
+    this.agent = new SimulatedAgent(cluster, process, random, node.getSchedule(), endpoint.getWaker());
+    agent.bindThread(startThread(this::runDutyCycle));
   }
 
   Node getNode() {
     return node;
   }
+
+  SimulatedAgent getAgent() {
+ return agent;
+}
 
   SimulatedClient getClient() {
     return client;
@@ -152,6 +159,9 @@ final class Incarnation {
       process.kill();
       return 0;
     }
+    if (!agent.isCycleDue()) {
+      return agent.findStepDelayNs();
+    }
     node.doWork(this::deliverMessage);
     ClusterAgent clusterAgent = node.getClusterAgent();
     process.observeStatus(clusterAgent.getStatus());
@@ -167,9 +177,8 @@ final class Incarnation {
     if (isAlive && clusterAgent.getJoinError() != null) {
       throw scheduler.recordFailure(this + " cannot join: " + clusterAgent.getJoinError(), null);
     }
-    return node.getPollIntervalNs()
-        + process.getCycleDelayNs()
-        + random.nextLong(cluster.getMaxWakeUpDelayNs() + 1);
+    agent.beginWait();
+    return agent.findStepDelayNs();
   }
 
   private void deliverMessage(long sourceId, DirectBuffer buffer, int offset, int length) {

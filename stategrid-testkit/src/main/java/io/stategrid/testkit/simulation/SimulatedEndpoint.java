@@ -43,7 +43,12 @@ final class SimulatedEndpoint implements DatagramEndpoint {
       throw new IllegalArgumentException(
           "datagram length=" + length + " exceeds " + MAX_DATAGRAM_LENGTH);
     }
-    if (platformCall.getAsBoolean()) {
+    if (!platformCall.getAsBoolean()) {
+      return;
+    }
+    if (length == 0) {
+      cluster.getNetwork().sendWakeUp(process, target);
+    } else {
       byte[] payload = Arrays.copyOf(head, length);
       System.arraycopy(body, 0, payload, headLength, bodyLength);
       process.addTraffic(TrafficMetric.SENT_PACKETS, 1);

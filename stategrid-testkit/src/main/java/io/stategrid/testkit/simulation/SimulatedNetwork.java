@@ -77,6 +77,14 @@ public final class SimulatedNetwork {
     processesByAddress.remove(address);
   }
 
+  /** Delivers a sibling's empty datagram, which is no network traffic and meets no fault. */
+  void sendWakeUp(SimulatedProcess source, InetSocketAddress targetAddress) {
+    SimulatedProcess target = processesByAddress.get(targetAddress);
+    if (target != null && target.getHost().equals(source.getHost())) {
+      target.enqueueDatagram(source.getAddress(), new byte[0], LOOPBACK_DELAY_NS);
+    }
+  }
+
   void send(SimulatedProcess source, InetSocketAddress targetAddress, byte[] payload) {
     packetCount++;
     trafficHash = (trafficHash * 31 + scheduler.getNowNs()) * 31 + Arrays.hashCode(payload);

@@ -237,6 +237,9 @@ public final class SimulatedProcess {
       receiveQueue.discardArrivedDatagrams(scheduler.getNowNs());
     }
     receiveQueue.addDatagram(source, payload, scheduler.getNowNs() + delayNs);
+    if (incarnation != null) {
+      incarnation.getAgent().onDatagram(delayNs);
+    }
   }
 
   @SuppressWarnings("ReferenceEquality") // A node publishes a new object for each change.

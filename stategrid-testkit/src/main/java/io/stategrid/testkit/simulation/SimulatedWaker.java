@@ -41,6 +41,10 @@ final class SimulatedWaker implements Waker {
     isSleeping = true;
   }
 
+  boolean isSleeping() {
+ return isSleeping;
+}
+
   /** Returns the time of the first known event that ends the sleep, or {@link Long#MAX_VALUE}. */
   long findEventTimeNs() {
     if (!isSleeping) {

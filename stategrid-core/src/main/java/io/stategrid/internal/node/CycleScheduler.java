@@ -1,0 +1,102 @@
+package io.stategrid.internal.node;
+
+
+/**
+ * Decides when the agent runs. A duty cycle starts as soon as an event arrives, and sends whatever
+ * it has produced. Once that exceeds the {@link EventBudget}, the agent ignores events until the
+ * budget has credit or the next tick is due, so that load forms batches by itself. A timer that
+ * fires late is charged too: on saturated cores, every further wake-up delays the others.
+ * journal/decisions/event-driven-agent.md has the measurements.
+ */
+final class CycleScheduler {
+  /** What a duty cycle does. */
+  enum CycleType {
+    /** Runs every step. */
+    TICK,
+    /** Receives, executes and sends. */
+    EVENT,
+    /** Only receives and delivers, which shortens the waits in a host without any more packets. */
+    POLL
+  }
+
+  /** An idle core of a virtual machine takes up to this long to wake, which is no saturation. */
+  private static final long WAKE_UP_DELAY_NS = 250_000;
+
+  /** The shortest batch, as a fraction of the tick. A shorter sleep costs more than it saves. */
+  private static final int BATCHES_PER_TICK = 4;
+
+  private final EventBudget budget = new EventBudget();
+  private long tickIntervalNs;
+  private long cycleStartNs;
+  private long nextTickNs = Long.MIN_VALUE;
+  private long dueTimeNs = Long.MAX_VALUE;
+
+  /** The end of the current batch, or Long.MIN_VALUE while events start duty cycles. */
+  private long batchEndNs = Long.MIN_VALUE;
+
+  /** Starts a duty cycle. */
+  CycleType beginCycle(long nowNs, long tickIntervalNs) {
+    this.tickIntervalNs = tickIntervalNs;
+    cycleStartNs = nowNs;
+    if (nowNs - WAKE_UP_DELAY_NS > dueTimeNs) {
+      budget.chargeTime(nowNs - WAKE_UP_DELAY_NS - dueTimeNs, nowNs, tickIntervalNs);
+    }
+    // A tick that is nearly due saves its own wake-up.
+    long toleranceNs = tickIntervalNs / 8;
+    if (nowNs + toleranceNs >= nextTickNs) {
+      nextTickNs = (nowNs - toleranceNs > nextTickNs ? nowNs : nextTickNs) + tickIntervalNs;
+      return CycleType.TICK;
+    }
+    return nowNs + toleranceNs >= batchEndNs ? CycleType.EVENT : CycleType.POLL;
+  }
+
+  /** Charges wake-ups, datagrams between ticks, and messages, which measure the load. */
+  void chargeOperations(long operationCount) {
+    budget.chargeOperations(operationCount, cycleStartNs, tickIntervalNs);
+  }
+
+  /**
+   * Ends a duty cycle of a member that must run on each tick.
+   *
+   * @param deadlineNs the latest time at which any component needs the next cycle
+   * @param pollIntervalNs the longest time between two cycles of a batch
+   * @param awaitsTick whether events wait for the next tick, whatever the budget
+   */
+  void scheduleNextCycle(long nowNs, long deadlineNs, long pollIntervalNs, boolean awaitsTick) {
+    if (!awaitsTick && budget.getCreditTimeNs() <= nowNs) {
+      awaitEvents(nowNs, Math.min(deadlineNs, nextTickNs));
+      return;
+    }
+    long minEndNs = nowNs + tickIntervalNs / BATCHES_PER_TICK;
+    batchEndNs =
+        awaitsTick ? nextTickNs : Math.min(Math.max(budget.getCreditTimeNs(), minEndNs), nextTickNs);
+    long pollNs = cycleStartNs + pollIntervalNs;
+    dueTimeNs = Math.max(nowNs, pollNs + pollIntervalNs / 2 < batchEndNs ? pollNs : batchEndNs);
+  }
+
+  /** Ends a duty cycle, after which the first event or {@code deadlineNs} starts the next. */
+  void awaitEvents(long nowNs, long deadlineNs) {
+    endBatch();
+    dueTimeNs = Math.max(nowNs, deadlineNs);
+  }
+
+  /** Lets the next duty cycle send, whenever it starts. */
+  void endBatch() {
+    batchEndNs = Long.MIN_VALUE;
+  }
+
+  /** Returns the time at which the next duty cycle starts, unless an event precedes it. */
+  long getDueTimeNs() {
+    return dueTimeNs;
+  }
+
+  /** Returns whether events wait until the due time. */
+  boolean isBatching() {
+    return batchEndNs != Long.MIN_VALUE;
+  }
+
+  /** Returns whether the budget has no credit before the next tick. */
+  boolean isLoaded() {
+    return budget.getCreditTimeNs() > nextTickNs;
+  }
+}

@@ -344,10 +344,10 @@ final class RequestChannel {
   }
 
   private void markResolved(PendingUpdate update) {
-    SendWindow.release(update);
     update.isResolved = true;
     while (hasUnresolvedUpdates() && getUpdate(awaitedSequence).isResolved) {
-      awaitedSequence++;
+      // The replicas keep a result until all earlier ones have arrived, so it stays charged.
+      SendWindow.release(getUpdate(awaitedSequence++));
       recordProgress();
     }
     sendSequence = Math.max(sendSequence, awaitedSequence);

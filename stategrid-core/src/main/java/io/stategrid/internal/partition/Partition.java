@@ -307,7 +307,7 @@ final class Partition implements LogSource {
   private void promiseEpoch(int epoch, long memberId) {
     if (primary != null) {
       issuedUntilNs = Math.max(issuedUntilNs, primary.getClosedTimestampNs());
-      knownPublishedIndex = primary.getPublishedIndex();
+      knownPublishedIndex = primary.getBroadcastIndex();
       primary.close();
       primary = null;
     }

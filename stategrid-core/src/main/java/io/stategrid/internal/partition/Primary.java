@@ -1,5 +1,6 @@
 package io.stategrid.internal.partition;
 
+import io.stategrid.internal.stream.FramePublisher;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.ReplicaSet;
 import io.stategrid.internal.cluster.ReportKind;
@@ -25,6 +26,9 @@ final class Primary implements RowSource {
   /** Copies that miss more of the inherited entries than this fetch them. */
   private static final int MAX_REPUBLISHED_ENTRIES = 8192;
 
+  /** Each frame for one host repeats the entries since the last broadcast, but no more than this. */
+  private static final int MAX_UNBROADCAST_ENTRIES = 16;
+
   private static final long SAMPLE_INTERVAL_NS = 100_000_000;
 
   private final PartitionServices services;
@@ -35,6 +39,10 @@ final class Primary implements RowSource {
   private final long startIndex;
   private final PartitionTime time;
   private long publishedIndex;
+
+  /** The published entries after this one have gone only to the hosts of their callers. */
+  private long broadcastIndex;
+
   private long openTimeNs;
   private long lastReleaseTimeNs;
   private long closedTimestampNs;
@@ -61,7 +69,8 @@ final class Primary implements RowSource {
     long oldestIndex =
         Math.max(replica.getLog().getBaseIndex(), lastIndex - MAX_REPUBLISHED_ENTRIES);
     this.publishedIndex = Math.clamp(publishedIndex, oldestIndex, lastIndex);
-    replica.getLog().setEvictionLimit(this.publishedIndex);
+    broadcastIndex = this.publishedIndex;
+    replica.getLog().setEvictionLimit(broadcastIndex);
     startIndex = lastIndex + 1;
     sampleIndex = startIndex;
     readyIndex = startIndex;
@@ -86,6 +95,11 @@ final class Primary implements RowSource {
 
   long getPublishedIndex() {
     return publishedIndex;
+  }
+
+  /** Returns the last entry that has been published to all hosts. */
+  long getBroadcastIndex() {
+    return broadcastIndex;
   }
 
   /** Returns the highest timestamp that this primary has issued. */
@@ -201,7 +215,7 @@ final class Primary implements RowSource {
   /** Sends the new entries to the followers and to the storage. */
   void replicate() {
     recordTime(context.getNowNs());
-    followers.sendEntries(publishedIndex);
+    followers.sendEntries(broadcastIndex);
     replica.storeEntries();
   }
 
@@ -216,7 +230,7 @@ final class Primary implements RowSource {
     sampleTimeNs = nowNs;
     context.increment(Counter.EPOCHS_OPENED);
     closedTimestampNs = nowNs;
-    releaseEntries(startIndex, nowNs);
+    releaseEntries(startIndex, nowNs, true);
   }
 
   /** Publishes the newly committed entries with a closed timestamp, or that timestamp alone. */
@@ -234,9 +248,9 @@ final class Primary implements RowSource {
     long targetNs = Math.min(context.getNowNs() + releaseDelayNs, leaseEndNs);
     if (commitIndex > publishedIndex && closedTimestampNs < leaseEndNs) {
       closedTimestampNs = Math.max(context.getNowNs(), closedTimestampNs + 1);
-      releaseEntries(commitIndex, targetNs);
+      releaseEntries(commitIndex, targetNs, isHeartbeatDue);
     } else if (isHeartbeatDue) {
-      releaseEntries(publishedIndex, targetNs);
+      releaseEntries(publishedIndex, targetNs, true);
     }
   }
 
@@ -276,23 +290,32 @@ final class Primary implements RowSource {
   /**
    * Publishes the entries up to {@code index}, with the closed timestamp as their release time, and
    * closes the time up to {@code targetNs} in the same frame. Only that keeps a copy fresh.
+   *
+   * <p>Between two heartbeats, only their caller needs the entries at once: its result would
+   * otherwise make its copy stale. The next heartbeat broadcasts them without a further packet.
    */
-  private void releaseEntries(long index, long targetNs) {
+  private void releaseEntries(long index, long targetNs, boolean mustBroadcast) {
     LogTail log = replica.getLog();
+    long callerMemberId = 0;
     if (index > publishedIndex) {
       lastReleaseTimeNs = closedTimestampNs;
       log.setReleaseTimeNs(publishedIndex, index, lastReleaseTimeNs);
-      services
-          .resultSender()
-          .addResults(replica.getPartitionId(), set.epoch(), log, publishedIndex, index);
+      callerMemberId =
+          services
+              .resultSender()
+              .addResults(replica.getPartitionId(), set.epoch(), log, publishedIndex, index);
     }
     closedTimestampNs = Math.max(targetNs, closedTimestampNs);
-    services
-        .publisher()
-        .publish(
-            replica.getPartitionId(), set.epoch(), log, publishedIndex, index, closedTimestampNs);
+    boolean isBroadcast =
+        mustBroadcast || callerMemberId == 0 || index - broadcastIndex > MAX_UNBROADCAST_ENTRIES;
+    FramePublisher publisher = services.publisher();
+    publisher.setTarget(isBroadcast ? 0 : callerMemberId);
+    publisher.publish(replica.getPartitionId(), set.epoch(), log, broadcastIndex, index, closedTimestampNs);
     publishedIndex = index;
-    log.setEvictionLimit(index);
+    if (isBroadcast) {
+      broadcastIndex = index;
+      log.setEvictionLimit(index);
+    }
   }
 
   private long getCommitIndex() {

@@ -64,8 +64,12 @@ final class ResultSender {
     }
   }
 
-  /** Adds the results of the entries after {@code previousIndex} up to {@code lastIndex}. */
-  void addResults(int partitionId, int epoch, LogTail log, long previousIndex, long lastIndex) {
+  /**
+   * Adds the results of the entries after {@code previousIndex} up to {@code lastIndex}. Returns
+   * the member id of their caller if all these entries are results for one caller, or else 0.
+   */
+  long addResults(int partitionId, int epoch, LogTail log, long previousIndex, long lastIndex) {
+    int soleCallerId = 0;
     for (long index = previousIndex; index < lastIndex; ) {
       DirectBuffer buffer = log.read(index, lastIndex, range).getBuffer();
       for (int entry = range.getOffset();
@@ -73,9 +77,11 @@ final class ResultSender {
           entry += LogEntry.getLength(buffer, entry)) {
         index++;
         byte kind = LogEntry.getKind(buffer, entry);
+        int callerId = EntryKind.isResult(kind) ? LogEntry.getCallerId(buffer, entry) : 0;
+        soleCallerId = index == previousIndex + 1 || callerId == soleCallerId ? callerId : 0;
         if (EntryKind.isResult(kind)) {
           addResult(
-              LogEntry.getCallerId(buffer, entry),
+              callerId,
               partitionId,
               epoch,
               LogEntry.getReleaseTimeNs(buffer, entry),
@@ -89,6 +95,8 @@ final class ResultSender {
         }
       }
     }
+    Recipient recipient = recipients.get(soleCallerId);
+    return recipient == null ? 0 : recipient.memberId;
   }
 
   /** Adds one result, whose bytes are in {@code buffer}. */

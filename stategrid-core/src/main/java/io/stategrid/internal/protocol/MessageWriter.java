@@ -98,6 +98,10 @@ public final class MessageWriter {
     transport.sendToHost(memberId, buffer, 0, position);
   }
 
+  public void routeToHost(long memberId) {
+    transport.routeToHost(memberId, buffer, 0, position);
+  }
+
   public void broadcast() {
     transport.broadcast(buffer, 0, position);
   }

@@ -24,6 +24,7 @@ public final class FramePublisher {
 
   private boolean isHeartbeat;
   private boolean hasSections;
+  private long targetMemberId;
 
   public FramePublisher(MemberContext context, ConflationPolicy conflation) {
     this.context = context;
@@ -35,8 +36,8 @@ public final class FramePublisher {
 
   public void beginFrame(boolean isHeartbeat) {
     this.isHeartbeat = isHeartbeat;
-    hasSections = false;
-    frameWriter.beginFrame(context.getNowNs(), isHeartbeat);
+    targetMemberId = 0;
+    startFrame();
   }
 
   /** Adds the entries after {@code previousIndex} up to {@code lastIndex}, which may be none. */
@@ -54,7 +55,7 @@ public final class FramePublisher {
       log.read(index, lastIndex, range);
       if (!frameWriter.hasSpace(range)) {
         endFrame();
-        beginFrame(isHeartbeat);
+        startFrame();
       }
       index =
           frameWriter.writeSection(
@@ -65,9 +66,28 @@ public final class FramePublisher {
   }
 
   public void endFrame() {
-    if (hasSections) {
+    if (hasSections && targetMemberId == 0) {
       writer.broadcast();
+    } else if (hasSections) {
+      writer.routeToHost(targetMemberId);
     }
+  }
+
+  /**
+   * Sends the sections that follow only to the host of {@code memberId}, or with 0 to all hosts. It
+   * takes the route of that member's results, and so precedes them.
+   */
+  public void setTarget(long memberId) {
+    if (memberId != targetMemberId) {
+      endFrame();
+      targetMemberId = memberId;
+      startFrame();
+    }
+  }
+
+  private void startFrame() {
+    hasSections = false;
+    frameWriter.beginFrame(context.getNowNs(), isHeartbeat);
   }
 
   /**

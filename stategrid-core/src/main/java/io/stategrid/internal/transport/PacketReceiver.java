@@ -68,7 +68,7 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
 
   @Override
   public void onDatagram(InetSocketAddress address, DirectBuffer datagram, int length) {
-    if (length == 0) {
+    if (length == 0 && election.hasSiblings()) {
       return; // A sibling's wake-up.
     }
     // Read after the packet has arrived: an earlier reading would make the clock sample false.

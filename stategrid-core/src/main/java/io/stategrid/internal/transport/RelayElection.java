@@ -50,6 +50,10 @@ final class RelayElection {
     return relayMemberId == memberId;
   }
 
+  boolean hasSiblings() {
+ return !rings.getSiblings().isEmpty();
+}
+
   long getRelayMemberId() {
     return relayMemberId;
   }

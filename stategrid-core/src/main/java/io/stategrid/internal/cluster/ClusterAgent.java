@@ -243,7 +243,8 @@ public final class ClusterAgent {
     splitBrainGuard.doWork(register.isLeader(), activeNs);
     Voter leader = heartbeats.getCoordinator(activeNs);
     view.setCoordinatorMemberId(leader == null ? 0 : leader.memberId());
-    linkProbe.doWork(leader != null, nowNs);
+    // A change of the coordinator must not reset the probes, or it would end a link's blame.
+    linkProbe.doWork(!heartbeats.isCoordinatorSilent(activeNs), nowNs);
     if (!view.isReplaced()) {
       // A savedVersion above the next startVersion would make this directory count as an old copy.
       heartbeats.setSavedVersion(

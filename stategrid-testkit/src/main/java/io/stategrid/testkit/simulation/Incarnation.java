@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** One start of a process: a production {@link Node}, its platform and its threads. */
 final class Incarnation {
 
+  /** The offset of a frame's isHeartbeat, which follows the type and the send time. */
+  private static final int HEARTBEAT_OFFSET = 1 + Long.BYTES;
+
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final SimulatedProcess process;
@@ -187,7 +190,7 @@ endpoint,
       process.addTraffic(TrafficMetric.CONTROL_MESSAGES, 1);
       process.addTraffic(TrafficMetric.CONTROL_BYTES, length);
     } else {
-      boolean isFrame = type == MessageType.FRAME;
+      boolean isFrame = type == MessageType.FRAME && length > HEARTBEAT_OFFSET && buffer.getByte(offset + HEARTBEAT_OFFSET) != 0;
       process.addTraffic(isFrame ? TrafficMetric.FRAMES : TrafficMetric.DATA_MESSAGES, 1);
     }
     messageHandler.onMessage(sourceId, buffer, offset, length);

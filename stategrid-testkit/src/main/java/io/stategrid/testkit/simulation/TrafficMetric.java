@@ -9,7 +9,7 @@ public enum TrafficMetric {
   /** Control plane messages that the node handles, from the network or from a ring. */
   CONTROL_MESSAGES,
   CONTROL_BYTES,
-  /** Change stream frames that the node handles. */
+  /** The frames of the primaries' ticks that the node handles. */
   FRAMES,
   /** All other data plane messages that the node handles. */
   DATA_MESSAGES,

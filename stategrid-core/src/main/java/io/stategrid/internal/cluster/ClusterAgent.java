@@ -191,17 +191,21 @@ public final class ClusterAgent {
 
   /** Runs every step, whether or not it is due. */
   public void doWork(long nowNs) {
-    advanceTime(nowNs);
+    advanceTime(nowNs, 0);
     runSteps();
   }
 
-  /** Advances the active time. Call it in each duty cycle, before any message. */
-  public void advanceTime(long nowNs) {
-    long gapNs = Math.max(0, nowNs - lastClockNs);
+  /**
+   * Advances the active time. Call it in each duty cycle, before any message.
+   *
+   * @param idleNs the part of the time since the previous call that was a planned sleep
+   */
+  public void advanceTime(long nowNs, long idleNs) {
+    long gapNs = Math.max(0, nowNs - lastClockNs - idleNs);
     if (activeNs > 0) {
       pauseMeter.recordGap(gapNs); // The first gap is the start of the process.
     }
-    activeNs += Math.min(gapNs, maxActiveStepNs);
+    activeNs += idleNs + Math.min(gapNs, maxActiveStepNs);
     lastClockNs = nowNs;
     register.setTime(activeNs);
   }
@@ -211,6 +215,24 @@ public final class ClusterAgent {
     if (hasNewMessage || nowNs - lastStepNs >= STEP_INTERVAL_NS || register.isSaving()) {
       doWork(nowNs);
     }
+  }
+
+  /**
+   * Returns the local time by which the steps must run again, unless a message arrives. A member
+   * that is joining, leaving, coordinating or saving needs every tick.
+   */
+  public long getNextDeadlineNs() {
+    if (!hasJoined
+        || isLeaveRequested
+        || departure.isDeparting()
+        || exitDeadlineNs != Long.MAX_VALUE
+        || view.isRefused()
+        || register.isLeader()
+        || register.isSaving()) {
+      return lastClockNs;
+    }
+    long delayNs = Math.max(STEP_INTERVAL_NS, heartbeats.getNextSendNs() - activeNs);
+    return lastClockNs + (isVoter() ? Math.min(delayNs, register.getElectionDelayNs()) : delayNs);
   }
 
   private void runSteps() {

@@ -176,6 +176,11 @@ final class HeartbeatSender {
     return coordinator == null && isRejoining();
   }
 
+  /** Returns the active time at which {@link #doWork} sends the next heartbeat. */
+  long getNextSendNs() {
+ return nextSendNs;
+}
+
   long getStartVersion() {
     return startVersion;
   }

@@ -28,6 +28,10 @@ final class ElectionTimer {
     return timeoutNs;
   }
 
+  long getRemainingNs(long nowNs) {
+ return Math.max(0, deadlineNs - nowNs);
+}
+
   boolean isExpired(long nowNs) {
     return nowNs >= deadlineNs;
   }

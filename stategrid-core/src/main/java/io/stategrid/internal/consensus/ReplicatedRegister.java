@@ -258,6 +258,11 @@ public final class ReplicatedRegister {
     this.nowNs = nowNs;
   }
 
+  /** Returns the time until this voter starts an election; 0 unless it is a follower. */
+  public long getElectionDelayNs() {
+    return role == Role.FOLLOWER ? timer.getRemainingNs(nowNs) : 0;
+  }
+
   /** Returns whether {@link #doWork} must be called as soon as the disk has made progress. */
   public boolean isSaving() {
     return storage.isSaving();

@@ -90,6 +90,10 @@ final class CycleScheduler {
     return dueTimeNs;
   }
 
+  long getNextTickNs() {
+ return nextTickNs;
+}
+
   /** Returns whether events wait until the due time. */
   boolean isBatching() {
     return batchEndNs != Long.MIN_VALUE;

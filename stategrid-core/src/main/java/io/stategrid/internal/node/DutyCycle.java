@@ -1,5 +1,6 @@
 package io.stategrid.internal.node;
 
+import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.node.CycleScheduler.CycleType;
 import io.stategrid.internal.caller.ReadForwarder;
@@ -17,6 +18,9 @@ import java.util.function.BooleanSupplier;
 
 /** Runs the steps of a member's agent in their order, and schedules the next duty cycle. */
 final class DutyCycle implements Schedule {
+
+  /** {@link HostCopy} must look for a new copy at least every 50 ms. */
+  private static final long MAX_SLEEP_NS = 45_000_000;
 
   private final MemberContext context;
   private final TickPolicy tickPolicy;
@@ -60,16 +64,20 @@ final class DutyCycle implements Schedule {
     this.listeners = listeners;
     this.rowMemoryMonitor = rowMemoryMonitor;
     this.readiness = readiness;
+    transport.setStreamFilter(MessageType.FRAME, () -> hostCopy.isWriting() || listeners.hasSubscriptions());
   }
 
   /** Runs one duty cycle, and returns the number of messages that it received. */
   int runSteps(MessageHandler messageHandler) {
     context.getWaker().reset();
     long tickIntervalNs = tickPolicy.getIntervalNs();
+    long idleTimeNs = context.getIdleTimeNs();
     CycleType type = scheduler.beginCycle(context.advanceTime(tickIntervalNs), tickIntervalNs);
     long datagramCount = transport.getDatagramCount();
     long routedMessageCount = transport.getRoutedMessageCount();
-    cluster.advanceTime(context.getNowNs());
+    long idleNs = context.getIdleTimeNs() - idleTimeNs;
+    cluster.advanceTime(context.getNowNs(), idleNs);
+    transport.addIdleTime(idleNs);
     int messageCount = transport.poll(messageHandler);
     cluster.doWorkIfDue(context.advanceTime(tickIntervalNs));
     hostCopy.doWork(type == CycleType.TICK);
@@ -86,7 +94,7 @@ final class DutyCycle implements Schedule {
     }
     hasSlept = false;
     scheduler.chargeOperations(operationCount);
-    scheduleNextCycle(tickIntervalNs);
+    scheduleNextCycle(tickIntervalNs, type != CycleType.POLL);
     while (hasBackgroundWork && isBatching() && context.readClockNs() < getDueTimeNs()) {
       hasBackgroundWork = partitions.doBackgroundWork();
     }
@@ -148,11 +156,30 @@ final class DutyCycle implements Schedule {
     hasBackgroundWork = hasBackgroundWork && partitions.doBackgroundWork();
   }
 
-  private void scheduleNextCycle(long tickIntervalNs) {
+  /** Returns whether this member has a role, or a call that waits for a timer or for the copy. */
+  private boolean needsTicks() {
+    return !wasReady
+        || partitions.hasAssignment()
+        || transport.isRelay()
+        || hostCopy.needsTicks()
+        || !updates.isIdle()
+        || !forwarder.isIdle()
+        || !listeners.isIdle();
+  }
+
+  private void scheduleNextCycle(long tickIntervalNs, boolean hasSent) {
     long nowNs = context.readClockNs();
     long deadlineNs = context.takeRequestedCycleNs();
     boolean hasWork = hasBackgroundWork || partitions.hasBacklog() || transport.hasLoopbackMessages();
     transport.setLoaded(scheduler.isLoaded());
+    if (hasSent && !hasWork && !needsTicks()) {
+      long sleepEndNs = Math.min(cluster.getNextDeadlineNs(), nowNs + MAX_SLEEP_NS);
+      if (sleepEndNs > scheduler.getNextTickNs()) {
+        scheduler.awaitEvents(nowNs, Math.min(deadlineNs, sleepEndNs));
+        context.setPlannedIdleNs(Math.max(0, getDueTimeNs() - Math.max(nowNs, scheduler.getNextTickNs())));
+        return;
+      }
+    }
     // A relay that sends only on its ticks makes its siblings' earlier duty cycles useless.
     scheduler.scheduleNextCycle(
         nowNs,

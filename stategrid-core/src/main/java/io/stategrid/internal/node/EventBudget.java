@@ -10,7 +10,7 @@ final class EventBudget {
   private static final int BURST_TICK_COUNT = 4;
 
   private static final int MAX_OPERATIONS_PER_TICK = 48;
-  private static final int MIN_OPERATIONS_PER_TICK = 12;
+  private static final int MIN_OPERATIONS_PER_TICK = 24;
 
   /** A longer tick shows that packets or cores are scarce, so it admits fewer operations. */
   private static final long MAX_SHORT_TICK_NS = 1_000_000;

@@ -91,7 +91,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     resolver = platform.resolver();
     failureLatch = platform.failureLatch();
     Waker waker = platform.endpoint().getWaker();
-    platform.disk().setStepListener(waker::wake);
+    platform.disk().setSaveListener(waker::wake);
     directory =
         DataDirectory.open(config, platform.disk(), platform.random(), platform.capacities());
     rowMemory = new MemoryPool(platform.capacities(), memberId);

@@ -50,7 +50,7 @@ final class SaturationMeter {
 
   /** Records a tick. It is an overrun if it is late, or leaves messages of callers waiting. */
   void recordCycle(boolean hasBacklog) {
-    long nowNs = context.getNowNs();
+    long nowNs = context.getNowNs() - context.getIdleTimeNs();
     long tickIntervalNs = context.getTickIntervalNs();
     long gapNs = Math.min(nowNs - lastCycleNs, MAX_COUNTED_GAP_NS);
     lastCycleNs = nowNs;

@@ -34,6 +34,8 @@ public final class MemberContext {
   private final long startTimeNs;
   private long nowNs;
   private long runTimeNs;
+  private long plannedIdleNs;
+  private long idleTimeNs;
   private long tickIntervalNs;
   private long retryTimeoutNs;
   private long nextWarningNs;
@@ -62,7 +64,10 @@ public final class MemberContext {
   /** Reads the clock for the next step of a duty cycle, and returns the time. */
   public long advanceTime(long tickIntervalNs) {
     long timeNs = clock.getTimeNs();
-    runTimeNs += Math.min(timeNs - nowNs, TimingLimits.getMaxCycleGapNs(tickIntervalNs));
+    long idleNs = Math.clamp(timeNs - nowNs, 0, plannedIdleNs);
+    plannedIdleNs = 0;
+    idleTimeNs += idleNs;
+    runTimeNs += idleNs + Math.min(timeNs - nowNs - idleNs, TimingLimits.getMaxCycleGapNs(tickIntervalNs));
     nowNs = timeNs;
     this.tickIntervalNs = tickIntervalNs;
     retryTimeoutNs = 3_000_000 + 8 * tickIntervalNs + 4 * transport.getRoundTripNs();
@@ -116,6 +121,16 @@ public final class MemberContext {
 
   public long getUpdateEventCount() {
     return updateEventCount;
+  }
+
+  /** Declares that the next duty cycle may start {@code idleNs} after its tick without a pause. */
+  public void setPlannedIdleNs(long idleNs) {
+    plannedIdleNs = idleNs;
+  }
+
+  /** Returns the total time by which the agent has slept past its ticks, because it had no work. */
+  public long getIdleTimeNs() {
+    return idleTimeNs;
   }
 
   public long getStartTimeNs() {

@@ -82,8 +82,8 @@ public interface Disk extends AutoCloseable {
   /** Runs {@code task} in the background, independently of all other tasks. */
   DiskWorker startWorker(String name, DiskTask task);
 
-  /** Sets what the workers that are started later run after each step, on their own threads. */
-  void setStepListener(Runnable listener);
+  /** Sets what the workers that are started later run after a save, on their own threads. */
+  void setSaveListener(Runnable listener);
 
   /** Stops the workers and releases the directory, without syncing. Idempotent. */
   @Override

@@ -184,6 +184,11 @@ final class LogSyncer extends RetryingTask {
     return ring == null ? settings.getCheckIntervalNs() : settings.getSyncDelayNs();
   }
 
+  @Override
+  public long getSaveProgress() {
+    return ring == null ? -1 : recordedPosition;
+  }
+
   /** Publishes the ring, after the manifest names it. */
   void openRing() throws IOException {
     if (preparedRing == null) {

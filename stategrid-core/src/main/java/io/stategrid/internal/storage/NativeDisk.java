@@ -44,7 +44,7 @@ public final class NativeDisk implements Disk {
   private final Path sharedMemoryDirectory;
   private final long bootId;
   private final FailureLatch failureLatch;
-  private Runnable stepListener = () -> {};
+  private Runnable saveListener = () -> {};
   private final FileIdentity identity;
   private final long mountIndependentId;
   private final LogQueue logQueue = new LogQueue();
@@ -251,15 +251,15 @@ public final class NativeDisk implements Disk {
   }
 
   @Override
-  public void setStepListener(Runnable listener) {
-    stepListener = listener;
+  public void setSaveListener(Runnable listener) {
+    saveListener = listener;
   }
 
   @Override
   public DiskWorker startWorker(String name, DiskTask task) {
     logQueue.start();
     ThreadWorker worker =
-        new ThreadWorker("stategrid-" + name, task, stepListener, failureLatch, logQueue);
+        new ThreadWorker("stategrid-" + name, task, saveListener, failureLatch, logQueue);
     workers.add(worker);
     worker.start();
     return worker;

@@ -156,6 +156,11 @@ final class NodeRegister extends RetryingTask implements DurableRegister, Closea
   }
 
   @Override
+  public long getSaveProgress() {
+    return savedTicket;
+  }
+
+  @Override
   public long getSavedTicket() {
     return Math.max(0, savedTicket);
   }

@@ -8,7 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 /** Runs a {@link DiskTask} on a daemon thread of its own. */
 final class ThreadWorker implements DiskWorker {
   private final DiskTask task;
-  private final Runnable stepListener;
+  private final Runnable saveListener;
   private final Thread thread;
 
   /** Not the thread's permit, which any lock that the task waits for may consume. */
@@ -19,11 +19,11 @@ final class ThreadWorker implements DiskWorker {
   ThreadWorker(
       String threadName,
       DiskTask task,
-      Runnable stepListener,
+      Runnable saveListener,
       FailureLatch failureLatch,
       LogQueue logQueue) {
     this.task = task;
-    this.stepListener = stepListener;
+    this.saveListener = saveListener;
     this.thread =
         Thread.ofPlatform()
             .name(threadName)
@@ -64,8 +64,7 @@ final class ThreadWorker implements DiskWorker {
     logQueue.bindCurrentThread();
     while (!isStopped) {
       var _ = Thread.interrupted(); // The flag would close the next file channel that is used.
-      long delayNs = task.runStep(System.nanoTime());
-      stepListener.run();
+      long delayNs = task.runStep(System.nanoTime(), saveListener);
       if (!isWoken.get()) {
         LockSupport.parkNanos(delayNs);
       }

@@ -1,5 +1,6 @@
 package io.stategrid.internal.transport;
 
+import java.util.function.BooleanSupplier;
 import io.stategrid.internal.platform.RingReader;
 import io.stategrid.internal.transport.TransportCounters.Counter;
 import java.net.InetSocketAddress;
@@ -21,6 +22,7 @@ final class Dispatcher implements RingReader.RecordHandler {
   private final FrameBuffer.FrameHandler bodyFrameHandler = this::onBodyFrame;
   private MessageHandler handler = (_, _, _, _) -> {};
 
+  private BooleanSupplier streamDemand = () -> true;
   private @Nullable InetSocketAddress packetAddress;
   private boolean isDirectMessage;
   private boolean isBodyForwarded;
@@ -39,6 +41,10 @@ final class Dispatcher implements RingReader.RecordHandler {
     this.hostStates = hostStates;
     this.detourClocks = detourClocks;
   }
+
+  void setStreamDemand(BooleanSupplier streamDemand) {
+ this.streamDemand = streamDemand;
+}
 
   void setHandler(MessageHandler handler) {
     this.handler = handler;
@@ -67,13 +73,13 @@ final class Dispatcher implements RingReader.RecordHandler {
           SiblingRings.OUTBOUND_MESSAGE,
           SiblingRings.OUTBOUND_HOST_MESSAGE ->
           target == context.memberId();
-      default -> true;
+      default -> (type & SiblingRings.STREAM_FLAG) == 0 || target == context.memberId() || streamDemand.getAsBoolean();
     };
   }
 
   @Override
   public void onRecord(int type, long source, long target, DirectBuffer buffer, int length) {
-    switch (type) {
+    switch (type & ~SiblingRings.STREAM_FLAG) {
       case SiblingRings.LOCAL_MESSAGE -> {
         countRoutedMessage();
         handler.onMessage(source, buffer, 0, length);

@@ -1,5 +1,6 @@
 package io.stategrid.internal.transport;
 
+import java.util.function.BooleanSupplier;
 import io.stategrid.GridConfig;
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.clock.ClockBounds;
@@ -98,6 +99,20 @@ public final class HostTransport implements Transport {
     receiver =
         new PacketReceiver(
             context, peers, router, election, hostStates, writer, addressSender, dispatcher);
+  }
+
+  /**
+   * Lets this member skip the broadcasts in the rings whose first byte is {@code messageType},
+   * without copying them, while {@code demand} is false.
+   */
+  public void setStreamFilter(byte messageType, BooleanSupplier demand) {
+    rings.setStreamMessageType(messageType);
+    dispatcher.setStreamDemand(demand);
+  }
+
+  /** Declares that {@code idleNs} of the time since the last poll was a planned sleep. */
+  public void addIdleTime(long idleNs) {
+    election.addIdleTime(idleNs);
   }
 
   @Override

@@ -8,7 +8,8 @@ import java.util.List;
  * status, and among those the lowest member id.
  *
  * <p>Every process decides for itself. Each record names the relay that its writer has chosen, so
- * two relays at once neither lose nor duplicate messages.
+ * two relays at once neither lose nor duplicate messages. The heartbeat of a process expires while
+ * it sleeps for lack of a role, so its siblings choose a process that is awake.
  */
 final class RelayElection {
   private static final int PREFERRED = 1;
@@ -105,11 +106,14 @@ final class RelayElection {
 
   /** Checks for silence. Every packet that arrived before {@code pollTimeNs} has been read. */
   void checkConnection(long pollTimeNs) {
-    if (!isRelay()) {
-      lastConnectedNs = pollTimeNs;
-    } else if (pollTimeNs - lastConnectedNs > DISCONNECT_TIMEOUT_NS + timeout.getTimeoutNs()) {
+    if (isRelay() && pollTimeNs - lastConnectedNs > DISCONNECT_TIMEOUT_NS + timeout.getTimeoutNs()) {
       setStatus(CONNECTED, false);
     }
+  }
+
+  /** Keeps a planned sleep of {@code idleNs} from counting as a gap between two heartbeats. */
+  void addIdleTime(long idleNs) {
+    lastHeartbeatNs += idleNs;
   }
 
   /** Publishes a heartbeat and selects the relay. Returns whether this process has become it. */
@@ -137,6 +141,9 @@ final class RelayElection {
         relayMemberId = sibling.memberId;
         isRelayLoaded = sibling.isLoaded();
       }
+    }
+    if (!wasRelay) {
+      lastConnectedNs = nowNs;
     }
     return isRelay() && !wasRelay;
   }

@@ -39,6 +39,9 @@ final class SiblingRings {
   /** Like {@link #OUTBOUND_MESSAGE}, but for every member on that member's host. */
   static final int OUTBOUND_HOST_MESSAGE = 6;
 
+  /** Added to the type of a broadcast that only the readers of the change stream need. */
+  static final int STREAM_FLAG = 8;
+
   private static final int LOADED = 1 << 7;
   private static final int SLEEP_NUMBER_SHIFT = 8;
   private static final int MAX_SLEEP_NUMBER = Integer.MAX_VALUE >> SLEEP_NUMBER_SHIFT;
@@ -86,6 +89,7 @@ final class SiblingRings {
   private long heartbeatDeadlineNs;
   private int status;
   private int sleepNumber;
+  private int streamMessageType = Integer.MIN_VALUE;
 
   /** Includes former siblings until the next poll, because one may be removed while it is read. */
   private final List<Sibling> openSiblings = new ArrayList<>();
@@ -127,6 +131,10 @@ final class SiblingRings {
     }
   }
 
+  void setStreamMessageType(byte type) {
+ streamMessageType = type;
+}
+
   List<Sibling> getSiblings() {
     return siblings;
   }
@@ -136,7 +144,9 @@ final class SiblingRings {
     if (siblings.isEmpty()) {
       return;
     }
-    writer.write(type, source, target, buffer, offset, length);
+    boolean isBroadcast = type == LOCAL_BROADCAST || type == OUTBOUND_BROADCAST;
+    boolean isStream = isBroadcast && buffer.getByte(offset) == streamMessageType;
+    writer.write(isStream ? type | STREAM_FLAG : type, source, target, buffer, offset, length);
     for (int index = 0; index < siblings.size(); index++) {
       Sibling sibling = siblings.get(index);
       if (sibling.memberId == target) {

@@ -104,8 +104,8 @@ record FaultyDisk(Disk delegate, FaultInjector faults) implements Disk {
   }
 
   @Override
-  public void setStepListener(Runnable listener) {
-    delegate.setStepListener(listener);
+  public void setSaveListener(Runnable listener) {
+    delegate.setSaveListener(listener);
   }
 
   @Override

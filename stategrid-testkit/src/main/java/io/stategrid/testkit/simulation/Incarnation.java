@@ -165,6 +165,7 @@ endpoint,
     if (!agent.isCycleDue()) {
       return agent.findStepDelayNs();
     }
+    process.addTraffic(TrafficMetric.DUTY_CYCLES, 1);
     node.doWork(this::deliverMessage);
     ClusterAgent clusterAgent = node.getClusterAgent();
     process.observeStatus(clusterAgent.getStatus());

@@ -20,7 +20,7 @@ final class SimulatedDiskSession implements Disk {
 
   private final SimulatedDisk disk;
   private final List<Worker> workers = new ArrayList<>();
-  private Runnable stepListener = () -> {};
+  private Runnable saveListener = () -> {};
   private boolean isOpen = true;
   private boolean isDirectoryDeleted;
 
@@ -175,8 +175,8 @@ final class SimulatedDiskSession implements Disk {
   }
 
   @Override
-  public void setStepListener(Runnable listener) {
-    stepListener = listener;
+  public void setSaveListener(Runnable listener) {
+    saveListener = listener;
   }
 
   @Override
@@ -244,9 +244,8 @@ final class SimulatedDiskSession implements Disk {
       }
       if (nowNs - startTimeNs >= latencyNs) {
         latencyNs = 0;
-        long delayNs = task.runStep(nowNs);
+        long delayNs = task.runStep(nowNs, saveListener);
         startTimeNs = delayNs == DiskTask.UNTIL_WOKEN ? NEVER : nowNs + delayNs;
-        stepListener.run();
       }
     }
 

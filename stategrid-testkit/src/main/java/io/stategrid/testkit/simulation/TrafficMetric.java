@@ -9,6 +9,7 @@ public enum TrafficMetric {
   /** Control plane messages that the node handles, from the network or from a ring. */
   CONTROL_MESSAGES,
   CONTROL_BYTES,
+  DUTY_CYCLES,
   /** The frames of the primaries' ticks that the node handles. */
   FRAMES,
   /** All other data plane messages that the node handles. */

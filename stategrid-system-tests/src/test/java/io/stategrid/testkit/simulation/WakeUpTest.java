@@ -1,0 +1,90 @@
+package io.stategrid.testkit.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import io.stategrid.Durability;
+import io.stategrid.ReadStatus;
+import io.stategrid.Row;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * The agents run on events. The tick is 10 ms and a member without a role sleeps for longer, so one
+ * lost wake-up exceeds the limits of these tests.
+ */
+class WakeUpTest {
+  private static final long MAX_UPDATE_LATENCY_NS = 5_000_000;
+
+  @ParameterizedTest
+  @EnumSource
+  void updateOfEveryProcessWaitsForNoTick(Durability durability) {
+    try (CounterCluster grid = startCluster("10ms", durability)) {
+      int value = 0;
+      for (SimulatedProcess caller : grid.cluster.getProcesses()) {
+        for (int round = 0; round < 3; round++) {
+          grid.cluster.runFor(Duration.ofMillis(103));
+          long startNs = grid.cluster.getScheduler().getNowNs();
+          grid.assertIncrementReturns(caller, ++value);
+          long latencyNs = grid.cluster.getScheduler().getNowNs() - startNs;
+          assertTrue(latencyNs < MAX_UPDATE_LATENCY_NS, caller + " had latencyNs=" + latencyNs);
+        }
+      }
+    }
+  }
+
+  @Test
+  void frameOfUpdateReachesItsCallersCopyBeforeTheTick() {
+    try (CounterCluster grid = startCluster("10ms", Durability.PROCESS_CRASH)) {
+      int value = 0;
+      for (SimulatedProcess caller : grid.cluster.getProcesses()) {
+        grid.cluster.runFor(Duration.ofMillis(103));
+        grid.assertIncrementReturns(caller, ++value);
+        grid.cluster.runFor(Duration.ofMillis(1));
+        Row<CounterCluster.Counter> row = CounterCluster.newRow();
+        assertEquals(ReadStatus.PRESENT, caller.getClient().tryRead(CounterCluster.KEY, row), caller.toString());
+        assertEquals(value, row.get().value());
+      }
+    }
+  }
+
+  @Test
+  void memberWithoutRoleRunsOnlyForItsHeartbeats() {
+    try (CounterCluster grid = startCluster("1ms", Durability.FSYNC)) {
+      List<SimulatedProcess> processes = grid.cluster.getProcesses();
+      long[] startCounts = processes.stream().mapToLong(WakeUpTest::getCycleCount).toArray();
+      grid.cluster.runFor(Duration.ofSeconds(10));
+
+      long sleepingCount =
+          IntStream.range(0, startCounts.length)
+              .filter(index -> getCycleCount(processes.get(index)) - startCounts[index] < 700)
+              .count();
+      assertTrue(sleepingCount >= 4, "sleepingCount=" + sleepingCount);
+      for (SimulatedProcess process : processes) {
+        assertEquals(0, CounterCluster.getStatistic(process, "cluster_members_marked_down"));
+        assertEquals(0, CounterCluster.getStatistic(process, "saturated_windows"));
+      }
+    }
+  }
+
+  private static long getCycleCount(SimulatedProcess process) {
+    return process.getTraffic(TrafficMetric.DUTY_CYCLES);
+  }
+
+  /** Starts four hosts with an owner, a relay, a standby and two further processes each. */
+  private static CounterCluster startCluster(String tick, Durability durability) {
+    CounterCluster grid =
+        new CounterCluster(
+            1,
+            4,
+            config -> config.set("tick_interval", tick).set("release_delay", "0").set("max_staleness", "5ms").setDurability(durability));
+    for (int count = 0; count < 4; count++) {
+      grid.addVoterProcesses();
+    }
+    grid.cluster.runFor(Duration.ofSeconds(3));
+    return grid;
+  }
+}

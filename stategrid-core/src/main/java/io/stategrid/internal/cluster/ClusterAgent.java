@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterAgent {
   private static final System.Logger LOGGER = MemberLogger.of(ClusterAgent.class);
   private static final long FINAL_SAVE_TIMEOUT_NS = 1_000_000_000;
+
   /** The resolution of the timers. It is a little below 1 ms, so that a tick of 1 ms reaches it. */
   private static final long STEP_INTERVAL_NS = 800_000;
 

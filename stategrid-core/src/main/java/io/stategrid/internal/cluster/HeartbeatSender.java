@@ -178,8 +178,8 @@ final class HeartbeatSender {
 
   /** Returns the active time at which {@link #doWork} sends the next heartbeat. */
   long getNextSendNs() {
- return nextSendNs;
-}
+    return nextSendNs;
+  }
 
   long getStartVersion() {
     return startVersion;

@@ -29,8 +29,8 @@ final class ElectionTimer {
   }
 
   long getRemainingNs(long nowNs) {
- return Math.max(0, deadlineNs - nowNs);
-}
+    return Math.max(0, deadlineNs - nowNs);
+  }
 
   boolean isExpired(long nowNs) {
     return nowNs >= deadlineNs;

@@ -203,7 +203,9 @@ final class AgentThread implements CallWatchdog.AgentControl {
     node.doWork();
     callbacks.flush();
     int taskCount = 0;
-    for (Runnable task; taskCount < MAX_TASKS_PER_CYCLE && (task = tasks.poll()) != null; taskCount++) {
+    for (Runnable task;
+        taskCount < MAX_TASKS_PER_CYCLE && (task = tasks.poll()) != null;
+        taskCount++) {
       task.run();
     }
     cycleCount.setOpaque(cycleCount.getPlain() + 1);

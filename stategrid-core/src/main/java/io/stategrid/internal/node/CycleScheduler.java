@@ -1,6 +1,5 @@
 package io.stategrid.internal.node;
 
-
 /**
  * Decides when the agent runs. A duty cycle starts as soon as an event arrives, and sends whatever
  * it has produced. Once that exceeds the {@link EventBudget}, the agent ignores events until the
@@ -69,7 +68,9 @@ final class CycleScheduler {
     }
     long minEndNs = nowNs + tickIntervalNs / BATCHES_PER_TICK;
     batchEndNs =
-        awaitsTick ? nextTickNs : Math.min(Math.max(budget.getCreditTimeNs(), minEndNs), nextTickNs);
+        awaitsTick
+            ? nextTickNs
+            : Math.min(Math.max(budget.getCreditTimeNs(), minEndNs), nextTickNs);
     long pollNs = cycleStartNs + pollIntervalNs;
     dueTimeNs = Math.max(nowNs, pollNs + pollIntervalNs / 2 < batchEndNs ? pollNs : batchEndNs);
   }
@@ -91,8 +92,8 @@ final class CycleScheduler {
   }
 
   long getNextTickNs() {
- return nextTickNs;
-}
+    return nextTickNs;
+  }
 
   /** Returns whether events wait until the due time. */
   boolean isBatching() {

@@ -1,8 +1,5 @@
 package io.stategrid.internal.node;
 
-import io.stategrid.internal.protocol.MessageType;
-import io.stategrid.internal.protocol.Counter;
-import io.stategrid.internal.node.CycleScheduler.CycleType;
 import io.stategrid.internal.caller.ReadForwarder;
 import io.stategrid.internal.caller.UpdateAgent;
 import io.stategrid.internal.cluster.ClusterAgent;
@@ -10,8 +7,10 @@ import io.stategrid.internal.copy.HostCopy;
 import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.listener.ListenerAgent;
 import io.stategrid.internal.memory.RowMemoryMonitor;
+import io.stategrid.internal.node.CycleScheduler.CycleType;
 import io.stategrid.internal.partition.PartitionAgent;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.transport.HostTransport;
 import io.stategrid.internal.transport.MessageHandler;
 import java.util.function.BooleanSupplier;
@@ -64,7 +63,8 @@ final class DutyCycle implements Schedule {
     this.listeners = listeners;
     this.rowMemoryMonitor = rowMemoryMonitor;
     this.readiness = readiness;
-    transport.setStreamFilter(MessageType.FRAME, () -> hostCopy.isWriting() || listeners.hasSubscriptions());
+    transport.setStreamFilter(
+        MessageType.FRAME, () -> hostCopy.isWriting() || listeners.hasSubscriptions());
   }
 
   /** Runs one duty cycle, and returns the number of messages that it received. */
@@ -170,13 +170,15 @@ final class DutyCycle implements Schedule {
   private void scheduleNextCycle(long tickIntervalNs, boolean hasSent) {
     long nowNs = context.readClockNs();
     long deadlineNs = context.takeRequestedCycleNs();
-    boolean hasWork = hasBackgroundWork || partitions.hasBacklog() || transport.hasLoopbackMessages();
+    boolean hasWork =
+        hasBackgroundWork || partitions.hasBacklog() || transport.hasLoopbackMessages();
     transport.setLoaded(scheduler.isLoaded());
     if (hasSent && !hasWork && !needsTicks()) {
       long sleepEndNs = Math.min(cluster.getNextDeadlineNs(), nowNs + MAX_SLEEP_NS);
       if (sleepEndNs > scheduler.getNextTickNs()) {
         scheduler.awaitEvents(nowNs, Math.min(deadlineNs, sleepEndNs));
-        context.setPlannedIdleNs(Math.max(0, getDueTimeNs() - Math.max(nowNs, scheduler.getNextTickNs())));
+        context.setPlannedIdleNs(
+            Math.max(0, getDueTimeNs() - Math.max(nowNs, scheduler.getNextTickNs())));
         return;
       }
     }

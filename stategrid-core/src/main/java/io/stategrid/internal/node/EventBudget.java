@@ -1,6 +1,5 @@
 package io.stategrid.internal.node;
 
-
 /**
  * A token bucket for the work that an agent does between its ticks. Its tokens are time: an
  * operation costs a share of a tick, so the budget shrinks as the cluster grows.

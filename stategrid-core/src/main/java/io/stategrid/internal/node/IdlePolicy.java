@@ -66,7 +66,8 @@ final class IdlePolicy {
         Platforms.sleepNs(schedule.getDueTimeNs() - nowNs);
       }
     } else if (maySpin
-        && spinPolicy.shouldSpin(nowNs, schedule.getUpdateEventCount(), schedule.isExpectingMessages())) {
+        && spinPolicy.shouldSpin(
+            nowNs, schedule.getUpdateEventCount(), schedule.isExpectingMessages())) {
       yieldCore(nowNs);
     } else {
       schedule.awaitEvent(nowNs);

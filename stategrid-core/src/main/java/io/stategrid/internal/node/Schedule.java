@@ -1,6 +1,5 @@
 package io.stategrid.internal.node;
 
-
 /** When the agent's next duty cycle starts. Agent thread only. */
 public interface Schedule {
   /** Returns the time at which the next duty cycle starts, unless an event precedes it. */

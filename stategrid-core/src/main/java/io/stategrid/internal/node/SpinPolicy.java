@@ -1,6 +1,5 @@
 package io.stategrid.internal.node;
 
-
 /**
  * Decides whether the agent spins for the next step of an update. It does if most recent waits were
  * short, and while no other thread needs its core. journal/decisions/adaptive-spinning.md has the

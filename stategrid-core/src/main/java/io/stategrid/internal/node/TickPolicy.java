@@ -9,8 +9,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Chooses the interval between ticks. Every tick costs a wake-up and a packet to each
- * neighbour, so the interval grows when the network is slow, the cluster large or the cores few.
+ * Chooses the interval between ticks. Every tick costs a wake-up and a packet to each neighbour, so
+ * the interval grows when the network is slow, the cluster large or the cores few.
  */
 final class TickPolicy {
   private static final long SPINNING_INTERVAL_NS = 100_000;

@@ -334,10 +334,10 @@ final class Partition implements LogSource {
     if (current.adoptBestLog()) {
       primary = new Primary(services, replica, current.getSet(), knownPublishedIndex);
       updatePrimary(primary, state);
-    } else if (current.hasLostSource()) {
-      startRecovery(promisedEpoch).inheritAwaitedNodes(current);
     } else if (current.hasSlowRedundantSource()) {
       startRecovery(promisedEpoch).deferSource(current);
+    } else if (current.hasLostSource()) {
+      startRecovery(promisedEpoch).inheritAwaitedNodes(current);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.stategrid.internal.partition;
 
-import io.stategrid.internal.stream.FramePublisher;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.ReplicaSet;
 import io.stategrid.internal.cluster.ReportKind;
@@ -13,6 +12,7 @@ import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.store.RowData;
+import io.stategrid.internal.stream.FramePublisher;
 import io.stategrid.internal.time.PartitionTime;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
@@ -26,7 +26,9 @@ final class Primary implements RowSource {
   /** Copies that miss more of the inherited entries than this fetch them. */
   private static final int MAX_REPUBLISHED_ENTRIES = 8192;
 
-  /** Each frame for one host repeats the entries since the last broadcast, but no more than this. */
+  /**
+   * Each frame for one host repeats the entries since the last broadcast, but no more than this.
+   */
   private static final int MAX_UNBROADCAST_ENTRIES = 16;
 
   private static final long SAMPLE_INTERVAL_NS = 100_000_000;
@@ -310,7 +312,8 @@ final class Primary implements RowSource {
         mustBroadcast || callerMemberId == 0 || index - broadcastIndex > MAX_UNBROADCAST_ENTRIES;
     FramePublisher publisher = services.publisher();
     publisher.setTarget(isBroadcast ? 0 : callerMemberId);
-    publisher.publish(replica.getPartitionId(), set.epoch(), log, broadcastIndex, index, closedTimestampNs);
+    publisher.publish(
+        replica.getPartitionId(), set.epoch(), log, broadcastIndex, index, closedTimestampNs);
     publishedIndex = index;
     if (isBroadcast) {
       broadcastIndex = index;

@@ -67,7 +67,8 @@ public final class MemberContext {
     long idleNs = Math.clamp(timeNs - nowNs, 0, plannedIdleNs);
     plannedIdleNs = 0;
     idleTimeNs += idleNs;
-    runTimeNs += idleNs + Math.min(timeNs - nowNs - idleNs, TimingLimits.getMaxCycleGapNs(tickIntervalNs));
+    runTimeNs +=
+        idleNs + Math.min(timeNs - nowNs - idleNs, TimingLimits.getMaxCycleGapNs(tickIntervalNs));
     nowNs = timeNs;
     this.tickIntervalNs = tickIntervalNs;
     retryTimeoutNs = 3_000_000 + 8 * tickIntervalNs + 4 * transport.getRoundTripNs();

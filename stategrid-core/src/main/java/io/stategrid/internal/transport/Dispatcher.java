@@ -1,9 +1,9 @@
 package io.stategrid.internal.transport;
 
-import java.util.function.BooleanSupplier;
 import io.stategrid.internal.platform.RingReader;
 import io.stategrid.internal.transport.TransportCounters.Counter;
 import java.net.InetSocketAddress;
+import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +43,8 @@ final class Dispatcher implements RingReader.RecordHandler {
   }
 
   void setStreamDemand(BooleanSupplier streamDemand) {
- this.streamDemand = streamDemand;
-}
+    this.streamDemand = streamDemand;
+  }
 
   void setHandler(MessageHandler handler) {
     this.handler = handler;
@@ -73,7 +73,10 @@ final class Dispatcher implements RingReader.RecordHandler {
           SiblingRings.OUTBOUND_MESSAGE,
           SiblingRings.OUTBOUND_HOST_MESSAGE ->
           target == context.memberId();
-      default -> (type & SiblingRings.STREAM_FLAG) == 0 || target == context.memberId() || streamDemand.getAsBoolean();
+      default ->
+          (type & SiblingRings.STREAM_FLAG) == 0
+              || target == context.memberId()
+              || streamDemand.getAsBoolean();
     };
   }
 

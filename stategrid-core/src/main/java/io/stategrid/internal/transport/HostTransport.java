@@ -1,6 +1,5 @@
 package io.stategrid.internal.transport;
 
-import java.util.function.BooleanSupplier;
 import io.stategrid.GridConfig;
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.clock.ClockBounds;
@@ -11,6 +10,7 @@ import io.stategrid.internal.transport.TransportCounters.Counter;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.ObjLongConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;

@@ -52,8 +52,8 @@ final class RelayElection {
   }
 
   boolean hasSiblings() {
- return !rings.getSiblings().isEmpty();
-}
+    return !rings.getSiblings().isEmpty();
+  }
 
   long getRelayMemberId() {
     return relayMemberId;
@@ -106,7 +106,8 @@ final class RelayElection {
 
   /** Checks for silence. Every packet that arrived before {@code pollTimeNs} has been read. */
   void checkConnection(long pollTimeNs) {
-    if (isRelay() && pollTimeNs - lastConnectedNs > DISCONNECT_TIMEOUT_NS + timeout.getTimeoutNs()) {
+    if (isRelay()
+        && pollTimeNs - lastConnectedNs > DISCONNECT_TIMEOUT_NS + timeout.getTimeoutNs()) {
       setStatus(CONNECTED, false);
     }
   }

@@ -1,11 +1,11 @@
 package io.stategrid.internal.transport;
 
-import java.net.InetSocketAddress;
-import java.lang.invoke.VarHandle;
 import io.stategrid.internal.platform.HostRings;
 import io.stategrid.internal.platform.RingReader;
 import io.stategrid.internal.platform.RingWriter;
 import io.stategrid.internal.transport.TransportCounters.Counter;
+import java.lang.invoke.VarHandle;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -132,8 +132,8 @@ final class SiblingRings {
   }
 
   void setStreamMessageType(byte type) {
- streamMessageType = type;
-}
+    streamMessageType = type;
+  }
 
   List<Sibling> getSiblings() {
     return siblings;
@@ -233,7 +233,7 @@ final class SiblingRings {
   }
 
   private void addSibling(Peer peer) {
- long memberId = peer.memberId();
+    long memberId = peer.memberId();
     for (Sibling sibling : openSiblings) {
       if (sibling.memberId == memberId) {
         siblings.add(sibling);

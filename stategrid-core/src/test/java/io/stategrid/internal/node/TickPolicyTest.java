@@ -1,12 +1,12 @@
 package io.stategrid.internal.node;
 
-import io.stategrid.internal.node.CycleScheduler.CycleType;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.stategrid.GridConfig;
 import io.stategrid.internal.cluster.TestMembers;
 import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.node.CycleScheduler.CycleType;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.TestContexts;
 import java.time.Duration;
@@ -65,7 +65,8 @@ final class TickPolicyTest {
       CycleType type = scheduler.beginCycle(nowNs, policy.getIntervalNs());
       assertNotEquals(CycleType.EVENT, type);
       tickCount += type == CycleType.TICK ? 1 : 0;
-      scheduler.scheduleNextCycle(nowNs, Long.MAX_VALUE, policy.getPollIntervalNs(policy.getIntervalNs()), true);
+      scheduler.scheduleNextCycle(
+          nowNs, Long.MAX_VALUE, policy.getPollIntervalNs(policy.getIntervalNs()), true);
       cycleCount++;
     }
 

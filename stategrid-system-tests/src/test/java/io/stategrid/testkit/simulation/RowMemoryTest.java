@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +46,7 @@ class RowMemoryTest {
 
   private final Map<SimulatedProcess, Long> limitsByProcess = new HashMap<>();
   private final Map<SimulatedProcess, Boolean> ownershipByProcess = new HashMap<>();
+  private @Nullable SimulatedProcess privateCopyProcess;
   private final SimulatedCluster cluster =
       new SimulatedCluster(
           1,
@@ -55,6 +57,8 @@ class RowMemoryTest {
                   .addTable(EXPIRING)
                   .addProcessor(RUN_BATCH)
                   .setOwnPartitions(ownershipByProcess.getOrDefault(process, true))
+                  .setLocalCopy(
+                      process.equals(privateCopyProcess) ? LocalCopy.PRIVATE : LocalCopy.SHARED)
                   .setMaxRowMemory(limitsByProcess.getOrDefault(process, 100 * MIB)));
 
   @AfterEach
@@ -236,6 +240,7 @@ class RowMemoryTest {
     SimulatedProcess reader = cluster.getHosts().getFirst().addProcess();
     limitsByProcess.put(reader, MIB);
     ownershipByProcess.put(reader, false);
+    privateCopyProcess = reader; // A shared copy would pass to a sibling instead.
     cluster.startAll();
     IntStream.range(0, 170)
         .forEach(key -> assertEquals(Outcome.APPLIED, put(COPIED, key, ROW_LENGTH).outcome()));

@@ -2,6 +2,7 @@ package io.stategrid.testkit.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import io.stategrid.Durability;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
@@ -45,7 +46,10 @@ class WakeUpTest {
         grid.assertIncrementReturns(caller, ++value);
         grid.cluster.runFor(Duration.ofMillis(1));
         Row<CounterCluster.Counter> row = CounterCluster.newRow();
-        assertEquals(ReadStatus.PRESENT, caller.getClient().tryRead(CounterCluster.KEY, row), caller.toString());
+        assertEquals(
+            ReadStatus.PRESENT,
+            caller.getClient().tryRead(CounterCluster.KEY, row),
+            caller.toString());
         assertEquals(value, row.get().value());
       }
     }
@@ -80,7 +84,12 @@ class WakeUpTest {
         new CounterCluster(
             1,
             4,
-            config -> config.set("tick_interval", tick).set("release_delay", "0").set("max_staleness", "5ms").setDurability(durability));
+            config ->
+                config
+                    .set("tick_interval", tick)
+                    .set("release_delay", "0")
+                    .set("max_staleness", "5ms")
+                    .setDurability(durability));
     for (int count = 0; count < 4; count++) {
       grid.addVoterProcesses();
     }

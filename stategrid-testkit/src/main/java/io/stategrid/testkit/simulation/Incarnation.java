@@ -44,7 +44,8 @@ final class Incarnation {
     this.random = cluster.splitRandom();
     SimulatedHost host = process.getHost();
     this.mappings = host.openMappings(this);
-    SimulatedEndpoint endpoint = new SimulatedEndpoint(cluster, process, this::beginPlatformCall, this::isAlive);
+    SimulatedEndpoint endpoint =
+        new SimulatedEndpoint(cluster, process, this::beginPlatformCall, this::isAlive);
     this.node =
         new Node(
             config,
@@ -52,7 +53,7 @@ final class Incarnation {
                 createClock(host.getClock()),
                 host.openWallClock(),
                 cluster.splitRandom(),
-endpoint,
+                endpoint,
                 cluster.getNameServer().openResolver(),
                 host.openRings(this),
                 mappings,
@@ -62,7 +63,8 @@ endpoint,
                 Capacities.SMALL));
     this.client = new SimulatedClient(cluster, node);
     this.messageHandler = node;
-    this.agent = new SimulatedAgent(cluster, process, random, node.getSchedule(), endpoint.getWaker());
+    this.agent =
+        new SimulatedAgent(cluster, process, random, node.getSchedule(), endpoint.getWaker());
     agent.bindThread(startThread(this::runDutyCycle));
   }
 
@@ -71,8 +73,8 @@ endpoint,
   }
 
   SimulatedAgent getAgent() {
- return agent;
-}
+    return agent;
+  }
 
   SimulatedClient getClient() {
     return client;
@@ -191,7 +193,10 @@ endpoint,
       process.addTraffic(TrafficMetric.CONTROL_MESSAGES, 1);
       process.addTraffic(TrafficMetric.CONTROL_BYTES, length);
     } else {
-      boolean isFrame = type == MessageType.FRAME && length > HEARTBEAT_OFFSET && buffer.getByte(offset + HEARTBEAT_OFFSET) != 0;
+      boolean isFrame =
+          type == MessageType.FRAME
+              && length > HEARTBEAT_OFFSET
+              && buffer.getByte(offset + HEARTBEAT_OFFSET) != 0;
       process.addTraffic(isFrame ? TrafficMetric.FRAMES : TrafficMetric.DATA_MESSAGES, 1);
     }
     messageHandler.onMessage(sourceId, buffer, offset, length);

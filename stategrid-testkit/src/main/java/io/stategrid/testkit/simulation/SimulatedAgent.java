@@ -53,13 +53,19 @@ final class SimulatedAgent {
       delayNs = waker.isSleeping() ? delayNs : 0;
     }
     dueTimeNs =
-        cluster.getScheduler().getNowNs() + delayNs + process.getCycleDelayNs() + drawWakeUpDelayNs();
+        cluster.getScheduler().getNowNs()
+            + delayNs
+            + process.getCycleDelayNs()
+            + drawWakeUpDelayNs();
   }
 
   /** Returns the delay until the next duty cycle, or until the next step of a disk worker. */
   long findStepDelayNs() {
     long eventTimeNs = waker.findEventTimeNs();
-    long timeNs = eventTimeNs < dueTimeNs ? Math.min(eventTimeNs + drawWakeUpDelayNs(), dueTimeNs) : dueTimeNs;
+    long timeNs =
+        eventTimeNs < dueTimeNs
+            ? Math.min(eventTimeNs + drawWakeUpDelayNs(), dueTimeNs)
+            : dueTimeNs;
     timeNs = Math.min(timeNs, process.getDisk().findNextStepTimeNs());
     return Math.max(0, timeNs - cluster.getScheduler().getNowNs());
   }

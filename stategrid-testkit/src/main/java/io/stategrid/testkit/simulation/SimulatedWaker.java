@@ -42,8 +42,8 @@ final class SimulatedWaker implements Waker {
   }
 
   boolean isSleeping() {
- return isSleeping;
-}
+    return isSleeping;
+  }
 
   /** Returns the time of the first known event that ends the sleep, or {@link Long#MAX_VALUE}. */
   long findEventTimeNs() {

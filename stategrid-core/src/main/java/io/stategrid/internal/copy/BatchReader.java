@@ -2,12 +2,21 @@ package io.stategrid.internal.copy;
 
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
+import io.stategrid.internal.copy.LocalReader.Installation;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowData;
-import java.util.Arrays;
 
-/** Reads the rows of many routing keys. Each routing key has its own proof (I9). Thread-safe. */
+/**
+ * Reads the rows of many routing keys. Each routing key has its own proof (I9). Thread-safe, and
+ * allocates nothing.
+ *
+ * <p>It reads in steps of about 32 rows. A step locates all its slots, loads them so that their
+ * cache misses overlap, reads the clock once, and then proves and copies each row.
+ */
 public final class BatchReader {
+  /** The cache lines of this many rows fit the first-level cache. */
+  private static final int STEP_ROW_COUNT = 32;
+
   private final LocalReader reader;
 
   public BatchReader(LocalReader reader) {
@@ -20,23 +29,96 @@ public final class BatchReader {
    */
   public int readBatch(long[] routingKeys, Row<?>[] rows, ReadStatus[] statuses, int rowCount) {
     int staleCount = 0;
-    for (int startIndex = 0, endIndex = 0; startIndex < rowCount; startIndex = endIndex) {
-      long routingKey = routingKeys[startIndex];
-      while (endIndex < rowCount && routingKeys[endIndex] == routingKey) {
-        endIndex++;
+    for (int startIndex = 0, endIndex; startIndex < rowCount; startIndex = endIndex) {
+      int lastIndex = Math.min(startIndex + STEP_ROW_COUNT, rowCount) - 1;
+      endIndex = findGroupEnd(routingKeys, lastIndex, rowCount);
+      Installation installed = reader.getInstallation();
+      if (installed == null) {
+        return staleCount + setStale(rows, statuses, startIndex, rowCount);
       }
-      ReadStatus status =
-          endIndex == startIndex + 1
-              ? reader.read(routingKey, rows[startIndex])
-              : reader.read(routingKey, Arrays.copyOfRange(rows, startIndex, endIndex));
-      boolean isStale = status == ReadStatus.STALE;
-      for (int index = startIndex; index < endIndex; index++) {
-        RowData row = ((RowBuffer<?>) rows[index]).getData();
-        statuses[index] =
-            isStale ? ReadStatus.STALE : row.isPresent() ? ReadStatus.PRESENT : ReadStatus.ABSENT;
-      }
-      staleCount += isStale ? endIndex - startIndex : 0;
+      prefetchRows(installed.copy, routingKeys, rows, startIndex, endIndex);
+      staleCount += readStep(installed, routingKeys, rows, statuses, startIndex, endIndex);
     }
     return staleCount;
+  }
+
+  /** Also notes each row's view, which must be loaded before the clock. */
+  private void prefetchRows(
+      MappedCopy copy, long[] routingKeys, Row<?>[] rows, int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index++) {
+      int partitionId = reader.getPartitionId(routingKeys[index]);
+      RowData row = getData(rows[index]);
+      row.setViewId(copy.getViewId(partitionId));
+      copy.rows.locateRow(copy.getViewWord(partitionId, CopyLayout.ROOT), routingKeys[index], row);
+    }
+    for (int index = startIndex; index < endIndex; index++) {
+      copy.rows.prefetchLocatedRow(getData(rows[index]));
+    }
+  }
+
+  /** Returns the number of STALE rows. */
+  private int readStep(
+      Installation installed,
+      long[] routingKeys,
+      Row<?>[] rows,
+      ReadStatus[] statuses,
+      int startIndex,
+      int endIndex) {
+    long nowNs = reader.readClockNs();
+    int staleCount = 0;
+    for (int groupStart = startIndex, groupEnd; groupStart < endIndex; groupStart = groupEnd) {
+      groupEnd = findGroupEnd(routingKeys, groupStart, endIndex);
+      Row<?> firstRow = rows[groupStart];
+      ReadStatus status =
+          reader.readRows(
+              installed,
+              getData(firstRow).getViewId(),
+              nowNs,
+              LocalReader.STARTS_NOW,
+              routingKeys[groupStart],
+              firstRow,
+              rows,
+              groupStart,
+              groupEnd);
+      if (status == ReadStatus.STALE) {
+        staleCount += setStale(rows, statuses, groupStart, groupEnd);
+        continue;
+      }
+      for (int index = groupStart; index < groupEnd; index++) {
+        setStatus(
+            statuses,
+            index,
+            getData(rows[index]).isPresent() ? ReadStatus.PRESENT : ReadStatus.ABSENT);
+      }
+    }
+    return staleCount;
+  }
+
+  /** Returns the end of the adjacent rows that have the routing key of {@code index}. */
+  private static int findGroupEnd(long[] routingKeys, int index, int endIndex) {
+    int groupEnd = index + 1;
+    while (groupEnd < endIndex && routingKeys[groupEnd] == routingKeys[index]) {
+      groupEnd++;
+    }
+    return groupEnd;
+  }
+
+  /** Returns the number of rows. */
+  private static int setStale(Row<?>[] rows, ReadStatus[] statuses, int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index++) {
+      getData(rows[index]).invalidate();
+      statuses[index] = ReadStatus.STALE;
+    }
+    return endIndex - startIndex;
+  }
+
+  private static void setStatus(ReadStatus[] statuses, int index, ReadStatus status) {
+    if (statuses[index] != status) { // Saves the collector's barrier.
+      statuses[index] = status;
+    }
+  }
+
+  private static RowData getData(Row<?> row) {
+    return ((RowBuffer<?>) row).getData();
   }
 }

@@ -33,10 +33,10 @@ public final class LocalReader {
   /** The share of the staleness limit that reads may use. The rest is slack. */
   private static final int STALENESS_PERCENT = 95;
 
-  private static final long STARTS_NOW = Long.MAX_VALUE;
+  static final long STARTS_NOW = Long.MAX_VALUE;
 
   /** A copy from one switch to the next. A read validates the identity of this object. */
-  private static final class Installation {
+  static final class Installation {
     final MappedCopy copy;
     final long switchTimeNs;
 
@@ -104,14 +104,38 @@ public final class LocalReader {
 
   private ReadStatus read(
       long routingKey, Row<?> firstRow, Row<?> @Nullable [] rows, long startNs) {
-    int partitionId = Partitioner.getPartitionId(routingKey, partitionCount);
+    int partitionId = getPartitionId(routingKey);
     Installation installed = installation;
     if (installed == null) {
       return ReadStatus.STALE;
     }
-    MappedCopy copy = installed.copy;
-    long viewId = copy.getViewId(partitionId);
+    long viewId = installed.copy.getViewId(partitionId);
     long nowNs = clock.getTimeNs();
+    int rowCount = rows == null ? 1 : rows.length;
+    if (rows != null) {
+      prefetchRows(installed.copy, partitionId, routingKey, rows);
+    }
+    return readRows(installed, viewId, nowNs, startNs, routingKey, firstRow, rows, 0, rowCount);
+  }
+
+  /**
+   * Proves a read time, and reads {@code firstRow} and then {@code rows} up to {@code endIndex}.
+   * The caller has loaded {@code installed}, {@code viewId} and {@code nowNs} in this order.
+   *
+   * @param startIndex the index of {@code firstRow}, unless {@code rows} is null
+   */
+  ReadStatus readRows(
+      Installation installed,
+      long viewId,
+      long nowNs,
+      long startNs,
+      long routingKey,
+      Row<?> firstRow,
+      Row<?> @Nullable [] rows,
+      int startIndex,
+      int endIndex) {
+    int partitionId = getPartitionId(routingKey);
+    MappedCopy copy = installed.copy;
     long closedNs = copy.getClosedTimestampNs(partitionId);
     long lowNs = copy.getLowNs(partitionId, viewId, nowNs);
     long releasedNs =
@@ -125,12 +149,9 @@ public final class LocalReader {
     }
     long root = copy.getViewWord(partitionId, CopyLayout.ROOT);
     long baseVersion = copy.getViewWord(partitionId, CopyLayout.BASE_VERSION);
-    for (int i = 1; rows != null && i < rows.length; i++) {
-      copy.rows.prefetch(root, routingKey, ((RowBuffer<?>) rows[i]).getData());
-    }
     boolean isAnyPresent = false;
     long newestReleaseTimeNs = Long.MIN_VALUE;
-    for (int i = 0, rowCount = rows == null ? 1 : rows.length; i < rowCount; i++) {
+    for (int i = startIndex; i < endIndex; i++) {
       RowData data = ((RowBuffer<?>) (rows == null ? firstRow : rows[i])).getData();
       if (!tableFilter.isCopied(data.getTableId())
           || !copy.rows.read(root, routingKey, data, readTimeNs, baseVersion)) {
@@ -199,7 +220,7 @@ public final class LocalReader {
 
   /** Diagnoses a read that has just returned STALE, so that a successful read pays nothing. */
   public StaleReason findStaleReason(long routingKey) {
-    int partitionId = Partitioner.getPartitionId(routingKey, partitionCount);
+    int partitionId = getPartitionId(routingKey);
     MappedCopy copy = getCopy();
     long viewId = copy == null ? 0 : copy.getViewId(partitionId);
     if (copy == null || viewId == 0) {
@@ -222,7 +243,7 @@ public final class LocalReader {
 
   /** Reads a row as of the last applied entry, released or not. It proves nothing; for checks. */
   public boolean readNewestRow(long routingKey, RowData row) {
-    int partitionId = Partitioner.getPartitionId(routingKey, partitionCount);
+    int partitionId = getPartitionId(routingKey);
     MappedCopy copy = getCopy();
     return copy != null
         && copy.rows.read(
@@ -256,6 +277,18 @@ public final class LocalReader {
     return maxLagNs;
   }
 
+  int getPartitionId(long routingKey) {
+    return Partitioner.getPartitionId(routingKey, partitionCount);
+  }
+
+  long readClockNs() {
+    return clock.getTimeNs();
+  }
+
+  @Nullable Installation getInstallation() {
+    return installation;
+  }
+
   @Nullable MappedCopy getCopy() {
     Installation installed = installation;
     return installed == null ? null : installed.copy;
@@ -277,6 +310,14 @@ public final class LocalReader {
 
   void clearStall() {
     hasSeenStall = false;
+  }
+
+  private static void prefetchRows(
+      MappedCopy copy, int partitionId, long routingKey, Row<?>[] rows) {
+    long root = copy.getViewWord(partitionId, CopyLayout.ROOT);
+    for (int i = 0; rows.length > 1 && i < rows.length; i++) {
+      copy.rows.prefetch(root, routingKey, ((RowBuffer<?>) rows[i]).getData());
+    }
   }
 
   /** The agent may be asleep, and only it can switch to another copy or replace the writer. */

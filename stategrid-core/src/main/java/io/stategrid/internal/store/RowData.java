@@ -34,6 +34,7 @@ public final class RowData {
   private long releaseTimeNs;
 
   private long homeSlotOffset;
+  private long viewId;
 
   @SuppressWarnings("UnusedVariable") // See consumeWord.
   private long consumedWord;
@@ -182,6 +183,15 @@ public final class RowData {
 
   public void setReleaseTimeNs(long releaseTimeNs) {
     this.releaseTimeNs = releaseTimeNs;
+  }
+
+  /** Returns the id that a batch read has noted for this row's partition. */
+  public long getViewId() {
+    return viewId;
+  }
+
+  public void setViewId(long viewId) {
+    this.viewId = viewId;
   }
 
   /** Selects a byte key of {@code length} bytes and returns the array that the caller must fill. */

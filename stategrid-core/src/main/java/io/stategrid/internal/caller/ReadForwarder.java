@@ -38,7 +38,10 @@ import org.jspecify.annotations.Nullable;
  * Completes reads that the local copy refused. Each one is retried when the copy has reached the
  * time of its call. If the copy will not get there soon, the read is also sent to the primary, and
  * the first answer wins. A forwarded value never enters the copy. A read of copied tables that does
- * not fit one message only waits for the copy, and another thread than the agent then reads it.
+ * not fit one message only waits for the copy.
+ *
+ * <p>The agent only decides when a read is retried. The read's executor copies the rows of an
+ * asynchronous read, which needs a callback thread anyway, and those of an oversized one (I23).
  */
 public final class ReadForwarder {
   private static final int MAX_ROW_COUNT = 200;
@@ -58,11 +61,11 @@ public final class ReadForwarder {
   /** Copying this many bytes takes less time than {@link #TICK_NS_PER_ROW}. */
   private static final int VALUE_BYTES_PER_ROW = 4096;
 
-  private static final class PendingRead {
+  private final class PendingRead implements Runnable {
     final long routingKey;
     final Row<?>[] rows;
     final boolean areRowsCopied;
-    final Executor oversizedReadExecutor;
+    final Executor executor;
     final CompletableFuture<ReadStatus> answer = new CompletableFuture<>();
     final long startNs;
 
@@ -85,18 +88,33 @@ public final class ReadForwarder {
     /** The request or the answer does not fit one message. */
     boolean isOversized;
 
+    /** The executor makes the next attempt. After a failure the agent does, and may forward it. */
+    boolean isForExecutor;
+
     PendingRead(
         long startNs,
         long routingKey,
         Row<?>[] rows,
         boolean areRowsCopied,
-        Executor oversizedReadExecutor) {
+        Executor executor) {
       this.startNs = startNs;
       this.areRowsCopied = areRowsCopied;
-      this.oversizedReadExecutor = oversizedReadExecutor;
+      this.executor = executor;
       this.routingKey = routingKey;
       this.rows = rows;
       isOversized = rows.length > MAX_ROW_COUNT;
+    }
+
+    /** Runs on any thread, which owns the read until it completes it or returns it to the agent. */
+    @Override
+    public void run() {
+      isForExecutor = false;
+      ReadStatus status = localReader.readStartedAt(startNs, routingKey, rows);
+      if (status != ReadStatus.STALE) {
+        completeRead(this, status);
+      } else if (context.readClockNs() - startNs > timeoutNs || !submissions.offer(this)) {
+        completeRead(this, ReadStatus.UNAVAILABLE);
+      }
     }
   }
 
@@ -153,11 +171,12 @@ public final class ReadForwarder {
    * Starts a read, from any thread. The agent writes to {@code rows} and completes the future,
    * unless the read is refused at once for exceeding the limit of reads in flight.
    *
-   * @param oversizedReadExecutor does both instead of the agent if the rows exceed one message
+   * @param executor does both instead of the agent if the local copy answers
    */
   public CompletableFuture<ReadStatus> submit(
-      long routingKey, Row<?>[] rows, Executor oversizedReadExecutor) {
-    PendingRead read = createRead(routingKey, rows, oversizedReadExecutor);
+      long routingKey, Row<?>[] rows, Executor executor) {
+    PendingRead read = createRead(routingKey, rows, executor);
+    read.isForExecutor = true;
     if (!trySubmit(read)) {
       refuseRead(read.answer);
     }
@@ -170,8 +189,8 @@ public final class ReadForwarder {
    * timeout.
    */
   public CompletableFuture<ReadStatus> submitBlocking(
-      long routingKey, Row<?>[] rows, Executor oversizedReadExecutor) {
-    PendingRead read = createRead(routingKey, rows, oversizedReadExecutor);
+      long routingKey, Row<?>[] rows, Executor executor) {
+    PendingRead read = createRead(routingKey, rows, executor);
     if (maxReadCount == 0) {
       refuseRead(read.answer);
     } else if (!blockedReads.isEmpty() || !trySubmit(read)) {
@@ -212,10 +231,10 @@ public final class ReadForwarder {
     }
   }
 
-  private PendingRead createRead(long routingKey, Row<?>[] rows, Executor oversizedReadExecutor) {
+  private PendingRead createRead(long routingKey, Row<?>[] rows, Executor executor) {
     checkRowCount(rows);
     return new PendingRead(
-        context.readClockNs(), routingKey, rows, areCopied(rows), oversizedReadExecutor);
+        context.readClockNs(), routingKey, rows, areCopied(rows), executor);
   }
 
   private void checkRowCount(Row<?>[] rows) {
@@ -400,9 +419,11 @@ public final class ReadForwarder {
   private void retryRead(PendingRead read, int partitionId) {
     boolean isExpired = context.getNowNs() - read.startNs > timeoutNs;
     boolean isReadable = read.areRowsCopied && localReader.isFresh(partitionId, read.startNs);
-    if (read.isOversized && (isReadable || isExpired)) {
+    if (read.isOversized ? isReadable || isExpired : isReadable && read.isForExecutor) {
       removeSentRead(read);
-      read.oversizedReadExecutor.execute(() -> readOversized(read, isExpired));
+      read.sendCount = 0; // If it returns, a late answer is ignored and it is sent anew.
+      read.sendEpoch = 0;
+      read.executor.execute(read);
       return;
     }
     ReadStatus status = isReadable ? readWithinBudget(read) : ReadStatus.STALE;
@@ -429,16 +450,6 @@ public final class ReadForwarder {
       rowBudget -= 1 + getData(row).getValueLength() / VALUE_BYTES_PER_ROW;
     }
     return status;
-  }
-
-  /** Runs on any thread, which owns the read until it completes it or returns it to the agent. */
-  private void readOversized(PendingRead read, boolean isLastAttempt) {
-    ReadStatus status = localReader.readStartedAt(read.startNs, read.routingKey, read.rows);
-    if (status != ReadStatus.STALE) {
-      completeRead(read, status);
-    } else if (isLastAttempt || !submissions.offer(read)) {
-      completeRead(read, ReadStatus.UNAVAILABLE);
-    }
   }
 
   /**

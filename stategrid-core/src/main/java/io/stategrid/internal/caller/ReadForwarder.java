@@ -38,10 +38,7 @@ import org.jspecify.annotations.Nullable;
  * Completes reads that the local copy refused. Each one is retried when the copy has reached the
  * time of its call. If the copy will not get there soon, the read is also sent to the primary, and
  * the first answer wins. A forwarded value never enters the copy. A read of copied tables that does
- * not fit one message only waits for the copy.
- *
- * <p>The agent only decides when a read is retried. The read's executor copies the rows of an
- * asynchronous read, which needs a callback thread anyway, and those of an oversized one (I23).
+ * not fit one message only waits for the copy, and another thread than the agent then reads it.
  */
 public final class ReadForwarder {
   private static final int MAX_ROW_COUNT = 200;
@@ -61,11 +58,11 @@ public final class ReadForwarder {
   /** Copying this many bytes takes less time than {@link #TICK_NS_PER_ROW}. */
   private static final int VALUE_BYTES_PER_ROW = 4096;
 
-  private final class PendingRead implements Runnable {
+  private static final class PendingRead {
     final long routingKey;
     final Row<?>[] rows;
     final boolean areRowsCopied;
-    final Executor executor;
+    final Executor oversizedReadExecutor;
     final CompletableFuture<ReadStatus> answer = new CompletableFuture<>();
     final long startNs;
 
@@ -88,33 +85,18 @@ public final class ReadForwarder {
     /** The request or the answer does not fit one message. */
     boolean isOversized;
 
-    /** The executor makes the next attempt. After a failure the agent does, and may forward it. */
-    boolean isForExecutor;
-
     PendingRead(
         long startNs,
         long routingKey,
         Row<?>[] rows,
         boolean areRowsCopied,
-        Executor executor) {
+        Executor oversizedReadExecutor) {
       this.startNs = startNs;
       this.areRowsCopied = areRowsCopied;
-      this.executor = executor;
+      this.oversizedReadExecutor = oversizedReadExecutor;
       this.routingKey = routingKey;
       this.rows = rows;
       isOversized = rows.length > MAX_ROW_COUNT;
-    }
-
-    /** Runs on any thread, which owns the read until it completes it or returns it to the agent. */
-    @Override
-    public void run() {
-      isForExecutor = false;
-      ReadStatus status = localReader.readStartedAt(startNs, routingKey, rows);
-      if (status != ReadStatus.STALE) {
-        completeRead(this, status);
-      } else if (context.readClockNs() - startNs > timeoutNs || !submissions.offer(this)) {
-        completeRead(this, ReadStatus.UNAVAILABLE);
-      }
     }
   }
 
@@ -171,12 +153,11 @@ public final class ReadForwarder {
    * Starts a read, from any thread. The agent writes to {@code rows} and completes the future,
    * unless the read is refused at once for exceeding the limit of reads in flight.
    *
-   * @param executor does both instead of the agent if the local copy answers
+   * @param oversizedReadExecutor does both instead of the agent if the rows exceed one message
    */
   public CompletableFuture<ReadStatus> submit(
-      long routingKey, Row<?>[] rows, Executor executor) {
-    PendingRead read = createRead(routingKey, rows, executor);
-    read.isForExecutor = true;
+      long routingKey, Row<?>[] rows, Executor oversizedReadExecutor) {
+    PendingRead read = createRead(routingKey, rows, oversizedReadExecutor);
     if (!trySubmit(read)) {
       refuseRead(read.answer);
     }
@@ -189,8 +170,8 @@ public final class ReadForwarder {
    * timeout.
    */
   public CompletableFuture<ReadStatus> submitBlocking(
-      long routingKey, Row<?>[] rows, Executor executor) {
-    PendingRead read = createRead(routingKey, rows, executor);
+      long routingKey, Row<?>[] rows, Executor oversizedReadExecutor) {
+    PendingRead read = createRead(routingKey, rows, oversizedReadExecutor);
     if (maxReadCount == 0) {
       refuseRead(read.answer);
     } else if (!blockedReads.isEmpty() || !trySubmit(read)) {
@@ -231,10 +212,10 @@ public final class ReadForwarder {
     }
   }
 
-  private PendingRead createRead(long routingKey, Row<?>[] rows, Executor executor) {
+  private PendingRead createRead(long routingKey, Row<?>[] rows, Executor oversizedReadExecutor) {
     checkRowCount(rows);
     return new PendingRead(
-        context.readClockNs(), routingKey, rows, areCopied(rows), executor);
+        context.readClockNs(), routingKey, rows, areCopied(rows), oversizedReadExecutor);
   }
 
   private void checkRowCount(Row<?>[] rows) {
@@ -419,11 +400,9 @@ public final class ReadForwarder {
   private void retryRead(PendingRead read, int partitionId) {
     boolean isExpired = context.getNowNs() - read.startNs > timeoutNs;
     boolean isReadable = read.areRowsCopied && localReader.isFresh(partitionId, read.startNs);
-    if (read.isOversized ? isReadable || isExpired : isReadable && read.isForExecutor) {
+    if (read.isOversized && (isReadable || isExpired)) {
       removeSentRead(read);
-      read.sendCount = 0; // If it returns, a late answer is ignored and it is sent anew.
-      read.sendEpoch = 0;
-      read.executor.execute(read);
+      read.oversizedReadExecutor.execute(() -> readOversized(read, isExpired));
       return;
     }
     ReadStatus status = isReadable ? readWithinBudget(read) : ReadStatus.STALE;
@@ -450,6 +429,16 @@ public final class ReadForwarder {
       rowBudget -= 1 + getData(row).getValueLength() / VALUE_BYTES_PER_ROW;
     }
     return status;
+  }
+
+  /** Runs on any thread, which owns the read until it completes it or returns it to the agent. */
+  private void readOversized(PendingRead read, boolean isLastAttempt) {
+    ReadStatus status = localReader.readStartedAt(read.startNs, read.routingKey, read.rows);
+    if (status != ReadStatus.STALE) {
+      completeRead(read, status);
+    } else if (isLastAttempt || !submissions.offer(read)) {
+      completeRead(read, ReadStatus.UNAVAILABLE);
+    }
   }
 
   /**

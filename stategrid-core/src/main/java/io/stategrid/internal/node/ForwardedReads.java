@@ -59,7 +59,7 @@ final class ForwardedReads {
       forwarder.refuseRead(call.answer());
       return call.answer().thenApply(future::deliverRows);
     }
-    var _ = call.answer().whenComplete(future);
+    var _ = call.answer().whenComplete((_, _) -> future.scheduleCompletion());
     return future;
   }
 

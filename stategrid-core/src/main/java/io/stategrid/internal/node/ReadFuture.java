@@ -1,6 +1,5 @@
 package io.stategrid.internal.node;
 
-import java.util.function.BiConsumer;
 import io.stategrid.ReadStatus;
 import io.stategrid.internal.node.CallTracker.Call;
 import io.stategrid.internal.schema.DetachedRows;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The future of a forwarded read. Every way to complete it first returns the rows to the
  * application; {@code orTimeout} and {@code completeOnTimeout} use the methods below too.
  */
-final class ReadFuture extends TrackedFuture<ReadStatus> implements BiConsumer<ReadStatus, Throwable> {
+final class ReadFuture extends TrackedFuture<ReadStatus> {
   private final Call<ReadStatus> call;
   private final Object lock = new Object();
   private @Nullable DetachedRows rows;
@@ -22,16 +21,6 @@ final class ReadFuture extends TrackedFuture<ReadStatus> implements BiConsumer<R
     super(call.deadlineNs());
     this.call = call;
     this.rows = rows;
-  }
-
-  /** Takes the end of the call. A callback thread that has read the rows also completes this. */
-  @Override
-  public void accept(ReadStatus status, Throwable failure) {
-    if (CallbackExecutor.isInCallback()) {
-      run();
-    } else {
-      scheduleCompletion();
-    }
   }
 
   @Override

@@ -75,24 +75,6 @@ class ForwardedReadTest {
     assertEquals(ReadStatus.PRESENT, read.getNow(ReadStatus.UNAVAILABLE));
   }
 
-  @Test
-  void agentCopiesNoRowForAsynchronousReadOfLateCopy() {
-    grid.assertIncrementReturns(reader, 1);
-    Row<?>[] rows = {CounterCluster.newRow()};
-    dropMessagesUntilStale(rows);
-    List<Runnable> tasks = new ArrayList<>();
-
-    CompletableFuture<ReadStatus> read =
-        reader.getNode().getReadForwarder().submit(CounterCluster.KEY, rows, tasks::add);
-    reader.interceptMessages(reader.getNode());
-    grid.cluster.runFor(Duration.ofMillis(100));
-
-    assertFalse(read.isDone());
-    assertEquals(0, CounterCluster.getStatistic(reader, "reads_forwarded"));
-    tasks.getFirst().run();
-    assertEquals(ReadStatus.PRESENT, read.getNow(ReadStatus.UNAVAILABLE));
-  }
-
   /** Without required backups, the lease outlasts the pause, so the first duty cycle answers. */
   @Test
   void firstReadAfterPauseFindsNoExpiredRow() {

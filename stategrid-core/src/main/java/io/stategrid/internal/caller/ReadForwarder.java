@@ -102,7 +102,9 @@ public final class ReadForwarder {
 
   /** The reads of one partition that have no answer. */
   private static final class WaitingReads {
-    final LinkedHashSet<PendingRead> reads = new LinkedHashSet<>();
+    /** Answers arrive in about this order, so the search for an answered read is short. */
+    final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
+
     int epoch;
     long nextRetryRunTimeNs;
     int sentCount;

@@ -66,6 +66,19 @@ public abstract class AccessGuard {
     return beginUse(READ_RESULT, KEY);
   }
 
+  /**
+   * Ends a read of the content that had no {@link #beginRead}, and returns whether it counts. Only a
+   * thread's own write makes it the owner, so an owner was one throughout its read.
+   */
+  final boolean tryEndOwnerRead() {
+    VarHandle.acquireFence();
+    if (ownerId != getThreadId()) {
+      return false;
+    }
+    ownerUsedParts |= CONTENT;
+    return true;
+  }
+
   /** Starts a read of the key alone, for a read of the grid. */
   final long beginKeyCopy() {
     return beginUse(KEY, CONTENT);

@@ -92,9 +92,12 @@ public sealed class ValueBuffer<T> extends AccessGuard implements Value<T> permi
 
   @Override
   public final long getLong(LongField<T> field) {
-    long stamp = beginRead();
     long result = accessor.getLong(field);
-    endRead(stamp);
+    if (!tryEndOwnerRead()) {
+      long stamp = beginRead();
+      result = accessor.getLong(field);
+      endRead(stamp);
+    }
     return result;
   }
 
@@ -110,9 +113,12 @@ public sealed class ValueBuffer<T> extends AccessGuard implements Value<T> permi
 
   @Override
   public final int getInt(IntField<T> field) {
-    long stamp = beginRead();
     int result = accessor.getInt(field);
-    endRead(stamp);
+    if (!tryEndOwnerRead()) {
+      long stamp = beginRead();
+      result = accessor.getInt(field);
+      endRead(stamp);
+    }
     return result;
   }
 
@@ -128,9 +134,12 @@ public sealed class ValueBuffer<T> extends AccessGuard implements Value<T> permi
 
   @Override
   public final double getDouble(DoubleField<T> field) {
-    long stamp = beginRead();
     double result = accessor.getDouble(field);
-    endRead(stamp);
+    if (!tryEndOwnerRead()) {
+      long stamp = beginRead();
+      result = accessor.getDouble(field);
+      endRead(stamp);
+    }
     return result;
   }
 
@@ -146,9 +155,12 @@ public sealed class ValueBuffer<T> extends AccessGuard implements Value<T> permi
 
   @Override
   public final boolean getBoolean(BooleanField<T> field) {
-    long stamp = beginRead();
     boolean result = accessor.getBoolean(field);
-    endRead(stamp);
+    if (!tryEndOwnerRead()) {
+      long stamp = beginRead();
+      result = accessor.getBoolean(field);
+      endRead(stamp);
+    }
     return result;
   }
 

@@ -56,6 +56,7 @@ public final class HistoryRecorder implements AutoCloseable {
   private final ReadCheck readCheck;
   private final Value<RiskResult> result = RiskResult.SCHEMA.newValue();
 
+  private final int[] floorIndexes = new int[MAX_UNCHECKED_READS];
   private int[] slotBooks = new int[64];
   private @Nullable BookSummaries summaries;
   private int samplingInterval = 1;
@@ -240,9 +241,12 @@ public final class HistoryRecorder implements AutoCloseable {
 
   /** Loads what the checks of the first {@code count} positions need, with overlapping misses. */
   public void prefetchPositions(int[] positions, int count) {
-    int sum = 0;
     for (int index = 0; index < count; index++) {
-      sum += floors.getFloor(positions[index]);
+      floorIndexes[index] = floors.getIndex(positions[index]);
+    }
+    int sum = 0;
+    for (int index = 0; index < count; index++) { // The shorter this loop, the more misses overlap.
+      sum += floors.loadFloor(floorIndexes[index]);
     }
     prefetchedSum = sum;
   }

@@ -13,7 +13,7 @@ import org.agrona.concurrent.NanoClock;
  */
 final class ReadCheck {
   /** Stands for the key's floor at the time of the check. */
-  static final int CURRENT_FLOOR = -1;
+  private static final int CURRENT_FLOOR = -1;
 
   private static final int MAX_ROWS_PER_READ = 3;
 
@@ -43,6 +43,7 @@ final class ReadCheck {
 
   /** Calls that end after this, on any thread, are concurrent with the read. */
   void captureFloors(ReadTicket ticket) {
+    ticket.hasFloors = true;
     if (ticket.hasPosition) {
       ticket.positionFloor = floors.getFloor(ticket.position);
     }
@@ -65,7 +66,7 @@ final class ReadCheck {
     if (ticket.hasPosition) {
       addRow(
           ticket.position,
-          ticket.positionFloor,
+          ticket.hasFloors ? ticket.positionFloor : CURRENT_FLOOR,
           position.getLong(Position.SEQUENCE),
           position.getLong(Position.QUANTITY),
           position.getLong(Position.MARK_PRICE),
@@ -85,7 +86,9 @@ final class ReadCheck {
   /** Makes the queued reads concurrent: none is compared with another one. */
   void captureQueuedFloors() {
     for (int offset = 0; offset < queueLength; offset += ROW_LENGTH) {
-      queue[offset + FLOOR] = getFloor(offset);
+      if (queue[offset + FLOOR] == CURRENT_FLOOR) {
+ queue[offset + FLOOR] = floors.getFloor((int) queue[offset + KEY]);
+}
     }
   }
 
@@ -94,11 +97,13 @@ final class ReadCheck {
     for (int offset = 0; offset < queueLength; offset += ROW_LENGTH) {
       int key = (int) queue[offset + KEY];
       long sequence = queue[offset + SEQUENCE];
-      int floor = getFloor(offset);
-      if (isIntact(offset) && sequence >= VersionFloors.getSequence(floor)) {
-        floors.recordRead(key, (int) sequence);
-      } else {
+      int index = floors.getIndex(key);
+      int floor = (int) queue[offset + FLOOR];
+      floor = floor == CURRENT_FLOOR ? floors.loadFloor(index) : floor;
+      if (!isIntact(offset) || sequence < VersionFloors.getSequence(floor)) {
         reportRow(offset, floor);
+      } else if (sequence > VersionFloors.getSequence(floor)) {
+        floors.recordRead(index, (int) sequence);
       }
     }
     queueLength = 0;
@@ -114,7 +119,7 @@ final class ReadCheck {
     }
     addRow(
         keys.getExposureKey(ticket.book),
-        ticket.exposureFloor,
+        ticket.hasFloors ? ticket.exposureFloor : CURRENT_FLOOR,
         sequence,
         row.getLong(BookExposure.EXPOSURE),
         0,
@@ -126,7 +131,7 @@ final class ReadCheck {
     long sequence = row.getLong(BookLimit.SEQUENCE);
     long limit = row.getLong(BookLimit.LIMIT);
     long used = row.getLong(BookLimit.USED);
-    addRow(key, ticket.limitFloor, sequence, limit, used, row.getLong(BookLimit.CHECKSUM));
+    addRow(key, ticket.hasFloors ? ticket.limitFloor : CURRENT_FLOOR, sequence, limit, used, row.getLong(BookLimit.CHECKSUM));
     if (used > limit && isIntact(queueLength - ROW_LENGTH)) {
       reportViolation(ViolationKind.LIMIT_EXCEEDED, key, sequence, sequence);
     }
@@ -142,11 +147,6 @@ final class ReadCheck {
     queue[offset + SECOND_VALUE] = secondValue;
     queue[offset + CHECKSUM] = checksum;
     queueLength = offset + ROW_LENGTH;
-  }
-
-  private int getFloor(int offset) {
-    int floor = (int) queue[offset + FLOOR];
-    return floor == CURRENT_FLOOR ? floors.getFloor((int) queue[offset + KEY]) : floor;
   }
 
   private boolean isIntact(int offset) {

@@ -12,10 +12,12 @@ public final class ReadTicket {
   boolean isSampled;
   long startNs;
 
-  // The version floors before the read, if other calls can end while it runs.
-  int positionFloor = ReadCheck.CURRENT_FLOOR;
-  int exposureFloor = ReadCheck.CURRENT_FLOOR;
-  int limitFloor = ReadCheck.CURRENT_FLOOR;
+  /** The version floors from before the read are known, because other calls can end while it runs. */
+  boolean hasFloors;
+
+  int positionFloor;
+  int exposureFloor;
+  int limitFloor;
 
   /** Takes over a read that has missed, and that is about to be forwarded. */
   public void continueRead(ReadTicket other) {
@@ -33,8 +35,6 @@ public final class ReadTicket {
     hasLimit = kind.hasLimit;
     this.book = book;
     this.position = position;
-    positionFloor = ReadCheck.CURRENT_FLOOR;
-    exposureFloor = ReadCheck.CURRENT_FLOOR;
-    limitFloor = ReadCheck.CURRENT_FLOOR;
+    hasFloors = false;
   }
 }

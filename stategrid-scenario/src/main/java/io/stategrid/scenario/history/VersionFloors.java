@@ -41,22 +41,26 @@ final class VersionFloors {
     return isShared;
   }
 
-  int getFloor(int key) {
-    return loadFloor(keys.getTableIndex(key));
+  int getIndex(int key) {
+    return keys.getTableIndex(key);
   }
 
-  void recordRead(int key, int sequence) {
-    raiseFloor(key, sequence << 1);
+  int getFloor(int key) {
+    return loadFloor(getIndex(key));
+  }
+
+  /** Takes the key's {@linkplain #getIndex index}. */
+  void recordRead(int index, int sequence) {
+    raiseFloor(index, sequence << 1);
   }
 
   void recordOwnWrite(int key, int sequence) {
-    raiseFloor(key, sequence << 1 | OWN_WRITE);
+    raiseFloor(getIndex(key), sequence << 1 | OWN_WRITE);
   }
 
-  private void raiseFloor(int key, int floor) {
-    int index = keys.getTableIndex(key);
+  private void raiseFloor(int index, int floor) {
     if (!isShared) {
-      floors[index] = Math.max(floors[index], floor); // A branch would be unpredictable.
+      floors[index] = Math.max(floors[index], floor);
       return;
     }
     int current = loadFloor(index);
@@ -65,7 +69,7 @@ final class VersionFloors {
     }
   }
 
-  private int loadFloor(int index) {
+  int loadFloor(int index) {
     return isShared ? (int) ELEMENT.getAcquire(floors, index) : floors[index];
   }
 }

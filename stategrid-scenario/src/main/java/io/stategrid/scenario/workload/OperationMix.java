@@ -26,11 +26,17 @@ final class OperationMix {
    * hot key's index.
    */
   int chooseIndex(double fraction) {
-    int index = 0;
-    for (int boundary = 0; boundary < cumulativeShares.length - 1; boundary++) {
-      // Adds the sign bit, because a branch would be unpredictable by design.
-      index += 1 - (int) (Double.doubleToRawLongBits(fraction - cumulativeShares[boundary]) >>> 63);
+    int index = countPassed(fraction, 0) + countPassed(fraction, 1);
+    if (fraction >= cumulativeShares[OPERATION_COUNT - 1]) {
+      while (index < cumulativeShares.length - 1 && fraction >= cumulativeShares[index]) {
+        index++;
+      }
     }
     return index;
+  }
+
+  /** Uses the sign bit, because a branch would be unpredictable by design. */
+  private int countPassed(double fraction, int boundary) {
+    return 1 - (int) (Double.doubleToRawLongBits(fraction - cumulativeShares[boundary]) >>> 63);
   }
 }

@@ -27,6 +27,10 @@ public abstract class PendingUpdate extends CompletionData {
   long sendRunTimeNs;
   boolean isResolved;
   boolean isCancelled;
+
+  /** The request has not been sent, or is known to be missing. */
+  boolean isSendDue;
+
   @Nullable SendWindow window;
   int chargedBytes;
 

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * This process's updates to one partition, in sequence order. It sends them, repeats them until
  * they have a result or time out, and delivers each once its release time has certainly passed.
  *
- * <p>A timeout repeats only the newest request. A primary that is merely slow ignores it; one that
- * has missed requests names the first; and a result out of order shows that others were lost.
+ * <p>Only what is missing is repeated (I23). A timeout repeats the newest request. A primary that
+ * is merely slow ignores it; one that has missed requests names them; and a result out of order
+ * shows that others were lost, unless they follow within the reorder timeout.
  */
 final class RequestChannel {
   private static final int REQUEST_HEADER_LENGTH = 14;
@@ -54,7 +55,15 @@ final class RequestChannel {
   private long retryTimeoutNs;
   private int timeoutCount;
   private long progressRunTimeNs;
-  private long nextRewindRunTimeNs;
+
+  /** The highest sequence whose result has overtaken another one. */
+  private long highestEarlySequence;
+
+  /** If a result before this one is still missing at {@link #gapRunTimeNs}, it was lost. */
+  private long gapEndSequence;
+
+  private long gapRunTimeNs = Long.MAX_VALUE;
+  private long minGapRunTimeNs;
 
   RequestChannel(
       MemberContext context, int partitionId, PrimaryDirectory primaries, LocalReader localReader) {
@@ -124,6 +133,7 @@ final class RequestChannel {
     }
     update.isResolved = false;
     update.isCancelled = false;
+    update.isSendDue = true;
     updates[(int) nextSequence++ & (updates.length - 1)] = update;
   }
 
@@ -149,14 +159,19 @@ final class RequestChannel {
     retryTimeoutNs = context.getRetryTimeoutNs() + 2 * window.getLatencyNs();
     if (sendEpoch != primaries.getEpoch(partitionId) || !isAwaitingResults()) {
       sendEpoch = primaries.getEpoch(partitionId);
-      sendSequence = awaitedSequence;
+      repeatRequests(awaitedSequence, unsentSequence);
       recordProgress();
     } else if (runTimeNs - progressRunTimeNs > retryTimeoutNs << timeoutCount) {
       context.increment(Counter.REQUEST_TIMEOUTS);
       timeoutCount = Math.min(timeoutCount + 1, MAX_BACKOFF_EXPONENT);
       progressRunTimeNs = runTimeNs;
       // A resolved request no longer has its arguments, so the newest unresolved one is repeated.
-      while (sendSequence > awaitedSequence && getUpdate(--sendSequence).isResolved) {}
+      long sequence = sendSequence;
+      while (sequence > awaitedSequence && getUpdate(--sequence).isResolved) {}
+      repeatRequests(sequence, sequence + 1);
+    }
+    if (runTimeNs >= gapRunTimeNs) {
+      repeatRequestsOfLostResults(runTimeNs);
     }
     long limit = Math.min(nextSequence, awaitedSequence + MAX_SENT_COUNT);
     limit = Math.min(limit, longCall.getSendLimit(awaitedSequence, sendEpoch, runTimeNs));
@@ -189,13 +204,19 @@ final class RequestChannel {
     return receipt.getDueTimeNs();
   }
 
-  /** Repeats the requests from {@code sequence} on, unless that was done a moment ago. */
-  void rewind(long sequence) {
-    if (context.getRunTimeNs() >= nextRewindRunTimeNs) {
-      nextRewindRunTimeNs = context.getRunTimeNs() + retryTimeoutNs / 2;
-      sendSequence = Math.clamp(sequence, awaitedSequence, sendSequence);
-      for (long repeated = sendSequence; repeated < unsentSequence; repeated++) {
-        SendWindow.releaseIfUndercharged(getUpdate(repeated));
+  /**
+   * Repeats the sent requests from {@code firstSequence} to before {@code endSequence} that have no
+   * result.
+   */
+  void repeatRequests(long firstSequence, long endSequence) {
+    for (long sequence = Math.max(firstSequence, awaitedSequence);
+        sequence < Math.min(endSequence, unsentSequence);
+        sequence++) {
+      PendingUpdate update = getUpdate(sequence);
+      if (!update.isResolved) {
+        update.isSendDue = true;
+        sendSequence = Math.min(sendSequence, sequence);
+        SendWindow.releaseIfUndercharged(update);
       }
     }
   }
@@ -225,7 +246,7 @@ final class RequestChannel {
       return null;
     }
     if (sequence > awaitedSequence) {
-      rewind(awaitedSequence);
+      recordEarlyResult(sequence);
     }
     PendingUpdate update = getUpdate(sequence);
     if (update.isResolved) {
@@ -252,7 +273,7 @@ final class RequestChannel {
       timeoutStreak.recordTimeout(nowNs);
       failOldest("no result arrived within update_timeout");
     }
-    long idleNs = sendSequence < nextSequence ? 0 : context.getRetryTimeoutNs() / 2;
+    long idleNs = getIdleNs();
     while (deliverSequence < awaitedSequence) {
       PendingUpdate update = getUpdate(deliverSequence);
       if (update.bounds != null) {
@@ -303,9 +324,40 @@ final class RequestChannel {
     }
   }
 
+  /** Returns how long the channel may go unvisited, apart from its releases. */
+  private long getIdleNs() {
+    if (sendSequence < nextSequence) {
+      return 0;
+    }
+    long retryNs = context.getRetryTimeoutNs();
+    return hasUnresolvedUpdates()
+        ? Math.clamp(gapRunTimeNs - context.getRunTimeNs(), 0, retryNs / 2)
+        : retryNs;
+  }
+
+  /** After a timeout, the missing results have had their time. */
+  private void recordEarlyResult(long sequence) {
+    highestEarlySequence = Math.max(highestEarlySequence, sequence);
+    if (gapRunTimeNs == Long.MAX_VALUE) {
+      gapEndSequence = sequence;
+      long holdNs = timeoutCount > 0 ? 0 : context.getReorderTimeoutNs();
+      gapRunTimeNs = Math.max(minGapRunTimeNs, context.getRunTimeNs() + holdNs);
+    }
+  }
+
+  private void repeatRequestsOfLostResults(long runTimeNs) {
+    gapRunTimeNs = Long.MAX_VALUE;
+    if (awaitedSequence < gapEndSequence) {
+      repeatRequests(awaitedSequence, highestEarlySequence);
+      minGapRunTimeNs = runTimeNs + context.getRetryTimeoutNs();
+    } else if (awaitedSequence < highestEarlySequence) {
+      recordEarlyResult(highestEarlySequence);
+    }
+  }
+
   /** Sends one message of consecutive requests. Returns false if the window admits none. */
   private boolean sendMessage(int callerId, SendWindow window, long limit) {
-    while (sendSequence < limit && getUpdate(sendSequence).isResolved) {
+    while (sendSequence < limit && !getUpdate(sendSequence).isSendDue) {
       sendSequence++;
     }
     long firstSequence = sendSequence;
@@ -315,12 +367,16 @@ final class RequestChannel {
         sendSequence++) {
       PendingUpdate update = getUpdate(sendSequence);
       // Each partition may always send its oldest request, so a hot one starves no other.
-      if (update.isResolved
+      if (!update.isSendDue
           || REQUEST_HEADER_LENGTH + update.getPayloadLength() > writer.getRemainingLength()
           || !window.tryAcquire(update, sendSequence == awaitedSequence, context.getRunTimeNs())) {
         break;
       }
       update.writeRequest(writer);
+      update.isSendDue = false;
+      if (sendSequence < unsentSequence) {
+        context.increment(Counter.REPEATED_REQUESTS);
+      }
     }
     if (sendSequence > firstSequence) {
       writer.send(window.primaryMemberId);
@@ -345,6 +401,7 @@ final class RequestChannel {
 
   private void markResolved(PendingUpdate update) {
     update.isResolved = true;
+    update.isSendDue = false;
     while (hasUnresolvedUpdates() && getUpdate(awaitedSequence).isResolved) {
       // The replicas keep a result until all earlier ones have arrived, so it stays charged.
       SendWindow.release(getUpdate(awaitedSequence++));

@@ -167,7 +167,10 @@ public final class UpdateAgent {
   /** Handles REQUEST_GAP, after its partition id. */
   public void onGap(int partitionId, MessageReader reader) {
     if (reader.getInt() == callerId) {
-      activateChannel(partitionId).rewind(reader.getLong());
+      RequestChannel channel = activateChannel(partitionId);
+      while (reader.getRemainingLength() > 0) {
+        channel.repeatRequests(reader.getLong(), reader.getLong());
+      }
     }
   }
 

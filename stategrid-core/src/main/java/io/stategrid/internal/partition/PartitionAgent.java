@@ -231,6 +231,7 @@ public final class PartitionAgent {
     services.hostClocks().detectStep(context.getNowNs());
     admissionQueue.doWork(isTick);
     if (isTick) {
+      requestServer.reportGaps();
       updateRelayRole();
     }
     if (state == null || !hasAssignment()) {

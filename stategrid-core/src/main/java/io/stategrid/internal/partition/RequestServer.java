@@ -5,11 +5,11 @@ import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.memory.GrowthGate;
+import io.stategrid.internal.partition.EarlyRequests.Source;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
-import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.replication.CallerTable;
 import io.stategrid.internal.replication.CompletionRecords;
 import io.stategrid.internal.storage.ReplicaStorage;
@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * REQUESTS:    partitionId u16, callerId i32, lowestAwaitedSequence i64, firstSequence i64, then for
  *              each: processorId i32, routingKey i64, argumentsLength u16, arguments
- * REQUEST_GAP: partitionId u16, callerId i32, expectedSequence i64
  * </pre>
  */
 final class RequestServer {
   private static final long MAX_SEQUENCE = 1L << 62;
+  private static final int LOWEST_AWAITED_OFFSET = Byte.BYTES + Short.BYTES + Integer.BYTES;
 
   private final MemberContext context;
   private final ProcessorRunner runner;
@@ -37,6 +37,8 @@ final class RequestServer {
   private final ReplicaStorage storage;
   private final ResultSender resultSender;
   private final UnsafeBuffer entry;
+  private final EarlyRequests earlyRequests;
+  private final MessageReader heldReader;
 
   /** Where the last message was interrupted, or 0. Its earlier requests are not duplicates. */
   private long interruptedSequence;
@@ -53,6 +55,8 @@ final class RequestServer {
     this.storage = services.storage();
     this.resultSender = services.resultSender();
     this.entry = services.entry();
+    earlyRequests = new EarlyRequests(context);
+    heldReader = new MessageReader(context.getConfig().getPartitionCount());
   }
 
   /** Adds the probable rows of REQUESTS, after its partition id, to the current write batch. */
@@ -69,19 +73,73 @@ final class RequestServer {
   }
 
   /**
-   * Handles REQUESTS, after its partition id. What cannot run now is dropped and retried. Returns
-   * false if its calls have taken a tick: the agent must renew its leases before the rest.
+   * Handles REQUESTS, after its partition id. An early message is held; anything else that cannot
+   * run now is dropped and retried. Returns false if its calls have taken a tick: the agent must
+   * renew its leases before the rest.
    */
   boolean onRequests(long memberId, Primary primary, ClusterState state, MessageReader reader) {
     long resumeSequence = interruptedSequence;
     interruptedSequence = 0;
     int callerId = reader.getInt();
     long lowestAwaited = reader.getLong();
-    long sequence = reader.getLong();
     if (lowestAwaited < 1 || lowestAwaited > MAX_SEQUENCE) {
       throw new MalformedMessageException(
           "lowestAwaitedSequence=" + lowestAwaited + " is out of range");
     }
+    if (!runRequests(memberId, primary, state, callerId, lowestAwaited, resumeSequence, reader)) {
+      return false;
+    }
+    if (earlyRequests.isEmpty()) {
+      return true;
+    }
+    Source source = new Source(primary.getReplica().getPartitionId(), callerId);
+    CallerTable callers = primary.getReplica().getState().getCallers();
+    for (EarlyRequests.Message held;
+        (held =
+                earlyRequests.findRunnableMessage(
+                    source, getExpectedSequence(callers.findRecords(callerId), lowestAwaited)))
+            != null; ) {
+      heldReader.wrap(held.bytes, 0, held.bytes.capacity()).skip(LOWEST_AWAITED_OFFSET);
+      long heldLowestAwaited = Math.max(lowestAwaited, heldReader.getLong());
+      boolean isInterrupted = false;
+      try {
+        isInterrupted =
+            !runRequests(
+                memberId, primary, state, callerId, heldLowestAwaited, resumeSequence, heldReader);
+      } finally {
+        if (!isInterrupted) {
+          earlyRequests.removeOldestMessage(source);
+        }
+      }
+      if (isInterrupted) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Asks callers for the requests that are missing before the held ones. Call it on each tick. */
+  void reportGaps() {
+    earlyRequests.reportGaps();
+  }
+
+  /**
+   * The caller has given up the sequences below {@code lowestAwaited}, so missing ones never run.
+   */
+  private static long getExpectedSequence(@Nullable CompletionRecords records, long lowestAwaited) {
+    return Math.max(lowestAwaited, records == null ? 1 : records.getLastSequence() + 1);
+  }
+
+  /** Runs a message from its {@code firstSequence} field on. Returns false if it is interrupted. */
+  private boolean runRequests(
+      long memberId,
+      Primary primary,
+      ClusterState state,
+      int callerId,
+      long lowestAwaited,
+      long resumeSequence,
+      MessageReader reader) {
+    long sequence = reader.getLong();
     CallerTable callers = primary.getReplica().getState().getCallers();
     CompletionRecords records = callers.findRecords(callerId);
     boolean canExecute =
@@ -91,8 +149,7 @@ final class RequestServer {
             && (records != null
                 || (state.version() >= callers.getExpiryStateVersion()
                     && state.findMemberByCallerId(callerId) != null));
-    // The caller has given up the sequences below lowestAwaited, so any that are missing never run.
-    long expected = Math.max(lowestAwaited, records == null ? 1 : records.getLastSequence() + 1);
+    long expected = getExpectedSequence(records, lowestAwaited);
     if (reader.getRemainingLength() == 0) {
       if (canExecute && records != null && records.canRelease(lowestAwaited)) {
         primary.releaseResults(callerId, lowestAwaited);
@@ -120,18 +177,15 @@ final class RequestServer {
         context.increment(
             storage.isStalled() ? Counter.REQUESTS_STALLED_BY_DISK : Counter.REQUESTS_DROPPED);
         return true;
-      } else if (sequence > expected) {
-        context.increment(Counter.REQUEST_GAPS);
-        context
-            .getWriter()
-            .begin(MessageType.REQUEST_GAP, primary.getReplica().getPartitionId())
-            .putInt(callerId)
-            .putLong(expected)
-            .send(memberId);
-        return true;
       } else if (sequence - lowestAwaited > LogEntry.MAX_AWAITED_DISTANCE) {
         throw new MalformedMessageException(
             "sequence=" + sequence + " is too far beyond lowestAwaitedSequence=" + lowestAwaited);
+      } else if (sequence > expected) {
+        Source source = new Source(primary.getReplica().getPartitionId(), callerId);
+        long endSequence = sequence + 1 + skipRequests(reader);
+        earlyRequests.holdMessage(
+            memberId, source, expected, reader.getBuffer(), sequence, endSequence);
+        return true;
       } else {
         int awaitedDistance = (int) (sequence - lowestAwaited);
         LogEntry.begin(entry, primary.getEpoch(), callerId, sequence, awaitedDistance, routingKey);
@@ -150,6 +204,16 @@ final class RequestServer {
       }
     }
     return true;
+  }
+
+  /** Consumes the remaining requests of a message, and returns their number. */
+  private static int skipRequests(MessageReader reader) {
+    int requestCount = 0;
+    for (; reader.getRemainingLength() > 0; requestCount++) {
+      reader.skip(Integer.BYTES + Long.BYTES);
+      reader.skip(reader.getUnsignedShort());
+    }
+    return requestCount;
   }
 
   private void repeatResult(

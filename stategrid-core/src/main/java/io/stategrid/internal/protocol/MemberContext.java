@@ -147,6 +147,11 @@ public final class MemberContext {
     return retryTimeoutNs;
   }
 
+  /** Returns how long a message may follow one that has overtaken it, before it counts as lost. */
+  public long getReorderTimeoutNs() {
+    return retryTimeoutNs / 4;
+  }
+
   public long getMemberId() {
     return memberId;
   }

@@ -67,8 +67,8 @@ public abstract class AccessGuard {
   }
 
   /**
-   * Ends a read of the content that had no {@link #beginRead}, and returns whether it counts. Only a
-   * thread's own write makes it the owner, so an owner was one throughout its read.
+   * Ends a read of the content that had no {@link #beginRead}, and returns whether it counts. Only
+   * a thread's own write makes it the owner, so an owner was one throughout its read.
    */
   final boolean tryEndOwnerRead() {
     VarHandle.acquireFence();

@@ -87,8 +87,8 @@ final class ReadCheck {
   void captureQueuedFloors() {
     for (int offset = 0; offset < queueLength; offset += ROW_LENGTH) {
       if (queue[offset + FLOOR] == CURRENT_FLOOR) {
- queue[offset + FLOOR] = floors.getFloor((int) queue[offset + KEY]);
-}
+        queue[offset + FLOOR] = floors.getFloor((int) queue[offset + KEY]);
+      }
     }
   }
 
@@ -131,7 +131,13 @@ final class ReadCheck {
     long sequence = row.getLong(BookLimit.SEQUENCE);
     long limit = row.getLong(BookLimit.LIMIT);
     long used = row.getLong(BookLimit.USED);
-    addRow(key, ticket.hasFloors ? ticket.limitFloor : CURRENT_FLOOR, sequence, limit, used, row.getLong(BookLimit.CHECKSUM));
+    addRow(
+        key,
+        ticket.hasFloors ? ticket.limitFloor : CURRENT_FLOOR,
+        sequence,
+        limit,
+        used,
+        row.getLong(BookLimit.CHECKSUM));
     if (used > limit && isIntact(queueLength - ROW_LENGTH)) {
       reportViolation(ViolationKind.LIMIT_EXCEEDED, key, sequence, sequence);
     }

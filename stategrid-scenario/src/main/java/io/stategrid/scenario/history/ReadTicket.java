@@ -12,7 +12,9 @@ public final class ReadTicket {
   boolean isSampled;
   long startNs;
 
-  /** The version floors from before the read are known, because other calls can end while it runs. */
+  /**
+   * The version floors from before the read are known, because other calls can end while it runs.
+   */
   boolean hasFloors;
 
   int positionFloor;

@@ -10,6 +10,7 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.Value;
 import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
 import java.util.IdentityHashMap;
 import org.junit.jupiter.api.Test;
 
@@ -20,18 +21,26 @@ class AllocationTest implements ProcessorContext {
   private final IdentityHashMap<Table<?>, Row<?>> rows = new IdentityHashMap<>();
   private final Value<RiskResult> result = RiskResult.SCHEMA.newValue();
   private int rejectionCount;
+  private long instrument = 7;
 
   @Test
   void markFillAndReserveAllocateNothingInBookWithOpenOrder() {
+    checkAllocation();
+    assertEquals(CALL_COUNT, getRow(BookLimit.TABLE, 0).getLong(BookLimit.OPEN_BUY_AMOUNT));
+  }
+
+  private void checkAllocation() {
     RiskModel model = new RiskModel();
     getRow(BookLimit.TABLE, BookLimit.KEY).setLong(BookLimit.LIMIT, Long.MAX_VALUE);
     Value<OrderArguments> order = OrderArguments.SCHEMA.newValue();
-    order.set(new OrderArguments(7, 1, 1, "a"));
+    order.set(new OrderArguments(instrument, 1, 1, "a"));
     Value<MarkArguments> mark = MarkArguments.SCHEMA.newValue();
+    mark.setLong(MarkArguments.INSTRUMENT, instrument);
     mark.setLong(MarkArguments.PRICE, 1);
     runProcessor(RiskModel.MARK, mark);
     runProcessor(RiskModel.RESERVE_ORDER, order);
     Value<FillArguments> fill = FillArguments.SCHEMA.newValue();
+    fill.setLong(FillArguments.INSTRUMENT, instrument);
     fill.setLong(FillArguments.QUANTITY, 1);
     Value<AmountArguments> amount = AmountArguments.SCHEMA.newValue();
     amount.setLong(AmountArguments.AMOUNT, 1);
@@ -50,13 +59,22 @@ class AllocationTest implements ProcessorContext {
       allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
     }
     assertEquals(0, rejectionCount);
-    assertEquals(CALL_COUNT, getRow(BookLimit.TABLE, 0).getLong(BookLimit.OPEN_BUY_AMOUNT));
     assertTrue(allocatedBytes < CALL_COUNT, "allocatedBytes=" + allocatedBytes);
+  }
+
+  @Test
+  void markAndFillOfInstrumentWithTermsAllocateNothing() {
+    Instrument future = new Instrument("FDAX", "EUR", new BigDecimal(25));
+    instrument = Firm.computeInstrumentId(future, 0);
+    getRow(PositionTerms.TABLE, instrument)
+        .set(PositionTerms.of(future, FxRate.of("EUR", new BigDecimal("1.083412345678"))));
+    checkAllocation();
+    assertEquals(2 * CALL_COUNT, getRow(Position.TABLE, instrument).getLong(Position.QUANTITY));
   }
 
   @Override
   public <T> Row<T> getRow(Table<T> table, long key) {
-    Row<T> row = getRow(table, "");
+    Row<T> row = getRow(table, "").setKey(key);
     if (table.getRetention() != null) {
       row.delete(); // Every execution id is new.
     }

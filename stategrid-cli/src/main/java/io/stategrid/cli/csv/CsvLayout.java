@@ -165,9 +165,9 @@ record CsvLayout(
     for (ColumnTitle title : titles) {
       if (title.column() == Column.NAME_PART) {
         String part = getField(record, title);
-        if (name.isEmpty() || FieldReader.isDash(name)) {
+        if (FieldReader.isPlaceholder(name)) {
           name = part;
-        } else if (format.joinsInstrumentColumns && !part.isEmpty() && !FieldReader.isDash(part)) {
+        } else if (format.joinsInstrumentColumns && !FieldReader.isPlaceholder(part)) {
           name += " " + part;
         }
       }

@@ -28,6 +28,8 @@ final class FieldReader {
       Pattern.compile("(?i)(?:.*\\b)?(?:sub)?totals?:?|sub-?totals?\\b.*|totals? (?:for|of) .*");
   private static final Pattern EXPONENT = Pattern.compile("[-+]?[\\d.,]+[eE][-+]?\\d+");
   private static final Pattern ACCOUNT_NUMBER = Pattern.compile("\\d[-\\d]*\\d");
+  private static final Pattern PLACEHOLDER =
+      Pattern.compile("#.*[!?]|#?N/A|n/a|NaN|nan|null|NULL|None");
   private static final Pattern DASH = Pattern.compile("\\p{Sc}?\\h*[-\\u2013\\u2014\\u2212]+");
 
   private static final Pattern ZERO_FRACTION = Pattern.compile("(?<=^[01])[.,]0+$");
@@ -51,7 +53,15 @@ final class FieldReader {
     this.currencies = currencies;
   }
 
-  static boolean isDash(String text) {
+  /**
+   * Returns whether {@code text} is empty, or what a program writes for no value. NA and NAN are
+   * tickers.
+   */
+  static boolean isPlaceholder(String text) {
+    return text.isEmpty() || isDash(text) || PLACEHOLDER.matcher(text).matches();
+  }
+
+  private static boolean isDash(String text) {
     return !text.isEmpty()
         && !Character.isLetterOrDigit(text.charAt(text.length() - 1))
         && DASH.matcher(text).matches();
@@ -79,6 +89,9 @@ final class FieldReader {
       return null;
     }
     ColumnTitle title = getTitle(column);
+    if (isPlaceholder(text)) {
+      throw createError(record, title, "stands for a missing value, and is no name");
+    }
     // A CUSIP such as 03783E105 differs from a spreadsheet's exponent only in the sign.
     if (EXPONENT.matcher(text).matches() && !(isName && text.indexOf('+') < 0)
         || text.indexOf(REPLACEMENT_CHARACTER) >= 0

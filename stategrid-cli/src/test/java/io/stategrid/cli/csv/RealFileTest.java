@@ -67,6 +67,7 @@ class RealFileTest {
           @;1,X,1,1|--column=colour=1|must be MEANING=TITLE
           @;1,X,1,1|--book=A|--book needs a file without a book column
           @;1,X,1,1|--multiplier=Y=5|which is no name of the file
+          @;1,#N/A,1,1||stands for a missing value
           @;1,X,0.00001,1||pass --quantity-decimal-places 8
           @;1,7,1,1.08345||pass --instrument-names
           @;1,1.23E+11,1,1|--instrument-names|has an exponent

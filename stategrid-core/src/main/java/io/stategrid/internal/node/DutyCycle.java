@@ -142,6 +142,7 @@ final class DutyCycle implements Schedule {
     rowMemoryMonitor.doWork();
     hostCopy.setMemoryFull(rowMemoryMonitor.isProcessFull());
     runner.getQuarantine().doWork();
+    transport.setRelayRequired(hostCopy.isHostWriter());
     partitions.doWork(true);
     transport.flush();
     listeners.doWork();

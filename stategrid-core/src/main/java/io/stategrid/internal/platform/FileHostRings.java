@@ -122,6 +122,11 @@ public final class FileHostRings implements HostRings {
   }
 
   @Override
+  public boolean hasWriterEnded(long memberId) {
+    return directory.isUnlocked(directory.getRingFile(memberId));
+  }
+
+  @Override
   public void closeRing(long memberId) {
     unmapRing(memberId);
     try {

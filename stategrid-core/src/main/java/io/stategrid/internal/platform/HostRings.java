@@ -30,6 +30,11 @@ public interface HostRings extends AutoCloseable {
   /** Opens a sibling's ring at its current end, or returns null if there is no such ring. */
   @Nullable RingReader openRing(long memberId);
 
+  /** Returns true only if the process that wrote a sibling's ring has certainly ended. */
+  default boolean hasWriterEnded(long memberId) {
+    return false;
+  }
+
   /** Releases the ring of {@link #openRing}, whose reader is not used again. */
   default void closeRing(long memberId) {}
 

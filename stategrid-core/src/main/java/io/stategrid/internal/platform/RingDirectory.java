@@ -128,6 +128,17 @@ final class RingDirectory {
     }
   }
 
+  /** Returns whether {@code file} exists, and the process that has locked it has ended. */
+  boolean isUnlocked(Path file) {
+    int descriptor = libc.openFile(file, 0);
+    if (descriptor < 0) {
+      return false;
+    }
+    boolean isUnlocked = libc.tryLockFile(descriptor) == 0;
+    libc.closeDescriptor(descriptor);
+    return isUnlocked;
+  }
+
   /** Removes the directory and its parent, unless a live process has a file in them. */
   void removeIfUnused() throws IOException {
     try {

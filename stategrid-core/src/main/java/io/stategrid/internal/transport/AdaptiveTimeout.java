@@ -5,7 +5,7 @@ package io.stategrid.internal.transport;
  * short on dedicated cores and does not expire repeatedly on an overloaded machine.
  */
 final class AdaptiveTimeout {
-  private static final long DECAY_TIME_NS = 2_000_000_000L;
+  private static final long DECAY_TIME_NS = 8_000_000_000L;
 
   private final long minTimeoutNs;
   private final long maxTimeoutNs;
@@ -21,9 +21,13 @@ final class AdaptiveTimeout {
     return timeoutNs;
   }
 
-  /** One gap at most doubles the timeout, so a real outage barely slows the next detection. */
+  /**
+   * A gap that the longest timeout would cover was lateness, which tends to recur, so it counts in
+   * full. A longer one was an outage: it only doubles the timeout, and barely slows the next
+   * detection.
+   */
   void observeGap(long gapNs) {
-    long cappedGapNs = Math.min(gapNs, timeoutNs);
+    long cappedGapNs = 2 * gapNs <= maxTimeoutNs ? gapNs : Math.min(gapNs, timeoutNs);
     long decayedNs =
         timeoutNs - Math.ceilDiv((timeoutNs - minTimeoutNs) * cappedGapNs, DECAY_TIME_NS);
     timeoutNs = Math.min(maxTimeoutNs, Math.max(decayedNs, 2 * cappedGapNs));

@@ -110,6 +110,14 @@ public final class HostTransport implements Transport {
     dispatcher.setStreamDemand(demand);
   }
 
+  /**
+   * Keeps this process from yielding the relay's role because of its load. True for the writer of
+   * the host's copy: it must apply every frame anyway, and a substitute would only add a hop.
+   */
+  public void setRelayRequired(boolean isRequired) {
+    election.setRequired(isRequired);
+  }
+
   /** Declares that {@code idleNs} of the time since the last poll was a planned sleep. */
   public void addIdleTime(long idleNs) {
     election.addIdleTime(idleNs);

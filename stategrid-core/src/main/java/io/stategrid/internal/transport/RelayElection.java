@@ -37,6 +37,7 @@ final class RelayElection {
   private long lastHeartbeatNs;
   private long lastConnectedNs;
   private boolean isBlocked;
+  private boolean isRequired;
   private boolean isRelayLoaded;
 
   RelayElection(long memberId, SiblingRings rings, long nowNs) {
@@ -82,6 +83,11 @@ final class RelayElection {
     setStatus(UNSATURATED, !isAvoided);
   }
 
+  /** A required process yields only while it is silent or cut off, not for its load. */
+  void setRequired(boolean isRequired) {
+    this.isRequired = isRequired;
+  }
+
   /** A blocked process hears nobody, and cannot tell whether a sibling has taken over. */
   void setBlocked(boolean isBlocked) {
     this.isBlocked = isBlocked;
@@ -125,9 +131,9 @@ final class RelayElection {
     setStatus(UNPAUSED, nowNs > recoveryEndNs);
     timeout.observeGap(nowNs - lastHeartbeatNs);
     lastHeartbeatNs = nowNs;
-    rings.writeHeartbeat(nowNs + timeout.getTimeoutNs(), status);
+    int bestStatus = isRequired ? status | UNPAUSED | UNSATURATED : status;
+    rings.writeHeartbeat(nowNs + timeout.getTimeoutNs(), bestStatus);
     boolean wasRelay = isRelay();
-    int bestStatus = status;
     relayMemberId = memberId;
     isRelayLoaded = false;
     List<Sibling> siblings = rings.getSiblings();
@@ -137,7 +143,7 @@ final class RelayElection {
       boolean isBetter =
           siblingStatus > bestStatus
               || (siblingStatus == bestStatus && sibling.memberId < relayMemberId);
-      if (isBetter && sibling.reader.getHeartbeatDeadlineNs() > nowNs) {
+      if (isBetter && rings.isLive(sibling, nowNs)) {
         bestStatus = siblingStatus;
         relayMemberId = sibling.memberId;
         isRelayLoaded = sibling.isLoaded();

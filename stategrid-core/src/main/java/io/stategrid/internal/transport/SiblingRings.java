@@ -50,6 +50,7 @@ final class SiblingRings {
 
   private static final int BACKLOG_RECORD_COUNT = 1000;
 
+  private static final long PROBE_INTERVAL_NS = 5_000_000;
   private static final long REPAIR_INTERVAL_NS = 250_000_000;
 
   /** Another member on this host. */
@@ -59,6 +60,9 @@ final class SiblingRings {
     final RingReader reader;
     private boolean hasNewRecords;
     private int wokenSleepNumber;
+    private long observedDeadlineNs;
+    private long nextProbeNs;
+    private boolean hasEnded;
 
     Sibling(Peer peer, RingReader reader) {
       memberId = peer.memberId();
@@ -133,6 +137,23 @@ final class SiblingRings {
 
   void setStreamMessageType(byte type) {
     streamMessageType = type;
+  }
+
+  /**
+   * Returns whether the heartbeat of {@code sibling} is valid. If that stops changing, the kernel
+   * is asked whether the process has ended, so a crash need not wait for a timeout that covers
+   * lateness.
+   */
+  boolean isLive(Sibling sibling, long nowNs) {
+    long deadlineNs = sibling.reader.getHeartbeatDeadlineNs();
+    if (deadlineNs != sibling.observedDeadlineNs) {
+      sibling.observedDeadlineNs = deadlineNs;
+      sibling.nextProbeNs = nowNs + PROBE_INTERVAL_NS;
+    } else if (deadlineNs > nowNs && nowNs >= sibling.nextProbeNs && !sibling.hasEnded) {
+      sibling.nextProbeNs = nowNs + PROBE_INTERVAL_NS;
+      sibling.hasEnded = rings.hasWriterEnded(sibling.memberId);
+    }
+    return deadlineNs > nowNs && !sibling.hasEnded;
   }
 
   List<Sibling> getSiblings() {

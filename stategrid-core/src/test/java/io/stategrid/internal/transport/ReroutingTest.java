@@ -172,6 +172,61 @@ class ReroutingTest {
     assertTrue(network.processes.get(1).getCounter("relay_takeovers") <= 3);
   }
 
+  @Test
+  void recurringLatenessOfRelayChangesRoutesOnlyOnce() {
+    TestNetwork network = TestNetwork.createCluster(3, 2, FanOut.DIRECT);
+    TestProcess relay = network.processes.getFirst();
+    for (int count = 0; count < 10; count++) {
+      pauseProcess(network, relay, 40);
+      network.runTicks(2000);
+    }
+    assertEquals(1, network.processes.get(1).getCounter("relay_takeovers"));
+    assertTrue(network.processes.get(2).getCounter("link_timeouts") <= 1);
+  }
+
+  @Test
+  void siblingReplacesCrashedRelayQuicklyDespiteEarlierLateness() {
+    TestNetwork network = TestNetwork.createCluster(3, 2, FanOut.DIRECT);
+    TestProcess relay = network.processes.getFirst();
+    pauseProcess(network, relay, 90);
+    network.runTicks(100);
+
+    relay.isPaused = true;
+    relay.host.endedMemberIds.add(relay.getMemberId());
+    network.runTicks(8);
+
+    assertTrue(network.processes.get(1).transport.isRelay());
+  }
+
+  @Test
+  void requiredRelayDoesNotYieldForItsLoad() {
+    TestNetwork network = TestNetwork.createCluster(3, 2, FanOut.DIRECT);
+    TestProcess relay = network.processes.getFirst();
+    relay.transport.setRelayRequired(true);
+    relay.transport.setRelayAvoided(true);
+    network.runTicks(4);
+    assertTrue(relay.transport.isRelay());
+    assertEquals(3, countRelays(network));
+  }
+
+  @Test
+  void pauseOfRelayNeitherLosesNorDuplicatesOutboundMessages() {
+    TestNetwork network = TestNetwork.createCluster(2, 3, FanOut.DIRECT);
+    TestProcess source = network.processes.get(2);
+    TestProcess target = network.processes.getLast();
+    for (int value = 0; value < 40; value++) {
+      network.processes.getFirst().isPaused = value < 30;
+      source.sendValue(target, value);
+      source.broadcastValue(100 + value);
+      network.runTicks(1);
+    }
+    network.runTicks(6);
+    for (int value = 0; value < 40; value++) {
+      assertEquals(1, target.countMessages(source, value), "message " + value);
+      assertEquals(1, target.countMessages(source, 100 + value), "broadcast " + value);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 6, 17, 21})
   void routesAroundDeadHost(int deadIndex) {
@@ -226,6 +281,12 @@ class ReroutingTest {
     network.addProcess(network.createHost(-5));
     network.publishPeers();
     assertAllConnected(network, network.processes);
+  }
+
+  private static void pauseProcess(TestNetwork network, TestProcess process, int tickCount) {
+    process.isPaused = true;
+    network.runTicks(tickCount);
+    process.isPaused = false;
   }
 
   private static long countRelays(TestNetwork network) {

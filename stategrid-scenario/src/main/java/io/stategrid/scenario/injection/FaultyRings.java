@@ -69,6 +69,11 @@ final class FaultyRings implements HostRings {
   }
 
   @Override
+  public boolean hasWriterEnded(long memberId) {
+    return delegate.hasWriterEnded(memberId);
+  }
+
+  @Override
   public void closeRing(long memberId) {
     delegate.closeRing(memberId);
   }

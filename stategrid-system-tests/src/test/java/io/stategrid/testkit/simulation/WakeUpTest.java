@@ -66,7 +66,7 @@ class WakeUpTest {
           IntStream.range(0, startCounts.length)
               .filter(index -> getCycleCount(processes.get(index)) - startCounts[index] < 700)
               .count();
-      assertTrue(sleepingCount >= 4, "sleepingCount=" + sleepingCount);
+      assertTrue(sleepingCount >= 2, "sleepingCount=" + sleepingCount);
       for (SimulatedProcess process : processes) {
         assertEquals(0, CounterCluster.getStatistic(process, "cluster_members_marked_down"));
         assertEquals(0, CounterCluster.getStatistic(process, "saturated_windows"));
@@ -78,19 +78,19 @@ class WakeUpTest {
     return process.getTraffic(TrafficMetric.DUTY_CYCLES);
   }
 
-  /** Starts four hosts with an owner, a relay, a standby and two further processes each. */
+  /** Starts three hosts with an owner, a relay, a standby and a process without a role each. */
   private static CounterCluster startCluster(String tick, Durability durability) {
     CounterCluster grid =
         new CounterCluster(
             1,
-            4,
+            3,
             config ->
                 config
                     .set("tick_interval", tick)
                     .set("release_delay", "0")
                     .set("max_staleness", "5ms")
                     .setDurability(durability));
-    for (int count = 0; count < 4; count++) {
+    for (int count = 0; count < 3; count++) {
       grid.addVoterProcesses();
     }
     grid.cluster.runFor(Duration.ofSeconds(3));

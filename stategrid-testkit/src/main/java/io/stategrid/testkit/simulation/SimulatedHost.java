@@ -104,7 +104,13 @@ public final class SimulatedHost {
   }
 
   SimulatedRings openRings(Incarnation incarnation) {
-    return new SimulatedRings(instanceId, ringsByMemberId, cluster.getRingCapacity(), incarnation);
+    return new SimulatedRings(
+        instanceId, ringsByMemberId, cluster.getRingCapacity(), incarnation, this::isMemberRunning);
+  }
+
+  private boolean isMemberRunning(long memberId) {
+    return getProcesses().stream()
+        .anyMatch(process -> process.isRunning() && process.getNode().getMemberId() == memberId);
   }
 
   SimulatedMappings openMappings(Incarnation incarnation) {

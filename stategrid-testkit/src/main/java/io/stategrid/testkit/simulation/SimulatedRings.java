@@ -5,6 +5,7 @@ import io.stategrid.internal.platform.HostRings;
 import io.stategrid.internal.platform.RingReader;
 import io.stategrid.internal.platform.RingWriter;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.AtomicBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -16,13 +17,16 @@ final class SimulatedRings implements HostRings {
   private final Map<Long, AtomicBuffer> ringsByMemberId;
   private final int capacity;
   private final Incarnation incarnation;
+  private final LongPredicate isMemberRunning;
   private long localMemberId;
 
   SimulatedRings(
       long hostInstanceId,
       Map<Long, AtomicBuffer> ringsByMemberId,
       int capacity,
-      Incarnation incarnation) {
+      Incarnation incarnation,
+      LongPredicate isMemberRunning) {
+    this.isMemberRunning = isMemberRunning;
     this.capacity = capacity;
     this.hostInstanceId = hostInstanceId;
     this.ringsByMemberId = ringsByMemberId;
@@ -62,6 +66,11 @@ final class SimulatedRings implements HostRings {
   public @Nullable RingReader openRing(long memberId) {
     AtomicBuffer ring = ringsByMemberId.get(memberId);
     return ring == null ? null : BroadcastRing.createReader(ring);
+  }
+
+  @Override
+  public boolean hasWriterEnded(long memberId) {
+    return !isMemberRunning.test(memberId);
   }
 
   @Override

@@ -117,6 +117,23 @@ class ChangeStreamTest {
     assertEquals(ReadStatus.ABSENT, stream.reader.read(0, ScriptedStream.createRow(KEY)));
   }
 
+  @Test
+  void bufferedEntryIsStoredBeforeItsBufferIsReused() {
+    for (int key = 2; key <= 5; key++) {
+      stream.appendPut(1, key == 3 ? KEY : key, 0);
+    }
+    stream.advanceTime(1);
+    stream.deliverEntries(1, 2, 3, -1);
+    stream.deliverInOneBatch(() -> {
+      stream.deliverEntries(1, 1, 2, -1);
+      stream.deliverEntries(1, 4, 5, -1);
+    });
+    stream.deliverEntries(1, 3, 4, -1);
+    stream.deliverEntries(1, 5, 5, 0);
+
+    assertValue(3);
+  }
+
   /** Entry 2 has a release time in 2 ms. */
   private void assertStaleUntilReleased(int epoch) {
     assertStale();

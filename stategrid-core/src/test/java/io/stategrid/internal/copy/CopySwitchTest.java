@@ -1,9 +1,16 @@
 package io.stategrid.internal.copy;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
+import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.store.CopyMemory;
+import io.stategrid.internal.store.CopyRows;
+import io.stategrid.internal.store.RowImport;
+import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +108,50 @@ class CopySwitchTest {
       assertStatus(next, KEY + 1, ReadStatus.STALE);
       assertEquals(-1, next.copy.getLastIndex());
     }
+  }
+
+  @Test
+  void importFailsIfItsSourceEntersAnotherEpochMeanwhile() {
+    try (CopyMemory memory = CopyMemory.createPrivate(Capacities.SMALL, 0)) {
+      PartitionImport started =
+          Objects.requireNonNull(
+              PartitionImport.openNewest(List.of(firstCopy), 0, new CopyRows(memory)));
+      stream.appendPut(2, KEY, 0);
+      stream.deliverEntries(2, 1, 2, 0);
+
+      assertEquals(RowImport.Status.FAILED, started.copyRows(Integer.MAX_VALUE, 0));
+    }
+  }
+
+  @Test
+  void importedEpochIsNotReadBeforeItsOpenTime() {
+    stream.appendPut(2, KEY, 2);
+    stream.deliverEntries(2, 1, 2, 2);
+    stream.advanceTime(2);
+    stream.deliverEntries(2, 2, 2, 1);
+
+    // Its clock is 2 ms behind, as a successor's lower bound of the primary's clock can be.
+    try (ScriptedStream next = new ScriptedStream()) {
+      next.appendPut(1, KEY, 0);
+      next.appendPut(2, KEY, 2);
+      next.replaceWriter(firstCopy);
+      next.reader.switchCopy(next.getWrittenCopy());
+      next.deliverEntries(2, 2, 2, 3);
+      assertStatus(next, KEY, ReadStatus.STALE);
+
+      next.advanceTime(2);
+      next.deliverEntries(2, 2, 2, 2);
+      assertValue(next, 2);
+    }
+  }
+
+  @Test
+  void laterWriterOfAProcessUsesHigherRequestIds() {
+    stream.copy.getFollower().follow(1, 1);
+    long requestId = stream.copy.getFollower().getProgress();
+    stream.replaceWriter(firstCopy);
+
+    assertTrue(stream.copy.getFollower().getProgress() > requestId + 1);
   }
 
   private static void assertStatus(ScriptedStream stream, long key, ReadStatus expected) {

@@ -54,6 +54,7 @@ final class ScriptedStream implements AutoCloseable {
   Runnable readerPause = () -> {};
 
   private final MemoryPool pool = new MemoryPool(Capacities.SMALL, 0);
+  private final FetchScheduler fetchScheduler = new FetchScheduler(pool);
   private final LogTail log = new LogMemory(pool).createLog(0, 0);
   private final UnsafeBuffer entry = new UnsafeBuffer(new byte[LogEntry.MAX_LENGTH]);
   private final List<DirectBuffer> sentFrames = new ArrayList<>();
@@ -76,8 +77,7 @@ final class ScriptedStream implements AutoCloseable {
     context = new MemberContext(MEMBER_ID, config, () -> nowNs, (Transport) transport);
     reader = new LocalReader(config, this::readClockAndPause, () -> {});
     publisher = new FramePublisher(context, new ConflationPolicy(context));
-    copyWriter =
-        CopyWriter.createDetached(context, Capacities.SMALL, new FetchScheduler(pool), reader);
+    copyWriter = CopyWriter.createDetached(context, Capacities.SMALL, fetchScheduler, reader);
     copy = copyWriter.getCopy(0);
     memories.add(copyWriter.getMemory());
     log.setEvictionLimit(0);
@@ -97,6 +97,13 @@ final class ScriptedStream implements AutoCloseable {
     context.advanceTime(durationNs);
   }
 
+  /** Runs {@code deliveries} in one write batch, as the sections of one frame are. */
+  void deliverInOneBatch(Runnable deliveries) {
+    copyWriter.getMemory().getWriteBatch().begin();
+    deliveries.run();
+    copyWriter.getMemory().getWriteBatch().end();
+  }
+
   /** Returns the copy that receives the frames. */
   MappedCopy getWrittenCopy() {
     return new MappedCopy(copyWriter.getMemory().getReader(), new CopyLayout(1));
@@ -104,11 +111,11 @@ final class ScriptedStream implements AutoCloseable {
 
   /** Gives all later frames to a new copy, which has imported {@code source}. */
   void replaceWriter(MappedCopy source) {
+    copyWriter.close();
     CopyLayout layout = new CopyLayout(1);
     memories.add(CopyMemory.createPrivate(Capacities.SMALL, layout.getLength()));
     copyWriter =
-        new CopyWriter(
-            context, memories.getLast(), layout, new FetchScheduler(pool), List.of(source));
+        new CopyWriter(context, memories.getLast(), layout, fetchScheduler, List.of(source));
     copy = copyWriter.getCopy(0);
     copyWriter.doWork();
   }

@@ -48,6 +48,20 @@ class ChangeStreamTest {
   }
 
   @Test
+  void sectionThatIsBufferedAfterAGapHasClosedOverwritesNoDeferredWrite() {
+    stream.appendPut(1, KEY + 1, 1);
+    stream.appendPut(1, KEY, 1);
+    stream.appendPut(1, KEY + 2, 1);
+    stream.appendPut(1, KEY + 3, 1);
+    stream.deliverSections(1, 3);
+    stream.deliverSections(1, 2, 5);
+    stream.deliverSections(1, 4);
+    stream.advanceTime(1);
+    stream.deliverEntries(1, 5, 5, 0);
+    assertValue(3);
+  }
+
+  @Test
   void newEpochWithdrawsTheViewBeforeItsEntriesArrive() {
     stream.appendPut(2, KEY, 0);
     stream.deliverEntries(2, 2, 2, 0);
@@ -115,23 +129,6 @@ class ChangeStreamTest {
         };
     assertStale();
     assertEquals(ReadStatus.ABSENT, stream.reader.read(0, ScriptedStream.createRow(KEY)));
-  }
-
-  @Test
-  void bufferedEntryIsStoredBeforeItsBufferIsReused() {
-    for (int key = 2; key <= 5; key++) {
-      stream.appendPut(1, key == 3 ? KEY : key, 0);
-    }
-    stream.advanceTime(1);
-    stream.deliverEntries(1, 2, 3, -1);
-    stream.deliverInOneBatch(() -> {
-      stream.deliverEntries(1, 1, 2, -1);
-      stream.deliverEntries(1, 4, 5, -1);
-    });
-    stream.deliverEntries(1, 3, 4, -1);
-    stream.deliverEntries(1, 5, 5, 0);
-
-    assertValue(3);
   }
 
   /** Entry 2 has a release time in 2 ms. */

@@ -97,13 +97,6 @@ final class ScriptedStream implements AutoCloseable {
     context.advanceTime(durationNs);
   }
 
-  /** Runs {@code deliveries} in one write batch, as the sections of one frame are. */
-  void deliverInOneBatch(Runnable deliveries) {
-    copyWriter.getMemory().getWriteBatch().begin();
-    deliveries.run();
-    copyWriter.getMemory().getWriteBatch().end();
-  }
-
   /** Returns the copy that receives the frames. */
   MappedCopy getWrittenCopy() {
     return new MappedCopy(copyWriter.getMemory().getReader(), new CopyLayout(1));
@@ -142,6 +135,17 @@ final class ScriptedStream implements AutoCloseable {
     publisher.publish(0, epoch, log, previousIndex, lastIndex, nowNs + closedMs * MILLISECOND_NS);
     publisher.endFrame();
     return List.copyOf(sentFrames);
+  }
+
+  /** Delivers one frame with a section for each of the entries {@code indexes}. */
+  void deliverSections(int epoch, long... indexes) {
+    sentFrames.clear();
+    publisher.beginFrame(false);
+    for (long index : indexes) {
+      publisher.publish(0, epoch, log, index - 1, index, Long.MIN_VALUE / 2);
+    }
+    publisher.endFrame();
+    sentFrames.forEach(this::deliverFrame);
   }
 
   void deliverFrame(DirectBuffer frame) {

@@ -38,8 +38,8 @@ final class PositionProcessors {
 
   static void applyMark(
       ProcessorContext context, Value<MarkArguments> arguments, Value<RiskResult> result) {
-    Row<Position> position =
-        context.getRow(Position.TABLE, arguments.getLong(MarkArguments.INSTRUMENT));
+    long instrument = arguments.getLong(MarkArguments.INSTRUMENT);
+    Row<Position> position = context.getRow(Position.TABLE, instrument);
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     long markTime = arguments.getLong(MarkArguments.MARK_TIME);
@@ -49,7 +49,7 @@ final class PositionProcessors {
     RiskStatus status = RiskStatus.APPLIED;
     if (!exposure.exists() && !limit.exists()) {
       status = RiskStatus.UNKNOWN_BOOK;
-    } else if (!Valuation.knowsTerms(context, position.getLongKey())) {
+    } else if (!Valuation.knowsTerms(context, instrument)) {
       status = RiskStatus.UNKNOWN_TERMS;
     } else if (Marks.isLateTick(context, position, limit, markTime)) {
       status = RiskStatus.LATE_TICK;

@@ -190,12 +190,13 @@ final class PositionRows {
       long quantity,
       long markPrice,
       long sequence) {
-    long newValue = Valuation.computeValue(context, position.getLongKey(), quantity, markPrice);
+    long instrument = position.getLongKey();
+    long newValue = Valuation.computeValue(context, instrument, quantity, markPrice);
     long valueChange = Math.subtractExact(newValue, oldValue);
     BookRows.writeExposure(
         exposure, Math.addExact(exposure.getLong(BookExposure.EXPOSURE), valueChange), sequence);
     GrossAmounts.changePositionValue(
-        context, exposure, limit, position.getLongKey(), oldValue, newValue);
+        context, exposure, limit, instrument, oldValue, newValue);
     position.setLong(Position.QUANTITY, quantity);
     position.setLong(Position.MARK_PRICE, markPrice);
     position.setLong(Position.SEQUENCE, sequence);

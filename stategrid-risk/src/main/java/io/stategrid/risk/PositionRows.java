@@ -195,8 +195,7 @@ final class PositionRows {
     long valueChange = Math.subtractExact(newValue, oldValue);
     BookRows.writeExposure(
         exposure, Math.addExact(exposure.getLong(BookExposure.EXPOSURE), valueChange), sequence);
-    GrossAmounts.changePositionValue(
-        context, exposure, limit, instrument, oldValue, newValue);
+    GrossAmounts.changePositionValue(context, exposure, limit, instrument, oldValue, newValue);
     position.setLong(Position.QUANTITY, quantity);
     position.setLong(Position.MARK_PRICE, markPrice);
     position.setLong(Position.SEQUENCE, sequence);

@@ -182,7 +182,7 @@ class RiskModelTest {
             .filter(Objects::nonNull)
             .sorted()
             .toList());
-    assertEquals(36, config.getProcessors().size());
+    assertEquals(37, config.getProcessors().size());
   }
 
   @Property(tries = 50, seed = "1")

@@ -20,12 +20,13 @@ in applying frames, 27% in sending and receiving, and 5% in scanning other calle
 
 ## Listeners need every change
 
-A member with a subscription broadcasts `EVERY_CHANGE` four times a second, and no primary conflates for 2 s after one.
-Correctness does not depend on that message: a copy with an observer treats a conflated section as lost and fetches it,
+A member with subscriptions broadcasts their table ids in `EVERY_CHANGE` four times a second, and no primary conflates those tables for 2 s after that.
+Correctness does not depend on that message: a subscriber treats a section that is conflated in one of its tables as lost and fetches it,
 and fetched sections are never conflated. `ConflationTest` drops the announcements to show this.
 
-The switch is global. A set of table ids would let a listener on limits keep the conflation of positions, but a copy
-would then have to know which tables a batch had conflated.
+The switch was at first global, so a listener on limits ended the conflation of positions, which omits 20 to 24% of the writes at the firm's rate (below).
+The obstacle was that a subscriber must know which tables a batch has conflated. A row that has replaced a write now has a bit in its tag, at no cost in bytes.
+The gain with a listener was not timed again.
 
 ## Why it is safe
 

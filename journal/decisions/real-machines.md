@@ -47,7 +47,7 @@ these VMs. In the first run, replicas also took up to 10 s to load from disk, an
 
 - **No cluster.** A creator needs grants from a majority of the seeds within 3 s, and asked one seed per 40 ms.
 - **Bytes.** The design assumed 48 bytes per update. An entry has about 190, which is 76 MB/s into every host.
-  `FramePacker` XORs each entry with an earlier one of its length and drops the zero bytes; all traffic together is now
+  `FramePacker` ([since replaced](frame-encoding.md)) XORs each entry with an earlier one of its length and drops the zero bytes; all traffic together is now
   86 bytes per update and host. LZ4 was not tried: a frame has only about 10 to 25 entries. Unpacking was a quarter of
   each agent's profile, so the relay now does it for its host.
 - **Repairs caused the collapse.** One lost packet made four copies each fetch everything up to the primary's newest

@@ -48,3 +48,49 @@ a violation.
 A run at zero on another machine had 87.7% local reads. Zero buys no latency here: the refused reads take five cores, and
 update p50 is no lower than the adaptive delay's 2.4 ms. A fixed 2 ms adds 1.3 ms to the median, and is too short when the
 machine is disturbed. The adaptive delay stays the default.
+
+## The release time
+
+An entry used to get its own frame's closed timestamp as its release time. Freshness depends only on closed timestamps, so it now gets the earliest
+time that is not closed, `max(now, lastClosed + 1)`, and the same frame closes `now + releaseDelay`. That saves one tick.
+
+The figures from here on are from `FrameTimingMain` in `stategrid-system-tests`, for seeds 1 to 3: a simulation of 6 hosts with 2 processes each, a
+tick of 480 us and private copies. Every process pauses at random. Code takes no time there, so it compares policies and predicts no real latency.
+
+| Phase | Update p50 before, ms | After | Local reads, %, both |
+| --- | --- | --- | --- |
+| Quiet | 2.08, 2.09, 2.05 | 1.65, 1.67, 1.63 | 99.97, 99.93, 99.92 |
+| 5 pauses a second, of 1.5 ms on average | 2.75, 2.77, 2.62 | 2.25, 2.28, 2.14 | 99.65, 99.64, 99.60 |
+
+## A delay from frame age alone
+
+The delay had two inputs. Copies reported a quantile of 1.6 s of frame ages five times a second, and the primary applied that four times a second.
+Because that was slow to rise, the primary added three times the excess of its own heartbeat gaps, and two ticks in large clusters. It was as slow
+to fall: 2 s after a burst, the median update had still taken 13 ms.
+
+Raising the delay by 1 ms costs every update 1 ms, and saves 1 ms of stale reads for each stall that exceeds it. So the best delay is the one that is exceeded
+at a fixed rate. A copy takes the greatest age in each 25 ms, and reports the third greatest of the last 32: about 3.6 excesses a second. It never reports
+more than the greatest of the last 12, adds an eighth, and reports a change of a quarter at once. The primary's other inputs are gone.
+
+| Phase | Local reads before, % | After | Update p50; p99 before, ms | After |
+| --- | --- | --- | --- | --- |
+| Quiet | 99.92 to 99.97 | 99.998 to 100 | 1.63 to 1.67; 2.5 | 1.73 to 1.74; 2.5 |
+| A pause of 4 ms every 2 s | 99.63 to 99.79 | 99.81 to 99.84 | 1.66; 2.6 to 2.7 | 1.75 to 1.76; 2.5 to 2.7 |
+| 5 pauses of 1.5 ms a second | 99.60 to 99.65 | 99.71 to 99.73 | 2.1 to 2.3; 3.8 to 4.0 | 2.5 to 3.3; **5.2 to 5.5** |
+| A burst of 1 s: 30 pauses of 5 ms | 91.9 to 92.4 | 96.6 to 97.3 | 6.1 to 8.7; 30 to 33 | **16**; 33 to 37 |
+| The 2 s after it | 99.85 to 99.99 | 99.996 to 100 | **13 to 14**; 18 | **1.8**; 19 to 23 |
+
+So it halves the stale reads and recovers in about 350 ms, and it pays with latency while processes keep pausing. No delay gives both 99.9% local reads
+and a p99 of 5 ms at 5 pauses a second; only fewer pauses do.
+
+| Variant | Result |
+| --- | --- |
+| Counting every frame of a backlog | My first version. One pause then filled two windows, and two pauses raised the delay: p99 was 3.3 to 6.4 ms with rare pauses. Only a rising age counts now. |
+| No margin | 0.1 ms faster, but 99.80 to 99.84% local when quiet |
+| The greatest of the last 6 windows | 99.90 to 99.96% when quiet |
+| No limit by the latest windows | 0.1% more local reads with frequent pauses, but the delay stays for 750 ms |
+| The fourth greatest, and the last 16 | p99 0.7 ms lower with frequent pauses, for 0.1% fewer local reads, and 1% fewer in the burst |
+
+The second to fourth were run with the first version.
+
+REALRUNS

@@ -31,7 +31,7 @@ The compilers still took 0.39 to 0.51 cores, so the totals show nothing. Each ch
 | Change | Result |
 | --- | --- |
 | After a sweep that leaves no expired row, writes start none until the next `MAINTENANCE` entry, snapshot or patch | Saves about 3% of the agent's samples. |
-| The release time is `max(now, lastClosed + 1)`, and the same frame closes `now + releaseDelay` | One tick less by calculation, which the p50 agrees with. The effect on local reads was not measured. |
+| The release time is `max(now, lastClosed + 1)`, and the same frame closes `now + releaseDelay` | One tick less by calculation, which the p50 agrees with. It has [shipped since](../decisions/release-delay.md#the-release-time). |
 | `DiskHealth` reads the log's end instead of the state | No CPU gain. See below. |
 | `RequestChannel` caches the release time of its oldest update, and loads no update before it | No visible gain on owners. Members without a role were not measured. |
 

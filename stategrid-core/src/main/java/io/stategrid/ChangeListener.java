@@ -20,7 +20,7 @@ public interface ChangeListener<T> {
 
   /**
    * Signals that changes of {@code partitionId} were lost, because the subscription's buffer was
-   * full, or the local copy had to reload or has not caught up for seconds. Discard that
+   * full, or lost changes could not be fetched within seconds. Discard that
    * partition's rows; a new snapshot follows.
    */
   void onOverflow(int partitionId);

@@ -83,7 +83,10 @@ final class PartitionFeed {
     startIndexes.remove(writer);
   }
 
-  boolean hasWriters() {
+  /** Records that every entry after {@code index} has yet to be accepted. */
+void limitStartIndexes(long index) { startIndexes.replaceAll((_, startIndex) -> Math.min(startIndex, index)); }
+
+boolean hasWriters() {
     return !writers.isEmpty();
   }
 

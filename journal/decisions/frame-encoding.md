@@ -1,11 +1,9 @@
-**Not shipped.** This describes the data path rewrite, whose code is in commit 87df54d. No release contains it.
-
 # How a frame encodes its rows
 
 ## Problem
 
 Every host receives every frame, so a nanosecond of decoding costs 12 to 60 times a nanosecond of encoding. Bytes matter too: uncompressed
-entries once needed 76 MB/s into every host ([real-machines.md](../decisions/real-machines.md)). And since the agents became event-driven, the most
+entries once needed 76 MB/s into every host ([real-machines.md](real-machines.md)). At a light load, the most
 frequent message is a heartbeat frame without rows, in which each partition took 24 bytes.
 
 The first compressor knew nothing of rows. It cut a finished frame into segments with a 4-byte header, and XORed each with an earlier one of the
@@ -23,7 +21,7 @@ same length. A relay expanded the frame into its ring, and each subscriber then 
 
 ## Figures
 
-[apply-path.md](../decisions/apply-path.md) has the method. `counter` is the comparison's increment of a 48-byte row at 270 updates per frame, and `risk` the
+[apply-path.md](apply-path.md) has the method. `counter` is the comparison's increment of a 48-byte row at 270 updates per frame, and `risk` the
 risk model at 330. Every variant conflates. Figures are per update, and exclude encryption, the kernel and the writes to the copy.
 
 | Encoding | `counter`: decode, ns | bytes | `risk`: decode, ns | bytes | Primary's whole time |
@@ -40,6 +38,17 @@ At 20 updates per frame, decoding fell from 76 to 40 ns and from 139 to 80 ns, a
 | 10 partitions | 168 bytes, 465 ns | 78 bytes, 141 ns (123 to 166) |
 
 These times include the timer's own cost. The indexes were small; with larger ones only the old encoding grows.
+
+The figures above are from the rewrite in commit `87df54d`. For the port, `ApplyBenchmark 200 512 24 3` ran on `dfd8afcb` and on its parent,
+alternately on a busy machine, with a timer around the expansion and the decoding. It has 33 risk updates in a frame.
+
+| For each update, in the third round | Segments, then validation | By table |
+| --- | --- | --- |
+| Decoding, ns | 201, 196, 127 | 92, 75, 63 |
+| Decoding and applying, ns | 611, 538, 344 | 465, 369, 307 |
+| Bytes | 35.0 | 25.2 |
+
+The cost: with `local_copy=private`, each process now decompresses, where the relay did that once for its host.
 
 ## Options that were not kept
 

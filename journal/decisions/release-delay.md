@@ -69,7 +69,7 @@ Because that was slow to rise, the primary added three times the excess of its o
 to fall: 2 s after a burst, the median update had still taken 13 ms.
 
 Raising the delay by 1 ms costs every update 1 ms, and saves 1 ms of stale reads for each stall that exceeds it. So the best delay is the one that is exceeded
-at a fixed rate. A copy takes the greatest age in each 25 ms, and reports the third greatest of the last 32: about 3.6 excesses a second. It never reports
+at a fixed rate. In the first tuning, a copy takes the greatest age in each 25 ms, and reports the third greatest of the last 32: about 3.6 excesses a second. It never reports
 more than the greatest of the last 12, adds an eighth, and reports a change of a quarter at once. The primary's other inputs are gone.
 
 | Phase | Local reads before, % | After | Update p50; p99 before, ms | After |
@@ -93,4 +93,32 @@ and a p99 of 5 ms at 5 pauses a second; only fewer pauses do.
 
 The second to fourth were run with the first version.
 
-REALRUNS
+## Real processes changed the tuning
+
+Three members on 4 shared, disturbed vCPUs, with 10,000 updates and 200,000 reads a second, for 12 s after a warm-up. `c222ac74` and `47f1a00b`, which has both
+changes above, ran alternately. Compilers still took 0.35 to 0.87 cores, so the runs are noisy.
+
+| | Before | After |
+| --- | --- | --- |
+| Update p50, ms | 6.7, 10.9, 4.1 | 5.3, 10.4, 3.5 |
+| Update p99, ms | 127, 679, 10.8 | 25, 175, 14.5 |
+| Local reads, % | 98.46, 97.85, 99.42 | **98.30, 96.01, 99.12** |
+
+Against the simulation, the local share fell in each pair. To compare policies without the noise, I recorded every frame's age in one run of 73 s, and
+replayed each policy on that trace. For the policy that had run, the replay gave 0.78% stale time, and the run had 0.68% stale reads.
+
+| Policy | Stale time, % | Mean delay, ms |
+| --- | --- | --- |
+| The old reports, without the primary's own term, which the trace cannot show | 0.91 | 1.9 |
+| Third greatest of 32 windows, at most the greatest of the last 12 | 0.78 | 2.2 |
+| Fourth of 64; the last 16 | 0.63 | 2.6 |
+| **Third of 64; the last 20** | 0.51 | 3.1 |
+| Third of 64; no limit | 0.38 | 3.6 |
+| Fixed | 0.89; 0.31; 0.13; 0.03 | 2; 4; 6; 10 |
+
+All lie near the curve of the fixed delays: on a steady load, no estimator is better than another, and each only selects a point. I had hoped for more.
+The old primary's term probably explains the better local share of the old runs. **The third greatest of 64 windows, limited by the last 20, ships:** read p99 needs over 99% local
+reads, which matters more than 1 ms of update latency. It falls about 550 ms after a burst. In the simulation it changes nothing when quiet, and with frequent pauses it has
+99.65 to 99.77% local reads instead of 99.46 to 99.56, at a p50 of 2.6 ms instead of 1.4. This tuning was not run on real processes.
+
+On that machine, 99.9% would need a delay of about 7 ms. A p99 of 5 ms with it is a matter of stalls, and not of the policy.

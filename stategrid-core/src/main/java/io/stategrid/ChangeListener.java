@@ -20,8 +20,8 @@ public interface ChangeListener<T> {
 
   /**
    * Signals that changes of {@code partitionId} were lost, because the subscription's buffer was
-   * full, or lost changes could not be fetched within seconds. Discard that
-   * partition's rows; a new snapshot follows.
+   * full, or lost changes could not be fetched within seconds. Discard that partition's rows; a new
+   * snapshot follows.
    */
   void onOverflow(int partitionId);
 }

@@ -230,10 +230,10 @@ final class ChangeFollower {
   private void forgetGap() {
     finishRequest();
     bufferedRanges.clear();
-gapEndIndex = NOT_STARTED;
-// After an accepted loss, the log may never reach the discarded ranges.
-acceptedIndex = Math.max(lastIndex, 0);
-feed.limitStartIndexes(acceptedIndex);
+    gapEndIndex = NOT_STARTED;
+    // After an accepted loss, the log may never reach the discarded ranges.
+    acceptedIndex = Math.max(lastIndex, 0);
+    feed.limitStartIndexes(acceptedIndex);
   }
 
   /** Gives up the entries after {@link #lastIndex}. The next closed section is a new start. */

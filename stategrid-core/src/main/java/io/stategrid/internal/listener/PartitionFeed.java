@@ -84,9 +84,11 @@ final class PartitionFeed {
   }
 
   /** Records that every entry after {@code index} has yet to be accepted. */
-void limitStartIndexes(long index) { startIndexes.replaceAll((_, startIndex) -> Math.min(startIndex, index)); }
+  void limitStartIndexes(long index) {
+    startIndexes.replaceAll((_, startIndex) -> Math.min(startIndex, index));
+  }
 
-boolean hasWriters() {
+  boolean hasWriters() {
     return !writers.isEmpty();
   }
 

@@ -19,9 +19,9 @@ public final class FrameAgeMonitor {
   static final long REPORT_INTERVAL_NS = 200_000_000;
 
   static final long WINDOW_NS = 25_000_000;
-  private static final int WINDOW_COUNT = 32;
+  private static final int WINDOW_COUNT = 64;
   private static final int UNCOVERED_WINDOW_COUNT = 2;
-  private static final int LATEST_WINDOW_COUNT = 12;
+  private static final int LATEST_WINDOW_COUNT = 20;
 
   /** Without a margin, the usual jitter would exceed the delay several times a second. */
   private static final int AGE_PER_MARGIN = 8;

@@ -50,7 +50,7 @@ final class FrameAgeMonitorTest {
     }
     assertEquals(15, reportedDelaysMs.getLast()); // The age of 15 ms has a margin of an eighth.
 
-    receiveHeartbeats(100, 3);
+    receiveHeartbeats(200, 3);
     assertEquals(4, reportedDelaysMs.getLast());
   }
 

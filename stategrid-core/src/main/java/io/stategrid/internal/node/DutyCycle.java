@@ -171,9 +171,12 @@ final class DutyCycle implements Schedule {
   private void scheduleNextCycle(long tickIntervalNs, boolean hasSent) {
     long nowNs = context.readClockNs();
     long deadlineNs = context.takeRequestedCycleNs();
-    boolean hasWork =
-        hasBackgroundWork || partitions.hasBacklog() || transport.hasLoopbackMessages();
+    boolean hasWork = hasBackgroundWork || transport.hasLoopbackMessages();
     transport.setLoaded(scheduler.isLoaded());
+    if (partitions.hasBacklog()) {
+      scheduler.awaitEvents(nowNs, nowNs); // Waiting requests already are a batch.
+      return;
+    }
     if (hasSent && !hasWork && !needsTicks()) {
       long sleepEndNs = Math.min(cluster.getNextDeadlineNs(), nowNs + MAX_SLEEP_NS);
       if (sleepEndNs > scheduler.getNextTickNs()) {

@@ -23,6 +23,12 @@ final class AdmissionQueue {
   /** More than the send windows of all callers. A message that does not fit is retried. */
   private static final int MAX_CAPACITY = 16 << 20;
 
+  // Commits, acknowledgements and the next tick wait for one slice, plus one message. Shorter
+  // slices
+  // have smaller batches; see journal/decisions/owner-cycle.md.
+  private static final long MIN_SLICE_NS = 250_000;
+  private static final int SLICES_PER_TICK = 8;
+
   /** About a hundred requests, whose rows stay in the cache until they run. */
   private static final int GROUP_BYTES = 4096;
 
@@ -45,6 +51,7 @@ final class AdmissionQueue {
   private final ExpandableRingBuffer.MessageConsumer serveConsumer = this::serveMessage;
   private int groupMessageCount;
   private int lastPartitionId;
+  private boolean wasEmptySinceTick;
 
   AdmissionQueue(
       MemberContext context,
@@ -62,6 +69,11 @@ final class AdmissionQueue {
     this.queuedReader = new MessageReader(context.getConfig().getPartitionCount());
   }
 
+  /** Returns for how long a duty cycle serves messages, and the requests of one message. */
+  static long getSliceNs(MemberContext context) {
+    return Math.max(MIN_SLICE_NS, context.getTickIntervalNs() / SLICES_PER_TICK);
+  }
+
   /** Adds the whole message of {@code reader}. */
   void add(long memberId, MessageReader reader) {
     int length = reader.getBuffer().capacity();
@@ -76,22 +88,22 @@ final class AdmissionQueue {
     return !messages.isEmpty();
   }
 
-  /** Serves waiting messages for about one tick. */
+  /** Serves waiting messages for one slice. With a backlog, the next cycle must follow at once. */
   void doWork(boolean isTick) {
     if (hasBacklog()) {
       serveMessages();
     }
+    wasEmptySinceTick |= !hasBacklog();
     if (isTick) {
-      saturation.recordCycle(hasBacklog());
-    }
-    if (hasBacklog()) {
-      context.increment(Counter.SATURATED_DUTY_CYCLES);
+      saturation.recordCycle(!wasEmptySinceTick);
+      context.add(Counter.SATURATED_DUTY_CYCLES, wasEmptySinceTick ? 0 : 1);
+      wasEmptySinceTick = false;
     }
   }
 
   private void serveMessages() {
     long nowNs = runner.readClockNs();
-    long endNs = nowNs + context.getTickIntervalNs();
+    long endNs = nowNs + getSliceNs(context);
     do {
       if (groupMessageCount == 0) {
         prefetchGroup();

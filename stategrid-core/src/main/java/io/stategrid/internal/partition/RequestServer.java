@@ -74,7 +74,7 @@ final class RequestServer {
 
   /**
    * Handles REQUESTS, after its partition id. An early message is held; anything else that cannot
-   * run now is dropped and retried. Returns false if its calls have taken a tick: the agent must
+   * run now is dropped and retried. Returns false if its calls have taken a slice: the agent must
    * renew its leases before the rest.
    */
   boolean onRequests(long memberId, Primary primary, ClusterState state, MessageReader reader) {
@@ -159,7 +159,7 @@ final class RequestServer {
     ReplicaRows rows = primary.getReplica().getState().getRows();
     runner.beginBatch(memberId, reader.getBuffer(), entry);
     primary.recordTime(runner.getLastClockReadNs());
-    long sliceEndNs = runner.getLastClockReadNs() + context.getTickIntervalNs();
+    long sliceEndNs = runner.getLastClockReadNs() + AdmissionQueue.getSliceNs(context);
     for (; reader.getRemainingLength() > 0; sequence++) {
       int processorId = reader.getInt();
       long routingKey = reader.getLong();

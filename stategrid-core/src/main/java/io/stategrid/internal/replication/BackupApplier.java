@@ -22,6 +22,7 @@ public final class BackupApplier {
   /** Pending entries count towards no row memory limit, and keep their log segments in memory. */
   private static final long MAX_DELAY_NS = 50_000_000;
 
+  private static final int MAX_PENDING_BATCH_COUNT = 4;
   private static final int CAPACITY = 32;
 
   /** An entry whose result is not recorded yet. Reusable. */
@@ -45,11 +46,11 @@ public final class BackupApplier {
   // By partition id. A set bit may be outdated, because a replica also applies entries by itself.
   private final BitSet pendingIds = new BitSet(Capacities.MAX_PARTITION_COUNT);
   private final BitSet dueIds = new BitSet(Capacities.MAX_PARTITION_COUNT);
+  private final BitSet overdueIds = new BitSet(Capacities.MAX_PARTITION_COUNT);
 
   private final int batchLength;
   private int resultCount;
   private int nextId;
-  private long receivedLength;
   private long deadlineNs;
 
   public BackupApplier(MemoryPool rowMemory) {
@@ -59,39 +60,51 @@ public final class BackupApplier {
   }
 
   /**
-   * Applies one batch that is due, and further ones until they match what has been received since
-   * the last call, so that the backlog cannot grow. Returns whether more batches are due.
+   * Applies one batch that is due, and returns whether more are. An agent that has no idle time
+   * applies further ones, so that no replica's backlog stays above a few batches.
    */
   public boolean applyDueBatches(long nowNs) {
     if (nowNs >= deadlineNs) {
       deadlineNs = nowNs + MAX_DELAY_NS;
       dueIds.or(pendingIds);
     }
-    long budget = receivedLength;
-    receivedLength = 0;
-    while (budget >= 0 && !dueIds.isEmpty()) {
+    if (overdueIds.isEmpty() && !dueIds.isEmpty()) {
       int id = dueIds.nextSetBit(nextId);
       id = id >= 0 ? id : dueIds.nextSetBit(0);
       nextId = id + 1;
-      Replica replica = replicas[id];
-      budget -= replica.getPendingLength() > 0 ? replica.applyNextBatch() : 0;
-      dueIds.set(id, replica.getPendingLength() >= batchLength);
-      pendingIds.set(id, replica.getPendingLength() > 0);
+      applyBatch(id);
+    }
+    while (!overdueIds.isEmpty()) {
+      applyBatch(overdueIds.nextSetBit(0));
     }
     return !dueIds.isEmpty();
   }
 
-  /** Notes that {@code replica} has added {@code length} bytes to its pending entries. */
-  void onEntriesReceived(Replica replica, int length) {
+  /** Notes that {@code replica} has more pending entries. */
+  void onEntriesReceived(Replica replica) {
     int id = replica.getPartitionId();
-    receivedLength += length;
     if (!pendingIds.get(id)) {
       pendingIds.set(id);
       replicas[id] = replica;
     }
     if (replica.getPendingLength() >= batchLength) {
       dueIds.set(id);
+      overdueIds.set(id, isOverdue(replica));
     }
+  }
+
+  private void applyBatch(int id) {
+    Replica replica = replicas[id];
+    if (replica.getPendingLength() > 0) {
+      replica.applyNextBatch();
+    }
+    pendingIds.set(id, replica.getPendingLength() > 0);
+    dueIds.set(id, replica.getPendingLength() >= batchLength);
+    overdueIds.set(id, isOverdue(replica));
+  }
+
+  private boolean isOverdue(Replica replica) {
+    return replica.getPendingLength() >= (long) MAX_PENDING_BATCH_COUNT * batchLength;
   }
 
   void applyEntries(ReplicaState state, LogRange entries) {

@@ -123,8 +123,8 @@ public final class Replica implements LogSink {
     }
   }
 
-  /** Applies the oldest pending entries, of which there must be some, and returns their length. */
-  int applyNextBatch() {
+  /** Applies the oldest pending entries, of which there must be some. */
+  void applyNextBatch() {
     ReplicaState state = content.state();
     LogTail log = content.log();
     long index = state.getLastIndex();
@@ -132,7 +132,6 @@ public final class Replica implements LogSink {
     applier.applyEntries(state, range);
     pendingLength -= range.getLength();
     log.setEvictionLimit(pendingLength == 0 ? Long.MAX_VALUE : range.getLastIndex());
-    return range.getLength();
   }
 
   /** Passes the entries appended since the last call to the storage. */
@@ -198,7 +197,7 @@ public final class Replica implements LogSink {
     }
     content.log().append(entries.getBuffer(), entries.getOffset(), entries.getLength());
     pendingLength += entries.getLength();
-    applier.onEntriesReceived(this, entries.getLength());
+    applier.onEntriesReceived(this);
     storeRange(entries);
   }
 

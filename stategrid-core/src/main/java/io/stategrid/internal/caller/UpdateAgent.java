@@ -1,5 +1,6 @@
 package io.stategrid.internal.caller;
 
+import java.util.BitSet;
 import io.stategrid.MemberProblem;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
@@ -47,6 +48,12 @@ public final class UpdateAgent {
   /** When each channel next has work. It is dense, so an idle channel costs no cache miss. */
   private final long[] dueTimesNs;
 
+  /** The channels that have a due time. */
+  private final BitSet activePartitionIds = new BitSet();
+
+  /** The least of {@link #dueTimesNs}. */
+  private long earliestDueNs = Long.MAX_VALUE;
+
   private final Long2ObjectHashMap<SendWindow> windows = new Long2ObjectHashMap<>();
   private final Int2ObjectHashMap<EntryLengthEstimate> entryEstimates = new Int2ObjectHashMap<>();
   private final ProcessorGate processorGate;
@@ -54,6 +61,7 @@ public final class UpdateAgent {
   private int callerId;
   private int memberCount;
   private int firstPartitionId;
+  private int remainingCycleBytes;
   private boolean isClosing;
   private volatile boolean isAbandoned;
 
@@ -79,6 +87,7 @@ public final class UpdateAgent {
             });
     channels = new RequestChannel[context.getConfig().getPartitionCount()];
     dueTimesNs = new long[channels.length];
+    Arrays.fill(dueTimesNs, Long.MAX_VALUE);
     Arrays.setAll(channels, id -> new RequestChannel(context, id, primaries, localReader));
     context.addProblemSource(this::collectProblems);
   }
@@ -114,8 +123,7 @@ public final class UpdateAgent {
     int newCallerId = self == null ? 0 : self.callerId();
     if (newCallerId != callerId) {
       callerId = newCallerId;
-      Arrays.stream(channels).forEach(RequestChannel::failSentRequests);
-      Arrays.fill(dueTimesNs, 0);
+      IntStream.range(0, channels.length).forEach(id -> activateChannel(id).failSentRequests());
     }
     memberCount = state.members().size();
     windows.keySet().removeIf(memberId -> state.findMember(memberId) == null);
@@ -187,32 +195,21 @@ public final class UpdateAgent {
   /** Sends what has been submitted, and delivers what has been released. */
   public void doWork() {
     takeSubmissions();
-    long nowNs = context.readClockNs();
-    prefetchDeliveries(nowNs);
-    int budgetBytes = cycleBudgetBytes;
-    // The first channel gets the free space of a shared window, so a fixed order would starve some.
-    firstPartitionId = (firstPartitionId + 1) % channels.length;
-    for (int id = firstPartitionId, count = channels.length; count > 0; count--) {
-      if (dueTimesNs[id] <= nowNs) {
-        RequestChannel channel = channels[id];
-        channel.startTimeouts(nowNs);
-        long primaryMemberId = channel.hasUnresolvedUpdates() ? channel.getReachablePrimaryId() : 0;
-        if (primaryMemberId != 0 && callerId != 0) {
-          budgetBytes = channel.sendRequests(callerId, getWindow(primaryMemberId), budgetBytes);
-        }
-        pendingCount -= channel.getPendingCount();
-        dueTimesNs[id] =
-            Math.min(channel.deliverCompletions(nowNs), channel.sendReceipt(callerId, nowNs));
-        pendingCount += channel.getPendingCount();
-        if (channel.hasUnsentUpdates() || channel.isOverloaded()) {
-          channel.checkOverload(); // The detector must know when the backlog began.
-        }
-      }
-      if (dueTimesNs[id] > nowNs) { // Otherwise the channel waits for a result or for a tick.
-        context.requestCycleAt(dueTimesNs[id]);
-      }
-      id = id + 1 == channels.length ? 0 : id + 1;
+    if (earliestDueNs == Long.MAX_VALUE) {
+      return;
     }
+    long nowNs = context.readClockNs();
+    if (nowNs < earliestDueNs) {
+      context.requestCycleAt(earliestDueNs);
+      return;
+    }
+    prefetchDeliveries(nowNs);
+    earliestDueNs = Long.MAX_VALUE;
+    remainingCycleBytes = cycleBudgetBytes;
+    // The first channel gets the free space of a shared window, so a fixed order would starve some.
+    firstPartitionId = Math.max(0, activePartitionIds.nextSetBit(firstPartitionId + 1));
+    serveChannels(firstPartitionId, channels.length, nowNs);
+    serveChannels(0, firstPartitionId, nowNs);
     if (isFull != (pendingCount >= MAX_PENDING_COUNT)) {
       isFull = pendingCount >= MAX_PENDING_COUNT;
     }
@@ -266,6 +263,37 @@ public final class UpdateAgent {
     }
   }
 
+  private void serveChannels(int startId, int endId, long nowNs) {
+    for (int id = activePartitionIds.nextSetBit(startId); id >= 0 && id < endId; id = activePartitionIds.nextSetBit(id + 1)) {
+      if (dueTimesNs[id] <= nowNs) {
+        dueTimesNs[id] = serveChannel(channels[id], nowNs);
+        if (dueTimesNs[id] == Long.MAX_VALUE) {
+          activePartitionIds.clear(id);
+        }
+      }
+      earliestDueNs = Math.min(earliestDueNs, dueTimesNs[id]);
+      if (dueTimesNs[id] > nowNs) { // Otherwise the channel waits for a result or for a tick.
+        context.requestCycleAt(dueTimesNs[id]);
+      }
+    }
+  }
+
+  /** Returns when {@code channel} next has work. */
+  private long serveChannel(RequestChannel channel, long nowNs) {
+    channel.startTimeouts(nowNs);
+    long primaryMemberId = channel.hasUnresolvedUpdates() ? channel.getReachablePrimaryId() : 0;
+    if (primaryMemberId != 0 && callerId != 0) {
+      remainingCycleBytes = channel.sendRequests(callerId, getWindow(primaryMemberId), remainingCycleBytes);
+    }
+    pendingCount -= channel.getPendingCount();
+    long dueNs = Math.min(channel.deliverCompletions(nowNs), channel.sendReceipt(callerId, nowNs));
+    pendingCount += channel.getPendingCount();
+    if (channel.hasUnsentUpdates() || channel.isOverloaded()) {
+      channel.checkOverload(); // The detector must know when the backlog began.
+    }
+    return dueNs;
+  }
+
   private void takeSubmissions() {
     for (int count = 0;
         count < queueCapacity && submissions.drain(batchAdder, UpdateBatch.CAPACITY) > 0;
@@ -294,7 +322,7 @@ public final class UpdateAgent {
 
   /** Loads the updates that the channels may deliver in this duty cycle. */
   private void prefetchDeliveries(long nowNs) {
-    for (int id = 0; id < channels.length; id++) {
+    for (int id = activePartitionIds.nextSetBit(0); id >= 0; id = activePartitionIds.nextSetBit(id + 1)) {
       if (dueTimesNs[id] <= nowNs) {
         channels[id].prefetchDeliveries(prefetcher);
       }
@@ -334,6 +362,8 @@ public final class UpdateAgent {
   /** Returns a channel, and has it served in this duty cycle. */
   private RequestChannel activateChannel(int partitionId) {
     dueTimesNs[partitionId] = 0;
+    earliestDueNs = 0;
+    activePartitionIds.set(partitionId);
     return channels[partitionId];
   }
 

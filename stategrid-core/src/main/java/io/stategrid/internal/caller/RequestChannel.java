@@ -27,7 +27,7 @@ final class RequestChannel {
   private static final int MAX_REQUESTS_PER_MESSAGE = 128;
 
   private static final int MAX_BACKOFF_EXPONENT = 4;
-  private static final int MAX_PREFETCHED_DELIVERIES = 8;
+  private static final int MAX_PREFETCHED_DELIVERIES = 32;
 
   private final MemberContext context;
   private final int partitionId;
@@ -49,6 +49,12 @@ final class RequestChannel {
 
   /** The updates from here on have no deadline yet. */
   private long untimedSequence = 1;
+
+  /** The local time before which the oldest update is not worth loading, because it is unreleased. */
+  private long releaseDueNs;
+
+  /** How many updates the last delivery loaded, which predicts the next one. */
+  private int loadedDeliveryCount = 1;
 
   private volatile boolean isOverloaded;
   private int sendEpoch;
@@ -273,19 +279,11 @@ final class RequestChannel {
       timeoutStreak.recordTimeout(nowNs);
       failOldest("no result arrived within update_timeout");
     }
-    long idleNs = getIdleNs();
-    while (deliverSequence < awaitedSequence) {
-      PendingUpdate update = getUpdate(deliverSequence);
-      if (update.bounds != null) {
-        long lowNs = update.bounds.getLowNs(nowNs);
-        if (lowNs < update.releaseTimeNs) {
-          return nowNs + Math.min(idleNs, update.releaseTimeNs - lowNs);
-        }
-        localReader.raiseMinimumReadTime(partitionId, update.epoch, update.releaseTimeNs);
-      }
-      deliverOldest();
+    if (deliverSequence < awaitedSequence && nowNs >= releaseDueNs) {
+      deliverReleasedUpdates(nowNs);
     }
-    return isEmpty() ? Long.MAX_VALUE : nowNs + idleNs;
+    long dueNs = deliverSequence < awaitedSequence ? releaseDueNs : Long.MAX_VALUE;
+    return hasUnresolvedUpdates() ? Math.min(dueNs, nowNs + getIdleNs()) : dueNs;
   }
 
   void prefetchUpdate(long sequence, UpdatePrefetcher prefetcher) {
@@ -294,9 +292,10 @@ final class RequestChannel {
     }
   }
 
-  /** Adds the next updates that await their release. */
-  void prefetchDeliveries(UpdatePrefetcher prefetcher) {
-    long limit = Math.min(awaitedSequence, deliverSequence + MAX_PREFETCHED_DELIVERIES);
+  /** Adds the updates that are probably released at {@code nowNs}. */
+  void prefetchDeliveries(UpdatePrefetcher prefetcher, long nowNs) {
+    int count = nowNs < releaseDueNs ? 0 : loadedDeliveryCount;
+    long limit = Math.min(awaitedSequence, deliverSequence + count);
     for (long sequence = deliverSequence; sequence < limit; sequence++) {
       prefetcher.add(getUpdate(sequence));
     }
@@ -314,7 +313,7 @@ final class RequestChannel {
     while (hasUnresolvedUpdates()) {
       failOldest("the member has closed");
     }
-    deliverCompletions(context.readClockNs());
+    deliverReleasedUpdates(context.readClockNs());
     while (!isEmpty()) {
       PendingUpdate update = getUpdate(deliverSequence);
       if (update.bounds != null) {
@@ -324,15 +323,27 @@ final class RequestChannel {
     }
   }
 
-  /** Returns how long the channel may go unvisited, apart from its releases. */
+  /** Returns how long the unresolved updates may go unvisited. */
   private long getIdleNs() {
-    if (sendSequence < nextSequence) {
-      return 0;
+    return sendSequence < nextSequence ? 0 : Math.clamp(gapRunTimeNs - context.getRunTimeNs(), 0, context.getRetryTimeoutNs() / 2);
+  }
+
+  private void deliverReleasedUpdates(long nowNs) {
+    long firstSequence = deliverSequence;
+    while (deliverSequence < awaitedSequence) {
+      PendingUpdate update = getUpdate(deliverSequence);
+      if (update.bounds != null) {
+        long waitNs = update.releaseTimeNs - update.bounds.getLowNs(nowNs);
+        if (waitNs > 0) {
+          // The bounds may tighten meanwhile.
+          releaseDueNs = nowNs + Math.min(waitNs, context.getRetryTimeoutNs());
+          break;
+        }
+        localReader.raiseMinimumReadTime(partitionId, update.epoch, update.releaseTimeNs);
+      }
+      deliverOldest();
     }
-    long retryNs = context.getRetryTimeoutNs();
-    return hasUnresolvedUpdates()
-        ? Math.clamp(gapRunTimeNs - context.getRunTimeNs(), 0, retryNs / 2)
-        : retryNs;
+    loadedDeliveryCount = (int) Math.min(deliverSequence - firstSequence + 1, MAX_PREFETCHED_DELIVERIES);
   }
 
   /** After a timeout, the missing results have had their time. */

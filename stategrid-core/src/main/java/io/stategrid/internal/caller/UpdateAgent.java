@@ -324,7 +324,7 @@ public final class UpdateAgent {
   private void prefetchDeliveries(long nowNs) {
     for (int id = activePartitionIds.nextSetBit(0); id >= 0; id = activePartitionIds.nextSetBit(id + 1)) {
       if (dueTimesNs[id] <= nowNs) {
-        channels[id].prefetchDeliveries(prefetcher);
+        channels[id].prefetchDeliveries(prefetcher, nowNs);
       }
     }
     prefetcher.flush();

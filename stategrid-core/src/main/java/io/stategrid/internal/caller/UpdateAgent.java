@@ -220,6 +220,11 @@ public final class UpdateAgent {
     return pendingCount == 0;
   }
 
+  /** Returns the number of updates that the agent has taken and not yet delivered. */
+  public int getPendingCount() {
+    return pendingCount;
+  }
+
   /** Takes what has been submitted, and ends all later submissions as NOT_APPLIED. */
   public void refuseNewUpdates() {
     takeSubmissions();

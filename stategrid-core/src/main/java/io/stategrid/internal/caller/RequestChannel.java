@@ -50,7 +50,9 @@ final class RequestChannel {
   /** The updates from here on have no deadline yet. */
   private long untimedSequence = 1;
 
-  /** The local time before which the oldest update is not worth loading, because it is unreleased. */
+  /**
+   * The local time before which the oldest update is not worth loading, because it is unreleased.
+   */
   private long releaseDueNs;
 
   /** How many updates the last delivery loaded, which predicts the next one. */
@@ -325,7 +327,9 @@ final class RequestChannel {
 
   /** Returns how long the unresolved updates may go unvisited. */
   private long getIdleNs() {
-    return sendSequence < nextSequence ? 0 : Math.clamp(gapRunTimeNs - context.getRunTimeNs(), 0, context.getRetryTimeoutNs() / 2);
+    return sendSequence < nextSequence
+        ? 0
+        : Math.clamp(gapRunTimeNs - context.getRunTimeNs(), 0, context.getRetryTimeoutNs() / 2);
   }
 
   private void deliverReleasedUpdates(long nowNs) {
@@ -343,7 +347,8 @@ final class RequestChannel {
       }
       deliverOldest();
     }
-    loadedDeliveryCount = (int) Math.min(deliverSequence - firstSequence + 1, MAX_PREFETCHED_DELIVERIES);
+    loadedDeliveryCount =
+        (int) Math.min(deliverSequence - firstSequence + 1, MAX_PREFETCHED_DELIVERIES);
   }
 
   /** After a timeout, the missing results have had their time. */

@@ -1,9 +1,14 @@
 package io.stategrid.internal.caller;
 
+import io.stategrid.internal.protocol.ResultRecord;
+
 /**
  * Limits what this process has sent to one primary without a result, so that all callers together
  * fit that primary's socket buffer, and their entries fit those of its backups. Overload then waits
  * at the callers, where it is back pressure.
+ *
+ * <p>Each caller may use an equal part of the primary's budget, or the part that it has recently
+ * had of that primary's results. The few callers of a hot routing key thus get nearly all of it.
  */
 final class SendWindow {
   private static final int CLUSTER_BUDGET_BYTES = 3 << 20;
@@ -15,8 +20,13 @@ final class SendWindow {
 
   private static final long MAX_LATENCY_NS = 100_000_000;
 
+  /** Otherwise callers that were busy at different times could all send a large burst together. */
+  private static final long SHARE_LIFETIME_NS = 2 * MAX_LATENCY_NS;
+
   final long primaryMemberId;
   private int limitBytes;
+  private int shareBytes;
+  private long shareEndRunTimeNs;
   private int usedBytes;
   private long smoothedLatencyNs;
 
@@ -31,6 +41,12 @@ final class SendWindow {
             CLUSTER_BUDGET_BYTES / Math.max(1, memberCount), MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
   }
 
+  /** Takes the {@code share} of a RESULTS message. */
+  void recordShare(int share, long runTimeNs) {
+    shareBytes = Math.min(MAX_LIMIT_BYTES, CLUSTER_BUDGET_BYTES / ResultRecord.WHOLE_SHARE * share);
+    shareEndRunTimeNs = runTimeNs + SHARE_LIFETIME_NS;
+  }
+
   /** Returns the recent time from sending a request to its result, queueing included. */
   long getLatencyNs() {
     return smoothedLatencyNs;
@@ -43,7 +59,9 @@ final class SendWindow {
   /** Charges {@code update} to this window unless it is full. Returns whether it may be sent. */
   boolean tryAcquire(PendingUpdate update, boolean isForced, long runTimeNs) {
     if (update.window != this) {
-      if (usedBytes >= limitBytes && !isForced) {
+      if (usedBytes >= limitBytes
+          && (usedBytes >= shareBytes || runTimeNs > shareEndRunTimeNs)
+          && !isForced) {
         return false;
       }
       release(update);

@@ -1,6 +1,5 @@
 package io.stategrid.internal.caller;
 
-import java.util.BitSet;
 import io.stategrid.MemberProblem;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
@@ -18,6 +17,7 @@ import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.protocol.ResultRecord;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -139,6 +139,11 @@ public final class UpdateAgent {
   public void onResults(long memberId, MessageReader reader) {
     int resultCallerId = reader.getInt();
     long sendTimeNs = reader.getLong();
+    int share = Byte.toUnsignedInt(reader.getByte());
+    SendWindow window = windows.get(memberId);
+    if (window != null) {
+      window.recordShare(share, context.getRunTimeNs());
+    }
     ClockBounds bounds = null;
     prefetchResults(reader);
     DirectBuffer buffer = reader.getBuffer();
@@ -269,7 +274,9 @@ public final class UpdateAgent {
   }
 
   private void serveChannels(int startId, int endId, long nowNs) {
-    for (int id = activePartitionIds.nextSetBit(startId); id >= 0 && id < endId; id = activePartitionIds.nextSetBit(id + 1)) {
+    for (int id = activePartitionIds.nextSetBit(startId);
+        id >= 0 && id < endId;
+        id = activePartitionIds.nextSetBit(id + 1)) {
       if (dueTimesNs[id] <= nowNs) {
         dueTimesNs[id] = serveChannel(channels[id], nowNs);
         if (dueTimesNs[id] == Long.MAX_VALUE) {
@@ -288,7 +295,8 @@ public final class UpdateAgent {
     channel.startTimeouts(nowNs);
     long primaryMemberId = channel.hasUnresolvedUpdates() ? channel.getReachablePrimaryId() : 0;
     if (primaryMemberId != 0 && callerId != 0) {
-      remainingCycleBytes = channel.sendRequests(callerId, getWindow(primaryMemberId), remainingCycleBytes);
+      remainingCycleBytes =
+          channel.sendRequests(callerId, getWindow(primaryMemberId), remainingCycleBytes);
     }
     pendingCount -= channel.getPendingCount();
     long dueNs = Math.min(channel.deliverCompletions(nowNs), channel.sendReceipt(callerId, nowNs));
@@ -327,7 +335,9 @@ public final class UpdateAgent {
 
   /** Loads the updates that the channels may deliver in this duty cycle. */
   private void prefetchDeliveries(long nowNs) {
-    for (int id = activePartitionIds.nextSetBit(0); id >= 0; id = activePartitionIds.nextSetBit(id + 1)) {
+    for (int id = activePartitionIds.nextSetBit(0);
+        id >= 0;
+        id = activePartitionIds.nextSetBit(id + 1)) {
       if (dueTimesNs[id] <= nowNs) {
         channels[id].prefetchDeliveries(prefetcher, nowNs);
       }

@@ -22,11 +22,17 @@ import org.agrona.collections.Int2ObjectHashMap;
  * cycle.
  *
  * <pre>
- * RESULTS: callerId i32, sendTimeNs i64, ResultRecords
+ * RESULTS: callerId i32, sendTimeNs i64, share u8, ResultRecords
  * </pre>
+ *
+ * <p>{@code share} is the caller's part of this primary's recent results, in 255ths. It sizes the
+ * caller's send window.
  */
 final class ResultSender {
-  private static final int MESSAGE_HEADER_LENGTH = 13;
+  private static final int MESSAGE_HEADER_LENGTH = 14;
+
+  /** The counts of recent results are halved at this interval. */
+  private static final long HALF_LIFE_NS = 100_000_000;
 
   /** The results that wait for one caller. */
   private static final class Recipient {
@@ -34,6 +40,7 @@ final class ResultSender {
     final long memberId;
     final ExpandableArrayBuffer results = new ExpandableArrayBuffer();
     int length;
+    long recentCount;
 
     Recipient(int callerId, long memberId) {
       this.callerId = callerId;
@@ -46,6 +53,8 @@ final class ResultSender {
   private final Int2ObjectHashMap<Recipient> recipients = new Int2ObjectHashMap<>();
   private final List<Recipient> waitingRecipients = new ArrayList<>();
   private final LogRange range = new LogRange();
+  private long recentCount;
+  private long halvedTimeNs;
 
   ResultSender(MemberContext context) {
     this.context = context;
@@ -122,6 +131,8 @@ final class ResultSender {
         > Transport.MAX_MESSAGE_LENGTH) {
       sendResults(recipient);
     }
+    recipient.recentCount++;
+    recentCount++;
     int start = recipient.length;
     recipient.length += ResultRecord.HEADER_LENGTH + length;
     ResultRecord.writeHeader(
@@ -143,6 +154,18 @@ final class ResultSender {
       sendResults(waitingRecipients.get(i));
     }
     waitingRecipients.clear();
+    if (recentCount > 0 && context.getNowNs() - halvedTimeNs > HALF_LIFE_NS) {
+      halveRecentCounts();
+    }
+  }
+
+  private void halveRecentCounts() {
+    halvedTimeNs = context.getNowNs();
+    recentCount = 0;
+    for (Recipient recipient : recipients.values()) {
+      recipient.recentCount /= 2;
+      recentCount += recipient.recentCount;
+    }
   }
 
   private void sendResults(Recipient recipient) {
@@ -150,6 +173,7 @@ final class ResultSender {
         .begin(MessageType.RESULTS)
         .putInt(recipient.callerId)
         .putLong(context.getNowNs())
+        .putByte((byte) (ResultRecord.WHOLE_SHARE * recipient.recentCount / recentCount))
         .putBytes(recipient.results, 0, recipient.length)
         .send(recipient.memberId);
     recipient.length = 0;

@@ -21,6 +21,9 @@ import org.agrona.MutableDirectBuffer;
 public final class ResultRecord {
   public static final int HEADER_LENGTH = 35;
 
+  /** The {@code share} in the RESULTS message of a primary's only caller. */
+  public static final int WHOLE_SHARE = 255;
+
   private static final int EPOCH_OFFSET = 2;
   private static final int RELEASE_TIME_OFFSET = 6;
   private static final int SEQUENCE_OFFSET = 14;

@@ -3,6 +3,7 @@ package io.stategrid.internal.caller;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.Processor;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class SendWindowTest {
@@ -30,6 +31,20 @@ class SendWindowTest {
     assertEquals(128, countAdmittedCalls(Text.class, 4000, 4000));
   }
 
+  @Test
+  void busyCallerOfLargeClusterGetsItsShareUntilThatExpires() {
+    assertEquals(342, countAdmittedCallsWithShare(1, 0));
+    assertEquals(1285, countAdmittedCallsWithShare(10, 0));
+    assertEquals(2731, countAdmittedCallsWithShare(85, 0));
+    assertEquals(342, countAdmittedCallsWithShare(85, 1_000_000_000));
+  }
+
+  private static int countAdmittedCallsWithShare(int share, long ageNs) {
+    SendWindow window = new SendWindow(1, 240);
+    window.recordShare(share, -ageNs);
+    return fillWindow(window, null);
+  }
+
   private static <R extends Record> int countAdmittedCalls(
       Class<R> resultType, int entryLength, int resultLength) {
     EntryLengthEstimate estimate =
@@ -37,7 +52,10 @@ class SendWindowTest {
     for (int count = 0; count < 200; count++) {
       estimate.recordEntry(entryLength, resultLength);
     }
-    SendWindow window = new SendWindow(1, 3);
+    return fillWindow(new SendWindow(1, 3), estimate);
+  }
+
+  private static int fillWindow(SendWindow window, @Nullable EntryLengthEstimate estimate) {
     for (int count = 0; ; count++) {
       PendingUpdate update =
           new PendingUpdate() {

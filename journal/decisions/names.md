@@ -50,3 +50,16 @@ An FX rate has 12 places. With eight, a rupiah would have four significant digit
 A mark's age starts when it is applied, so a new holder gets only a tick of the last minute. A rate carries its own time and expires too: otherwise a live price feed would
 keep a dead FX feed's positions valid for ever.
 
+## Measurements
+
+All are from three cores of a heavily shared machine.
+
+| What | Result |
+| --- | --- |
+| `MARK` alone, on reused rows, for an id without a name; nine alternating runs | 89 to 199 ns before, 95 to 276 ns after; medians 122 and 128. The noise exceeds the difference. |
+| A fill, likewise | Medians 162 and 150 ns |
+| `MARK` and a fill of a named instrument, one run | 138 and 190 ns; with terms 172 and 214 ns |
+| Allocation of both, with and without terms | None (`AllocationTest`) |
+| One publisher and three members on those cores; 200 instruments in 200 books; 125,000 to 138,000 ticks/s offered | 59,000, 130,000 and 145,000 marks/s in three rounds of 5 s. The last tick reached every book within 1.0, 0.6 and 0.5 s. |
+
+`budget update` was saturated on these cores, so the cost in a whole update is not measured. Neither is the delay of a tick below saturation.

@@ -32,3 +32,19 @@ and four for quantities: eight would end at 92 billion units, which yen position
 A file's meaning can depend on registered terms, but an invalid file should need no cluster, and 2M rows should be parsed once. So it is read alone, with provisional ids, and read again
 only if the cluster has other terms, another currency or a numeric name. Names are registered after validation and before the comparison, so an import that then fails leaves them behind.
 
+## Measurements
+
+2M positions in 2,000 books and 50,000 instruments, into three new members with default settings. The command and the members shared three cores of a heavily loaded machine, so the
+goal of 10 s is **not shown**.
+
+| File | Seconds, in each run |
+| --- | --- |
+| Ids | 24.8, 29.8, 35.4 |
+| Names | 31.5, 31.2, 45.1 |
+| Names, half of them with a multiplier or a foreign currency | 40.2, 49.0 |
+
+In the first run with names, reading took 6.8 s, joining, registering and comparing 10.8 s, and loading 13.7 s. The later runs register names in batches of about 100; the noise hides any gain.
+Terms take a pass of their own, which writes those positions twice. Untried: joining while the file is read, reading it in parallel, and terms within the positions' batches.
+
+A broker's file was rewritten in 69 ways, as people and spreadsheets save it. None was misread. The one ordinary form that is refused is a quantity with an exponent.
+Fund files were tried as excerpts and imitations of two issuers' layouts, and not as whole published files.

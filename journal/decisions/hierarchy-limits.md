@@ -31,6 +31,9 @@ A released book has no amount until its first gross limit or parent, whose updat
 ## Evidence
 
 `FirmSimulationTest` runs the production checker in five simulated processes, through crashes, pauses, cut links and lagging copies, with halts and hierarchy changes. Its blocking code runs on real threads
-that take turns with the scheduler. The oracle is the venue's record of fills and working orders. Three tests remove the sum, the wait and the halt read, and each requires the oracle to fail.
+that take turns with the scheduler. The oracle is the venue's record of fills and working orders. Further tests remove the sum or the halt read, and each requires the oracle to fail.
+
+A test that removed the wait failed the oracle in its first seed, and after a change of the core in none of 20: the race depends on how far copies happen to lag. It is now scripted, with a manual clock and
+a copy that lags by exactly `max_staleness` (`OrderCheckerTest.sumWaitsForCopyThatLagsByMaxStaleness`). It fails with half the wait, and without the wait after a hierarchy change.
 
 The commands' test found that a member knows no processor before its admission, so an immediate update failed. They now wait for the admission, but not for the partitions: a kill switch is needed most during an outage.

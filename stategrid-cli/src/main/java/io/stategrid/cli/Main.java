@@ -1,6 +1,7 @@
 package io.stategrid.cli;
 
 import io.stategrid.cli.operator.AcceptLossCommand;
+import io.stategrid.cli.operator.AllowancesCommand;
 import io.stategrid.cli.operator.CatalogCommand;
 import io.stategrid.cli.operator.CloseOrderCommand;
 import io.stategrid.cli.operator.ExportCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Command;
       ResumeCommand.class,
       OrdersCommand.class,
       CloseOrderCommand.class,
+      AllowancesCommand.class,
       CatalogCommand.class,
       SafeToStopCommand.class,
       StopCommand.class,

@@ -69,9 +69,9 @@ class GatewayKillTest extends VenueModelFixture {
 
   @Test
   void releasesReservationOfOrderThatWasNeverSent() throws Exception {
-    startProcess("risk.reserve_order APPLIED");
+    startProcess("risk.reserve_checked_order APPLIED");
     writeOrder("a");
-    killGatewayAt("risk.reserve_order APPLIED");
+    killGatewayAt("risk.reserve_checked_order APPLIED");
     waitUntil(() -> getReservedQuantity() == 100);
 
     startProcess("none");

@@ -10,8 +10,9 @@ import quickfix.SessionSettings;
 
 /**
  * {@link GatewayMain} that prints an event before and after each grid update, such as {@code
- * risk.reserve_order STARTED} and {@code risk.reserve_order APPLIED}. The updating thread blocks
- * forever at the event in the third argument, so that a test can kill the process exactly there.
+ * risk.reserve_checked_order STARTED} and {@code risk.reserve_checked_order APPLIED}. The updating
+ * thread blocks forever at the event in the third argument, so that a test can kill the process
+ * exactly there.
  */
 final class SuspendingGateway {
   private SuspendingGateway() {}
@@ -25,7 +26,7 @@ final class SuspendingGateway {
             switch (result.value()) {
               case RiskResult value -> printEvent(name + " " + value.status(), args[2]);
               case ReportOutcome value -> printEvent(name + " " + value.status(), args[2]);
-              case null, default -> {}
+              case null, default -> printEvent(name + " " + result.outcome(), args[2]);
             }
             return result;
           };

@@ -74,7 +74,11 @@ final class BookControlProcessor {
               case UNCHANGED, POSSIBLE -> stored.needsVerification();
               case REQUIRED -> true;
               case NOT_REQUIRED -> false;
-            });
+            },
+            stored.allowanceAmount());
+    if (!controls.needsVerification() && controls.allowanceAmount() > 0) {
+      return RiskStatus.ORDER_WORKING;
+    }
     if (controls.grossLimit() != NO_LIMIT
         || controls.needsVerification()
         || change.verification() == Verification.POSSIBLE) {

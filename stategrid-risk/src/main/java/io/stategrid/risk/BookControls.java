@@ -15,12 +15,14 @@ import io.stategrid.Table;
  *
  * @param needsVerification whether the hierarchy may list the book, so that only an {@link
  *     OrderChecker} may reserve in it
+ * @param allowanceAmount the sum of {@link Allowance#getHeldAmount}
  */
 record BookControls(
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long grossLimit,
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long maxOrderAmount,
     long collarBasisPoints,
-    boolean needsVerification) {
+    boolean needsVerification,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long allowanceAmount) {
   /**
    * The greatest quantity, long or short, of the instrument that is the row key.
    *
@@ -28,13 +30,15 @@ record BookControls(
    */
   record PositionLimit(long maxQuantity) {}
 
-  static final BookControls NONE = new BookControls(NO_LIMIT, NO_LIMIT, NO_LIMIT, false);
+  static final BookControls NONE = new BookControls(NO_LIMIT, NO_LIMIT, NO_LIMIT, false, 0);
   static final long KEY = 0;
   static final Table<BookControls> TABLE = Table.of("risk.book_controls", BookControls.class);
   static final LongField<BookControls> GROSS_LIMIT = TABLE.getSchema().getLongField("grossLimit");
   static final LongField<BookControls> MAX_ORDER_AMOUNT =
       TABLE.getSchema().getLongField("maxOrderAmount");
   static final LongField<BookControls> COLLAR = TABLE.getSchema().getLongField("collarBasisPoints");
+  static final LongField<BookControls> ALLOWANCE_AMOUNT =
+      TABLE.getSchema().getLongField("allowanceAmount");
   static final BooleanField<BookControls> NEEDS_VERIFICATION =
       TABLE.getSchema().getBooleanField("needsVerification");
 

@@ -34,12 +34,18 @@ final class BookSources {
   private BookSources() {}
 
   static boolean hasValidLease(ProcessorContext context, Row<BookLimit> limit) {
+    return getRemainingLeaseMs(context, limit) > 0;
+  }
+
+  /** Returns the time until the first lease expires; 0 if one has, or after an accepted loss. */
+  static long getRemainingLeaseMs(ProcessorContext context, Row<BookLimit> limit) {
     if (!limit.getBoolean(BookLimit.HAS_SOURCES)) {
-      return true;
+      return Long.MAX_VALUE;
     }
     Row<Lease> lease = context.getRow(Lease.TABLE, Lease.KEY);
-    return context.getPartitionTimeMs() < lease.getLong(Lease.EXPIRY_MS)
-        && context.getLossEpoch() == lease.getLong(Lease.EPOCH);
+    return context.getLossEpoch() == lease.getLong(Lease.EPOCH)
+        ? Math.max(0, lease.getLong(Lease.EXPIRY_MS) - context.getPartitionTimeMs())
+        : 0;
   }
 
   /** Returns the wall time before which no source has booked anything. */

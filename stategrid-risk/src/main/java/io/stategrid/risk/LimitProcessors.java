@@ -108,8 +108,8 @@ final class LimitProcessors {
    * Returns whether the limit holds after any fills of the open orders, above (1) or below (-1).
    */
   private static boolean isWithinLimit(
-      ProcessorContext context, Row<BookLimit> limit, int direction) {
-    return WorstCases.computeNetAmount(BookRows.getExposureRow(context), limit, direction)
+      ProcessorContext context, Row<BookLimit> limit, Row<BookControls> controls, int direction) {
+    return WorstCases.computeNetAmount(BookRows.getExposureRow(context), limit, controls, direction)
         <= limit.getLong(BookLimit.LIMIT);
   }
 
@@ -134,7 +134,8 @@ final class LimitProcessors {
       return RiskStatus.LIMIT_EXCEEDED;
     }
     if ((hasOrders || limit.getEnum(BookLimit.STAGE) == BookLimit.Stage.ORDERS_UNKNOWN)
-        && !(isWithinLimit(context, limit, 1) && isWithinLimit(context, limit, -1))) {
+        && !(isWithinLimit(context, limit, controls, 1)
+            && isWithinLimit(context, limit, controls, -1))) {
       return hasOrders ? RiskStatus.LIMIT_EXCEEDED : RiskStatus.UNRECONCILED;
     }
     return RiskStatus.APPLIED;
@@ -145,7 +146,7 @@ final class LimitProcessors {
     if (controls.getBoolean(BookControls.NEEDS_VERIFICATION)) {
       return RiskStatus.VERIFICATION_REQUIRED;
     }
-    return WorstCases.computeGrossAmount(BookRows.getExposureRow(context), limit)
+    return WorstCases.computeGrossAmount(BookRows.getExposureRow(context), limit, controls)
             > controls.getLong(BookControls.GROSS_LIMIT)
         ? RiskStatus.GROSS_LIMIT_EXCEEDED
         : HaltProcessor.checkBookHalts(context, false);

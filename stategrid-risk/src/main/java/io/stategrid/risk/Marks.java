@@ -26,20 +26,28 @@ final class Marks {
   /** Returns whether the mark price, and any FX rate, were set within the book's maximum age. */
   static boolean hasValidMark(
       ProcessorContext context, Row<Position> position, Row<BookLimit> limit) {
-    return (position.getBoolean(Position.TICKED) || position.getBoolean(Position.IMPORTED))
-        && position.getLong(Position.MARK_PRICE) != 0
-        && !isExpired(context, position, limit)
-        && hasValidRate(context, position.getLongKey(), limit);
+    long instrument = position.getLongKey();
+    return hasValidPrice(
+            position, limit, context.getPartitionTimeMs(), context.getLastRebootTimeMs())
+        && (!Firm.hasTerms(instrument)
+            || hasValidRate(
+                context.getRow(PositionTerms.TABLE, instrument), limit, context.getWallTimeMs()));
   }
 
-  private static boolean hasValidRate(
-      ProcessorContext context, long instrument, Row<BookLimit> limit) {
-    if (!Firm.hasTerms(instrument)) {
-      return true;
-    }
-    long timeMs =
-        context.getRow(PositionTerms.TABLE, instrument).getLong(PositionTerms.FX_RATE_TIME_MS);
-    return isRateValid(context.getWallTimeMs(), timeMs, getMaxAgeSeconds(limit));
+  static boolean hasValidPrice(
+      Row<Position> position, Row<BookLimit> limit, long partitionTimeMs, long rebootTimeMs) {
+    return (position.getBoolean(Position.TICKED) || position.getBoolean(Position.IMPORTED))
+        && position.getLong(Position.MARK_PRICE) != 0
+        && isYoungerThan(
+            partitionTimeMs,
+            rebootTimeMs,
+            position.getInt(Position.MARK_WRITE_SECONDS),
+            getMaxAgeSeconds(limit));
+  }
+
+  static boolean hasValidRate(Row<PositionTerms> terms, Row<BookLimit> limit, long wallTimeMs) {
+    return isRateValid(
+        wallTimeMs, terms.getLong(PositionTerms.FX_RATE_TIME_MS), getMaxAgeSeconds(limit));
   }
 
   static boolean isRateValid(long wallTimeMs, long rateTimeMs, int maxAgeSeconds) {

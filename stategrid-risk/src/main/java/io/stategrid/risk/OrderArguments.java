@@ -23,4 +23,10 @@ public record OrderArguments(
   public static final LongField<OrderArguments> QUANTITY = SCHEMA.getLongField("quantity");
   public static final LongField<OrderArguments> PRICE = SCHEMA.getLongField("price");
   public static final BytesField<OrderArguments> ORDER_ID = SCHEMA.getBytesField("orderId");
+
+  static void checkQuantity(long quantity) {
+    if (quantity == 0) {
+      throw new IllegalArgumentException("quantity=0 must be positive to buy or negative to sell");
+    }
+  }
 }

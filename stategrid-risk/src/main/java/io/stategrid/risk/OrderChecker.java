@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,34 +30,138 @@ public final class OrderChecker {
       List.of(
           BookLimit.TABLE,
           BookExposure.TABLE,
+          BookControls.TABLE,
           HaltSet.TABLE,
           HierarchyRows.HEAD_TABLE,
           HierarchyRows.ENTRY_TABLE,
           HierarchyRows.LIMIT_TABLE);
 
+  /** What a member must copy, besides {@link #TABLES}, to open an allowance. */
+  public static final List<Table<?>> ALLOWANCE_TABLES =
+      List.of(Allowance.TABLE, Position.TABLE, PositionTerms.TABLE, BookControls.POSITION_TABLE);
+
+  private static final Duration POLL_INTERVAL = Duration.ofNanos(200_000);
   private static final Duration RELEASE_RETRY_INTERVAL = Duration.ofMillis(100);
 
   private final Grid grid;
   private final Timer timer;
   private final ParentVerifier verifier;
+  private final AllowanceAgent allowances;
   private final CompletableFuture<TerminationCause> termination;
-  private final AtomicLong lastToken = new AtomicLong(new SecureRandom().nextLong() >>> 2);
+  private final AtomicLong lastToken;
 
   /** Creates a checker on a member that has registered the {@link RiskModel} or {@link #TABLES}. */
   public OrderChecker(Grid grid) {
-    this(grid, Timer.SYSTEM);
+    this(grid, Timer.SYSTEM, new SecureRandom().nextLong());
   }
 
-  OrderChecker(Grid grid, Timer timer) {
+  OrderChecker(Grid grid, Timer timer, long tokenSeed) {
+    lastToken = new AtomicLong(tokenSeed >>> 2);
     this.grid = grid;
     this.timer = timer;
     verifier = new ParentVerifier(grid, timer);
     termination = grid.getTermination();
+    allowances = new AllowanceAgent(grid, timer, verifier, termination::isDone);
   }
 
   /**
-   * Reserves an order at its book's owner, and verifies the sums of its desk and the firm. Send it
-   * only if it is accepted. It then stays reserved until it is filled or closed.
+   * Starts to hold a part of a listed book's headroom, from which {@link #tryReserve} accepts
+   * orders. A background thread obtains it within milliseconds, refills it, and shrinks it near a
+   * limit.
+   *
+   * <p>If this process dies, the allowance stays held until {@link
+   * AllowanceControls#releaseAllowance}. So open one for each logon at the venue, and send its
+   * orders on no other.
+   *
+   * @param holder names it for operators: the name of this process's source, if it has one
+   * @param maxAmount the most that it holds, in fixed point. It is refilled at half of that.
+   * @return the id by which {@link AllowanceControls} knows it
+   * @throws IllegalArgumentException if the book is not listed, or the member lacks a table's copy
+   * @throws IllegalStateException if this checker has an allowance of the book
+   */
+  public long openAllowance(long book, String holder, long maxAmount) {
+    if (maxAmount <= 0 || !holder.matches("\\p{Print}{1,200}")) {
+      throw new IllegalArgumentException(
+          "maxAmount=%d must be positive, and holder 1 to 200 printable ASCII characters"
+              .formatted(maxAmount));
+    }
+    List<String> copiedNames = grid.getConfig().getCopiedTables();
+    List<String> names =
+        Stream.concat(TABLES.stream(), ALLOWANCE_TABLES.stream()).map(Table::getName).toList();
+    if (copiedNames != null && !copiedNames.containsAll(names)) {
+      throw new IllegalArgumentException("an allowance needs copied_tables to include " + names);
+    }
+    if (readHierarchy(Hierarchy.createHeadRow()).listParents(book).isEmpty()) {
+      throw new IllegalArgumentException("book=" + book + " must be listed in a desk or the firm");
+    }
+    long id = lastToken.incrementAndGet();
+    allowances.addAllowance(book, new AllowanceBalance(id, holder), maxAmount);
+    return id;
+  }
+
+  /**
+   * Decides an order from the book's allowance, in the calling thread. It does not wait for the
+   * grid, and allocates only in a thread's first call. An accepted order is reserved in the
+   * background, as by {@link #reserveOrder}.
+   *
+   * @param orderId unique within the book. A duplicate is not detected, and is reserved twice.
+   * @return {@code APPLIED} if the order may be sent; {@code NO_ALLOWANCE}, {@code STALE_COPY} or
+   *     {@code OWNER_REQUIRED} if {@link #reserveOrder} may still accept it; or else why it is
+   *     refused
+   * @throws ArithmeticException if its value overflows
+   */
+  public RiskStatus tryReserve(
+      long book, long instrument, long quantity, long price, String orderId) {
+    OrderArguments.checkQuantity(quantity);
+    LocalCheck check = allowances.findCheck(book);
+    return check == null
+        ? RiskStatus.NO_ALLOWANCE
+        : check.tryReserve(instrument, quantity, price, orderId);
+  }
+
+  /**
+   * Returns false once the book's allowance has been closed, or its revocation has been noticed.
+   */
+  public boolean hasAllowance(long book) {
+    return allowances.findCheck(book) != null;
+  }
+
+  /**
+   * Waits until the book has the orders that this checker has accepted from its allowance.
+   *
+   * @throws GridException at the update timeout, or if the allowance was lost or released first
+   */
+  public void awaitRecords(long book) {
+    LocalCheck check = allowances.findCheck(book);
+    if (check != null) {
+      long acceptedCount;
+      synchronized (check) {
+        acceptedCount = check.balance.getAcceptedCount();
+      }
+      awaitBalance(check, () -> check.balance.getRecordedCount() >= acceptedCount);
+    }
+  }
+
+  /**
+   * Records the last orders of the book's allowance, if it has one, and frees the rest for good.
+   *
+   * @throws GridException as {@link #awaitRecords} does. The close continues in the background.
+   */
+  public void closeAllowance(long book) {
+    LocalCheck check = allowances.findCheck(book);
+    if (check != null) {
+      synchronized (check) {
+        check.balance.stopOrders();
+      }
+      awaitRecords(book);
+      awaitBalance(check, () -> allowances.findCheck(book) != check);
+    }
+  }
+
+  /**
+   * Accepts an order by {@link #tryReserve}, or else reserves it at its book's owner and verifies
+   * the sums of its desk and the firm. Send it only if it is accepted. It then stays reserved until
+   * it is filled or closed.
    *
    * <p>Any other order is released, in the background if the grid does not answer. Its id may then
    * be refused as {@link RiskStatus#ORDER_CLOSED}, so give each attempt a new one.
@@ -65,6 +171,9 @@ public final class OrderChecker {
    */
   public OrderDecision reserveOrder(long book, OrderArguments order) {
     RiskScope scope = RiskScope.ofBook(book);
+    if (isAcceptedLocally(book, order)) {
+      return new OrderDecision(RiskStatus.APPLIED, scope, "");
+    }
     Request request = new Request(order, lastToken.incrementAndGet());
     OrderDecision halt = findEarlyHalt(book);
     if (halt != null) {
@@ -104,6 +213,7 @@ public final class OrderChecker {
    */
   public OrderDecision verifyOrder(long book, OrderArguments order) {
     RiskScope scope = RiskScope.ofBook(book);
+    awaitRecords(book);
     Request request = new Request(order, lastToken.incrementAndGet());
     OrderCheck check = GridCalls.callProcessor(grid, CheckedOrders.CHECK_AGAIN, scope, request);
     return check.status() == RiskStatus.APPLIED
@@ -111,11 +221,44 @@ public final class OrderChecker {
         : describeRefusal(scope, check);
   }
 
+  private boolean isAcceptedLocally(long book, OrderArguments order) {
+    try {
+      return tryReserve(book, order.instrument(), order.quantity(), order.price(), order.orderId())
+          == RiskStatus.APPLIED;
+    } catch (ArithmeticException exception) {
+      throw new IllegalArgumentException("the value of " + order + " overflows", exception);
+    }
+  }
+
+  /** Evaluates {@code condition} under the monitor of {@code check}. */
+  private void awaitBalance(LocalCheck check, BooleanSupplier condition) {
+    long deadlineNs = timer.getTimeNs() + grid.getConfig().getUpdateTimeout().toNanos();
+    while (true) {
+      boolean isRemoved = allowances.findCheck(check.book) != check;
+      synchronized (check) {
+        if (condition.getAsBoolean()) {
+          return;
+        }
+      }
+      if (isRemoved
+          || termination.isDone()
+          || Thread.currentThread().isInterrupted()
+          || timer.getTimeNs() - deadlineNs > 0) {
+        throw new GridException("book=" + check.book + " has not confirmed the allowance's report");
+      }
+      timer.parkThread(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  private Hierarchy readHierarchy(Row<HierarchyRows.Head> head) {
+    GridCalls.readRows(grid, RiskScope.FIRM, head);
+    return verifier.getView(head.getLong(HierarchyRows.VERSION)).hierarchy();
+  }
+
   /** Saves the updates of an order that a halt of the desk or the firm refuses in any case. */
   private @Nullable OrderDecision findEarlyHalt(long book) {
     Row<HierarchyRows.Head> head = Hierarchy.createHeadRow();
-    GridCalls.readRows(grid, RiskScope.FIRM, head);
-    Hierarchy hierarchy = verifier.getView(head.getLong(HierarchyRows.VERSION)).hierarchy();
+    Hierarchy hierarchy = readHierarchy(head);
     OrderDecision halt = readParentHalts(hierarchy.getParentScope(book), true, head);
     return head.getLong(HierarchyRows.VERSION) == hierarchy.version() ? halt : null;
   }

@@ -77,12 +77,12 @@ final class OrderLimits {
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     int direction = side * Long.signum(position.getLong(Position.MARK_PRICE));
-    long netAmount = WorstCases.computeNetAmount(exposure, limit, direction);
+    Row<BookControls> controls = BookControls.getRow(context);
+    long netAmount = WorstCases.computeNetAmount(exposure, limit, controls, direction);
     if (netAmount > limit.getLong(BookLimit.LIMIT)) {
       return createRefusal(RiskStatus.LIMIT_EXCEEDED, netAmount, limit.getLong(BookLimit.LIMIT));
     }
-    Row<BookControls> controls = BookControls.getRow(context);
-    long grossAmount = WorstCases.computeGrossAmount(exposure, limit);
+    long grossAmount = WorstCases.computeGrossAmount(exposure, limit, controls);
     long grossLimit = getLimit(controls, BookControls.GROSS_LIMIT);
     if (grossAmount > grossLimit && !isClosing) {
       return createRefusal(RiskStatus.GROSS_LIMIT_EXCEEDED, grossAmount, grossLimit);

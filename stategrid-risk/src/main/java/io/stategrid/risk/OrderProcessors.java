@@ -41,9 +41,9 @@ final class OrderProcessors {
     CharSequence orderId = StringKeys.copyKey(arguments, IdArguments.ID);
     Row<OrderState> order = OrderRows.getState(context, orderId);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
-    if (!order.exists()) {
-      // Not rejected, because the empty state must be stored to refuse a reservation in transit.
-      order.clear();
+    if (!order.exists() || mayAwaitRecord(context, order)) {
+      // Not rejected, because the state must be stored to refuse a reservation in transit.
+      order.setLong(OrderState.RESERVATION_TOKEN, OrderRecord.CLOSED_TOKEN);
       BookRows.writeResult(
           RiskStatus.UNKNOWN_ORDER, BookRows.getExposureRow(context), limit, result);
       return;
@@ -65,6 +65,13 @@ final class OrderProcessors {
     order.setLong(OrderState.BOOKED, order.getLong(OrderState.CUMULATIVE));
     SpreadLegs.releaseSummaries(context, orderId, order);
     finishOrderUpdate(context, orderId, order, result);
+  }
+
+  /** Returns whether only fills have created the state, of an order that an allowance may cover. */
+  private static boolean mayAwaitRecord(ProcessorContext context, Row<OrderState> order) {
+    return !OrderRows.isOpen(order)
+        && !order.getBoolean(OrderState.RESERVED)
+        && BookControls.getRow(context).getLong(BookControls.ALLOWANCE_AMOUNT) > 0;
   }
 
   private static void finishOrderUpdate(
@@ -93,9 +100,7 @@ final class OrderProcessors {
       long quantity,
       long price,
       long token) {
-    if (quantity == 0) {
-      throw new IllegalArgumentException("quantity=0 must be positive to buy or negative to sell");
-    }
+    OrderArguments.checkQuantity(quantity);
     Row<OrderState> order = OrderRows.getState(context, orderId);
     if (order.exists()) {
       return OrderCheck.createRefusal(

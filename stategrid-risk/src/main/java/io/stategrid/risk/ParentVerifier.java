@@ -38,6 +38,11 @@ final class ParentVerifier {
     waitNs = skewNs + skewNs / 8;
   }
 
+  /** Returns how long after an acknowledgement, or a read, every proven read includes it. */
+  long getWaitNs() {
+    return waitNs;
+  }
+
   /** Returns the view of {@code version}, or of a later one. */
   View getView(long version) {
     View current = view;

@@ -100,19 +100,17 @@ public final class RiskControls {
           true,
           parent.books());
     }
-    Row<BookLimit> limit = BookLimit.TABLE.newRow().setKey(BookLimit.KEY);
-    Row<BookExposure> exposure = BookExposure.TABLE.newRow().setKey(BookExposure.KEY);
-    Row<BookControls> row = BookControls.TABLE.newRow().setKey(BookControls.KEY);
-    GridCalls.readRows(grid, scope, limit, exposure, row);
-    checkStatus(scope, limit.exists() ? RiskStatus.APPLIED : RiskStatus.UNKNOWN_BOOK);
-    BookControls controls = row.exists() ? row.get() : BookControls.NONE;
+    BookTotalRows totals = new BookTotalRows();
+    GridCalls.readRows(grid, scope, totals.rows);
+    checkStatus(scope, totals.limit.exists() ? RiskStatus.APPLIED : RiskStatus.UNKNOWN_BOOK);
+    BookControls controls = totals.controls.exists() ? totals.controls.get() : BookControls.NONE;
     return new LimitUsage(
-        limit.getLong(BookLimit.LIMIT),
+        totals.limit.getLong(BookLimit.LIMIT),
         controls.grossLimit(),
         controls.maxOrderAmount(),
         controls.collarBasisPoints(),
-        WorstCases.fromRows(exposure, limit),
-        exposure.getBoolean(BookExposure.HAS_WORST_GROSS),
+        totals.computeWorstCases(),
+        totals.exposure.getBoolean(BookExposure.HAS_WORST_GROSS),
         List.of(scope.id()));
   }
 
@@ -302,6 +300,7 @@ public final class RiskControls {
         switch (status) {
           case UNKNOWN_BOOK -> " has no limit; create or import it first";
           case UNKNOWN_DESK -> " does not exist; adding its first book creates it";
+          case ORDER_WORKING -> " still has an allowance";
           case UNLISTED_BOOK -> " does not have each removed book";
           case UNRECONCILED ->
               " has orders that precede an upgrade or its limit; reconcile it first";

@@ -58,5 +58,14 @@ public enum RiskStatus {
   VERIFICATION_REQUIRED,
   /** The book has been removed from the hierarchy, or is not in one that has a limit. */
   UNLISTED_BOOK,
-  UNKNOWN_DESK
+  UNKNOWN_DESK,
+  /** The allowance is absent, revoked, too small or not verified. Its book's owner can decide. */
+  NO_ALLOWANCE,
+  /** The local copy cannot prove its freshness. The book's owner can decide. */
+  STALE_COPY,
+  /**
+   * Only the book's owner can decide: a halt is reduce-only, a limit is exceeded, the instrument
+   * has a position limit, or the order id is not 1 to 200 printable ASCII characters.
+   */
+  OWNER_REQUIRED
 }

@@ -2,7 +2,6 @@ package io.stategrid.risk;
 
 import io.stategrid.Grid;
 import io.stategrid.GridException;
-import io.stategrid.Row;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +23,11 @@ final class SharedSum {
 
   /** Reads each book's rows at one version. No book is skipped. */
   static WorstCases sumBooks(Grid grid, List<Long> books) {
-    Row<BookExposure> exposure = BookExposure.TABLE.newRow().setKey(BookExposure.KEY);
-    Row<BookLimit> limit = BookLimit.TABLE.newRow().setKey(BookLimit.KEY);
-    Row<?>[] rows = {exposure, limit};
+    BookTotalRows totals = new BookTotalRows();
     WorstCases total = WorstCases.ZERO;
     for (long book : books) {
-      GridCalls.readRows(grid, RiskScope.ofBook(book), rows);
-      total = total.addAmounts(WorstCases.fromRows(exposure, limit));
+      GridCalls.readRows(grid, RiskScope.ofBook(book), totals.rows);
+      total = total.addAmounts(totals.computeWorstCases());
     }
     return total;
   }

@@ -4,7 +4,8 @@ import io.stategrid.Row;
 
 /**
  * The greatest exposures that fills of the open orders can produce at the stored marks. Each is a
- * fixed-point amount that includes {@link BookLimit#used}.
+ * fixed-point amount that includes {@link BookLimit#used} and the {@linkplain Allowance
+ * allowances}.
  *
  * @param longAmount the exposure plus the open buys
  * @param shortAmount the open sells minus the exposure
@@ -13,26 +14,38 @@ import io.stategrid.Row;
 public record WorstCases(long longAmount, long shortAmount, long grossAmount) {
   static final WorstCases ZERO = new WorstCases(0, 0, 0);
 
-  /** The rows must be of one version. */
-  static WorstCases fromRows(Row<BookExposure> exposure, Row<BookLimit> limit) {
-    return new WorstCases(
-        computeNetAmount(exposure, limit, 1),
-        computeNetAmount(exposure, limit, -1),
-        computeGrossAmount(exposure, limit));
-  }
-
   /** Returns the long ({@code direction} 1) or the short (-1) worst case. */
-  static long computeNetAmount(Row<BookExposure> exposure, Row<BookLimit> limit, int direction) {
+  static long computeNetAmount(
+      Row<BookExposure> exposure, Row<BookLimit> limit, Row<BookControls> controls, int direction) {
     return Math.addExact(
-        LimitProcessors.getUsedAmount(limit),
+        computeSidelessAmount(limit, controls),
         Math.addExact(
             Math.multiplyExact(exposure.getLong(BookExposure.EXPOSURE), direction),
             limit.getLong(OpenAmounts.getOpenAmountField(direction))));
   }
 
-  static long computeGrossAmount(Row<BookExposure> exposure, Row<BookLimit> limit) {
+  static long computeGrossAmount(
+      Row<BookExposure> exposure, Row<BookLimit> limit, Row<BookControls> controls) {
     return Math.addExact(
-        LimitProcessors.getUsedAmount(limit), exposure.getLong(BookExposure.WORST_GROSS));
+        computeSidelessAmount(limit, controls), exposure.getLong(BookExposure.WORST_GROSS));
+  }
+
+  /** Returns what a book could add to all three worst cases; negative past a limit. */
+  static long computeHeadroom(
+      Row<BookExposure> exposure, Row<BookLimit> limit, Row<BookControls> controls) {
+    long netAmount =
+        Math.max(
+            computeNetAmount(exposure, limit, controls, 1),
+            computeNetAmount(exposure, limit, controls, -1));
+    return Math.min(
+        limit.getLong(BookLimit.LIMIT) - netAmount,
+        BookControls.getLimit(controls, BookControls.GROSS_LIMIT)
+            - computeGrossAmount(exposure, limit, controls));
+  }
+
+  private static long computeSidelessAmount(Row<BookLimit> limit, Row<BookControls> controls) {
+    return Math.addExact(
+        LimitProcessors.getUsedAmount(limit), controls.getLong(BookControls.ALLOWANCE_AMOUNT));
   }
 
   long getNetAmount(int direction) {

@@ -21,8 +21,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Callers in different processes compete for the limits of two desks and the firm, while processes
- * crash, pause and are cut off, and an operator sets halts. Each order is for 1 at a mark of 1. The
- * venue's own record of positions and working orders is the oracle.
+ * crash, pause and are cut off, and an operator sets halts. The mark is 1. The venue's own record
+ * of positions and working orders is the oracle.
  */
 final class FirmSimulation implements AutoCloseable {
   private enum VenueState {
@@ -35,17 +35,19 @@ final class FirmSimulation implements AutoCloseable {
   private static final class VenueOrder {
     final String id;
     final int book;
-    final int side;
+    final long quantity;
     VenueState state = VenueState.UNSENT;
 
-    VenueOrder(String id, int book, int side) {
+    VenueOrder(String id, int book, long quantity) {
       this.id = id;
       this.book = book;
-      this.side = side;
+      this.quantity = quantity;
     }
   }
 
   private record Limit(RiskScope scope, List<Long> books, long netLimit, long grossLimit) {}
+
+  private record Holder(long book, long id) {}
 
   static final Duration MAX_STALENESS = Duration.ofMillis(10);
 
@@ -54,12 +56,13 @@ final class FirmSimulation implements AutoCloseable {
   private static final int BOOK_COUNT = 4;
   private static final long INSTRUMENT = 7;
   private static final long MILLISECOND_NS = 1_000_000;
-  private static final List<Limit> LIMITS =
-      List.of(
-          new Limit(RiskScope.ofDesk(1), List.of(0L, 1L), 2, 9),
-          new Limit(RiskScope.ofDesk(2), List.of(2L, 3L), 9, 3),
-          new Limit(RiskScope.FIRM, List.of(0L, 1L, 2L, 3L), 2, 5));
+  private static final long ALLOWANCE_SCALE = 1000;
+  private static final int MAX_SMALL_QUANTITY = 25;
+  private static final long TREND_DURATION_NS = 2500 * MILLISECOND_NS;
 
+  private final boolean hasAllowances;
+  private final List<Limit> limits;
+  private final Map<SimulatedProcess, List<Holder>> holdersByProcess = new LinkedHashMap<>();
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final List<SimulatedCaller> callers = new ArrayList<>();
@@ -75,10 +78,18 @@ final class FirmSimulation implements AutoCloseable {
   private Limit haltedLimit;
   private long haltBindingNs;
   private int orderCount;
+  private int localCount;
   private boolean isStopping;
 
   /** Only the checkers see the changes that {@code mutation} makes to their member. */
-  FirmSimulation(long seed, UnaryOperator<Grid> mutation) {
+  FirmSimulation(long seed, boolean hasAllowances, UnaryOperator<Grid> mutation) {
+    this.hasAllowances = hasAllowances;
+    long scale = hasAllowances ? ALLOWANCE_SCALE : 1;
+    limits =
+        List.of(
+            new Limit(RiskScope.ofDesk(1), List.of(0L, 1L), 2 * scale, 9 * scale),
+            new Limit(RiskScope.ofDesk(2), List.of(2L, 3L), 9 * scale, 3 * scale),
+            new Limit(RiskScope.FIRM, List.of(0L, 1L, 2L, 3L), 2 * scale, 5 * scale));
     cluster =
         new SimulatedCluster(
             seed,
@@ -116,6 +127,11 @@ final class FirmSimulation implements AutoCloseable {
     cluster.runFor(Duration.ofSeconds(1));
     awaitCaller(startCaller(operatorProcess, this::checkNoLeak));
     return countsByStatus;
+  }
+
+  /** Returns how many orders were accepted from allowances. */
+  int getLocalCount() {
+    return localCount;
   }
 
   @Override
@@ -159,12 +175,12 @@ final class FirmSimulation implements AutoCloseable {
   private void createFirm() {
     RiskControls controls = new RiskControls(grid);
     for (long book = 0; book < BOOK_COUNT; book++) {
-      repeatUpdate(RiskModel.CREATE_BOOK, book, new AmountArguments(100));
+      repeatUpdate(RiskModel.CREATE_BOOK, book, new AmountArguments(100 * ALLOWANCE_SCALE));
       repeatUpdate(RiskModel.MARK, book, new MarkArguments(INSTRUMENT, 1, 1));
       controls.changeLimits(
           RiskScope.ofDesk(1 + book / 2), new LimitChange().addBooks(List.of(book)));
     }
-    LIMITS.forEach(limit -> controls.changeLimits(limit.scope(), createChange(limit)));
+    limits.forEach(limit -> controls.changeLimits(limit.scope(), createChange(limit)));
   }
 
   private static LimitChange createChange(Limit limit) {
@@ -175,7 +191,7 @@ final class FirmSimulation implements AutoCloseable {
   private void runOperator() {
     while (!isStopping) {
       timer.parkThread(random.nextLong(300 * MILLISECOND_NS));
-      Limit limit = LIMITS.get(random.nextInt(LIMITS.size()));
+      Limit limit = limits.get(random.nextInt(limits.size()));
       changeHalt(limit.scope(), HaltProcessor.Action.HALT);
       haltedLimit = limit;
       haltBindingNs = timer.getTimeNs() + MAX_STALENESS.toNanos();
@@ -202,7 +218,7 @@ final class FirmSimulation implements AutoCloseable {
   }
 
   private void runTrader(SimulatedProcess process) {
-    OrderChecker checker = new OrderChecker(checkerGrid, timer);
+    OrderChecker checker = new OrderChecker(checkerGrid, timer, random.nextLong());
     // A restarted process reconciles its last order, and those whose release may have been pending.
     List<VenueOrder> failedOrders =
         failedOrdersByProcess.computeIfAbsent(process, _ -> new ArrayList<>());
@@ -210,10 +226,16 @@ final class FirmSimulation implements AutoCloseable {
     if (ordersByProcess.containsKey(process)) {
       settleOrder(ordersByProcess.get(process));
     }
+    List<Holder> holders = holdersByProcess.computeIfAbsent(process, _ -> new ArrayList<>());
+    holders.forEach(this::releaseAllowance);
+    for (int book = 0; hasAllowances && book < BOOK_COUNT; book++) {
+      long allowanceBook = book;
+      repeatCall(() ->
+          holders.add(
+              new Holder(allowanceBook, checker.openAllowance(allowanceBook, "trader", 50))));
+    }
     while (!isStopping) {
-      VenueOrder order =
-          new VenueOrder(
-              "o" + orderCount++, random.nextInt(BOOK_COUNT), random.nextBoolean() ? 1 : -1);
+      VenueOrder order = createOrder();
       ordersByProcess.put(process, order);
       long startNs = timer.getTimeNs();
       RiskStatus status = reserveOrder(checker, order);
@@ -230,12 +252,56 @@ final class FirmSimulation implements AutoCloseable {
       // Callers that start together compete.
       timer.parkThread(20 * MILLISECOND_NS - timer.getTimeNs() % (20 * MILLISECOND_NS));
     }
+    for (int book = 0; book < BOOK_COUNT; book++) {
+      long allowanceBook = book;
+      repeatCall(() -> checker.closeAllowance(allowanceBook));
+    }
   }
 
-  private static RiskStatus reserveOrder(OrderChecker checker, VenueOrder order) {
+  /** Small orders follow a trend up to the limit. Others take all headroom that the venue shows. */
+  private VenueOrder createOrder() {
+    int book = random.nextInt(BOOK_COUNT);
+    int side = random.nextBoolean() ? 1 : -1;
+    long quantity = 1;
+    if (hasAllowances && random.nextInt(8) != 0) {
+      quantity = random.nextInt(1, MAX_SMALL_QUANTITY + 1);
+      side = timer.getTimeNs() / TREND_DURATION_NS % 2 == 0 ? 1 : -1;
+    } else if (hasAllowances) {
+      Limit firm = limits.getLast();
+      long headroom = firm.netLimit() - computeWorstCases(firm.books()).getNetAmount(side);
+      quantity = Math.max(1, headroom - random.nextInt(2) * random.nextInt(400));
+    }
+    return new VenueOrder("o" + orderCount++, book, quantity * side);
+  }
+
+  private void releaseAllowance(Holder holder) {
+    AllowanceControls controls = new AllowanceControls(grid);
+    repeatCall(() -> {
+      controls.revokeAllowance(holder.book(), holder.id());
+      controls.releaseAllowance(holder.book(), holder.id(), List.of());
+    });
+  }
+
+  private void repeatCall(Runnable call) {
+    while (true) {
+      try {
+        call.run();
+        return;
+      } catch (GridException _) {
+        timer.parkThread(MILLISECOND_NS);
+      }
+    }
+  }
+
+  private RiskStatus reserveOrder(OrderChecker checker, VenueOrder order) {
+    if (checker.tryReserve(order.book, INSTRUMENT, order.quantity, 1, order.id)
+        == RiskStatus.APPLIED) {
+      localCount++;
+      return RiskStatus.APPLIED;
+    }
     try {
       return checker
-          .reserveOrder(order.book, new OrderArguments(INSTRUMENT, order.side, 1, order.id))
+          .reserveOrder(order.book, new OrderArguments(INSTRUMENT, order.quantity, 1, order.id))
           .status();
     } catch (GridException _) {
       return RiskStatus.UNRECONCILED;
@@ -244,14 +310,16 @@ final class FirmSimulation implements AutoCloseable {
 
   private void settleOrder(VenueOrder order) {
     if (order.state == VenueState.WORKING) {
-      order.state = random.nextBoolean() ? VenueState.FILLED : VenueState.CANCELED;
-      positions[order.book] += order.state == VenueState.FILLED ? order.side : 0;
+      int fillPercent =
+          !hasAllowances ? 50 : Math.abs(order.quantity) <= MAX_SMALL_QUANTITY ? 90 : 10;
+      order.state = random.nextInt(100) < fillPercent ? VenueState.FILLED : VenueState.CANCELED;
+      positions[order.book] += order.state == VenueState.FILLED ? order.quantity : 0;
     }
     if (order.state == VenueState.FILLED) {
       repeatUpdate(
           MODEL.getTradeProcessor(),
           order.book,
-          new TradeArguments(INSTRUMENT, order.side, 1, order.id, order.id));
+          new TradeArguments(INSTRUMENT, order.quantity, 1, order.id, order.id));
     } else {
       repeatUpdate(RiskModel.CLOSE_ORDER, order.book, new IdArguments(order.id));
     }
@@ -263,7 +331,7 @@ final class FirmSimulation implements AutoCloseable {
             || startNs < haltBindingNs
             || !haltedLimit.books().contains((long) order.book),
         "an order was accepted during a halt");
-    for (Limit limit : LIMITS) {
+    for (Limit limit : limits) {
       WorstCases cases = computeWorstCases(limit.books());
       assertTrue(
           Math.max(cases.longAmount(), cases.shortAmount()) <= limit.netLimit()
@@ -275,8 +343,8 @@ final class FirmSimulation implements AutoCloseable {
   private WorstCases computeWorstCases(List<Long> books) {
     WorstCases sum = WorstCases.ZERO;
     for (long book : books) {
-      long longAmount = positions[(int) book] + countWorkingOrders(book, 1);
-      long shortAmount = countWorkingOrders(book, -1) - positions[(int) book];
+      long longAmount = positions[(int) book] + sumWorkingOrders(book, 1);
+      long shortAmount = sumWorkingOrders(book, -1) - positions[(int) book];
       sum =
           sum.addAmounts(
               new WorstCases(longAmount, shortAmount, Math.max(longAmount, shortAmount)));
@@ -284,15 +352,15 @@ final class FirmSimulation implements AutoCloseable {
     return sum;
   }
 
-  private long countWorkingOrders(long book, int side) {
+  private long sumWorkingOrders(long book, int side) {
     return ordersByProcess.values().stream()
-        .filter(
-            order -> order.state == VenueState.WORKING && order.book == book && order.side == side)
-        .count();
+        .filter(order -> order.state == VenueState.WORKING && order.book == book)
+        .mapToLong(order -> Math.max(0, order.quantity * side))
+        .sum();
   }
 
   private void checkNoLeak() {
-    List<Long> books = LIMITS.getLast().books();
+    List<Long> books = limits.getLast().books();
     assertEquals(computeWorstCases(books), SharedSum.sumBooks(grid, books), "leaked capacity");
   }
 

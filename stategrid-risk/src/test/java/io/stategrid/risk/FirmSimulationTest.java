@@ -8,7 +8,6 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -31,7 +30,7 @@ class FirmSimulationTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void acceptedOrdersStayWithinLimitsAndHaltsThroughFaults(long seed) {
-    Map<RiskStatus, Integer> counts = runSimulation(seed, grid -> grid);
+    Map<RiskStatus, Integer> counts = runSimulation(seed, false, grid -> grid);
     for (RiskStatus status :
         List.of(
             RiskStatus.APPLIED,
@@ -42,50 +41,64 @@ class FirmSimulationTest {
     }
   }
 
-  @Test
-  void oracleFailsWithoutSum() {
-    assertViolation("past a limit", grid -> hideRows(grid, BookExposure.TABLE, BookLimit.TABLE));
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void allowancesKeepLimitsAndHaltsAndLeakNothingThroughFaults(long seed) {
+    try (FirmSimulation simulation = new FirmSimulation(seed, true, grid -> grid)) {
+      assertTrue(simulation.runFaults(FAULT_COUNT).containsKey(RiskStatus.LIMIT_EXCEEDED));
+      assertTrue(simulation.getLocalCount() > 50, "localCount=" + simulation.getLocalCount());
+    }
   }
 
   @Test
-  void oracleFailsWithoutWait() {
+  void oracleFailsWithoutSumOfAllowance() {
+    assertViolation("past a limit", true, grid -> hideRows(grid, "tryRead", BookExposure.TABLE));
+  }
+
+  @Test
+  void oracleFailsIfOwnersOrdersIgnoreAllowances() {
+    assertViolation("past a limit", true, grid -> hideRows(grid, "read", BookControls.TABLE));
+  }
+
+  @Test
+  void oracleFailsWithoutLocalHaltRead() {
+    assertViolation("during a halt", true, grid -> hideRows(grid, "tryRead", HaltSet.TABLE));
+  }
+
+  @Test
+  void oracleFailsWithoutSum() {
     assertViolation(
-        "past a limit",
-        grid ->
-            createProxy((_, method, arguments) ->
-                method.getName().equals("getConfig")
-                    ? grid.getConfig().toBuilder()
-                        .setMaxStaleness(Duration.ofNanos(100_000))
-                        .build()
-                    : method.invoke(grid, arguments)));
+        "past a limit", false, grid -> hideRows(grid, "read", BookExposure.TABLE, BookLimit.TABLE));
   }
 
   @Test
   void oracleFailsWithoutHaltRead() {
-    assertViolation("during a halt", grid -> hideRows(grid, HaltSet.TABLE));
+    assertViolation("during a halt", false, grid -> hideRows(grid, "read", HaltSet.TABLE));
   }
 
-  private static void assertViolation(String expectedMessage, UnaryOperator<Grid> mutation) {
+  private static void assertViolation(
+      String expectedMessage, boolean hasAllowances, UnaryOperator<Grid> mutation) {
     AssertionError error =
         assertThrows(
             AssertionError.class,
             () ->
                 LongStream.rangeClosed(1, MAX_MUTANT_SEED)
-                    .forEach(seed -> runSimulation(seed, mutation)));
+                    .forEach(seed -> runSimulation(seed, hasAllowances, mutation)));
     assertTrue(error.getMessage().contains(expectedMessage), error.getMessage());
   }
 
-  private static Map<RiskStatus, Integer> runSimulation(long seed, UnaryOperator<Grid> mutation) {
-    try (FirmSimulation simulation = new FirmSimulation(seed, mutation)) {
+  private static Map<RiskStatus, Integer> runSimulation(
+      long seed, boolean hasAllowances, UnaryOperator<Grid> mutation) {
+    try (FirmSimulation simulation = new FirmSimulation(seed, hasAllowances, mutation)) {
       return simulation.runFaults(FAULT_COUNT);
     }
   }
 
-  /** Returns a member whose reads show the rows of {@code tables} as absent. */
-  private static Grid hideRows(Grid grid, Table<?>... tables) {
+  /** Returns a member whose read method shows the rows of {@code tables} as absent. */
+  private static Grid hideRows(Grid grid, String methodName, Table<?>... tables) {
     return createProxy((_, method, arguments) -> {
       Object result = method.invoke(grid, arguments);
-      if (method.getName().equals("read") || method.getName().equals("tryRead")) {
+      if (method.getName().equals(methodName)) {
         for (Row<?> row : (Row<?>[]) arguments[1]) {
           if (List.of(tables).contains(row.getTable())) {
             row.delete();

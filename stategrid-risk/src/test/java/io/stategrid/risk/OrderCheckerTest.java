@@ -12,15 +12,38 @@ import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.ReadStatus;
+import io.stategrid.Row;
 import io.stategrid.UpdateResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The blocking checks on a running cluster. */
 class OrderCheckerTest extends FirmFixture {
+  /** Its time advances only in waits. */
+  private static final class ManualTimer implements Timer {
+    private long timeNs;
+
+    @Override
+    public long getTimeNs() {
+      return timeNs;
+    }
+
+    @Override
+    public void parkThread(long durationNs) {
+      timeNs += durationNs;
+    }
+
+    @Override
+    public void scheduleTask(long delayNs, Runnable task) {
+      throw new AssertionError("no call has failed");
+    }
+  }
+
   @Test
   void refusesAndReleasesOrderPastLimitOfDeskOrFirm() {
     createHierarchy();
@@ -147,6 +170,42 @@ class OrderCheckerTest extends FirmFixture {
             });
     assertEquals(
         LIMIT_EXCEEDED, new OrderChecker(delayed).reserveOrder(1, createOrder(10)).status());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sumWaitsForCopyThatLagsByMaxStaleness(boolean isAfterHierarchyChange) {
+    createHierarchy();
+    LimitChange limit = new LimitChange().setNetLimit(100 * UNIT);
+    if (!isAfterHierarchyChange) {
+      controls.changeLimits(DESK, limit);
+    }
+    ManualTimer timer = new ManualTimer();
+    long[] visibleTimeNs = {Long.MAX_VALUE};
+    // The competing order is reserved as late as the rules allow, and then hidden for as long.
+    Grid lagging =
+        interceptCalls(
+            "read",
+            (arguments, result) -> {
+              boolean isReserved =
+                  controls.getUsage(RiskScope.ofBook(1)).worstCases().longAmount() > 0;
+              if (isReserved && visibleTimeNs[0] == Long.MAX_VALUE) {
+                grid.update(CheckedOrders.RESERVE, 2, new CheckedOrders.Request(createOrder(40), 1))
+                    .getValueOrThrow();
+                if (isAfterHierarchyChange) {
+                  timer.parkThread(1_000_000_000);
+                  controls.changeLimits(DESK, limit);
+                }
+                visibleTimeNs[0] = timer.getTimeNs() + grid.getConfig().getMaxStaleness().toNanos();
+              }
+              if (arguments[0].equals(2L) && timer.getTimeNs() < visibleTimeNs[0]) {
+                List.of((Row<?>[]) arguments[1]).forEach(Row::delete);
+              }
+              return result;
+            });
+    assertEquals(
+        LIMIT_EXCEEDED,
+        new OrderChecker(lagging, timer, 1).reserveOrder(1, createOrder(61)).status());
   }
 
   @Test

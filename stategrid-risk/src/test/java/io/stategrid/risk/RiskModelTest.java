@@ -176,13 +176,14 @@ class RiskModelTest {
             .build();
     Duration week = Duration.ofDays(7);
     assertEquals(
-        List.of(retention, retention, retention, retention, week, week, week, week, week, week),
+        List.of(
+            retention, retention, retention, retention, week, week, week, week, week, week, week),
         config.getTables().stream()
             .map(table -> table.getRetention())
             .filter(Objects::nonNull)
             .sorted()
             .toList());
-    assertEquals(37, config.getProcessors().size());
+    assertEquals(39, config.getProcessors().size());
   }
 
   @Property(tries = 50, seed = "1")

@@ -92,12 +92,14 @@ final class SimulatedCaller {
                 case "getConfig" -> config;
                 case "getTermination" -> new CompletableFuture<>();
                 case "getPartitionId" -> process.getClient().getPartitionId((long) arguments[0]);
+                // These do not block, and their callers may hold a monitor.
                 case "tryRead" ->
-                    caller.awaitCall(() ->
-                        CompletableFuture.completedFuture(
-                            process
-                                .getClient()
-                                .tryRead((long) arguments[0], (Row<?>[]) arguments[1])));
+                    process.getClient().tryRead((long) arguments[0], (Row<?>[]) arguments[1]);
+                case "updateAsync" ->
+                    process
+                        .getClient()
+                        .updateAsync(
+                            (Processor<Object, ?>) arguments[0], (long) arguments[1], arguments[2]);
                 case "read" ->
                     caller.awaitCall(() ->
                         process

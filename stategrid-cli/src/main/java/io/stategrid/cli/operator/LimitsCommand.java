@@ -85,7 +85,7 @@ public final class LimitsCommand extends ControlCommand {
     return limit == LimitChange.NO_LIMIT ? "none" : formatAmount(limit);
   }
 
-  private static String formatAmount(long amount) {
+  static String formatAmount(long amount) {
     return formatNumber(amount, RiskModel.DECIMAL_PLACES);
   }
 

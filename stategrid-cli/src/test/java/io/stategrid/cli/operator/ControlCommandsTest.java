@@ -91,6 +91,20 @@ class ControlCommandsTest {
   }
 
   @Test
+  void revokesAndReleasesAllowanceOfCrashedProcess() throws InterruptedException {
+    OrderChecker holder = new OrderChecker(cluster.members.getMember(2));
+    long id = holder.openAllowance(book, "gateway-1", 2000_0000);
+    cluster.waitForOutput("id=" + id + " state=active held=2000 ", "allowances");
+    cluster.members.crash(2);
+    cluster.members.restartStoppedMembers();
+    assertEquals(RiskStatus.LIMIT_EXCEEDED, reserveOrder("a", "10", "100"));
+    runCommand("allowances --release gateway-1").assertMatches(1, "0 allowances");
+    runCommand("allowances --desk Equities --revoke gateway-1").assertMatches(0, "state=revoked");
+    runCommand("allowances --book EQ-1 --release " + id).assertMatches(0, "state=released");
+    assertEquals(RiskStatus.APPLIED, reserveOrder("b", "10", "100"));
+  }
+
+  @Test
   void refusesBadInput() {
     runCommand("halt --desk Equity --reason x").assertMatches(2, "Equity");
     runCommand("halt --book 77 --reason x").assertMatches(2, "book=77 has no limit");

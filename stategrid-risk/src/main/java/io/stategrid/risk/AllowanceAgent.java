@@ -1,0 +1,155 @@
+package io.stategrid.risk;
+
+import io.stategrid.Grid;
+import io.stategrid.ReadStatus;
+import io.stategrid.Row;
+import io.stategrid.risk.Hierarchy.Parent;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The allowances of one {@link OrderChecker}, and the thread that runs while it has any. */
+final class AllowanceAgent {
+  /** An immutable index, in ascending order of the books. */
+  @SuppressWarnings("ArrayRecordComponent") // A lookup must not box its key.
+  private record Index(long[] books, AllowanceHolder[] holders) {}
+
+  private static final System.Logger LOGGER = System.getLogger(AllowanceAgent.class.getName());
+  private static final long POLL_INTERVAL_NS = 1_000_000;
+  private static final long FAILURE_INTERVAL_NS = 1_000_000_000;
+
+  private final Grid grid;
+  private final Timer timer;
+  private final ParentVerifier verifier;
+  private final BooleanSupplier isTerminated;
+  private final Row<HierarchyRows.Head> head = Hierarchy.createHeadRow();
+  private final Row<?>[] headRows = {head};
+  private final Map<RiskScope, PeriodicSum> sumsByScope = new LinkedHashMap<>();
+  private final Map<AllowanceHolder, List<PeriodicSum>> sumsByHolder = new HashMap<>();
+  private final SortedMap<Long, AllowanceHolder> holdersByBook = new TreeMap<>();
+  private ParentVerifier.@Nullable View view;
+  private volatile Index index = new Index(new long[0], new AllowanceHolder[0]);
+  private boolean isRunning;
+
+  AllowanceAgent(Grid grid, Timer timer, ParentVerifier verifier, BooleanSupplier isTerminated) {
+    this.grid = grid;
+    this.timer = timer;
+    this.verifier = verifier;
+    this.isTerminated = isTerminated;
+  }
+
+  /** Allocates nothing. */
+  @Nullable LocalCheck findCheck(long book) {
+    Index current = index;
+    int position = Arrays.binarySearch(current.books(), book);
+    return position < 0 ? null : current.holders()[position].check;
+  }
+
+  void addAllowance(long book, AllowanceBalance balance, long maxAmount) {
+    LocalCheck check = new LocalCheck(grid, timer, book, balance);
+    AllowanceHolder holder =
+        new AllowanceHolder(grid, timer, check, maxAmount, verifier.getWaitNs());
+    synchronized (this) {
+      if (holdersByBook.putIfAbsent(book, holder) != null) {
+        throw new IllegalStateException(
+            "book=" + book + " already has an allowance of this checker");
+      }
+      publishIndex();
+      if (isRunning) {
+        return;
+      }
+      isRunning = true;
+    }
+    timer.scheduleTask(0, this::runAgent);
+  }
+
+  private synchronized void removeAllowance(AllowanceHolder holder) {
+    holdersByBook.remove(holder.check.book);
+    sumsByHolder.remove(holder);
+    publishIndex();
+  }
+
+  private void publishIndex() {
+    index =
+        new Index(
+            holdersByBook.keySet().stream().mapToLong(Long::longValue).toArray(),
+            holdersByBook.values().toArray(AllowanceHolder[]::new));
+  }
+
+  private synchronized boolean continuesRunning() {
+    isRunning = !holdersByBook.isEmpty() && !isTerminated.getAsBoolean();
+    return isRunning;
+  }
+
+  private void runAgent() {
+    while (continuesRunning()) {
+      try {
+        pollReports();
+        verifyAllowances();
+        timer.parkThread(POLL_INTERVAL_NS);
+      } catch (RuntimeException exception) {
+        // Without the agent, allowances expire and orders fall back to the owner.
+        if (!isTerminated.getAsBoolean()) {
+          LOGGER.log(Level.WARNING, "cannot maintain the allowances", exception);
+          timer.parkThread(FAILURE_INTERVAL_NS);
+        }
+      }
+    }
+  }
+
+  private void pollReports() {
+    long nowNs = timer.getTimeNs();
+    for (AllowanceHolder holder : index.holders()) {
+      if (!holder.pollReport(nowNs)) {
+        removeAllowance(holder);
+      }
+    }
+  }
+
+  private void verifyAllowances() {
+    if (grid.tryRead(Firm.KEY, headRows) == ReadStatus.STALE) {
+      return;
+    }
+    ParentVerifier.View current = view;
+    if (current == null || current.hierarchy().version() != head.getLong(HierarchyRows.VERSION)) {
+      current = verifier.getView(head.getLong(HierarchyRows.VERSION));
+      view = current;
+      sumsByScope.clear();
+      sumsByHolder.clear();
+    }
+    long nowNs = timer.getTimeNs();
+    if (nowNs - current.readTimeNs() < verifier.getWaitNs()) {
+      return;
+    }
+    for (PeriodicSum sum : sumsByScope.values()) {
+      sum.pollSum(grid, nowNs);
+    }
+    for (AllowanceHolder holder : index.holders()) {
+      holder.verifyAllowance(
+          current.hierarchy(), listSums(current.hierarchy(), holder, nowNs), nowNs);
+    }
+  }
+
+  private List<PeriodicSum> listSums(Hierarchy hierarchy, AllowanceHolder holder, long nowNs) {
+    List<PeriodicSum> sums = sumsByHolder.get(holder);
+    if (sums == null) {
+      sums = new ArrayList<>();
+      for (Parent parent : hierarchy.listParents(holder.check.book)) {
+        if (parent.hasLimit()) {
+          sums.add(
+              sumsByScope.computeIfAbsent(parent.scope(), _ -> new PeriodicSum(parent, nowNs)));
+        }
+      }
+      sumsByHolder.put(holder, sums);
+    }
+    return sums;
+  }
+}

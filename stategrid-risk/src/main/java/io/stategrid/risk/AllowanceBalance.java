@@ -1,0 +1,147 @@
+package io.stategrid.risk;
+
+import io.stategrid.risk.Allowance.State;
+import io.stategrid.risk.AllowanceProcessors.Reply;
+import io.stategrid.risk.AllowanceProcessors.Report;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A holder's totals and unrecorded orders in one book. Not thread-safe. What is granted is first
+ * unverified, then usable, and then consumed or returned.
+ */
+final class AllowanceBalance {
+  private static final int MAX_UNRECORDED_COUNT = 256;
+
+  final long holderId;
+  private final String holder;
+  private final long[] instruments = new long[MAX_UNRECORDED_COUNT];
+  private final long[] quantities = new long[MAX_UNRECORDED_COUNT];
+  private final long[] prices = new long[MAX_UNRECORDED_COUNT];
+  private final long[] amounts = new long[MAX_UNRECORDED_COUNT];
+  private final String[] orderIds = new String[MAX_UNRECORDED_COUNT];
+  private long acceptedCount;
+  private long recordedCount;
+  private long grantedTotal;
+  private long returnedTotal;
+  private long acknowledgedReturnedTotal;
+  private long usableAmount;
+  private long unverifiedAmount;
+  private State state = State.ACTIVE;
+
+  AllowanceBalance(long holderId, String holder) {
+    this.holderId = holderId;
+    this.holder = holder;
+  }
+
+  /** Charges an order in full, and returns false if it does not fit. Allocates nothing. */
+  boolean tryCharge(long instrument, long quantity, long price, String orderId, long amount) {
+    if (state != State.ACTIVE
+        || amount > usableAmount
+        || acceptedCount - recordedCount == MAX_UNRECORDED_COUNT) {
+      return false;
+    }
+    usableAmount -= amount;
+    int index = (int) (acceptedCount++ % MAX_UNRECORDED_COUNT);
+    instruments[index] = instrument;
+    quantities[index] = quantity;
+    prices[index] = price;
+    amounts[index] = amount;
+    orderIds[index] = orderId;
+    return true;
+  }
+
+  /** Makes the unverified amount usable, or returns it. */
+  void settleRefill(boolean isVerified) {
+    usableAmount += isVerified ? unverifiedAmount : 0;
+    returnedTotal += isVerified ? 0 : unverifiedAmount;
+    unverifiedAmount = 0;
+  }
+
+  /** Returns what is usable above {@code amount}. It is debited before any report has it. */
+  void returnExcess(long amount) {
+    returnedTotal += usableAmount - amount;
+    usableAmount = amount;
+  }
+
+  /** Accepts no further order, even after a late grant. */
+  void stopOrders() {
+    state = state == State.ACTIVE ? State.REVOKED : state;
+  }
+
+  /** Returns whether the owner lacks an order, a return or the final report. */
+  boolean hasChanges() {
+    return recordedCount < acceptedCount
+        || acknowledgedReturnedTotal < returnedTotal
+        || state == State.REVOKED;
+  }
+
+  Report createReport(long requestedAmount) {
+    List<OrderRecord> records = new ArrayList<>();
+    long endCount = Math.min(acceptedCount, recordedCount + OrderRecord.MAX_BATCH_SIZE);
+    for (long count = recordedCount; count < endCount; count++) {
+      int index = (int) (count % MAX_UNRECORDED_COUNT);
+      OrderArguments order =
+          new OrderArguments(instruments[index], quantities[index], prices[index], orderIds[index]);
+      records.add(new OrderRecord(order, amounts[index]));
+    }
+    // A total that would overflow stays as it is, and orders fall back to the owner.
+    boolean canGrow = requestedAmount <= Long.MAX_VALUE - grantedTotal;
+    return new Report(
+        holderId,
+        holder,
+        grantedTotal,
+        grantedTotal + (canGrow ? requestedAmount : 0),
+        returnedTotal,
+        recordedCount,
+        OrderRecord.encodeRecords(records),
+        state != State.ACTIVE && endCount == acceptedCount);
+  }
+
+  /** Returns whether {@code reply} has granted anything. */
+  boolean applyReply(Report report, Reply reply) {
+    if (reply.state() != State.ACTIVE) {
+      state = reply.state();
+    }
+    if (isFinished()) {
+      // An operator's release ends it too, and takes over the unrecorded orders.
+      recordedCount = state == State.ENDED && report.last() ? acceptedCount : recordedCount;
+      return false;
+    }
+    recordedCount = reply.recordedCount();
+    acknowledgedReturnedTotal = report.returnedTotal();
+    long grantedAmount = reply.grantedTotal() - grantedTotal;
+    grantedTotal += grantedAmount;
+    unverifiedAmount += grantedAmount;
+    return grantedAmount > 0;
+  }
+
+  boolean isActive() {
+    return state == State.ACTIVE;
+  }
+
+  /** Returns whether no further report can change anything. */
+  boolean isFinished() {
+    return state == State.ENDED || state == State.LOST;
+  }
+
+  long getGrantedTotal() {
+    return grantedTotal;
+  }
+
+  long getUsableAmount() {
+    return usableAmount;
+  }
+
+  long getUnverifiedAmount() {
+    return unverifiedAmount;
+  }
+
+  long getAcceptedCount() {
+    return acceptedCount;
+  }
+
+  long getRecordedCount() {
+    return recordedCount;
+  }
+}

@@ -1,0 +1,74 @@
+package io.stategrid.risk;
+
+import io.stategrid.Grid;
+import io.stategrid.GridException;
+import io.stategrid.risk.AllowanceProcessors.Action;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+
+/**
+ * Lists, revokes and releases the allowances of any process. Thread-safe. Each call is safe to
+ * repeat, and throws a {@link GridException} if the grid did not answer.
+ */
+public final class AllowanceControls {
+  private final Grid grid;
+
+  public AllowanceControls(Grid grid) {
+    this.grid = grid;
+  }
+
+  /** Returns the book's allowances by id. The member must copy {@link Allowance#TABLE}. */
+  public SortedMap<Long, Allowance> listAllowances(long book) {
+    SortedMap<Long, Allowance> allowances = new TreeMap<>();
+    grid.scan(book, Allowance.TABLE)
+        .forEachRow(Allowance.TABLE, (_, row) -> allowances.put(row.getLongKey(), row.get()));
+    return allowances;
+  }
+
+  /**
+   * Stops the use of an allowance, for every check that starts {@code max_staleness} later. That
+   * frees nothing until its holder has reported its last orders. Returns false for an unknown id.
+   */
+  public boolean revokeAllowance(long book, long id) {
+    return applyCommand(book, id, Action.REVOKE, List.of());
+  }
+
+  /**
+   * Frees the revoked allowance of a dead holder. Returns false for an unknown id.
+   *
+   * <p>The holder's venue session must have ended, and the book must have all its fills. If the
+   * holder has the name of a source, that source must have applied a statement since the
+   * revocation, which reserves its working orders. Otherwise pass them.
+   *
+   * @param workingOrders the venue's list of the holder's orders, with their remaining quantities
+   * @throws IllegalArgumentException if it is not revoked, or awaits that statement
+   */
+  public boolean releaseAllowance(long book, long id, List<OrderArguments> workingOrders) {
+    if (workingOrders.stream().anyMatch(order -> order.quantity() == 0)) {
+      throw new IllegalArgumentException("a working order must not have quantity=0");
+    }
+    workingOrders.stream()
+        .map(order -> new OrderRecord(order, 0))
+        .gather(Gatherers.windowFixed(OrderRecord.MAX_BATCH_SIZE))
+        .forEach(records -> applyCommand(book, id, Action.ADD_ORDERS, records));
+    return applyCommand(book, id, Action.RELEASE, List.of());
+  }
+
+  private boolean applyCommand(long book, long id, Action action, List<OrderRecord> records) {
+    AllowanceProcessors.Command command =
+        new AllowanceProcessors.Command(action, id, OrderRecord.encodeRecords(records));
+    RiskStatus status =
+        GridCalls.callProcessor(grid, AllowanceProcessors.COMMAND, RiskScope.ofBook(book), command)
+            .status();
+    return switch (status) {
+      case ORDER_WORKING ->
+          throw new IllegalArgumentException("allowance=" + id + " must be revoked first");
+      case STALE_STATEMENT ->
+          throw new IllegalArgumentException(
+              "allowance=" + id + " needs a statement of its source that follows its revocation");
+      default -> status == RiskStatus.APPLIED;
+    };
+  }
+}

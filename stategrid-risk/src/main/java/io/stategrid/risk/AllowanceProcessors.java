@@ -1,0 +1,209 @@
+package io.stategrid.risk;
+
+import static io.stategrid.risk.Allowance.CONSUMED;
+import static io.stategrid.risk.Allowance.GRANTED;
+import static io.stategrid.risk.Allowance.RECORDED_COUNT;
+import static io.stategrid.risk.Allowance.RETURNED;
+import static io.stategrid.risk.Allowance.STATE;
+
+import io.stategrid.Processor;
+import io.stategrid.ProcessorContext;
+import io.stategrid.Row;
+import io.stategrid.Value;
+import io.stategrid.risk.Allowance.State;
+import java.util.List;
+
+/** The owner's side of allowances. Each update is safe to repeat, and to apply late. */
+final class AllowanceProcessors {
+  /**
+   * A holder's totals, and its oldest unacknowledged records.
+   *
+   * @param grantedTotal what the holder knows to be granted
+   * @param recordedCount the orders that the holder knows to be recorded; {@code records} follow
+   * @param last whether the holder accepts no more orders, and has no further record
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
+  record Report(
+      long holderId,
+      String holder,
+      long grantedTotal,
+      long requestedTotal,
+      long returnedTotal,
+      long recordedCount,
+      byte[] records,
+      boolean last) {}
+
+  /**
+   * The allowance after a report, and what no copied row shows.
+   *
+   * @param validityMs for how long no lease of the book's sources expires
+   */
+  record Reply(
+      State state,
+      long grantedTotal,
+      long recordedCount,
+      long validityMs,
+      long lossEpoch,
+      long partitionTimeMs,
+      long lastRebootTimeMs,
+      long wallTimeMs) {}
+
+  enum Action {
+    REVOKE,
+    /** Stores working orders, under the conditions of a release. */
+    ADD_ORDERS,
+    RELEASE
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
+  record Command(Action action, long holderId, byte[] records) {}
+
+  static final long MAX_VALIDITY_MS = 5000;
+
+  static final Processor<Report, Reply> REPORT =
+      Processor.of(
+          "risk.report_allowance", 1, Report.class, Reply.class, AllowanceProcessors::applyReport);
+
+  static final Processor<Command, ChangeResult> COMMAND =
+      Processor.of(
+          "risk.change_allowance",
+          1,
+          Command.class,
+          ChangeResult.class,
+          AllowanceProcessors::applyCommand);
+
+  private AllowanceProcessors() {}
+
+  private static void applyReport(
+      ProcessorContext context, Value<Report> arguments, Value<Reply> result) {
+    Report report = arguments.get();
+    Row<Allowance> row = context.getRow(Allowance.TABLE, report.holderId());
+    if (BookControls.getRow(context).exists()
+        && (row.exists()
+            || !context.getRow(Allowance.TOMBSTONE_TABLE, report.holderId()).exists())) {
+      Allowance before = row.get();
+      updateAllowance(context, row, report);
+      saveChange(context, before, row);
+    }
+    result.set(
+        new Reply(
+            row.exists() ? row.getEnum(STATE) : State.ENDED,
+            row.getLong(GRANTED),
+            row.getLong(RECORDED_COUNT),
+            Math.min(
+                MAX_VALIDITY_MS,
+                BookSources.getRemainingLeaseMs(context, BookRows.getLimitRow(context))),
+            context.getLossEpoch(),
+            context.getPartitionTimeMs(),
+            context.getLastRebootTimeMs(),
+            context.getWallTimeMs()));
+  }
+
+  private static void updateAllowance(ProcessorContext context, Row<Allowance> row, Report report) {
+    if (!row.exists()) {
+      row.set(new Allowance(report.holder(), State.ACTIVE, 0, 0, 0, 0, context.getLossEpoch(), 0));
+    }
+    if (row.getLong(GRANTED) < report.grantedTotal()
+        || row.getLong(RECORDED_COUNT) < report.recordedCount()) {
+      revokeAllowance(context, row);
+      row.setEnum(STATE, State.LOST);
+    } else if (row.getLong(Allowance.LOSS_EPOCH) != context.getLossEpoch()) {
+      revokeAllowance(context, row);
+    }
+    if (row.getEnum(STATE) == State.LOST) {
+      return;
+    }
+    long number = report.recordedCount();
+    for (OrderRecord record : OrderRecord.decodeRecords(report.records())) {
+      if (++number > row.getLong(RECORDED_COUNT)) {
+        record.storeAcceptedOrder(context, "#" + report.holderId() + "/" + number);
+        row.setLong(RECORDED_COUNT, number);
+        OpenAmounts.addValue(row, CONSUMED, record.chargedAmount());
+      }
+    }
+    if (report.returnedTotal() > row.getLong(RETURNED)) {
+      row.setLong(RETURNED, report.returnedTotal());
+    }
+    long requestedAmount = report.requestedTotal() - row.getLong(GRANTED);
+    if (report.last()) {
+      endAllowance(context, row);
+    } else if (requestedAmount > 0 && row.getEnum(STATE) == State.ACTIVE) {
+      // This update's charges still count twice, which errs on the safe side.
+      OpenAmounts.addValue(row, GRANTED, Math.min(requestedAmount, getGrantableAmount(context)));
+    }
+  }
+
+  private static long getGrantableAmount(ProcessorContext context) {
+    Row<BookLimit> limit = BookRows.getLimitRow(context);
+    Row<BookControls> controls = BookControls.getRow(context);
+    boolean isGranting =
+        controls.getBoolean(BookControls.NEEDS_VERIFICATION)
+            && LimitProcessors.checkBook(context, limit) == RiskStatus.APPLIED
+            && HaltProcessor.checkBookHalts(context, false) == RiskStatus.APPLIED;
+    return isGranting
+        ? Math.max(0, WorstCases.computeHeadroom(BookRows.getExposureRow(context), limit, controls))
+        : 0;
+  }
+
+  private static void applyCommand(
+      ProcessorContext context, Value<Command> arguments, Value<ChangeResult> result) {
+    Command command = arguments.get();
+    Row<Allowance> row = context.getRow(Allowance.TABLE, command.holderId());
+    Allowance before = row.get();
+    RiskStatus status = row.exists() ? RiskStatus.APPLIED : RiskStatus.NO_ALLOWANCE;
+    if (row.exists() && command.action() == Action.REVOKE) {
+      revokeAllowance(context, row);
+    } else if (row.exists()) {
+      status = releaseAllowance(context, row, command);
+    }
+    saveChange(context, before, row);
+    result.set(new ChangeResult(status));
+  }
+
+  private static RiskStatus releaseAllowance(
+      ProcessorContext context, Row<Allowance> row, Command command) {
+    Allowance allowance = row.get();
+    if (allowance.state() == State.ACTIVE) {
+      return RiskStatus.ORDER_WORKING;
+    }
+    Row<BookSource> source = context.getRow(BookSource.TABLE, allowance.holder());
+    if (source.exists()
+        && (source.getBoolean(BookSource.SUSPENDED)
+            || source.getLong(BookSource.STATEMENT_ID) == allowance.revokedStatementId())) {
+      return RiskStatus.STALE_STATEMENT;
+    }
+    List<OrderRecord> records = OrderRecord.decodeRecords(command.records());
+    records.forEach(record -> record.storeListedOrder(context));
+    if (command.action() == Action.RELEASE) {
+      endAllowance(context, row);
+    }
+    BookRows.incrementSequence(context);
+    return RiskStatus.APPLIED;
+  }
+
+  private static void revokeAllowance(ProcessorContext context, Row<Allowance> row) {
+    if (row.getEnum(STATE) == State.ACTIVE) {
+      row.setEnum(STATE, State.REVOKED);
+      row.setLong(
+          Allowance.REVOKED_STATEMENT_ID,
+          context.getRow(BookSource.TABLE, row.get().holder()).getLong(BookSource.STATEMENT_ID));
+    }
+  }
+
+  private static void endAllowance(ProcessorContext context, Row<Allowance> row) {
+    context.getRow(Allowance.TOMBSTONE_TABLE, row.getLongKey()).set(new Allowance.Tombstone(true));
+    row.delete();
+  }
+
+  /** Keeps {@link BookControls#allowanceAmount} at the sum of the held amounts. */
+  private static void saveChange(ProcessorContext context, Allowance before, Row<Allowance> row) {
+    Allowance after = row.get();
+    if (!after.equals(before)) {
+      OpenAmounts.addValue(
+          BookControls.getRow(context),
+          BookControls.ALLOWANCE_AMOUNT,
+          after.getHeldAmount() - before.getHeldAmount());
+      BookRows.incrementSequence(context);
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package io.stategrid.risk;
+
+import io.stategrid.Grid;
+import io.stategrid.ReadStatus;
+import io.stategrid.Row;
+import io.stategrid.risk.AllowanceProcessors.Reply;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides the orders of one book from its allowance and two proven reads. Its monitor guards it and
+ * its {@link AllowanceBalance}, and is never held during a wait.
+ */
+final class LocalCheck {
+  /** The holders of one thread's reads. */
+  private static final class Rows {
+    final Row<HierarchyRows.Head> head = Hierarchy.createHeadRow();
+    final Row<HaltSet> firmHalts = HaltSet.createRow(RiskScope.FIRM);
+    final Row<HaltSet> parentHalts = HaltSet.TABLE.newRow();
+    final Row<?>[] firmRows = {head, firmHalts, parentHalts};
+    final BookTotalRows totals = new BookTotalRows();
+    final Row<HaltSet> bookHalts = HaltSet.TABLE.newRow().setKey(RiskScope.Kind.BOOK.name());
+    final Row<Allowance> allowance = Allowance.TABLE.newRow();
+    final Row<Position> position = Position.TABLE.newRow();
+    final Row<PositionTerms> terms = PositionTerms.TABLE.newRow();
+    final Row<BookControls.PositionLimit> positionLimit = BookControls.POSITION_TABLE.newRow();
+    final Row<?>[] bookRows = {
+      totals.exposure,
+      totals.limit,
+      totals.controls,
+      bookHalts,
+      allowance,
+      position,
+      terms,
+      positionLimit
+    };
+  }
+
+  private static final ThreadLocal<Rows> ROWS = ThreadLocal.withInitial(Rows::new);
+  private static final long MILLISECOND_NS = 1_000_000;
+
+  final long book;
+  final AllowanceBalance balance;
+
+  private final Grid grid;
+  private final Timer timer;
+
+  private @Nullable Reply reply;
+  private long reportTimeNs;
+  private long hierarchyVersion;
+  private String parentKey = RiskScope.FIRM.getRowKey();
+  private long sumExpiryNs;
+  private boolean fitsParents;
+
+  LocalCheck(Grid grid, Timer timer, long book, AllowanceBalance balance) {
+    this.grid = grid;
+    this.timer = timer;
+    this.book = book;
+    this.balance = balance;
+  }
+
+  /** Keeps the owner's reply to a report that was sent after {@code timeNs}. */
+  void setReply(Reply newReply, long timeNs) {
+    reply = newReply;
+    reportTimeNs = timeNs;
+  }
+
+  /** Keeps the result of the sums of the book's parents in one version of the hierarchy. */
+  void setVerification(Hierarchy hierarchy, long expiryNs, boolean fits) {
+    if (hierarchyVersion != hierarchy.version()) {
+      hierarchyVersion = hierarchy.version();
+      parentKey = hierarchy.getParentScope(book).getRowKey();
+    }
+    sumExpiryNs = expiryNs;
+    fitsParents = fits;
+  }
+
+  /** See {@link OrderChecker#tryReserve}. */
+  synchronized RiskStatus tryReserve(long instrument, long quantity, long price, String orderId) {
+    Reply owner = reply;
+    if (owner == null || !balance.isActive()) {
+      return RiskStatus.NO_ALLOWANCE;
+    }
+    Rows rows = ROWS.get();
+    rows.parentHalts.setKey(parentKey);
+    rows.allowance.setKey(balance.holderId);
+    rows.position.setKey(instrument);
+    rows.terms.setKey(instrument);
+    rows.positionLimit.setKey(instrument);
+    if (grid.tryRead(book, rows.bookRows) == ReadStatus.STALE
+        || grid.tryRead(Firm.KEY, rows.firmRows) == ReadStatus.STALE) {
+      return RiskStatus.STALE_COPY;
+    }
+    long nowNs = timer.getTimeNs();
+    // The owner's clock has advanced by at most this much, even if a time daemon slews this one.
+    long elapsedMs = (nowNs - reportTimeNs) / MILLISECOND_NS * 9 / 8 + 2;
+    RiskStatus status = checkState(rows, owner, nowNs, elapsedMs);
+    if (status != RiskStatus.APPLIED) {
+      return status;
+    }
+    if (!hasValidMark(rows, owner, instrument, elapsedMs)) {
+      return RiskStatus.NO_VALID_MARK;
+    }
+    long markPrice = rows.position.getLong(Position.MARK_PRICE);
+    if (OrderLimits.computeDistance(price, markPrice)
+        > rows.totals.controls.getLong(BookControls.COLLAR)) {
+      return RiskStatus.PRICE_OUTSIDE_COLLAR;
+    }
+    long valuedPrice = OrderLimits.selectPrice(price, markPrice);
+    long amount =
+        Valuation.computeOrderValue(rows.terms, instrument, Math.absExact(quantity), valuedPrice);
+    if (amount > rows.totals.controls.getLong(BookControls.MAX_ORDER_AMOUNT)) {
+      return RiskStatus.ORDER_TOO_LARGE;
+    }
+    if (rows.positionLimit.exists() || !isPlainId(orderId)) {
+      return RiskStatus.OWNER_REQUIRED;
+    }
+    return balance.tryCharge(instrument, quantity, valuedPrice, orderId, amount)
+        ? RiskStatus.APPLIED
+        : RiskStatus.NO_ALLOWANCE;
+  }
+
+  private RiskStatus checkState(Rows rows, Reply owner, long nowNs, long elapsedMs) {
+    boolean isVerifiedVersion = rows.head.getLong(HierarchyRows.VERSION) == hierarchyVersion;
+    if (rows.firmHalts.getBoolean(HaltSet.HALTED)
+        || (isVerifiedVersion && rows.parentHalts.getBoolean(HaltSet.HALTED))
+        || rows.totals.limit.getBoolean(BookLimit.HALTED)) {
+      return RiskStatus.HALTED;
+    }
+    if (rows.totals.limit.getInt(BookLimit.UNRECONCILED_ORDER_COUNT) != 0) {
+      return RiskStatus.UNRECONCILED;
+    }
+    if (!rows.allowance.exists()
+        || rows.allowance.getEnum(Allowance.STATE) != Allowance.State.ACTIVE
+        || rows.allowance.getLong(Allowance.GRANTED) < balance.getGrantedTotal()
+        || elapsedMs >= owner.validityMs()
+        || !isVerifiedVersion
+        || nowNs - sumExpiryNs >= 0) {
+      return RiskStatus.NO_ALLOWANCE;
+    }
+    boolean isReduceOnly =
+        rows.firmHalts.exists() || rows.parentHalts.exists() || rows.bookHalts.exists();
+    return isReduceOnly
+            || !fitsParents
+            || rows.totals.computeHeadroom() < 0
+            || rows.head.getLong(HierarchyRows.LOSS_EPOCH) != owner.lossEpoch()
+        ? RiskStatus.OWNER_REQUIRED
+        : RiskStatus.APPLIED;
+  }
+
+  private static boolean hasValidMark(Rows rows, Reply owner, long instrument, long elapsedMs) {
+    return Marks.hasValidPrice(
+            rows.position,
+            rows.totals.limit,
+            owner.partitionTimeMs() + elapsedMs,
+            owner.lastRebootTimeMs())
+        && (!Firm.hasTerms(instrument)
+            || (rows.terms.exists()
+                && Marks.hasValidRate(
+                    rows.terms, rows.totals.limit, owner.wallTimeMs() + elapsedMs)));
+  }
+
+  /**
+   * Returns whether the id is certain to be a valid row key, since its record cannot be refused.
+   */
+  private static boolean isPlainId(String orderId) {
+    for (int index = 0; index < orderId.length(); index++) {
+      if (orderId.charAt(index) < ' ' || orderId.charAt(index) > '~') {
+        return false;
+      }
+    }
+    return !orderId.isEmpty() && orderId.length() <= OrderRecord.MAX_ID_LENGTH;
+  }
+}

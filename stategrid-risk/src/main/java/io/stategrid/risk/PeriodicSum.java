@@ -1,0 +1,85 @@
+package io.stategrid.risk;
+
+import io.stategrid.Grid;
+import io.stategrid.ReadStatus;
+import io.stategrid.risk.Hierarchy.Parent;
+
+/**
+ * Repeats the sum of a desk or the firm for the {@link AllowanceAgent}. It never blocks: a sum
+ * waits at a book whose copy is stale, so that an outage delays no record of another book.
+ */
+final class PeriodicSum {
+  static final long INTERVAL_NS = 100_000_000;
+
+  /** Bounds the CPU time of the sums that refills request. */
+  private static final long MIN_INTERVAL_NS = 5_000_000;
+
+  private final Parent parent;
+  private final BookTotalRows book = new BookTotalRows();
+  private long dueNs;
+  private long runningStartNs;
+  private int nextBookIndex = -1;
+  private WorstCases runningSum = WorstCases.ZERO;
+  private boolean hasSum;
+  private long startNs;
+  private long headroom;
+
+  PeriodicSum(Parent parent, long firstStartNs) {
+    this.parent = parent;
+    dueNs = firstStartNs;
+  }
+
+  /** Continues the running sum, or starts one that is due. */
+  void pollSum(Grid grid, long nowNs) {
+    if (nextBookIndex < 0) {
+      if (nowNs - dueNs < 0) {
+        return;
+      }
+      runningStartNs = nowNs;
+      runningSum = WorstCases.ZERO;
+      nextBookIndex = 0;
+    }
+    for (; nextBookIndex < parent.books().size(); nextBookIndex++) {
+      if (grid.tryRead(parent.books().get(nextBookIndex), book.rows) == ReadStatus.STALE) {
+        return;
+      }
+      runningSum = runningSum.addAmounts(book.computeWorstCases());
+    }
+    nextBookIndex = -1;
+    hasSum = true;
+    startNs = runningStartNs;
+    dueNs = startNs + INTERVAL_NS;
+    // Books that are read at different times can make both net amounts negative.
+    long netAmount = Math.max(0, Math.max(runningSum.longAmount(), runningSum.shortAmount()));
+    headroom =
+        Math.min(
+            parent.limits().netLimit() - netAmount,
+            parent.limits().grossLimit() - runningSum.grossAmount());
+  }
+
+  /** Brings the next sum forward, unless the last one has started at {@code timeNs} or later. */
+  void requestSum(long timeNs) {
+    if (hasSum && startNs - timeNs < 0) {
+      long earliestNs = timeNs - startNs > MIN_INTERVAL_NS ? timeNs : startNs + MIN_INTERVAL_NS;
+      dueNs = earliestNs - dueNs < 0 ? earliestNs : dueNs;
+    }
+  }
+
+  boolean hasSum() {
+    return hasSum;
+  }
+
+  /** Returns a time before the first read of the last complete sum. */
+  long getStartNs() {
+    return startNs;
+  }
+
+  /** Returns what could be added to all three worst cases; negative past a limit. */
+  long getHeadroom() {
+    return headroom;
+  }
+
+  int getBookCount() {
+    return parent.books().size();
+  }
+}

@@ -1,0 +1,194 @@
+package io.stategrid.risk;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.risk.Allowance.State;
+import io.stategrid.risk.AllowanceProcessors.Reply;
+import io.stategrid.risk.AllowanceProcessors.Report;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A holder with a verified allowance of 100, whose updates the test delays and repeats. */
+class AllowanceProcessorsTest extends BookFixture {
+  private static final long HOLDER_ID = 5;
+
+  private final AllowanceBalance balance = new AllowanceBalance(HOLDER_ID, SOURCE);
+  private final AllowanceControls controls = new AllowanceControls(book.createGrid(() -> {}));
+  private Runnable lossOfAllowance;
+  private Report firstReport;
+
+  @BeforeEach
+  void obtainAllowance() {
+    applyMark(1, 1);
+    book.update(
+        BookControlProcessor.CHANGE_BOOK,
+        new BookControlProcessor.Arguments(BookControlProcessor.Verification.REQUIRED));
+    lossOfAllowance = book.createBackup();
+    firstReport = balance.createReport(100);
+    sendReport(firstReport);
+    balance.settleRefill(true);
+  }
+
+  @Test
+  void repeatedAndLateReportsChangeNothing() {
+    acceptOrder("a", 30);
+    balance.returnExcess(50);
+    Report late = balance.createReport(0);
+    acceptOrder("b", -10);
+    sendReport(balance.createReport(0));
+    for (Report report : List.of(late, firstReport, late)) {
+      book.update(AllowanceProcessors.REPORT, report);
+      assertAmounts(40, 30, 10);
+    }
+    assertFalse(balance.tryCharge(INSTRUMENT, 41, 1, "c", 41));
+  }
+
+  @Test
+  void grantsOnlyHeadroomAndNothingDuringHalt() {
+    applyTrade("1", "", -850, 1);
+    updateBook(RiskModel.SET_HALTED, new HaltArguments(true));
+    assertEquals(100, sendReport(balance.createReport(80)).grantedTotal());
+    updateBook(RiskModel.SET_HALTED, new HaltArguments(false));
+    assertEquals(150, sendReport(balance.createReport(80)).grantedTotal());
+  }
+
+  @Test
+  void finalReportFreesRestAndRejectsLateGrant() {
+    acceptOrder("a", 30);
+    Report lateGrant = balance.createReport(50);
+    balance.stopOrders();
+    assertEquals(State.ENDED, sendReport(balance.createReport(0)).state());
+    assertEquals(State.ENDED, book.update(AllowanceProcessors.REPORT, lateGrant).state());
+    assertAmounts(0, 30, 0);
+  }
+
+  @Test
+  void finalReportFollowsAllRecordsWithLongestIds() {
+    for (int index = 0; index < 30; index++) {
+      acceptOrder("%200d".formatted(index), 1);
+    }
+    balance.stopOrders();
+    assertEquals(State.ACTIVE, sendReport(balance.createReport(0)).state());
+    assertEquals(State.ENDED, sendReport(balance.createReport(0)).state());
+    assertAmounts(0, 30, 0);
+  }
+
+  @Test
+  void fillsAndClosesMayOvertakeRecords() {
+    for (String orderId :
+        List.of("partial", "filled", "closed", "partialAndClosed", "closedFirst")) {
+      acceptOrder(orderId, 10);
+    }
+    applyTrade("1", "partial", 4, 1);
+    applyTrade("2", "filled", 10, 1);
+    closeOrder("closed");
+    applyTrade("3", "partialAndClosed", 1, 1);
+    closeOrder("partialAndClosed");
+    closeOrder("closedFirst");
+    applyTrade("4", "closedFirst", 1, 1);
+    sendReport(balance.createReport(0));
+    assertAmounts(50, 6, 0);
+  }
+
+  @Test
+  void venueReportMayOvertakeRecord() {
+    reconcileBook();
+    acceptOrder(SOURCE + "/a", 10);
+    acceptOrder(SOURCE + "/b", 20);
+    applyReport(createTrade("a", "1", 4), 4, 6);
+    applyReport(createStatus("b", 0, 0));
+    sendReport(balance.createReport(0));
+    assertAmounts(70, 6, 0);
+  }
+
+  @Test
+  void duplicateIdStaysReserved() {
+    acceptOrder("a", 10);
+    acceptOrder("a", 20);
+    sendReport(balance.createReport(0));
+    closeOrder("a");
+    assertAmounts(70, 20, 0);
+  }
+
+  @Test
+  void revocationFreesNothingUntilRelease() {
+    acceptOrder("recorded", 10);
+    sendReport(balance.createReport(0));
+    acceptOrder("unrecorded", 20);
+    applyTrade("1", "unrecorded", 5, 1);
+    List<OrderArguments> workingOrders =
+        List.of(
+            new OrderArguments(INSTRUMENT, 10, 1, "recorded"),
+            new OrderArguments(INSTRUMENT, 15, 1, "unrecorded"));
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> controls.releaseAllowance(BOOK, HOLDER_ID, workingOrders));
+    assertTrue(controls.revokeAllowance(BOOK, HOLDER_ID));
+    assertAmounts(90, 10, 0);
+    assertTrue(controls.releaseAllowance(BOOK, HOLDER_ID, workingOrders));
+    assertEquals(State.ENDED, sendReport(balance.createReport(50)).state());
+    assertAmounts(0, 25, 0);
+  }
+
+  @Test
+  void releaseNeedsStatementOfHoldersSource() {
+    reconcileBook();
+    acceptOrder(SOURCE + "/a", 20);
+    controls.revokeAllowance(BOOK, HOLDER_ID);
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> controls.releaseAllowance(BOOK, HOLDER_ID, List.of()));
+    reconcileBook(createStatus("a", 0, 20));
+    assertTrue(controls.releaseAllowance(BOOK, HOLDER_ID, List.of()));
+    assertAmounts(0, 20, 0);
+  }
+
+  @Test
+  void replyIsValidOnlyWithinLeaseOfSources() {
+    reconcileBook();
+    book.advanceTime(Reconciler.LEASE_DURATION.minusSeconds(1));
+    assertEquals(1000, sendReport(balance.createReport(0)).validityMs());
+    book.advanceTime(Duration.ofSeconds(2));
+    assertEquals(0, sendReport(balance.createReport(0)).validityMs());
+  }
+
+  @Test
+  void lossOfHoldersUpdatesLeavesAllowanceToOperator() {
+    acceptOrder("a", 10);
+    sendReport(balance.createReport(0));
+    lossOfAllowance.run();
+    balance.stopOrders();
+    assertEquals(State.LOST, sendReport(balance.createReport(0)).state());
+    assertEquals(State.LOST, book.getRecord(Allowance.TABLE, HOLDER_ID).state());
+  }
+
+  @Test
+  void otherLossRevokesAllowance() {
+    book.createBackup().run();
+    Reply reply = sendReport(balance.createReport(50));
+    assertEquals(List.of(State.REVOKED, 100L), List.of(reply.state(), reply.grantedTotal()));
+    assertFalse(balance.tryCharge(INSTRUMENT, 1, 1, "a", 1));
+  }
+
+  private void acceptOrder(String orderId, long quantity) {
+    assertTrue(balance.tryCharge(INSTRUMENT, quantity, 1, orderId, Math.abs(quantity)));
+  }
+
+  private Reply sendReport(Report report) {
+    Reply reply = book.update(AllowanceProcessors.REPORT, report);
+    balance.applyReply(report, reply);
+    return reply;
+  }
+
+  private void assertAmounts(
+      long expectedHeldAmount, long expectedBuyAmount, long expectedSellAmount) {
+    assertEquals(
+        expectedHeldAmount, book.getRecord(BookControls.TABLE, BookControls.KEY).allowanceAmount());
+    assertOpenAmounts(expectedBuyAmount, expectedSellAmount);
+  }
+}

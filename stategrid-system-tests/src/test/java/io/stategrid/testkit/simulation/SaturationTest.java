@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.LocalCopy;
+import io.stategrid.ReadStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +80,35 @@ class SaturationTest {
       grid.assertAppliedInOrder(futures, 1);
       assertEquals(owner, grid.getPrimary());
       assertEquals(1, countPrimaries(owner));
+    }
+  }
+
+  @Test
+  void backlogOfRequestsMakesNoCopyStale() {
+    try (CounterCluster grid =
+        new CounterCluster(
+            1,
+            4,
+            config ->
+                config
+                    .setTickInterval(Duration.ofMillis(4))
+                    .setReleaseDelay(Duration.ofMillis(6)))) {
+      SimulatedProcess reader = grid.getNonReplicas().getFirst();
+      SimulatedThread agent = grid.getPrimary().getThreads().getFirst();
+      grid.assertIncrementReturns(reader, 1);
+      grid.executionHook = () -> agent.interruptAfter(1, () -> agent.pause(100_000));
+
+      var futures = grid.submitIncrements(grid.getReplicas().getLast(), 200);
+      int staleCount = 0;
+      while (!futures.getLast().isDone()) {
+        grid.cluster.runFor(Duration.ofNanos(100_000));
+        ReadStatus status =
+            reader.getNode().getLocalReads().tryRead(CounterCluster.KEY, CounterCluster.newRow());
+        staleCount += status == ReadStatus.STALE ? 1 : 0;
+      }
+
+      assertEquals(0, staleCount);
+      grid.assertAppliedInOrder(futures, 2);
     }
   }
 

@@ -25,8 +25,8 @@ public final class CopyOutageMain {
             .set("standby_copy", arguments[0]);
     try (SharedCopyHost host = new SharedCopyHost(builder, Integer.parseInt(arguments[1]))) {
       host.start(Long.parseLong(arguments[2]));
-      Thread.sleep(Duration.ofSeconds(10)); // The compiler finishes.
-      IO.println("cores=" + host.measureCores(Duration.ofSeconds(5)));
+      Thread.sleep(Duration.ofSeconds(20)); // The compiler finishes.
+      IO.println("agent_cores=" + host.measureCores(Duration.ofSeconds(5)));
       IO.println("copy_takeovers=" + host.sumCounter("copy_takeovers"));
       IO.println("relay_takeovers=" + host.sumCounter("transport_relay_takeovers"));
       for (SharedCopyHost.Fault fault : SharedCopyHost.Fault.values()) {

@@ -112,13 +112,13 @@ final class SharedCopyHost implements AutoCloseable {
     return Duration.ofNanos(longestOutageNs.get());
   }
 
-  /** Returns the cores that each sibling uses during {@code duration}, by its role. */
+  /** Returns the cores that each sibling's agent uses during {@code duration}, by its role. */
   List<String> measureCores(Duration duration) throws IOException, InterruptedException {
-    List<Duration> startTimes = siblings.stream().map(SiblingProcess::getCpuTime).toList();
+    List<Duration> startTimes = siblings.stream().map(SiblingProcess::readAgentCpuTime).toList();
     Thread.sleep(duration);
     List<String> lines = new ArrayList<>();
     for (SiblingProcess sibling : siblings) {
-      double cpuTimeNs = sibling.getCpuTime().minus(startTimes.get(lines.size())).toNanos();
+      double cpuTimeNs = sibling.readAgentCpuTime().minus(startTimes.get(lines.size())).toNanos();
       String role = sibling.readCounter("copies_written") == 0 ? "reader" : "standby";
       lines.add(
           "%s=%.3f"

@@ -1,5 +1,8 @@
 package io.stategrid.systemtests.copy;
 
+import java.util.stream.Stream;
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.testkit.cluster.TestProcesses;
@@ -49,8 +52,18 @@ final class SiblingProcess implements AutoCloseable {
         Objects.requireNonNull(process.inputReader().readLine(), "the sibling has exited"));
   }
 
-  Duration getCpuTime() {
-    return process.info().totalCpuDuration().orElseThrow();
+  /** Returns the CPU time of the agent thread, which the JIT compiler's does not blur. */
+  Duration readAgentCpuTime() {
+    try (Stream<Path> tasks = Files.list(Path.of("/proc/" + process.pid() + "/task"))) {
+      for (Path task : tasks.toList()) {
+        if (Files.readString(task.resolve("comm")).startsWith("stategrid-agent")) {
+          return Duration.ofNanos(Long.parseLong(Files.readString(task.resolve("schedstat")).split(" ", 2)[0]));
+        }
+      }
+      throw new IllegalStateException("pid=" + process.pid() + " has no agent thread");
+    } catch (IOException cause) {
+      throw new UncheckedIOException(cause);
+    }
   }
 
   void sendSignal(String name) throws IOException, InterruptedException {

@@ -1,15 +1,15 @@
 package io.stategrid.systemtests.copy;
 
-import java.util.stream.Stream;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** A member without replicas in its own JVM, which is a first choice as the writer. */
 final class SiblingProcess implements AutoCloseable {
@@ -57,7 +57,8 @@ final class SiblingProcess implements AutoCloseable {
     try (Stream<Path> tasks = Files.list(Path.of("/proc/" + process.pid() + "/task"))) {
       for (Path task : tasks.toList()) {
         if (Files.readString(task.resolve("comm")).startsWith("stategrid-agent")) {
-          return Duration.ofNanos(Long.parseLong(Files.readString(task.resolve("schedstat")).split(" ", 2)[0]));
+          return Duration.ofNanos(
+              Long.parseLong(Files.readString(task.resolve("schedstat")).split(" ", 2)[0]));
         }
       }
       throw new IllegalStateException("pid=" + process.pid() + " has no agent thread");

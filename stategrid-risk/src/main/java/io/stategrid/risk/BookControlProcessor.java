@@ -75,7 +75,9 @@ final class BookControlProcessor {
               case REQUIRED -> true;
               case NOT_REQUIRED -> false;
             },
-            stored.allowanceAmount());
+            stored.allowanceAmount(),
+            stored.hasHalts(),
+            stored.positionLimitCount() + changePositionLimits(context, change));
     if (!controls.needsVerification() && controls.allowanceAmount() > 0) {
       return RiskStatus.ORDER_WORKING;
     }
@@ -92,16 +94,23 @@ final class BookControlProcessor {
       row.set(controls);
     }
     limit.setLong(BookLimit.LIMIT, selectValue(change.netLimit(), limit.getLong(BookLimit.LIMIT)));
+    return RiskStatus.APPLIED;
+  }
+
+  /** Returns the change of their number. */
+  private static int changePositionLimits(ProcessorContext context, Arguments change) {
+    int countChange = 0;
     long[] pairs = LongLists.decodeList(change.positionLimits());
     for (int index = 0; index < pairs.length; index += 2) {
       Row<BookControls.PositionLimit> positionLimit =
           context.getRow(BookControls.POSITION_TABLE, pairs[index]);
+      countChange += (pairs[index + 1] == NO_LIMIT ? 0 : 1) - (positionLimit.exists() ? 1 : 0);
       if (pairs[index + 1] == NO_LIMIT) {
         positionLimit.delete();
       } else {
         positionLimit.setLong(BookControls.MAX_QUANTITY, pairs[index + 1]);
       }
     }
-    return RiskStatus.APPLIED;
+    return countChange;
   }
 }

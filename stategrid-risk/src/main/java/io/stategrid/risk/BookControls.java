@@ -10,19 +10,21 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 
 /**
- * A book's limits other than the net one. Ticks and fills neither read nor write the row. It exists
- * if the book has a {@link HaltSet}, so that its absence saves that lookup.
+ * A book's limits other than the net one. Ticks and fills neither read nor write the row.
  *
  * @param needsVerification whether the hierarchy may list the book, so that only an {@link
  *     OrderChecker} may reserve in it
  * @param allowanceAmount the sum of {@link Allowance#getHeldAmount}
+ * @param hasHalts whether the book has a {@link HaltSet}
  */
 record BookControls(
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long grossLimit,
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long maxOrderAmount,
     long collarBasisPoints,
     boolean needsVerification,
-    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long allowanceAmount) {
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long allowanceAmount,
+    boolean hasHalts,
+    long positionLimitCount) {
   /**
    * The greatest quantity, long or short, of the instrument that is the row key.
    *
@@ -30,7 +32,8 @@ record BookControls(
    */
   record PositionLimit(long maxQuantity) {}
 
-  static final BookControls NONE = new BookControls(NO_LIMIT, NO_LIMIT, NO_LIMIT, false, 0);
+  static final BookControls NONE =
+      new BookControls(NO_LIMIT, NO_LIMIT, NO_LIMIT, false, 0, false, 0);
   static final long KEY = 0;
   static final Table<BookControls> TABLE = Table.of("risk.book_controls", BookControls.class);
   static final LongField<BookControls> GROSS_LIMIT = TABLE.getSchema().getLongField("grossLimit");
@@ -39,6 +42,9 @@ record BookControls(
   static final LongField<BookControls> COLLAR = TABLE.getSchema().getLongField("collarBasisPoints");
   static final LongField<BookControls> ALLOWANCE_AMOUNT =
       TABLE.getSchema().getLongField("allowanceAmount");
+  static final LongField<BookControls> POSITION_LIMIT_COUNT =
+      TABLE.getSchema().getLongField("positionLimitCount");
+  static final BooleanField<BookControls> HAS_HALTS = TABLE.getSchema().getBooleanField("hasHalts");
   static final BooleanField<BookControls> NEEDS_VERIFICATION =
       TABLE.getSchema().getBooleanField("needsVerification");
 

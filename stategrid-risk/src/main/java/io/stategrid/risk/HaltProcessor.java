@@ -39,7 +39,9 @@ final class HaltProcessor {
 
   /** Returns {@code REDUCE_ONLY} if a book that is not halted admits only closing orders. */
   static RiskStatus checkBookHalts(ProcessorContext context, boolean isClosing) {
-    return HaltSet.checkOrder(context.getRow(HaltSet.TABLE, RiskScope.Kind.BOOK.name()), isClosing);
+    return !isClosing && BookControls.getRow(context).getBoolean(BookControls.HAS_HALTS)
+        ? RiskStatus.REDUCE_ONLY
+        : RiskStatus.APPLIED;
   }
 
   /** Halts the firm once after each accepted loss, which may include reservations and halts. */
@@ -112,6 +114,13 @@ final class HaltProcessor {
       Row<BookControls> controls = BookControls.getRow(context);
       if (!controls.exists()) {
         controls.set(BookControls.NONE);
+      }
+      controls.setBoolean(BookControls.HAS_HALTS, row.exists());
+    } else {
+      Row<HierarchyRows.Head> head =
+          context.getRow(HierarchyRows.HEAD_TABLE, HierarchyRows.HEAD_KEY);
+      if (head.exists()) {
+        HierarchyRows.advanceVersion(context, head, HierarchyRows.HALT_VERSION);
       }
     }
     return RiskStatus.APPLIED;

@@ -21,8 +21,9 @@ final class HierarchyRows {
    *
    * @param version differs after each change of an {@link Entry} or of {@link Limits}
    * @param lossEpoch the last loss for which the firm has been halted
+   * @param haltVersion differs after each change of a halt of the firm or a desk
    */
-  record Head(long version, long entryCount, long lossEpoch) {}
+  record Head(long version, long entryCount, long lossEpoch, long haltVersion) {}
 
   /** A book that has been listed. The row key is below {@link Head#entryCount}. */
   record Entry(long book, boolean listed, boolean hasDesk, long desk) {}
@@ -60,6 +61,7 @@ final class HierarchyRows {
   static final Table<EntryIndex> INDEX_TABLE =
       Table.ofReplicasOnly("risk.hierarchy_indexes", EntryIndex.class);
   static final LongField<Head> VERSION = HEAD_TABLE.getSchema().getLongField("version");
+  static final LongField<Head> HALT_VERSION = HEAD_TABLE.getSchema().getLongField("haltVersion");
   static final LongField<Head> LOSS_EPOCH = HEAD_TABLE.getSchema().getLongField("lossEpoch");
 
   static final Processor<Change, ChangeResult> CHANGE_HIERARCHY =
@@ -67,6 +69,11 @@ final class HierarchyRows {
           "risk.change_hierarchy", 1, Change.class, ChangeResult.class, HierarchyRows::applyChange);
 
   private HierarchyRows() {}
+
+  /** With the time, a version is not issued again after an accepted loss. */
+  static void advanceVersion(ProcessorContext context, Row<Head> head, LongField<Head> field) {
+    head.setLong(field, Math.max(head.getLong(field) + 1, context.getPartitionTimeMs() * 1000));
+  }
 
   private static void applyChange(
       ProcessorContext context, Value<Change> arguments, Value<ChangeResult> result) {
@@ -111,9 +118,10 @@ final class HierarchyRows {
           .getRow(ENTRY_TABLE, index.get().index())
           .set(new Entry(book, true, isDesk, change.id()));
     }
-    // With the time, a version is not issued again after an accepted loss.
-    long version = Math.max(head.getLong(VERSION) + 1, context.getPartitionTimeMs() * 1000);
-    head.set(new Head(version, entryCount, context.getLossEpoch()));
+    head.set(
+        new Head(
+            head.getLong(VERSION), entryCount, context.getLossEpoch(), head.getLong(HALT_VERSION)));
+    advanceVersion(context, head, VERSION);
     return RiskStatus.APPLIED;
   }
 }

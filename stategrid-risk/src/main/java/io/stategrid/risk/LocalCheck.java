@@ -18,24 +18,21 @@ final class LocalCheck {
     final Row<HaltSet> parentHalts = HaltSet.TABLE.newRow();
     final Row<?>[] firmRows = {head, firmHalts, parentHalts};
     final BookTotalRows totals = new BookTotalRows();
-    final Row<HaltSet> bookHalts = HaltSet.TABLE.newRow().setKey(RiskScope.Kind.BOOK.name());
     final Row<Allowance> allowance = Allowance.TABLE.newRow();
     final Row<Position> position = Position.TABLE.newRow();
     final Row<PositionTerms> terms = PositionTerms.TABLE.newRow();
     final Row<BookControls.PositionLimit> positionLimit = BookControls.POSITION_TABLE.newRow();
-    final Row<?>[] bookRows = {
-      totals.exposure,
-      totals.limit,
-      totals.controls,
-      bookHalts,
-      allowance,
-      position,
-      terms,
-      positionLimit
+    final Row<?>[] headRows = {head};
+    final Row<?>[] plainRows = {
+      totals.exposure, totals.limit, totals.controls, allowance, position
+    };
+    final Row<?>[] allRows = {
+      totals.exposure, totals.limit, totals.controls, allowance, position, terms, positionLimit
     };
   }
 
   private static final ThreadLocal<Rows> ROWS = ThreadLocal.withInitial(Rows::new);
+  private static final long NO_VERSION = -1;
   private static final long MILLISECOND_NS = 1_000_000;
 
   final long book;
@@ -50,6 +47,13 @@ final class LocalCheck {
   private String parentKey = RiskScope.FIRM.getRowKey();
   private long sumExpiryNs;
   private boolean fitsParents;
+  private boolean hasPositionLimits;
+
+  /** The {@link HierarchyRows.Head#haltVersion} of the next two fields. */
+  private long haltVersion = NO_VERSION;
+
+  private RiskStatus firmHaltStatus = RiskStatus.HALTED;
+  private RiskStatus parentHaltStatus = RiskStatus.HALTED;
 
   LocalCheck(Grid grid, Timer timer, long book, AllowanceBalance balance) {
     this.grid = grid;
@@ -69,6 +73,7 @@ final class LocalCheck {
     if (hierarchyVersion != hierarchy.version()) {
       hierarchyVersion = hierarchy.version();
       parentKey = hierarchy.getParentScope(book).getRowKey();
+      haltVersion = NO_VERSION;
     }
     sumExpiryNs = expiryNs;
     fitsParents = fits;
@@ -81,13 +86,7 @@ final class LocalCheck {
       return RiskStatus.NO_ALLOWANCE;
     }
     Rows rows = ROWS.get();
-    rows.parentHalts.setKey(parentKey);
-    rows.allowance.setKey(balance.holderId);
-    rows.position.setKey(instrument);
-    rows.terms.setKey(instrument);
-    rows.positionLimit.setKey(instrument);
-    if (grid.tryRead(book, rows.bookRows) == ReadStatus.STALE
-        || grid.tryRead(Firm.KEY, rows.firmRows) == ReadStatus.STALE) {
+    if (!readBook(rows, instrument) || !readFirm(rows)) {
       return RiskStatus.STALE_COPY;
     }
     long nowNs = timer.getTimeNs();
@@ -111,7 +110,7 @@ final class LocalCheck {
     if (amount > rows.totals.controls.getLong(BookControls.MAX_ORDER_AMOUNT)) {
       return RiskStatus.ORDER_TOO_LARGE;
     }
-    if (rows.positionLimit.exists() || !isPlainId(orderId)) {
+    if ((hasPositionLimits && rows.positionLimit.exists()) || !isPlainId(orderId)) {
       return RiskStatus.OWNER_REQUIRED;
     }
     return balance.tryCharge(instrument, quantity, valuedPrice, orderId, amount)
@@ -119,10 +118,47 @@ final class LocalCheck {
         : RiskStatus.NO_ALLOWANCE;
   }
 
+  /** Reads the terms and the position limit only if they can exist. Returns false if stale. */
+  private boolean readBook(Rows rows, long instrument) {
+    rows.allowance.setKey(balance.holderId);
+    rows.position.setKey(instrument);
+    while (true) {
+      boolean readsAll = hasPositionLimits || Firm.hasTerms(instrument);
+      if (readsAll) {
+        rows.terms.setKey(instrument);
+        rows.positionLimit.setKey(instrument);
+      }
+      if (grid.tryRead(book, readsAll ? rows.allRows : rows.plainRows) == ReadStatus.STALE) {
+        return false;
+      }
+      hasPositionLimits = rows.totals.controls.getLong(BookControls.POSITION_LIMIT_COUNT) > 0;
+      if (readsAll || !hasPositionLimits) {
+        return true;
+      }
+    }
+  }
+
+  /** Reads the halts only if the head shows that they have changed. Returns false if stale. */
+  private boolean readFirm(Rows rows) {
+    if (grid.tryRead(Firm.KEY, rows.headRows) == ReadStatus.STALE) {
+      return false;
+    }
+    if (rows.head.getLong(HierarchyRows.HALT_VERSION) != haltVersion) {
+      rows.parentHalts.setKey(parentKey);
+      if (grid.tryRead(Firm.KEY, rows.firmRows) == ReadStatus.STALE) {
+        return false;
+      }
+      haltVersion = rows.head.getLong(HierarchyRows.HALT_VERSION);
+      firmHaltStatus = HaltSet.checkOrder(rows.firmHalts, false);
+      parentHaltStatus = HaltSet.checkOrder(rows.parentHalts, false);
+    }
+    return true;
+  }
+
   private RiskStatus checkState(Rows rows, Reply owner, long nowNs, long elapsedMs) {
     boolean isVerifiedVersion = rows.head.getLong(HierarchyRows.VERSION) == hierarchyVersion;
-    if (rows.firmHalts.getBoolean(HaltSet.HALTED)
-        || (isVerifiedVersion && rows.parentHalts.getBoolean(HaltSet.HALTED))
+    if (firmHaltStatus == RiskStatus.HALTED
+        || (isVerifiedVersion && parentHaltStatus == RiskStatus.HALTED)
         || rows.totals.limit.getBoolean(BookLimit.HALTED)) {
       return RiskStatus.HALTED;
     }
@@ -138,7 +174,9 @@ final class LocalCheck {
       return RiskStatus.NO_ALLOWANCE;
     }
     boolean isReduceOnly =
-        rows.firmHalts.exists() || rows.parentHalts.exists() || rows.bookHalts.exists();
+        firmHaltStatus != RiskStatus.APPLIED
+            || parentHaltStatus != RiskStatus.APPLIED
+            || rows.totals.controls.getBoolean(BookControls.HAS_HALTS);
     return isReduceOnly
             || !fitsParents
             || rows.totals.computeHeadroom() < 0

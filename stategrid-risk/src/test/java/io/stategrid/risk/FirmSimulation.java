@@ -57,7 +57,7 @@ final class FirmSimulation implements AutoCloseable {
   private static final long INSTRUMENT = 7;
   private static final long MILLISECOND_NS = 1_000_000;
   private static final long ALLOWANCE_SCALE = 1000;
-  private static final int MAX_SMALL_QUANTITY = 25;
+  private static final int MAX_SMALL_QUANTITY = 10;
   private static final long TREND_DURATION_NS = 2500 * MILLISECOND_NS;
 
   private final boolean hasAllowances;

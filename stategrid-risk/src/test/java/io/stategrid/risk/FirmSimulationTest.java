@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(300)
 class FirmSimulationTest {
   private static final int FAULT_COUNT = 8;
-  private static final int MAX_MUTANT_SEED = 20;
+  private static final int MAX_MUTANT_SEED = 50;
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, Long.getLong("stategrid.seeds", 2));

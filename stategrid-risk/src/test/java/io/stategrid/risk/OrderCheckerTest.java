@@ -259,7 +259,7 @@ class OrderCheckerTest extends FirmFixture {
         HierarchyRows.HEAD_TABLE,
         Firm.KEY,
         HierarchyRows.HEAD_KEY,
-        new HierarchyRows.Head(head.version(), head.entryCount(), head.lossEpoch() + 1));
+        new HierarchyRows.Head(head.version(), head.entryCount(), head.lossEpoch() + 1, 0));
     for (int index = 0; index < 2; index++) {
       assertEquals(new OrderDecision(HALTED, RiskScope.FIRM, Halt.LOSS_REASON), reserveOrder(1, 1));
     }

@@ -94,6 +94,16 @@ class TryReserveTest extends FirmFixture {
   }
 
   @Test
+  void moveToHaltedDeskBindsNextCheck() throws InterruptedException {
+    RiskScope otherDesk = RiskScope.ofDesk(2);
+    controls.changeLimits(otherDesk, new LimitChange().addBooks(List.of(3L)));
+    controls.haltScope(otherDesk, "test", false);
+    awaitStatus(APPLIED);
+    controls.changeLimits(otherDesk, new LimitChange().addBooks(List.of(1L)));
+    assertEquals(HALTED, decideOrder(INSTRUMENT, 1, UNIT, "a"));
+  }
+
+  @Test
   void lowerLimitBindsNextCheck() throws InterruptedException {
     for (RiskScope scope : List.of(RiskScope.FIRM, DESK, BOOK)) {
       controls.changeLimits(scope, new LimitChange().setGrossLimit(0));

@@ -174,7 +174,7 @@ public final class GetCommand extends ClusterCommand {
     }
     BigDecimal exposure = toDecimal(exposureRow.getLong(BookExposure.EXPOSURE));
     BigDecimal unused = toDecimal(limit.limit()).subtract(toDecimal(Math.max(0, limit.used())));
-    return "buy_headroom=%s sell_headroom=%s (net limit only; see 'stategrid limits')"
+    return "buy_headroom=%s sell_headroom=%s (net limit only, without allowances; see 'stategrid limits')"
         .formatted(
             unused.subtract(exposure).subtract(toDecimal(limit.openBuyAmount())).toPlainString(),
             unused.add(exposure).subtract(toDecimal(limit.openSellAmount())).toPlainString());

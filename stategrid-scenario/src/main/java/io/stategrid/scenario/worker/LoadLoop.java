@@ -113,6 +113,7 @@ final class LoadLoop {
     if (hasMoreUpdates || hasMoreReads) {
       return false;
     }
+    completionPoller.run(); // What has arrived during the reads would otherwise wait for the sleep.
     timer.waitForNextCycle(nowNs);
     return phaseIndex == phaseEndsNs.length && !hasNextUpdate;
   }

@@ -113,6 +113,10 @@ final class Read {
     return book;
   }
 
+  int getPartitionId() {
+    return grid.getPartitionId(book);
+  }
+
   long getTag() {
     return tag;
   }

@@ -21,7 +21,6 @@ final class ReadLoad {
   /** Bounds the time between two polls for completions. */
   private static final int MAX_READS_PER_CYCLE = HistoryRecorder.MAX_UNCHECKED_READS;
 
-  private static final int BLOCK_LENGTH = 64;
   private static final ReadKind[] KINDS = ReadKind.values();
 
   private final DataSet dataSet;
@@ -101,10 +100,7 @@ final class ReadLoad {
       count -= count % batchLength; // The rest begins the next batch.
     }
     nextOrdinal += count;
-    int blockLength = Math.max(1, BLOCK_LENGTH / batchLength) * batchLength;
-    for (; count > 0; count -= blockLength) {
-      runBlock(Math.min(count, blockLength), batchLength);
-    }
+    runBlock(count, batchLength);
     return nextOrdinal < dueCount;
   }
 

@@ -1,5 +1,7 @@
 package io.stategrid.scenario.worker;
 
+import org.agrona.collections.Int2ObjectHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -13,9 +15,14 @@ final class ReadPool {
   private final Supplier<Read> readFactory;
   private final int maxForwardedCount;
 
-  /** The forwarded reads, then the free ones. */
-  private final List<Read> reads = new ArrayList<>();
+  /**
+   * The forwarded reads of each partition. They end in about their order, so a poll
+   * checks only the oldest ones, and its cost does not grow while a copy is late.
+   */
+  private final Int2ObjectHashMap<ArrayDeque<Read>> queuesByPartitionId = new Int2ObjectHashMap<>();
 
+  private final List<ArrayDeque<Read>> activeQueues = new ArrayList<>();
+  private final List<Read> freeReads = new ArrayList<>();
   private final Read localRead;
   private int forwardedCount;
 
@@ -44,23 +51,36 @@ final class ReadPool {
 
   /** Forwards a local read that has missed. The pool must not be full. */
   void forwardLocalRead(Read missed, long tag) {
-    if (forwardedCount == reads.size()) {
-      reads.add(readFactory.get());
+    ArrayDeque<Read> queue = queuesByPartitionId.computeIfAbsent(missed.getPartitionId(), _ -> new ArrayDeque<>());
+    if (queue.isEmpty()) {
+      activeQueues.add(queue);
     }
-    reads.get(forwardedCount++).forwardRead(missed, tag);
+    Read read = freeReads.isEmpty() ? readFactory.get() : freeReads.removeLast();
+    read.forwardRead(missed, tag);
+    queue.add(read);
+    forwardedCount++;
   }
 
   void pollForwardedReads(Listener listener) {
-    for (int index = forwardedCount - 1; index >= 0; index--) {
-      Read read = reads.get(index);
-      if (read.hasForwardingEnded()) {
-        boolean isAnswered = read.hasForwardedAnswer();
-        if (isAnswered) {
-          read.recordForwardedAnswer();
-        }
-        listener.onForwardingEnded(read, isAnswered);
-        reads.set(index, reads.set(--forwardedCount, read));
+    for (int index = activeQueues.size() - 1; index >= 0; index--) {
+      ArrayDeque<Read> queue = activeQueues.get(index);
+      while (!queue.isEmpty() && queue.getFirst().hasForwardingEnded()) {
+        endRead(queue.removeFirst(), listener);
+      }
+      if (queue.isEmpty()) {
+        activeQueues.set(index, activeQueues.getLast());
+        activeQueues.removeLast();
       }
     }
+  }
+
+  private void endRead(Read read, Listener listener) {
+    boolean isAnswered = read.hasForwardedAnswer();
+    if (isAnswered) {
+      read.recordForwardedAnswer();
+    }
+    listener.onForwardingEnded(read, isAnswered);
+    freeReads.add(read);
+    forwardedCount--;
   }
 }

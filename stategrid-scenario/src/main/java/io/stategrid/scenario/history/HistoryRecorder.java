@@ -277,6 +277,26 @@ public final class HistoryRecorder implements AutoCloseable {
   }
 
   /**
+   * Returns whether the next local read may be sampled, or concurrent with another thread's calls.
+   * Once false, it stays so until a miss or {@link #advanceTime}.
+   */
+  public boolean needsTicket() {
+    return floors.isShared() || writer.isFinal() || sampler.maySampleRead();
+  }
+
+  /** Takes the answer of a local read that has needed no ticket, and defers its check. */
+  public void completePositionRead(int position, Row<Position> row) {
+    readCheck.addPosition(position, ReadCheck.CURRENT_FLOOR, row);
+    unwrittenReadCount++;
+  }
+
+  /** Does the same for a read of a limit. */
+  public void completeLimitRead(int book, Row<BookLimit> row) {
+    readCheck.addLimit(book, ReadCheck.CURRENT_FLOOR, row);
+    unwrittenReadCount++;
+  }
+
+  /**
    * Runs the deferred checks in the order of their reads. Every other use of the floors calls this
    * first, so each check finds the floors as they were when its read began.
    */

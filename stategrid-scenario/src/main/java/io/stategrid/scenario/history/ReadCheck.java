@@ -13,7 +13,7 @@ import org.agrona.concurrent.NanoClock;
  */
 final class ReadCheck {
   /** Stands for the key's floor at the time of the check. */
-  private static final int CURRENT_FLOOR = -1;
+  static final int CURRENT_FLOOR = -1;
 
   private static final int MAX_ROWS_PER_READ = 3;
 
@@ -64,22 +64,38 @@ final class ReadCheck {
     }
     int firstOffset = queueLength;
     if (ticket.hasPosition) {
-      addRow(
-          ticket.position,
-          ticket.hasFloors ? ticket.positionFloor : CURRENT_FLOOR,
-          position.getLong(Position.SEQUENCE),
-          position.getLong(Position.QUANTITY),
-          position.getLong(Position.MARK_PRICE),
-          position.getLong(Position.CHECKSUM));
+      addPosition(
+          ticket.position, ticket.hasFloors ? ticket.positionFloor : CURRENT_FLOOR, position);
     }
     if (ticket.hasExposure) {
       addExposure(ticket, exposure);
     }
     if (ticket.hasLimit) {
-      addLimit(ticket, limit);
+      addLimit(ticket.book, ticket.hasFloors ? ticket.limitFloor : CURRENT_FLOOR, limit);
     }
     if (ticket.isSampled) {
       writeSamples(ticket, firstOffset, endNs);
+    }
+  }
+
+  void addPosition(int position, int floor, Row<Position> row) {
+    addRow(
+        position,
+        floor,
+        row.getLong(Position.SEQUENCE),
+        row.getLong(Position.QUANTITY),
+        row.getLong(Position.MARK_PRICE),
+        row.getLong(Position.CHECKSUM));
+  }
+
+  void addLimit(int book, int floor, Row<BookLimit> row) {
+    int key = keys.getLimitKey(book);
+    long sequence = row.getLong(BookLimit.SEQUENCE);
+    long limit = row.getLong(BookLimit.LIMIT);
+    long used = row.getLong(BookLimit.USED);
+    addRow(key, floor, sequence, limit, used, row.getLong(BookLimit.CHECKSUM));
+    if (used > limit && isIntact(queueLength - ROW_LENGTH)) {
+      reportViolation(ViolationKind.LIMIT_EXCEEDED, key, sequence, sequence);
     }
   }
 
@@ -124,23 +140,6 @@ final class ReadCheck {
         row.getLong(BookExposure.EXPOSURE),
         0,
         row.getLong(BookExposure.CHECKSUM));
-  }
-
-  private void addLimit(ReadTicket ticket, Row<BookLimit> row) {
-    int key = keys.getLimitKey(ticket.book);
-    long sequence = row.getLong(BookLimit.SEQUENCE);
-    long limit = row.getLong(BookLimit.LIMIT);
-    long used = row.getLong(BookLimit.USED);
-    addRow(
-        key,
-        ticket.hasFloors ? ticket.limitFloor : CURRENT_FLOOR,
-        sequence,
-        limit,
-        used,
-        row.getLong(BookLimit.CHECKSUM));
-    if (used > limit && isIntact(queueLength - ROW_LENGTH)) {
-      reportViolation(ViolationKind.LIMIT_EXCEEDED, key, sequence, sequence);
-    }
   }
 
   private void addRow(

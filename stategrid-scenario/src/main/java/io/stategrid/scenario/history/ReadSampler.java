@@ -71,15 +71,23 @@ final class ReadSampler {
     }
   }
 
+  /** Returns false if {@link #sampleRead} would, for any key. */
+  boolean maySampleRead() {
+    return hasMissed
+        || intervalNs == 0
+        || credits[COLD] > 0
+        || (credits[HOT] > 0 && hotPositions.length > 0);
+  }
+
   boolean sampleRead(ReadKind kind, int position) {
+    if (!maySampleRead()) {
+      return false;
+    }
     if (hasMissed) {
       hasMissed = false;
       if (takeCredit(AFTER_MISS)) {
         return true;
       }
-    }
-    if (credits[COLD] == 0 && (credits[HOT] == 0 || hotPositions.length == 0)) {
-      return intervalNs == 0; // Nearly every read ends here, before the unpredictable branches.
     }
     return takeCredit(kind.hasPosition && isHot(position) ? HOT : COLD);
   }

@@ -114,8 +114,30 @@ public final class MetricsRecorder implements AutoCloseable {
 
   /** Returns a token for {@link #recordLocalRead} or {@link #recordReadMiss}. */
   public long beginRead() {
+    return drawUntimedCount() == 0 ? System.nanoTime() : NOT_TIMED;
+  }
+
+  /** Returns the distance between the timed reads of a series. */
+  public int getTimingInterval() {
+    return localReadWeight;
+  }
+
+  /**
+   * Returns how many reads of a series precede its first timed one, whose token is its start time.
+   */
+  public int drawUntimedCount() {
     randomState = randomState * 6364136223846793005L + 1442695040888963407L;
-    return ((randomState >>> 48) & (localReadWeight - 1)) == 0 ? System.nanoTime() : NOT_TIMED;
+    return (int) (randomState >>> 48) & (localReadWeight - 1);
+  }
+
+  /** Returns whether a local read can end an outage, and so needs {@link #recordLocalRead}. */
+  public boolean hasReadOutage() {
+    return readOutages.hasFailingPartition();
+  }
+
+  /** Counts local reads that were not timed, and were made while there was no outage. */
+  public void countLocalReads(int readCount) {
+    current.addCount(Count.LOCAL_READS, readCount);
   }
 
   /** Records the whole time since {@link #beginRead} for each of {@code readCount} reads. */

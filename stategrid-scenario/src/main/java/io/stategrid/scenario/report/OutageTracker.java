@@ -18,6 +18,7 @@ final class OutageTracker {
   private final Consumer<Outage> listener;
   private final long[] failingSinceNs = new long[Capacities.MAX_PARTITION_COUNT];
   private final long[] lastSuccessNs = new long[Capacities.MAX_PARTITION_COUNT];
+  private int failingCount;
   private long windowEndNs = Long.MIN_VALUE;
   private long longestStartNs;
   private long longestEndNs;
@@ -30,6 +31,10 @@ final class OutageTracker {
     Arrays.fill(lastSuccessNs, Long.MIN_VALUE);
   }
 
+  boolean hasFailingPartition() {
+    return failingCount > 0;
+  }
+
   boolean isFailing(int partitionId) {
     return failingSinceNs[partitionId] != NONE;
   }
@@ -37,6 +42,7 @@ final class OutageTracker {
   void recordFailure(int partitionId, long startNs) {
     // A call that was overtaken by a success says nothing about the time since that success.
     if (startNs >= lastSuccessNs[partitionId]) {
+      failingCount += isFailing(partitionId) ? 0 : 1;
       failingSinceNs[partitionId] = Math.min(failingSinceNs[partitionId], startNs);
     }
   }
@@ -44,6 +50,7 @@ final class OutageTracker {
   void recordSuccess(int partitionId, long startNs, long nowNs) {
     long outageStartNs =
         Math.max(lastSuccessNs[partitionId], Math.min(failingSinceNs[partitionId], startNs));
+    failingCount -= isFailing(partitionId) ? 1 : 0;
     failingSinceNs[partitionId] = NONE;
     lastSuccessNs[partitionId] = nowNs;
     advanceTime(nowNs);

@@ -30,7 +30,11 @@ final class CallCounts {
   }
 
   void countCall(Kind kind) {
-    totals.setOpaque(kind.ordinal(), totals.getPlain(kind.ordinal()) + 1);
+    countCalls(kind, 1);
+  }
+
+  void countCalls(Kind kind, int callCount) {
+    totals.setOpaque(kind.ordinal(), totals.getPlain(kind.ordinal()) + callCount);
   }
 
   /** Returns the calls since the previous invocation. */

@@ -10,7 +10,7 @@ import java.lang.management.ThreadMXBean;
  */
 final class CpuStopwatch {
   /** One in this many iterations is measured. */
-  static final int SAMPLING_INTERVAL = 16;
+  static final int SAMPLING_INTERVAL = 32;
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final FastRandom random = new FastRandom(1);

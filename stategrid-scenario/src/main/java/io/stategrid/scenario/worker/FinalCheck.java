@@ -122,7 +122,7 @@ final class FinalCheck {
       // Forwarding every key from every process would overload the primaries.
       pendingKeys.clear(key);
     } else if (!reads.isFull()) {
-      reads.forwardLocalRead(read, key);
+      reads.forwardLocalRead(read, key, System.nanoTime());
     }
   }
 

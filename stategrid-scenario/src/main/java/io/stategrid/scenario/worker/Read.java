@@ -29,6 +29,7 @@ final class Read {
   private int instrument;
   private int book;
   private long tag;
+  private long retryEndNs;
   private CompletableFuture<ReadStatus> forwardedStatus = new CompletableFuture<>();
 
   Read(Grid grid, HistoryRecorder history) {
@@ -64,6 +65,27 @@ final class Read {
     history.beginLocalRead(ticket, kind, book, position);
   }
 
+  /**
+   * Makes a whole position read that {@linkplain HistoryRecorder#needsTicket needs no ticket},
+   * unless it misses.
+   */
+  boolean tryReadPosition(int book, int position, int instrument) {
+    boolean isAnswered = isAnswer(grid.tryRead(book, positionRow.setKey(instrument)));
+    if (isAnswered) {
+      history.completePositionRead(position, positionRow);
+    }
+    return isAnswered;
+  }
+
+  /** Does the same for a limit. */
+  boolean tryReadLimit(int book) {
+    boolean isAnswered = isAnswer(grid.tryRead(book, limitRow));
+    if (isAnswered) {
+      history.completeLimitRead(book, limitRow);
+    }
+    return isAnswered;
+  }
+
   Row<?>[] getRows() {
     return rowsByKind[kindIndex];
   }
@@ -77,17 +99,24 @@ final class Read {
     return isAnswer(rows.length == 1 ? grid.tryRead(book, rows[0]) : grid.tryRead(book, rows));
   }
 
-  /**
-   * Asks the primary for the rows of {@code missed}. The caller gets {@code tag} with the answer.
-   */
-  void forwardRead(Read missed, long tag) {
+  /** Takes over {@code missed}. The caller gets {@code tag} with the answer. */
+  void continueRead(Read missed, long tag, long retryEndNs) {
     book = missed.book;
     kindIndex = missed.kindIndex;
     positionRow.setKey(missed.instrument);
 
     this.tag = tag;
+    this.retryEndNs = retryEndNs;
     ticket.continueRead(missed.ticket);
     history.forwardLocalRead(ticket);
+  }
+
+  long getRetryEndNs() {
+    return retryEndNs;
+  }
+
+  /** Lets the grid wait for the copy, or ask the primary. */
+  void forwardRead() {
     forwardedStatus = grid.readAsync(book, getRows());
   }
 
@@ -104,7 +133,7 @@ final class Read {
     history.completeLocalRead(ticket, positionRow, exposureRow, limitRow);
   }
 
-  /** Checks and records the primary's answer. */
+  /** Checks and records the answer to a missed read. */
   void recordForwardedAnswer() {
     history.completeForwardedRead(ticket, positionRow, exposureRow, limitRow);
   }

@@ -21,7 +21,12 @@ final class ReadLoad {
   /** Bounds the time between two polls for completions. */
   private static final int MAX_READS_PER_CYCLE = HistoryRecorder.MAX_UNCHECKED_READS;
 
+  /** About the time after which the grid itself gives up on a copy that does not advance. */
+  private static final long RETRY_DURATION_NS = 10_000_000;
+
   private static final ReadKind[] KINDS = ReadKind.values();
+  private static final int LIMIT_INDEX = ReadKind.LIMIT.ordinal();
+  private static final int SNAPSHOT_INDEX = ReadKind.BOOK_SNAPSHOT.ordinal();
 
   private final DataSet dataSet;
   private final HistoryRecorder history;
@@ -108,7 +113,7 @@ final class ReadLoad {
   void runRead(ReadKind kind, int book, int position) {
     Read read = reads.getLocalRead();
     read.beginRead(kind, book, position, dataSet.getInstrument(book, position));
-    runSingleRead(read);
+    runSingleRead(read, metrics.beginRead());
     history.checkLocalReads();
   }
 
@@ -163,23 +168,54 @@ final class ReadLoad {
     }
   }
 
+  /** Most reads need neither a ticket nor the clock, and take a shorter path to the same checks. */
   private boolean runSingleReads(int count) {
-    boolean usesHandles = generator.getPhase().usesRowHandles();
     boolean areAllLocal = true;
+    int timedIndex = metrics.drawUntimedCount();
+    int shortPathCount = 0;
+    boolean usesShortPath = canUseShortPath();
+    Read localRead = reads.getLocalRead();
     for (int index = 0; index < count; index++) {
-      Read read =
-          usesHandles && hotKeyIndexes[index] >= 0
-              ? handleReads[hotKeyIndexes[index]]
-              : reads.getLocalRead();
-      read.beginRead(KINDS[kindIndexes[index]], books[index], positions[index], instruments[index]);
-      areAllLocal &= runSingleRead(read);
+      int kindIndex = kindIndexes[index];
+      if (index == timedIndex || !usesShortPath || kindIndex == SNAPSHOT_INDEX) {
+        Read read = beginRead(index);
+        areAllLocal &=
+            runSingleRead(
+                read, index == timedIndex ? System.nanoTime() : MetricsRecorder.NOT_TIMED);
+        timedIndex += index == timedIndex ? metrics.getTimingInterval() : 0;
+        usesShortPath = canUseShortPath();
+      } else if (kindIndex == LIMIT_INDEX
+          ? localRead.tryReadLimit(books[index])
+          : localRead.tryReadPosition(books[index], positions[index], instruments[index])) {
+        shortPathCount++;
+      } else {
+        forwardMiss(beginRead(index), MetricsRecorder.NOT_TIMED);
+        areAllLocal = false;
+        usesShortPath = false;
+      }
     }
+    metrics.countLocalReads(shortPathCount);
+    counts.countCalls(Kind.LOCAL_READ, shortPathCount);
     return areAllLocal;
   }
 
+  private boolean canUseShortPath() {
+    return !history.needsTicket()
+        && !metrics.hasReadOutage()
+        && !generator.getPhase().usesRowHandles();
+  }
+
+  private Read beginRead(int index) {
+    Read read =
+        generator.getPhase().usesRowHandles() && hotKeyIndexes[index] >= 0
+            ? handleReads[hotKeyIndexes[index]]
+            : reads.getLocalRead();
+    read.beginRead(KINDS[kindIndexes[index]], books[index], positions[index], instruments[index]);
+    return read;
+  }
+
   /** Returns whether the local copy has answered; otherwise the read is forwarded or refused. */
-  private boolean runSingleRead(Read read) {
-    long token = metrics.beginRead();
+  private boolean runSingleRead(Read read, long token) {
     if (!read.tryLocalRead()) {
       forwardMiss(read, token);
       return false;
@@ -227,7 +263,7 @@ final class ReadLoad {
     if (reads.isFull()) {
       recordRefusedRead(readStartNs);
     } else {
-      reads.forwardLocalRead(read, readStartNs);
+      reads.forwardLocalRead(read, readStartNs, readStartNs + RETRY_DURATION_NS);
     }
   }
 

@@ -1,32 +1,39 @@
 package io.stategrid.scenario.worker;
 
-import org.agrona.collections.Int2ObjectHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * One read for local use, and a bounded set of forwarded reads in flight. A miss continues in other
- * rows, so it never holds up the reads behind it. The local rows thus stay with one thread, which
- * makes their use cheaper.
+ * One read for local use, and a bounded set of missed reads. A miss continues in other rows, so it
+ * never holds up the reads behind it. As the manual advises, it is first repeated on this thread,
+ * which costs one more read, and only then forwarded.
  */
 final class ReadPool {
+  /**
+   * The missed reads of one partition. They end in about their order, so only the oldest are
+   * polled.
+   */
+  private static final class Backlog {
+    final ArrayDeque<Read> retriedReads = new ArrayDeque<>();
+    final ArrayDeque<Read> forwardedReads = new ArrayDeque<>();
+
+    boolean isEmpty() {
+      return retriedReads.isEmpty() && forwardedReads.isEmpty();
+    }
+  }
+
   private final Supplier<Read> readFactory;
   private final int maxForwardedCount;
-
-  /**
-   * The forwarded reads of each partition. They end in about their order, so a poll
-   * checks only the oldest ones, and its cost does not grow while a copy is late.
-   */
-  private final Int2ObjectHashMap<ArrayDeque<Read>> queuesByPartitionId = new Int2ObjectHashMap<>();
-
-  private final List<ArrayDeque<Read>> activeQueues = new ArrayList<>();
+  private final Int2ObjectHashMap<Backlog> backlogsByPartitionId = new Int2ObjectHashMap<>();
+  private final List<Backlog> activeBacklogs = new ArrayList<>();
   private final List<Read> freeReads = new ArrayList<>();
   private final Read localRead;
   private int forwardedCount;
 
-  /** Receives the end of a forwarded read; an answer is already in the history. */
+  /** Receives the end of a missed read; an answer is already in the history. */
   interface Listener {
     void onForwardingEnded(Read read, boolean isAnswered);
   }
@@ -41,6 +48,7 @@ final class ReadPool {
     return localRead;
   }
 
+  /** Returns the number of missed reads that have not ended. */
   int getForwardedCount() {
     return forwardedCount;
   }
@@ -49,33 +57,51 @@ final class ReadPool {
     return forwardedCount >= maxForwardedCount;
   }
 
-  /** Forwards a local read that has missed. The pool must not be full. */
-  void forwardLocalRead(Read missed, long tag) {
-    ArrayDeque<Read> queue = queuesByPartitionId.computeIfAbsent(missed.getPartitionId(), _ -> new ArrayDeque<>());
-    if (queue.isEmpty()) {
-      activeQueues.add(queue);
+  /**
+   * Takes a local read that has missed, and retries it until {@code retryEndNs} of {@link
+   * System#nanoTime}. The pool must not be full.
+   */
+  void forwardLocalRead(Read missed, long tag, long retryEndNs) {
+    Backlog backlog =
+        backlogsByPartitionId.computeIfAbsent(missed.getPartitionId(), _ -> new Backlog());
+    if (backlog.isEmpty()) {
+      activeBacklogs.add(backlog);
     }
     Read read = freeReads.isEmpty() ? readFactory.get() : freeReads.removeLast();
-    read.forwardRead(missed, tag);
-    queue.add(read);
+    read.continueRead(missed, tag, retryEndNs);
+    backlog.retriedReads.add(read);
     forwardedCount++;
   }
 
   void pollForwardedReads(Listener listener) {
-    for (int index = activeQueues.size() - 1; index >= 0; index--) {
-      ArrayDeque<Read> queue = activeQueues.get(index);
-      while (!queue.isEmpty() && queue.getFirst().hasForwardingEnded()) {
-        endRead(queue.removeFirst(), listener);
-      }
-      if (queue.isEmpty()) {
-        activeQueues.set(index, activeQueues.getLast());
-        activeQueues.removeLast();
+    long nowNs = activeBacklogs.isEmpty() ? 0 : System.nanoTime();
+    for (int index = activeBacklogs.size() - 1; index >= 0; index--) {
+      Backlog backlog = activeBacklogs.get(index);
+      pollBacklog(backlog, nowNs, listener);
+      if (backlog.isEmpty()) {
+        activeBacklogs.set(index, activeBacklogs.getLast());
+        activeBacklogs.removeLast();
       }
     }
   }
 
-  private void endRead(Read read, Listener listener) {
-    boolean isAnswered = read.hasForwardedAnswer();
+  private void pollBacklog(Backlog backlog, long nowNs, Listener listener) {
+    ArrayDeque<Read> retried = backlog.retriedReads;
+    ArrayDeque<Read> forwarded = backlog.forwardedReads;
+    while (!retried.isEmpty() && retried.getFirst().tryLocalRead()) {
+      endRead(retried.removeFirst(), true, listener);
+    }
+    while (!retried.isEmpty() && nowNs - retried.getFirst().getRetryEndNs() >= 0) {
+      retried.getFirst().forwardRead();
+      forwarded.add(retried.removeFirst());
+    }
+    while (!forwarded.isEmpty() && forwarded.getFirst().hasForwardingEnded()) {
+      Read read = forwarded.removeFirst();
+      endRead(read, read.hasForwardedAnswer(), listener);
+    }
+  }
+
+  private void endRead(Read read, boolean isAnswered, Listener listener) {
     if (isAnswered) {
       read.recordForwardedAnswer();
     }

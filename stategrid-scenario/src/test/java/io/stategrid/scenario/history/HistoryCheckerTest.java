@@ -372,6 +372,20 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void checksReadsWithoutTicket() {
+    first.runUpdate(book, FILL);
+    first.runUpdate(book, createReserve(0, 1));
+    initialBook.copyPosition(0, first.position);
+    initialBook.copyLimit(first.limit);
+    first.recorder.completePositionRead(0, first.position);
+    first.recorder.completeLimitRead(0, first.limit);
+    first.position.setLong(Position.QUANTITY, 15);
+    first.recorder.completePositionRead(0, first.position);
+    assertEquals(2, checkHistory().violations().getCount(READ_YOUR_WRITES));
+    assertEquals(1, checkHistory().violations().getCount(TORN));
+  }
+
+  @Test
   void comparesDeferredReadOnlyWithEarlierWrites() {
     first.runRead(initialBook, ReadKind.POSITION, 0);
     first.runUpdate(book, FILL);

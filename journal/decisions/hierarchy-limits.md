@@ -37,3 +37,5 @@ A test that removed the wait failed the oracle in its first seed, and after a ch
 a copy that lags by exactly `max_staleness` (`OrderCheckerTest.sumWaitsForCopyThatLagsByMaxStaleness`). It fails with half the wait, and without the wait after a hierarchy change.
 
 The commands' test found that a member knows no processor before its admission, so an immediate update failed. They now wait for the admission, but not for the partitions: a kill switch is needed most during an outage.
+A trial on nine members, with all three replicas of one partition crashed, found that the firm's halt stopped at that partition's scan: after 30 s it failed, had halted no unlisted book, and did not say that the firm was halted.
+The partition still counted as active. Partitions are now handled concurrently and independently.

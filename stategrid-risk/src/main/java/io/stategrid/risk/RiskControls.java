@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Gatherers;
@@ -184,26 +185,34 @@ public final class RiskControls {
   /** Passes a change of the firm's halt on to the selected books. Returns whether any changed. */
   private <T> boolean changeBookHalts(
       Table<T> table, LongPredicate isSelected, Action action, String firmReason) {
-    List<Long> books = new ArrayList<>();
-    List<Integer> skippedIds = new ArrayList<>();
-    List<PartitionInfo> partitions = grid.getClusterStatus().partitions();
-    for (int partitionId = 0; partitionId < partitions.size(); partitionId++) {
-      if (partitions.get(partitionId).isActive()) {
-        grid.scanPartition(partitionId, table).forEachRow(table, (book, _) -> books.add(book));
-      } else {
-        skippedIds.add(partitionId);
-      }
-    }
-    books.removeIf(book -> !isSelected.test(book));
     String reason = Halt.FIRM_PREFIX + firmReason;
+    Set<Integer> failedIds = new ConcurrentSkipListSet<>();
+    // An unavailable partition delays no book of another.
+    Function<PartitionInfo, Boolean> changePartition =
+        partition -> {
+          try {
+            if (partition.unavailableReason() == null) {
+              List<Long> books = new ArrayList<>();
+              grid.scanPartition(partition.partitionId(), table)
+                  .forEachRow(table, (book, _) -> books.add(book));
+              books.removeIf(book -> !isSelected.test(book));
+              return mapConcurrently(
+                      books, book -> changeHalt(RiskScope.ofBook(book), action, reason))
+                  .contains(true);
+            }
+          } catch (GridException _) {
+            // It is reported once the other partitions are done.
+          }
+          failedIds.add(partition.partitionId());
+          return false;
+        };
     boolean hasChanged =
-        mapBooks(books, book -> changeHalt(RiskScope.ofBook(book), action, reason)).contains(true);
-    if (!skippedIds.isEmpty()) {
+        mapConcurrently(grid.getClusterStatus().partitions(), changePartition).contains(true);
+    if (!failedIds.isEmpty()) {
       throw new GridException(
-          "the firm's halt has changed, except in any book outside the hierarchy in the unavailable"
-              + " partitionIds="
-              + skippedIds
-              + "; repeat the call once they are served");
+          ("the firm's halt is %s, except in any book outside the hierarchy in the unavailable"
+                  + " partitionIds=%s; repeat this once they are served")
+              .formatted(action == Action.RESUME ? "cleared" : "set", failedIds));
     }
     return hasChanged;
   }
@@ -244,8 +253,8 @@ public final class RiskControls {
       throw new IllegalArgumentException("add and remove books in separate changes");
     }
     // A book refuses orders until it is listed, so none changes unless all can.
-    mapBooks(change.addedBooks, book -> setVerification(book, Verification.POSSIBLE));
-    mapBooks(change.addedBooks, book -> setVerification(book, Verification.REQUIRED));
+    mapConcurrently(change.addedBooks, book -> setVerification(book, Verification.POSSIBLE));
+    mapConcurrently(change.addedBooks, book -> setVerification(book, Verification.REQUIRED));
     HierarchyRows.Change arguments =
         new HierarchyRows.Change(
             parent.kind(),
@@ -258,10 +267,11 @@ public final class RiskControls {
         parent, callProcessor(grid, HierarchyRows.CHANGE_HIERARCHY, parent, arguments).status());
   }
 
-  private static <R> List<R> mapBooks(List<Long> books, Function<Long, R> mapper) {
-    return books.size() == 1
-        ? List.of(mapper.apply(books.getFirst()))
-        : books.stream()
+  /** Maps a single item on the calling thread. */
+  private static <T, R> List<R> mapConcurrently(List<T> items, Function<T, R> mapper) {
+    return items.size() == 1
+        ? List.of(mapper.apply(items.getFirst()))
+        : items.stream()
             .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_UPDATE_COUNT, mapper))
             .toList();
   }

@@ -138,6 +138,25 @@ class OrderCheckerTest extends FirmFixture {
   }
 
   @Test
+  void firmHaltReachesUnlistedBooksDespiteUnavailablePartitions() {
+    RiskControls isolated =
+        new RiskControls(
+            interceptCalls(
+                "scanPartition",
+                (arguments, result) -> {
+                  if (!arguments[0].equals(grid.getPartitionId(4))) {
+                    throw new GridException("the partition had no fresh copy");
+                  }
+                  return result;
+                }));
+    GridException failure =
+        assertThrows(
+            GridException.class, () -> isolated.haltScope(RiskScope.FIRM, "outage", false));
+    assertTrue(failure.getMessage().startsWith("the firm's halt is set"), failure.getMessage());
+    assertEquals(HALTED, reserveDirectly(4));
+  }
+
+  @Test
   void haltDuringReservationRefusesOrder() {
     createHierarchy();
     for (RiskScope scope : List.of(RiskScope.FIRM, DESK, RiskScope.ofBook(1))) {

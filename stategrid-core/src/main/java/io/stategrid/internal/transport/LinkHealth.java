@@ -26,7 +26,7 @@ final class LinkHealth {
   final StallMeter stallMeter = new StallMeter();
 
   private final AdaptiveTimeout neighbourTimeout =
-      new AdaptiveTimeout(MIN_TIMEOUT_NS, MAX_TIMEOUT_NS);
+      new AdaptiveTimeout(MIN_TIMEOUT_NS, MAX_TIMEOUT_NS, MAX_TIMEOUT_NS);
   private long[] unreachableHostIds = new long[0];
   private int unreachableCount;
   private int lossyCount;

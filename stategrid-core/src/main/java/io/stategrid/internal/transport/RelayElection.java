@@ -20,6 +20,9 @@ final class RelayElection {
   private static final long MIN_TIMEOUT_NS = 5_000_000;
   private static final long MAX_TIMEOUT_NS = 200_000_000;
 
+  /** A standby can relieve a writer that pauses for longer only if frames reach it. */
+  private static final long MAX_JUMP_NS = 20_000_000;
+
   /** A relay that hears no other host for this long yields, in case only its socket is cut off. */
   private static final long DISCONNECT_TIMEOUT_NS = 50_000_000;
 
@@ -30,7 +33,7 @@ final class RelayElection {
 
   private final long memberId;
   private final SiblingRings rings;
-  private final AdaptiveTimeout timeout = new AdaptiveTimeout(MIN_TIMEOUT_NS, MAX_TIMEOUT_NS);
+  private final AdaptiveTimeout timeout = new AdaptiveTimeout(MIN_TIMEOUT_NS, MAX_JUMP_NS, MAX_TIMEOUT_NS);
   private int status = CONNECTED | UNPAUSED | UNSATURATED;
   private long recoveryEndNs = Long.MIN_VALUE;
   private long relayMemberId;

@@ -177,7 +177,7 @@ class ReroutingTest {
     TestNetwork network = TestNetwork.createCluster(3, 2, FanOut.DIRECT);
     TestProcess relay = network.processes.getFirst();
     for (int count = 0; count < 10; count++) {
-      pauseProcess(network, relay, 40);
+      pauseProcess(network, relay, 14);
       network.runTicks(2000);
     }
     assertEquals(1, network.processes.get(1).getCounter("relay_takeovers"));

@@ -2,7 +2,7 @@ package io.stategrid.internal.node;
 
 /**
  * Decides when the agent runs. A duty cycle starts as soon as an event arrives, and sends whatever
- * it has produced. Once that exceeds the {@link EventBudget}, the agent ignores events until the
+ * it has produced. Once that exceeds a budget, the agent ignores events until the
  * budget has credit or the next tick is due, so that load forms batches by itself. A timer that
  * fires late is charged too: on saturated cores, every further wake-up delays the others.
  * journal/decisions/event-driven-agent.md has the measurements.
@@ -24,7 +24,18 @@ final class CycleScheduler {
   /** The shortest batch, as a fraction of the tick. A shorter sleep costs more than it saves. */
   private static final int BATCHES_PER_TICK = 4;
 
-  private final EventBudget budget = new EventBudget();
+  private static final int OPERATIONS_PER_TICK = 24;
+  private static final int CLOSED_LOOP_OPERATIONS_PER_TICK = 96;
+
+  /** A longer tick shows that packets are scarce, so no caller may raise their rate. */
+  private static final long MAX_CLOSED_LOOP_TICK_NS = 2_000_000;
+
+  /** Both the largest credit and the largest debt of the budget. */
+  private static final int BURST_TICK_COUNT = 4;
+
+  /** The budget is a token bucket whose tokens are time. It has credit from this time on. */
+  private long creditTimeNs = Long.MIN_VALUE;
+
   private long tickIntervalNs;
   private long cycleStartNs;
   private long nextTickNs = Long.MIN_VALUE;
@@ -38,7 +49,7 @@ final class CycleScheduler {
     this.tickIntervalNs = tickIntervalNs;
     cycleStartNs = nowNs;
     if (nowNs - WAKE_UP_DELAY_NS > dueTimeNs) {
-      budget.chargeTime(nowNs - WAKE_UP_DELAY_NS - dueTimeNs, nowNs, tickIntervalNs);
+      chargeTime(nowNs - WAKE_UP_DELAY_NS - dueTimeNs);
     }
     // A tick that is nearly due saves its own wake-up.
     long toleranceNs = tickIntervalNs / 8;
@@ -50,8 +61,12 @@ final class CycleScheduler {
   }
 
   /** Charges wake-ups, datagrams between ticks, and messages, which measure the load. */
-  void chargeOperations(long operationCount) {
-    budget.chargeOperations(operationCount, cycleStartNs, tickIntervalNs);
+  void chargeOperations(long operationCount, boolean hasClosedLoopCaller) {
+    int operationsPerTick =
+        hasClosedLoopCaller && tickIntervalNs <= MAX_CLOSED_LOOP_TICK_NS
+            ? CLOSED_LOOP_OPERATIONS_PER_TICK
+            : OPERATIONS_PER_TICK;
+    chargeTime(operationCount * tickIntervalNs / operationsPerTick);
   }
 
   /**
@@ -62,7 +77,7 @@ final class CycleScheduler {
    * @param awaitsTick whether events wait for the next tick, whatever the budget
    */
   void scheduleNextCycle(long nowNs, long deadlineNs, long pollIntervalNs, boolean awaitsTick) {
-    if (!awaitsTick && budget.getCreditTimeNs() <= nowNs) {
+    if (!awaitsTick && creditTimeNs <= nowNs) {
       awaitEvents(nowNs, Math.min(deadlineNs, nextTickNs));
       return;
     }
@@ -70,7 +85,7 @@ final class CycleScheduler {
     batchEndNs =
         awaitsTick
             ? nextTickNs
-            : Math.min(Math.max(budget.getCreditTimeNs(), minEndNs), nextTickNs);
+            : Math.min(Math.max(creditTimeNs, minEndNs), nextTickNs);
     long pollNs = cycleStartNs + pollIntervalNs;
     dueTimeNs = Math.max(nowNs, pollNs + pollIntervalNs / 2 < batchEndNs ? pollNs : batchEndNs);
   }
@@ -102,6 +117,12 @@ final class CycleScheduler {
 
   /** Returns whether the budget has no credit before the next tick. */
   boolean isLoaded() {
-    return budget.getCreditTimeNs() > nextTickNs;
+    return creditTimeNs > nextTickNs;
+  }
+
+  private void chargeTime(long costNs) {
+    long burstNs = BURST_TICK_COUNT * tickIntervalNs;
+    creditTimeNs =
+        Math.min(Math.max(creditTimeNs, cycleStartNs - burstNs) + costNs, cycleStartNs + burstNs);
   }
 }

@@ -34,6 +34,7 @@ final class DutyCycle implements Schedule {
   private final RowMemoryMonitor rowMemoryMonitor;
   private final BooleanSupplier readiness;
   private final CycleScheduler scheduler = new CycleScheduler();
+  private final ClosedLoopDetector closedLoop;
   private boolean wasReady;
   private boolean hasSlept;
   private boolean hasBackgroundWork;
@@ -63,6 +64,7 @@ final class DutyCycle implements Schedule {
     this.listeners = listeners;
     this.rowMemoryMonitor = rowMemoryMonitor;
     this.readiness = readiness;
+    closedLoop = new ClosedLoopDetector(context);
     transport.setStreamFilter(
         MessageType.FRAME, () -> hostCopy.isWriting() || listeners.hasSubscriptions());
   }
@@ -82,6 +84,7 @@ final class DutyCycle implements Schedule {
     cluster.doWorkIfDue(context.advanceTime(tickIntervalNs));
     hostCopy.doWork(type == CycleType.TICK);
     updates.doWork();
+    closedLoop.observeCaller(updates.isIdle());
     forwarder.doWork();
     switch (type) {
       case TICK -> runTickSteps();
@@ -93,12 +96,16 @@ final class DutyCycle implements Schedule {
       operationCount += transport.getDatagramCount() - datagramCount + (hasSlept ? 1 : 0);
     }
     hasSlept = false;
-    scheduler.chargeOperations(operationCount);
+    scheduler.chargeOperations(operationCount, closedLoop.isActive());
     scheduleNextCycle(tickIntervalNs, type != CycleType.POLL);
     while (hasBackgroundWork && isBatching() && context.readClockNs() < getDueTimeNs()) {
       hasBackgroundWork = partitions.doBackgroundWork();
     }
     return messageCount;
+  }
+
+  ClosedLoopDetector getClosedLoopDetector() {
+    return closedLoop;
   }
 
   @Override
@@ -122,6 +129,11 @@ final class DutyCycle implements Schedule {
   @Override
   public void endBatch() {
     scheduler.endBatch();
+  }
+
+  @Override
+  public boolean hasClosedLoopCaller() {
+    return closedLoop.isActive();
   }
 
   @Override

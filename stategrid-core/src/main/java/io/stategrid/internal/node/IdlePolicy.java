@@ -7,7 +7,7 @@ import io.stategrid.internal.protocol.MemberContext;
 
 /**
  * Chooses how the agent waits between duty cycles. It sleeps until an event, or spins briefly if
- * the {@link SpinPolicy} expects one.
+ * the {@link SpinPolicy} expects one and a closed-loop caller gains from it.
  *
  * <p>With {@code poll_when_pinned}, a primary that is executing requests and has been pinned to one
  * core also polls between its batches. That halves the update latency under load on a fast network
@@ -65,7 +65,7 @@ final class IdlePolicy {
       if (nowNs < schedule.getDueTimeNs()) {
         Platforms.sleepNs(schedule.getDueTimeNs() - nowNs);
       }
-    } else if (maySpin
+    } else if (maySpin && schedule.hasClosedLoopCaller()
         && spinPolicy.shouldSpin(
             nowNs, schedule.getUpdateEventCount(), schedule.isExpectingMessages())) {
       yieldCore(nowNs);

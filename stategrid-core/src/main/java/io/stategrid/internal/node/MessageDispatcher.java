@@ -32,6 +32,7 @@ final class MessageDispatcher implements MessageHandler {
   private final ReadForwarder forwarder;
   private final ConflationPolicy conflation;
   private final RowMemoryMonitor rowMemoryMonitor;
+  private final ClosedLoopDetector closedLoop;
   private final LongConsumer statisticsRequestHandler;
   private final MessageReader reader;
 
@@ -46,7 +47,9 @@ final class MessageDispatcher implements MessageHandler {
       ReadForwarder forwarder,
       ConflationPolicy conflation,
       RowMemoryMonitor rowMemoryMonitor,
+      ClosedLoopDetector closedLoop,
       LongConsumer statisticsRequestHandler) {
+ this.closedLoop = closedLoop;
     this.context = context;
     this.cluster = cluster;
     this.partitions = partitions;
@@ -89,6 +92,7 @@ final class MessageDispatcher implements MessageHandler {
       case MessageType.COPY_CANDIDATE -> hostCopy.onCandidate(sourceId, reader);
       case MessageType.COPY_STALL -> hostCopy.onStall();
       case MessageType.READ_RESULT -> forwarder.onResult(sourceId, reader);
+      case MessageType.CLOSED_LOOP -> closedLoop.onAnnouncement();
       case MessageType.EVERY_CHANGE -> conflation.onAnnouncement(reader);
       case MessageType.ROW_MEMORY -> partitions.onRowMemory(sourceId, reader);
       case MessageType.ROW_USAGE -> rowMemoryMonitor.onNeighborUsage(sourceId, reader);

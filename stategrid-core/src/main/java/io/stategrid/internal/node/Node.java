@@ -167,6 +167,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               forwarder,
               conflation,
               rowMemoryMonitor,
+              dutyCycle.getClosedLoopDetector(),
               this::sendStatistics);
       context.addProblemSource(cluster::collectProblems);
       context.addProblemSource(consumer -> hostCopy.collectProblems(cluster.getStatus(), consumer));

@@ -14,6 +14,9 @@ public interface Schedule {
   /** Lets the next duty cycle send whatever the budget, for an agent that has its own core. */
   void endBatch();
 
+  /** Returns whether any member has a caller that submits as soon as it has a result. */
+  boolean hasClosedLoopCaller();
+
   /** Returns a number that changes with each step of an update in this member. */
   long getUpdateEventCount();
 

@@ -25,6 +25,7 @@ public final class MessageType {
   public static final byte CHANGES_REQUEST = 78;
   public static final byte CHANGES = 79;
   public static final byte EVERY_CHANGE = 80;
+  public static final byte CLOSED_LOOP = 85;
   public static final byte CALL_RUNNING = 90;
   public static final byte ROW_MEMORY = 91;
   public static final byte BLOCKING_CALLS = 92;

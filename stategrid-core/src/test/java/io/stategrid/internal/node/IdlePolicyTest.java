@@ -54,6 +54,11 @@ class IdlePolicyTest {
     public void endBatch() {}
 
     @Override
+    public boolean hasClosedLoopCaller() {
+      return false;
+    }
+
+    @Override
     public long getUpdateEventCount() {
       return 0;
     }

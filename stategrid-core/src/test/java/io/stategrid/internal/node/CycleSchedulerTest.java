@@ -1,0 +1,71 @@
+package io.stategrid.internal.node;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import io.stategrid.internal.node.CycleScheduler.CycleType;
+import java.util.Map;
+import java.util.EnumMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CycleSchedulerTest {
+  private static final long TICK_NS = 1_000_000;
+  private static final int TICK_COUNT = 1000;
+  private static final long EVENT_INTERVAL_NS = 20_000;
+
+  private final CycleScheduler scheduler = new CycleScheduler();
+  private final Map<CycleType, Integer> cycleCounts = new EnumMap<>(CycleType.class);
+
+  @Test
+  void eventsStartCyclesAtOnceWithinTheBudget() {
+    runCycles(0, 0, false);
+    assertEquals(TICK_COUNT, getCount(CycleType.TICK), 2);
+    assertEquals(49 * TICK_COUNT, getCount(CycleType.EVENT), 50);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 24", "true, 96"})
+  void budgetLimitsTheOperationsBetweenTicks(boolean hasClosedLoopCaller, int expectedPerTick) {
+    runCycles(0, 8, hasClosedLoopCaller);
+    assertEquals(TICK_COUNT, getCount(CycleType.TICK), 2);
+    assertTrue(8 * getCount(CycleType.EVENT) <= expectedPerTick * (TICK_COUNT + 8));
+    assertTrue(8 * getCount(CycleType.EVENT) >= expectedPerTick * TICK_COUNT / 2);
+  }
+
+  @Test
+  void loadBeyondTheBudgetLeavesOnlyTicks() {
+    runCycles(200, 0, false);
+    assertEquals(0, getCount(CycleType.EVENT));
+    assertTrue(scheduler.isLoaded());
+  }
+
+  @Test
+  void lateTimersConsumeTheBudget() {
+    scheduler.beginCycle(0, TICK_NS);
+    scheduler.scheduleNextCycle(0, Long.MAX_VALUE, TICK_NS, false);
+    assertFalse(scheduler.isBatching());
+
+    long nowNs = 10 * TICK_NS;
+    scheduler.beginCycle(nowNs, TICK_NS);
+    scheduler.scheduleNextCycle(nowNs, Long.MAX_VALUE, TICK_NS, false);
+    assertTrue(scheduler.isBatching());
+  }
+
+  /** Offers an event every {@link #EVENT_INTERVAL_NS}. */
+  private void runCycles(int operationsPerTick, int operationsPerEvent, boolean hasClosedLoopCaller) {
+    for (long nowNs = 0; nowNs < TICK_COUNT * TICK_NS; ) {
+      CycleType type = scheduler.beginCycle(nowNs, TICK_NS);
+      cycleCounts.merge(type, 1, Integer::sum);
+      scheduler.chargeOperations(type == CycleType.TICK ? operationsPerTick : operationsPerEvent, hasClosedLoopCaller);
+      scheduler.scheduleNextCycle(nowNs, Long.MAX_VALUE, TICK_NS, false);
+      long dueTimeNs = scheduler.getDueTimeNs();
+      nowNs = scheduler.isBatching() ? dueTimeNs : Math.min(dueTimeNs, nowNs + EVENT_INTERVAL_NS);
+    }
+  }
+
+  private double getCount(CycleType type) {
+    return cycleCounts.getOrDefault(type, 0);
+  }
+}

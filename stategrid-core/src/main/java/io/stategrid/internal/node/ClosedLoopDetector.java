@@ -19,12 +19,16 @@ final class ClosedLoopDetector {
   static final long ANNOUNCEMENT_INTERVAL_NS = 100_000_000;
   private static final long EXPIRY_NS = 5 * ANNOUNCEMENT_INTERVAL_NS / 2;
 
-  /** This many consecutive submissions must follow their predecessors' results closely. */
-  private static final int MIN_STREAK_LENGTH = 8;
+  /** This many consecutive submissions must look like those of a closed loop. */
+  private static final int MIN_STREAK_LENGTH = 16;
+
+  /** A caller with more updates in flight gains more from batches. */
+  private static final int MAX_PENDING_COUNT = 16;
 
   private final MemberContext context;
-  private boolean wasIdle = true;
-  private long idleStartNs;
+  private int lastPendingCount;
+  private int peakPendingCount;
+  private long promptUntilNs;
   private int streakLength;
   private long announcementNs = Long.MIN_VALUE;
 
@@ -32,18 +36,27 @@ final class ClosedLoopDetector {
     this.context = context;
   }
 
-  /** Records whether this member has no update in flight, after each duty cycle's updates. */
-  void observeCaller(boolean isIdle) {
-    if (isIdle == wasIdle) {
-      return;
-    }
-    wasIdle = isIdle;
+  /**
+   * Records the number of this member's updates in flight. In a closed loop it returns to the same
+   * peak right after each result, whereas it varies at random under independent arrivals.
+   *
+   * @param blindNs for how long before this duty cycle the agent has ignored submissions
+   */
+  void observeCaller(int pendingCount, long blindNs) {
+    int change = pendingCount - lastPendingCount;
+    lastPendingCount = pendingCount;
     long nowNs = context.getNowNs();
-    if (isIdle) {
-      idleStartNs = nowNs;
+    if (change < 0) {
+      promptUntilNs = nowNs + MAX_THINK_TIME_NS;
+    }
+    if (change <= 0) {
       return;
     }
-    boolean isPrompt = nowNs - idleStartNs <= MAX_THINK_TIME_NS;
+    boolean isPrompt =
+        nowNs - blindNs <= promptUntilNs
+            && pendingCount == peakPendingCount
+            && pendingCount <= MAX_PENDING_COUNT;
+    peakPendingCount = pendingCount;
     streakLength = isPrompt ? Math.min(streakLength + 1, MIN_STREAK_LENGTH) : 0;
     if (streakLength == MIN_STREAK_LENGTH && nowNs - ANNOUNCEMENT_INTERVAL_NS >= announcementNs) {
       announcementNs = nowNs;

@@ -84,7 +84,7 @@ final class DutyCycle implements Schedule {
     cluster.doWorkIfDue(context.advanceTime(tickIntervalNs));
     hostCopy.doWork(type == CycleType.TICK);
     updates.doWork();
-    closedLoop.observeCaller(updates.isIdle());
+    closedLoop.observeCaller(updates.getPendingCount(), isBatching() ? tickIntervalNs : 0);
     forwarder.doWork();
     switch (type) {
       case TICK -> runTickSteps();

@@ -1,5 +1,7 @@
 package io.stategrid.internal.node;
 
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -44,11 +46,26 @@ class ClosedLoopDetectorTest {
     assertEquals(0, broadcastCount);
   }
 
+  @Test
+  void ignoresIndependentArrivalsWithFewUpdatesInFlight() {
+    SplittableRandom random = new SplittableRandom(1);
+    ArrayDeque<Long> resultTimesNs = new ArrayDeque<>();
+    for (int step = 0; step < 100_000; step++) {
+      advanceTime(10_000);
+      resultTimesNs.removeIf(timeNs -> timeNs <= nowNs);
+      if (random.nextInt(10) == 0) {
+        resultTimesNs.add(nowNs + 300_000);
+      }
+      detector.observeCaller(resultTimesNs.size(), 0);
+    }
+    assertEquals(0, broadcastCount);
+  }
+
   private void runUpdates(int updateCount, long thinkTimeNs) {
     for (int count = 0; count < updateCount; count++) {
-      detector.observeCaller(false);
+      detector.observeCaller(1, 0);
       advanceTime(300_000);
-      detector.observeCaller(true);
+      detector.observeCaller(0, 0);
       advanceTime(thinkTimeNs);
     }
   }

@@ -36,6 +36,8 @@
     <errorprone.options>-Xplugin:ErrorProne -Xep:EnumOrdinal:OFF -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
     <!-- Agrona needs the export; the libc calls need native access. -->
     <stategrid.jvm.flags>--add-exports java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED</stategrid.jvm.flags>
+    <!-- Resolved in the toolchain. -->
+    <stategrid.java>java</stategrid.java>
   </properties>
 
   <dependencyManagement>
@@ -240,6 +242,16 @@
   </build>
 
   <profiles>
+    <profile>
+      <!-- Maven selects no toolchain if its own JDK matches. -->
+      <id>own-jdk</id>
+      <activation>
+        <jdk>[25,26)</jdk>
+      </activation>
+      <properties>
+        <stategrid.java>${java.home}/bin/java</stategrid.java>
+      </properties>
+    </profile>
     <profile>
       <!-- The formatter check, Error Prone and NullAway. -Dquick skips them. -->
       <id>analysis</id>

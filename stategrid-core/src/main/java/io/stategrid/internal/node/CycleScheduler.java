@@ -24,7 +24,14 @@ final class CycleScheduler {
   /** The shortest batch, as a fraction of the tick. A shorter sleep costs more than it saves. */
   private static final int BATCHES_PER_TICK = 4;
 
-  private static final int OPERATIONS_PER_TICK = 24;
+  // These are several times the CPU time, so that events take at most about a fifth of a core.
+  private static final long WAKE_UP_COST_NS = 200_000;
+  private static final long DATAGRAM_COST_NS = 60_000;
+  private static final long MESSAGE_COST_NS = 25_000;
+
+  /** Makes the budget shrink as the cluster, and with it the tick, grows. */
+  private static final int MAX_OPERATIONS_PER_TICK = 24;
+
   private static final int CLOSED_LOOP_OPERATIONS_PER_TICK = 96;
 
   /** A longer tick shows that packets are scarce, so no caller may raise their rate. */
@@ -60,13 +67,24 @@ final class CycleScheduler {
     return nowNs + toleranceNs >= batchEndNs ? CycleType.EVENT : CycleType.POLL;
   }
 
-  /** Charges wake-ups, datagrams between ticks, and messages, which measure the load. */
-  void chargeOperations(long operationCount, boolean hasClosedLoopCaller) {
-    int operationsPerTick =
-        hasClosedLoopCaller && tickIntervalNs <= MAX_CLOSED_LOOP_TICK_NS
-            ? CLOSED_LOOP_OPERATIONS_PER_TICK
-            : OPERATIONS_PER_TICK;
-    chargeTime(operationCount * tickIntervalNs / operationsPerTick);
+  /**
+   * Charges a duty cycle to the budget.
+   *
+   * @param wakeUpCount 1 if the agent has slept before a cycle between two ticks
+   * @param datagramCount the datagrams that were sent between two ticks
+   * @param messageCount the requests and results of any cycle, which measure the load
+   */
+  void chargeCycle(int wakeUpCount, long datagramCount, long messageCount, boolean hasClosedLoopCaller) {
+    if (hasClosedLoopCaller && tickIntervalNs <= MAX_CLOSED_LOOP_TICK_NS) {
+      long operationCount = wakeUpCount + datagramCount + messageCount;
+      chargeTime(operationCount * tickIntervalNs / CLOSED_LOOP_OPERATIONS_PER_TICK);
+      return;
+    }
+    long minCostNs = tickIntervalNs / MAX_OPERATIONS_PER_TICK;
+    chargeTime(
+        wakeUpCount * Math.max(minCostNs, WAKE_UP_COST_NS)
+            + datagramCount * Math.max(minCostNs, DATAGRAM_COST_NS)
+            + messageCount * Math.max(minCostNs, MESSAGE_COST_NS));
   }
 
   /**
@@ -115,9 +133,9 @@ final class CycleScheduler {
     return batchEndNs != Long.MIN_VALUE;
   }
 
-  /** Returns whether the budget has no credit before the next tick. */
+  /** Returns whether the debt is near its limit, so that no event cycle will run for a while. */
   boolean isLoaded() {
-    return creditTimeNs > nextTickNs;
+    return creditTimeNs > cycleStartNs + (BURST_TICK_COUNT - 1) * tickIntervalNs;
   }
 
   private void chargeTime(long costNs) {

@@ -91,12 +91,11 @@ final class DutyCycle implements Schedule {
       case EVENT -> runEventSteps();
       case POLL -> listeners.doWork();
     }
-    long operationCount = transport.getRoutedMessageCount() - routedMessageCount;
-    if (type == CycleType.EVENT) {
-      operationCount += transport.getDatagramCount() - datagramCount + (hasSlept ? 1 : 0);
-    }
-    hasSlept = false;
-    scheduler.chargeOperations(operationCount, closedLoop.isActive());
+    chargeCycle(
+        type,
+        messageCount,
+        transport.getDatagramCount() - datagramCount,
+        transport.getRoutedMessageCount() - routedMessageCount);
     scheduleNextCycle(tickIntervalNs, type != CycleType.POLL);
     while (hasBackgroundWork && isBatching() && context.readClockNs() < getDueTimeNs()) {
       hasBackgroundWork = partitions.doBackgroundWork();
@@ -167,6 +166,18 @@ final class DutyCycle implements Schedule {
     transport.flushUrgent();
     listeners.doWork();
     hasBackgroundWork = hasBackgroundWork && partitions.doBackgroundWork();
+  }
+
+  private void chargeCycle(CycleType type, int messageCount, long datagramCount, long routedMessageCount) {
+    boolean isEvent = type == CycleType.EVENT;
+    // The end of an empty batch is free, or it would cause the next batch.
+    boolean endsBatch = isBatching() && messageCount + datagramCount + routedMessageCount > 0;
+    scheduler.chargeCycle(
+        isEvent && (hasSlept || endsBatch) ? 1 : 0,
+        isEvent ? datagramCount : 0,
+        routedMessageCount,
+        closedLoop.isActive());
+    hasSlept = false;
   }
 
   /** Returns whether this member has a role, or a call that waits for a timer or for the copy. */

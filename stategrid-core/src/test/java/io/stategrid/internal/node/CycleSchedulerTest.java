@@ -42,6 +42,21 @@ class CycleSchedulerTest {
   }
 
   @Test
+  void shortTickAdmitsAtMostFiveWakeUpsPerMillisecond() {
+    long tickNs = 250_000;
+    int eventCount = 0;
+    for (long nowNs = 0; nowNs < 100_000_000; ) {
+      int wakeUpCount = scheduler.beginCycle(nowNs, tickNs) == CycleType.EVENT ? 1 : 0;
+      eventCount += wakeUpCount;
+      scheduler.chargeCycle(wakeUpCount, 0, 0, false);
+      scheduler.scheduleNextCycle(nowNs, nowNs + EVENT_INTERVAL_NS, tickNs, false);
+      assertFalse(scheduler.isLoaded());
+      nowNs = scheduler.getDueTimeNs();
+    }
+    assertEquals(500, eventCount, 100.0);
+  }
+
+  @Test
   void lateTimersConsumeTheBudget() {
     scheduler.beginCycle(0, TICK_NS);
     scheduler.scheduleNextCycle(0, Long.MAX_VALUE, TICK_NS, false);
@@ -58,7 +73,7 @@ class CycleSchedulerTest {
     for (long nowNs = 0; nowNs < TICK_COUNT * TICK_NS; ) {
       CycleType type = scheduler.beginCycle(nowNs, TICK_NS);
       cycleCounts.merge(type, 1, Integer::sum);
-      scheduler.chargeOperations(type == CycleType.TICK ? operationsPerTick : operationsPerEvent, hasClosedLoopCaller);
+      scheduler.chargeCycle(0, 0, type == CycleType.TICK ? operationsPerTick : operationsPerEvent, hasClosedLoopCaller);
       scheduler.scheduleNextCycle(nowNs, Long.MAX_VALUE, TICK_NS, false);
       long dueTimeNs = scheduler.getDueTimeNs();
       nowNs = scheduler.isBatching() ? dueTimeNs : Math.min(dueTimeNs, nowNs + EVENT_INTERVAL_NS);

@@ -1,8 +1,6 @@
 package io.stategrid.internal.jit;
 
-import java.util.regex.Pattern;
 import java.io.IOException;
-import java.lang.classfile.AttributedElement;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -15,6 +13,7 @@ import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.constant.ConstantDescs;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -51,7 +50,8 @@ public final class InliningLimiter {
     try (Stream<Path> files = Files.walk(Path.of(arguments[0]))) {
       for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
         ClassModel type = ClassFile.of().parse(file);
-        if (!EXEMPT_CLASSES.matcher(type.thisClass().asInternalName()).lookingAt() && type.methods().stream().anyMatch(InliningLimiter::needsPadding)) {
+        if (!EXEMPT_CLASSES.matcher(type.thisClass().asInternalName()).lookingAt()
+            && type.methods().stream().anyMatch(InliningLimiter::needsPadding)) {
           Files.write(file, padMethods(type));
         }
       }

@@ -2,9 +2,9 @@ package io.stategrid.internal.node;
 
 /**
  * Decides when the agent runs. A duty cycle starts as soon as an event arrives, and sends whatever
- * it has produced. Once that exceeds a budget, the agent ignores events until the
- * budget has credit or the next tick is due, so that load forms batches by itself. A timer that
- * fires late is charged too: on saturated cores, every further wake-up delays the others.
+ * it has produced. Once that exceeds a budget, the agent ignores events until the budget has credit
+ * or the next tick is due, so that load forms batches by itself. A timer that fires late is charged
+ * too: on saturated cores, every further wake-up delays the others.
  * journal/decisions/event-driven-agent.md has the measurements.
  */
 final class CycleScheduler {
@@ -27,7 +27,9 @@ final class CycleScheduler {
   // These are several times the CPU time, so that events take at most about a fifth of a core.
   private static final long WAKE_UP_COST_NS = 200_000;
   private static final long DATAGRAM_COST_NS = 60_000;
-  private static final long MESSAGE_COST_NS = 25_000;
+
+  /** From 10,000 messages a second on, a host gains more from batches than from lower latency. */
+  private static final long MESSAGE_COST_NS = 100_000;
 
   /** Makes the budget shrink as the cluster, and with it the tick, grows. */
   private static final int MAX_OPERATIONS_PER_TICK = 24;
@@ -74,7 +76,8 @@ final class CycleScheduler {
    * @param datagramCount the datagrams that were sent between two ticks
    * @param messageCount the requests and results of any cycle, which measure the load
    */
-  void chargeCycle(int wakeUpCount, long datagramCount, long messageCount, boolean hasClosedLoopCaller) {
+  void chargeCycle(
+      int wakeUpCount, long datagramCount, long messageCount, boolean hasClosedLoopCaller) {
     if (hasClosedLoopCaller && tickIntervalNs <= MAX_CLOSED_LOOP_TICK_NS) {
       long operationCount = wakeUpCount + datagramCount + messageCount;
       chargeTime(operationCount * tickIntervalNs / CLOSED_LOOP_OPERATIONS_PER_TICK);
@@ -95,15 +98,12 @@ final class CycleScheduler {
    * @param awaitsTick whether events wait for the next tick, whatever the budget
    */
   void scheduleNextCycle(long nowNs, long deadlineNs, long pollIntervalNs, boolean awaitsTick) {
-    if (!awaitsTick && creditTimeNs <= nowNs) {
+    if (!awaitsTick && hasCredit(nowNs)) {
       awaitEvents(nowNs, Math.min(deadlineNs, nextTickNs));
       return;
     }
     long minEndNs = nowNs + tickIntervalNs / BATCHES_PER_TICK;
-    batchEndNs =
-        awaitsTick
-            ? nextTickNs
-            : Math.min(Math.max(creditTimeNs, minEndNs), nextTickNs);
+    batchEndNs = awaitsTick ? nextTickNs : Math.min(Math.max(creditTimeNs, minEndNs), nextTickNs);
     long pollNs = cycleStartNs + pollIntervalNs;
     dueTimeNs = Math.max(nowNs, pollNs + pollIntervalNs / 2 < batchEndNs ? pollNs : batchEndNs);
   }
@@ -122,6 +122,10 @@ final class CycleScheduler {
   /** Returns the time at which the next duty cycle starts, unless an event precedes it. */
   long getDueTimeNs() {
     return dueTimeNs;
+  }
+
+  boolean hasCredit(long nowNs) {
+    return creditTimeNs <= nowNs;
   }
 
   long getNextTickNs() {

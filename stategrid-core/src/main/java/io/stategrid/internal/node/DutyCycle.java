@@ -21,6 +21,9 @@ final class DutyCycle implements Schedule {
   /** {@link HostCopy} must look for a new copy at least every 50 ms. */
   private static final long MAX_SLEEP_NS = 45_000_000;
 
+  /** An update that cannot be sent yet, for lack of a primary, is examined this often. */
+  private static final long MAX_CALLER_SLEEP_NS = 2_000_000;
+
   private final MemberContext context;
   private final TickPolicy tickPolicy;
   private final HostTransport transport;
@@ -168,7 +171,8 @@ final class DutyCycle implements Schedule {
     hasBackgroundWork = hasBackgroundWork && partitions.doBackgroundWork();
   }
 
-  private void chargeCycle(CycleType type, int messageCount, long datagramCount, long routedMessageCount) {
+  private void chargeCycle(
+      CycleType type, int messageCount, long datagramCount, long routedMessageCount) {
     boolean isEvent = type == CycleType.EVENT;
     // The end of an empty batch is free, or it would cause the next batch.
     boolean endsBatch = isBatching() && messageCount + datagramCount + routedMessageCount > 0;
@@ -180,13 +184,12 @@ final class DutyCycle implements Schedule {
     hasSlept = false;
   }
 
-  /** Returns whether this member has a role, or a call that waits for a timer or for the copy. */
+  /** Returns whether this member has a role, or a call that waits for the copy. */
   private boolean needsTicks() {
     return !wasReady
         || partitions.hasAssignment()
         || transport.isRelay()
         || hostCopy.needsTicks()
-        || !updates.isIdle()
         || !forwarder.isIdle()
         || !listeners.isIdle();
   }
@@ -200,8 +203,10 @@ final class DutyCycle implements Schedule {
       scheduler.awaitEvents(nowNs, nowNs); // Waiting requests already are a batch.
       return;
     }
-    if (hasSent && !hasWork && !needsTicks()) {
-      long sleepEndNs = Math.min(cluster.getNextDeadlineNs(), nowNs + MAX_SLEEP_NS);
+    boolean mustBatch = transport.isRelayLoaded() || !scheduler.hasCredit(nowNs);
+    if (hasSent && !hasWork && !needsTicks() && (updates.isIdle() || !mustBatch)) {
+      long maxSleepNs = updates.isIdle() ? MAX_SLEEP_NS : MAX_CALLER_SLEEP_NS;
+      long sleepEndNs = Math.min(cluster.getNextDeadlineNs(), nowNs + maxSleepNs);
       if (sleepEndNs > scheduler.getNextTickNs()) {
         scheduler.awaitEvents(nowNs, Math.min(deadlineNs, sleepEndNs));
         context.setPlannedIdleNs(

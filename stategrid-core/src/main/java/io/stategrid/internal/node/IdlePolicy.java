@@ -65,7 +65,8 @@ final class IdlePolicy {
       if (nowNs < schedule.getDueTimeNs()) {
         Platforms.sleepNs(schedule.getDueTimeNs() - nowNs);
       }
-    } else if (maySpin && schedule.hasClosedLoopCaller()
+    } else if (maySpin
+        && schedule.hasClosedLoopCaller()
         && spinPolicy.shouldSpin(
             nowNs, schedule.getUpdateEventCount(), schedule.isExpectingMessages())) {
       yieldCore(nowNs);

@@ -49,7 +49,7 @@ final class MessageDispatcher implements MessageHandler {
       RowMemoryMonitor rowMemoryMonitor,
       ClosedLoopDetector closedLoop,
       LongConsumer statisticsRequestHandler) {
- this.closedLoop = closedLoop;
+    this.closedLoop = closedLoop;
     this.context = context;
     this.cluster = cluster;
     this.partitions = partitions;

@@ -17,6 +17,10 @@ final class TickPolicy {
   private static final long MAX_ROUND_TRIP_INTERVAL_NS = 2_000_000;
   private static final long MAX_INTERVAL_NS = TimingLimits.MAX_AUTOMATIC_TICK.toNanos();
   private static final long INTERVAL_PER_MEMBER_NS = 20_000;
+
+  /** Up to this interval, members count twice: a shorter tick would cost more than it gains. */
+  private static final long MAX_DOUBLED_INTERVAL_NS = 1_000_000;
+
   private static final long INTERVAL_PER_NEIGHBOUR_NS = 45_000;
   private static final int MAX_NEIGHBOUR_COUNT = 16;
 
@@ -41,7 +45,9 @@ final class TickPolicy {
     long hostCount = members.stream().mapToLong(Member::hostInstanceId).distinct().count();
     sizeIntervalNs =
         Math.max(
-            members.size() * INTERVAL_PER_MEMBER_NS,
+            Math.max(
+                members.size() * INTERVAL_PER_MEMBER_NS,
+                Math.min(2 * members.size() * INTERVAL_PER_MEMBER_NS, MAX_DOUBLED_INTERVAL_NS)),
             Math.min(hostCount, MAX_NEIGHBOUR_COUNT) * INTERVAL_PER_NEIGHBOUR_NS);
   }
 

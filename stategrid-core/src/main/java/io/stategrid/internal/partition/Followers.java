@@ -122,7 +122,9 @@ final class Followers {
     if (sentIndex == lastIndex && nowNs < nextRenewalNs) {
       return;
     }
-    nextRenewalNs = nowNs + leasePolicy.getRenewalIntervalNs();
+    // The renewals of all partitions fall on the same tick, and so share their packets.
+    long intervalNs = leasePolicy.getRenewalIntervalNs();
+    nextRenewalNs = nowNs + intervalNs - Math.floorMod(nowNs, intervalNs);
     do {
       sentIndex = replica.getLog().read(sentIndex, lastIndex, range).getLastIndex();
       range.packEntries(replica.getPacker());

@@ -13,7 +13,7 @@ final class AdaptiveTimeout {
   private long timeoutNs;
 
   AdaptiveTimeout(long minTimeoutNs, long maxJumpNs, long maxTimeoutNs) {
- this.maxJumpNs = maxJumpNs;
+    this.maxJumpNs = maxJumpNs;
     this.minTimeoutNs = minTimeoutNs;
     this.maxTimeoutNs = maxTimeoutNs;
     this.timeoutNs = minTimeoutNs;
@@ -30,7 +30,7 @@ final class AdaptiveTimeout {
    */
   void observeGap(long gapNs) {
     long limitNs = 2 * gapNs <= maxTimeoutNs ? Math.max(timeoutNs, maxJumpNs / 2) : timeoutNs;
- long cappedGapNs = Math.min(gapNs, limitNs);
+    long cappedGapNs = Math.min(gapNs, limitNs);
     long decayedNs =
         timeoutNs - Math.ceilDiv((timeoutNs - minTimeoutNs) * cappedGapNs, DECAY_TIME_NS);
     timeoutNs = Math.min(maxTimeoutNs, Math.max(decayedNs, 2 * cappedGapNs));

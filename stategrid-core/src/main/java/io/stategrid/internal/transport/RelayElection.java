@@ -33,7 +33,8 @@ final class RelayElection {
 
   private final long memberId;
   private final SiblingRings rings;
-  private final AdaptiveTimeout timeout = new AdaptiveTimeout(MIN_TIMEOUT_NS, MAX_JUMP_NS, MAX_TIMEOUT_NS);
+  private final AdaptiveTimeout timeout =
+      new AdaptiveTimeout(MIN_TIMEOUT_NS, MAX_JUMP_NS, MAX_TIMEOUT_NS);
   private int status = CONNECTED | UNPAUSED | UNSATURATED;
   private long recoveryEndNs = Long.MIN_VALUE;
   private long relayMemberId;

@@ -1,6 +1,5 @@
 package io.stategrid.internal.jit;
 
-import io.stategrid.internal.copy.LocalReader;
 import static io.stategrid.internal.jit.InliningLimiter.HOT_INLINING_LIMIT;
 import static io.stategrid.internal.jit.InliningLimiter.MAX_INLINED_LENGTH;
 import static java.util.stream.Collectors.toMap;
@@ -9,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import io.stategrid.internal.copy.LocalReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -132,6 +132,9 @@ class InliningLimiterTest {
   private static Map<String, Integer> getCodeLengths(byte[] bytes) {
     return ClassFile.of().parse(bytes).methods().stream()
         .collect(
-            toMap(method -> method.methodName().stringValue(), InliningLimiter::getCodeLength, Math::max));
+            toMap(
+                method -> method.methodName().stringValue(),
+                InliningLimiter::getCodeLength,
+                Math::max));
   }
 }

@@ -1,14 +1,15 @@
 package io.stategrid.internal.node;
 
-import java.util.ArrayDeque;
-import java.util.SplittableRandom;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import io.stategrid.GridConfig;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.TestContexts;
+import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class ClosedLoopDetectorTest {

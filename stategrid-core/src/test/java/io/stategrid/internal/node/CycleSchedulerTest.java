@@ -3,9 +3,10 @@ package io.stategrid.internal.node;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import io.stategrid.internal.node.CycleScheduler.CycleType;
-import java.util.Map;
 import java.util.EnumMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,7 +27,7 @@ class CycleSchedulerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 24", "true, 96"})
+  @CsvSource({"false, 10", "true, 96"})
   void budgetLimitsTheOperationsBetweenTicks(boolean hasClosedLoopCaller, int expectedPerTick) {
     runCycles(0, 8, hasClosedLoopCaller);
     assertEquals(TICK_COUNT, getCount(CycleType.TICK), 2);
@@ -69,11 +70,16 @@ class CycleSchedulerTest {
   }
 
   /** Offers an event every {@link #EVENT_INTERVAL_NS}. */
-  private void runCycles(int operationsPerTick, int operationsPerEvent, boolean hasClosedLoopCaller) {
+  private void runCycles(
+      int operationsPerTick, int operationsPerEvent, boolean hasClosedLoopCaller) {
     for (long nowNs = 0; nowNs < TICK_COUNT * TICK_NS; ) {
       CycleType type = scheduler.beginCycle(nowNs, TICK_NS);
       cycleCounts.merge(type, 1, Integer::sum);
-      scheduler.chargeCycle(0, 0, type == CycleType.TICK ? operationsPerTick : operationsPerEvent, hasClosedLoopCaller);
+      scheduler.chargeCycle(
+          0,
+          0,
+          type == CycleType.TICK ? operationsPerTick : operationsPerEvent,
+          hasClosedLoopCaller);
       scheduler.scheduleNextCycle(nowNs, Long.MAX_VALUE, TICK_NS, false);
       long dueTimeNs = scheduler.getDueTimeNs();
       nowNs = scheduler.isBatching() ? dueTimeNs : Math.min(dueTimeNs, nowNs + EVENT_INTERVAL_NS);

@@ -108,7 +108,7 @@ public final class Replica implements LogSink {
     }
     applyPendingEntries();
     // The processor has just read these rows, so a write batch would have no misses to overlap.
-    content.state().addOwnEntries(buffer, offset, length);
+    content.state().addEntries(buffer, offset, length, null);
     content.log().append(buffer, offset, length);
   }
 

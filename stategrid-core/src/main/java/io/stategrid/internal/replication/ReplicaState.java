@@ -167,15 +167,6 @@ public final class ReplicaState implements StoredReplica {
    * their results.
    */
   void addEntries(DirectBuffer buffer, int offset, int length, @Nullable BackupApplier applier) {
-    addEntries(buffer, offset, length, applier, false);
-  }
-
-  /** Applies entries that this member has just created as the primary. */
-  void addOwnEntries(DirectBuffer buffer, int offset, int length) {
-    addEntries(buffer, offset, length, null, true);
-  }
-
-  private void addEntries(DirectBuffer buffer, int offset, int length, @Nullable BackupApplier applier, boolean isOwn) {
     for (int entry = offset; entry < offset + length; ) {
       int end = entry + LogEntry.getLength(buffer, entry);
       long index = ++lastIndex;
@@ -183,7 +174,7 @@ public final class ReplicaState implements StoredReplica {
       for (int record = LogEntry.getWritesOffset(buffer, entry);
           record < end;
           unsweptWriteCount++) {
-        record = isOwn ? rows.applyAfterRead(routingKey, buffer, record, index) : rows.apply(routingKey, buffer, record, index);
+        record = rows.apply(routingKey, buffer, record, index);
       }
       byte kind = LogEntry.getKind(buffer, entry);
       if (index <= callersIndex) {

@@ -13,7 +13,6 @@ import org.agrona.ExpandableArrayBuffer;
  * certain to see the deferred writes.
  */
 public final class ReplicaRows extends PartitionRows {
-  private final LastReadRows lastReadRows = new LastReadRows();
   private long rowCount;
   private long byteCount;
 
@@ -51,9 +50,7 @@ public final class ReplicaRows extends PartitionRows {
       if (slot != Segment.NO_SLOT) {
         long header = Slot.getHeader(slot);
         int stride = Segment.getStride(segment);
-        long valueAddress = Slot.getValueAddress(pool, slot, stride, header);
-        Slot.copyValue(valueAddress, header, row);
-        lastReadRows.rememberRow(routingKey, row, slot, valueAddress);
+        Slot.copyValue(Slot.getValueAddress(pool, slot, stride, header), header, row);
         row.setVersion(Slot.getVersion(slot));
         return true;
       }
@@ -74,15 +71,6 @@ public final class ReplicaRows extends PartitionRows {
   /** Writes or deletes the row of a {@link RowRecord}, and returns the record's end offset. */
   public int apply(long routingKey, DirectBuffer buffer, int recordOffset, long version) {
     return addWrite(routingKey, buffer, recordOffset, version, Slot.ALWAYS_RELEASED);
-  }
-
-  /** Does what {@link #apply} does, for a new highest version, and faster after a {@link #read}. */
-  public int applyAfterRead(long routingKey, DirectBuffer buffer, int recordOffset, long version) {
-    requireOpen();
-    flushWrites();
-    return lastReadRows.tryOverwrite(routingKey, buffer, recordOffset, version)
-        ? RowRecord.skip(buffer, recordOffset)
-        : apply(routingKey, buffer, recordOffset, version);
   }
 
   /**
@@ -130,7 +118,6 @@ public final class ReplicaRows extends PartitionRows {
    * @param slotBudget about how many slots to visit; it is rounded up to a segment
    */
   public int removeExpired(int tableId, long maxVersion, int slotBudget) {
-    lastReadRows.forgetRow(tableId);
     RowTable table = findTable(tableId);
     return table == null
         ? 0
@@ -162,7 +149,6 @@ public final class ReplicaRows extends PartitionRows {
 
   @Override
   void performWrite(RowWrite write) {
-    lastReadRows.forgetRow(write.getTable().getTableId());
     if (write.slot != Segment.NO_SLOT) {
       uncountRow(write.slot);
     }

@@ -1,43 +1,58 @@
-**Not shipped.** The code is in commit `f97edc13`, and has not passed the whole test suite.
-
-# Batch reads, cheaper guards and a cheaper clock
-
-**State.** Written and partly tested, but not on main. It has not run in the simulator, and `read_batch` has not run in a scenario.
+# Batch reads, row handles, and a read's cost outside the store
 
 ## Problem
 
-A local read costs about 625 ns under the firm's updates. The targets are 280 ns, and 100 ns in a batch of 32.
-In 1,141 timer samples of `budget-read.yaml`, the home slot took 30%, tags and key comparisons 12%, the directory 10%, and undo
-headers 8%. No line of the guards or the clock reached 1%. Huge pages are not the cause: without JVM flags, a member with 2M rows had 596 MiB of them.
+A local read cost 640 ns under the firm's load, and application threads took 15 of 27 cores. The targets are 280 ns, and 100 ns in a batch of 32.
+This entry covers the API, the guards and the clock. The table layout and the stages of a batch belong to the store.
 
 ## Method
 
-One JVM with one member, 2M rows of 48 bytes, Zipf 0.99, a tick of 4.8 ms, a release delay of 25 ms, and 343,000 to 356,000 puts/s.
-A read is `setKey`, the call and three checked getters. Times are thread CPU ns per read, in three alternating runs of 3 s on 4 cores of
-a shared machine. Each row includes the changes above it.
+The machine's other tenants change a figure by a factor of two within seconds, so alternating runs showed nothing: 109 to 177 ns for
+the same code. Old and new therefore ran **at the same time, with their measured threads on one core**. Differences then repeat to within a few
+nanoseconds, but the absolute figures are inflated by the shared caches. All are thread CPU ns, in three runs.
 
-| Change | ns per read |
-| --- | --- |
-| None | 422/376/488 |
-| No atomic operation for a row's owner; ownership returns after `readAsync` | 519/389/354 |
-| The `timespec` in native memory | 481/342/347 |
-| Single reads in the build with batches | 361/376/381 |
-| Batches of 32, in the same three processes | 259/318/342 |
+## Steps
 
-The noise exceeds the first two changes, so these runs show no gain for either. They make no `readAsync` call.
-
-## Options
+| Step | Workload | Before | After | Result |
+| --- | --- | --- | --- | --- |
+| No atomic operation for a row's owner | 1,000 rows; `setKey`, `tryRead`, four getters | 135, 223, 151 | 126, 216, 147 | Kept |
+| A numeric getter checks the owner once, after its load | The runner's reads of 2M rows, in all | 841, 648, 835 | 816, 640, 825 | Kept |
+| `get` reuses a buffer of its thread | 1,000 rows; a growing heap | 433, 626, 300; 384 bytes | 185, 256, 195; 64 bytes | Kept |
+| The `timespec` in native memory | The clock alone; best of 300, one run | 38.4 | 39.3 | Not shipped; commit `3600c4df` |
+| One `ThreadLocal` lookup, and a segment that is created in the call | The same | 38.4 | 34.7 | Not built: it allocates until C2 compiles it |
 
 - **Guard.** The owner records used parts in a field of its own, which the next writer folds into the pending parts. A late store then erases
-  nothing. Other threads keep the atomic operation that [bug 16](../bugs/bug-016-shared-value-guard.md) needs.
-- **Clock.** In a loop, the heap `timespec` took 38 to 45 ns, a native one in a `ThreadLocal` 32 to 33, and a constant address 29 to 31. The last two
-  omit the comparison that detects a suspension. The guess that the `ThreadLocal` is the cost was wrong: it is about 2 ns when cached.
-- **Batch.** Each stage runs for up to 64 rows before the next: directory entry, tags, matching slot, undo records. The ordinary proof follows
-  for each routing key. Views are numbered, and one that was installed after the clock reading causes another reading (I9).
-  The API takes parallel arrays and keeps its state in the rows, so it needs no new guard.
+  nothing. Other threads keep the atomic operation that [bug 16](../bugs/bug-016-shared-value-guard.md) needs. A former owner becomes the owner
+  again once it has overwritten every part, so one `readAsync` no longer slows a row for good.
+- **Getter.** Only a thread's own write makes it the owner, so one that is the owner after its load was the owner before it.
+- **Clock.** The guess that the foreign call or the `ThreadLocal` is the cost was wrong. `System.nanoTime` alone takes 28 ns here.
+- **`get`.** A `ThreadLocal` would keep the class loader, and a striped pool needs an atomic operation. The schema instead keeps 64 buffers, indexed
+  by thread id. A buffer serves only its creator; a colliding thread replaces it, which costs what every call did before. It is also replaced
+  after 1,024 uses, because the collector packs the buffers of different threads into one cache line. That effect was not measured.
 
-## What failed, and what comes next
+## The API
 
-Batches gained only 10 to 28%. In their profile, 19% was the single read's speculative load of three cache lines, which missed again;
-17% was the tags with the home slot, and 14% the versions. The speculative load is now skipped for a prefetched row; that is not measured.
-Next: measure that, try the tags without the home slot, and shorten the path from the view to the segment. Row handles were not started.
+- `tryReadBatch` takes parallel arrays and keeps its state in the rows, so it needs no new object and no new guard. The rows of a batch are
+  concurrent reads, which leaves the store free to order them.
+- A `RowHandle` is a row with a fixed routing key and key. **It is no faster than a kept `Row`.** The prototype gained 48 to 101 ns by skipping a directory
+  and tags, which the flat tables no longer have. The handle's use is that its key cannot be paired with the wrong routing key.
+
+## What is missed
+
+In one process with 2M rows and no updates, on the busy machine, the runner's read took 352 and 417 ns in batches of 32, and 384 to 748 ns singly.
+In a batch, the overlapped misses are only 14% of the runner's whole time. The rest is a flat profile of instructions: the lookup 28%, the proof
+and the batch's loops 13%, guards and getters 10%, and the runner about 30%.
+
+**The peer comparison's read p99** should be half of Coherence's 1.3 us. Its readers sleep after 40 reads, so the p99 is the first read after a wake-up, on
+cold caches. The same pattern in one JVM with 2M rows, one run, in ns:
+
+| Call | p50 | p99 | Median of the first read |
+| --- | --- | --- | --- |
+| None | 30 | 200 | 120 |
+| `ConcurrentHashMap.get` | 490 | 1,132 | 661 |
+| `get`, before | 781 | 2,273 | 1,492 |
+| `get`, with these steps and the flat tables | 541 | 1,662 | 1,312 |
+| `tryRead`, with them | 511 | 1,262 | 971 |
+
+The steps of this entry alone took the p99 of `get` from 2,504 and 2,664 to 2,363 and 2,394. The target is below a bare hash map here.
+A cold read pays for each dependent line of code and data, so it needs fewer objects between a `Table` and its bytes, of which there are seven.

@@ -39,6 +39,8 @@ their own, or a producer would take each permit that a callback needs in order t
 Every future that `getTermination` returns has to be retained, since a callback can be attached at any time. One shared future would let
 any caller's `orTimeout` fail the others. They are therefore separate up to 1,024, and shared beyond.
 
+The registry and the pool have since been replaced by cheaper ones with the same rules; see [the cost of an update at its caller](caller-cost.md).
+
 ## Unloading
 
 Three things outlived a member: a thread-local value of one of the grid's classes on each reading thread, the thread of a private

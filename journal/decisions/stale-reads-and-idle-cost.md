@@ -63,3 +63,20 @@ idle agent much cheaper, which needs the [event-driven agent](../rejected/event-
 Of the other threads, the page populator used no measurable time. The directory stamp takes 2 ms a second on each member, and the log
 writer and syncer together 6 on average. They verify files, and were left unchanged. Callback threads take 1.1 to 1.8 us for each stale
 asynchronous read, which would be about 0.25 cores in `medium.yaml`.
+
+## Asynchronous reads
+
+185,000 stale `readAsync` calls a second, with old and new running at the same time. Thread CPU ns for each call, in three runs.
+
+| Step | Thread | Before | After | Result |
+| --- | --- | --- | --- | --- |
+| The second step above, measured again | Agent | 1,275, 1,230, 933 | 856, 845, 627 | Kept |
+| | Caller | 676, 606, 517 | 812, 807, 659 | A third of the old calls ended at once, and none of the new |
+| [Cheaper futures](caller-cost.md), across separate runs | Callback | 1,104, 959, 689 | 403, 481, 522 | Kept |
+| A callback thread copies the rows | Agent | 786, 918, 943 | 662, 669, 772 | Removed: commit `9ac21d68`, reverted by `c81cb615` |
+| | Callback | 403, 481, 522 | 1,098, 1,068, 1,171 | |
+| A queue instead of a hash set of waiting reads | Agent | 795, 860, 827 | 783, 828, 811 | Kept |
+
+The wrong guess was that the agent's cost is the read. It is the 750 bytes that each call creates on one core, and that two other cores then load.
+**A stale `readAsync` still costs 1.8 to 2 us, four local reads, so it misses I23.** Only `max_forwarded_reads` bounds that. A thread that repeats `tryRead` itself pays one
+more read and involves no other thread. The manual now advises that, and the runner does it.

@@ -64,6 +64,11 @@ final class Candidacy {
         && !(isOtherHealthy && pauseCount == PAUSE_LIMIT);
   }
 
+  /** Returns whether no other process can be clearly better than one with {@code priority}. */
+  static boolean isFirstChoice(int priority) {
+    return (priority & (HEALTHY | NOT_OWNER)) == (HEALTHY | NOT_OWNER);
+  }
+
   boolean isOwner() {
     return isOwner;
   }

@@ -17,7 +17,10 @@ final class SuccessorSelector {
   /** A candidate must be better for this long: a new member may be about to become an owner. */
   private static final long HANDOVER_DELAY_NS = 500_000_000;
 
-  private record Candidate(long memberId, int priority, long expiryNs) {}
+  /** An owner notices a new writer first. Its siblings that sleep have reported after this long. */
+  private static final long SECOND_CHOICE_DELAY_NS = 150_000_000;
+
+  private record Candidate(long memberId, int priority, long firstReportNs, long expiryNs) {}
 
   private final MemberContext context;
   private final List<Candidate> candidates = new ArrayList<>();
@@ -30,9 +33,17 @@ final class SuccessorSelector {
 
   /** Records a report of {@link Candidacy}. */
   void addCandidate(long memberId, int priority) {
-    candidates.removeIf(candidate -> candidate.memberId() == memberId);
+    long nowNs = context.getNowNs();
+    long firstReportNs = nowNs;
+    for (int i = candidates.size() - 1; i >= 0; i--) {
+      if (candidates.get(i).memberId() == memberId) {
+        Candidate previous = candidates.remove(i);
+        firstReportNs = nowNs > previous.expiryNs() ? nowNs : previous.firstReportNs();
+      }
+    }
     if (priority != 0) {
-      candidates.add(new Candidate(memberId, priority, context.getNowNs() + CANDIDATE_TIMEOUT_NS));
+      candidates.add(
+          new Candidate(memberId, priority, firstReportNs, nowNs + CANDIDATE_TIMEOUT_NS));
     }
   }
 
@@ -52,7 +63,9 @@ final class SuccessorSelector {
       if (context.getNowNs() > candidate.expiryNs()) {
         candidates.remove(i);
       } else if (member != null && member.isRunning()) {
-        best = best == null || candidate.priority() > best.priority() ? candidate : best;
+        if ((best == null || candidate.priority() > best.priority()) && isSelectable(candidate)) {
+          best = candidate;
+        }
         if (successor != null && successor.memberId() == candidate.memberId()) {
           previous = candidate;
         }
@@ -60,10 +73,14 @@ final class SuccessorSelector {
     }
     boolean keepsPrevious =
         previous != null
-            && best != null
-            && !Candidacy.isClearlyHigher(best.priority(), previous.priority());
+            && (best == null || !Candidacy.isClearlyHigher(best.priority(), previous.priority()));
     successor = keepsPrevious ? previous : best;
     return successor == null ? 0 : successor.memberId();
+  }
+
+  private boolean isSelectable(Candidate candidate) {
+    return Candidacy.isFirstChoice(candidate.priority())
+        || context.getNowNs() - candidate.firstReportNs() >= SECOND_CHOICE_DELAY_NS;
   }
 
   /** Returns whether the successor should now replace a writer that has {@code priority}. */

@@ -270,6 +270,32 @@ class HostCopyTest {
   }
 
   @Test
+  void ownerStartsNoStandbyBeforeItsSleepingSiblingsHaveReported() {
+    SimulatedHost ownerHost = grid.getPrimary().getHost();
+    SimulatedProcess owner = grid.getPrimary();
+    configurer = config -> config.setStandbyCopy(true);
+    owner.kill();
+    grid.cluster.startAll();
+    configurer = config -> config.setStandbyCopy(true).setOwnPartitions(false);
+    for (int count = 0; count < 6; count++) {
+      ownerHost.addProcess();
+    }
+    grid.cluster.startAll();
+    grid.cluster.runFor(Duration.ofSeconds(3));
+
+    for (int count = 0; count < 4; count++) {
+      listWriters(ownerHost).stream()
+          .filter(each -> each.getNode().getHostCopy().isHostWriter())
+          .forEach(SimulatedProcess::leave);
+      for (int elapsedMs = 0; elapsedMs < 1000; elapsedMs++) {
+        grid.cluster.runFor(Duration.ofMillis(1));
+        assertFalse(owner.getNode().getHostCopy().isWriting());
+      }
+      assertEquals(2, listWriters(ownerHost).size());
+    }
+  }
+
+  @Test
   void restartedProcessJoinsWithoutLoadingARow() {
     startClients(3, config -> config.setStandbyCopy(true));
     SimulatedProcess reader = getReader();

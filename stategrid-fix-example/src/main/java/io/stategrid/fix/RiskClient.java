@@ -94,7 +94,7 @@ final class RiskClient {
   }
 
   private static OrderArguments createArguments(Order order, String rowKey) {
-    return new OrderArguments(order.instrument(), order.quantity(), order.price(), rowKey);
+    return new OrderArguments(order.instrument(), order.quantity(), order.price(), rowKey, true);
   }
 
   private RiskStatus logDecision(Order order, OrderDecision decision) {

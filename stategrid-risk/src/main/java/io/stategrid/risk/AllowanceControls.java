@@ -49,6 +49,7 @@ public final class AllowanceControls {
     if (workingOrders.stream().anyMatch(order -> order.quantity() == 0)) {
       throw new IllegalArgumentException("a working order must not have quantity=0");
     }
+    workingOrders.forEach(OrderArguments::checkScale);
     workingOrders.stream()
         .map(order -> new OrderRecord(order, 0))
         .gather(Gatherers.windowFixed(OrderRecord.MAX_BATCH_SIZE))

@@ -28,7 +28,14 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
     /** Ends that suspension. {@link LoadResult#differingCount} is 1 if the book is halted. */
     END_REPLACEMENT,
     /** Sets the cutoff of a book that has had no cutoff, execution, order or statement. */
-    INITIALIZE_CUTOFF
+    INITIALIZE_CUTOFF,
+    /**
+     * Needs no claim. {@link LoadResult#differingCount} is 1 if an earlier release may have booked
+     * a fill or a trade after the cutoff, which a replacement would drop.
+     */
+    CHECK_CUTOFF,
+    /** Needs no claim, and only counts the stored quantities that a replacement would change. */
+    COMPARE_QUANTITIES
   }
 
   /** The source that suspends a book while its quantities are replaced. */
@@ -49,6 +56,15 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
 
   public static BookLoad initializeCutoff(long cutoffMs) {
     return encodeValues(Kind.INITIALIZE_CUTOFF, cutoffMs);
+  }
+
+  public static BookLoad checkCutoff(long cutoffMs) {
+    return encodeValues(Kind.CHECK_CUTOFF, cutoffMs);
+  }
+
+  public static BookLoad compareQuantities(LoadArguments batch, long cutoffMs) {
+    return new BookLoad(
+        "", 0, Kind.COMPARE_QUANTITIES, loadPositions(batch, false, cutoffMs, false).arguments);
   }
 
   long decodeCutoffMs() {

@@ -67,6 +67,12 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries) {
    * amends an earlier trade, which the file may reflect, or if some have expired.
    */
   static long sumLaterExecutions(ProcessorContext context, long instrument, long cutoffMs) {
+    return sumLaterExecutions(context, instrument, cutoffMs, () -> BookRows.haltBook(context));
+  }
+
+  /** Runs {@code doubtHandler} instead of halting the book. */
+  static long sumLaterExecutions(
+      ProcessorContext context, long instrument, long cutoffMs, Runnable doubtHandler) {
     long sum = 0;
     Row<ExecutionLog> page = context.getRow(TABLE, instrument);
     while (page.exists()) {
@@ -77,7 +83,7 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries) {
         if (timeMs >= cutoffMs) {
           sum = Math.addExact(sum, quantity);
           if (tradeTimeMs < cutoffMs) {
-            BookRows.haltBook(context);
+            doubtHandler.run();
           }
         }
       }
@@ -86,7 +92,7 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries) {
       }
       page = getFullPage(context, instrument, page.getLong(PAGE_INDEX) - 1);
       if (!page.exists()) {
-        BookRows.haltBook(context);
+        doubtHandler.run();
       }
     }
     return sum;

@@ -40,6 +40,23 @@ public final class Firm {
     return isNamed(instrument) ? (int) (instrument >>> QUANTITY_SHIFT) & 15 : 0;
   }
 
+  /**
+   * Refuses the numbers of a caller that may have assumed the decimal places of an id without a
+   * name.
+   *
+   * @param usesInstrumentScale whether the caller has stated that they have the instrument's own
+   */
+  static void checkScale(long instrument, boolean usesInstrumentScale) {
+    if (isNamed(instrument) && !usesInstrumentScale) {
+      throw new IllegalArgumentException(
+          "instrument=%d has a name, with priceDecimalPlaces=%d and quantityDecimalPlaces=%d; pass its Instrument, or encode the numbers with it and use usesInstrumentScale or addEncodedPosition"
+              .formatted(
+                  instrument,
+                  getPriceDecimalPlaces(instrument),
+                  getQuantityDecimalPlaces(instrument)));
+    }
+  }
+
   /** Returns the id that a book's name gets after {@code collisionCount} others were taken. */
   public static long computeBookId(String name, int collisionCount) {
     return computeId(NameEntry.of(NameKind.BOOK, name), collisionCount);

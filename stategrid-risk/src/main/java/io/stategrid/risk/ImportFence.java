@@ -75,6 +75,10 @@ final class ImportFence {
   static void loadBook(
       ProcessorContext context, Value<BookLoad> arguments, Value<LoadResult> result) {
     BookLoad load = arguments.get();
+    if (isCheck(load)) {
+      result.setInt(LoadResult.DIFFERING_COUNT, countDifferences(context, load));
+      return;
+    }
     if (isFenced(context, load)) {
       context.reject();
       return;
@@ -119,6 +123,7 @@ final class ImportFence {
             LoadResult.DIFFERING_COUNT,
             BookRows.getLimitRow(context).getBoolean(BookLimit.HALTED) ? 1 : 0);
       }
+      case CHECK_CUTOFF, COMPARE_QUANTITIES -> {}
       case INITIALIZE_CUTOFF -> {
         // Any other book may await a fill that the file, such as its own export, lacks too.
         Row<BookLimit> limit = BookRows.getLimitRow(context);
@@ -154,7 +159,13 @@ final class ImportFence {
       return true;
     }
     return switch (load.kind()) {
-      case CREATE_BOOK, RESTORE_BOOK, SET_HALTED, INITIALIZE_CUTOFF -> false;
+      case CREATE_BOOK,
+          RESTORE_BOOK,
+          SET_HALTED,
+          INITIALIZE_CUTOFF,
+          CHECK_CUTOFF,
+          COMPARE_QUANTITIES ->
+          false;
       case SET_LIMIT -> {
         Claim latest = getClaim(context, LATEST_WITH_LIMIT_KEY);
         Claim conflicting =
@@ -172,6 +183,19 @@ final class ImportFence {
         yield getClaim(context, key).epoch() > claim.epoch();
       }
     };
+  }
+
+  private static boolean isCheck(BookLoad load) {
+    return load.kind() == BookLoad.Kind.CHECK_CUTOFF
+        || load.kind() == BookLoad.Kind.COMPARE_QUANTITIES;
+  }
+
+  private static int countDifferences(ProcessorContext context, BookLoad check) {
+    if (check.kind() == BookLoad.Kind.COMPARE_QUANTITIES) {
+      return LoadProcessors.countChangedQuantities(
+          context, check.decodeBatch(), check.decodeCutoffMs());
+    }
+    return LogCoverage.mayLackExecutions(context, check.decodeCutoffMs()) ? 1 : 0;
   }
 
   private static Claim getClaim(ProcessorContext context, long key) {

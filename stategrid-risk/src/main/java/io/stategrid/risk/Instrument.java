@@ -51,6 +51,19 @@ public record Instrument(
     return new Instrument(id, Long.toString(id), "", BigDecimal.ONE, RiskModel.DECIMAL_PLACES, 0);
   }
 
+  /** Returns the id, and throws unless it is the one of an instrument with these terms. */
+  public long getRegisteredId() {
+    boolean hasTerms = !currency.isEmpty() || !multiplier.equals(BigDecimal.ONE);
+    if (Firm.getPriceDecimalPlaces(id) != priceDecimalPlaces
+        || Firm.getQuantityDecimalPlaces(id) != quantityDecimalPlaces
+        || Firm.hasTerms(id) != hasTerms
+        || (id == 0 && !name.equals("0"))) {
+      throw new IllegalArgumentException(
+          this + " must be the result of Registry.registerInstrument or getInstrument");
+    }
+    return id;
+  }
+
   /** Returns {@code price} in fixed point. It throws rather than rounds. */
   public long encodePrice(BigDecimal price) {
     return encodeNumber("price", price, priceDecimalPlaces);

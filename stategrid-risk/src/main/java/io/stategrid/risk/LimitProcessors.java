@@ -98,7 +98,8 @@ final class LimitProcessors {
     }
     if (limit.getInt(BookLimit.UNRECONCILED_ORDER_COUNT) != 0
         || !BookUpgrade.hasValidAmounts(context, limit)
-        || !BookSources.hasValidLease(context, limit)) {
+        || !BookSources.hasValidLease(context, limit)
+        || LossConfirmation.isPending(context)) {
       return RiskStatus.UNRECONCILED;
     }
     return RiskStatus.APPLIED;

@@ -74,6 +74,8 @@ final class LoadProcessors {
       ProcessorContext context, Value<QuantityArguments> arguments, Value<LoadResult> result) {
     Row<Position> position =
         context.getRow(Position.TABLE, arguments.getLong(QuantityArguments.INSTRUMENT));
+    Firm.checkScale(
+        position.getLongKey(), arguments.getBoolean(QuantityArguments.USES_INSTRUMENT_SCALE));
     long quantity = arguments.getLong(QuantityArguments.QUANTITY);
     boolean hasNewFill =
         arguments.getBoolean(QuantityArguments.CHECKS_FILLS)
@@ -106,6 +108,22 @@ final class LoadProcessors {
     long quantity =
         ExecutionLog.sumLaterExecutions(context, instrument, ImportCutoff.getTimeMs(context));
     PositionRows.importQuantity(context, context.getRow(Position.TABLE, instrument), quantity);
+  }
+
+  static int countChangedQuantities(ProcessorContext context, LoadArguments batch, long cutoffMs) {
+    int changedCount = 0;
+    ByteBuffer items = ByteBuffer.wrap(batch.positions()).order(ByteOrder.LITTLE_ENDIAN);
+    for (int offset = 0; offset < items.capacity(); offset += PositionBatch.ITEM_LENGTH) {
+      long instrument = items.getLong(offset);
+      Row<Position> position = context.getRow(Position.TABLE, instrument);
+      long quantity =
+          Math.addExact(
+              items.getLong(offset + Long.BYTES),
+              ExecutionLog.sumLaterExecutions(context, instrument, cutoffMs, () -> {}));
+      boolean hasQuantity = position.exists() && !position.getBoolean(Position.MARK_ONLY);
+      changedCount += hasQuantity && position.getLong(Position.QUANTITY) != quantity ? 1 : 0;
+    }
+    return changedCount;
   }
 
   static void loadBatch(
@@ -198,6 +216,7 @@ final class LoadProcessors {
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     BookRows.writeLimitSequence(limit, BookRows.getSequence(exposure, limit));
     BookUpgrade.initializeLimit(context, limit);
+    LossConfirmation.confirmLoss(context);
     if (!exposure.exists()) {
       BookRows.writeExposure(exposure, 0, 0);
     }

@@ -170,6 +170,7 @@ public final class OrderChecker {
    * @throws IllegalArgumentException if the order is invalid, or its value overflows
    */
   public OrderDecision reserveOrder(long book, OrderArguments order) {
+    order.checkScale();
     RiskScope scope = RiskScope.ofBook(book);
     if (isAcceptedLocally(book, order)) {
       return new OrderDecision(RiskStatus.APPLIED, scope, "");
@@ -212,6 +213,7 @@ public final class OrderChecker {
    * @throws GridException as {@link #reserveOrder} does
    */
   public OrderDecision verifyOrder(long book, OrderArguments order) {
+    order.checkScale();
     RiskScope scope = RiskScope.ofBook(book);
     awaitRecords(book);
     Request request = new Request(order, lastToken.incrementAndGet());

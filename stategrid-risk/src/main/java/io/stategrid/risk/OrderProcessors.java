@@ -10,6 +10,9 @@ final class OrderProcessors {
 
   static void reserveOrder(
       ProcessorContext context, Value<OrderArguments> arguments, Value<RiskResult> result) {
+    Firm.checkScale(
+        arguments.getLong(OrderArguments.INSTRUMENT),
+        arguments.getBoolean(OrderArguments.USES_INSTRUMENT_SCALE));
     OrderCheck check =
         addOrder(
             context,

@@ -30,8 +30,17 @@ public final class PositionBatch {
             .order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  /** Adds a position to a batch that is not {@linkplain #isFull full}. */
+  /**
+   * Adds a position in an instrument without a name to a batch that is not {@linkplain #isFull
+   * full}.
+   */
   public void addPosition(long instrument, long quantity, long markPrice) {
+    Firm.checkScale(instrument, false);
+    addEncodedPosition(instrument, quantity, markPrice);
+  }
+
+  /** Adds a position whose numbers have the decimal places of its {@link Instrument}. */
+  public void addEncodedPosition(long instrument, long quantity, long markPrice) {
     if (isFull()) {
       throw new IllegalStateException("the batch is full: positionCount=" + getPositionCount());
     }

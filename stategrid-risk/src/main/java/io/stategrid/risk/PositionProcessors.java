@@ -39,6 +39,7 @@ final class PositionProcessors {
   static void applyMark(
       ProcessorContext context, Value<MarkArguments> arguments, Value<RiskResult> result) {
     long instrument = arguments.getLong(MarkArguments.INSTRUMENT);
+    Firm.checkScale(instrument, arguments.getBoolean(MarkArguments.USES_INSTRUMENT_SCALE));
     Row<Position> position = context.getRow(Position.TABLE, instrument);
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
@@ -70,6 +71,7 @@ final class PositionProcessors {
   void applyFill(
       ProcessorContext context, Value<FillArguments> arguments, Value<RiskResult> result) {
     long instrument = arguments.getLong(FillArguments.INSTRUMENT);
+    Firm.checkScale(instrument, arguments.getBoolean(FillArguments.USES_INSTRUMENT_SCALE));
     long quantity = arguments.getLong(FillArguments.QUANTITY);
     long executionId = arguments.getLong(FillArguments.EXECUTION_ID);
     long leg = (instrument << 2) | (quantity < 0 ? 2 : 1);

@@ -149,6 +149,7 @@ final class PositionRows {
 
   private static void recordFirstTrade(ProcessorContext context, Row<BookExposure> exposure) {
     exposure.setBoolean(BookExposure.UNTRADED, false);
+    LogCoverage.markComplete(context);
     if (!BookRows.getLimitRow(context).exists()) {
       BookValuation.recordActivity(context, false);
     }

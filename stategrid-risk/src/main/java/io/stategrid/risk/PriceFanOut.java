@@ -336,6 +336,7 @@ final class PriceFanOut implements ChangeListener<Position>, AutoCloseable {
       isSubmitted = session.trySubmit(RiskModel.SET_TERMS, holding.book, terms, holding.index);
     } else {
       mark.setLong(MarkArguments.INSTRUMENT, feed.instrument);
+      mark.setBoolean(MarkArguments.USES_INSTRUMENT_SCALE, true);
       synchronized (feed) {
         mark.setLong(MarkArguments.PRICE, feed.price);
         mark.setLong(MarkArguments.MARK_TIME, feed.markTime);

@@ -37,7 +37,7 @@ public final class PricePublisher implements AutoCloseable {
 
   /** Publishes a tick that has no time of its own. */
   public void publishPrice(Instrument instrument, BigDecimal price) {
-    publishPrice(instrument.id(), instrument.encodePrice(price), 0);
+    publishPrice(instrument.getRegisteredId(), instrument.encodePrice(price), 0);
   }
 
   /**

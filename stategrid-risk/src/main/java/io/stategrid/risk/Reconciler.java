@@ -236,7 +236,18 @@ public final class Reconciler {
    *     order
    */
   public static StatementResult confirmBook(Grid grid, long book, boolean hasOrders) {
-    Kind kind = hasOrders ? Kind.CONFIRM_WITH_ORDERS : Kind.CONFIRM;
+    return applyConfirmation(grid, book, hasOrders ? Kind.CONFIRM_WITH_ORDERS : Kind.CONFIRM);
+  }
+
+  /**
+   * Lets a book grant reservations again after an accepted loss. Call it once the imports, limits,
+   * halts, reservations and fills that may be lost have been repeated. It resumes no source.
+   */
+  public static StatementResult confirmLoss(Grid grid, long book) {
+    return applyConfirmation(grid, book, Kind.CONFIRM_LOSS);
+  }
+
+  private static StatementResult applyConfirmation(Grid grid, long book, Kind kind) {
     // A step without a source depends on neither the retention nor the source's name.
     return new Reconciler(grid, new RiskModel(), "confirmation")
         .completeBook(book, new SourceStep(kind, "", 0, 0, 0, ""));

@@ -187,7 +187,7 @@ public final class Registry {
               .formatted(instrument.name(), instrument.currency()));
     }
     TermsArguments terms =
-        TermsArguments.of(Map.of(instrument.id(), PositionTerms.of(instrument, rate)));
+        TermsArguments.of(Map.of(instrument.getRegisteredId(), PositionTerms.of(instrument, rate)));
     grid.update(RiskModel.SET_TERMS, book, terms).getValueOrThrow();
   }
 

@@ -282,6 +282,8 @@ public final class RiskModel {
             SpreadLegs.TABLE,
             BookSource.TABLE,
             ImportCutoff.TABLE,
+            LogCoverage.TABLE,
+            LossConfirmation.TABLE,
             ExecutionLog.createTable(executionRetention),
             BookSources.Lease.TABLE,
             ImportState.TABLE,

@@ -47,7 +47,7 @@ final class SourceProcessor {
       case SETTLE_ORDER, COMPLETE -> {
         return continueStatement(context, source, step);
       }
-      case CHECK, CONFIRM, CONFIRM_WITH_ORDERS -> {}
+      case CHECK, CONFIRM, CONFIRM_WITH_ORDERS, CONFIRM_LOSS -> {}
     }
     return createState(context, source, RiskStatus.APPLIED, false, "");
   }
@@ -111,6 +111,10 @@ final class SourceProcessor {
     if (!BookRows.getLimitRow(context).exists()) {
       return createState(
           context, noSource, RiskStatus.UNKNOWN_BOOK, false, "the book has no limit");
+    }
+    if (step.kind() == SourceStep.Kind.CONFIRM_LOSS) {
+      LossConfirmation.confirmLoss(context);
+      return createState(context, noSource, RiskStatus.APPLIED, false, "");
     }
     if (step.kind() == SourceStep.Kind.SETTLE_ORDER) {
       OrderRows.saveState(context, step.orderId(), OrderRows.getState(context, step.orderId()));

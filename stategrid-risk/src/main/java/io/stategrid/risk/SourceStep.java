@@ -3,7 +3,8 @@ package io.stategrid.risk;
 /**
  * One update of a {@link Reconciler}.
  *
- * @param source empty for the steps of {@link Reconciler#confirmBook}
+ * @param source empty for the steps of {@link Reconciler#confirmBook} and {@link
+ *     Reconciler#confirmLoss}
  * @param writerId 0 for a statement from a file
  * @param timeMs the file's time for {@code BEGIN}, and {@link Statement#cursorMs} for {@code
  *     COMPLETE}
@@ -20,7 +21,8 @@ record SourceStep(
     SETTLE_ORDER,
     COMPLETE,
     CONFIRM,
-    CONFIRM_WITH_ORDERS
+    CONFIRM_WITH_ORDERS,
+    CONFIRM_LOSS
   }
 
   SourceStep createOrderStep(String newOrderId) {

@@ -77,6 +77,7 @@ final class TradeProcessors {
 
   void applyTrade(
       ProcessorContext context, Value<TradeArguments> arguments, Value<RiskResult> result) {
+    checkScale(arguments);
     if (rejectGatewayId(context, arguments, result)) {
       return;
     }
@@ -114,6 +115,7 @@ final class TradeProcessors {
    */
   void applyBust(
       ProcessorContext context, Value<TradeArguments> arguments, Value<RiskResult> result) {
+    checkScale(arguments);
     if (rejectGatewayId(context, arguments, result)) {
       return;
     }
@@ -155,6 +157,12 @@ final class TradeProcessors {
     }
     BookRows.reportPosition(position, result);
     BookRows.finishUpdate(context, status, exposure, limit, result);
+  }
+
+  private static void checkScale(Value<TradeArguments> arguments) {
+    Firm.checkScale(
+        arguments.getLong(TradeArguments.INSTRUMENT),
+        arguments.getBoolean(TradeArguments.USES_INSTRUMENT_SCALE));
   }
 
   /** A gateway is the only writer of its executions, so a second one could book them twice. */

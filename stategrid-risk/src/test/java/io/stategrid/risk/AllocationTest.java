@@ -33,14 +33,16 @@ class AllocationTest implements ProcessorContext {
     RiskModel model = new RiskModel();
     getRow(BookLimit.TABLE, BookLimit.KEY).setLong(BookLimit.LIMIT, Long.MAX_VALUE);
     Value<OrderArguments> order = OrderArguments.SCHEMA.newValue();
-    order.set(new OrderArguments(instrument, 1, 1, "a"));
+    order.set(new OrderArguments(instrument, 1, 1, "a", true));
     Value<MarkArguments> mark = MarkArguments.SCHEMA.newValue();
     mark.setLong(MarkArguments.INSTRUMENT, instrument);
+    mark.setBoolean(MarkArguments.USES_INSTRUMENT_SCALE, true);
     mark.setLong(MarkArguments.PRICE, 1);
     runProcessor(RiskModel.MARK, mark);
     runProcessor(RiskModel.RESERVE_ORDER, order);
     Value<FillArguments> fill = FillArguments.SCHEMA.newValue();
     fill.setLong(FillArguments.INSTRUMENT, instrument);
+    fill.setBoolean(FillArguments.USES_INSTRUMENT_SCALE, true);
     fill.setLong(FillArguments.QUANTITY, 1);
     Value<AmountArguments> amount = AmountArguments.SCHEMA.newValue();
     amount.setLong(AmountArguments.AMOUNT, 1);

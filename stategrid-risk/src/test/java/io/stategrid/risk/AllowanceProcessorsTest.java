@@ -170,6 +170,7 @@ class AllowanceProcessorsTest extends BookFixture {
   @Test
   void otherLossRevokesAllowance() {
     book.createBackup().run();
+    confirmLoss();
     Reply reply = sendReport(balance.createReport(50));
     assertEquals(List.of(State.REVOKED, 100L), List.of(reply.state(), reply.grantedTotal()));
     assertFalse(balance.tryCharge(INSTRUMENT, 1, 1, "a", 1));

@@ -136,6 +136,11 @@ abstract class BookFixture {
     return Reconciler.confirmBook(book.createGrid(() -> {}), BOOK, hasOrders).status();
   }
 
+  void confirmLoss() {
+    assertEquals(
+        RiskStatus.APPLIED, Reconciler.confirmLoss(book.createGrid(() -> {}), BOOK).status());
+  }
+
   /** Asserts the greatest amount that the book grants, and reserves nothing. */
   void assertHeadroom(long expectedAmount) {
     assertEquals(RiskStatus.LIMIT_EXCEEDED, reserveAmount(expectedAmount + 1));

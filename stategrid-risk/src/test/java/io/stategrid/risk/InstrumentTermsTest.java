@@ -8,10 +8,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 
 /** A book that holds a future in euros with a multiplier of 25. */
 class InstrumentTermsTest extends BookFixture {
@@ -64,7 +66,7 @@ class InstrumentTermsTest extends BookFixture {
     assertEquals(RiskStatus.UNKNOWN_TERMS, reserveFuture("a", "1"));
     assertThrows(IllegalStateException.class, () -> tradeFuture("1"));
     PositionBatch batch = new PositionBatch(0);
-    batch.addPosition(future.id(), 1, 1);
+    batch.addEncodedPosition(future.id(), 1, 1);
     assertThrows(
         IllegalStateException.class,
         () -> book.update(RiskModel.LOAD_POSITIONS, batch.takeArguments()));
@@ -87,6 +89,59 @@ class InstrumentTermsTest extends BookFixture {
     applyRate(olderRate);
     assertEquals(270_000_0000L, getExposure());
     assertOpenAmounts(540_000_0001L, 0);
+  }
+
+  @Test
+  void refusesNumbersOfReleasedCallForNamedInstrument() {
+    registry.addInstrument(BOOK, future);
+    markFuture("18000");
+    long id = future.id();
+    long price = 18_000_0000L;
+    TradeArguments trade = new TradeArguments(id, 1000, price, "e", "");
+    OrderArguments order = new OrderArguments(id, 1000, price, "a");
+    for (Executable call :
+        List.<Executable>of(
+            () -> updateBook(RiskModel.RESERVE_ORDER, order),
+            () -> updateBook(RiskModel.MARK, new MarkArguments(id, price, 0)),
+            () -> updateBook(MODEL.getFillProcessor(), new FillArguments(id, 1000, 1)),
+            () -> updateBook(MODEL.getTradeProcessor(), trade),
+            () -> updateBook(MODEL.getBustProcessor(), trade),
+            () -> book.update(RiskModel.CORRECT_QUANTITY, new QuantityArguments(id, 0, 1000)),
+            () -> new PositionBatch(0).addPosition(id, 1000, price),
+            () ->
+                new AllowanceControls(book.createGrid(() -> {}))
+                    .releaseAllowance(BOOK, 1, List.of(order)))) {
+      String message = assertThrows(IllegalArgumentException.class, call).getMessage();
+      assertTrue(message.contains("quantityDecimalPlaces=4"), message);
+    }
+
+    BigDecimal venuePrice = new BigDecimal(18_000);
+    assertEquals(
+        RiskStatus.LIMIT_EXCEEDED,
+        updateBook(
+            RiskModel.RESERVE_ORDER,
+            new OrderArguments(future, new BigDecimal(1000), venuePrice, "a")));
+    updateBook(MODEL.getFillProcessor(), new FillArguments(future, BigDecimal.ONE, 1));
+    updateBook(
+        MODEL.getTradeProcessor(),
+        new TradeArguments(future, BigDecimal.TWO, venuePrice, "e", "", 0));
+    assertEquals(3 * 495_000_0000L, getExposure());
+    book.update(
+        RiskModel.CORRECT_QUANTITY,
+        new QuantityArguments(future, book.getRecord(Position.TABLE, id), BigDecimal.ONE));
+    assertEquals(495_000_0000L, getExposure());
+  }
+
+  @Test
+  void refusesInstrumentThatLacksItsRegisteredId() {
+    for (Instrument instrument :
+        List.of(
+            future.withId(0),
+            future.withId(7),
+            new Instrument(0, "AAPL", "", BigDecimal.ONE, 4, 0))) {
+      assertThrows(IllegalArgumentException.class, () -> registry.addInstrument(BOOK, instrument));
+    }
+    registry.addInstrument(BOOK, Instrument.ofUnnamedId(0));
   }
 
   @Test
@@ -126,22 +181,20 @@ class InstrumentTermsTest extends BookFixture {
   }
 
   private RiskStatus markFuture(String price) {
-    return updateBook(
-        RiskModel.MARK,
-        new MarkArguments(future.id(), future.encodePrice(new BigDecimal(price)), 0));
+    return updateBook(RiskModel.MARK, new MarkArguments(future, new BigDecimal(price), 0));
   }
 
   private RiskStatus reserveFuture(String orderId, String quantity) {
     return updateBook(
         RiskModel.RESERVE_ORDER,
         new OrderArguments(
-            future.id(), future.encodeQuantity(new BigDecimal(quantity)), 1, orderId));
+            future.id(), future.encodeQuantity(new BigDecimal(quantity)), 1, orderId, true));
   }
 
   private void tradeFuture(String quantity) {
     updateBook(
         MODEL.getTradeProcessor(),
         new TradeArguments(
-            future.id(), future.encodeQuantity(new BigDecimal(quantity)), 1, "e", ""));
+            future.id(), future.encodeQuantity(new BigDecimal(quantity)), 1, "e", "", 0, true));
   }
 }

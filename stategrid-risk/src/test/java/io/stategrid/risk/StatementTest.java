@@ -54,6 +54,7 @@ class StatementTest extends BookFixture {
     Runnable restoreBackup = book.createBackup();
     for (int updateCount = 0; updateCount < 7; updateCount++) {
       restoreBackup.run();
+      confirmLoss();
       SourceState begun = reconciler.beginStatement(BOOK);
       AtomicInteger remainingCount = new AtomicInteger(updateCount);
       Reconciler failing =
@@ -140,11 +141,38 @@ class StatementTest extends BookFixture {
     OrderReport trade = createTrade("a", "1", 900);
     reconcileBook(trade);
     restoreBackup.run();
+    confirmLoss();
     assertEquals(UNRECONCILED, reserveAmount(1));
     assertTrue(reconciler.renewLeases(List.of(BOOK)).get(BOOK).needsStatement());
     assertEquals(cursorMs, reconciler.getState(BOOK).fromMs());
     reconcileBook(trade);
     assertHeadroom(100);
+  }
+
+  @Test
+  void statementDoesNotResumeBookThatHasLostImport() {
+    Runnable restoreBackup = book.createBackup();
+    for (int lossCount = 1; lossCount <= 2; lossCount++) {
+      importPosition(300, 1);
+      restoreBackup.run();
+      reconcileBook();
+      confirmBook(true);
+      assertEquals(UNRECONCILED, reserveAmount(LIMIT));
+      importPosition(300, 1);
+      confirmLoss();
+      assertEquals(APPLIED, reserveAmount(1));
+    }
+  }
+
+  @Test
+  void bookThatIsCreatedAfterLossNeedsNoConfirmation() {
+    InMemoryBook newBook = new InMemoryBook();
+    newBook.createBackup().run();
+    newBook.update(RiskModel.CREATE_BOOK, new AmountArguments(LIMIT));
+    assertEquals(APPLIED, newBook.update(RiskModel.RESERVE, new AmountArguments(1)).status());
+    newBook.createBackup().run();
+    newBook.update(RiskModel.CREATE_BOOK, new AmountArguments(LIMIT));
+    assertEquals(UNRECONCILED, newBook.update(RiskModel.RESERVE, new AmountArguments(1)).status());
   }
 
   @Test

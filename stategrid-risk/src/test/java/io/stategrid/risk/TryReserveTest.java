@@ -73,7 +73,8 @@ class TryReserveTest extends FirmFixture {
     Instrument future = registry.registerInstrument(new Instrument("ES", "", BigDecimal.TEN));
     registry.addInstrument(1, future);
     long price = future.encodePrice(BigDecimal.TWO);
-    grid.update(RiskModel.MARK, 1, new MarkArguments(future.id(), price, 1)).getValueOrThrow();
+    grid.update(RiskModel.MARK, 1, new MarkArguments(future.id(), price, 1, true))
+        .getValueOrThrow();
     long quantity = future.encodeQuantity(new BigDecimal("0.5"));
     waitUntil(() -> checker.tryReserve(1, future.id(), quantity, price / 2, "a") == APPLIED);
     checker.awaitRecords(1);

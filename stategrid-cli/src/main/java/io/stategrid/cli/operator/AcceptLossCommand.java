@@ -82,6 +82,8 @@ public final class AcceptLossCommand extends ClusterCommand {
         List<String> furtherLoss = describeLoss(connection.surveyCluster());
         if (furtherLoss.isEmpty()) {
           output.println("Every partition is available again.");
+          output.println(
+              "Books of the risk model grant nothing until 'stategrid reconcile --confirm-loss'.");
           return 0;
         }
         output.println(

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -87,6 +88,11 @@ public final class ImportCommand extends ClusterCommand {
           "The file has exactly the executions before this time, such as '2027-01-08 17:00"
               + " Europe/London' or 'now'. Later ones are added to it.")
   @Nullable String asOfText;
+
+  @Option(
+      names = "--assume-fills-logged",
+      description = "Confirms that the previous release booked no fill or trade after --as-of.")
+  boolean assumesFillsLogged;
 
   @Option(
       names = "--omitted-books",
@@ -208,6 +214,13 @@ public final class ImportCommand extends ClusterCommand {
         file.books().stream()
             .filter(book -> setsQuantities && (!isPartial || book.getPositionCount() > 0))
             .toList();
+    if (cutoffMs != 0
+        && !comparison.hasObstacles()
+        && !checkUnloggedFills(grid, file, options, positionBooks, output)) {
+      comparison.printResult(output);
+      output.printf("The import \"%s\" has FAILED, and has loaded nothing.%n", importName);
+      return EXIT_NEGATIVE;
+    }
     if (correctsLimits || !comparison.hasObstacles()) {
       Map<Long, Long> loadedLimits = run.claimBooks(grid, file.books(), isPartial);
       if (cutoffMs != 0) {
@@ -319,6 +332,32 @@ public final class ImportCommand extends ClusterCommand {
           "--as-of=%s must be within the retention=%s for which the cluster keeps executions. %s"
               .formatted(asOf, SettingParser.formatDuration(executionRetention), consequence));
     }
+  }
+
+  /** Names the books that could lose a fill, and returns whether the import may proceed. */
+  private boolean checkUnloggedFills(
+      Grid grid,
+      PositionFile file,
+      FileComparison.Options options,
+      List<Book> books,
+      PrintWriter output) {
+    // It runs in every case, because the first check of a book records a time after the upgrade.
+    SortedSet<Long> affectedIds =
+        UnloggedFills.findAffectedBooks(
+            grid,
+            books,
+            asOf.toEpochMilli(),
+            () -> FileComparison.compareFile(grid, file, options));
+    if (affectedIds.isEmpty() || assumesFillsLogged || "now".equalsIgnoreCase(asOfText)) {
+      return true;
+    }
+    output.printf(
+        "These books differ from the file, and an earlier release has booked fills in them without"
+            + " a time: %s. The import would drop those after --as-of=%s. If there are none, pass"
+            + " --assume-fills-logged. Otherwise import a file that includes them, with its own"
+            + " --as-of.%n",
+        FileComparison.formatNames(new Registry(grid), affectedIds), asOf);
+    return false;
   }
 
   /** Names the books whose positions the file omits, and returns whether the import may proceed. */

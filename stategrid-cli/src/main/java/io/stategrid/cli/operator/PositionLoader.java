@@ -77,7 +77,7 @@ final class PositionLoader {
     for (Book book : file.books()) {
       submitBook(book);
       for (int index = 0; index < book.getPositionCount(); index++) {
-        batch.addPosition(
+        batch.addEncodedPosition(
             book.getInstrument(index), book.getQuantity(index), book.getMarkPrice(index));
         if (batch.isFull()
             || index == book.getPositionCount() - 1

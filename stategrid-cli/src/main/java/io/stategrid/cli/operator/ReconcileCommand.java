@@ -68,6 +68,13 @@ public final class ReconcileCommand extends ClusterCommand {
   boolean confirmsBooks;
 
   @Option(
+      names = "--confirm-loss",
+      description =
+          "Resumes books after accept-loss. First repeat the imports, limits and halts that may be"
+              + " lost.")
+  boolean confirmsLoss;
+
+  @Option(
       names = "--never-had-orders",
       description =
           "With --confirm: the books have only used RESERVE, so their limits exclude their"
@@ -117,6 +124,9 @@ public final class ReconcileCommand extends ClusterCommand {
           if (clearsHalts) {
             run.clearHalts();
           }
+          if (confirmsLoss) {
+            run.confirmLoss();
+          }
           if (confirmsBooks) {
             run.confirmBooks(!hasNeverHadOrders);
           }
@@ -129,10 +139,10 @@ public final class ReconcileCommand extends ClusterCommand {
 
   private int applyFile(Path file, PrintWriter output) throws IOException, InterruptedException {
     String sourceName = source;
-    if (sourceName == null || asOfText == null || needsBooks() || confirmsBooks) {
+    if (sourceName == null || asOfText == null || needsBooks() || confirmsBooks || confirmsLoss) {
       throw new IllegalArgumentException(
-          "a FILE needs --source and --as-of, and excludes --confirm, --close-orders, --clear-halt"
-              + " and --retire");
+          "a FILE needs --source and --as-of, and excludes --confirm, --confirm-loss,"
+              + " --close-orders, --clear-halt and --retire");
     }
     if (BookLoad.isImportSource(sourceName)) {
       throw new IllegalArgumentException("only an import resumes --source=" + sourceName);

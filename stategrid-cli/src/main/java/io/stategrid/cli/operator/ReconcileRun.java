@@ -104,6 +104,10 @@ final class ReconcileRun {
     });
   }
 
+  void confirmLoss() {
+    applyToBooks(book -> Reconciler.confirmLoss(grid, book));
+  }
+
   void clearHalts() {
     applyToBooks(book -> updateBook(RiskModel.SET_HALTED, book, new HaltArguments(false)));
   }
@@ -212,7 +216,9 @@ final class ReconcileRun {
               + " gateway, --confirm");
     }
     if (reasons.isEmpty() && check.status() == RiskStatus.UNRECONCILED) {
-      reasons.add("a gateway's lease has expired, or a loss was accepted");
+      reasons.add(
+          "a gateway's lease has expired, or a loss was accepted; for a loss, repeat the imports,"
+              + " limits and halts that may be lost, and pass --confirm-loss");
     }
     if (check.status() == RiskStatus.HALTED) {
       reasons.add(

@@ -66,7 +66,21 @@ final class BackupRestoreTest {
       cluster.runCommand("get", 1, 7).assertMatches(0, "quantity=10 ", "open_buys=40.0000");
       assertEquals(RiskStatus.DUPLICATE, bookTrade(cluster, "before"));
       assertEquals(RiskStatus.APPLIED, bookTrade(cluster, "after"));
+
+      assertEquals(RiskStatus.UNRECONCILED, reserveAmount(cluster));
+      cluster.runCommand("reconcile").assertMatches(1, "book=1: ", "--confirm-loss");
+      cluster.runCommand("reconcile", "--confirm-loss").assertMatches(0);
+      assertEquals(RiskStatus.APPLIED, reserveAmount(cluster));
     }
+  }
+
+  private static RiskStatus reserveAmount(OperatedCluster cluster) {
+    return cluster
+        .members
+        .getMember(0)
+        .update(RiskModel.RESERVE, 1, new AmountArguments(1))
+        .value()
+        .status();
   }
 
   private static RiskStatus bookTrade(OperatedCluster cluster, String executionId) {

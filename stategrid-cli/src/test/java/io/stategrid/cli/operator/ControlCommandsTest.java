@@ -1,6 +1,7 @@
 package io.stategrid.cli.operator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.stategrid.Grid;
 import io.stategrid.risk.Instrument;
@@ -38,7 +39,8 @@ class ControlCommandsTest {
     future = registry.registerInstrument(new Instrument("ESH7", "", new BigDecimal(50)));
     registry.addInstrument(book, future);
     long price = future.encodePrice(new BigDecimal(100));
-    grid.update(RiskModel.MARK, book, new MarkArguments(future.id(), price, 1)).getValueOrThrow();
+    grid.update(RiskModel.MARK, book, new MarkArguments(future.id(), price, 1, true))
+        .getValueOrThrow();
     checker = new OrderChecker(grid);
   }
 
@@ -119,13 +121,16 @@ class ControlCommandsTest {
     return cluster.runCommand((Object[]) line.split(" "));
   }
 
+  @Test
+  void checkerRefusesNumbersOfReleasedCallForNamedInstrument() {
+    OrderArguments order = new OrderArguments(future.id(), 100, 1_0000, "a");
+    assertThrows(IllegalArgumentException.class, () -> checker.reserveOrder(book, order));
+    assertThrows(IllegalArgumentException.class, () -> checker.verifyOrder(book, order));
+  }
+
   private RiskStatus reserveOrder(String orderId, String quantity, String price) {
     OrderArguments order =
-        new OrderArguments(
-            future.id(),
-            future.encodeQuantity(new BigDecimal(quantity)),
-            future.encodePrice(new BigDecimal(price)),
-            orderId);
+        new OrderArguments(future, new BigDecimal(quantity), new BigDecimal(price), orderId);
     return checker.reserveOrder(book, order).status();
   }
 }

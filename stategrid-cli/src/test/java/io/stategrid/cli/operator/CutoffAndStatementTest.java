@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.stategrid.Grid;
 import io.stategrid.Table;
 import io.stategrid.risk.AmountArguments;
+import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.FillArguments;
 import io.stategrid.risk.HaltArguments;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,6 +78,49 @@ final class CutoffAndStatementTest {
         .getValueOrThrow();
     reportTrade(7, 2, 10);
     cluster.runCommand("get", 1, 7, 8).assertMatches(0, "7: quantity=312 ", "8: quantity=-5 ");
+  }
+
+  @Test
+  void refusesCutoffThatMayPrecedeFillOfEarlierRelease() throws IOException {
+    storeBookWithUnloggedFill();
+    // This fill is logged, and makes the stored quantity equal to the file's.
+    grid.update(OperatedCluster.MODEL.getFillProcessor(), 2, new FillArguments(7, -30, 2))
+        .getValueOrThrow();
+    for (String row : List.of("2,7,100,10,", "2,8,1,10,")) {
+      overwritePositions(row, "--omitted-books=keep")
+          .assertMatches(1, "without a time: [2]", "loaded nothing");
+    }
+    overwritePositions("1,7,100,10,", "--omitted-books=flatten")
+        .assertMatches(1, "without a time: [2]");
+    cluster.runCommand("get", 2, 7).assertMatches(0, "quantity=100 ");
+    cluster.runCommand("reconcile").assertMatches(0);
+
+    overwritePositions("2,7,130,10,", "--omitted-books=keep").assertMatches(0);
+    cluster.runCommand("get", 2, 7).assertMatches(0, "quantity=100 ");
+    runOnFile(
+            "import",
+            POSITIONS + "2,7,50,10,\n",
+            "--overwrite",
+            "--partial",
+            "--as-of=" + cutoff,
+            "--assume-fills-logged")
+        .assertMatches(0);
+    cluster.runCommand("get", 2, 7).assertMatches(0, "quantity=20 ");
+    runOnFile(
+            "import",
+            POSITIONS + "2,7,60,10,\n",
+            "--overwrite",
+            "--partial",
+            "--as-of=" + Instant.now())
+        .assertMatches(0);
+  }
+
+  @Test
+  void cutoffOfNowFollowsEveryUpgrade() throws IOException {
+    storeBookWithUnloggedFill();
+    runOnFile("import", POSITIONS + "2,7,60,10,\n", "--overwrite", "--partial", "--as-of=now")
+        .assertMatches(0);
+    cluster.runCommand("get", 2, 7).assertMatches(0, "quantity=60 ");
   }
 
   @Test
@@ -279,5 +324,16 @@ final class CutoffAndStatementTest {
     Path file = Files.writeString(Files.createTempFile(directory, command, ".csv"), text);
     return cluster.runCommand(
         Stream.concat(Stream.of(command, file), Stream.of(options)).toArray());
+  }
+
+  /** Book 2 has the id of a fill, and 130 of instrument 7, of which no execution is logged. */
+  private void storeBookWithUnloggedFill() {
+    grid.put(BookExposure.TABLE, 2, BookExposure.KEY, new BookExposure(1300_0000, 1, 0, false))
+        .getValueOrThrow();
+    grid.put(
+            Position.TABLE, 2, 7, new Position(130, 10_0000, 1, 0, 0, new byte[0], 0, false, false))
+        .getValueOrThrow();
+    grid.update(OperatedCluster.MODEL.getFillProcessor(), 2, new FillArguments(7, 0, 1))
+        .getValueOrThrow();
   }
 }

@@ -113,7 +113,8 @@ class PricePublisherTest {
     grid.update(
             MODEL.getTradeProcessor(),
             book,
-            new TradeArguments(future.id(), future.encodeQuantity(BigDecimal.TWO), 1, "e", ""))
+            new TradeArguments(
+                future.id(), future.encodeQuantity(BigDecimal.TWO), 1, "e", "", 0, true))
         .getValueOrThrow();
   }
 

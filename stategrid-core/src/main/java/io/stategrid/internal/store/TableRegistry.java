@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class TableRegistry {
   static final int NO_NUMBER = -1;
 
-  private final Long2LongHashMap numbersByKey = new Long2LongHashMap(NO_NUMBER);
+  /** A collision costs each lookup of that table a mispredicted branch. */
+  private static final float LOAD_FACTOR = 0.15f;
+
+  private final Long2LongHashMap numbersByKey = new Long2LongHashMap(8, LOAD_FACTOR, NO_NUMBER);
   private final IntArrayList freeNumbers = new IntArrayList();
   private @Nullable RowTable[] tables = new RowTable[64];
   private int ownerCount;

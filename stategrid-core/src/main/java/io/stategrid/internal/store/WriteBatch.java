@@ -30,6 +30,8 @@ public final class WriteBatch {
   /** For each write, the address of the next level of its lookup. */
   private final long[] addresses = new long[CAPACITY];
 
+  private final long[] segmentBases = new long[CAPACITY];
+
   /** By hash bits, the index of the last write that had them. It may be from an earlier batch. */
   private final byte[] lastIndexes = new byte[4 * CAPACITY];
 
@@ -186,10 +188,12 @@ public final class WriteBatch {
     for (int index = 0; index < count; index++) {
       long segment = getLong(addresses[index]);
       addresses[index] = Segment.getHomeSlot(pool.getAddress(segment), segment, writes[index].hash);
+      segmentBases[index] = pool.getAddress(segment);
     }
     long sum = 0;
     for (int index = 0; index < count; index++) {
-      sum += Segment.loadHomeLines(addresses[index]);
+      // An insert also needs the counters of its segment.
+      sum += Segment.loadHomeLines(addresses[index]) + getLong(segmentBases[index]);
     }
     key.consumeWord(sum);
   }

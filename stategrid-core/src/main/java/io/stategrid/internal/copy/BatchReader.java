@@ -49,11 +49,6 @@ public final class BatchReader {
       int partitionId = reader.getPartitionId(routingKeys[index]);
       RowData row = getData(rows[index]);
       row.setViewId(copy.getViewId(partitionId));
-      copy.rows.prefetchRoot(copy.getViewWord(partitionId, CopyLayout.ROOT), row);
-    }
-    for (int index = startIndex; index < endIndex; index++) {
-      int partitionId = reader.getPartitionId(routingKeys[index]);
-      RowData row = getData(rows[index]);
       copy.rows.locateRow(copy.getViewWord(partitionId, CopyLayout.ROOT), routingKeys[index], row);
     }
     for (int index = startIndex; index < endIndex; index++) {

@@ -16,7 +16,6 @@ public final class BoundRow<T> extends RowBuffer<T> implements RowHandle<T> {
     this.grid = grid;
     this.routingKey = routingKey;
     getData().copyKey(from(source).getData());
-    getData().enableSlotHint();
   }
 
   @Override

@@ -122,12 +122,6 @@ public final class CopyReader implements AutoCloseable {
     prefetchLocatedRow(row);
   }
 
-  /** Starts to load the cache lines of a root that a read of {@code row} needs. */
-  public void prefetchRoot(long root, RowData row) {
-    row.consumeWord(PartitionRoot.loadLines(memory.getAddress(root), row.getTableId()));
-    Reference.reachabilityFence(this);
-  }
-
   /**
    * Notes in {@code row} where its slot probably is. Misses overlap best if this is called for many
    * rows, and then {@link #prefetchLocatedRow} for each. Neither affects the result of a read.
@@ -135,6 +129,7 @@ public final class CopyReader implements AutoCloseable {
   public void locateRow(long root, long routingKey, RowData row) {
     long base = memory.getAddress(root);
     row.setHomeSlotOffset(lookup.findHomeSlot(base, routingKey, row) - memory.getAddress(0));
+    row.consumeWord(PendingRing.getReleaseTimeNs(PartitionRoot.getQueue(base)));
     Reference.reachabilityFence(this);
   }
 

@@ -66,13 +66,6 @@ final class PartitionRoot {
     return TableRoot.hasTableId(bucket, tableId) ? bucket : searchTable(memory, base, tableId);
   }
 
-  /** Loads the cache lines that a read of a table needs. The caller must use the result. */
-  static long loadLines(long base, int tableId) {
-    return UnsafeApi.getLong(base)
-        + UnsafeApi.getLong(getBucket(base, tableId, 0))
-        + UnsafeApi.getLong(getQueue(base));
-  }
-
   /** Returns the bucket for a new table, or {@link TableRoot#NO_TABLE} if it overflows. */
   static long findFreeBucket(long base, int tableId) {
     for (int probe = 0; probe < MAX_PROBE_COUNT; probe++) {

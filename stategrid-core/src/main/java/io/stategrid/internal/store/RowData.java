@@ -1,6 +1,5 @@
 package io.stategrid.internal.store;
 
-import org.jspecify.annotations.Nullable;
 import io.stategrid.Limits;
 import java.util.Arrays;
 import org.agrona.BitUtil;
@@ -36,7 +35,6 @@ public final class RowData {
 
   private long homeSlotOffset;
   private long viewId;
-  private @Nullable SlotHint slotHint;
 
   @SuppressWarnings("UnusedVariable") // See consumeWord.
   private long consumedWord;
@@ -185,15 +183,6 @@ public final class RowData {
 
   public void setReleaseTimeNs(long releaseTimeNs) {
     this.releaseTimeNs = releaseTimeNs;
-  }
-
-  /** Makes reads remember the row's slot. That is faster only if the key never changes. */
-  public void enableSlotHint() {
-    slotHint = new SlotHint();
-  }
-
-  @Nullable SlotHint getSlotHint() {
-    return slotHint;
   }
 
   /** Returns the id that a batch read has noted for this row's partition. */

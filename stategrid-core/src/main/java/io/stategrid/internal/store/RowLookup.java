@@ -89,17 +89,12 @@ final class RowLookup {
     long table = PartitionRoot.findTable(memory, base, row.getTableId());
     long structureVersion = 0;
     long segment = 0;
-    SlotHint hint = row.getSlotHint();
-    long hintedSlot = Segment.NO_SLOT;
     if (table != TableRoot.NO_TABLE) {
       structureVersion = TableRoot.getStructureVersion(table);
       segment = TableRoot.getSegment(memory, table, RowTable.getPosition(hash));
-      hintedSlot = hint == null ? Segment.NO_SLOT : hint.getSlot(memory, segment);
       // The slot's cache miss overlaps the overlay's, but only later loads of the slot count.
       row.consumeWord(
-          hintedSlot == Segment.NO_SLOT
-              ? Segment.loadHomeLines(Segment.getHomeSlot(memory.getAddress(segment), segment, hash))
-              : Slot.loadLines(hintedSlot, Segment.getStride(segment)));
+          Segment.loadHomeLines(Segment.getHomeSlot(memory.getAddress(segment), segment, hash)));
     }
     memory.allowPreemption();
     long queue = PartitionRoot.getQueue(base);
@@ -113,19 +108,11 @@ final class RowLookup {
       // A promotion may have created the table meanwhile.
       return PartitionRoot.findTable(memory, base, row.getTableId()) == table ? NOT_FOUND : RETRY;
     }
-    long slot = hintedSlot;
-    int stride = Segment.getStride(segment);
-    if (slot == Segment.NO_SLOT
-        || !Slot.hasKey(memory, slot, Slot.getHeaderAcquire(slot), stride, routingKey, keyWord, row)) {
-      slot = Segment.findSlot(memory, segment, hash, routingKey, keyWord, row);
-      if (hint != null) {
-        hint.setSlot(memory, segment, slot);
-      }
-    }
+    long slot = Segment.findSlot(memory, segment, hash, routingKey, keyWord, row);
     int result =
         slot == Segment.NO_SLOT
             ? NOT_FOUND
-            : readSlot(slot, stride, row, readTimeNs, baseVersion);
+            : readSlot(slot, Segment.getStride(segment), row, readTimeNs, baseVersion);
     return TableRoot.hasStructureVersion(table, structureVersion) ? result : RETRY;
   }
 

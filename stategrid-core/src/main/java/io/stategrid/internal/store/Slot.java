@@ -202,11 +202,6 @@ final class Slot {
                 getKeyAddress(pool, slot, stride, keyLength), key.getKeyBytes(), keyLength));
   }
 
-  /** Loads all cache lines of a slot of up to 128 bytes. The caller must use the result. */
-  static long loadLines(long slot, int stride) {
-    return getLong(slot) + getLong(slot + Words.pad(stride / 2)) + getLong(slot + stride - Long.BYTES);
-  }
-
   /** Fills in the key of {@code row}. */
   static void copyKey(PoolMemory pool, long slot, int stride, RowData row) {
     int keyLength = getKeyLength(getHeader(slot));

@@ -1,5 +1,7 @@
 # Layout of the row store
 
+[flat-tables.md](flat-tables.md) has since removed the tags, and [overlay.md](overlay.md) most undo chains.
+
 ## Problem
 
 Every process holds all 2M rows, applies every update, and reads with Zipf 0.99 keys. A copy may

@@ -209,6 +209,7 @@ public final class ApplyBenchmark {
   private boolean receiveFrame(DirectBuffer buffer, int length) {
     long startNs = System.nanoTime();
     message.wrap(buffer, 0, length).getByte();
+    copyWriter.getMemory().promoteReleased(nowNs);
     copyWriter.onFrame(1, frame.readFrom(message));
     copyTimer.recordCall(startNs, frameEntryCount);
     frameEntryCount = 0;

@@ -1,11 +1,11 @@
 package io.stategrid.internal.store;
 
 /**
- * What a row counts towards {@code max_row_memory}: the mean memory of such a row. Unlike the
+ * What a row counts towards {@code max_row_memory}: about the mean memory of such a row. Unlike the
  * allocated memory, the sum is the same on every member, and falls with each delete.
  */
 public final class RowCharge {
-  /** A slot's fixed fields and its control byte. */
+  /** A slot's fixed fields, and its share of the segment's header and the directory. */
   private static final int SLOT_OVERHEAD = Slot.FIXED_LENGTH + 1;
 
   /** A longer row is in a block, which has no share of the free slots. */

@@ -1,7 +1,8 @@
 /**
  * Off-heap row storage: {@code ReplicaRows} for the replicas of a partition, and {@code CopyRows}
  * for the local copy that application threads read without locks. Both store each table in a {@code
- * RowTable}, and all stores of a member share one {@code MemoryPool} and one writer thread.
+ * RowTable}. A member's replicas share one {@code MemoryPool}. A copy has its own, in a mapping
+ * that other processes read through a {@code CopyReader}. Each pool has one writer thread.
  *
  * <p>Readers never write to shared memory and never register, so a paused reader delays nothing.
  * The writer reuses memory at once, and a reader may therefore load arbitrary bytes. Three rules
@@ -16,7 +17,9 @@
  *       meets a write in progress takes that record and does not wait.
  * </ol>
  *
- * <p>The options that were measured are in {@code journal/decisions/store-layout.md}.
+ * <p>A copy's unreleased writes wait in its {@code Overlay}. The options that were measured are in
+ * {@code store-layout.md}, {@code flat-tables.md} and {@code overlay.md} in {@code
+ * journal/decisions}.
  */
 @NullMarked
 package io.stategrid.internal.store;

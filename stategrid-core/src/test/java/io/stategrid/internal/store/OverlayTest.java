@@ -185,21 +185,22 @@ final class OverlayTest {
     assertEquals(1, readVersion(1, 10));
   }
 
+  /** The writer pauses after it has removed a tombstone, before it raises the structure version. */
   @Test
-  void hasAnswerWhenTombstoneIsPurgedDuringRead() {
-    for (int pointIndex = 0; pointIndex < 2; pointIndex++) {
-      writeRow(1, 10, 48);
-      writeRow(2, 10, 48);
-      writeRow(1, 10, DELETE);
-      rows.promoteAll();
-      remainingPointCount = pointIndex;
-      readerProcess.setPreemptionHandler(() -> {
-        if (remainingPointCount-- == 0) {
-          rows.purgeTombstones(lastVersion);
-        }
-      });
-      assertEquals(0, readVersion(1, 10));
-    }
+  void hasAnswerWhenSlotIsRemovedWhileItIsCopied() {
+    writeRow(1, 10, DELETE);
+    rows.promoteAll();
+    long segment = rows.getTables().getFirst().getSegment(0);
+    long base = memory.getPool().getAddress(segment);
+    long slot = Segment.getSlot(base, segment, Segment.findRowIndex(base, segment, 0));
+    remainingPointCount = 1; // The second point is within the copying of the slot.
+    readerProcess.setPreemptionHandler(() -> {
+      if (remainingPointCount-- == 0) {
+        Segment.releaseSlot(base, segment, slot);
+      }
+    });
+    assertEquals(0, readVersion(1, 10));
+    assertEquals(0, Segment.getRowCount(base));
   }
 
   /** Repeats {@code check} with a promotion, or a lap, at each of the reader's points in turn. */

@@ -1,10 +1,14 @@
-**Not shipped.** This describes the data path rewrite, whose code is in commit 87df54d. No release contains it.
-
 # The layout of a host's shared copy
+
+This entry was written for commit 87df54d, and its figures are that commit's. The layout ships since `fa173e3e`, with these differences:
+
+- The index by routing key, packed rows and skip entries were left out. The [overlay](overlay.md) replaces the skip entries.
+- Tables whose buckets are taken are in an array with linear probing, not in a chain: with 4,000 tables, a chain would have cost a read up to 250 dependent loads.
+- Segments have [no tags](flat-tables.md), so the import inserts each row into the new segment instead of copying it to the same slot. It also copies the overlay.
 
 ## Problem
 
-The row store of [store-layout.md](../decisions/store-layout.md) used offsets and seqlocks, but its roots were Java objects: the tables of a partition, their
+The row store of [store-layout.md](store-layout.md) used offsets and seqlocks, but its roots were Java objects: the tables of a partition, their
 directories and structure versions, and the purge marks. Another process could not read it. A shared copy also has to survive a writer that stops anywhere,
 growth that readers have not mapped, and a full `/dev/shm`. Its successor has to rebuild 2M rows in about 100 ms.
 
@@ -72,7 +76,7 @@ of the time is the wait for the slot (loaded).
 
 | Change | Evidence |
 | --- | --- |
-| A row's first writer gets its ownership back after `readAsync` | That path costs 87 to 90 ns against 70, see [shared-objects.md](../decisions/shared-objects.md) |
+| A row's first writer gets its ownership back after `readAsync` | That path costs 87 to 90 ns against 70, see [shared-objects.md](shared-objects.md) |
 | The preemption point is a class, not an interface | An interface call was expected to vanish. It kept a class check at five places, 3% of the samples. |
 | The clock's `timespec` is in a slot chosen by thread id | The thread-local lookup and the segment's checks were 55 instructions, 4% of the samples. Removed again, because it needs a second path and showed no gain; commit `609e49fb` has it. |
 | The bound of a copy switch is skipped once it is 2 ms old | 30 instructions, 2% |

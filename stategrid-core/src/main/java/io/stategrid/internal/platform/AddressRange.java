@@ -54,10 +54,12 @@ final class AddressRange {
   private final MemorySegment segment;
 
   private final long address;
+  private final long length;
 
   /** With {@code willBeWritable}, a limit of writable memory refuses this and no later call. */
   @SuppressWarnings("restricted")
   AddressRange(long length, boolean willBeWritable) {
+    this.length = length;
     long reservedLength = length + HUGE_PAGE_LENGTH;
     long start = mapMemory(0, reservedLength, PROT_NONE, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0);
     if (start == MAP_FAILED) {
@@ -80,6 +82,10 @@ final class AddressRange {
   /** Returns the first address, which is aligned to a huge page. */
   long getAddress() {
     return address;
+  }
+
+  long getLength() {
+    return length;
   }
 
   /** Replaces a part of the range with a part of a file, and returns whether that succeeded. */

@@ -25,6 +25,7 @@ public final class FileHostMappings implements HostMappings {
   private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}\\.copy");
 
   private final Long2LongHashMap readerDescriptors = new Long2LongHashMap(-1);
+  private final AddressRangePool rangePool = new AddressRangePool();
   private final Libc libc = new Libc();
   private final RingDirectory directory;
 
@@ -109,7 +110,7 @@ public final class FileHostMappings implements HostMappings {
       int descriptor, boolean isWritable, Capacities.Memory capacities, Runnable closeAction) {
     try {
       return new FileMapping(
-          descriptor, isWritable, capacities, this::runInBackground, closeAction);
+          descriptor, isWritable, capacities, rangePool, this::runInBackground, closeAction);
     } catch (RuntimeException failure) {
       closeAction.run();
       throw failure;

@@ -51,12 +51,13 @@ public final class FileMapping implements Mapping {
   private final Runnable closeAction;
   private final long maxLength;
   private final long extentLength;
+  private final AddressRangePool rangePool;
   private final AddressRange range;
   private volatile long mappedLength;
   private boolean isClosed;
 
   /**
-   * Reserves the address range.
+   * Takes an address range from {@code rangePool}, and returns it there after the close.
    *
    * @param releaseExecutor unmaps the rest of a long mapping after {@link #close}
    * @param closeAction closes {@code descriptor}. It runs once, when this mapping is closed.
@@ -65,16 +66,18 @@ public final class FileMapping implements Mapping {
       int descriptor,
       boolean isWritable,
       Capacities.Memory capacities,
+      AddressRangePool rangePool,
       Executor releaseExecutor,
       Runnable closeAction) {
     this.releaseExecutor = releaseExecutor;
+    this.rangePool = rangePool;
     this.descriptor = descriptor;
     this.isWritable = isWritable;
     this.closeAction = closeAction;
     maxLength = capacities.poolLength();
     extentLength = capacities.usesHugePages() ? HUGE_PAGE_LENGTH : UnsafeApi.pageSize();
     // The huge page after the guard is for allocateHugePage.
-    range = new AddressRange(maxLength + GUARD_LENGTH + HUGE_PAGE_LENGTH, false);
+    range = rangePool.acquireRange(maxLength + GUARD_LENGTH + HUGE_PAGE_LENGTH);
   }
 
   @Override
@@ -113,7 +116,12 @@ public final class FileMapping implements Mapping {
         range.unmapFile(0, length);
         closeAction.run();
         if (mappedLength > length) {
-          releaseExecutor.execute(() -> range.unmapFile(length, mappedLength - length));
+          releaseExecutor.execute(() -> {
+            range.unmapFile(length, mappedLength - length);
+            rangePool.releaseRange(range);
+          });
+        } else {
+          rangePool.releaseRange(range);
         }
       }
     } finally {

@@ -3,7 +3,7 @@ package io.stategrid.internal.platform;
 /**
  * Memory at the start of a reserved address range. It grows in extents and never shrinks. Every
  * address of the range can be loaded for as long as this object is reachable: beyond the mapped
- * length, and once {@link #close} has released it, it holds zeros. Any thread may call each method.
+ * length it holds zeros, and once {@link #close} has released it, zeros or a later mapping's bytes. Any thread may call each method.
  */
 public interface Mapping extends AutoCloseable {
   long HUGE_PAGE_LENGTH = 2L << 20;
@@ -30,8 +30,8 @@ public interface Mapping extends AutoCloseable {
   void populateHugePage(long offset);
 
   /**
-   * Releases the memory, that of a long mapping on another thread. The collector releases the
-   * address range.
+   * Releases the memory, that of a long mapping on another thread. A later mapping may reuse the
+   * address range, and otherwise the collector releases it.
    */
   @Override
   void close();

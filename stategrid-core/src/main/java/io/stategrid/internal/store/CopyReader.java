@@ -158,7 +158,7 @@ public final class CopyReader implements AutoCloseable {
         .scanTable(tableId, routingKey);
   }
 
-  /** Loads a word of the control area with acquire ordering. It is 0 after the close. */
+  /** Loads a word of the control area with acquire ordering. After the close, it is arbitrary. */
   public long getControlWord(int offset) {
     memory.allowPreemption();
     long word = UnsafeApi.getLongAcquire(null, header.getControlWordAddress(offset));

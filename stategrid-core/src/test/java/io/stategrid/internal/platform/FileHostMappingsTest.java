@@ -3,6 +3,7 @@ package io.stategrid.internal.platform;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -64,6 +65,7 @@ class FileHostMappingsTest {
   void closeLeavesRestOfLongMappingToExecutor() {
     Libc libc = new Libc();
     List<Runnable> tasks = new ArrayList<>();
+    AddressRangePool rangePool = new AddressRangePool();
     long offset = FileMapping.MAX_DIRECT_RELEASE_LENGTH;
     try (Mapping writer = mappings.createMapping(1, SMALL)) {
       writer.extendTo(offset + Long.BYTES);
@@ -71,13 +73,33 @@ class FileHostMappingsTest {
       int descriptor = libc.openFile(getFile(1), Libc.O_RDONLY);
       Mapping reader =
           new FileMapping(
-              descriptor, false, SMALL, tasks::add, () -> libc.closeDescriptor(descriptor));
+              descriptor, false, SMALL, rangePool, tasks::add, () -> libc.closeDescriptor(descriptor));
       reader.extendTo(Long.MAX_VALUE);
       reader.close();
       assertEquals(42, UnsafeApi.getLong(reader.getAddress() + offset));
+      long rangeLength = SMALL.poolLength() + Mapping.GUARD_LENGTH + EXTENT_LENGTH;
+      assertNotEquals(reader.getAddress(), rangePool.acquireRange(rangeLength).getAddress());
       tasks.getFirst().run();
+      assertEquals(reader.getAddress(), rangePool.acquireRange(rangeLength).getAddress());
       assertEquals(0, UnsafeApi.getLong(reader.getAddress() + offset));
     }
+  }
+
+  @Test
+  void successiveMappingsReuseAddressSpaceWithoutGarbageCollection() {
+    List<Mapping> reachableMappings = new ArrayList<>();
+    for (int mappingId = 1; mappingId <= 10; mappingId++) {
+      try (Mapping writer = mappings.createMapping(mappingId, SMALL);
+          Mapping reader = Objects.requireNonNull(mappings.openMapping(mappingId, SMALL))) {
+        reachableMappings.addAll(List.of(writer, reader));
+        assertEquals(0, UnsafeApi.getLong(reader.getAddress()));
+        writer.extendTo(Long.BYTES);
+        UnsafeApi.putLong(writer.getAddress(), mappingId);
+        reader.extendTo(Long.BYTES);
+        assertEquals(mappingId, UnsafeApi.getLong(reader.getAddress()));
+      }
+    }
+    assertEquals(2, reachableMappings.stream().map(Mapping::getAddress).distinct().count());
   }
 
   @Test

@@ -84,6 +84,11 @@ public final class SimulatedHost {
     return sharedMemory.getFileCount();
   }
 
+  /** Deletes the files of the shared copies, as a cleanup of {@code /dev/shm} does. */
+  public void deleteMappingFiles() {
+    sharedMemory.deleteFiles();
+  }
+
   /** Limits the total length of the host's shared mappings. The limit survives a reboot. */
   public void setSharedMemoryCapacity(long byteCount) {
     sharedMemory.setCapacity(byteCount);

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.libc.Libc;
+import io.stategrid.internal.platform.AddressRangePool;
 import io.stategrid.internal.platform.AnonymousMapping;
 import io.stategrid.internal.platform.FileMapping;
 import io.stategrid.internal.platform.HostMappings;
@@ -32,6 +33,7 @@ final class SimulatedMappings implements HostMappings {
 
   private final SimulatedSharedMemory memory;
   private final Incarnation incarnation;
+  private final AddressRangePool rangePool = new AddressRangePool();
   private final List<WriterMapping> writers = new ArrayList<>();
 
   SimulatedMappings(SimulatedSharedMemory memory, Incarnation incarnation) {
@@ -63,7 +65,7 @@ final class SimulatedMappings implements HostMappings {
   @Override
   public @Nullable Mapping openMapping(long mappingId, Capacities.Memory capacities) {
     SharedFile file = memory.findFile(mappingId);
-    if (file == null) {
+    if (file == null || file.isDeleted) {
       return null;
     }
     file.addReference();
@@ -71,6 +73,7 @@ final class SimulatedMappings implements HostMappings {
         file.descriptor,
         false,
         capacities,
+        rangePool,
         Runnable::run,
         () -> {
           file.removeReference();
@@ -113,7 +116,7 @@ final class SimulatedMappings implements HostMappings {
       this.file = file;
       file.addReference();
       mapping =
-          new FileMapping(file.descriptor, true, capacities, Runnable::run, this::releaseFile);
+          new FileMapping(file.descriptor, true, capacities, rangePool, Runnable::run, this::releaseFile);
     }
 
     @Override

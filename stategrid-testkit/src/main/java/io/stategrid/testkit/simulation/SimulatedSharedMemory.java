@@ -18,6 +18,7 @@ final class SimulatedSharedMemory {
     final long mappingId;
     final int descriptor;
     boolean hasWriter = true;
+    boolean isDeleted;
     private long length;
     private int referenceCount = 1;
 
@@ -88,7 +89,12 @@ final class SimulatedSharedMemory {
   }
 
   long[] listFiles() {
-    return filesById.keySet().stream().mapToLong(Long::longValue).toArray();
+    return filesById.values().stream().filter(file -> !file.isDeleted).mapToLong(file -> file.mappingId).toArray();
+  }
+
+  /** Removes the names of all files. The processes that have them open notice nothing. */
+  void deleteFiles() {
+    filesById.values().forEach(file -> file.isDeleted = true);
   }
 
   void removeFile(SharedFile file) {

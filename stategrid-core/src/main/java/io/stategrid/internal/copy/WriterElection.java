@@ -49,6 +49,7 @@ final class WriterElection {
   private boolean hasExhaustedSharedMemory;
   private long downStartNs = Long.MAX_VALUE;
   private long vacancyStartNs = Long.MAX_VALUE;
+  private long onlyStandbyStartNs = Long.MAX_VALUE;
   private long retirementTimeNs = Long.MAX_VALUE;
 
   WriterElection(
@@ -93,7 +94,7 @@ final class WriterElection {
    * this host has been refused by a copy whose writer was late.
    */
   void updateRole(ClusterState state, boolean isStalled) {
-    KnownCopy leader = directory.findLeader();
+    KnownCopy leader = findActingLeader();
     if (leader != null) {
       vacancyStartNs = Long.MAX_VALUE;
     }
@@ -133,6 +134,18 @@ final class WriterElection {
       own = null;
       isLeader = false;
     }
+  }
+
+  /**
+   * A standby that finds no leader takes the next term at its next check. If it does not, it
+   * follows a copy whose file was deleted before this process could map it, and it is mostly stale.
+   */
+  private @Nullable KnownCopy findActingLeader() {
+    KnownCopy leader = directory.findLeader();
+    long nowNs = context.getNowNs();
+    boolean hasOnlyStandby = own == null && leader != null && leader.isStandby();
+    onlyStandbyStartNs = hasOnlyStandby ? Math.min(onlyStandbyStartNs, nowNs) : Long.MAX_VALUE;
+    return onlyStandbyStartNs < nowNs - 2 * KnownCopy.PAUSE_TIMEOUT_NS ? null : leader;
   }
 
   private void fillVacancy(ClusterState state) {

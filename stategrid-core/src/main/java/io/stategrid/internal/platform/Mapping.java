@@ -3,7 +3,8 @@ package io.stategrid.internal.platform;
 /**
  * Memory at the start of a reserved address range. It grows in extents and never shrinks. Every
  * address of the range can be loaded for as long as this object is reachable: beyond the mapped
- * length it holds zeros, and once {@link #close} has released it, zeros or a later mapping's bytes. Any thread may call each method.
+ * length it holds zeros, and once {@link #close} has released it, zeros or a later mapping's bytes.
+ * Any thread may call each method.
  */
 public interface Mapping extends AutoCloseable {
   long HUGE_PAGE_LENGTH = 2L << 20;

@@ -73,7 +73,12 @@ class FileHostMappingsTest {
       int descriptor = libc.openFile(getFile(1), Libc.O_RDONLY);
       Mapping reader =
           new FileMapping(
-              descriptor, false, SMALL, rangePool, tasks::add, () -> libc.closeDescriptor(descriptor));
+              descriptor,
+              false,
+              SMALL,
+              rangePool,
+              tasks::add,
+              () -> libc.closeDescriptor(descriptor));
       reader.extendTo(Long.MAX_VALUE);
       reader.close();
       assertEquals(42, UnsafeApi.getLong(reader.getAddress() + offset));

@@ -368,6 +368,24 @@ class HostCopyTest {
     assertEquals(1, host.getMappingCount());
   }
 
+  @Test
+  void memberThatFindsOnlyAStandbyAfterADeletionOfFilesGetsAFreshCopy() {
+    startClients(3, config -> config.setStandbyCopy(true));
+    host.deleteMappingFiles();
+    listWriters(host).stream()
+        .filter(process -> process.getNode().getHostCopy().isStandby())
+        .forEach(SimulatedProcess::kill);
+    grid.cluster.runFor(Duration.ofSeconds(3));
+    SimulatedProcess added = host.addProcess();
+    grid.cluster.startAll();
+    grid.cluster.runFor(Duration.ofSeconds(3));
+
+    for (int readCount = 0; readCount < 100; readCount++) {
+      grid.cluster.runFor(Duration.ofMillis(7));
+      assertEquals(ReadStatus.PRESENT, added.getClient().tryRead(KEY, newRow()));
+    }
+  }
+
   /** Adds members without replicas to the host, and lets their roles settle. */
   private void startClients(int count, Consumer<GridConfig.Builder> clientConfigurer) {
     configurer = config -> clientConfigurer.accept(config.setOwnPartitions(false));

@@ -116,7 +116,8 @@ final class SimulatedMappings implements HostMappings {
       this.file = file;
       file.addReference();
       mapping =
-          new FileMapping(file.descriptor, true, capacities, rangePool, Runnable::run, this::releaseFile);
+          new FileMapping(
+              file.descriptor, true, capacities, rangePool, Runnable::run, this::releaseFile);
     }
 
     @Override

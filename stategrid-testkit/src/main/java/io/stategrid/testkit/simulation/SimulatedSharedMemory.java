@@ -89,7 +89,10 @@ final class SimulatedSharedMemory {
   }
 
   long[] listFiles() {
-    return filesById.values().stream().filter(file -> !file.isDeleted).mapToLong(file -> file.mappingId).toArray();
+    return filesById.values().stream()
+        .filter(file -> !file.isDeleted)
+        .mapToLong(file -> file.mappingId)
+        .toArray();
   }
 
   /** Removes the names of all files. The processes that have them open notice nothing. */

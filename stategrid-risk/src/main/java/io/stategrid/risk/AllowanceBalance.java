@@ -19,6 +19,7 @@ final class AllowanceBalance {
   private final long[] quantities = new long[MAX_UNRECORDED_COUNT];
   private final long[] prices = new long[MAX_UNRECORDED_COUNT];
   private final long[] amounts = new long[MAX_UNRECORDED_COUNT];
+  private final long[] bookSequences = new long[MAX_UNRECORDED_COUNT];
   private final String[] orderIds = new String[MAX_UNRECORDED_COUNT];
   private long acceptedCount;
   private long recordedCount;
@@ -35,7 +36,8 @@ final class AllowanceBalance {
   }
 
   /** Charges an order in full, and returns false if it does not fit. Allocates nothing. */
-  boolean tryCharge(long instrument, long quantity, long price, String orderId, long amount) {
+  boolean tryCharge(
+      long instrument, long quantity, long price, String orderId, long amount, long bookSequence) {
     if (state != State.ACTIVE
         || amount > usableAmount
         || acceptedCount - recordedCount == MAX_UNRECORDED_COUNT) {
@@ -47,6 +49,7 @@ final class AllowanceBalance {
     quantities[index] = quantity;
     prices[index] = price;
     amounts[index] = amount;
+    bookSequences[index] = bookSequence;
     orderIds[index] = orderId;
     return true;
   }
@@ -83,7 +86,7 @@ final class AllowanceBalance {
       int index = (int) (count % MAX_UNRECORDED_COUNT);
       OrderArguments order =
           new OrderArguments(instruments[index], quantities[index], prices[index], orderIds[index]);
-      records.add(new OrderRecord(order, amounts[index]));
+      records.add(new OrderRecord(order, amounts[index], bookSequences[index]));
     }
     // A total that would overflow stays as it is, and orders fall back to the owner.
     boolean canGrow = requestedAmount <= Long.MAX_VALUE - grantedTotal;

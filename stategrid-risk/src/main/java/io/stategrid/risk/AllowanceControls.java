@@ -51,7 +51,7 @@ public final class AllowanceControls {
     }
     workingOrders.forEach(OrderArguments::checkScale);
     workingOrders.stream()
-        .map(order -> new OrderRecord(order, 0))
+        .map(OrderRecord::new)
         .gather(Gatherers.windowFixed(OrderRecord.MAX_BATCH_SIZE))
         .forEach(records -> applyCommand(book, id, Action.ADD_ORDERS, records));
     return applyCommand(book, id, Action.RELEASE, List.of());

@@ -113,7 +113,13 @@ final class LocalCheck {
     if ((hasPositionLimits && rows.positionLimit.exists()) || !isPlainId(orderId)) {
       return RiskStatus.OWNER_REQUIRED;
     }
-    return balance.tryCharge(instrument, quantity, valuedPrice, orderId, amount)
+    return balance.tryCharge(
+            instrument,
+            quantity,
+            valuedPrice,
+            orderId,
+            amount,
+            rows.totals.limit.getLong(BookLimit.SEQUENCE))
         ? RiskStatus.APPLIED
         : RiskStatus.NO_ALLOWANCE;
   }

@@ -44,9 +44,14 @@ final class OrderProcessors {
     CharSequence orderId = StringKeys.copyKey(arguments, IdArguments.ID);
     Row<OrderState> order = OrderRows.getState(context, orderId);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
-    if (!order.exists() || mayAwaitRecord(context, order)) {
+    boolean mayAwaitRecord = OrderRecord.mayAwaitRecord(context, order);
+    if (!order.exists() || mayAwaitRecord) {
       // Not rejected, because the state must be stored to refuse a reservation in transit.
-      order.setLong(OrderState.RESERVATION_TOKEN, OrderRecord.CLOSED_TOKEN);
+      if (mayAwaitRecord) {
+        OrderRecord.storeEarlyClose(context, order);
+      } else {
+        order.clear();
+      }
       BookRows.writeResult(
           RiskStatus.UNKNOWN_ORDER, BookRows.getExposureRow(context), limit, result);
       return;
@@ -68,13 +73,6 @@ final class OrderProcessors {
     order.setLong(OrderState.BOOKED, order.getLong(OrderState.CUMULATIVE));
     SpreadLegs.releaseSummaries(context, orderId, order);
     finishOrderUpdate(context, orderId, order, result);
-  }
-
-  /** Returns whether only fills have created the state, of an order that an allowance may cover. */
-  private static boolean mayAwaitRecord(ProcessorContext context, Row<OrderState> order) {
-    return !OrderRows.isOpen(order)
-        && !order.getBoolean(OrderState.RESERVED)
-        && BookControls.getRow(context).getLong(BookControls.ALLOWANCE_AMOUNT) > 0;
   }
 
   private static void finishOrderUpdate(

@@ -12,28 +12,45 @@ import java.util.List;
  * An order that was accepted from an allowance, and is stored afterwards without a check.
  *
  * @param chargedAmount what it took from the allowance
+ * @param bookSequence the {@link BookLimit#sequence} that its check has read
  */
-record OrderRecord(OrderArguments order, long chargedAmount) {
+record OrderRecord(OrderArguments order, long chargedAmount, long bookSequence) {
   /** With the longest ids, their rows fit {@code Limits.MAX_UPDATE_LENGTH}. */
   static final int MAX_BATCH_SIZE = 24;
 
   /** Leaves room for the suffix of a duplicate. */
   static final int MAX_ID_LENGTH = 200;
 
-  /** The {@link OrderState#reservationToken} of an order that was closed before its record. */
-  static final long CLOSED_TOKEN = -1;
+  /** Describes an order that a venue lists. */
+  OrderRecord(OrderArguments order) {
+    this(order, 0, Long.MAX_VALUE);
+  }
+
+  /** Returns whether the state is of no reservation, and an allowance may cover its order. */
+  static boolean mayAwaitRecord(ProcessorContext context, Row<OrderState> state) {
+    return !OrderRows.isOpen(state)
+        && !state.getBoolean(OrderState.RESERVED)
+        && BookControls.getRow(context).getLong(BookControls.ALLOWANCE_AMOUNT) > 0;
+  }
+
+  /** Stores a close that may have overtaken its record, as the negated counter of this update. */
+  static void storeEarlyClose(ProcessorContext context, Row<OrderState> state) {
+    BookRows.incrementSequence(context);
+    state.setLong(
+        OrderState.RESERVATION_TOKEN, -BookRows.getLimitRow(context).getLong(BookLimit.SEQUENCE));
+  }
 
   static byte[] encodeRecords(List<OrderRecord> records) {
     List<byte[]> ids =
         records.stream().map(record -> record.order.orderId().getBytes(UTF_8)).toList();
     ByteBuffer buffer =
         ByteBuffer.allocate(
-            ids.stream().mapToInt(id -> 4 * Long.BYTES + Integer.BYTES + id.length).sum());
+            ids.stream().mapToInt(id -> 5 * Long.BYTES + Integer.BYTES + id.length).sum());
     for (int index = 0; index < records.size(); index++) {
       OrderArguments order = records.get(index).order;
       buffer.putLong(order.instrument()).putLong(order.quantity()).putLong(order.price());
       buffer.putInt(ids.get(index).length).put(ids.get(index));
-      buffer.putLong(records.get(index).chargedAmount);
+      buffer.putLong(records.get(index).chargedAmount).putLong(records.get(index).bookSequence);
     }
     return buffer.array();
   }
@@ -49,6 +66,7 @@ record OrderRecord(OrderArguments order, long chargedAmount) {
       records.add(
           new OrderRecord(
               new OrderArguments(instrument, quantity, price, new String(id, UTF_8)),
+              buffer.getLong(),
               buffer.getLong()));
     }
     return records;
@@ -89,9 +107,9 @@ record OrderRecord(OrderArguments order, long chargedAmount) {
 
   private void storeOrder(
       ProcessorContext context, String orderId, Row<OrderState> state, long leavesQuantity) {
-    // A venue's report, or a close, is newer than the record.
+    // A venue's report is newer than the record, and so is a close that the check has not seen.
     if (state.getLong(OrderState.STATEMENT_ID) == 0
-        && state.getLong(OrderState.RESERVATION_TOKEN) != CLOSED_TOKEN) {
+        && -state.getLong(OrderState.RESERVATION_TOKEN) <= bookSequence) {
       OrderRows.initializeState(
           context, state, order.instrument(), order.quantity() > 0, order.price());
       state.setLong(OrderState.LEAVES, Math.max(0, leavesQuantity));

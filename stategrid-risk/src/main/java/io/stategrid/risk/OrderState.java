@@ -45,7 +45,8 @@ import java.time.Duration;
  * @param statementId its source's statement id at its last report, listing or omission
  * @param updateTimeMs the wall time of its reservation or its newest live report
  * @param reportTimeMs the venue's time of that report, or 0
- * @param reservationToken identifies the call of an {@link OrderChecker} that may release the order
+ * @param reservationToken identifies the call of an {@link OrderChecker} that may release the
+ *     order; negative if a close has preceded the record of an allowance
  */
 public record OrderState(
     long instrument,

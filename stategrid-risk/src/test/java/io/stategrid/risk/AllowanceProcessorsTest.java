@@ -45,7 +45,7 @@ class AllowanceProcessorsTest extends BookFixture {
       book.update(AllowanceProcessors.REPORT, report);
       assertAmounts(40, 30, 10);
     }
-    assertFalse(balance.tryCharge(INSTRUMENT, 41, 1, "c", 41));
+    assertFalse(balance.tryCharge(INSTRUMENT, 41, 1, "c", 41, 0));
   }
 
   @Test
@@ -104,6 +104,19 @@ class AllowanceProcessorsTest extends BookFixture {
     applyReport(createStatus("b", 0, 0));
     sendReport(balance.createReport(0));
     assertAmounts(70, 6, 0);
+  }
+
+  @Test
+  void closeBeforeAcceptanceReleasesNothing() {
+    closeOrder("retried");
+    acceptOrder("retried", 10);
+    closeOrder("retriedAndClosed");
+    acceptOrder("retriedAndClosed", 20);
+    closeOrder("retriedAndClosed");
+    sendReport(balance.createReport(0));
+    assertAmounts(70, 10, 0);
+    closeOrder("retried");
+    assertAmounts(70, 0, 0);
   }
 
   @Test
@@ -173,11 +186,13 @@ class AllowanceProcessorsTest extends BookFixture {
     confirmLoss();
     Reply reply = sendReport(balance.createReport(50));
     assertEquals(List.of(State.REVOKED, 100L), List.of(reply.state(), reply.grantedTotal()));
-    assertFalse(balance.tryCharge(INSTRUMENT, 1, 1, "a", 1));
+    assertFalse(balance.tryCharge(INSTRUMENT, 1, 1, "a", 1, 0));
   }
 
   private void acceptOrder(String orderId, long quantity) {
-    assertTrue(balance.tryCharge(INSTRUMENT, quantity, 1, orderId, Math.abs(quantity)));
+    assertTrue(
+        balance.tryCharge(
+            INSTRUMENT, quantity, 1, orderId, Math.abs(quantity), getLimit().sequence()));
   }
 
   private Reply sendReport(Report report) {

@@ -57,6 +57,8 @@ Tags and directory together: a read takes 6 to 15% less ([overlay.md](overlay.md
 the whole read. In timer samples, 53% of a single read is the wait for those lines, and 16% the probing, with its mispredictions and the rows that lie beyond them. A batch's profile is flat: 19% for the lines,
 15% for probing, and about 20% for the lines of views, roots and queues. Java has no prefetch instruction, and the clock waits for all earlier loads, so a single read cannot overlap its miss with the clock.
 
+In `medium.yaml` on a saturated machine, a single read took about 600 ns, and one in a batch of 16 took 459 to 539.
+
 ## Costs
 
 | | Before | After |

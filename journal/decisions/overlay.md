@@ -20,7 +20,7 @@ Two instances of one build then agree within about 3%. The public API's guards a
 | Undo chains with skip entries (87df54d) | Not ported. A changed row still costs two more dependent misses. |
 | Apply each frame just before its release | Rejected by the prototype: a writer that pauses causes refusals. |
 | Only an overlay: slots hold released versions, without a seqlock or undo | Not built. Exact scans need older versions. A read that a promotion overtakes must retry, and a full ring or a bulk load has no way out. It would save 16 bytes a slot, but a position's 61 bytes would still not fit one cache line. |
-| Read as of the last promotion, up to 0.8 ms earlier, to avoid the search | Not built. It changes a checked rule and makes answers older, and the search is 3% of a read. |
+| Read as of the last promotion, up to 0.8 ms earlier, to avoid the search | Not built. It changes a checked rule and makes answers older, and the search is 3% of a read in the benchmark. At full size it is 10%, so this is the next thing to try. |
 | Bypass the overlay for rarely written rows | Not built. It needs a filter in the writer, whose miss costs about what it saves. |
 | **An overlay in front of the slots, which keep their undo records** | Built |
 
@@ -56,6 +56,8 @@ cores saved in its reads. For 60 copies on one machine it is 0.8 cores against 2
 So the writer promotes in each duty cycle, and sets no timer for it.
 
 **At full size the gain is much smaller.** In `medium.yaml` on a saturated machine, a read took 646 to 728 ns before and 601 to 667 after, in separate sets of runs and with other changes in between.
+Of 9,373 timer samples within `tryRead` there, 46% wait for the slot's cache lines, 12% read the clock, 10% search the overlay, and 7% probe. The search takes 3% in the benchmark,
+probably because its writer is never late.
 
 ## The model
 

@@ -324,11 +324,7 @@ class DegradedHostTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "N146: the restart needs the vote behind the saturated link",
-      withExceptions = AssertionError.class)
   void voterRestartsQuicklyBesideLinkOfOneMegabit() {
-    // In some runs, the few packets that pass the link happen to be the votes.
     for (int seed = 1; seed <= 8; seed++) {
       assertVoterRestartsQuickly(seed);
     }

@@ -51,8 +51,7 @@ class SeededSimulationTest {
           "oracle.forwarded_reads",
           "oracle.local_reads",
           "oracle.outcome_not_applied",
-          "oracle.outcome_unknown",
-          "run.unavailable_beyond_fault_model");
+          "oracle.outcome_unknown");
 
   @Test
   void keepsEveryPromiseAndReachesRarePathsInFixedSeeds() {

@@ -20,7 +20,8 @@ A timeout still repeats only the newest request.
 
 **Cost.** A real loss is repaired that quarter later. A primary holds at most 8 MiB, and beyond that reports at once, as before.
 
-**Tests.** `RequestRepairTest` counts messages: none is repeated for reordering, and one for each loss. Three of its four tests fail with no wait.
+**Tests.** `RequestRepairTest` counts messages: none is repeated for reordering, and one for each loss. Three of those four tests fail with no wait.
+The first version gave each held message a time slice of its own, so the primary received nothing during any number of slow calls; a fifth test covers that.
 The effect on `medium.yaml` was not measured alone.
 
 ## The send window

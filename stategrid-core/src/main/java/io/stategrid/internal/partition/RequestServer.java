@@ -89,16 +89,31 @@ final class RequestServer {
     if (!runRequests(memberId, primary, state, callerId, lowestAwaited, resumeSequence, reader)) {
       return false;
     }
-    if (earlyRequests.isEmpty()) {
-      return true;
-    }
+    return earlyRequests.isEmpty()
+        || runHeldMessages(memberId, primary, state, callerId, lowestAwaited, resumeSequence);
+  }
+
+  /** Runs the caller's held messages that no gap precedes. Returns false if they take a slice. */
+  private boolean runHeldMessages(
+      long memberId,
+      Primary primary,
+      ClusterState state,
+      int callerId,
+      long lowestAwaited,
+      long resumeSequence) {
     Source source = new Source(primary.getReplica().getPartitionId(), callerId);
     CallerTable callers = primary.getReplica().getState().getCallers();
-    for (EarlyRequests.Message held;
-        (held =
-                earlyRequests.findRunnableMessage(
-                    source, getExpectedSequence(callers.findRecords(callerId), lowestAwaited)))
-            != null; ) {
+    long sliceEndNs = runner.getLastClockReadNs() + AdmissionQueue.getSliceNs(context);
+    while (true) {
+      long expected = getExpectedSequence(callers.findRecords(callerId), lowestAwaited);
+      EarlyRequests.Message held = earlyRequests.findRunnableMessage(source, expected);
+      if (held == null) {
+        return true;
+      }
+      if (runner.getLastClockReadNs() > sliceEndNs) {
+        interruptedSequence = expected;
+        return false;
+      }
       heldReader.wrap(held.bytes, 0, held.bytes.capacity()).skip(LOWEST_AWAITED_OFFSET);
       long heldLowestAwaited = Math.max(lowestAwaited, heldReader.getLong());
       boolean isInterrupted = false;
@@ -115,7 +130,6 @@ final class RequestServer {
         return false;
       }
     }
-    return true;
   }
 
   /** Asks callers for the requests that are missing before the held ones. Call it on each tick. */

@@ -2,12 +2,14 @@ package io.stategrid.testkit.simulation;
 
 import static io.stategrid.testkit.simulation.CounterCluster.getStatistic;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.UpdateResult;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.testkit.simulation.CounterCluster.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +21,8 @@ import org.junit.jupiter.api.Test;
 /** Reordering costs no message, and a loss only the repetition of what is missing (I23). */
 class RequestRepairTest {
   private static final int UPDATE_COUNT = 12;
+  private static final int FIRST_SEQUENCE_OFFSET =
+      Byte.BYTES + Short.BYTES + Integer.BYTES + Long.BYTES;
 
   /** Each update has messages of its own. */
   private static final Duration SUBMISSION_INTERVAL = Duration.ofMillis(1);
@@ -81,14 +85,39 @@ class RequestRepairTest {
     assertEquals(1, getStatistic(primary, "duplicate_requests"));
   }
 
+  @Test
+  void primaryReceivesMessagesBetweenSlowHeldRequests() {
+    grid.executionHook = () -> primary.blockProcessorCall(Duration.ofMillis(10).toNanos(), false);
+    primary.interceptMessages((sourceId, buffer, offset, length) -> {
+      if (buffer.getByte(offset) != MessageType.REQUESTS
+          || buffer.getLong(offset + FIRST_SEQUENCE_OFFSET) != 2) {
+        primary.getNode().onMessage(sourceId, buffer, offset, length);
+      }
+    });
+    List<CompletableFuture<UpdateResult<Counter>>> futures = submitUpdates(50);
+
+    Set<Integer> observedExecutionCounts = new HashSet<>();
+    primary.interceptMessages((sourceId, buffer, offset, length) -> {
+      observedExecutionCounts.add(grid.executionCount);
+      primary.getNode().onMessage(sourceId, buffer, offset, length);
+    });
+
+    grid.assertAppliedInOrder(futures, 2);
+    assertTrue(observedExecutionCounts.size() > 20, observedExecutionCounts::toString);
+  }
+
   private void runUpdates() {
+    grid.assertAppliedInOrder(submitUpdates(UPDATE_COUNT), 2);
+    assertEquals(1 + UPDATE_COUNT, grid.executionCount);
+  }
+
+  private List<CompletableFuture<UpdateResult<Counter>>> submitUpdates(int updateCount) {
     List<CompletableFuture<UpdateResult<Counter>>> futures = new ArrayList<>();
-    for (int count = 0; count < UPDATE_COUNT; count++) {
+    for (int count = 0; count < updateCount; count++) {
       futures.addAll(grid.submitIncrements(caller, 1));
       grid.cluster.runFor(SUBMISSION_INTERVAL);
     }
-    grid.assertAppliedInOrder(futures, 2);
-    assertEquals(1 + UPDATE_COUNT, grid.executionCount);
+    return futures;
   }
 
   /** Delivers the second message of {@code type} after the fourth, a tick after the third. */

@@ -1,6 +1,7 @@
 package io.stategrid.fix;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.stategrid.fix.VenueModel.ModelOrder;
 import io.stategrid.risk.RiskStatus;
@@ -12,6 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quickfix.InvalidMessage;
+import quickfix.MessageUtils;
+import quickfix.Session;
 
 /** A message that is lost in either direction stops new orders until a statement. */
 class GatewayGapTest extends VenueModelFixture {
@@ -51,6 +55,24 @@ class GatewayGapTest extends VenueModelFixture {
             fields -> SocketVenue.frameMessage(fields, lengthError, checksumError)));
     model.fillOrder(order, 60, "");
     assertTrading(65, 40);
+  }
+
+  @Test
+  void booksGarbledReportThatFollowsDisconnection() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    Session gatewaySession = Session.lookupSession(getSessionId());
+    breakConnection();
+    waitUntil(() -> !gatewaySession.isLoggedOn());
+    int number = session.getNextNumber();
+    String fill = model.fillOrder(order, 100, "");
+    // QuickFIX/J's event queue still holds this when its I/O thread disconnects.
+    String text = SocketVenue.frameMessage(session.formatFields("8", number, false, fill), 0, 1);
+    gatewaySession.next(
+        assertThrows(InvalidMessage.class, () -> MessageUtils.parse(gatewaySession, text))
+            .getFixMessage());
+    restoreConnection();
+    assertTrading(100, 0);
   }
 
   @Test

@@ -20,6 +20,9 @@ final class CurrencyCheck {
   private static final Set<String> MINOR_UNITS =
       Set.of("GBp", "GBX", "GBx", "ZAc", "ZAC", "ILA", "ILa", "USc", "USX", "USd", "\u00a2");
 
+  /** The currencies in whose hundredths shares are commonly quoted. */
+  private static final Set<String> CODES_WITH_MINOR_QUOTES = Set.of("GBP", "\u00a3", "ZAR", "ILS");
+
   private static final String REMEDY =
       "Only a price may have another currency, with a currency column and --base-currency";
 
@@ -37,6 +40,11 @@ final class CurrencyCheck {
   /** Returns whether {@code text} names the hundredth of a currency, as some exchanges quote. */
   static boolean isMinorUnit(String text) {
     return MINOR_UNITS.contains(text);
+  }
+
+  /** Returns whether {@code text} names the whole unit of a currency that has such quotes. */
+  static boolean isMajorUnit(String text) {
+    return !isMinorUnit(text) && CODES_WITH_MINOR_QUOTES.contains(text.toUpperCase(Locale.ROOT));
   }
 
   /** Returns the ISO 4217 code of a code or a minor unit, or null for a symbol. */

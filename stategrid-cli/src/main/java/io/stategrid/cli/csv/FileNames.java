@@ -146,7 +146,7 @@ public final class FileNames {
     return Objects.requireNonNullElseGet(namesByBook.get(id), () -> Long.toString(id));
   }
 
-  Instrument getInstrument(long id) {
+  public Instrument getInstrument(long id) {
     return Objects.requireNonNullElseGet(instrumentsById.get(id), () -> Instrument.ofUnnamedId(id));
   }
 

@@ -26,6 +26,8 @@ final class HoldingReader {
   /** A lot size or a factor may be no multiplier, so only a market value can confirm it. */
   private static final Pattern MULTIPLIER_TITLE = Pattern.compile("(?i).*multiplier|point.?value");
 
+  private static final BigDecimal MINOR_UNIT_MULTIPLIER = new BigDecimal("0.01");
+
   private static final String NAMES_REMEDY =
       "only a named instrument has terms, so pass --instrument-names to read ids as names";
 
@@ -137,6 +139,9 @@ final class HoldingReader {
         record,
         quantity,
         multiplier != null || evidence != null || (name != null && defined != null));
+    if (multiplier == null && evidence == null && defined != null) {
+      checkPriceUnit(record, defined);
+    }
     if (multiplier == null) {
       multiplier =
           defined != null ? defined.multiplier() : deriveMultiplier(record, evidence, rate);
@@ -165,6 +170,17 @@ final class HoldingReader {
             Objects.requireNonNull(price),
             instrument.priceDecimalPlaces(),
             name));
+  }
+
+  /**
+   * The terms do not show whether a multiplier of 0.01 is a bond's, or that of a price in pence.
+   */
+  private void checkPriceUnit(CsvRecord record, Instrument instrument) {
+    if (instrument.multiplier().equals(MINOR_UNIT_MULTIPLIER) && currencies.hasMajorUnit(record)) {
+      throw new IllegalArgumentException(
+          "instrument=%s has multiplier=0.01, so its prices may be in hundredths, but the row names the whole currency. Convert the price, or pass --multiplier %1$s=0.01 if it needs that multiplier"
+              .formatted(FieldReader.quoteText(instrument.name())));
+    }
   }
 
   /** An export marks its names, so that a number beside them is always an id. */

@@ -45,6 +45,9 @@ public final class PositionReader {
   private @Nullable CsvRecord lastRecord;
   private long rowCount;
 
+  /** Such a row is valid only with a base currency, which the cluster may have. */
+  private boolean hasMinorUnit;
+
   private PositionReader(CsvLayout layout, PositionFormat format, KnownNames known)
       throws IOException {
     this.layout = layout;
@@ -77,7 +80,7 @@ public final class PositionReader {
           try {
             return reader.readRecords();
           } catch (IllegalArgumentException e) {
-            throw reader.holdings.hasNames() ? new NamedFileException(e) : e;
+            throw reader.holdings.hasNames() || reader.hasMinorUnit ? new NamedFileException(e) : e;
           }
         });
   }
@@ -157,6 +160,7 @@ public final class PositionReader {
     BookEntry entry = readBook(record);
     checkFieldCount(record);
     positionCheck.checkRow(record);
+    hasMinorUnit |= rowCurrencies.hasMinorUnit(record);
     String currency = rowCurrencies.readCurrency(record);
     boolean hasLimit = !fields.isEmpty(record, Column.LIMIT);
     if (hasLimit) {

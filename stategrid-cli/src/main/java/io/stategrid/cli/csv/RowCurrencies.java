@@ -106,6 +106,14 @@ final class RowCurrencies {
             .anyMatch(title -> CurrencyCheck.isMinorUnit(CsvLayout.getField(record, title)));
   }
 
+  /**
+   * Returns whether the row states whole units of a currency that is often quoted in hundredths.
+   */
+  boolean hasMajorUnit(CsvRecord record) {
+    return currencyTitles.stream()
+        .anyMatch(title -> CurrencyCheck.isMajorUnit(CsvLayout.getField(record, title)));
+  }
+
   /** Returns the value of one unit of {@code currency}, which is empty for the base currency. */
   BigDecimal readRate(CsvRecord record, String currency) {
     FxRate rate = optionRates.get(currency);

@@ -228,7 +228,9 @@ final class FileComparison {
     FxRate stored = registry.findFxRate(rate.currency());
     boolean isSame = stored == null || stored.rate() == rate.rate();
     if (stored != null
-        && (rate.timeMs() != 0 || (!isSame && options.isResumed() && !options.overwrites()))) {
+        && (rate.timeMs() != 0
+            || (isSame && !hasValidMark(file, rate.currency()))
+            || (!isSame && options.isResumed() && !options.overwrites()))) {
       file.names().putRate(stored);
     } else {
       newRates.add(rate);
@@ -237,6 +239,21 @@ final class FileComparison {
             "currency=" + rate.currency(), "fx_rate", rate.decodeRate(), stored.decodeRate());
       }
     }
+  }
+
+  /** An export has none if the rate has expired, and must not renew it. */
+  private static boolean hasValidMark(PositionFile file, String currency) {
+    for (Book book : file.books()) {
+      for (int index = 0; index < book.getPositionCount(); index++) {
+        long instrument = book.getInstrument(index);
+        if (!book.isMarkInvalid(index)
+            && Firm.hasTerms(instrument)
+            && file.names().getInstrument(instrument).currency().equals(currency)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void compareBook(Book book, StoredBook stored) {

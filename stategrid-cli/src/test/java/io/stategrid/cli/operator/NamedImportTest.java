@@ -4,11 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.Grid;
 import io.stategrid.risk.Firm;
+import io.stategrid.risk.FxRate;
 import io.stategrid.risk.Instrument;
+import io.stategrid.risk.MarkAgeArguments;
 import io.stategrid.risk.NameEntry;
 import io.stategrid.risk.NameKind;
 import io.stategrid.risk.Reconciler;
 import io.stategrid.risk.Registry;
+import io.stategrid.risk.RiskModel;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.Charset;
@@ -103,6 +106,33 @@ final class NamedImportTest {
         .assertMatches(2, "multiplier=25 and currency=EUR in the cluster");
     runOnFile("import", "book,limit (EUR)\nC,5\n")
         .assertMatches(2, "differs from currency=\"USD\" of the cluster");
+  }
+
+  @Test
+  void refusesPoundsForInstrumentThatMayBeQuotedInPence() throws IOException {
+    String header = "book,instrument,qty,mark,ccy\n";
+    runOnFile("import", header + "A,VOD,10000,125,GBp\n", "--fx-rate=GBP=1.3")
+        .assertMatches(0, "16250.0000");
+    runOnFile("import", header + "B,VOD,10000,1.25,GBP\n")
+        .assertMatches(2, "may be in hundredths", "--multiplier");
+    runOnFile("import", header + "B,BP,1,400,GBX\nC,BP,1,4,gbp\n")
+        .assertMatches(2, "line 3", "may be in hundredths");
+    runOnFile("import", header + "B,VOD,10000,125,GBP\n", "--multiplier=VOD=0.01").assertMatches(0);
+    cluster.runCommand("get", "B").assertMatches(0, "exposure: 16250.0000");
+  }
+
+  @Test
+  void importOfExportKeepsExpiredRate() throws InterruptedException {
+    Grid grid = cluster.members.getMember(0);
+    Registry registry = new Registry(grid);
+    FxRate expectedRate = registry.findFxRate("EUR");
+    grid.update(RiskModel.SET_MAX_MARK_AGE, registry.getBookId("Zürich"), new MarkAgeArguments(1))
+        .getValueOrThrow();
+    cluster.waitForOutput("no valid mark", "get", "Zürich", "FDAX");
+    Path export = directory.resolve("export.csv");
+    cluster.runCommand("export", export).assertMatches(0);
+    cluster.runCommand("import", export).assertMatches(0);
+    assertEquals(expectedRate, registry.findFxRate("EUR"));
   }
 
   @Test

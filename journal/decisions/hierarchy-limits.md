@@ -18,6 +18,9 @@ The first two were not built. An instrument's term is max(value + increase, decr
 each instrument with orders, which exceeds one update at about 380. Both old terms can be computed from the rows before the write, so nothing is stored.
 A released book has no amount until its first gross limit or parent, whose update sums its positions once. No migration runs at a start.
 
+The tick and fill processors alone (9 to 1, rows in a map) took at best 96 ns before and 107 ns after, in ten alternating runs each; the worst were 258 and 265 ns. Neither allocates.
+The update budget could not resolve that, or the 9 bytes: three cores were saturated even at 0.4 of its load, at 24 to 28 us for each update.
+
 ## Details that the models do not have
 
 - **No wait without a parent.** Released gateways would pay 1 ms for each order. The owner returns whether the book may be listed. If not, the reservation precedes the listing, so every sum that has the book includes it.

@@ -34,7 +34,10 @@ public interface DatagramEndpoint extends AutoCloseable {
   /** Transmits the datagrams that {@link #send} has queued. */
   void flush();
 
-  /** Passes at most {@code limit} waiting datagrams to {@code handler}, and returns their count. */
+  /**
+   * Passes waiting datagrams to {@code handler}, and returns their count. That exceeds {@code
+   * limit} only by datagrams that the kernel has joined.
+   */
   int receive(DatagramHandler handler, int limit);
 
   /** Returns the waker that waits for this socket. It closes with the endpoint. */

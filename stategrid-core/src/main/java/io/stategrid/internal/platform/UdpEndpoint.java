@@ -12,7 +12,11 @@ import org.agrona.collections.IntHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** A UDP socket that sends and receives a batch of datagrams per system call. */
+/**
+ * A UDP socket that sends and receives a batch of datagrams per system call. Where the kernel can,
+ * the segments of a long packet pass through its network stack as one message (UDP_SEGMENT and
+ * UDP_GRO).
+ */
 public final class UdpEndpoint implements DatagramEndpoint {
   private static final System.Logger LOGGER = MemberLogger.of(UdpEndpoint.class);
   private static final AtomicBoolean HAS_REPORTED_BUFFER_LIMIT = new AtomicBoolean();
@@ -23,6 +27,7 @@ public final class UdpEndpoint implements DatagramEndpoint {
   private static final int SO_RCVBUF = 8;
   private static final int REQUESTED_BUFFER_LENGTH = 16 << 20;
   private static final int SUFFICIENT_BUFFER_LENGTH = 4 << 20;
+  private static final int EIO = 5;
   private static final int SEND_BATCH_SIZE = 64;
   private static final int RECEIVE_BATCH_SIZE = 16;
   private static final int SEND_BUFFER_LENGTH = 512 * 1024;
@@ -37,6 +42,8 @@ public final class UdpEndpoint implements DatagramEndpoint {
   private final UnsafeBuffer sendBuffer =
       new UnsafeBuffer(ByteBuffer.allocateDirect(SEND_BUFFER_LENGTH));
   private final UnsafeBuffer[] receiveSlots = new UnsafeBuffer[RECEIVE_BATCH_SIZE];
+  private final int[] receivedSegmentLengths = new int[RECEIVE_BATCH_SIZE];
+  private final UnsafeBuffer segment = new UnsafeBuffer(new byte[MAX_DATAGRAM_LENGTH]);
   private final IntHashSet reportedErrors = new IntHashSet();
   private final InetSocketAddress localAddress;
   private final EventWaker waker;
@@ -46,6 +53,12 @@ public final class UdpEndpoint implements DatagramEndpoint {
   private byte @Nullable [] copiedBody;
   private int copiedBodyOffset;
   private int copiedBodyLength;
+  private boolean isSegmentationEnabled;
+
+  // The last queued message, while further datagrams can join it.
+  private @Nullable InetSocketAddress messageTarget;
+  private int messageOffset;
+  private int segmentLength;
 
   /**
    * Binds a socket; port 0 selects a free port.
@@ -70,6 +83,7 @@ public final class UdpEndpoint implements DatagramEndpoint {
     }
     enlargeSocketBuffer(SO_RCVBUF, "net.core.rmem_max");
     enlargeSocketBuffer(SO_SNDBUF, "net.core.wmem_max");
+    enableSegmentation();
     ByteBuffer slots = ByteBuffer.allocateDirect(RECEIVE_BATCH_SIZE * RECEIVE_SLOT_LENGTH);
     for (int index = 0; index < RECEIVE_BATCH_SIZE; index++) {
       UnsafeBuffer slot =
@@ -95,12 +109,24 @@ public final class UdpEndpoint implements DatagramEndpoint {
         || sendBufferLength + headLength + bodyLength > SEND_BUFFER_LENGTH) {
       flush();
     }
+    long baseAddress = sendBuffer.addressOffset();
+    if (bodyLength == 0 && canJoinMessage(target, headLength)) {
+      copyToSendBuffer(head, headLength);
+      outbound.setPart(
+          queuedCount - 1, 0, baseAddress + messageOffset, sendBufferLength - messageOffset);
+      outbound.setSegmentLength(queuedCount - 1, segmentLength);
+      return;
+    }
     if (bodyLength > 0 && (body != copiedBody || bodyLength != copiedBodyLength)) {
       copiedBody = body;
       copiedBodyLength = bodyLength;
       copiedBodyOffset = copyToSendBuffer(body, bodyLength);
     }
-    long baseAddress = sendBuffer.addressOffset();
+    boolean isSegment = bodyLength == 0 && headLength >= SegmentingEndpoint.MIN_SEGMENT_LENGTH;
+    messageTarget = isSegment && isSegmentationEnabled ? target : null;
+    messageOffset = sendBufferLength;
+    segmentLength = headLength;
+    outbound.setSegmentLength(queuedCount, 0);
     outbound.setPeerAddress(queuedCount, target);
     outbound.setPart(queuedCount, 0, baseAddress + copyToSendBuffer(head, headLength), headLength);
     outbound.setPart(queuedCount, 1, baseAddress + copiedBodyOffset, bodyLength);
@@ -116,13 +142,13 @@ public final class UdpEndpoint implements DatagramEndpoint {
       if (result > 0) {
         index += result;
       } else if (result != -Libc.EINTR) {
-        reportSendError(-result, outbound.getPeerAddress(index));
-        index++;
+        handleSendError(-result, index++);
       }
     }
     queuedCount = 0;
     sendBufferLength = 0;
     copiedBody = null;
+    messageTarget = null;
   }
 
   @Override
@@ -133,10 +159,12 @@ public final class UdpEndpoint implements DatagramEndpoint {
       int result =
           libc.invoke(
               SystemCall.RECVMMSG, descriptor, inbound.getHeaderAddress(0), batchSize, 0, 0);
+      // All entries are prepared first, since a handler may throw.
       for (int index = 0; index < result; index++) {
-        receivedCount++;
-        handler.onDatagram(
-            inbound.getPeerAddress(index), receiveSlots[index], inbound.getReceivedLength(index));
+        receivedSegmentLengths[index] = inbound.takeSegmentLength(index);
+      }
+      for (int index = 0; index < result; index++) {
+        receivedCount += deliverMessage(index, handler);
       }
       if (result < batchSize) {
         break;
@@ -157,6 +185,72 @@ public final class UdpEndpoint implements DatagramEndpoint {
       libc.closeDescriptor(descriptor);
       descriptor = -1;
     }
+  }
+
+  /** Only the last datagram of a message may be shorter than the others. */
+  private boolean canJoinMessage(InetSocketAddress target, int length) {
+    int messageLength = sendBufferLength - messageOffset;
+    return target.equals(messageTarget)
+        && length > 0
+        && length <= segmentLength
+        && messageLength % segmentLength == 0
+        && messageLength + length <= MAX_DATAGRAM_LENGTH;
+  }
+
+  /** Passes the datagrams of a received message to {@code handler}, and returns their count. */
+  private int deliverMessage(int index, DatagramHandler handler) {
+    InetSocketAddress source = inbound.getPeerAddress(index);
+    int messageLength = inbound.getReceivedLength(index);
+    int maxLength = receivedSegmentLengths[index];
+    if (maxLength == 0) {
+      handler.onDatagram(source, receiveSlots[index], messageLength);
+      return 1;
+    }
+    for (int offset = 0; offset < messageLength; offset += maxLength) {
+      int length = Math.min(maxLength, messageLength - offset);
+      segment.putBytes(0, receiveSlots[index], offset, length);
+      handler.onDatagram(source, segment, length);
+    }
+    return Math.ceilDiv(messageLength, maxLength);
+  }
+
+  /** Sends the datagrams of a refused message singly: the path's MTU may have just shrunk. */
+  private void handleSendError(int errorNumber, int index) {
+    int maxLength = outbound.takeSegmentLength(index);
+    if (maxLength == 0 || errorNumber == Libc.EWOULDBLOCK) {
+      reportSendError(errorNumber, outbound.getPeerAddress(index));
+      return;
+    }
+    isSegmentationEnabled &= errorNumber != EIO; // The device cannot compute the checksums.
+    long address = outbound.getPartAddress(index, 0);
+    int messageLength = outbound.getPartLength(index, 0);
+    outbound.setSegmentLength(index, 0);
+    for (int offset = 0; offset < messageLength; offset += maxLength) {
+      outbound.setPart(index, 0, address + offset, Math.min(maxLength, messageLength - offset));
+      int result =
+          libc.invoke(SystemCall.SENDMMSG, descriptor, outbound.getHeaderAddress(index), 1, 0, 0);
+      if (result < 0) {
+        reportSendError(-result, outbound.getPeerAddress(index));
+      }
+    }
+  }
+
+  /** A kernel without these options refuses them, and then handles each datagram by itself. */
+  private void enableSegmentation() {
+    scratch.putInt(0, 1);
+    setUdpOption(MessageVector.UDP_GRO);
+    scratch.putInt(0, 0);
+    isSegmentationEnabled = setUdpOption(MessageVector.UDP_SEGMENT) == 0;
+  }
+
+  private int setUdpOption(int option) {
+    return libc.invoke(
+        SystemCall.SETSOCKOPT,
+        descriptor,
+        MessageVector.SOL_UDP,
+        option,
+        scratch.addressOffset(),
+        Integer.BYTES);
   }
 
   private int copyToSendBuffer(byte[] bytes, int length) {

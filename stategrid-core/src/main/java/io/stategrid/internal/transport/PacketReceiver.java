@@ -58,7 +58,7 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
     do {
       batchCount = context.endpoint().receive(this, BATCH_SIZE);
       packetCount += batchCount;
-    } while (batchCount == BATCH_SIZE
+    } while (batchCount >= BATCH_SIZE
         && packetCount < POLL_PACKET_LIMIT
         && polledByteCount < POLL_BYTE_LIMIT);
     context.counters().add(Counter.PACKETS_RECEIVED, packetCount);

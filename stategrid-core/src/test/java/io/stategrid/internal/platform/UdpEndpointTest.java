@@ -49,6 +49,22 @@ class UdpEndpointTest {
   }
 
   @Test
+  void keepsTheBoundariesOfJoinedDatagrams() {
+    List<String> expected = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      int length = index < 70 ? 1232 : index % 60 == 0 ? 700 : 1472;
+      byte[] bytes = Character.toString('a' + index % 26).repeat(length).getBytes(US_ASCII);
+      sender.send(receiver.getLocalAddress(), bytes, length, bytes, 0);
+      expected.add(new String(bytes, US_ASCII));
+      if (index % 50 == 49) {
+        sender.flush();
+        assertEquals(expected, receiveTexts(expected.size()));
+        expected.clear();
+      }
+    }
+  }
+
+  @Test
   void portInUseIsNamedInErrorUntilItIsReleased() {
     int port = receiver.getLocalAddress().getPort();
     String message = assertThrows(GridException.class, () -> openEndpoint(port)).getMessage();

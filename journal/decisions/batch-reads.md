@@ -35,11 +35,11 @@ nanoseconds, but the absolute figures are inflated by the shared caches. All are
 - `tryReadBatch` takes parallel arrays and keeps its state in the rows, so it needs no new object and no new guard. The rows of a batch are
   concurrent reads, which leaves the store free to order them.
 - A `RowHandle` is a row with a fixed routing key and key. **It is no faster than a kept `Row`.** The prototype gained 48 to 101 ns by skipping a directory
-  and tags, which the flat tables no longer have. The handle's use is that its key cannot be paired with the wrong routing key.
+  and tags, which the flat tables no longer have; a cached slot showed no clear gain (commit `12fb8f7a`, removed by `fe38b71d`). The handle's use is that its key cannot be paired with the wrong routing key.
 
 ## What is missed
 
-In one process with 2M rows and no updates, on the busy machine, the runner's read took 352 and 417 ns in batches of 32, and 384 to 748 ns singly.
+In one process with 2M rows and no updates, on the busy machine, the runner's read took 250 to 444 ns in batches of 32, and 384 to 748 ns singly.
 In a batch, the overlapped misses are only 14% of the runner's whole time. The rest is a flat profile of instructions: the lookup 28%, the proof
 and the batch's loops 13%, guards and getters 10%, and the runner about 30%.
 

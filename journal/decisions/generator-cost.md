@@ -27,6 +27,7 @@ A profile of `medium.yaml` with 16 cores of application threads, before the last
 | Huge pages for the heap, to see what they would give the floors | The same | 136, 155, 181 | 116, 148, 154 | Not built |
 | Blocks of 256 instead of 64, which also reads the CPU clock less often | In all | 509, 525, 400, 530 | 484, 511, 399, 520 | Kept |
 | No ticket, clock or counter for an unsampled position or limit read | In all | 451, 461 | 440, 444 | Kept |
+| Count the answers of a batch together | In all, with batches of 32 | 283, 291, 477 | 270, 290, 465 | Kept |
 
 Generator and checks took 50 ns in the best run and 65 to 100 in most, so the target of 50 is met only on an idle machine. Every read still gets every
 check. An absent row is now recognized by its zeros.

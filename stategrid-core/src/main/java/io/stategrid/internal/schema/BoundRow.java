@@ -5,7 +5,7 @@ import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.RowHandle;
 
-/** A row whose key never changes, so that the store's hints in its data stay useful. */
+/** A row whose routing key and key never change. */
 public final class BoundRow<T> extends RowBuffer<T> implements RowHandle<T> {
   private final Grid grid;
   private final long routingKey;

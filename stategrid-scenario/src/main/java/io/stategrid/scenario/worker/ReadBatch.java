@@ -22,6 +22,7 @@ final class ReadBatch {
   private final ReadStatus[] statuses = new ReadStatus[MAX_ROW_COUNT];
   private int readCount;
   private int rowCount;
+  private boolean hasMisses;
 
   ReadBatch(Grid grid, HistoryRecorder history) {
     this.grid = grid;
@@ -40,21 +41,40 @@ final class ReadBatch {
     firstRowIndexes[readCount] = rowCount;
     Read read = reads.get(readCount++);
     read.beginRead(kind, book, position, instrument);
-    for (Row<?> row : read.getRows()) {
-      routingKeys[rowCount] = book;
-      rows[rowCount++] = row;
+    Row<?>[] readRows = read.getRows();
+    addRow(
+        book, readRows[0]); // Most reads have one row, for which a loop costs more than its body.
+    for (int index = 1; index < readRows.length; index++) {
+      addRow(book, readRows[index]);
     }
+  }
+
+  private void addRow(int book, Row<?> row) {
+    routingKeys[rowCount] = book;
+    rows[rowCount++] = row;
   }
 
   /** Makes the added reads in one call, and returns how many are answered. */
   int runReads() {
     int answeredCount = readCount;
-    if (grid.tryReadBatch(routingKeys, rows, statuses, rowCount) > 0) {
+    hasMisses = grid.tryReadBatch(routingKeys, rows, statuses, rowCount) > 0;
+    if (hasMisses) {
       for (int readIndex = 0; readIndex < readCount; readIndex++) {
         answeredCount -= isAnswered(readIndex) ? 0 : 1;
       }
     }
     return answeredCount;
+  }
+
+  boolean hasMisses() {
+    return hasMisses;
+  }
+
+  /** Passes the answers of a batch without misses to the history. */
+  void recordAnswers() {
+    for (int readIndex = 0; readIndex < readCount; readIndex++) {
+      reads.get(readIndex).recordLocalAnswer();
+    }
   }
 
   Read getRead(int readIndex) {

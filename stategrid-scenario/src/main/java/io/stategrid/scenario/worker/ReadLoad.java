@@ -231,7 +231,14 @@ final class ReadLoad {
       batch.addRead(KINDS[kindIndexes[index]], books[index], positions[index], instruments[index]);
     }
     long token = metrics.beginRead();
-    metrics.recordReadLatency(token, batch.runReads());
+    int answeredCount = batch.runReads();
+    metrics.recordReadLatency(token, answeredCount);
+    if (answeredCount == readCount && !metrics.hasReadOutage()) {
+      batch.recordAnswers();
+      metrics.countLocalReads(readCount);
+      counts.countCalls(Kind.LOCAL_READ, readCount);
+      return token;
+    }
     for (int index = 0; index < readCount; index++) {
       if (batch.isAnswered(index)) {
         recordAnswer(batch.getRead(index), MetricsRecorder.NOT_TIMED);
@@ -242,14 +249,12 @@ final class ReadLoad {
 
   /** Returns whether the batch had no miss. */
   private boolean forwardBatchMisses(int readCount, long token) {
-    boolean areAllLocal = true;
-    for (int index = 0; index < readCount; index++) {
+    for (int index = 0; batch.hasMisses() && index < readCount; index++) {
       if (!batch.isAnswered(index)) {
         forwardMiss(batch.getRead(index), token);
-        areAllLocal = false;
       }
     }
-    return areAllLocal;
+    return !batch.hasMisses();
   }
 
   private void recordAnswer(Read read, long token) {

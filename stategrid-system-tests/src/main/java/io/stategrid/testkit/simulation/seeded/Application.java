@@ -59,7 +59,7 @@ final class Application {
   private final Set<Long> unreadRoutingKeys;
   private final @Nullable ListenerThreads listenerThreads;
 
-  /** As in a row handle, the store's hints outlive reloads, failovers and deletes. */
+  /** As in a row handle, these rows outlive reloads, failovers and deletes. */
   private final Map<Long, Row<Cell>> keptRows = new HashMap<>();
 
   private long nextSubmitTimeNs;

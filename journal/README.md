@@ -35,5 +35,4 @@ Most are from the data path rewrite of commit `87df54d`, which changed everythin
 - [The pre-written log and snapshot files](rejected/prewritten-log.md)
 - [A window for snapshots (not merged)](rejected/snapshot-window.md)
 - [Measuring without tuning](rejected/untuned-baseline.md)
-- [Four small changes of the update path](rejected/update-path-steps.md)
 - [The first join and the first burst of a JVM](rejected/warm-up.md)

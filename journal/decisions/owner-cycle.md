@@ -32,7 +32,7 @@ The same update costs the agents 17 us at 100,000/s with a tick of 0.5 ms, and 7
 | [Packed entries](packed-entries.md) | Bytes on disk | 690 | 345 |
 
 Between ticks, `ReplicationCycle` visits only the partitions that have received a message or await a save. That serves the
-[event-driven agent](event-driven-agent.md), and was not measured alone.
+event-driven agent, and was not measured alone.
 
 **Backups.** `DiskHealth` used to call `Replica.getState`, which applied each backup's entries alone and before the acknowledgement. An earlier attempt
 (`58028638`) only removed that call, and the stage grew from 14.7% to 18.2% of the agent's samples. Its batches held one tick of all partitions, so each
@@ -62,6 +62,10 @@ next cycle follows at once. 500,000 updates/s were offered, with a fixed release
 
 The slice is an eighth of the tick, and at least 0.25 ms. It costs about 5% of the peak rate. A tick counts as an overrun only if the queue was never
 empty since the last one; otherwise a long tick's ordinary batch would look like saturation.
+
+With real processes, three on 4 shared vCPUs, 700,000 updates/s and 200,000 reads/s were offered for 15 s. At `c1d0b9ca`, 221,000 updates/s applied and 86.6% of reads
+were local; at `3f4b9cab`, 249,000 and 89.3%. That is one run each, with other changes between them. The rate held, but the cores were saturated,
+and the backlog had not drained 5 s after the load fell.
 
 More threads in one owner were not built, because `owners_per_host` already spreads a host's partitions over its processes. In `medium-peak.yaml` on
 32 vCPUs at `47f1a00b`, three owners on each host gave 562, 631 and 539 k updates/s against 439, 538 and 340, but 53 to 60% local reads against 86 to 92%.

@@ -1,7 +1,8 @@
 # One copy per host
 
 Every process applied every update and kept every row: for 240 processes, 240 copies and 240 agents that woke at each tick. This entry covers the protocol
-of the shared copy. [host-copy-layout.md](host-copy-layout.md) covers the mapping and its rows.
+of the shared copy. It was first built in commit 87df54d, which never shipped; the sections up to "Can the tests fail?" give that build's figures, and
+[The port](#the-port) those of the shipped code. [host-copy-layout.md](host-copy-layout.md) covers the mapping and its rows.
 
 ## What a read needs from the mapping
 
@@ -98,3 +99,89 @@ Seeds from 1 on, with one mechanism removed:
 
 The first mutation passed 500 seeds at first, although they held 1,021 switches. A new writer becomes the relay, so its copy is ahead of the old one. `CopySwitchProbe` now delays its frames by
 up to 0.9 ms while both run, and reads on both sides of each switch.
+
+## The port
+
+The port landed in two commits: the mappings (78595492), and the whole package with shared copies as the default (0c624b1b). A step with private copies only was planned
+and skipped: once the layout and the listeners had landed, only 19 of 662 simulation tests failed. Six of those assume that every process keeps a copy, or that the
+owner relays, and now set `local_copy=private`.
+
+### What differs from 87df54d
+
+| Change | Why |
+| --- | --- |
+| No `dedicated` setting | A dedicated member is usually the owner too, and the two roles should be apart. Pauses are measured instead. |
+| Growth leaves half of the file system free, 64 to 512 MiB, instead of 64 MiB | A `/dev/shm` that was sized for the rings of four processes must still start all four. |
+| The host's row budget counts each copy once, in its writer, and the standby always | Dropping the standby when the host is full frees memory, which starts the standby again. Only a process's own limit, which no role changes, ends it. |
+| A saturated owner keeps its standby | It is the standby only on a host of two processes, and then pays what every process paid before. A new import after each backoff would be more work. |
+| The test for a live writer locks the open descriptor | One system call instead of three and a path, and a deleted file no longer looks like a dead writer. |
+| The fetch scheduler outlives its writers, and their request ids keep rising | Its buffers come from a pool that never frees them. A primary ignores an id below that of an unfinished transfer, for seconds. |
+| An import keeps its source's time of the last frame | With the present time, callers sent to a primary that had been silent for long, and got `UNKNOWN` instead of `NOT_APPLIED` (`BackPressureTest`). |
+| The checks during a stall slow down from 0.5 to 10 ms | Each wakes every reading process and the standby, on a host that may only be short of CPU time. Not measured by itself. |
+| An owner is named as the successor only 150 ms after its first report | See below. |
+| A host's next owner is a process that writes no copy | In a run of `medium.yaml`, two hosts replaced their standby while primaries moved, probably because it had become an owner. `OwnerChoiceTest` shows the mechanism; it was not measured at full size. |
+
+A wrong guess: `max_staleness` was added to the key of a mapping, because the writer asks for the release delay. The catalog already makes it equal everywhere.
+
+### Cost
+
+`medium.yaml`, untuned, on a 32-vCPU machine, alternating d46833d6 (private copies) and 0c624b1b. Processes without a role still ticked then.
+
+| Copies | Local reads, % | Updates/s, thousands | Update p50, ms | Cores | Resident MiB |
+| --- | --- | --- | --- | --- | --- |
+| Private | 92.5, 96.1, 78.1 | 343, 369, 269 | 122, 168, 4,130 | 27.7, 29.2, 26.6 | 20,000 to 20,300 |
+| Shared, with a standby | 99.4, 98.9, 94.1 | 395, 396, 336 | 29, 16, 422 | 28.2, 27.5, 28.1 | 16,100 to 16,300 |
+
+Both saturate the machine, so the cores show no gain: with 4 processes a host, two copies replace four. The resident figure counts shared pages in each process that touches them.
+
+`CopyOutageMain STANDBY 2000000 200000 3` as above, but on 4 cores of a machine whose load average was 33 to 45, so single figures are noisy. Longest refusal in ms:
+
+| Fault | Without a standby | With a standby | With it, after the fix below |
+| --- | --- | --- | --- |
+| Pause of 50 ms | 61, 53, 62 | 3.2, 0, 2.4 | 5.3, 1.8, 1.0 |
+| Pause of 1.5 s | 1,376, 1,038, 633 | 7.7, 6.6, 7.1 | 7.3, 32, 17 |
+| SIGKILL | 595, 795, 320 | 3.8, 1.5, 5.4 | 2.2, 2.3, 18 |
+| Leave | 38, 18, 58 | 77, 116, 20 | 30, 18, 36 |
+| Agent cores: writer, standby, reader | 0.43, none, 0.02 | 0.40, 0.17, 0.02 | 0.25, 0.32, 0.02 |
+
+In the last column the two had traded roles during the measurement. The worst pause of 1.5 s, in a run with a profiler and a load average of 68, refused reads for 410 ms.
+
+**A leave was worse than a crash.** Before processes slept, a leave had refused reads for 4 to 7 ms. Afterwards the owner, which never sleeps, was always the first to report to a new writer.
+It was named as the successor, began an import, and so delayed its own frames. A crash only looked better because its measurement ended sooner. The remaining 18 to 36 ms were not traced; the
+next standby's import and the exit of a JVM share the same 4 cores.
+
+**The standby costs 40% of the writer or more.** It wakes every 10 ms and bypasses the overlay, but still decodes and stores every row. Two cheaper designs were only estimated. Importing the leader's mapping once a second
+takes 5% of a core, but a takeover then replays up to 400,000 updates, which is the outage that the standby exists to avoid. Publishing closed timestamps once for each batch saves only the cost per section.
+
+### Does the lead flap?
+
+| Run | Takeovers |
+| --- | --- |
+| `medium.yaml`, 6 hosts, quiet machine at 27 cores | 7 at the start, when owners hand over, and 1 in the next 30 s |
+| The same with 11 to 186 s of CPU wait, whole runs | 19, 68, 30; later builds 15 to 36 |
+| 12 JVMs on 4 cores, so overloaded that 97% of the updates failed | 17 on 3 hosts in about 100 s, and 120 imported partitions |
+| One host with a local primary, on the loaded machine | 5 to 16 in the first 15 to 25 s |
+
+A standby leads only if it is ahead. With remote primaries that needs a change of the relay, whose timeout follows twice its longest recent gap, so recurring lateness moves nothing. The price is that a writer's
+second pause within seconds is waited out. With a local primary nothing damps it but the 100 ms for which the old writer keeps applying; a takeover imports nothing.
+
+### Mutations of the port
+
+Each against the directed tests and seeds 1 to 200:
+
+| Mutation | Failing seeds | Directed test |
+| --- | --- | --- |
+| No `high(switchTime)` term | 0 | `CopySwitchTest` |
+| No second look at the installed copy | 0 | `CopySwitchTest` |
+| A result that the copy has closed raises no minimum | 6 | `CopySwitchTest` |
+| An import continues after the written index | 2 | `CopySwitchTest`, `HostCopyTest` |
+| Imported rows survive an accepted loss | 0 | `CopySwitchTest` |
+| A mapping of an earlier run is trusted | 0 | `HostCopyTest` |
+| A leaving writer is removed before its handover | 0 | `HostCopyTest` |
+| An import ignores a change of its source's view | 0 | None at first; now `CopySwitchTest` |
+| An import drops the open time | 0 | None at first; now `CopySwitchTest` |
+| Request ids restart with each writer | 0 | None at first; now `CopySwitchTest` |
+| `flushWrites` is empty | 0 | None at first; now `ChangeStreamTest` |
+
+The last is bug 1. `LateFrameTest` had reached it through a subscription's refetch, which no longer exists. The seeds no longer find the first mutation: the probe now reads from a thread every 150 us, not
+right before and after the duty cycle.

@@ -445,6 +445,7 @@ public final class ClusterAgent {
         (hasJoined ? 0 : Heartbeat.JOINING)
             | (departure.isDeparting() ? Heartbeat.LEAVING : 0)
             | (isHandingOverCopy ? Heartbeat.HANDING_OVER_COPY : 0)
+            | (dataPlane.isWritingSharedCopy() ? Heartbeat.WRITES_COPY : 0)
             | (operatorRequests.pollStop(previousNs, nowNs) ? Heartbeat.STOP_CLUSTER : 0)
             | (linkProbe.isDegraded() ? Heartbeat.DEGRADED_LINK : 0)
             | (transport.isHostSlow() ? Heartbeat.SLOW_HOST : 0));

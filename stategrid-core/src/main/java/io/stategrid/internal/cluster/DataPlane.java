@@ -21,6 +21,11 @@ public interface DataPlane {
     return 0;
   }
 
+  /** Returns whether this member writes its host's shared copy or the standby. */
+  default boolean isWritingSharedCopy() {
+    return false;
+  }
+
   /** Hands the host's copy over for a leave, and returns true once nothing is left to wait for. */
   default boolean handOverCopy() {
     return true;

@@ -303,6 +303,11 @@ final class FailureDetector {
     return heartbeat != null && !heartbeat.hasFlag(Heartbeat.JOINING);
   }
 
+  boolean isWritingCopy(long memberId) {
+    Heartbeat heartbeat = getHistory(memberId).heartbeat;
+    return heartbeat != null && heartbeat.hasFlag(Heartbeat.WRITES_COPY);
+  }
+
   boolean isHandingOverCopy(long memberId) {
     Heartbeat heartbeat = getHistory(memberId).heartbeat;
     return heartbeat != null && heartbeat.hasFlag(Heartbeat.HANDING_OVER_COPY);

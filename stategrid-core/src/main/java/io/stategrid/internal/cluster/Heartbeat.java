@@ -71,6 +71,11 @@ record Heartbeat(
   /** The sender is leaving, and must stay a member until a sibling writes its host's copy. */
   static final int HANDING_OVER_COPY = 256;
 
+  /**
+   * The sender writes its host's shared copy or the standby, so it is a last choice as an owner.
+   */
+  static final int WRITES_COPY = 512;
+
   private static final long MIN_INTERVAL_NS = 40_000_000;
 
   /** Limits the coordinator to 1,250 heartbeats and as many replies per second. */

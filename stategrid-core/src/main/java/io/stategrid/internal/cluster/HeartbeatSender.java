@@ -239,8 +239,9 @@ final class HeartbeatSender {
   }
 
   void setFlags(int newFlags) {
-    if (flags != newFlags) {
-      flags = newFlags;
+    int changedFlags = flags ^ newFlags;
+    flags = newFlags;
+    if ((changedFlags & ~Heartbeat.WRITES_COPY) != 0) { // That one is only a preference.
       sendUrgently();
     }
   }

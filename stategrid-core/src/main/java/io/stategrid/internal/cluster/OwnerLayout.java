@@ -31,13 +31,24 @@ record OwnerLayout(
     return new OwnerLayout(ownersByHost, cutLinks, newWeights);
   }
 
-  /** Chooses each host's owners: those that hold the most replicas, so the role is sticky. */
+  /**
+   * Chooses each host's owners: those that hold the most replicas, so the role is sticky. A further
+   * one should write no copy, which a sibling would have to import, and then should have no vote.
+   */
   static List<List<Long>> chooseOwners(
       ClusterState state, List<Voter> voters, FailureDetector detector, int ownersPerHost) {
     Long2LongHashMap scores = new Long2LongHashMap(0);
     for (Assignment assignment : state.assignments()) {
       for (ReplicaId replica : assignment.getAllReplicas()) {
         scores.put(replica.nodeId(), scores.get(replica.nodeId()) + 2);
+      }
+    }
+    boolean isAssigned = !scores.isEmpty();
+    for (Member member : state.members()) {
+      if (isAssigned
+          && scores.get(member.nodeId()) == 0
+          && detector.isWritingCopy(member.memberId())) {
+        scores.put(member.nodeId(), -2);
       }
     }
     voters.forEach(voter -> scores.put(voter.nodeId(), scores.get(voter.nodeId()) - 1));

@@ -374,6 +374,11 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   }
 
   @Override
+  public boolean isWritingSharedCopy() {
+    return hostCopy.isWriting() && !hostCopy.hasPrivateCopy();
+  }
+
+  @Override
   public boolean handOverCopy() {
     return hostCopy.handOver();
   }

@@ -317,7 +317,7 @@ Release 0.4 replaced the gateway's heuristics and marks from trades. The rows of
 | [N143](bug-new-repeated-load-reported-as-fill.md) | fixed | After a network cut, an import reported fills that did not exist. | `RepeatedImportTest.loadWithUnknownOutcomeIsNotReportedAsFill` |
 | [N144](bug-new-get-headroom-overflow.md) | fixed | `get` showed a negative headroom for the largest limit. | `ClusterCommandsTest.getShowsHeadroomAboveLargestAmount` |
 | [N145](bug-new-adoption-over-lossy-link.md) | fixed | A failover fetched uncommitted entries over the lossy link that had caused it. | `DegradedHostTest.failoverDoesNotAwaitUncommittedEntriesBehindLossyLink` |
-| [N146](bug-new-restart-awaits-narrow-link.md) | open | With three hosts, a voter's restart stops updates for up to 16 s if another voter's link has 1 Mbit/s. | `DegradedHostTest.voterRestartsQuicklyBesideLinkOfOneMegabit` (expected to fail) |
+| [N146](bug-new-restart-awaits-narrow-link.md) | no longer reproduced | With three hosts, a voter's restart stopped updates for up to 16 s if another voter's link had 1 Mbit/s. The test passes with the new data path, for an unknown reason. | `DegradedHostTest.voterRestartsQuicklyBesideLinkOfOneMegabit` |
 | [N147](bug-new-status-of-replaced-id-releases-order.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: The status of a replaced `ClOrdID` halted the book or released a working order. Remains: a restatement that overtakes a status reply. | `GatewayIdentityTest.statusThatRestatementHasOvertakenReleasesNothing` |
 | [N148](bug-new-renewed-foreign-order-splits.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: A replaced foreign order that resumed after done for day became two. Remains: a new `OrderID` at each renewal. | `GatewayIdentityTest.renewalsWithNewOrderIdsKeepOneOrder` |
 | [N149](bug-new-changed-order-not-reserved.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: A replacement with another `Account`, or reported as a new order, was not reserved. The original now stays reserved if the venue never ends it. | `GatewayIdentityTest.replacedOrderStaysOneOrder` |

@@ -1,0 +1,81 @@
+# What the new data path gains at full size, and what limits it
+
+All runs are `medium.yaml`, untuned, on 32-vCPU AMD EPYC virtual machines with 16 physical cores. Rows of one table alternated on one machine. None had a violation.
+CPU wait is the time for which the virtual CPUs waited for the host's, in a run of about 55 s.
+
+## Problem
+
+Each step had a clear gain in one JVM: the overlay halved a read, frames decoded in half the time, and the disk log had half the bytes.
+At full size, the first of them changed almost nothing.
+
+| Commit | CPU wait, s | Local reads, % | Update p50, ms | Cores | Read, ns | GiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `d46833d6`, private copies | 68, 34, 224 | 92.5, 96.1, 78.1 | 122, 168, 4,130 | 27.7, 29.2, 26.6 | 666, 692, 757 | 20 |
+| `0c624b1b`, one copy and a standby for each host | 38, 11, 186 | 99.4, 98.9, 94.1 | 29, 16, 422 | 28.2, 27.5, 28.1 | 667, 646, 728 | 16 |
+
+With the overlay, flat tables and the event-driven agent (`5042a182`), I varied the tick:
+
+| Tick | CPU wait, s | Local reads, % | Update p50, ms | Cores | Relays' cores | Read, ns |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.48 ms | 195, 118, 60 | 94.8, 77.0, 97.3 | 209, 394, 31 | 28.4, 28.4, 27.8 | 4.2, 3.8, 4.7 | 607, 667, 601 |
+| 1 ms | 67, 32 | 97.4, 97.0 | 52, 30 | 26.7, 27.4 | 3.8, 4.0 | 608, 606 |
+| 2 ms | 74, 75 | 94.8, 95.2 | 42, 45 | 27.1, 28.5 | 3.5, 3.4 | 624, 600 |
+
+The default for this cluster became 0.96 ms. The CPU wait differs too much for these rows to prove more than a saving of about one core.
+
+## The product's gain, with one generator
+
+The runner became cheaper meanwhile. So `87ba0a6d` ran with the packages `worker`, `history` and `workload` of the baseline's runner. The CPU wait was 1 to 3 s.
+
+| | Local reads, % | Updates/s, thousands | Update p50; p99, ms | Cores | Read, ns | Allocated for an update, bytes |
+| --- | --- | --- | --- | --- | --- | --- |
+| Baseline `23224a42` | 95.0, 95.6, 95.1 | 351, 367, 375 | 277, 201, 186; infinite | 28.9, 29.7, 30.2 | 648, 679, 694 | 1,143, 926, 968 |
+| `87ba0a6d` | 98.2, 99.1, 98.5 | 400 in all | 16, 17, 17; 424, 226, 250 | 25.6, 26.4, 26.4 | 571, 578, 586 | 344, 356, 370 |
+
+With [its own runner](generator-cost.md), `3f4b9cab` took 24.4 to 24.5 cores in five runs on another machine. So about half of the saving in cores is the runner's.
+
+## Where the cores go
+
+A sampling profile of all 24 processes at `615f4cd9`, with 27 cores in use:
+
+| Part | Cores | Largest items |
+| --- | --- | --- |
+| `tryRead` | 9.4 | Waiting for the slot 4.6, the clock 1.1, searching the overlay 0.9; the rest is flat |
+| The runner | 5.6 | Drawing keys, taking answers, completions and checks, about 1 each |
+| Six relays | 3.9 | Transport 1.2, applying 1.0, promoting 0.7, decompressing 0.3 |
+| Six owners | 3.5 | Flat: requests 1.0, backups 0.6 |
+| Compilers | 1.1 to 2.2 | Before [the inlining limit](compiler-load.md) |
+
+**My wrong guess was that the slot's cache miss explains a read, so that batches or a lower rate would end the saturation.** At `615f4cd9`, with a tick of 1 ms:
+
+| Variant | CPU wait, s | Local reads, % | Cores | Read, ns |
+| --- | --- | --- | --- | --- |
+| 8M reads/s instead of 20M | 168, 240, 23 | 96.8, 89.8, 99.1 | 22.4, 21.9, 22.1 | 780, 774, 757 |
+| 20M reads/s in batches of 16 | 288, 39, 183 | 49.1, 99.4, 84.2 | 24.7, 23.5, 27.8 | 504, 459, 539 |
+
+A read is dearer at the lower rate, and batches save only a quarter. A relay spends 1.8 us on an update, several times its cost in one JVM. All code is slower here.
+I attribute that to shared physical cores, and to cold caches and predictors after each wake-up; the machines have no hardware counters to confirm it.
+The most read rows are also the most updated, so even they probably miss. Instruction counts and touched cache lines therefore matter as much as the slot.
+
+The 49% run began with a backlog and never recovered. On a host that withholds CPU time, overload can still sustain itself.
+
+## What makes the tail
+
+Most seconds have 99.5 to 99.9% local reads, and a few have 95%. A temporary thread in each process sampled the agent's stack and scheduler statistics
+whenever a duty cycle lasted 9 ms. Five runs of `3f4b9cab` with a CPU wait of at most 2 s had an update p50 of 14 to 15 ms, and a p99 of 75, 100, 126, 129 and 279 ms.
+
+| Cause, in 15 s | Count | Duration |
+| --- | --- | --- |
+| A copy changes hands without a fault; its new writer runs cold code, and another process starts an import | 0 to 2 | 45 to 139 ms |
+| Young collections, in any process | 12 to 15 | About 10 ms, up to 50 |
+| A collection for class metadata, then a remark | 1 or 2 | Up to 27 ms each |
+| `getStatistics` at the start of a phase, in cold code on the agent | In several processes | 15 to 20 ms |
+| Cold planning code on the coordinator's agent | A few | 13 to 16 ms |
+
+An owner's pause of 10 ms makes a sixth of all reads stale unless the release delay covers it. That keeps the delay, and so the median update, above 10 ms.
+A p99 of 5 ms needs owners and writers that allocate nothing and run no cold code, and idle cores for them.
+
+## More owners for the peak
+
+`medium-peak.yaml` at `47f1a00b` acknowledged 439, 538 and 340 thousand of 2M updates/s, with 91, 92 and 86% local reads. With `owners_per_host=3` it
+acknowledged 562, 631 and 539 thousand, with 53, 58 and 60%. The machine was saturated in both, so the default stayed 1.

@@ -13,6 +13,8 @@ import java.time.Duration;
  * @param holder the name that {@link OrderChecker#openAllowance} was given
  * @param consumedTotal the charges of the recorded orders
  * @param revokedStatementId the statement id, at the revocation, of the source named {@code holder}
+ * @param positionLimitEpoch the book's count of added position limits that the holder has seen. Its
+ *     earlier orders are recorded.
  */
 public record Allowance(
     String holder,
@@ -22,7 +24,8 @@ public record Allowance(
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long returnedTotal,
     long recordedOrderCount,
     long lossEpoch,
-    long revokedStatementId) {
+    long revokedStatementId,
+    long positionLimitEpoch) {
   /** The stages of an allowance. */
   public enum State {
     ACTIVE,
@@ -48,6 +51,8 @@ public record Allowance(
   static final LongField<Allowance> RETURNED = TABLE.getSchema().getLongField("returnedTotal");
   static final LongField<Allowance> RECORDED_COUNT =
       TABLE.getSchema().getLongField("recordedOrderCount");
+  static final LongField<Allowance> POSITION_LIMIT_EPOCH =
+      TABLE.getSchema().getLongField("positionLimitEpoch");
   static final LongField<Allowance> LOSS_EPOCH = TABLE.getSchema().getLongField("lossEpoch");
   static final LongField<Allowance> REVOKED_STATEMENT_ID =
       TABLE.getSchema().getLongField("revokedStatementId");

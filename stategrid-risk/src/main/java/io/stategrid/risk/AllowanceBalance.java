@@ -28,6 +28,9 @@ final class AllowanceBalance {
   private long acknowledgedReturnedTotal;
   private long usableAmount;
   private long unverifiedAmount;
+  private long positionLimitEpoch;
+  private long acceptedCountAtEpoch;
+  private long acknowledgedEpoch;
   private State state = State.ACTIVE;
 
   AllowanceBalance(long holderId, String holder) {
@@ -67,6 +70,16 @@ final class AllowanceBalance {
     usableAmount = amount;
   }
 
+  /**
+   * Takes the {@link BookControls#positionLimitEpoch} of a read, which every later check sees too.
+   */
+  void observePositionLimits(long epoch) {
+    if (epoch > positionLimitEpoch) {
+      positionLimitEpoch = epoch;
+      acceptedCountAtEpoch = acceptedCount;
+    }
+  }
+
   /** Accepts no further order, even after a late grant. */
   void stopOrders() {
     state = state == State.ACTIVE ? State.REVOKED : state;
@@ -76,6 +89,7 @@ final class AllowanceBalance {
   boolean hasChanges() {
     return recordedCount < acceptedCount
         || acknowledgedReturnedTotal < returnedTotal
+        || acknowledgedEpoch < positionLimitEpoch
         || state == State.REVOKED;
   }
 
@@ -98,7 +112,8 @@ final class AllowanceBalance {
         returnedTotal,
         recordedCount,
         OrderRecord.encodeRecords(records),
-        state != State.ACTIVE && endCount == acceptedCount);
+        state != State.ACTIVE && endCount == acceptedCount,
+        endCount >= acceptedCountAtEpoch ? positionLimitEpoch : acknowledgedEpoch);
   }
 
   /** Returns whether {@code reply} has granted anything. */
@@ -113,6 +128,7 @@ final class AllowanceBalance {
     }
     recordedCount = reply.recordedCount();
     acknowledgedReturnedTotal = report.returnedTotal();
+    acknowledgedEpoch = report.positionLimitEpoch();
     long grantedAmount = reply.grantedTotal() - grantedTotal;
     grantedTotal += grantedAmount;
     unverifiedAmount += grantedAmount;

@@ -128,7 +128,14 @@ final class AllowanceHolder {
   private void readBookShare(long nowNs) {
     if (nowNs - nextBookReadNs >= 0 && grid.tryRead(check.book, totals.rows) != ReadStatus.STALE) {
       nextBookReadNs = nowNs + PeriodicSum.INTERVAL_NS;
-      bookShare = Math.max(0, totals.computeHeadroom()) / HEADROOM_DIVISOR;
+      synchronized (check) {
+        balance.observePositionLimits(totals.controls.getLong(BookControls.POSITION_LIMIT_EPOCH));
+        // What it holds counts against closing orders, because it may cover unrecorded ones.
+        bookShare =
+            check.isReduceOnly(totals)
+                ? 0
+                : Math.max(0, totals.computeHeadroom()) / HEADROOM_DIVISOR;
+      }
     }
   }
 

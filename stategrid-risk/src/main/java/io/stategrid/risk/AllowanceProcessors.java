@@ -21,6 +21,8 @@ final class AllowanceProcessors {
    * @param grantedTotal what the holder knows to be granted
    * @param recordedCount the orders that the holder knows to be recorded; {@code records} follow
    * @param last whether the holder accepts no more orders, and has no further record
+   * @param positionLimitEpoch the {@link Allowance#positionLimitEpoch} once {@code records} are
+   *     stored
    */
   @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
   record Report(
@@ -31,7 +33,8 @@ final class AllowanceProcessors {
       long returnedTotal,
       long recordedCount,
       byte[] records,
-      boolean last) {}
+      boolean last,
+      long positionLimitEpoch) {}
 
   /**
    * The allowance after a report, and what no copied row shows.
@@ -101,7 +104,10 @@ final class AllowanceProcessors {
 
   private static void updateAllowance(ProcessorContext context, Row<Allowance> row, Report report) {
     if (!row.exists()) {
-      row.set(new Allowance(report.holder(), State.ACTIVE, 0, 0, 0, 0, context.getLossEpoch(), 0));
+      long epoch = BookControls.getRow(context).getLong(BookControls.POSITION_LIMIT_EPOCH);
+      row.set(
+          new Allowance(
+              report.holder(), State.ACTIVE, 0, 0, 0, 0, context.getLossEpoch(), 0, epoch));
     }
     if (row.getLong(GRANTED) < report.grantedTotal()
         || row.getLong(RECORDED_COUNT) < report.recordedCount()) {
@@ -120,6 +126,10 @@ final class AllowanceProcessors {
         row.setLong(RECORDED_COUNT, number);
         OpenAmounts.addValue(row, CONSUMED, record.chargedAmount());
       }
+    }
+    if (report.positionLimitEpoch() > row.getLong(Allowance.POSITION_LIMIT_EPOCH)
+        && row.getEnum(STATE) == State.ACTIVE) {
+      row.setLong(Allowance.POSITION_LIMIT_EPOCH, report.positionLimitEpoch());
     }
     if (report.returnedTotal() > row.getLong(RETURNED)) {
       row.setLong(RETURNED, report.returnedTotal());
@@ -199,11 +209,20 @@ final class AllowanceProcessors {
   private static void saveChange(ProcessorContext context, Allowance before, Row<Allowance> row) {
     Allowance after = row.get();
     if (!after.equals(before)) {
+      Row<BookControls> controls = BookControls.getRow(context);
       OpenAmounts.addValue(
-          BookControls.getRow(context),
-          BookControls.ALLOWANCE_AMOUNT,
-          after.getHeldAmount() - before.getHeldAmount());
+          controls, BookControls.ALLOWANCE_AMOUNT, after.getHeldAmount() - before.getHeldAmount());
+      OpenAmounts.addValue(
+          controls,
+          BookControls.OUTDATED_ALLOWANCE_AMOUNT,
+          getOutdatedAmount(controls, after) - getOutdatedAmount(controls, before));
       BookRows.incrementSequence(context);
     }
+  }
+
+  private static long getOutdatedAmount(Row<BookControls> controls, Allowance allowance) {
+    return allowance.positionLimitEpoch() < controls.getLong(BookControls.POSITION_LIMIT_EPOCH)
+        ? allowance.getHeldAmount()
+        : 0;
   }
 }

@@ -65,6 +65,7 @@ final class BookControlProcessor {
     }
     Row<BookControls> row = BookControls.getRow(context);
     BookControls stored = row.exists() ? row.get() : BookControls.NONE;
+    boolean addsPositionLimit = addsPositionLimit(context, change);
     BookControls controls =
         new BookControls(
             selectValue(change.grossLimit(), stored.grossLimit()),
@@ -77,7 +78,9 @@ final class BookControlProcessor {
             },
             stored.allowanceAmount(),
             stored.hasHalts(),
-            stored.positionLimitCount() + changePositionLimits(context, change));
+            stored.positionLimitCount() + changePositionLimits(context, change),
+            stored.positionLimitEpoch() + (addsPositionLimit ? 1 : 0),
+            addsPositionLimit ? stored.allowanceAmount() : stored.outdatedAllowanceAmount());
     if (!controls.needsVerification() && controls.allowanceAmount() > 0) {
       return RiskStatus.ORDER_WORKING;
     }
@@ -95,6 +98,17 @@ final class BookControlProcessor {
     }
     limit.setLong(BookLimit.LIMIT, selectValue(change.netLimit(), limit.getLong(BookLimit.LIMIT)));
     return RiskStatus.APPLIED;
+  }
+
+  private static boolean addsPositionLimit(ProcessorContext context, Arguments change) {
+    long[] pairs = LongLists.decodeList(change.positionLimits());
+    for (int index = 0; index < pairs.length; index += 2) {
+      if (pairs[index + 1] != NO_LIMIT
+          && !context.getRow(BookControls.POSITION_TABLE, pairs[index]).exists()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the change of their number. */

@@ -16,6 +16,9 @@ import io.stategrid.Table;
  *     OrderChecker} may reserve in it
  * @param allowanceAmount the sum of {@link Allowance#getHeldAmount}
  * @param hasHalts whether the book has a {@link HaltSet}
+ * @param positionLimitEpoch increases whenever an instrument without a position limit gets one
+ * @param outdatedAllowanceAmount what the allowances with an earlier epoch hold. Their unrecorded
+ *     orders may be in an instrument with a position limit.
  */
 record BookControls(
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long grossLimit,
@@ -24,7 +27,9 @@ record BookControls(
     boolean needsVerification,
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long allowanceAmount,
     boolean hasHalts,
-    long positionLimitCount) {
+    long positionLimitCount,
+    long positionLimitEpoch,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long outdatedAllowanceAmount) {
   /**
    * The greatest quantity, long or short, of the instrument that is the row key.
    *
@@ -33,7 +38,7 @@ record BookControls(
   record PositionLimit(long maxQuantity) {}
 
   static final BookControls NONE =
-      new BookControls(NO_LIMIT, NO_LIMIT, NO_LIMIT, false, 0, false, 0);
+      new BookControls(NO_LIMIT, NO_LIMIT, NO_LIMIT, false, 0, false, 0, 0, 0);
   static final long KEY = 0;
   static final Table<BookControls> TABLE = Table.of("risk.book_controls", BookControls.class);
   static final LongField<BookControls> GROSS_LIMIT = TABLE.getSchema().getLongField("grossLimit");
@@ -44,6 +49,10 @@ record BookControls(
       TABLE.getSchema().getLongField("allowanceAmount");
   static final LongField<BookControls> POSITION_LIMIT_COUNT =
       TABLE.getSchema().getLongField("positionLimitCount");
+  static final LongField<BookControls> POSITION_LIMIT_EPOCH =
+      TABLE.getSchema().getLongField("positionLimitEpoch");
+  static final LongField<BookControls> OUTDATED_ALLOWANCE_AMOUNT =
+      TABLE.getSchema().getLongField("outdatedAllowanceAmount");
   static final BooleanField<BookControls> HAS_HALTS = TABLE.getSchema().getBooleanField("hasHalts");
   static final BooleanField<BookControls> NEEDS_VERIFICATION =
       TABLE.getSchema().getBooleanField("needsVerification");

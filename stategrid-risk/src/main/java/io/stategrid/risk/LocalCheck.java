@@ -124,6 +124,15 @@ final class LocalCheck {
         : RiskStatus.NO_ALLOWANCE;
   }
 
+  /** Returns whether a halt of the book or of a parent admits only closing orders. */
+  synchronized boolean isReduceOnly(BookTotalRows totals) {
+    var _ = readFirm(ROWS.get()); // A stale copy leaves the last halts.
+    return firmHaltStatus == RiskStatus.REDUCE_ONLY
+        || parentHaltStatus == RiskStatus.REDUCE_ONLY
+        || (totals.controls.getBoolean(BookControls.HAS_HALTS)
+            && !totals.limit.getBoolean(BookLimit.HALTED));
+  }
+
   /** Reads the terms and the position limit only if they can exist. Returns false if stale. */
   private boolean readBook(Rows rows, long instrument) {
     rows.allowance.setKey(balance.holderId);

@@ -7,6 +7,7 @@ package io.stategrid.risk;
  * @param limit that quantity's limit
  * @param direction 1 if the order's fills raise the exposure, and -1 if they lower it
  * @param closing whether the order, with its side's open orders, at most closes its position
+ * @param reducing whether that also holds with the orders that allowances may not have recorded
  * @param needsVerification {@link BookControls#needsVerification} at the reservation
  */
 record OrderCheck(
@@ -15,6 +16,7 @@ record OrderCheck(
     long limit,
     int direction,
     boolean closing,
+    boolean reducing,
     boolean needsVerification,
     long lossEpoch) {
   static OrderCheck createRefusal(RiskStatus status) {
@@ -22,6 +24,6 @@ record OrderCheck(
   }
 
   static OrderCheck createRefusal(RiskStatus status, long value, long limit) {
-    return new OrderCheck(status, value, limit, 0, false, false, 0);
+    return new OrderCheck(status, value, limit, 0, false, false, false, 0);
   }
 }

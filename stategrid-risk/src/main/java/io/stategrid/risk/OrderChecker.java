@@ -274,9 +274,9 @@ public final class OrderChecker {
       ParentVerifier.View view = verifier.getView(head.getLong(HierarchyRows.VERSION));
       OrderDecision excess = verifier.verifyReservation(view, book.id(), check, acknowledgedNs);
       // The halts are read after every wait.
-      OrderDecision bookHalt = readBookHalts(book, check.closing());
+      OrderDecision bookHalt = readBookHalts(book, check.reducing());
       OrderDecision parentHalt =
-          readParentHalts(view.hierarchy().getParentScope(book.id()), check.closing(), head);
+          readParentHalts(view.hierarchy().getParentScope(book.id()), check.reducing(), head);
       if (head.exists() && head.getLong(HierarchyRows.LOSS_EPOCH) != check.lossEpoch()) {
         RiskControls.refreshFirmHalts(grid);
         return new OrderDecision(RiskStatus.HALTED, RiskScope.FIRM, Halt.LOSS_REASON);

@@ -64,20 +64,31 @@ final class OrderLimits {
             Math.multiplyExact(position.getLong(Position.QUANTITY), side),
             OpenAmounts.loadLevels(context, instrument).sumQuantities(side));
     boolean isClosing = worstQuantity <= 0;
-    RiskStatus haltStatus = HaltProcessor.checkBookHalts(context, isClosing);
+    Row<BookControls> controls = BookControls.getRow(context);
+    boolean isReducing =
+        isClosing
+            && coversAmount(
+                context, position, -worstQuantity, controls.getLong(BookControls.ALLOWANCE_AMOUNT));
+    RiskStatus haltStatus = HaltProcessor.checkBookHalts(context, isReducing);
     if (haltStatus != RiskStatus.APPLIED) {
       return createRefusal(haltStatus);
     }
     long maxQuantity =
         getLimit(
             context.getRow(BookControls.POSITION_TABLE, instrument), BookControls.MAX_QUANTITY);
-    if (worstQuantity > maxQuantity) {
+    if (worstQuantity > maxQuantity
+        || (maxQuantity != LimitChange.NO_LIMIT
+            && !isReducing
+            && !coversAmount(
+                context,
+                position,
+                maxQuantity - Math.max(0, worstQuantity),
+                controls.getLong(BookControls.OUTDATED_ALLOWANCE_AMOUNT)))) {
       return createRefusal(RiskStatus.POSITION_LIMIT_EXCEEDED, worstQuantity, maxQuantity);
     }
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     int direction = side * Long.signum(position.getLong(Position.MARK_PRICE));
-    Row<BookControls> controls = BookControls.getRow(context);
     long netAmount = WorstCases.computeNetAmount(exposure, limit, controls, direction);
     if (netAmount > limit.getLong(BookLimit.LIMIT)) {
       return createRefusal(RiskStatus.LIMIT_EXCEEDED, netAmount, limit.getLong(BookLimit.LIMIT));
@@ -93,8 +104,27 @@ final class OrderLimits {
         0,
         direction,
         isClosing,
+        isReducing,
         controls.getBoolean(BookControls.NEEDS_VERIFICATION),
         context.getLossEpoch());
+  }
+
+  /**
+   * Returns whether unrecorded orders of {@code amount} have at most {@code quantity} at the mark.
+   */
+  private static boolean coversAmount(
+      ProcessorContext context, Row<Position> position, long quantity, long amount) {
+    try {
+      return amount == 0
+          || Valuation.computeValue(
+                  context,
+                  position.getLongKey(),
+                  quantity,
+                  Math.absExact(position.getLong(Position.MARK_PRICE)))
+              >= amount;
+    } catch (ArithmeticException _) {
+      return true; // The value exceeds every amount.
+    }
   }
 
   /** Returns the positive price at which an order is valued. */

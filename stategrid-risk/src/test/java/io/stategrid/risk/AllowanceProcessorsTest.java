@@ -189,6 +189,42 @@ class AllowanceProcessorsTest extends BookFixture {
     assertFalse(balance.tryCharge(INSTRUMENT, 1, 1, "a", 1, 0));
   }
 
+  @Test
+  void newPositionLimitCountsAllowanceUntilItsEarlierOrdersAreRecorded() {
+    acceptOrder("a", 50);
+    book.update(
+        BookControlProcessor.CHANGE_BOOK,
+        new BookControlProcessor.Arguments(
+            LIMIT,
+            LimitChange.NO_LIMIT,
+            LimitChange.NO_LIMIT,
+            LimitChange.NO_LIMIT,
+            BookControlProcessor.Verification.UNCHANGED,
+            LongLists.encodeList(List.of(INSTRUMENT, 100L))));
+    assertEquals(RiskStatus.POSITION_LIMIT_EXCEEDED, reserveCheckedOrder("b", 51).status());
+    balance.observePositionLimits(1);
+    sendReport(balance.createReport(0));
+    assertEquals(RiskStatus.POSITION_LIMIT_EXCEEDED, reserveCheckedOrder("b", 51).status());
+    assertEquals(RiskStatus.APPLIED, reserveCheckedOrder("b", 50).status());
+  }
+
+  @Test
+  void reduceOnlyHaltCountsOrdersThatAwaitTheirRecord() {
+    applyTrade("x", "", 150, 1);
+    acceptOrder("a", -100);
+    book.update(
+        HaltProcessor.CHANGE_HALT,
+        new HaltProcessor.Arguments(
+            HaltProcessor.Action.HALT_TO_REDUCE_ONLY, RiskScope.Kind.BOOK, BOOK, "test"));
+    assertEquals(RiskStatus.REDUCE_ONLY, reserveCheckedOrder("b", -51).status());
+    assertEquals(RiskStatus.APPLIED, reserveCheckedOrder("b", -50).status());
+  }
+
+  private OrderCheck reserveCheckedOrder(String orderId, long quantity) {
+    return book.update(
+        CheckedOrders.RESERVE, new CheckedOrders.Request(INSTRUMENT, quantity, 1, orderId, 1));
+  }
+
   private void acceptOrder(String orderId, long quantity) {
     assertTrue(
         balance.tryCharge(

@@ -44,6 +44,39 @@ class TryReserveTest extends FirmFixture {
   }
 
   @Test
+  void holderReturnsAllowanceSoThatReduceOnlyHaltAdmitsWholePosition() throws InterruptedException {
+    checker.awaitRecords(1);
+    for (RiskScope scope : List.of(RiskScope.FIRM, DESK, BOOK)) {
+      applyTrade(1, 100, "");
+      controls.haltScope(scope, "test", true);
+      waitUntil(() -> reserveOrder(1, -100).isAccepted());
+      assertEquals(RiskStatus.REDUCE_ONLY, reserveOrder(1, -1).status());
+      controls.resumeScope(scope, "test");
+      awaitStatus(APPLIED);
+    }
+  }
+
+  @Test
+  void holderLetsOwnerUseWholeOfNewPositionLimit() throws InterruptedException {
+    controls.changeLimits(BOOK, new LimitChange().setPositionLimit(INSTRUMENT, 100));
+    waitUntil(() -> reserveOrder(1, 99).isAccepted());
+    assertEquals(RiskStatus.POSITION_LIMIT_EXCEEDED, reserveOrder(1, 1).status());
+  }
+
+  @Test
+  void parentsReduceOnlyHaltCountsAllowanceOfSilentHolder() {
+    applyTrade(2, 100, "");
+    grid.update(
+            AllowanceProcessors.REPORT,
+            2,
+            new AllowanceBalance(1, "silent").createReport(40 * UNIT))
+        .getValueOrThrow();
+    controls.haltScope(DESK, "test", true);
+    assertEquals(RiskStatus.REDUCE_ONLY, reserveOrder(2, -61).status());
+    assertEquals(APPLIED, reserveOrder(2, -60).status());
+  }
+
+  @Test
   void blockingFormFallsBackToOwner() {
     assertNotEquals(APPLIED, tryReserve(41, UNIT));
     assertEquals(APPLIED, reserveOrder(1, 500).status());

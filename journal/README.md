@@ -24,11 +24,11 @@ The [list of bugs](bugs/README.md) has each one's state and test, and links to i
 
 Most are from the data path rewrite of commit `87df54d`, which changed everything at once, was measured late, and was never released.
 
-- [Spinning by default](rejected/adaptive-spinning.md)
-- [The JIT compiler's load on a cold cluster](rejected/compiler-load.md)
+- [Spinning by default](decisions/adaptive-spinning.md)
+- [The JIT compiler's load on a cold cluster](decisions/compiler-load.md)
 - [The new data path against its targets](rejected/data-path-results.md)
 - [Datagram size, repair and congestion](rejected/datagram-size.md)
-- [When the agent runs, and when its messages leave](rejected/event-driven-agent.md)
+- [When the agent runs, and when its messages leave](decisions/event-driven-agent.md)
 - [The pre-written log and snapshot files](rejected/prewritten-log.md)
 - [A window for snapshots (not merged)](rejected/snapshot-window.md)
 - [Measuring without tuning](rejected/untuned-baseline.md)

@@ -58,7 +58,7 @@ One `perf` profile of the six idle agents, with the steps excluded from inlining
 
 Deadlines for the cold steps could save about 2%, and would touch the failure detector's clock, so they were not built. The count of
 hot methods was a poor guide to CPU time; its effect on compilation was not measured. Only fewer wake-ups and packets can make an
-idle agent much cheaper, which needs the [event-driven agent](../rejected/event-driven-agent.md).
+idle agent much cheaper, which needs the [event-driven agent](../decisions/event-driven-agent.md).
 
 Of the other threads, the page populator used no measurable time. The directory stamp takes 2 ms a second on each member, and the log
 writer and syncer together 6 on average. They verify files, and were left unchanged. Callback threads take 1.1 to 1.8 us for each stale

@@ -3,7 +3,7 @@
 # The new data path against its targets
 
 Untuned, with a secret, on 32-vCPU VMs (16 physical cores), in January 2027. No run had a violation. Only the first table alternates two
-commits; every other figure is one run. [The agent's journal](event-driven-agent.md) has the profiles, and what was tried.
+commits; every other figure is one run. [The agent's journal](../decisions/event-driven-agent.md) has the profiles, and what was tried.
 
 ## `medium.yaml`, with `fsync`
 

@@ -1,16 +1,31 @@
-**Not shipped.** This describes the data path rewrite, whose code is in commit 87df54d. No release contains it.
-
 # Spinning by default
+
+## Decision
+
+An agent spins by the rules of the first attempt, below, but **only while the cluster has a closed-loop caller**. `adaptive_spin=false` turns it off.
+
+| Condition for spinning | Result |
+| --- | --- |
+| Most recent waits were short | That holds under any moderate load. At 60,000 independent updates/s, 9 agents took 3.0 cores instead of 1.5, for the same latency (one run). |
+| The member's own callers submit soon after a result | Owners and relays, which do most of the waiting, cannot see that. Independent arrivals at 10,000/s pass the test too, by calculation. |
+| **The number of updates in flight returns to the same peak within 200 us of a result, 16 times in a row; that member broadcasts it every 100 ms** | Chosen. It also covers sessions and several blocking threads. A perfectly regular open loop above 5,000/s can be mistaken for one. |
+
+With 3 members on 4 cores and `release_delay=0`, a blocking update took 111 to 138 us with spinning and the larger budget
+([three runs](event-driven-agent.md#measurements)). An earlier build took 370 us without either, in one run with three processes.
+
+## The first attempt, in commit 87df54d
+
+That rewrite of the data path was never released. Its measurements led to the design above.
 
 Times are from `peer-bench` with `process_crash`: 12 members on 24 vCPUs of an otherwise idle 32-vCPU AMD EPYC VM, each with one update in flight.
 All variants of a table ran in one cluster, one after the other, for 1 s each after 2 s of settling.
 
-## Problem
+### Problem
 
 A blocking update took 0.7 to 1.4 ms, against a target of 0.38. It wakes a thread six times. In a profile, 24% of an agent's time was the sleep itself,
 10% the waking of other agents inside `sendmmsg`, and 6% that of the callback thread. A sleeping agent also reads its frames late, which the release delay must cover.
 
-## Options
+### Options
 
 | Variant | Update p50; p99, ms | Release delay, us | Agents' cores |
 | --- | --- | --- | --- |
@@ -26,7 +41,7 @@ A blocking update took 0.7 to 1.4 ms, against a target of 0.38. It wakes a threa
 **Wrong guess:** that the tick had to shrink. A spinning agent reads every frame on arrival, so a tick of 780 us nearly fits the allowed staleness, and the
 delay no longer shows in the median. Three quarters of the gain is the release delay, and one quarter the wake-ups.
 
-## What makes it safe as a default
+### What makes it safe as a default
 
 | Risk | Rule |
 | --- | --- |

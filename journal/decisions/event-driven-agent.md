@@ -33,6 +33,7 @@ One JVM on 4 cores of a shared virtual machine, which lost up to 7% of its time 
 | | Agents' cores | 0.97, 0.94, 0.88 | 2.49, 2.44, 2.58 |
 | The same with the adaptive delay, 7 s after the start | p50, us | 1,448, 1,745, 1,174 | **3,001, 2,755, 3,459: worse** |
 | | Release delay, us | 590, 479, 136 | 2,704, 1,982, 3,794 |
+| The same once the compiler is quiet; one run, two windows | p50, us | 2,063, 2,285 | 572, 1,206 |
 | 3 hosts of 4 processes, tick 1 ms, 30,000 updates/s | Agents' cores | 1.26, 1.31, 1.42 | 1.16, 1.62, 1.25 |
 | The same, idle | Without a role, % of a core | 3.3, 3.7, 3.6 | **0.5, 0.6, 0.6** |
 | | Standby | 4.3, 5.1, 5.0 | 1.9, 2.0, 1.9 |
@@ -42,7 +43,7 @@ One JVM on 4 cores of a shared virtual machine, which lost up to 7% of its time 
 The path is ten times faster, but **with default settings a blocking update is bounded by the release delay**, which covers nearly the longest recent stall.
 On these 4 cores, with the compiler still running, it was larger than before. Spinning is not the cause (2.4 and 2.5 ms without it). With the
 shorter memory that the release delay had in the "before" commit, the p50 was 1.4 and 1.6 ms. The probable remainder is that busier agents wait
-longer behind the compiler; that was not confirmed.
+longer behind the compiler: after a warm-up the order reverses. The target of 0.39 ms was not reached with the adaptive delay on this machine.
 
 An idle relay is dearer because every heartbeat frame wakes it. Only a second socket would avoid that, and it doubled the latency in the first attempt.
 

@@ -62,6 +62,24 @@ New constructors take an `Instrument` and `BigDecimal`s. They, the publisher and
 | A file with only `GBp` rows was refused before the cluster's base currency was read. | It is read again with the cluster's. |
 | Importing an export renewed an expired FX rate, so the next price tick permitted orders at it. | An equal rate keeps its age if the file has no valid mark in that currency. Another cluster still takes the rate as new. |
 
+## Orders that await their record
+
+**Problem.** The owner did not see an allowance's unrecorded orders, and a dead holder's stay unrecorded. Long 150 with an unrecorded sale of 100, a reduce-only halt admitted a sale of 51. With an
+unrecorded buy of 50, a new position limit of 100 admitted a buy of 51. Gross limits were safe, because an allowance counts in them in full.
+
+| Option | Verdict |
+| --- | --- |
+| The operator's call waits for every holder | A halt must not wait, and a dead holder never answers. |
+| Revoke the allowances | Each application would have to open them again. |
+| Always count an allowance against position limits | An allowance of 200,000 would block a limit of one contract for good. |
+| Count what is held as open orders at the mark, until the holder shows otherwise | Chosen. Under a reduce-only halt it returns its allowance. For a new position limit, it reports that it has seen the limit and recorded all earlier orders. |
+
+The bound is in value, so it is too low by the ratio by which the mark has risen since an unrecorded order. A fill that overtakes its record is safe, by reading: it counts in the position and in the
+allowance until the record arrives, which reserves only the unfilled rest.
+
+An export holds no gross limit, parent or reduce-only halt, so a new cluster traded without them. The file now marks such books, and an import halts each that has none. It does not compare their values.
+That test was written with the fix.
+
 ## Tried, and right
 
 One run each, without faults: a future in euros and a share in pence in two books, after a tick and a rate; a position limit with a fractional order; the collar; an export and its import.

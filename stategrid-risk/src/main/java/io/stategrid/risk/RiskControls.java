@@ -8,6 +8,7 @@ import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.PartitionInfo;
 import io.stategrid.Row;
+import io.stategrid.ScanResult;
 import io.stategrid.Table;
 import io.stategrid.risk.BookControlProcessor.Verification;
 import io.stategrid.risk.HaltProcessor.Action;
@@ -18,6 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -34,6 +36,9 @@ public final class RiskControls {
   /** What a member must copy to halt or resume the firm, and to list position limits. */
   public static final List<Table<?>> SCANNED_TABLES =
       List.of(BookLimit.TABLE, HaltSet.TABLE, BookControls.POSITION_TABLE);
+
+  /** The table that {@link #forEachControlledBook} needs in its scan. */
+  public static final Table<?> CONTROL_TABLE = BookControls.TABLE;
 
   private static final int MAX_POSITION_LIMIT_COUNT = 1000;
   private static final int MAX_CONCURRENT_UPDATE_COUNT = 32;
@@ -73,6 +78,25 @@ public final class RiskControls {
   public @Nullable RiskScope findParent(long book) {
     Hierarchy hierarchy = Hierarchy.readHierarchy(grid);
     return hierarchy.listParents(book).isEmpty() ? null : hierarchy.getParentScope(book);
+  }
+
+  /**
+   * Passes each book that has a parent, a limit other than the net one, or a halt with a reason.
+   */
+  public static void forEachControlledBook(ScanResult scan, LongConsumer action) {
+    scan.forEachRow(
+        BookControls.TABLE,
+        (book, row) -> {
+          BookControls controls = row.get();
+          if (controls.needsVerification()
+              || controls.hasHalts()
+              || controls.positionLimitCount() > 0
+              || controls.grossLimit() != NO_LIMIT
+              || controls.maxOrderAmount() != NO_LIMIT
+              || controls.collarBasisPoints() != NO_LIMIT) {
+            action.accept(book);
+          }
+        });
   }
 
   /** Returns the desks that have a book. */

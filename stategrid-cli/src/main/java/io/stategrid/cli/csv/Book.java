@@ -15,6 +15,7 @@ public final class Book {
   private final LongArrayList items = new LongArrayList();
 
   private final BitSet invalidMarkIndexes = new BitSet();
+  private boolean hasOtherLimits;
   private @Nullable Long limit;
   private @Nullable BookState state;
   private boolean hasStateValues = true;
@@ -93,6 +94,15 @@ public final class Book {
   }
 
   /** Returns whether the price only values the position, and permits no order. */
+  /** Returns whether the exported book had a parent, limits or halts that no file can hold. */
+  public boolean hasOtherLimits() {
+    return hasOtherLimits;
+  }
+
+  public void setOtherLimits(boolean isPresent) {
+    hasOtherLimits = isPresent;
+  }
+
   public boolean isMarkInvalid(int index) {
     return invalidMarkIndexes.get(index);
   }

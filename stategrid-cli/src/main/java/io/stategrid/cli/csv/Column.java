@@ -23,6 +23,7 @@ enum Column {
   HAS_HAD_ORDERS(0, "hashadorders"),
   ORDERS_CHECKSUM(0, "orderschecksum"),
   EXECUTIONS_CHECKSUM(0, "executionschecksum"),
+  HAS_OTHER_LIMITS(0, "hasotherlimits"),
   MARK_INVALID(0, "markinvalid"),
   ROW_COUNT(0, "rowcount"),
   FILE_QUANTITY(0, "filequantity"),

@@ -169,6 +169,10 @@ public final class PositionReader {
     if (!stateColumns.isEmpty()) {
       readState(record, entry);
     }
+    if (!fields.isEmpty(record, Column.HAS_OTHER_LIMITS)
+        && fields.readFlag(record, Column.HAS_OTHER_LIMITS)) {
+      entry.book.setOtherLimits(true);
+    }
     if (!fields.isEmpty(record, Column.INSTRUMENT)
         || !fields.isEmpty(record, Column.QUANTITY)
         || !fields.isEmpty(record, Column.MARK_PRICE)) {

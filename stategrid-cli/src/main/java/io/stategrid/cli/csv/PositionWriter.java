@@ -60,13 +60,17 @@ public final class PositionWriter {
     Path temporaryFile = Files.createTempFile(target.resolveSibling("."), ".export-", ".tmp");
     try {
       try (CsvWriter writer = CsvWriter.builder().build(temporaryFile)) {
-        boolean hasState = books.stream().anyMatch(book -> !getState(book).equals(BookState.NONE));
+        boolean hasOtherLimits = books.stream().anyMatch(Book::hasOtherLimits);
+        boolean hasState =
+            hasOtherLimits
+                || books.stream().anyMatch(book -> !getState(book).equals(BookState.NONE));
         boolean hasInvalidMarks = books.stream().anyMatch(Book::hasInvalidMarks);
         writer.writeRecord(
             Stream.of(
                     Column.REQUIRED,
                     List.of(Column.LIMIT),
                     hasState ? Column.STATE : List.<Column>of(),
+                    hasOtherLimits ? List.of(Column.HAS_OTHER_LIMITS) : List.<Column>of(),
                     hasInvalidMarks ? List.of(Column.MARK_INVALID) : List.<Column>of(),
                     names.hasInstruments() ? TERMS : List.<Column>of(),
                     List.of(Column.FILE_QUANTITY, Column.ROW_COUNT))
@@ -79,8 +83,8 @@ public final class PositionWriter {
                 Long.toString(PositionFile.countExportedRows(books)));
         books.stream()
             .sorted(Comparator.comparing(Book::getId, compareIds(names::formatBook)))
-            .forEachOrdered(
-                book -> writeBook(writer, names, book, hasState, hasInvalidMarks, totals));
+            .forEachOrdered(book ->
+                writeBook(writer, names, book, hasState, hasOtherLimits, hasInvalidMarks, totals));
       }
       try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
         channel.force(true);
@@ -96,6 +100,7 @@ public final class PositionWriter {
       FileNames names,
       Book book,
       boolean hasState,
+      boolean hasOtherLimits,
       boolean hasInvalidMarks,
       List<String> totals) {
     Long limit = book.getLimit();
@@ -119,6 +124,9 @@ public final class PositionWriter {
               formatFlag(state.hasHadOrders()),
               Long.toString(state.ordersChecksum()),
               Long.toString(state.executionsChecksum())));
+    }
+    if (hasOtherLimits) {
+      fields.add(formatFlag(book.hasOtherLimits()));
     }
     int flagIndex = fields.size();
     if (hasInvalidMarks) {

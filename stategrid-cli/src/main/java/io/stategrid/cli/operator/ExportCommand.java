@@ -88,6 +88,13 @@ public final class ExportCommand extends ClusterCommand {
               + " cluster refuses to import them without --drop-orders-and-executions.%n",
           incompleteCount);
     }
+    long controlledCount = books.stream().filter(Book::hasOtherLimits).count();
+    if (controlledCount > 0) {
+      output.printf(
+          "%d books have a parent, limits or halts that a position file cannot hold; see 'stategrid"
+              + " limits'. An import halts them in a cluster where they have none.%n",
+          controlledCount);
+    }
     return 0;
   }
 
@@ -96,6 +103,7 @@ public final class ExportCommand extends ClusterCommand {
     if (stored.limit != null) {
       book.setLimit(stored.limit.limit());
     }
+    book.setOtherLimits(stored.hasOtherLimits);
     boolean hasHadOrders =
         stored.limit != null && OrderHistory.mayHaveOrders(grid, stored.id, stored.limit);
     book.setState(hasHadOrders ? stored.getState().withPastOrders() : stored.getState());

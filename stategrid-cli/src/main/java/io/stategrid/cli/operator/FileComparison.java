@@ -53,6 +53,7 @@ final class FileComparison {
   private final List<FxRate> newRates = new ArrayList<>();
   private final List<String> differences = new ArrayList<>();
   private final Set<Long> booksLosingOrders = new TreeSet<>();
+  private final Set<Long> booksLosingLimits = new TreeSet<>();
   private final Set<Long> booksLosingExecutions = new TreeSet<>();
   private final List<OmittedPosition> omittedPositions = new ArrayList<>();
   private final Map<Long, Long> correctedLimitsByBook = new HashMap<>();
@@ -173,9 +174,11 @@ final class FileComparison {
     return missingPositionCount;
   }
 
-  /** Returns whether the book's open orders are in neither the file nor the cluster. */
-  boolean losesOrders(long book) {
-    return booksLosingOrders.contains(book);
+  /**
+   * Returns whether the book's open orders or other limits are in neither the file nor the cluster.
+   */
+  boolean needsHalt(long book) {
+    return booksLosingOrders.contains(book) || booksLosingLimits.contains(book);
   }
 
   void printResult(PrintWriter output) {
@@ -209,6 +212,12 @@ final class FileComparison {
     if (!hasObstacles()) {
       printCount(
           missingLimitCount, "%d books have no limit, and reject every reservation.%n", output);
+      if (!booksLosingLimits.isEmpty()) {
+        output.printf(
+            "These books are halted, because this cluster lacks their parent, other limits or"
+                + " halts: %s. Set those again, and run 'stategrid reconcile --clear-halt'.%n",
+            formatNames(registry, booksLosingLimits));
+      }
       if (openOrderCount > 0) {
         output.printf(
             "%d open orders stay reserved in the books %s. To close those that have ended, see"
@@ -270,6 +279,9 @@ final class FileComparison {
     }
     BookState state = book.getState();
     if (state != null) {
+      if (book.hasOtherLimits() && !stored.hasOtherLimits) {
+        booksLosingLimits.add(book.getId());
+      }
       if (!book.hasStateValues()) {
         state = state.withValuesOf(stored.getState());
         book.setState(state); // The load must find it unchanged.
@@ -320,9 +332,9 @@ final class FileComparison {
     }
     if (storedLimit != null) {
       String location = "book=" + registry.formatId(stored.id);
-      if (!losesOrders(stored.id) || options.wasComplete()) {
+      if (!needsHalt(stored.id) || options.wasComplete()) {
         compareValue(
-            location, "halted", state.halted() || losesOrders(stored.id), storedState.halted());
+            location, "halted", state.halted() || needsHalt(stored.id), storedState.halted());
       } else if (!storedState.halted()) {
         booksToHalt.add(stored.id);
       }

@@ -162,7 +162,7 @@ final class PositionLoader {
     if (state == null) {
       submitLoad(book.getId(), BookLoad.createBook(limit), limits);
     } else {
-      boolean isHalted = state.halted() || comparison.losesOrders(book.getId());
+      boolean isHalted = state.halted() || comparison.needsHalt(book.getId());
       submitLoad(
           book.getId(),
           BookLoad.restoreBook(

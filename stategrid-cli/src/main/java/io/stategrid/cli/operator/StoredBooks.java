@@ -11,6 +11,7 @@ import io.stategrid.risk.NameEntry;
 import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.ReservationHistory;
+import io.stategrid.risk.RiskControls;
 import io.stategrid.risk.RiskModel;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +31,8 @@ final class StoredBooks {
     Position.TABLE,
     OpenOrder.TABLE,
     NameEntry.TABLE,
-    FxRate.TABLE
+    FxRate.TABLE,
+    RiskControls.CONTROL_TABLE
   };
 
   /** The rows of one book. */
@@ -40,6 +42,7 @@ final class StoredBooks {
     @Nullable BookLimit limit;
     @Nullable BookExposure exposure;
     final List<String> orderIds = new ArrayList<>();
+    boolean hasOtherLimits;
     private long orderDigest;
     private long fillDigest;
     private long updateIdDigest;
@@ -103,6 +106,8 @@ final class StoredBooks {
           OpenOrder.TABLE,
           (book, row) ->
               books.computeIfAbsent(book, StoredBook::new).addOrder(row.getStringKey(), row.get()));
+      RiskControls.forEachControlledBook(
+          scan, book -> books.computeIfAbsent(book, StoredBook::new).hasOtherLimits = true);
       Map<Long, Long> digestsByBook =
           ReservationHistory.readIdDigests(
               grid, books.keySet().stream().filter(needsUpdateIds).toList());

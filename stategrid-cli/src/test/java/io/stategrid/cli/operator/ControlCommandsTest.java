@@ -50,6 +50,25 @@ class ControlCommandsTest {
   }
 
   @Test
+  void importOfExportHaltsBookOnlyWhereItLacksItsOtherLimits(@TempDir Path directory)
+      throws IOException {
+    runCommand("set-limit --book PLAIN --create --net 5").assertMatches(0);
+    Path export = directory.resolve("export.csv");
+    cluster.runCommand("export", export).assertMatches(0, "1 books have a parent");
+    cluster.runCommand("import", export).assertMatches(0);
+    runCommand("reconcile").assertMatches(0);
+    try (OperatedCluster other = new OperatedCluster(directory)) {
+      other.runCommand("import", export).assertMatches(0, "other limits or halts: [EQ-1]");
+      other.runCommand("reconcile").assertMatches(1, "book=EQ-1: it is halted", "1 of 2 books");
+      other.runCommand("import", export).assertMatches(0);
+      other.runCommand("set-limit", "--desk=Equities", "--add-books=EQ-1").assertMatches(0);
+      other.runCommand("reconcile", "--clear-halt", "--book=EQ-1").assertMatches(0);
+      other.runCommand("import", export).assertMatches(0);
+      other.runCommand("reconcile").assertMatches(0);
+    }
+  }
+
+  @Test
   void setsLimitsAndListsAndClosesOrders() {
     runCommand(
             "set-limit --book EQ-1 --gross 90000 --max-order 40000 --collar 2.5% --position"

@@ -75,6 +75,20 @@ whenever a duty cycle lasted 9 ms. Five runs of `3f4b9cab` with a CPU wait of at
 An owner's pause of 10 ms makes a sixth of all reads stale unless the release delay covers it. That keeps the delay, and so the median update, above 10 ms.
 A p99 of 5 ms needs owners and writers that allocate nothing and run no cold code, and idle cores for them.
 
+## Beside the peers
+
+The peer comparison has 12 hosts with one process each, so the shared copy gains nothing there. One machine, in turn; the CPU wait was at most 9 s.
+
+| | Highest rate, k updates/s | Update p99 at that rate, ms | Blocking update p50, ms | Cores while blocking | Read p99 at 20,000 updates/s, us |
+| --- | --- | --- | --- | --- | --- |
+| Baseline | 1,336 | 138 | 2.79 | 4.5 | 2.4 |
+| `8e53d417` | 1,444, 1,501, 1,552 | 281, 204, 212 | 0.28, 0.26, 0.27 | 14.4 to 14.7 | 2.1, 2.0, 1.9 |
+| Hazelcast | 176 | 1,036 | 0.79 | 16.2 | 1.7 |
+| Coherence | 143 | 1,342 | 0.86 | 10.8 | 1.1 |
+
+The blocking update is ten times faster, at eight times the rate and three times the cores. The highest rate gained only 12%, and its p99 got worse while its median
+fell from 28 to 12 ms. Each update is still applied by 12 agents that also own partitions; twenty times the best peer needs 6 us for each update instead of 13.8.
+
 ## More owners for the peak
 
 `medium-peak.yaml` at `47f1a00b` acknowledged 439, 538 and 340 thousand of 2M updates/s, with 91, 92 and 86% local reads. With `owners_per_host=3` it

@@ -1,4 +1,4 @@
-# `stategrid budget update idle`: the CPU time of an update, and then of no load. Fits 4 cores.
+# `stategrid budget update`: the CPU time of an update. Fits 4 cores.
 name: budget-update
 topology: {hosts: 4, processes_per_host: 2}
 grid: {durability: process_crash, tick_interval: 4800us, release_delay: 25ms}
@@ -26,6 +26,3 @@ phases:
     updates_per_second: 120000
     update_skew: 0.99
     hot_keys: [{updates_per_second: 9000, read_share: 0.05}]
-  - duration: 4s
-    warmup: true
-  - duration: 3s

@@ -8,9 +8,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,12 +56,11 @@ final class BudgetCommand extends RunnerCommand {
         outputDirectory != null ? outputDirectory : Files.createTempDirectory("stategrid-budget-");
     output.println("Reports and logs: " + directory);
     output.flush();
-    Set<Path> finishedRuns = new HashSet<>();
     for (BudgetRow row : rows) {
       List<JsonNode> reports = new ArrayList<>();
       for (int number = 1; number <= runCount; number++) {
         Path runDirectory = directory.resolve(row.getScenarioName() + "-" + number);
-        if (finishedRuns.add(runDirectory) && !runScenario(row, runDirectory)) {
+        if (!runScenario(row, runDirectory)) {
           output.println("PROMISES VIOLATED: see " + runDirectory.resolve("report.html"));
           return false;
         }

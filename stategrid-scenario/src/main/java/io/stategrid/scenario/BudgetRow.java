@@ -44,20 +44,16 @@ enum BudgetRow {
   }
 
   String getScenarioName() {
-    return "budget-" + ScenarioParser.formatName(this == IDLE ? UPDATE : this);
+    return "budget-" + ScenarioParser.formatName(this);
   }
 
-  /**
-   * The idle phase follows that of the updates, whose load has made the JVMs compile their code.
-   */
-  private JsonNode findPhase(JsonNode report) {
-    List<JsonNode> measured =
-        report
-            .path("phases")
-            .valueStream()
-            .filter(phase -> !phase.path("warmup").asBoolean())
-            .toList();
-    return this == IDLE ? measured.getLast() : measured.getFirst();
+  private static JsonNode findPhase(JsonNode report) {
+    return report
+        .path("phases")
+        .valueStream()
+        .filter(phase -> !phase.path("warmup").asBoolean())
+        .findFirst()
+        .orElseThrow();
   }
 
   private static boolean isOverloaded(JsonNode phase, int coreCount) {
@@ -67,7 +63,7 @@ enum BudgetRow {
 
   /** Returns a line for each figure, from the report of each run. */
   String formatFigures(List<JsonNode> reports, int coreCount) {
-    List<JsonNode> phases = reports.stream().map(this::findPhase).toList();
+    List<JsonNode> phases = reports.stream().map(BudgetRow::findPhase).toList();
     StringBuilder text = new StringBuilder();
     for (Figure figure :
         Stream.concat(figures.stream(), Stream.of(BUSY_CORES, COMPILER_CORES)).toList()) {

@@ -36,12 +36,16 @@ final class Candidacy {
    */
   private static final long LASTING_PAUSES_NS = 30_000_000_000L;
 
+  /** After this long without a pause, the time at the limit counts from zero again. */
+  private static final long MAX_PAUSE_INTERVAL_NS = 5_000_000_000L;
+
   private final MemberContext context;
   private boolean isOwner;
   private boolean isMemoryFull;
   private boolean isWithdrawn;
   private int pauseCount;
   private long pauseLimitStartNs = Long.MAX_VALUE;
+  private long lastPauseEndNs;
   private long nextDecayNs;
   private long reportedWriterId;
   private int reportedPriority;
@@ -97,6 +101,7 @@ final class Candidacy {
   void recordPause(long durationNs) {
     int weight = durationNs < KnownCopy.PAUSE_TIMEOUT_NS ? 1 : PAUSE_LIMIT;
     pauseCount = Math.min(pauseCount + weight, 2 * PAUSE_LIMIT);
+    lastPauseEndNs = context.getNowNs();
     nextDecayNs = context.getNowNs() + PAUSE_DECAY_INTERVAL_NS;
   }
 
@@ -106,8 +111,9 @@ final class Candidacy {
       nextDecayNs = context.getNowNs() + PAUSE_DECAY_INTERVAL_NS;
     }
     long nowNs = context.getNowNs();
-    pauseLimitStartNs =
-        pauseCount < PAUSE_LIMIT ? Long.MAX_VALUE : Math.min(pauseLimitStartNs, nowNs);
+    boolean isPausing =
+        pauseCount >= PAUSE_LIMIT && nowNs - lastPauseEndNs <= MAX_PAUSE_INTERVAL_NS;
+    pauseLimitStartNs = isPausing ? Math.min(pauseLimitStartNs, nowNs) : Long.MAX_VALUE;
     boolean keepsPausing = pauseLimitStartNs < nowNs - LASTING_PAUSES_NS;
     if (isWithdrawn) {
       return 0;

@@ -37,9 +37,6 @@ public final class CopyWriter {
   private @Nullable CopyImporter importer;
   private boolean isReportingFrameAge;
 
-  /** The overlay only makes reads faster, so a copy that serves none saves its cost. */
-  private boolean isBypassingOverlay;
-
   /** Creates the writer of the empty {@code memory}, which first imports from {@code sources}. */
   CopyWriter(
       MemberContext context,
@@ -53,6 +50,8 @@ public final class CopyWriter {
     writeBatch = memory.getWriteBatch();
     copies = new PartitionCopy[layout.getPartitionCount()];
     Arrays.setAll(copies, id -> new PartitionCopy(context, id, memory, layout, fetchScheduler));
+    // A change of the relay causes a gap in every partition.
+    fetchScheduler.prepareBuffers(copies.length);
     importer = sources.isEmpty() ? null : new CopyImporter(context, sources, copies);
     memory.reserve(sources.stream().mapToLong(copy -> copy.rows.getUsedLength()).max().orElse(0));
     memory.setControlWord(
@@ -88,7 +87,6 @@ public final class CopyWriter {
   /** Sets whether this copy serves reads, so that the primaries' release delays should cover it. */
   void setReportingFrameAge(boolean isReporting) {
     isReportingFrameAge = isReporting;
-    isBypassingOverlay = !isReporting;
   }
 
   void onClusterState(ClusterState state) {
@@ -131,7 +129,8 @@ public final class CopyWriter {
 
   void doWork() {
     publishHeartbeat(context.getNowNs());
-    memory.promoteReleased(isBypassingOverlay ? Long.MAX_VALUE : context.getNowNs());
+    // A standby uses the overlay too, so that this code is compiled before a takeover.
+    memory.promoteReleased(context.getNowNs());
     if (importer != null && importer.doWork()) {
       importer = null;
       memory.setControlWord(CopyLayout.STATE, CopyLayout.READY);

@@ -172,7 +172,7 @@ public final class MemoryPool extends PoolMemory implements AutoCloseable {
   }
 
   /** Requests the pages for {@code length} more bytes, and returns whether they are ready. */
-  boolean preparePages(long length) {
+  public boolean preparePages(long length) {
     populateAhead(usedLength + length);
     return populator == null || !populator.isBehind(usedLength + length);
   }

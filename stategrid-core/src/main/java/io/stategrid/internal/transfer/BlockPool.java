@@ -24,6 +24,13 @@ public final class BlockPool {
     this.memory = memory;
   }
 
+  /** Lets a background thread take the page faults of the first {@code count} blocks. */
+  void prepareBlocks(int count) {
+    if (blockCount == 0) {
+      memory.preparePages((long) Math.min(count, MAX_BLOCK_COUNT) * BLOCK_LENGTH);
+    }
+  }
+
   /** Returns null if all blocks are in use. */
   @Nullable MutableDirectBuffer tryAcquireBlock() {
     if (freeBlocks.isEmpty() && blockCount < MAX_BLOCK_COUNT) {

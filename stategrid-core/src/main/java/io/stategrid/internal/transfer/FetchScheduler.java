@@ -37,6 +37,11 @@ public final class FetchScheduler {
     this.holdTimeNs = holdTimeNs;
   }
 
+  /** Prepares the memory for a gap in {@code followerCount} partitions at once. */
+  public void prepareBuffers(int followerCount) {
+    blockPool.prepareBlocks(followerCount);
+  }
+
   long getHoldTimeNs() {
     return holdTimeNs.getAsLong();
   }

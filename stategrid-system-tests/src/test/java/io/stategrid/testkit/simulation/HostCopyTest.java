@@ -239,6 +239,21 @@ class HostCopyTest {
   }
 
   @Test
+  void pausesThatHaveStoppedCauseNoLaterImport() {
+    startClients(3, config -> config.setStandbyCopy(true).setTickInterval(Duration.ofMillis(5)));
+    List<SimulatedProcess> writers = listWriters(host);
+    long importCount = sumStatistic("copy_imports");
+    for (int pauseCount = 0; pauseCount < 6; pauseCount++) {
+      writers.forEach(writer -> writer.pause(150 * MILLISECOND_NS));
+      grid.cluster.runFor(Duration.ofMillis(500));
+    }
+    grid.cluster.runFor(Duration.ofSeconds(35));
+
+    assertEquals(importCount, sumStatistic("copy_imports"));
+    assertEquals(writers, listWriters(host));
+  }
+
+  @Test
   void hostWhoseAgentsAreAllSlowKeepsItsRoles() {
     startClients(4, config -> config.setStandbyCopy(true));
     SimulatedProcess reader = getReader();

@@ -150,7 +150,7 @@ In the last column the two had traded roles during the measurement. The worst pa
 It was named as the successor, began an import, and so delayed its own frames. A crash only looked better because its measurement ended sooner. The remaining 18 to 36 ms were not traced; the
 next standby's import and the exit of a JVM share the same 4 cores.
 
-**The standby costs 40% of the writer or more.** It wakes every 10 ms and bypasses the overlay, but still decodes and stores every row. Two cheaper designs were only estimated. Importing the leader's mapping once a second
+**The standby costs 40% of the writer or more.** It wakes every 10 ms and mostly bypasses the overlay, but still decodes and stores every row. Two cheaper designs were only estimated. Importing the leader's mapping once a second
 takes 5% of a core, but a takeover then replays up to 400,000 updates, which is the outage that the standby exists to avoid. Publishing closed timestamps once for each batch saves only the cost per section.
 
 ### Does the lead flap?
@@ -185,3 +185,30 @@ Each against the directed tests and seeds 1 to 200:
 
 The last is bug 1. `LateFrameTest` had reached it through a subscription's refetch, which no longer exists. The seeds no longer find the first mutation: the probe now reads from a thread every 150 us, not
 right before and after the duty cycle.
+
+## Takeovers without a fault
+
+In `medium.yaml` on a quiet machine, most seconds had 99.6 to 99.9% local reads. Once or twice in 15 s a copy changed its writer, with stalls of 50 to 140 ms, 95% local reads in that second, and an update p99 of 130 ms.
+A trace of the duty cycles above 9 ms showed:
+
+1. The writer pauses for 10 to 25 ms, for a young collection or in the run queue.
+2. The standby leads, and runs cold code in cycles of 40 to 140 ms: `PendingQueue.tryAppend` and the overlay, which it had bypassed, and a deoptimized `ChangeDecompressor.expandBytes` with an interpreted `Long.expand`.
+3. Frames arrive after a gap and fill `RangeBuffer`, whose first blocks cost 46 ms of page faults in `BlockAllocator.allocate`.
+4. Within 100 ms a process runs `WriterElection.startWriter` from `followLeader`: class loading, a new mapping and a whole import.
+
+**The imports came from the rule for writers that keep pausing.** The guesses were a lapped ring, the move of the relay, and a race between the term and the successor in the header. A log of each change of the successor,
+on 3 hosts with 150,000 updates/s on 16 shared vCPUs, showed 23 swaps after the start and 3 new mappings. Each of the 3 replaced a standby that had lost `HEALTHY`, 9, 19 and 30 s after its last pause.
+The pause count falls by one in 20 s, so the pauses of the load and the warm-up kept it at the limit for 30 s by themselves. A leader in that state stays while its standby has paused too, and is replaced as soon as a swap
+has made it the standby, which would explain step 4. That order was deduced from the code, and not seen in this log.
+
+| Change | Evidence |
+| --- | --- |
+| The 30 s count from zero again after 5 s without a pause | `HostCopyTest.pausesThatHaveStoppedCauseNoLaterImport`: 12 imported partitions before, none after. 10 s would have kept the first of the 3 imports. A process that pauses less often than every 5 s now keeps its role. |
+| A standby uses the overlay in 4 of 32 duty cycles | See below. |
+| A new writer has a background thread populate one buffer block for each partition | Not measured: the outage benchmark has a local primary, and so no gaps. It costs about 6 MiB in a writer without replicas. |
+| Rejected: the standby names a leader that was silent for 250 ms as its successor | No effect in the simulation, probably because the cluster marks that member as down after the same 250 ms. |
+| Not needed: a bound on the backlog | Each frame already publishes its closed timestamps and the heartbeat, and a poll reads at most 2 MiB of each ring. |
+
+TABLE
+
+Still cold in a standby are `FrameAgeMonitor` and the relay's receive path, which may be what deoptimizes the decompressor. The full size was not measured again.

@@ -150,7 +150,7 @@ In the last column the two had traded roles during the measurement. The worst pa
 It was named as the successor, began an import, and so delayed its own frames. A crash only looked better because its measurement ended sooner. The remaining 18 to 36 ms were not traced; the
 next standby's import and the exit of a JVM share the same 4 cores.
 
-**The standby costs 40% of the writer or more.** It wakes every 10 ms and mostly bypasses the overlay, but still decodes and stores every row. Two cheaper designs were only estimated. Importing the leader's mapping once a second
+**The standby costs 40% of the writer or more.** It wakes every 10 ms and then bypassed the overlay, but still decodes and stores every row. Two cheaper designs were only estimated. Importing the leader's mapping once a second
 takes 5% of a core, but a takeover then replays up to 400,000 updates, which is the outage that the standby exists to avoid. Publishing closed timestamps once for each batch saves only the cost per section.
 
 ### Does the lead flap?
@@ -197,18 +197,29 @@ A trace of the duty cycles above 9 ms showed:
 4. Within 100 ms a process runs `WriterElection.startWriter` from `followLeader`: class loading, a new mapping and a whole import.
 
 **The imports came from the rule for writers that keep pausing.** The guesses were a lapped ring, the move of the relay, and a race between the term and the successor in the header. A log of each change of the successor,
-on 3 hosts with 150,000 updates/s on 16 shared vCPUs, showed 23 swaps after the start and 3 new mappings. Each of the 3 replaced a standby that had lost `HEALTHY`, 9, 19 and 30 s after its last pause.
+on 3 hosts with 150,000 updates/s on 16 shared vCPUs, showed 22 swaps after the start and 3 new mappings. Each of the 3 replaced a standby that had lost `HEALTHY`, 9, 19 and 30 s after its last pause.
 The pause count falls by one in 20 s, so the pauses of the load and the warm-up kept it at the limit for 30 s by themselves. A leader in that state stays while its standby has paused too, and is replaced as soon as a swap
 has made it the standby, which would explain step 4. That order was deduced from the code, and not seen in this log.
 
 | Change | Evidence |
 | --- | --- |
 | The 30 s count from zero again after 5 s without a pause | `HostCopyTest.pausesThatHaveStoppedCauseNoLaterImport`: 12 imported partitions before, none after. 10 s would have kept the first of the 3 imports. A process that pauses less often than every 5 s now keeps its role. |
-| A standby uses the overlay in 4 of 32 duty cycles | See below. |
+| A standby uses the overlay like a writer | See below. |
 | A new writer has a background thread populate one buffer block for each partition | Not measured: the outage benchmark has a local primary, and so no gaps. It costs about 6 MiB in a writer without replicas. |
 | Rejected: the standby names a leader that was silent for 250 ms as its successor | No effect in the simulation, probably because the cluster marks that member as down after the same 250 ms. |
 | Not needed: a bound on the backlog | Each frame already publishes its closed timestamps and the heartbeat, and a poll reads at most 2 MiB of each ring. |
 
-TABLE
+`CopyOutageMain true 500000 200000 3`, old and new at the same time on 4 vCPUs each, at a load average of about 40. Longest refusal in ms, with the runs separated by semicolons:
+
+| Fault | Bypass | Overlay | Overlay in 4 of 32 cycles |
+| --- | --- | --- | --- |
+| Pause of 50 ms | 5.1, 48, 2.8; 1.8, 3.1, 0.8; 8.5, 4.8, 2.4; 3.9, 1.9, 2.8 | 2.7, 2.4, 2.8; 2.1, 2.2, 2.6 | 1.9, 1.8, 1.9 |
+| Pause of 1.5 s | 8.5, 4.2, 7.1; 50, 0.6, 8.3; 3.9, 44, 7.9 | 6.6, 11, 6.0; 44, 52, 1.9 | 6.0, 3.9, 3.1 |
+| SIGKILL | 1.9, 3.5, 55 | 3.2, 1.7, 3.7; 2.2, 3.7, 6.0 | 5.8, 1.9, 4.5 |
+| Agent cores of the writer and the standby together | 0.41, 0.48, 0.45, 0.49, 0.49 | 0.49, 0.46, 0.50 | 0.47 |
+
+These runs show neither a gain nor a cost beyond the noise. Both JVMs had led before the first fault, so the benchmark does not reach cold code. Most of the 12 runs reached a timeout of 75 or 120 s, in all three builds and for an
+unknown reason, so figures are missing. The bypass was removed on the evidence of the trace; by [the overlay's figures](overlay.md) that costs a standby 0.01 to 0.03 cores at 400,000 updates/s. The partial use, in the commit "Let a standby use the
+overlay in one duty cycle of eight", was dropped because it saved nothing measurable.
 
 Still cold in a standby are `FrameAgeMonitor` and the relay's receive path, which may be what deoptimizes the decompressor. The full size was not measured again.

@@ -44,7 +44,7 @@ ns per read, and per applied row; three runs. "Before" is the parent of `c8d39e3
 | Apply: 25 ms, 4.8 ms | 226, 208, 235 | 244, 221, 269 | 281, 237, 295 |
 
 The overlay is kept at every delay. **An applied row became dearer, not cheaper:** the overlay adds 25 to 65 ns. By calculation, that is 0.25 cores for the medium scenario's six copies, against 1.3 to 6
-cores saved in its reads. For 60 copies on one machine it is 0.8 cores against 2. A standby bypasses the overlay in [7 of 8 duty cycles](host-copy.md#takeovers-without-a-fault).
+cores saved in its reads. For 60 copies on one machine it is 0.8 cores against 2. A standby bypassed the overlay, until [its takeovers were traced](host-copy.md#takeovers-without-a-fault).
 
 | Change, one run | Read | Apply |
 | --- | --- | --- |

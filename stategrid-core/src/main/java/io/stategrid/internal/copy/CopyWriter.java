@@ -28,14 +28,6 @@ public final class CopyWriter {
   /** The writer runs at least once in a tick. After this many without that, it is late. */
   private static final int HEARTBEAT_TICK_COUNT = 3;
 
-  /**
-   * The overlay only makes reads faster, so a standby bypasses it in most duty cycles. It uses it
-   * in this many consecutive ones of each period, so that the code is compiled before a takeover.
-   */
-  private static final int OVERLAY_CYCLE_COUNT = 4;
-
-  private static final int OVERLAY_PERIOD_CYCLE_COUNT = 32;
-
   private final MemberContext context;
   private final CopyMemory memory;
   private final WriteBatch writeBatch;
@@ -44,7 +36,6 @@ public final class CopyWriter {
   private final Long2ObjectHashMap<FrameAgeMonitor> monitors = new Long2ObjectHashMap<>();
   private @Nullable CopyImporter importer;
   private boolean isReportingFrameAge;
-  private long cycleCount;
 
   /** Creates the writer of the empty {@code memory}, which first imports from {@code sources}. */
   CopyWriter(
@@ -138,9 +129,8 @@ public final class CopyWriter {
 
   void doWork() {
     publishHeartbeat(context.getNowNs());
-    boolean usesOverlay =
-        isReportingFrameAge || cycleCount++ % OVERLAY_PERIOD_CYCLE_COUNT < OVERLAY_CYCLE_COUNT;
-    memory.promoteReleased(usesOverlay ? context.getNowNs() : Long.MAX_VALUE);
+    // A standby uses the overlay too, so that this code is compiled before a takeover.
+    memory.promoteReleased(context.getNowNs());
     if (importer != null && importer.doWork()) {
       importer = null;
       memory.setControlWord(CopyLayout.STATE, CopyLayout.READY);

@@ -23,6 +23,9 @@ public record FxRate(
   /** The row with this key names the base currency. */
   static final long BASE_KEY = 0;
 
+  /** The {@code timeMs} of a rate that was imported after its expiry. */
+  static final long EXPIRED_TIME_MS = 1;
+
   private static final Pattern CODE = Pattern.compile("[A-Z]{3,5}");
 
   /** Describes a rate that has not been stored. */
@@ -33,6 +36,14 @@ public record FxRate(
       throw new IllegalArgumentException("rate=" + rate + " must be positive");
     }
     return new FxRate(currency, encodedRate, 0);
+  }
+
+  /**
+   * Returns a copy that values positions but permits no order. {@link Registry#setFxRate} stores it
+   * only if the currency has no rate.
+   */
+  public FxRate createExpiredCopy() {
+    return new FxRate(currency, rate, EXPIRED_TIME_MS);
   }
 
   public BigDecimal decodeRate() {

@@ -135,11 +135,12 @@ final class RegistryProcessors {
               .formatted(rate.currency(), baseCurrency));
     }
     Row<FxRate> row = context.getRow(FxRate.TABLE, rate.currency());
-    row.set(
-        new FxRate(
-            rate.currency(),
-            rate.rate(),
-            Math.max(context.getWallTimeMs(), row.get().timeMs() + 1)));
+    if (rate.timeMs() != FxRate.EXPIRED_TIME_MS) {
+      long timeMs = Math.max(context.getWallTimeMs(), row.get().timeMs() + 1);
+      row.set(new FxRate(rate.currency(), rate.rate(), timeMs));
+    } else if (!row.exists()) {
+      row.set(rate);
+    }
     result.set(row.get());
   }
 }

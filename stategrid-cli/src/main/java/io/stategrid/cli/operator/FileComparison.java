@@ -236,13 +236,14 @@ final class FileComparison {
   private void compareRate(PositionFile file, FxRate rate) {
     FxRate stored = registry.findFxRate(rate.currency());
     boolean isSame = stored == null || stored.rate() == rate.rate();
+    boolean isExpired = !hasValidMark(file, rate.currency());
     if (stored != null
         && (rate.timeMs() != 0
-            || (isSame && !hasValidMark(file, rate.currency()))
+            || isExpired
             || (!isSame && options.isResumed() && !options.overwrites()))) {
       file.names().putRate(stored);
     } else {
-      newRates.add(rate);
+      newRates.add(isExpired ? rate.createExpiredCopy() : rate);
       if (stored != null) {
         compareValue(
             "currency=" + rate.currency(), "fx_rate", rate.decodeRate(), stored.decodeRate());

@@ -122,7 +122,7 @@ final class NamedImportTest {
   }
 
   @Test
-  void importOfExportKeepsExpiredRate() throws InterruptedException {
+  void importOfExportKeepsExpiredRate() throws InterruptedException, IOException {
     Grid grid = cluster.members.getMember(0);
     Registry registry = new Registry(grid);
     FxRate expectedRate = registry.findFxRate("EUR");
@@ -133,6 +133,15 @@ final class NamedImportTest {
     cluster.runCommand("export", export).assertMatches(0);
     cluster.runCommand("import", export).assertMatches(0);
     assertEquals(expectedRate, registry.findFxRate("EUR"));
+    try (OperatedCluster other =
+        new OperatedCluster(Files.createDirectory(directory.resolve("other")))) {
+      other.runCommand("import", export).assertMatches(0);
+      Registry otherRegistry = new Registry(other.members.getMember(0));
+      assertEquals(new FxRate("EUR", expectedRate.rate(), 1), otherRegistry.findFxRate("EUR"));
+      FxRate newRate = otherRegistry.setFxRate(FxRate.of("EUR", new BigDecimal("1.2")));
+      other.runCommand("import", export, "--overwrite").assertMatches(0);
+      assertEquals(newRate, otherRegistry.findFxRate("EUR"));
+    }
   }
 
   @Test

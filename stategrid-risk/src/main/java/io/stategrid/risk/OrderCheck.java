@@ -7,7 +7,7 @@ package io.stategrid.risk;
  * @param limit that quantity's limit
  * @param direction 1 if the order's fills raise the exposure, and -1 if they lower it
  * @param closing whether the order, with its side's open orders, at most closes its position
- * @param reducing whether that also holds with the orders that allowances may not have recorded
+ * @param reducing whether it is closing, and no allowance of the book can have unrecorded orders
  * @param needsVerification {@link BookControls#needsVerification} at the reservation
  */
 record OrderCheck(

@@ -284,6 +284,9 @@ public final class OrderChecker {
       if (head.getLong(HierarchyRows.VERSION) == view.hierarchy().version()) {
         OrderDecision refusal =
             parentHalt != null ? parentHalt : bookHalt != null ? bookHalt : excess;
+        if (refusal != null && refusal.status() == RiskStatus.REDUCE_ONLY && check.closing()) {
+          return new OrderDecision(RiskStatus.ALLOWANCE_UNCONFIRMED, book, refusal.detail());
+        }
         return refusal != null ? refusal : new OrderDecision(RiskStatus.APPLIED, book, "");
       }
       if (timer.getTimeNs() - acknowledgedNs > timeoutNs) {

@@ -65,26 +65,21 @@ final class OrderLimits {
             OpenAmounts.loadLevels(context, instrument).sumQuantities(side));
     boolean isClosing = worstQuantity <= 0;
     Row<BookControls> controls = BookControls.getRow(context);
-    boolean isReducing =
-        isClosing
-            && coversAmount(
-                context, position, -worstQuantity, controls.getLong(BookControls.ALLOWANCE_AMOUNT));
+    // An allowance bounds the value of its unrecorded orders, but not their quantity.
+    boolean isReducing = isClosing && controls.getLong(BookControls.ALLOWANCE_AMOUNT) == 0;
     RiskStatus haltStatus = HaltProcessor.checkBookHalts(context, isReducing);
     if (haltStatus != RiskStatus.APPLIED) {
-      return createRefusal(haltStatus);
+      return createRefusal(isClosing ? RiskStatus.ALLOWANCE_UNCONFIRMED : haltStatus);
     }
     long maxQuantity =
         getLimit(
             context.getRow(BookControls.POSITION_TABLE, instrument), BookControls.MAX_QUANTITY);
-    if (worstQuantity > maxQuantity
-        || (maxQuantity != LimitChange.NO_LIMIT
-            && !isReducing
-            && !coversAmount(
-                context,
-                position,
-                maxQuantity - Math.max(0, worstQuantity),
-                controls.getLong(BookControls.OUTDATED_ALLOWANCE_AMOUNT)))) {
+    if (worstQuantity > maxQuantity) {
       return createRefusal(RiskStatus.POSITION_LIMIT_EXCEEDED, worstQuantity, maxQuantity);
+    }
+    if (maxQuantity != LimitChange.NO_LIMIT
+        && controls.getLong(BookControls.OUTDATED_ALLOWANCE_AMOUNT) != 0) {
+      return createRefusal(RiskStatus.ALLOWANCE_UNCONFIRMED);
     }
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
@@ -107,24 +102,6 @@ final class OrderLimits {
         isReducing,
         controls.getBoolean(BookControls.NEEDS_VERIFICATION),
         context.getLossEpoch());
-  }
-
-  /**
-   * Returns whether unrecorded orders of {@code amount} have at most {@code quantity} at the mark.
-   */
-  private static boolean coversAmount(
-      ProcessorContext context, Row<Position> position, long quantity, long amount) {
-    try {
-      return amount == 0
-          || Valuation.computeValue(
-                  context,
-                  position.getLongKey(),
-                  quantity,
-                  Math.absExact(position.getLong(Position.MARK_PRICE)))
-              >= amount;
-    } catch (ArithmeticException _) {
-      return true; // The value exceeds every amount.
-    }
   }
 
   /** Returns the positive price at which an order is valued. */

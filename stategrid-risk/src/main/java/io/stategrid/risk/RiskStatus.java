@@ -67,5 +67,10 @@ public enum RiskStatus {
    * Only the book's owner can decide: a halt is reduce-only, a limit is exceeded, the instrument
    * has a position limit, or the order id is not 1 to 200 printable ASCII characters.
    */
-  OWNER_REQUIRED
+  OWNER_REQUIRED,
+  /**
+   * A reduce-only halt or a new position limit depends on orders that an allowance may not have
+   * recorded. It lasts until the allowance's holder reports, or until its release.
+   */
+  ALLOWANCE_UNCONFIRMED
 }

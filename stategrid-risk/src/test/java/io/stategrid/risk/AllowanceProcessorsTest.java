@@ -201,11 +201,12 @@ class AllowanceProcessorsTest extends BookFixture {
             LimitChange.NO_LIMIT,
             BookControlProcessor.Verification.UNCHANGED,
             LongLists.encodeList(List.of(INSTRUMENT, 100L))));
-    assertEquals(RiskStatus.POSITION_LIMIT_EXCEEDED, reserveCheckedOrder("b", 51).status());
+    applyMark(4, 2);
+    assertEquals(RiskStatus.ALLOWANCE_UNCONFIRMED, reserveCheckedOrder("b", 51, 4).status());
     balance.observePositionLimits(1);
     sendReport(balance.createReport(0));
-    assertEquals(RiskStatus.POSITION_LIMIT_EXCEEDED, reserveCheckedOrder("b", 51).status());
-    assertEquals(RiskStatus.APPLIED, reserveCheckedOrder("b", 50).status());
+    assertEquals(RiskStatus.POSITION_LIMIT_EXCEEDED, reserveCheckedOrder("b", 51, 1).status());
+    assertEquals(RiskStatus.APPLIED, reserveCheckedOrder("b", 50, 1).status());
   }
 
   @Test
@@ -216,13 +217,16 @@ class AllowanceProcessorsTest extends BookFixture {
         HaltProcessor.CHANGE_HALT,
         new HaltProcessor.Arguments(
             HaltProcessor.Action.HALT_TO_REDUCE_ONLY, RiskScope.Kind.BOOK, BOOK, "test"));
-    assertEquals(RiskStatus.REDUCE_ONLY, reserveCheckedOrder("b", -51).status());
-    assertEquals(RiskStatus.APPLIED, reserveCheckedOrder("b", -50).status());
+    applyMark(2, 2);
+    assertEquals(RiskStatus.ALLOWANCE_UNCONFIRMED, reserveCheckedOrder("b", -51, 2).status());
+    sendReport(balance.createReport(0));
+    assertEquals(RiskStatus.REDUCE_ONLY, reserveCheckedOrder("b", -51, 2).status());
+    assertEquals(RiskStatus.APPLIED, reserveCheckedOrder("b", -50, 2).status());
   }
 
-  private OrderCheck reserveCheckedOrder(String orderId, long quantity) {
+  private OrderCheck reserveCheckedOrder(String orderId, long quantity, long price) {
     return book.update(
-        CheckedOrders.RESERVE, new CheckedOrders.Request(INSTRUMENT, quantity, 1, orderId, 1));
+        CheckedOrders.RESERVE, new CheckedOrders.Request(INSTRUMENT, quantity, price, orderId, 1));
   }
 
   private void acceptOrder(String orderId, long quantity) {

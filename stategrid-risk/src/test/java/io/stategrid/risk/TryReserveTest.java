@@ -72,8 +72,12 @@ class TryReserveTest extends FirmFixture {
             new AllowanceBalance(1, "silent").createReport(40 * UNIT))
         .getValueOrThrow();
     controls.haltScope(DESK, "test", true);
-    assertEquals(RiskStatus.REDUCE_ONLY, reserveOrder(2, -61).status());
-    assertEquals(APPLIED, reserveOrder(2, -60).status());
+    assertEquals(RiskStatus.REDUCE_ONLY, reserveOrder(2, -101).status());
+    assertEquals(RiskStatus.ALLOWANCE_UNCONFIRMED, reserveOrder(2, -1).status());
+    AllowanceControls allowances = new AllowanceControls(grid);
+    allowances.revokeAllowance(2, 1);
+    allowances.releaseAllowance(2, 1, List.of());
+    assertEquals(APPLIED, reserveOrder(2, -100).status());
   }
 
   @Test

@@ -19,7 +19,10 @@ the upgrade, an import as of a time before that fill gave 100. The usual cutoff,
 The first check of a book stores its own time as a bound of the upgrade, and a book's first trade in this release stores 0. So the ids are scanned once, and never in a new cluster.
 A gateway's trades do not count, because its statement lists them from the cutoff. `--as-of now` and `--assume-fills-logged` skip the refusal.
 
-It misses a late fill that exactly equals a correction in the file, and a fill whose id 0.1 had dropped after its 24 hours. It refuses needlessly, once, if the cutoff
+It misses a late fill that exactly equals a correction in the file, and a fill whose id 0.1 had dropped after its 24 hours. The data cannot show either. Take an import of 100, an undated
+fill of 30 and a file with 130. If the fill preceded the cutoff, 130 is right. If it followed, and the back office corrected 30, 160 is. The rows and the file are the same in both histories, and
+the first is every ordinary upgrade. A dropped id leaves only a quantity, as an import does. A check that refused these would refuse every upgrade, and the operator would override it with the same
+knowledge that the assumption asks for. So this is an assumption in the guarantees. It refuses needlessly, once, if the cutoff
 lies between the upgrade and the book's first import.
 
 On real processes, books with a late `FILL` and a late trade were refused and kept 130. A book with only a back-office correction was not named. The corrected file loaded.
@@ -60,7 +63,7 @@ New constructors take an `Instrument` and `BigDecimal`s. They, the publisher and
 | --- | --- |
 | `VOD` was registered from a price in `GBp`. A later row of 10,000 at 1.25 `GBP` took its multiplier of 0.01, and loaded as 162.50 instead of 16,250. Seen on real processes; the test was written with the fix. | Refused without a multiplier or a market value. The terms cannot tell pence from a gilt. Dollars are exempt, because there 0.01 is nearly always a bond. |
 | A file with only `GBp` rows was refused before the cluster's base currency was read. | It is read again with the cluster's. |
-| Importing an export renewed an expired FX rate, so the next price tick permitted orders at it. | An equal rate keeps its age if the file has no valid mark in that currency. Another cluster still takes the rate as new. |
+| Importing an export renewed an expired FX rate, so the next price tick permitted orders at it. | A rate counts as expired if the file has no valid mark in that currency. The first fix only kept an equal rate's age, so another cluster took it as new. Now it never replaces a stored rate, and is otherwise stored with the time 1 ms. A column for the rate's time was not needed. |
 
 ## Orders that await their record
 
@@ -72,9 +75,10 @@ unrecorded buy of 50, a new position limit of 100 admitted a buy of 51. Gross li
 | The operator's call waits for every holder | A halt must not wait, and a dead holder never answers. |
 | Revoke the allowances | Each application would have to open them again. |
 | Always count an allowance against position limits | An allowance of 200,000 would block a limit of one contract for good. |
-| Count what is held as open orders at the mark, until the holder shows otherwise | Chosen. Under a reduce-only halt it returns its allowance. For a new position limit, it reports that it has seen the limit and recorded all earlier orders. |
+| Count what is held as open orders at the mark | Built first, and wrong: the bound is in value, so it is too low once the mark rises. After a rise from 1 to 2, the sale of 51 was admitted again; after one to 4, the buy. |
+| Refuse the dependent orders as `ALLOWANCE_UNCONFIRMED`, until the holder shows that it has no unrecorded ones | Chosen. Under a reduce-only halt it returns its allowance. For a new position limit, it reports that it has seen the limit and recorded all earlier orders. |
 
-The bound is in value, so it is too low by the ratio by which the mark has risen since an unrecorded order. A fill that overtakes its record is safe, by reading: it counts in the position and in the
+The price is that a dead holder's allowance blocks its book's closing orders under a reduce-only halt until an operator releases it. A fill that overtakes its record is safe, by reading: it counts in the position and in the
 allowance until the record arrives, which reserves only the unfilled rest.
 
 An export holds no gross limit, parent or reduce-only halt, so a new cluster traded without them. The file now marks such books, and an import halts each that has none. It does not compare their values.

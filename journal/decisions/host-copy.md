@@ -218,8 +218,11 @@ has made it the standby, which would explain step 4. That order was deduced from
 | SIGKILL | 1.9, 3.5, 55 | 3.2, 1.7, 3.7; 2.2, 3.7, 6.0 | 5.8, 1.9, 4.5 |
 | Agent cores of the writer and the standby together | 0.41, 0.48, 0.45, 0.49, 0.49 | 0.49, 0.46, 0.50 | 0.47 |
 
-These runs show neither a gain nor a cost beyond the noise. Both JVMs had led before the first fault, so the benchmark does not reach cold code. Most of the 12 runs reached a timeout of 75 or 120 s, in all three builds and for an
-unknown reason, so figures are missing. The bypass was removed on the evidence of the trace; by [the overlay's figures](overlay.md) that costs a standby 0.01 to 0.03 cores at 400,000 updates/s. The partial use, in the commit "Let a standby use the
+These runs show neither a gain nor a cost beyond the noise. Both JVMs had led before the first fault, so the benchmark does not reach cold code. Most of the 12 runs reached a timeout of 75 or 120 s, in all three builds,
+so figures are missing. The bypass was removed on the evidence of the trace; by [the overlay's figures](overlay.md) that costs a standby 0.01 to 0.03 cores at 400,000 updates/s. The partial use, in the commit "Let a standby use the
 overlay in one duty cycle of eight", was dropped because it saved nothing measurable.
 
 Still cold in a standby are `FrameAgeMonitor` and the relay's receive path, which may be what deoptimizes the decompressor. The full size was not measured again.
+
+**An owner can keep the lead for long after a slow start.** In 9 of 20 starts of that benchmark on 4 vCPUs, the owner still led when the run ended after 12 s, with a sibling as its standby. The benchmark waits for that handover, which explains its timeouts.
+The probable cause is that `isClearlyHigher` refuses a successor whose pause count is at the limit, and the count takes 20 to 80 s to fall below it. The 30 s rule used to cut that short, if another sibling had not paused. This is open.

@@ -47,7 +47,7 @@ final class TickPolicy {
         Math.max(
             Math.max(
                 members.size() * INTERVAL_PER_MEMBER_NS,
-                Math.min(2 * members.size() * INTERVAL_PER_MEMBER_NS, MAX_DOUBLED_INTERVAL_NS)),
+                Math.min(2L * members.size() * INTERVAL_PER_MEMBER_NS, MAX_DOUBLED_INTERVAL_NS)),
             Math.min(hostCount, MAX_NEIGHBOUR_COUNT) * INTERVAL_PER_NEIGHBOUR_NS);
   }
 

@@ -105,7 +105,7 @@ final class OverflowTables {
   }
 
   private static long getEntry(PoolMemory memory, long descriptor, int tableId, int probe) {
-    long index = (Hashing.hash(tableId) + probe) & (getCapacity(descriptor) - 1);
-    return memory.getAddress(descriptor) + index * Long.BYTES;
+    int index = (Hashing.hash(tableId) + probe) & (getCapacity(descriptor) - 1);
+    return memory.getAddress(descriptor) + (long) index * Long.BYTES;
   }
 }

@@ -55,6 +55,11 @@ The first version of that test passed without the fix: it measured the longest o
 | Scenario: `max_read_lead=4ms`, a delay of 1.5 ms, cut links and old disks. The cores were saturated, and 41,000 outcomes were unknown | 78 | 234,000 |
 | The acceptance test, seed 41 | 19 | 496,000 |
 | Simulation, seeds 600,000 to 600,999: 6,580 imports, 987 takeovers, 59 patches | | |
+| Simulation with `--faults RESTARTS`, seeds 700,000 to 701,499: 67 patches | | |
+| `fsync`, no standby, only the writer stopped, killed or closed, files deleted | 40 | 509,000 |
+
+The check was repeated at `1203e366`: mixed tables under `ulimit -v` (25 faults), imports (53), the upgrade, the first scenario and 300 seeds. After the standby began to use
+the overlay, `e4a33e35` ran 26 faults of the writer, the standby and the relay, and the first scenario. None had a violation.
 
 Descriptors, threads and mappings did not grow over 93 faults.
 

@@ -72,6 +72,8 @@ whenever a duty cycle lasted 9 ms. Five runs of `3f4b9cab` with a CPU wait of at
 | `getStatistics` at the start of a phase, in cold code on the agent | In several processes | 15 to 20 ms |
 | Cold planning code on the coordinator's agent | A few | 13 to 16 ms |
 
+[The takeovers were then changed](host-copy.md). One quiet run of `3cb1cd10` still had a second with 92% local reads and an update p99 of 359 ms, and was not traced.
+
 An owner's pause of 10 ms makes a sixth of all reads stale unless the release delay covers it. That keeps the delay, and so the median update, above 10 ms.
 A p99 of 5 ms needs owners and writers that allocate nothing and run no cold code, and idle cores for them.
 

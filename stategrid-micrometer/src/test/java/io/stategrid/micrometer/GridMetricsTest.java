@@ -67,6 +67,7 @@ class GridMetricsTest {
               .mapToObj(i -> grid.putAsync(COUNTS, 42, 1, new Count(i)))
               .toList()
               .forEach(CompletableFuture::join);
+          Thread.sleep(20); // A saturated member would hand over its primaries.
         }
         assertScrapeContains(
             "stategrid_member_running 1.0",

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The agents run on events. The tick is 10 ms and a member without a role sleeps for longer, so one
@@ -23,7 +24,19 @@ class WakeUpTest {
   @ParameterizedTest
   @EnumSource
   void updateOfEveryProcessWaitsForNoTick(Durability durability) {
-    try (CounterCluster grid = startCluster("10ms", durability)) {
+    assertNoUpdateWaitsForTick(3, durability);
+  }
+
+  @Test
+  @ExpectedToFail("With 20 processes, one update takes slightly longer than the limit")
+  void updateWaitsForNoTickInLargerCluster() {
+    for (Durability durability : Durability.values()) {
+      assertNoUpdateWaitsForTick(4, durability);
+    }
+  }
+
+  private static void assertNoUpdateWaitsForTick(int hostCount, Durability durability) {
+    try (CounterCluster grid = startCluster(hostCount, "10ms", durability)) {
       int value = 0;
       for (SimulatedProcess caller : grid.cluster.getProcesses()) {
         for (int round = 0; round < 3; round++) {
@@ -39,7 +52,7 @@ class WakeUpTest {
 
   @Test
   void frameOfUpdateReachesItsCallersCopyBeforeTheTick() {
-    try (CounterCluster grid = startCluster("10ms", Durability.PROCESS_CRASH)) {
+    try (CounterCluster grid = startCluster(3, "10ms", Durability.PROCESS_CRASH)) {
       int value = 0;
       for (SimulatedProcess caller : grid.cluster.getProcesses()) {
         grid.cluster.runFor(Duration.ofMillis(103));
@@ -57,7 +70,7 @@ class WakeUpTest {
 
   @Test
   void memberWithoutRoleRunsOnlyForItsHeartbeats() {
-    try (CounterCluster grid = startCluster("1ms", Durability.FSYNC)) {
+    try (CounterCluster grid = startCluster(3, "1ms", Durability.FSYNC)) {
       List<SimulatedProcess> processes = grid.cluster.getProcesses();
       long[] startCounts = processes.stream().mapToLong(WakeUpTest::getCycleCount).toArray();
       grid.cluster.runFor(Duration.ofSeconds(10));
@@ -78,19 +91,19 @@ class WakeUpTest {
     return process.getTraffic(TrafficMetric.DUTY_CYCLES);
   }
 
-  /** Starts three hosts with an owner, a relay, a standby and a process without a role each. */
-  private static CounterCluster startCluster(String tick, Durability durability) {
+  /** Starts hosts that each have an owner and {@code hostCount} further processes. */
+  private static CounterCluster startCluster(int hostCount, String tick, Durability durability) {
     CounterCluster grid =
         new CounterCluster(
             1,
-            3,
+            hostCount,
             config ->
                 config
                     .set("tick_interval", tick)
                     .set("release_delay", "0")
                     .set("max_staleness", "5ms")
                     .setDurability(durability));
-    for (int count = 0; count < 3; count++) {
+    for (int count = 0; count < hostCount; count++) {
       grid.addVoterProcesses();
     }
     grid.cluster.runFor(Duration.ofSeconds(3));

@@ -46,5 +46,8 @@ goal of 10 s is **not shown**.
 In the first run with names, reading took 6.8 s, joining, registering and comparing 10.8 s, and loading 13.7 s. The later runs register names in batches of about 100; the noise hides any gain.
 Terms take a pass of their own, which writes those positions twice. Untried: joining while the file is read, reading it in parallel, and terms within the positions' batches.
 
+On 20 otherwise idle vCPUs, the file with names took 15.4, 14.8 and 15.5 s, so the goal is **missed**: 5 to 6 s to read, 4 s to join and compare, and 5 to 6 s to load.
+With terms it took 21.8 s, in one run.
+
 A broker's file was rewritten in 69 ways, as people and spreadsheets save it. None was misread. The one ordinary form that is refused is a quantity with an exponent.
 Fund files were tried as excerpts and imitations of two issuers' layouts, and not as whole published files.

@@ -35,7 +35,10 @@ class GatewayNamesTest extends VenueModelFixture {
     registry = new Registry(grid);
     registry.setBaseCurrency("USD");
     registry.setFxRate(FxRate.of("EUR", new BigDecimal("1.1")));
-    future = registry.registerInstrument(new Instrument("FDAX MAR27", "EUR", new BigDecimal(25)));
+    // The tests run concurrently on one cluster, and a tick marks every holder of its instrument.
+    future =
+        registry.registerInstrument(
+            new Instrument("FDAX MAR27 " + book, "EUR", new BigDecimal(25)));
     bookName = "EQ-" + book;
     book = registry.registerBook(bookName);
     grid.update(RiskModel.CREATE_BOOK, book, new AmountArguments(1_000_000_0000L));
@@ -52,7 +55,7 @@ class GatewayNamesTest extends VenueModelFixture {
       assertEquals(RiskStatus.APPLIED, submitFuture("a", "1.5"));
     }
     assertEquals(
-        List.of(bookName, "FDAX MAR27", "1.5", "17999.12345678"),
+        List.of(bookName, future.name(), "1.5", "17999.12345678"),
         Stream.of(1, 48, 38, 44).map(request.get()::get).toList());
 
     // A report on an open order needs no SecurityID.
@@ -65,7 +68,7 @@ class GatewayNamesTest extends VenueModelFixture {
   @Test
   void booksFillOfInstrumentThatBookHasNeverHeld() throws Exception {
     startGateway("Books=" + bookName + "," + otherBook);
-    sendFill("11=manual|37=V1|48=FDAX MAR27|39=2|38=2|32=2|14=2|151=0");
+    sendFill("11=manual|37=V1|48=%s|39=2|38=2|32=2|14=2|151=0".formatted(future.name()));
     assertEquals(989_945_0000L, getExposure());
   }
 

@@ -206,6 +206,13 @@ final class Coordinator {
     if (!plan.primaryChanges().isEmpty()) {
       LOGGER.log(Level.INFO, "proposed: {0}", plan.primaryChanges());
     }
+    if (plan.isUrgent()) {
+      LOGGER.log(
+          Level.DEBUG,
+          "proposed a repair in term={0} with accusationDelayMs={1}",
+          term,
+          detector.getAccusationDelayNs() / 1_000_000);
+    }
     return plan.failoverCount();
   }
 

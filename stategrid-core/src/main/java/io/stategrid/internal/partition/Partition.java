@@ -203,7 +203,10 @@ final class Partition implements LogSource {
     }
     if (primary.isOpen()) {
       primary.publish(releaseDelayNs, isHeartbeatDue || recovery != null);
-      recovery = null;
+      if (recovery != null) {
+        recovery.logTimeline();
+        recovery = null;
+      }
     }
   }
 

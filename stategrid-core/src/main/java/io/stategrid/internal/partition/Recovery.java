@@ -6,6 +6,7 @@ import io.stategrid.internal.cluster.Member;
 import io.stategrid.internal.cluster.ReplicaSet;
 import io.stategrid.internal.cluster.ReportKind;
 import io.stategrid.internal.cluster.ReportSink;
+import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageType;
@@ -13,6 +14,7 @@ import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.replication.ReplicaState;
 import io.stategrid.internal.transfer.LogFollower;
+import java.lang.System.Logger.Level;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * the old primary ends the wait sooner than its lease does.
  */
 final class Recovery {
+  private static final System.Logger LOGGER = MemberLogger.of(Recovery.class);
+
   /** How long an accepted loss still waits for members to join, to lose as little as possible. */
   private static final long ACCEPT_LOSS_DELAY_NS = 500_000_000;
 
@@ -39,6 +43,7 @@ final class Recovery {
   private final ReplicaSet set;
   private final FenceTally tally;
   private final long startRunTimeNs;
+  private final long startTimeNs;
 
   /** An accepted loss waits for every directory that has run since, even if it stops. */
   private final LongHashSet awaitedNodeIds = new LongHashSet();
@@ -51,6 +56,8 @@ final class Recovery {
   private @Nullable FenceReply source;
   private long backupChunkCount;
   private long slowSourceId;
+  private long fenceTimeNs;
+  private long adoptionTimeNs;
 
   Recovery(
       MemberContext context,
@@ -65,6 +72,7 @@ final class Recovery {
     this.set = Objects.requireNonNull(assignment.getNewest());
     this.tally = new FenceTally(assignment);
     this.startRunTimeNs = context.getRunTimeNs();
+    this.startTimeNs = context.getNowNs();
     awaitedNodeIds.addAll(set.awaitedNodeIds());
     tally.add(localReply, context.readClockNs());
     openTimeNs = tally.getOpenTimeNs();
@@ -147,6 +155,7 @@ final class Recovery {
         return false;
       }
       source = tally.getBestReply();
+      fenceTimeNs = context.getNowNs();
       if (source.memberId() != context.getMemberId()) {
         context.increment(Counter.LOGS_ADOPTED);
         follower.follow(set.epoch(), source.memberId());
@@ -155,6 +164,7 @@ final class Recovery {
     ReplicaState state = replica.getState();
     if (state.getLastEpoch() == source.lastEpoch() && state.getLastIndex() == source.lastIndex()) {
       follower.follow(set.epoch(), 0);
+      adoptionTimeNs = context.getNowNs();
       if (tally.isColdStart()) {
         context.increment(source.isSealed() ? Counter.SEALED_STARTS : Counter.COLD_STARTS);
       }
@@ -180,6 +190,23 @@ final class Recovery {
         && !set.hasMember(source.memberId())
         && !follower.isLoadingSnapshot()
         && tally.isFencedWithout(source);
+  }
+
+  /** Logs the steps of an epoch that has just opened, in milliseconds since its recovery began. */
+  void logTimeline() {
+    if (LOGGER.isLoggable(Level.DEBUG)) {
+      LOGGER.log(
+          Level.DEBUG,
+          "opened partitionId={0} epoch={1} backupCount={2}: fencedMs={3} adoptedMs={4}"
+              + " leaseEndMs={5} openedMs={6}",
+          replica.getPartitionId(),
+          set.epoch(),
+          set.backups().size(),
+          getElapsedMs(fenceTimeNs),
+          getElapsedMs(adoptionTimeNs),
+          getElapsedMs(openTimeNs),
+          getElapsedMs(context.getNowNs()));
+    }
   }
 
   void collectReports(ReportSink sink) {
@@ -254,6 +281,10 @@ final class Recovery {
       openTimeNs = context.readClockNs() + LeasePolicy.addDrift(LeasePolicy.MAX_LEASE_NS);
     }
     return openTimeNs != FenceTally.NEVER;
+  }
+
+  private long getElapsedMs(long timeNs) {
+    return Math.max(0, timeNs - startTimeNs) / 1_000_000;
   }
 
   private long getAgeNs() {

@@ -20,6 +20,7 @@ final class OutageTracker {
   private final long[] lastSuccessNs = new long[Capacities.MAX_PARTITION_COUNT];
   private int failingCount;
   private long windowEndNs = Long.MIN_VALUE;
+  private int longestPartitionId;
   private long longestStartNs;
   private long longestEndNs;
 
@@ -55,6 +56,7 @@ final class OutageTracker {
     lastSuccessNs[partitionId] = nowNs;
     advanceTime(nowNs);
     if (nowNs - outageStartNs > longestEndNs - longestStartNs) {
+      longestPartitionId = partitionId;
       longestStartNs = outageStartNs;
       longestEndNs = nowNs;
     }
@@ -79,7 +81,8 @@ final class OutageTracker {
 
   private void reportLongest() {
     if (longestEndNs > longestStartNs) {
-      listener.accept(new Outage(processIndex, isUpdate, longestStartNs, longestEndNs));
+      listener.accept(
+          new Outage(processIndex, longestPartitionId, isUpdate, longestStartNs, longestEndNs));
       longestStartNs = longestEndNs;
     }
   }

@@ -43,7 +43,7 @@ class MachineMergeTest {
         List.of(new FaultOccurrence("split", "random", "host", 5, 9, List.of(0, 1), 20)),
         merge.description().faults());
     assertEquals(
-        List.of(new Outage(0, true, 5, 8), new Outage(1, true, 5, 8)),
+        List.of(new Outage(0, 7, true, 5, 8), new Outage(1, 7, true, 5, 8)),
         merge.metrics().getOutages());
   }
 
@@ -104,7 +104,7 @@ class MachineMergeTest {
         interval.recordLatency(Latency.OTHER_UPDATE, (long) Math.exp(random.nextDouble(25)), 1);
       }
     }
-    metrics.addOutage(new Outage(hostIndex, true, startNs + 5, startNs + 8));
+    metrics.addOutage(new Outage(hostIndex, 7, true, startNs + 5, startNs + 8));
     Timeline.Phase phase = new Timeline.Phase(durationSeconds * Timeline.SECOND_NS, false);
     FaultOccurrence fault =
         new FaultOccurrence(

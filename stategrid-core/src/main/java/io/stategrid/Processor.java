@@ -15,6 +15,7 @@ public final class Processor<A, R> {
   private final Schema<R> resultSchema;
   private final EntryProcessor<A, R> function;
   private final boolean isLowPriority;
+  private final boolean reusesHandles;
 
   private Processor(
       String name,
@@ -22,7 +23,8 @@ public final class Processor<A, R> {
       Schema<A> argumentSchema,
       Schema<R> resultSchema,
       EntryProcessor<A, R> function,
-      boolean isLowPriority) {
+      boolean isLowPriority,
+      boolean reusesHandles) {
     this.id = Identifiers.computeProcessorId(name, version);
     this.name = name;
     this.version = version;
@@ -30,6 +32,7 @@ public final class Processor<A, R> {
     this.resultSchema = resultSchema;
     this.function = function;
     this.isLowPriority = isLowPriority;
+    this.reusesHandles = reusesHandles;
   }
 
   /**
@@ -45,7 +48,7 @@ public final class Processor<A, R> {
       Class<R> resultType,
       EntryProcessor<A, R> function) {
     return new Processor<>(
-        name, version, Schema.of(argumentType), Schema.of(resultType), function, false);
+        name, version, Schema.of(argumentType), Schema.of(resultType), function, false, false);
   }
 
   /**
@@ -54,11 +57,30 @@ public final class Processor<A, R> {
    * {@link Outcome#NOT_APPLIED}, so that they cannot delay the others.
    */
   public Processor<A, R> withLowPriority() {
-    return new Processor<>(name, version, argumentSchema, resultSchema, function, true);
+    return new Processor<>(
+        name, version, argumentSchema, resultSchema, function, true, reusesHandles);
   }
 
   public boolean isLowPriority() {
     return isLowPriority;
+  }
+
+  /**
+   * Returns this processor with calls that allocate nothing: every call receives the same context,
+   * argument, result and row objects. Use it for a frequent processor that is known to keep none of
+   * them, because a collection pauses every partition of the member.
+   *
+   * <p>It is off by default, because a kept object then throws only between calls and on other
+   * threads. Within a later call, it refers to that call's data. See
+   * journal/decisions/reused-handles.md.
+   */
+  public Processor<A, R> withReusedHandles() {
+    return new Processor<>(
+        name, version, argumentSchema, resultSchema, function, isLowPriority, true);
+  }
+
+  public boolean reusesHandles() {
+    return reusesHandles;
   }
 
   /** Returns a hash of the name and the version, at least 16. */

@@ -35,7 +35,8 @@ public final class RiskModel {
   public static final Processor<MarkArguments, RiskResult> MARK =
       Processor.of(
               "risk.mark", 3, MarkArguments.class, RiskResult.class, PositionProcessors::applyMark)
-          .withLowPriority();
+          .withLowPriority()
+          .withReusedHandles();
 
   /**
    * Gives a book the terms of instruments, and a position in each. It revalues the exposure and the
@@ -57,11 +58,12 @@ public final class RiskModel {
    */
   public static final Processor<AmountArguments, RiskResult> RESERVE =
       Processor.of(
-          "risk.reserve",
-          2,
-          AmountArguments.class,
-          RiskResult.class,
-          LimitProcessors::reserveAmount);
+              "risk.reserve",
+              2,
+              AmountArguments.class,
+              RiskResult.class,
+              LimitProcessors::reserveAmount)
+          .withReusedHandles();
 
   /** Sets a book's limit, even below what is reserved. */
   public static final Processor<AmountArguments, RiskResult> SET_LIMIT =
@@ -109,11 +111,12 @@ public final class RiskModel {
    */
   public static final Processor<OrderArguments, RiskResult> RESERVE_ORDER =
       Processor.of(
-          "risk.reserve_order",
-          3,
-          OrderArguments.class,
-          RiskResult.class,
-          OrderProcessors::reserveOrder);
+              "risk.reserve_order",
+              3,
+              OrderArguments.class,
+              RiskResult.class,
+              OrderProcessors::reserveOrder)
+          .withReusedHandles();
 
   /**
    * Applies only if a reserved order's book accepts orders, and is still within its limit on the
@@ -243,14 +246,21 @@ public final class RiskModel {
         new ReportProcessor(
             new ReportedExecutions(trades.getTradeTable(), executionRetention, stored));
     fillProcessor =
-        Processor.of("risk.fill", 2, FillArguments.class, RiskResult.class, positions::applyFill);
+        Processor.of("risk.fill", 2, FillArguments.class, RiskResult.class, positions::applyFill)
+            .withReusedHandles();
     tradeProcessor =
-        Processor.of("risk.trade", 3, TradeArguments.class, RiskResult.class, trades::applyTrade);
+        Processor.of("risk.trade", 3, TradeArguments.class, RiskResult.class, trades::applyTrade)
+            .withReusedHandles();
     bustProcessor =
         Processor.of("risk.bust", 2, TradeArguments.class, RiskResult.class, trades::applyBust);
     reportProcessor =
         Processor.of(
-            "risk.order_report", 1, OrderReport.class, ReportOutcome.class, reports::applyReport);
+                "risk.order_report",
+                1,
+                OrderReport.class,
+                ReportOutcome.class,
+                reports::applyReport)
+            .withReusedHandles();
     sourceProcessor =
         Processor.of(
             "risk.change_source",

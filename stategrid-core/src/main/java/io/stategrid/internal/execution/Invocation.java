@@ -45,8 +45,10 @@ final class Invocation implements ProcessorContext {
     final CallLoan<?> loan;
     final RowPool pool;
 
-    /** What the current call has received for the row, if it has accessed this slot. */
-    CallRow<?> handle;
+    final CallRow<?> reusedHandle;
+
+    /** What the current call has received for the row, unless it reuses handles. */
+    CallRow<?> newHandle;
 
     int index;
     int bucket;
@@ -57,7 +59,8 @@ final class Invocation implements ProcessorContext {
       row = new RowBuffer<>(pool.table);
       data = row.getData();
       loan = new CallLoan<>(row);
-      handle = loan.lendRow();
+      reusedHandle = loan.createRowHandle();
+      newHandle = loan.createRowHandle();
     }
   }
 
@@ -88,6 +91,7 @@ final class Invocation implements ProcessorContext {
   private long partitionTimeMs;
   private long wallTimeMs;
   private long lossEpoch;
+  private boolean reusesHandles;
   private boolean isRejected;
   private boolean hasWideCall;
   private volatile boolean isAborted;
@@ -97,7 +101,8 @@ final class Invocation implements ProcessorContext {
     Arrays.fill(buckets, NO_SLOT);
   }
 
-  void begin(RowSource source, long routingKey, long startNs) {
+  void begin(RowSource source, long routingKey, long startNs, boolean reusesHandles) {
+    this.reusesHandles = reusesHandles;
     threadId = Thread.currentThread().threadId();
     this.startNs = startNs;
     this.source = source;
@@ -111,13 +116,17 @@ final class Invocation implements ProcessorContext {
   void end() {
     for (int i = 0; i < accessedCount; i++) {
       Slot slot = getAccessedSlot(i);
-      slot.handle.revoke();
+      slot.loan.endCall();
+      if (!reusesHandles) {
+        slot.newHandle.revoke();
+      }
       buckets[slot.bucket] = NO_SLOT;
       slot.pool.usedCount = 0;
     }
     hasWideCall |= accessedCount > MAX_POOLED_ROW_COUNT;
     accessedCount = 0;
     source = null;
+    threadId = 0;
     if (hasReplacedPool) {
       indexSlots();
     }
@@ -361,7 +370,7 @@ final class Invocation implements ProcessorContext {
     for (int index = buckets[bucket]; index != NO_SLOT; ) {
       Slot other = slots.get(index);
       if (other.data.hasSameKey(slot.data)) {
-        return (Row<T>) other.handle;
+        return (Row<T>) (reusesHandles ? other.reusedHandle : other.newHandle);
       }
       index = other.nextIndex;
     }
@@ -370,13 +379,16 @@ final class Invocation implements ProcessorContext {
     }
     rows.readRow(routingKey, slot.data);
     slot.row.resetModified();
-    slot.handle = slot.loan.lendRow();
+    if (!reusesHandles) {
+      slot.newHandle = slot.loan.createRowHandle();
+    }
+    slot.loan.beginCall();
     // No method is called after this one, so a StackOverflowError cannot leave half a link.
     accessedIndexes[accessedCount++] = slot.index;
     slot.bucket = bucket;
     slot.nextIndex = buckets[bucket];
     buckets[bucket] = slot.index;
     slot.pool.usedCount++;
-    return (Row<T>) slot.handle;
+    return (Row<T>) (reusesHandles ? slot.reusedHandle : slot.newHandle);
   }
 }

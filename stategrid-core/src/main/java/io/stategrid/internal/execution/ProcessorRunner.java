@@ -57,6 +57,9 @@ public final class ProcessorRunner {
     final ValueBuffer<R> result;
     final CallLoan<A> argumentLoan;
     final CallLoan<R> resultLoan;
+    final CallValue<A> reusedArguments;
+    final CallValue<R> reusedResult;
+    final ContextHandle reusedContext;
     final Invocation invocation;
     final String name;
     final List<KeyPredictor> predictors = new ArrayList<>();
@@ -70,6 +73,9 @@ public final class ProcessorRunner {
       result = new ValueBuffer<>(processor.getResultSchema());
       argumentLoan = new CallLoan<>(arguments);
       resultLoan = new CallLoan<>(result);
+      reusedArguments = argumentLoan.createValueHandle();
+      reusedResult = resultLoan.createValueHandle();
+      reusedContext = new ContextHandle(invocation);
       this.invocation = invocation;
       name = processor.getName() + " version " + processor.getVersion();
     }
@@ -80,9 +86,24 @@ public final class ProcessorRunner {
         declarations.requireAllArguments(processor);
       }
       result.getData().setValueLength(0);
+      argumentLoan.beginCall();
+      resultLoan.beginCall();
+      try {
+        if (processor.reusesHandles()) {
+          processor.getFunction().process(reusedContext, reusedArguments, reusedResult);
+        } else {
+          callWithNewHandles();
+        }
+      } finally {
+        argumentLoan.endCall();
+        resultLoan.endCall();
+      }
+    }
+
+    private void callWithNewHandles() {
       ContextHandle contextHandle = new ContextHandle(invocation);
-      CallValue<A> argumentHandle = argumentLoan.lendValue();
-      CallValue<R> resultHandle = resultLoan.lendValue();
+      CallValue<A> argumentHandle = argumentLoan.createValueHandle();
+      CallValue<R> resultHandle = resultLoan.createValueHandle();
       try {
         processor.getFunction().process(contextHandle, argumentHandle, resultHandle);
       } finally {
@@ -232,7 +253,11 @@ public final class ProcessorRunner {
       writeFailure(entry, "it is not registered on host " + context.getConfig().getHostName());
       return;
     }
-    invocation.begin(source, LogEntry.getRoutingKey(entry, 0), callStartNs);
+    invocation.begin(
+        source,
+        LogEntry.getRoutingKey(entry, 0),
+        callStartNs,
+        registration.processor.reusesHandles());
     runningProcessorId = processorId;
     argumentsOffset = offset;
     argumentsLength = length;

@@ -3,9 +3,9 @@ package io.stategrid.internal.schema;
 import io.stategrid.Table;
 
 /**
- * Lends one reusable buffer to the calls of processors, through a new handle for each call. A
- * handle that is used again could not be told from one that a processor has kept, so handles are
- * instead as small as an object can be: they hold nothing but a reference to this loan.
+ * Lends one reusable buffer to the calls of processors. A handle that is used again cannot be told
+ * from one that a processor has kept, so by default each call gets a new one. Handles are therefore
+ * as small as an object can be: they hold nothing but a reference to this loan.
  */
 public final class CallLoan<T> {
   final FieldAccessor<T> accessor;
@@ -25,15 +25,21 @@ public final class CallLoan<T> {
             .formatted(typeName));
   }
 
-  /** Returns a handle that is valid on this thread until {@link CallValue#revoke}. */
-  public CallValue<T> lendValue() {
+  /** Makes the handles that are not revoked valid on this thread, until {@link #endCall}. */
+  public void beginCall() {
     threadId = Thread.currentThread().threadId();
+  }
+
+  public void endCall() {
+    threadId = 0;
+  }
+
+  public CallValue<T> createValueHandle() {
     return new CallValue<>(this);
   }
 
-  /** Returns such a handle of a {@link RowBuffer}. */
-  public CallRow<T> lendRow() {
-    threadId = Thread.currentThread().threadId();
+  /** Returns a new handle of a {@link RowBuffer}. */
+  public CallRow<T> createRowHandle() {
     return new CallRow<>(this);
   }
 

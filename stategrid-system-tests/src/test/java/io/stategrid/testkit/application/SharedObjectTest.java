@@ -84,11 +84,17 @@ final class SharedObjectTest {
             misuse.get().accept(previous);
           });
 
+  private final Processor<Count, Count> keepReused =
+      Processor.of("keep_reused", 1, Count.class, Count.class, keep.getFunction())
+          .withReusedHandles();
+
   private EmbeddedGrid grid;
 
   @BeforeAll
   void startMember(@TempDir Path directory) {
-    grid = Counters.startMember(Counters.createConfig(directory).addProcessor(keep).build());
+    grid =
+        Counters.startMember(
+            Counters.createConfig(directory).addProcessor(keep).addProcessor(keepReused).build());
     for (int key = 0; key < KEY_COUNT; key++) {
       grid.put(COUNTS, ROUTING_KEY, key, createCount(key));
       grid.put(COUNTS, ROUTING_KEY + 1 + key, 0, createCount(key));
@@ -372,6 +378,32 @@ final class SharedObjectTest {
     }
     assertEquals(ReadStatus.ABSENT, grid.get(COUNTS, routingKey, 2).status());
     assertThrows(IllegalStateException.class, () -> grid.tryRead(routingKey, kept.get().row()));
+  }
+
+  @Test
+  void reusedHandlesAreTheSameInEachCallAndThrowOnOtherThreads() {
+    long routingKey = lastRoutingKey.incrementAndGet();
+    misuse.set(_ -> kept.get().row().setLong(VALUE, 7));
+    assertEquals(Outcome.APPLIED, grid.update(keepReused, routingKey, new Count(1)).outcome());
+    Kept first = kept.get();
+    assertEquals(Outcome.APPLIED, grid.update(keepReused, routingKey, new Count(2)).outcome());
+
+    assertEquals(first, kept.get());
+    assertEquals(ReadStatus.PRESENT, grid.get(COUNTS, routingKey, 2).status());
+    assertThrows(IllegalStateException.class, first.row()::get);
+    assertThrows(IllegalStateException.class, first.amount()::get);
+    assertThrows(IllegalStateException.class, first.result()::get);
+    assertThrows(IllegalStateException.class, first.context()::reject);
+  }
+
+  @Test
+  void newHandlesThrowInCallThatReusesHandles() {
+    long routingKey = lastRoutingKey.incrementAndGet();
+    misuse.set(_ -> {});
+    grid.update(keep, routingKey, new Count(1));
+    misuse.set(old -> old.row().setLong(VALUE, 7));
+
+    assertEquals(Outcome.REJECTED, grid.update(keepReused, routingKey, new Count(2)).outcome());
   }
 
   @Test

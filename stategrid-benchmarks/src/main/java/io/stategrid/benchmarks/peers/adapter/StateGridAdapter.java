@@ -55,7 +55,8 @@ public final class StateGridAdapter implements GridAdapter {
   private static final LongField<Position> BOOK = getField("book");
   private static final LongField<Count> VALUE = Schema.of(Count.class).getLongField("value");
   private static final Processor<Count, Count> INCREMENT =
-      Processor.of("increment", 1, Count.class, Count.class, StateGridAdapter::incrementCounter);
+      Processor.of("increment", 1, Count.class, Count.class, StateGridAdapter::incrementCounter)
+          .withReusedHandles();
 
   private final MemberSpec spec;
   private final Grid grid;

@@ -159,7 +159,7 @@ final class FailureDetector {
     canOthersCommit = hostCount > state.requiredBackups();
     canOthersTolerateCrash =
         hostCount >= Math.max(VoterPlanner.SMALL_GROUP_SIZE, state.requiredBackups() + 2);
-    intervalNs = Heartbeat.getIntervalNs(state.members().size());
+    intervalNs = Heartbeat.getIntervalNs(Math.max(state.members().size(), histories.size()));
     for (Member member : state.members()) {
       if (!histories.containsKey(member.memberId())) {
         History history = new History();

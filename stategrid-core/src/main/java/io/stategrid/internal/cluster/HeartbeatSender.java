@@ -30,7 +30,7 @@ final class HeartbeatSender {
   private static final long REPORT_POLL_INTERVAL_NS = 2_000_000;
   private static final long MIN_GAP_NS = 2_000_000;
   private static final long RETRY_INTERVAL_NS = 10_000_000;
-  private static final long MAX_JOIN_INTERVAL_NS = 50_000_000;
+  private static final long MIN_JOIN_INTERVAL_NS = 50_000_000;
   private static final long COORDINATOR_TIMEOUT_NS = 1_000_000_000;
   private static final long STATE_TIMEOUT_NS = 250_000_000;
 
@@ -435,12 +435,15 @@ final class HeartbeatSender {
         lineageVersion);
   }
 
-  /** Retries back off with the coordinator's silence, so that a long outage causes no storm. */
+  /** Retries back off with the wait, so that a long outage or a slow start causes no storm. */
   private void scheduleNextSend(long nowNs) {
     long intervalNs = getIntervalNs();
     long delayNs = intervalNs;
     if (!isAdmitted()) {
-      delayNs = Math.min(intervalNs, MAX_JOIN_INTERVAL_NS);
+      // If all processes start at once, each is a seed or a voter before it is a member.
+      int contactCount = state == null ? seeds.getAddresses().size() : voters.size();
+      long maxDelayNs = Math.max(intervalNs, Heartbeat.getIntervalNs(contactCount));
+      delayNs = Math.min(Math.max(nowNs / 32, MIN_JOIN_INTERVAL_NS), maxDelayNs);
     } else if (answeredSequence < urgentSequence || highestSeenVersion > committedVersion) {
       long excessSilenceNs = nowNs - coordinatorContactNs - intervalNs;
       delayNs = Math.clamp(excessSilenceNs / 8, RETRY_INTERVAL_NS, intervalNs);

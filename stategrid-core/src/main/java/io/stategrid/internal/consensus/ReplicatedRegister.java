@@ -1,7 +1,5 @@
 package io.stategrid.internal.consensus;
 
-import static io.stategrid.internal.consensus.ElectionTimer.HEARTBEAT_INTERVAL_NS;
-
 import io.stategrid.internal.consensus.ConsensusMessage.MessageKind;
 import io.stategrid.internal.consensus.QuorumTracker.Reply;
 import io.stategrid.internal.storage.DurableRegister;
@@ -453,7 +451,7 @@ public final class ReplicatedRegister {
 
   private void checkQuorum() {
     long oldestNs = nowNs - 2 * timer.getTimeoutNs();
-    timer.onHeartbeatGap(HEARTBEAT_INTERVAL_NS);
+    timer.onHeartbeatGap(timer.getHeartbeatIntervalNs());
     quorum.addReply(sender.createOwnReply(MessageKind.ACCEPT_REPLY), nowNs);
     if (leaderContactNs < oldestNs
         && !quorum.hasQuorum(storage.getAccepted(), reply -> reply.timeNs() >= oldestNs)) {
@@ -513,7 +511,8 @@ public final class ReplicatedRegister {
   }
 
   private void sendRequests() {
-    nextSendNs = nowNs + HEARTBEAT_INTERVAL_NS;
+    updateVoterCount();
+    nextSendNs = nowNs + timer.getHeartbeatIntervalNs();
     switch (role) {
       case LEADER -> sender.sendAcceptRequests();
       case CANDIDATE -> sender.sendVoteRequests(MessageKind.VOTE_REQUEST, getTerm());
@@ -541,6 +540,12 @@ public final class ReplicatedRegister {
   }
 
   private void resetElectionDeadline() {
+    updateVoterCount();
     timer.resetDeadline(storage.getAccepted().voters(), nowNs);
+  }
+
+  private void updateVoterCount() {
+    Proposal accepted = storage.getAccepted();
+    timer.setVoterCount(Math.max(accepted.voters().size(), accepted.previousVoters().size()));
   }
 }

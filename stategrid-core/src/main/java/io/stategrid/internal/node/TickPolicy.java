@@ -32,7 +32,9 @@ final class TickPolicy {
   private final Transport transport;
   private final long fixedIntervalNs;
   private final long minimumIntervalNs;
-  private long sizeIntervalNs;
+
+  /** Until its admission a member serves nothing, and its cluster may be of any size. */
+  private long sizeIntervalNs = MAX_INTERVAL_NS;
 
   TickPolicy(GridConfig config, Transport transport, Capacities capacities) {
     this.transport = transport;

@@ -39,8 +39,14 @@ final class TickPolicyTest {
 
   @Test
   void busySpinLowersTheMinimum() {
-    assertEquals(
-        100_000, createPolicy(GridConfig.builder().setBusySpin(true), 0, false).getIntervalNs());
+    TickPolicy policy = createPolicy(GridConfig.builder().setBusySpin(true), 0, false);
+    policy.setMembers(TestMembers.createMembers(1, 1));
+    assertEquals(100_000, policy.getIntervalNs());
+  }
+
+  @Test
+  void memberHasTheLongestTickUntilItsAdmission() {
+    assertEquals(5_000_000, createPolicy(GridConfig.builder(), 0, false).getIntervalNs());
   }
 
   @ParameterizedTest

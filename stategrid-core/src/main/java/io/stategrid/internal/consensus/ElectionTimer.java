@@ -75,7 +75,8 @@ final class ElectionTimer {
   /** Records the time between two heartbeats of one leader. */
   void onHeartbeatGap(long gapNs) {
     // A longer gap is an outage, and says nothing about the usual delay.
-    long boundedGapNs = Math.clamp(gapNs - heartbeatIntervalNs + MIN_HEARTBEAT_INTERVAL_NS, 0, timeoutNs);
+    long boundedGapNs =
+        Math.clamp(gapNs - heartbeatIntervalNs + MIN_HEARTBEAT_INTERVAL_NS, 0, timeoutNs);
     long decayedNs = timeoutNs - (long) (timeoutNs * (boundedGapNs / DECAY_TIME_CONSTANT_NS));
     setTimeoutNs(Math.max(decayedNs, 2 * boundedGapNs));
   }

@@ -26,7 +26,8 @@ final class AgentThread implements CallWatchdog.AgentControl {
   /** Threads that call in a loop would otherwise keep the next duty cycle from starting. */
   private static final int MAX_TASKS_PER_CYCLE = 256;
 
-  private static final long POLL_INTERVAL_NS = 2_000_000;
+  private static final long MIN_POLL_INTERVAL_NS = 2_000_000;
+  private static final long MAX_POLL_INTERVAL_NS = 100_000_000;
   private static final long HEAP_RETRY_INTERVAL_NS = 100_000_000;
 
   private final Node node;
@@ -134,6 +135,7 @@ final class AgentThread implements CallWatchdog.AgentControl {
    * deadline. It throws as {@link #call} does, but not for an agent that is only a little late.
    */
   boolean waitUntil(Supplier<Boolean> condition, long deadlineNs) {
+    long startNs = System.nanoTime();
     while (!call(condition, deadlineNs + Watchdog.BLOCKED_THRESHOLD_NS)) {
       if (Thread.currentThread().isInterrupted()) {
         throw new GridException(CallTracker.INTERRUPT_ERROR);
@@ -141,7 +143,9 @@ final class AgentThread implements CallWatchdog.AgentControl {
       if (System.nanoTime() - deadlineNs > 0) {
         return false;
       }
-      LockSupport.parkNanos(POLL_INTERVAL_NS);
+      // Each poll costs a duty cycle, so a long wait polls rarely.
+      long elapsedNs = System.nanoTime() - startNs;
+      LockSupport.parkNanos(Math.clamp(elapsedNs / 64, MIN_POLL_INTERVAL_NS, MAX_POLL_INTERVAL_NS));
     }
     return true;
   }

@@ -97,6 +97,31 @@ class RunCommandTest {
   }
 
   @Test
+  void checksOrdersAtTheirLimitsThroughHaltAndKill() throws IOException {
+    Files.writeString(
+        scenario,
+        """
+        topology: {hosts: 3}
+        grid: {partition_count: 8, durability: process_crash}
+        data: {books: 25, instruments: 10, positions: 25, limit_utilization: 2}
+        phases:
+          - {duration: 4s, updates_per_second: 100, reads_per_second: 1000,
+             orders: {per_second: 400, gateways_per_book: 2, fill_share: 0.1, lifetime: 2s}}
+        faults:
+          - {at: 1s, action: halt, duration: 500ms}
+          - {at: 2s, action: kill, duration: 100ms}
+        """);
+
+    assertEquals(0, runScenario("run", output), console::toString);
+
+    JsonNode report = readReport();
+    assertEquals(0, report.at("/violations/capacity_leaked").asLong(-1));
+    double acceptedShare = report.at("/phases/0/order_accepted_share").asDouble();
+    assertTrue(acceptedShare > 0 && acceptedShare < 1, console::toString);
+    assertTrue(console.toString().contains("1 halts and their limits"), console::toString);
+  }
+
+  @Test
   void checksBatchReadsAndRowHandlesThroughPause() throws IOException {
     String phases =
         """

@@ -7,9 +7,15 @@ import java.io.Serializable;
  *
  * @param bookSizeSkew Zipf exponent of the number of positions per book
  * @param paddingBytes extra bytes in each position value
+ * @param limitUtilization with orders, the share of its limit that a book needs
  */
 public record DataSpec(
-    int bookCount, int instrumentCount, int positionCount, double bookSizeSkew, int paddingBytes)
+    int bookCount,
+    int instrumentCount,
+    int positionCount,
+    double bookSizeSkew,
+    int paddingBytes,
+    double limitUtilization)
     implements Serializable {
 
   /** Returns the number of rows: the positions, and an exposure and a limit counter per book. */

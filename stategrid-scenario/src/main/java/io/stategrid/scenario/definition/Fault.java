@@ -45,7 +45,8 @@ public record Fault(
     JOIN,
     CPU_LOAD,
     BANDWIDTH,
-    SLOW_DISK
+    SLOW_DISK,
+    HALT
   }
 
   /** How the target process is chosen at each occurrence. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasBlockingUpdates whether one more thread makes blocking updates, one after the other
  * @param readBatchLength the most due reads that are made in one call
  * @param usesRowHandles whether single reads of hot keys use row handles
+ * @param orders come on top of the updates
  */
 public record Phase(
     long durationNs,
@@ -38,7 +39,8 @@ public record Phase(
     @Nullable Allocation allocation,
     boolean hasBlockingUpdates,
     int readBatchLength,
-    boolean usesRowHandles)
+    boolean usesRowHandles,
+    Orders orders)
     implements Serializable {
 
   /** Returns this phase with every rate times {@code factor}, and the given duration and flag. */
@@ -65,8 +67,17 @@ public record Phase(
         allocation,
         hasBlockingUpdates,
         readBatchLength,
-        usesRowHandles);
+        usesRowHandles,
+        new Orders(
+            orders.perSecond() * factor,
+            orders.gatewaysPerBook(),
+            orders.fillShare(),
+            orders.lifetimeNs()));
   }
+
+  /** Pre-trade checks. After its lifetime, an accepted order is filled or canceled. */
+  public record Orders(double perSecond, int gatewaysPerBook, double fillShare, long lifetimeNs)
+      implements Serializable {}
 
   /** The rate at which a process allocates objects, and the size of those that it keeps alive. */
   public record Allocation(int mibPerSecond, int retainedMib) implements Serializable {}

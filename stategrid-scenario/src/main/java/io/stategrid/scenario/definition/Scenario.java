@@ -52,6 +52,10 @@ public record Scenario(
     return phases.subList(0, phaseIndex).stream().mapToLong(Phase::durationNs).sum();
   }
 
+  public boolean hasOrders() {
+    return phases.stream().anyMatch(phase -> phase.orders().perSecond() > 0);
+  }
+
   /** Returns the total duration of all phases. */
   public long getDurationNs() {
     return getPhaseStartNs(phases.size());

@@ -37,6 +37,10 @@ public final class ScenarioParser {
   private static final long MAX_RATE = 10_000_000_000L;
   private static final long MAX_PACING_NS = 1_000_000_000L;
   private static final long MAX_MEGABITS = 1_000_000;
+  private static final long MAX_UTILIZATION = 100;
+  private static final double MIN_UTILIZATION = 0.001;
+  private static final double DEFAULT_UTILIZATION = 0.5;
+  private static final long DEFAULT_ORDER_LIFETIME_NS = 200_000_000;
   private static final long MAX_SKEW = 10;
   private static final long MAX_MIX_WEIGHT = 1_000_000;
   private static final double ROUNDING_TOLERANCE = 1 + 1e-9;
@@ -140,9 +144,15 @@ public final class ScenarioParser {
   }
 
   private static DataSpec parseData(Fields fields) {
-    refuseField(fields, "limit_utilization", "orders from an allowance");
+
     fields
-        .allowOnly("books", "instruments", "positions", "book_size_skew", "padding_bytes")
+        .allowOnly(
+            "books",
+            "instruments",
+            "positions",
+            "book_size_skew",
+            "padding_bytes",
+            "limit_utilization")
         .require("books", "instruments", "positions");
     int bookCount = fields.getInt("books", 0, 1, MAX_BOOKS);
     int instrumentCount = fields.getInt("instruments", 0, 1, MAX_POSITIONS);
@@ -151,16 +161,24 @@ public final class ScenarioParser {
     if (positionCount > pairCount) {
       throw fields.createError("positions", "at most books * instruments = " + pairCount);
     }
+    double utilization =
+        fields.hasField("limit_utilization")
+            ? fields.getNumber("limit_utilization", MAX_UTILIZATION)
+            : DEFAULT_UTILIZATION;
+    if (utilization < MIN_UTILIZATION) {
+      throw fields.createError("limit_utilization", "at least " + MIN_UTILIZATION);
+    }
     return new DataSpec(
         bookCount,
         instrumentCount,
         positionCount,
         fields.getNumber("book_size_skew", MAX_SKEW),
-        fields.getInt("padding_bytes", 0, 0, MAX_PADDING_BYTES));
+        fields.getInt("padding_bytes", 0, 0, MAX_PADDING_BYTES),
+        utilization);
   }
 
   private static Phase parsePhase(Fields fields, DataSpec data) {
-    refuseField(fields, "orders", "orders from an allowance");
+
     fields
         .allowOnly(
             "duration",
@@ -182,6 +200,7 @@ public final class ScenarioParser {
             "allocation",
             "read_batch",
             "row_handles",
+            "orders",
             "blocking_updates")
         .require("duration");
     double updatesPerSecond = fields.getNumber("updates_per_second", MAX_RATE);
@@ -207,13 +226,23 @@ public final class ScenarioParser {
         parseAllocation(fields),
         fields.getBoolean("blocking_updates"),
         fields.getInt("read_batch", 1, 1, MAX_READ_BATCH),
-        fields.getBoolean("row_handles"));
+        fields.getBoolean("row_handles"),
+        parseOrders(fields));
   }
 
-  private static void refuseField(Fields fields, String name, String missingFeature) {
-    if (fields.hasField(name)) {
-      throw fields.createError(name, "absent, because this version has no " + missingFeature);
+  private static Phase.Orders parseOrders(Fields phase) {
+    Fields fields =
+        phase
+            .getMapping("orders")
+            .allowOnly("per_second", "gateways_per_book", "fill_share", "lifetime");
+    if (phase.hasField("orders")) {
+      fields.require("per_second");
     }
+    return new Phase.Orders(
+        fields.getNumber("per_second", MAX_RATE),
+        fields.getInt("gateways_per_book", 1, 1, MAX_HOSTS * MAX_PROCESSES_PER_HOST),
+        fields.getNumber("fill_share", 1),
+        fields.hasField("lifetime") ? fields.getDurationNs("lifetime") : DEFAULT_ORDER_LIFETIME_NS);
   }
 
   private static Phase.@Nullable Allocation parseAllocation(Fields phase) {
@@ -298,10 +327,7 @@ public final class ScenarioParser {
             "megabits",
             "repeat")
         .require("at", "action");
-    if (fields.getText("action", "").equalsIgnoreCase("halt")) {
-      throw fields.createError(
-          "action", "another action, because this version has no firm-wide halt");
-    }
+
     long bitsPerSecond = Math.round(1e6 * fields.getNumber("megabits", MAX_MEGABITS));
     Action action = fields.getEnum("action", Action.KILL);
     if (action == Action.PACKET_LOSS) {

@@ -146,9 +146,11 @@ public final class FaultDriver {
     resolved.add(
         new ResolvedFault(
             occurrence,
-            occurrence.fault().action() == Action.JOIN
-                ? List.of(occurrence.joiningProcesses())
-                : resolver.resolveTargets(occurrence, view, running, healthy)));
+            switch (occurrence.fault().action()) {
+              case JOIN -> List.of(occurrence.joiningProcesses());
+              case HALT -> List.of();
+              default -> resolver.resolveTargets(occurrence, view, running, healthy);
+            }));
     return true;
   }
 
@@ -172,6 +174,7 @@ public final class FaultDriver {
     switch (action) {
       case KILL -> stopProcesses(hitProcesses, control::killProcess);
       case LEAVE -> stopProcesses(hitProcesses, control::requestLeave);
+      case HALT -> setHalted(occurrence, true);
       case JOIN -> startProcesses(hitProcesses, Fault.Disk.KEEP);
       case CPU_LOAD -> control.addBusyThreads(hitProcesses, occurrence.fault().count());
       case PAUSE -> updatePauses(hitProcesses);
@@ -186,6 +189,7 @@ public final class FaultDriver {
     switch (activeFault.getAction()) {
       case KILL, LEAVE ->
           startProcesses(hitProcesses, activeFault.fault().getOccurrence().fault().disk());
+      case HALT -> setHalted(activeFault.fault().getOccurrence(), false);
       case JOIN -> stopProcesses(hitProcesses, control::requestLeave);
       case CPU_LOAD ->
           control.addBusyThreads(
@@ -193,6 +197,13 @@ public final class FaultDriver {
       case PAUSE -> updatePauses(hitProcesses);
       default -> updateIoFaults(activeFault.ioFaults().keySet());
     }
+  }
+
+  /** The operator is a process under no fault, and the same on all machines. */
+  private void setHalted(Occurrence occurrence, boolean isHalted) {
+    running.stream()
+        .min(Comparator.comparing(this::isUnderFault))
+        .ifPresent(process -> control.setHalted(process, occurrence.index(), isHalted));
   }
 
   private void startProcesses(List<Integer> processes, Fault.Disk disk) {
@@ -240,7 +251,7 @@ public final class FaultDriver {
           };
       IoFaults faults =
           switch (fault.action()) {
-            case KILL, LEAVE, JOIN, PAUSE, CPU_LOAD -> IoFaults.NONE;
+            case KILL, LEAVE, JOIN, PAUSE, CPU_LOAD, HALT -> IoFaults.NONE;
             case ISOLATE, CUT_LINK, SPLIT -> IoFaults.blockPeers(peers, peers);
             case ISOLATE_INBOUND -> IoFaults.blockPeers(peers, Set.of());
             case ISOLATE_OUTBOUND -> IoFaults.blockPeers(Set.of(), peers);

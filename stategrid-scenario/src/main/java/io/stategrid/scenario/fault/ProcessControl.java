@@ -20,4 +20,7 @@ public interface ProcessControl {
 
   /** Starts busy threads on each machine that has one of the processes; stops them if negative. */
   void addBusyThreads(List<Integer> processIndexes, int threadCount);
+
+  /** Makes a process set or clear the firm's halt of one fault occurrence. */
+  void setHalted(int processIndex, int occurrenceIndex, boolean isHalted);
 }

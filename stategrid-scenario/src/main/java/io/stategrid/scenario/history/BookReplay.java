@@ -169,6 +169,11 @@ final class BookReplay {
 
   private void checkRead(Event read) {
     RowState row = rows[history.getRowIndex(read)];
+    if (history.state.hasUnrecordedUpdates()
+        && history.getRowIndex(read) == BookHistory.LIMIT_ROW
+        && read.amount() == row.amount) {
+      return;
+    }
     UnknownEffects effects = findEffects(row, read.sequence());
     if (read.sequence() == row.writeSequence || read.sequence() != gapSequence) {
       // The write is known, or the counter belongs to an acknowledged update of another row.

@@ -64,7 +64,7 @@ public final class DigestChecker {
     BookIndex index = new BookIndex(state, samples);
     int fullBookCount = 0;
     for (int book = 0; book < state.getBookCount(); book++) {
-      checker.checkDigests(book);
+      checker.checkDigests(book, state.hasUnrecordedUpdates());
       fullBookCount += checker.checkSample(index.decodeBook(book)) ? 1 : 0;
     }
     if (checker.finalMachines.isEmpty()) {
@@ -97,14 +97,14 @@ public final class DigestChecker {
     return isFull;
   }
 
-  private void checkDigests(int book) {
+  private void checkDigests(int book, boolean hasUnrecordedUpdates) {
     List<BookDigest> digests = getDigests(machines, book);
     CounterRanges counters = new CounterRanges();
     digests.forEach(digest -> counters.addAll(digest.counters()));
     int highestSequence = digests.stream().mapToInt(BookDigest::highestSequence).max().orElse(0);
     long missingCount = counters.checkUniqueness(book, highestSequence, violations);
     long unknownCount = digests.stream().mapToLong(BookDigest::unknownCount).sum();
-    if (!options.hasMissingCallers()) {
+    if (!options.hasMissingCallers() && !hasUnrecordedUpdates) {
       reportViolation(
           ViolationKind.DUPLICATED,
           book,

@@ -39,7 +39,7 @@ public final class History {
   }
 
   /** Returns whether only a sample of the updates was recorded. */
-  boolean isSampled() {
+  public boolean isSampled() {
     return getRecordCount() > 0 && getType(0) == EventType.SAMPLING;
   }
 

@@ -25,7 +25,8 @@ public final class HistoryChecker {
     if (!index.hasAllSummaries()) {
       notes.add("a killed process left no sums; its updates outside the sample are unknown");
     }
-    boolean hasAllUpdates = notes.isEmpty() && !options.hasMissingCallers();
+    boolean hasAllUpdates =
+        notes.isEmpty() && !options.hasMissingCallers() && !state.hasUnrecordedUpdates();
     BookSummaries summaries =
         histories.stream().anyMatch(History::isSampled) ? index.mergeSummaries() : null;
     if (summaries != null) {
@@ -63,7 +64,7 @@ public final class HistoryChecker {
     StalenessCheck.check(history, options);
     CounterGaps gaps = new CounterGaps(history, FillCheck.check(history, options));
     BookReplay.check(history, gaps, options);
-    if (!options.hasMissingCallers()) {
+    if (!options.hasMissingCallers() && !history.state.hasUnrecordedUpdates()) {
       gaps.checkMatching();
     }
     FinalStateCheck finalState = new FinalStateCheck(history);

@@ -92,22 +92,21 @@ public final class HistoryRecorder implements AutoCloseable {
    * Opens a recorder on {@link System#nanoTime} whose history survives a kill of the process.
    *
    * @param ringDirectory a directory of this run, preferably in memory, for the newest records
-   * @param incarnation distinguishes the starts of one process
+   * @param name distinguishes the callers, and the starts of one process
    * @param processCount the number of processes in the cluster, which share the read samples
    * @see HistoryFiles#load
    */
   public static HistoryRecorder openFile(
       Path historyDirectory,
       Path ringDirectory,
-      int processIndex,
-      int incarnation,
+      String name,
       int processCount,
       InitialState state) {
     HistorySink sink =
         HistoryFiles.openSink(
             historyDirectory,
             ringDirectory,
-            "process-" + processIndex + "-" + incarnation,
+            name,
             MAX_OPEN_UPDATES,
             Math.clamp(TOTAL_RING_CAPACITY / processCount, MIN_RING_CAPACITY, MAX_RING_CAPACITY));
     ReadSampler sampler = new ReadSampler(CLUSTER_SAMPLE_INTERVAL_NS * processCount);

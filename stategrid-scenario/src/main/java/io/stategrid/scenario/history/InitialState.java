@@ -16,6 +16,14 @@ public interface InitialState {
 
   long getLimit(int book);
 
+  /**
+   * Returns whether updates outside the history take counters, as allowances, closes and halts do.
+   * They change no position, exposure or used amount.
+   */
+  default boolean hasUnrecordedUpdates() {
+    return false;
+  }
+
   /** A permutation of the positions in which the most used come first; it only affects speed. */
   default int getAccessRank(int position) {
     return position;

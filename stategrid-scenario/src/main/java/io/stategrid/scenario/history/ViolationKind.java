@@ -20,10 +20,15 @@ public enum ViolationKind {
   TORN,
   /** Two acknowledged updates of one book have the same counter. */
   SPLIT_BRAIN,
-  /** The granted amounts of a book exceed its limit, or are negative. */
+  /**
+   * The granted amounts of a book exceed its limit, or are negative, or an order passed a limit or
+   * a halt.
+   */
   LIMIT_EXCEEDED,
   /** A key could not be read, or a book could not be updated, after the last fault. */
-  UNAVAILABLE;
+  UNAVAILABLE,
+  /** A book holds an order or an allowance after every gateway has been reconciled. */
+  CAPACITY_LEAKED;
 
   /** Returns the name that reports use. */
   public String getLabel() {

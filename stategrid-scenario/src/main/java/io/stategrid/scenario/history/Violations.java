@@ -32,7 +32,7 @@ public final class Violations {
     return total;
   }
 
-  void add(ViolationKind kind, Supplier<String> example) {
+  public void add(ViolationKind kind, Supplier<String> example) {
     add(kind, 1, example);
   }
 

@@ -75,15 +75,17 @@ final class ProgressPrinter {
   void printFault(AppliedFault applied) {
     Fault fault = applied.getOccurrence().fault();
     List<Integer> processes = applied.getHitProcesses();
+    String targets =
+        (fault.action() == Fault.Action.JOIN ? "" : " " + formatName(fault.target()))
+            + " (%s): ".formatted(formatName(fault.scope()))
+            + (processes.size() > MAX_LISTED_PROCESSES
+                ? processes.size() + " processes"
+                : "processes " + processes);
     Long durationNs = fault.durationNs();
     printEvent(
         applied.getStartNs(),
         formatName(fault.action())
-            + (fault.action() == Fault.Action.JOIN ? "" : " " + formatName(fault.target()))
-            + " (%s): ".formatted(formatName(fault.scope()))
-            + (processes.size() > MAX_LISTED_PROCESSES
-                ? processes.size() + " processes"
-                : "processes " + processes)
+            + (fault.action() == Fault.Action.HALT ? " the firm" : targets)
             + (durationNs == null
                 ? ""
                 : " for " + SettingParser.formatDuration(Duration.ofNanos(durationNs)))

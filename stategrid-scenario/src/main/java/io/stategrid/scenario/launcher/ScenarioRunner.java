@@ -10,6 +10,7 @@ import io.stategrid.scenario.history.CheckResult;
 import io.stategrid.scenario.history.History;
 import io.stategrid.scenario.history.HistoryChecker;
 import io.stategrid.scenario.history.HistoryFiles;
+import io.stategrid.scenario.order.OrderAudit;
 import io.stategrid.scenario.report.ClockProbe;
 import io.stategrid.scenario.report.MachineMerge;
 import io.stategrid.scenario.report.MachineOutput;
@@ -79,9 +80,15 @@ public final class ScenarioRunner {
         directories.clearEarlierRun();
         RunDescription run = executeRun(launcher, scenarioText, directories::deleteWorkDirectories);
         List<History> histories = loadHistories(directories);
+        DataSet dataSet = new DataSet(scenario);
+        OrderAudit orders = new OrderAudit(dataSet, directories.getHistoryRingDirectory());
         directories.deleteWorkDirectories();
+        CheckOptions checkOptions = createCheckOptions(launcher);
         CheckResult result =
-            HistoryChecker.check(new DataSet(scenario), histories, createCheckOptions(launcher));
+            orders.checkOrders(
+                HistoryChecker.check(dataSet, histories, checkOptions),
+                histories,
+                checkOptions.maxStalenessNs());
         writeReport(
             directories.getOutputDirectory(),
             run,
@@ -145,6 +152,9 @@ public final class ScenarioRunner {
               launcher.hasRejoined() && !hasEarlierHistory
                   ? checkOptions.withMissingCallers()
                   : checkOptions);
+      result =
+          new OrderAudit(new DataSet(scenario), directories.getHistoryRingDirectory())
+              .checkOrders(result, List.of(), checkOptions.maxStalenessNs());
       directories.deleteWorkDirectories();
       output.println("This machine alone: " + result.describe());
       output.println("Wrote " + file + "; 'stategrid check' merges the machines' outputs");

@@ -173,6 +173,13 @@ final class WorkerPool implements ProcessControl {
     }
   }
 
+  @Override
+  public void setHalted(int processIndex, int occurrenceIndex, boolean isHalted) {
+    applyToWorker(
+        processIndex,
+        worker -> worker.sendCommand(new Command.SetHalted(occurrenceIndex, isHalted)));
+  }
+
   private void applyToWorker(int processIndex, Consumer<WorkerProcess> action) {
     WorkerProcess worker = workers.get(processIndex);
     if (worker != null) {

@@ -37,5 +37,9 @@ enum Count {
   READ_CPU_NS,
   READ_GENERATOR_CPU_NS,
   /** The load threads' CPU time for drawing, submitting, polling and recording updates. */
-  UPDATE_CALLER_CPU_NS
+  UPDATE_CALLER_CPU_NS,
+  ORDERS,
+  /** Orders that were accepted or refused without waiting for a message. */
+  LOCAL_ORDERS,
+  ACCEPTED_ORDERS
 }

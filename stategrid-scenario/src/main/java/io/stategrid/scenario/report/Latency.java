@@ -21,7 +21,8 @@ enum Latency {
   LATE_RESERVE,
   RELEASE_DELAY,
   GENERATOR_LAG,
-  BLOCKING_UPDATE;
+  BLOCKING_UPDATE,
+  ORDER;
 
   static Latency getForUpdate(UpdateKind kind, boolean isLate) {
     return switch (kind) {

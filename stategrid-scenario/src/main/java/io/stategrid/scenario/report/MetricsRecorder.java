@@ -222,6 +222,18 @@ public final class MetricsRecorder implements AutoCloseable {
         Latency.BLOCKING_UPDATE, isApplied ? latencyNs : Measurements.INFINITE_NS, 1);
   }
 
+  /** Records the decision on an order, which counts in no figure of updates. */
+  public void recordOrder(long latencyNs, boolean isLocal, boolean isAccepted) {
+    current.recordLatency(Latency.ORDER, latencyNs, 1);
+    current.addCount(Count.ORDERS, 1);
+    current.addCount(Count.LOCAL_ORDERS, isLocal ? 1 : 0);
+    current.addCount(Count.ACCEPTED_ORDERS, isAccepted ? 1 : 0);
+  }
+
+  public void recordFailedOrder() {
+    recordOrder(Measurements.INFINITE_NS, false, false);
+  }
+
   /** Counts an update that is too late to submit. It also needs {@link #recordUpdate}. */
   public void recordDroppedUpdate() {
     current.addCount(Count.DROPPED_UPDATES, 1);

@@ -75,6 +75,10 @@ final class PhaseFigures {
       putUpdateKind(figures, kind, total);
     }
     putPercentiles(figures, "blocking_update", total.getHistogram(Latency.BLOCKING_UPDATE));
+    putRate(figures, "orders", total.getCount(Count.ORDERS), seconds);
+    figures.put("order_local_share", divideCounts(total, Count.LOCAL_ORDERS, Count.ORDERS));
+    figures.put("order_accepted_share", divideCounts(total, Count.ACCEPTED_ORDERS, Count.ORDERS));
+    putPercentiles(figures, "order", total.getHistogram(Latency.ORDER));
     figures.put("stale_reads_by_reason", total.getStaleReadsByReason());
     putResources(figures, total, phaseIntervals, seconds);
     putCosts(figures, total, seconds);

@@ -26,6 +26,11 @@ final class RunSummary {
       """;
   private static final String FAILURE_TEMPLATE =
       "  acknowledged: {mark_acknowledged_share} of marks, {fill_acknowledged_share} of fills\n";
+  private static final String ORDER_TEMPLATE =
+      """
+        {orders_per_second} orders/s, {order_accepted_share} accepted, {order_local_share} local, \
+      p50 {order_p50_us}, p99 {order_p99_us}
+      """;
   private static final String FAULT_TEMPLATE =
       "At {at_ms}, {action} {target}: unwritable {unwritable_ms}, unreadable {unreadable_ms}";
 
@@ -42,6 +47,9 @@ final class RunSummary {
             "From %s to %s s: "
                 .formatted(formatStart(timeline, index), formatStart(timeline, index + 1)));
         text.append(fillTemplate(PHASE_TEMPLATE, phase));
+        if (getNumber(phase, "orders_per_second") > 0) {
+          text.append(fillTemplate(ORDER_TEMPLATE, phase));
+        }
         if (getNumber(phase, "updates_failed_per_second") > 0) {
           text.append(fillTemplate(FAILURE_TEMPLATE, phase));
         }

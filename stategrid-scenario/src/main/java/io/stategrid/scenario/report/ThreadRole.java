@@ -7,7 +7,7 @@ import java.util.Locale;
 @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
 enum ThreadRole {
   /** The main thread has the executable's name. */
-  APPLICATION("java", "reader-", "blocking-caller", "garbage"),
+  APPLICATION("java", "reader-", "blocking-caller", "garbage", "order-load"),
   OWNER_AGENT("stategrid-agent"),
   RELAY_AGENT,
   NO_ROLE_AGENT,

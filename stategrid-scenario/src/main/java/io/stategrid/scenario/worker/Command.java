@@ -30,6 +30,9 @@ public sealed interface Command extends Serializable {
   /** Replace the I/O faults. */
   record SetIoFaults(IoFaults faults) implements Command {}
 
+  /** Set or clear the firm's halt of a fault occurrence, once the worker has joined. */
+  record SetHalted(int occurrenceIndex, boolean isHalted) implements Command {}
+
   /** Start or stop sending {@link Event.ViewChanged}. */
   record SetObserver(boolean isObserver) implements Command {}
 

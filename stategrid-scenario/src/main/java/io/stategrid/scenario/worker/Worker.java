@@ -12,6 +12,8 @@ import io.stategrid.scenario.fault.FaultPlan;
 import io.stategrid.scenario.fault.IoFaults;
 import io.stategrid.scenario.history.HistoryRecorder;
 import io.stategrid.scenario.injection.FaultInjector;
+import io.stategrid.scenario.order.HaltOperator;
+import io.stategrid.scenario.order.OrderLoad;
 import io.stategrid.scenario.report.MetricsRecorder;
 import io.stategrid.scenario.report.ProcessSampler;
 import io.stategrid.scenario.report.Timeline;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +70,9 @@ public final class Worker {
   private final BlockingQueue<Command> longCommands = new LinkedBlockingQueue<>();
   private volatile @Nullable Reporter reporter;
   private volatile boolean isStopRequested;
+  private final CompletableFuture<Grid> joinedGrid = new CompletableFuture<>();
+  private final HaltOperator haltOperator;
+  private @Nullable OrderLoad orders;
 
   private Worker(ControlChannel channel, WorkerSpec spec) {
     this.channel = channel;
@@ -78,6 +84,7 @@ public final class Worker {
     model = new RiskModel(computeExecutionRetention(builder.build()));
     config = model.registerWith(builder).addTable(Reporter.MARKERS).build();
     faultInjector = new FaultInjector(spec.clockOffsetNs());
+    haltOperator = new HaltOperator(joinedGrid, Path.of(spec.historyRingDirectory()));
     applyIoFaults(spec.ioFaults());
   }
 
@@ -107,7 +114,7 @@ public final class Worker {
 
   private void runUntilStopped() throws InterruptedException {
     Thread.ofPlatform().name("control").daemon().start(this::receiveCommands);
-    try (HistoryRecorder history = openHistory()) {
+    try (HistoryRecorder history = openHistory("process")) {
       EmbeddedGrid grid;
       try {
         grid = EmbeddedGrid.start(config, faultInjector.wrapPlatform(Platforms.openNative(config)));
@@ -124,8 +131,12 @@ public final class Worker {
         channel.send(new Event.Failed(String.valueOf(e.getMessage()), spec.isRejoining()));
         return;
       }
-      if (executeCommands(createCaller(grid, history))) {
-        grid.close();
+      joinedGrid.complete(grid);
+      try (OrderLoad orderLoad = scenario.hasOrders() ? openOrderLoad(grid) : null) {
+        orders = orderLoad;
+        if (executeCommands(createCaller(grid, history))) {
+          grid.close();
+        }
       }
     }
   }
@@ -143,6 +154,9 @@ public final class Worker {
       switch (longCommands.take()) {
         case Command.LoadData() -> {
           new DataLoader(caller.grid(), scenario, dataSet, spec.processIndex()).loadShare();
+          if (orders != null) {
+            orders.createDesks();
+          }
           stage = Stage.LOADED;
         }
         case Command.RunLoad(long startNs) -> {
@@ -150,6 +164,9 @@ public final class Worker {
           stage = Stage.DRAINED;
         }
         case Command.RunFinalCheck(boolean isAuditor) -> {
+          if (isAuditor && orders != null) {
+            orders.auditBooks(spec.machineProcessCount() >= scenario.topology().getProcessCount());
+          }
           new FinalCheck(caller, isAuditor).runCheck();
           stage = Stage.CHECKED;
         }
@@ -218,10 +235,14 @@ public final class Worker {
               ? BlockingCaller.startThread(
                   spec, caller.grid(), metrics, startNs, () -> isStopRequested)
               : null;
+      Thread orderThread = orders == null ? null : orders.startThread(load, metrics, startNs);
       loop.runLoad(() -> isStopRequested);
       readers.awaitLoad();
       if (blockingCaller != null) {
         blockingCaller.join();
+      }
+      if (orderThread != null) {
+        orderThread.join();
       }
       return loop;
     }
@@ -234,6 +255,8 @@ public final class Worker {
         Reporter joinedReporter = reporter;
         switch (command) {
           case Command.SetIoFaults(IoFaults faults) -> applyIoFaults(faults);
+          case Command.SetHalted(int index, boolean isHalted) ->
+              haltOperator.setHalted(index, isHalted);
           case Command.SetObserver(boolean isObserver) when joinedReporter != null ->
               joinedReporter.setObserver(isObserver);
           case Command.ExchangeMarkers exchange when joinedReporter != null ->
@@ -268,13 +291,26 @@ public final class Worker {
     return processes.stream().map(spec.addresses()::get).toList();
   }
 
-  private HistoryRecorder openHistory() {
+  private OrderLoad openOrderLoad(Grid grid) {
+    return new OrderLoad(
+        new OrderLoad.Setup(
+            scenario,
+            dataSet,
+            spec.processIndex(),
+            spec.incarnation(),
+            Path.of(spec.historyRingDirectory())),
+        grid,
+        model,
+        openHistory("orders"),
+        () -> isStopRequested);
+  }
+
+  private HistoryRecorder openHistory(String callerName) {
     HistoryRecorder history =
         HistoryRecorder.openFile(
             Path.of(spec.historyDirectory()),
             Path.of(spec.historyRingDirectory()),
-            spec.processIndex(),
-            spec.incarnation(),
+            callerName + "-" + spec.processIndex() + "-" + spec.incarnation(),
             scenario.topology().getProcessCount(),
             dataSet);
     if (scenario.historySampling() > 1) {

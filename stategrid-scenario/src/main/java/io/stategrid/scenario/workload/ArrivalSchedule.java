@@ -3,6 +3,7 @@ package io.stategrid.scenario.workload;
 import io.stategrid.scenario.definition.Phase;
 import io.stategrid.scenario.definition.Phase.Burst;
 import io.stategrid.scenario.definition.Scenario;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,26 +45,23 @@ public final class ArrivalSchedule {
     }
   }
 
-  private ArrivalSchedule(
-      Scenario scenario, int processIndex, boolean isForUpdates, int threadCount) {
+  ArrivalSchedule(
+      Scenario scenario, int processIndex, ToDoubleFunction<Phase> rate, boolean hasBursts) {
     double offset = new FastRandom(scenario.seed(), SEED_SALT, processIndex).nextDouble(0.01, 0.99);
     segments = new Segment[scenario.phases().size()];
     long startNs = 0;
     long firstOrdinal = 0;
     for (int index = 0; index < segments.length; index++) {
       Phase phase = scenario.phases().get(index);
-      double ratePerSecond =
-          LoadShares.getShare(scenario, phase, processIndex)
-              * (isForUpdates ? phase.updatesPerSecond() : phase.readsPerSecond())
-              / threadCount;
+
       segments[index] =
           new Segment(
               startNs,
               phase.durationNs(),
               firstOrdinal,
-              1e9 / ratePerSecond,
+              1e9 / rate.applyAsDouble(phase),
               offset,
-              isForUpdates ? phase.burst() : null);
+              hasBursts ? phase.burst() : null);
       startNs += phase.durationNs();
       firstOrdinal = segments[index].countArrivals(startNs);
     }
@@ -71,7 +69,11 @@ public final class ArrivalSchedule {
 
   /** Returns the schedule of a process's updates. */
   public static ArrivalSchedule createForUpdates(Scenario scenario, int processIndex) {
-    return new ArrivalSchedule(scenario, processIndex, true, 1);
+    return new ArrivalSchedule(
+        scenario,
+        processIndex,
+        phase -> LoadShares.getShare(scenario, phase, processIndex) * phase.updatesPerSecond(),
+        true);
   }
 
   /**
@@ -79,7 +81,14 @@ public final class ArrivalSchedule {
    */
   public static ArrivalSchedule createForReads(
       Scenario scenario, int processIndex, int threadCount) {
-    return new ArrivalSchedule(scenario, processIndex, false, threadCount);
+    return new ArrivalSchedule(
+        scenario,
+        processIndex,
+        phase ->
+            LoadShares.getShare(scenario, phase, processIndex)
+                * phase.readsPerSecond()
+                / threadCount,
+        false);
   }
 
   /** Returns the number of arrivals up to a time, which is the ordinal of the next one. */

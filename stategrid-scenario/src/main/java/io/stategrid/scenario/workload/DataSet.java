@@ -1,10 +1,13 @@
 package io.stategrid.scenario.workload;
 
 import io.stategrid.scenario.definition.DataSpec;
+import io.stategrid.scenario.definition.Fault;
 import io.stategrid.scenario.definition.Scenario;
 import io.stategrid.scenario.history.InitialState;
 import java.util.Arrays;
+import java.util.Objects;
 import org.agrona.collections.Hashing;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The positions of a scenario, numbered densely and grouped by book. A book holds a cyclic range of
@@ -12,7 +15,7 @@ import org.agrona.collections.Hashing;
  * Immutable.
  */
 public final class DataSet implements InitialState {
-  /** The limit of every book: a few reservations, so that busy books reject some. */
+  /** The limit of every book without orders: a few reservations, so that busy books reject some. */
   static final long BOOK_LIMIT = 6_000;
 
   static final long MIN_PRICE = 9_000;
@@ -32,6 +35,8 @@ public final class DataSet implements InitialState {
   private final int[] guideBooks;
 
   private final int guideShift;
+  private final @Nullable LimitPlan limitPlan;
+  private final boolean hasUnrecordedUpdates;
 
   /** Derives the data set from a scenario's {@code data} and {@code seed}. */
   public DataSet(Scenario scenario) {
@@ -47,6 +52,10 @@ public final class DataSet implements InitialState {
     guideBooks = new int[((spec.positionCount() - 1) >> guideShift) + 1];
     Arrays.setAll(
         guideBooks, index -> findBook(index << guideShift, guideBooks[Math.max(0, index - 1)]));
+    hasUnrecordedUpdates =
+        scenario.hasOrders()
+            || scenario.faults().stream().anyMatch(fault -> fault.action() == Fault.Action.HALT);
+    limitPlan = scenario.hasOrders() ? new LimitPlan(scenario, this) : null;
   }
 
   /** Returns the number of books. A book's index is its routing key. */
@@ -118,7 +127,17 @@ public final class DataSet implements InitialState {
 
   @Override
   public long getLimit(int book) {
-    return BOOK_LIMIT;
+    return limitPlan == null ? BOOK_LIMIT : limitPlan.getBookLimit(book);
+  }
+
+  /** Requires a scenario with orders. */
+  public LimitPlan getLimitPlan() {
+    return Objects.requireNonNull(limitPlan);
+  }
+
+  @Override
+  public boolean hasUnrecordedUpdates() {
+    return hasUnrecordedUpdates;
   }
 
   private int findBook(int positionIndex, int firstCandidate) {

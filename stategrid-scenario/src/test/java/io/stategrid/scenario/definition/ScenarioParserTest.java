@@ -35,7 +35,8 @@ class ScenarioParserTest {
             pacing: 4ms
             topology: {hosts: 6, processes_per_host: 4, backups: 2}
             grid: {release_delay: 0, busy_spin: true}
-            data: {books: 20, instruments: 80, positions: 1_000, book_size_skew: 0.5, padding_bytes: 9}
+            data: {books: 20, instruments: 80, positions: 1_000, book_size_skew: 0.5, padding_bytes: 9,
+                   limit_utilization: 0.8}
             phases:
               - duration: 1.5s
                 warmup: true
@@ -54,6 +55,7 @@ class ScenarioParserTest {
                 duplicate_fills: 0.001
                 mark_timeout: 20ms
                 allocation: {mib_per_second: 200, retained_mib: 64}
+                orders: {per_second: 50, gateways_per_book: 4, fill_share: 0.3, lifetime: 2s}
             history_sampling: 32
             faults:
               - {at: 4s, action: Delay, target: round_robin, scope: HOST, duration: 300 ms, disk: old,
@@ -81,7 +83,8 @@ class ScenarioParserTest {
             new Phase.Allocation(200, 64),
             false,
             1,
-            false);
+            false,
+            new Phase.Orders(50, 4, 0.3, 2 * SECOND_NS));
     Fault expectedFault =
         new Fault(
             4 * SECOND_NS,
@@ -103,7 +106,7 @@ class ScenarioParserTest {
             new Topology(6, 4, 2),
             Map.of("release_delay", "0", "busy_spin", "true"),
             4_000_000,
-            new DataSpec(20, 80, 1000, 0.5, 9),
+            new DataSpec(20, 80, 1000, 0.5, 9, 0.8),
             List.of(expectedPhase),
             List.of(expectedFault),
             32),
@@ -116,13 +119,11 @@ class ScenarioParserTest {
       textBlock =
           """
           read_batch: 257         | kill      | read_batch
-          orders: {per_second: 1} | kill      | no orders from an allowance
-          read_batch: 1           | halt      | no firm-wide halt
+          orders: {lifetime: 1s}  | kill      | missing field phases[0].orders.per_second
           read_batch: 1           | bandwidth | missing field faults[0].megabits
           read_batch: 1           | slow_disk | missing field faults[0].latency
           """)
-  void namesMissingFeatureOrFaultParameter(
-      String phaseField, String action, String expectedMessage) {
+  void namesMissingOrInvalidParameter(String phaseField, String action, String expectedMessage) {
     String text =
         TestScenarios.formatScenario(
             TestScenarios.DEFAULT_DATA,

@@ -60,6 +60,14 @@ class FaultDriverTest implements ProcessControl {
   }
 
   @Test
+  void haltHitsNoProcessAndIsResumedByItsIndex() {
+    FaultDriver driver = createDriver("{at: 1s, action: halt, target: all, duration: 2s}", 0);
+    runUntil(driver, 9);
+    assertEquals(List.of("1 halt 0 by 0", "3 resume 0 by 0"), actions);
+    assertEquals(List.of(), driver.getAppliedFaults().getFirst().getHitProcesses());
+  }
+
+  @Test
   void roundRobinTakesTheNextHostAndWraps() {
     assertEquals(
         List.of("[0, 1]", "[2, 3]", "[4, 5]", "[6, 7]", "[0, 1]"),
@@ -228,7 +236,10 @@ class FaultDriverTest implements ProcessControl {
         runUntil(driver, 20);
         assertTrue(driver.isFinished(), fault);
         assertEquals(3, driver.getAppliedFaults().size(), fault);
-        assertFalse(driver.getAppliedFaults().getFirst().getHitProcesses().isEmpty(), fault);
+        assertEquals(
+            action == Fault.Action.HALT,
+            driver.getAppliedFaults().getFirst().getHitProcesses().isEmpty(),
+            fault);
         assertEquals(ALL, running, fault);
         assertEquals(Set.of(), paused, fault);
         assertTrue(ioFaults.values().stream().allMatch(IoFaults.NONE::equals), fault);
@@ -270,6 +281,11 @@ class FaultDriverTest implements ProcessControl {
   @Override
   public void addBusyThreads(List<Integer> processIndexes, int threadCount) {
     recordAction(threadCount + " threads at " + processIndexes);
+  }
+
+  @Override
+  public void setHalted(int processIndex, int occurrenceIndex, boolean isHalted) {
+    recordAction((isHalted ? "halt " : "resume ") + occurrenceIndex + " by " + processIndex);
   }
 
   private void recordAction(String action) {

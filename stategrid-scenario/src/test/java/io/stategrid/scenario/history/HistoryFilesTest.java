@@ -88,7 +88,8 @@ class HistoryFilesTest {
   }
 
   private static TestCaller openCaller(Path directory) {
-    return new TestCaller(STATE, HistoryRecorder.openFile(directory, directory, 0, 0, 240, STATE));
+    return new TestCaller(
+        STATE, HistoryRecorder.openFile(directory, directory, "process-0-0", 240, STATE));
   }
 
   private CheckResult checkHistory() {

@@ -192,7 +192,7 @@ class RunReportTest {
     addFault(2000, 2300, 1, getTimeNs(2450));
     assertEquals(
         "lost duplicated order stale non_monotonic read_your_writes torn split_brain limit_exceeded"
-            + " unavailable",
+            + " unavailable capacity_leaked",
         String.join(" ", writeReport().get("violations").propertyNames()));
     String html = Files.readString(directory.resolve("report.html"));
     assertFalse(html.contains("<script"));

@@ -30,7 +30,7 @@ public final class GridAdmin {
   public static void createCluster(GridConfig config) {
     try (SeedConnection seeds = new SeedConnection(config, config.getJoinTimeout());
         Transport transport = seeds.openTransport(seeds.negotiateLocalAddress())) {
-      CreationStatus status = seeds.createCluster(transport, _ -> {});
+      CreationStatus status = seeds.createCluster(transport, Catalog.EMPTY, _ -> {});
       if (status.kind() != CreationStatus.Kind.CREATED) {
         throw new GridException(
             "did not create cluster " + config.getClusterName() + ": " + status.description());

@@ -151,11 +151,20 @@ class ArchitectureTest {
             .map(method -> method.getName())
             .sorted()
             .toList();
-    // readExpiredVersion returns a log index from a stored row, not a time.
+    // readExpiredVersion and selectRow return no time. Those of StoredTimes go only into a backup.
     assertEquals(
         List.of(
-            "getLastRebootTimeMs", "readExpiredVersion", "readPartitionTimeMs", "readWallTimeMs"),
+            "getLastRebootTimeMs",
+            "getMinAgeMs",
+            "getRecordedTimeMs",
+            "getRecordedWallTimeMs",
+            "readExpiredVersion",
+            "readPartitionTimeMs",
+            "readWallTimeMs",
+            "selectRow"),
         otherReadings);
+    checkAccessIsLimited(
+        Pattern.compile(".*\\.StoredTimes\\.get\\w+Ms"), "backup.BackupWriter$PartitionSaver");
   }
 
   @Test

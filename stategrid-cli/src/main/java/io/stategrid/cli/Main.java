@@ -2,6 +2,7 @@ package io.stategrid.cli;
 
 import io.stategrid.cli.operator.AcceptLossCommand;
 import io.stategrid.cli.operator.AllowancesCommand;
+import io.stategrid.cli.operator.BackupCommand;
 import io.stategrid.cli.operator.CatalogCommand;
 import io.stategrid.cli.operator.CloseOrderCommand;
 import io.stategrid.cli.operator.ExportCommand;
@@ -32,6 +33,7 @@ import picocli.CommandLine.Command;
       GetCommand.class,
       ImportCommand.class,
       ExportCommand.class,
+      BackupCommand.class,
       ReconcileCommand.class,
       LimitsCommand.class,
       SetLimitCommand.class,

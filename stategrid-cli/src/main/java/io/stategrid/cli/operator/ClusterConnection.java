@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,10 @@ final class ClusterConnection implements AutoCloseable {
 
   private static final String NO_MODEL_MESSAGE =
       "no member of the cluster has registered the risk model";
+
+  static final String RESTORE_MESSAGE =
+      "the cluster is closed until 'stategrid init --from-backup' has finished; repeat that command"
+          + " if it was interrupted";
 
   static final String HOST_NAME_PREFIX = "operator-";
   private static final long POLL_INTERVAL_NS = 1_000_000;
@@ -139,8 +144,8 @@ final class ClusterConnection implements AutoCloseable {
   }
 
   /** See {@link SeedConnection#createCluster}. */
-  CreationStatus createCluster(Consumer<String> progressListener) {
-    return seedConnection.createCluster(getTransport(), progressListener);
+  CreationStatus createCluster(Catalog catalog, Consumer<String> progressListener) {
+    return seedConnection.createCluster(getTransport(), catalog, progressListener);
   }
 
   /** Returns the addresses of the seeds that answer, none of them for a foreign cluster. */
@@ -148,12 +153,13 @@ final class ClusterConnection implements AutoCloseable {
     return seedConnection.selectCluster(getTransport());
   }
 
-  /** See {@link SeedConnection#requestCatalog}. */
+  /** See {@link SeedConnection#requestCatalog}. It closes the member, if one is running. */
   Catalog requestCatalog(@Nullable CatalogChange change) {
+    closeMember();
     return seedConnection.requestCatalog(getTransport(), change);
   }
 
-  /** Returns the retention that is in force for {@code tableName}. No member may be running. */
+  /** Returns the retention that is in force for {@code tableName}. */
   Duration fetchRetention(String tableName) {
     return requestCatalog(null).toClusterCatalog().tables().stream()
         .filter(table -> table.name().equals(tableName))
@@ -176,6 +182,23 @@ final class ClusterConnection implements AutoCloseable {
    * retention. It leaves when this connection closes, or starts another.
    */
   EmbeddedGrid startMember(Table<?>... copiedTables) {
+    return startMember(this::createRiskBuilder, copiedTables);
+  }
+
+  /**
+   * Starts a member as {@link #startMember} does, which declares no table and so fits any cluster.
+   */
+  EmbeddedGrid startEmptyMember() {
+    return startMember(this::createOpenBuilder);
+  }
+
+  /** Works as {@link #startEmptyMember} does, in a cluster that is being restored. */
+  EmbeddedGrid startRestoringMember() {
+    return startMember(this::createBuilder);
+  }
+
+  private EmbeddedGrid startMember(
+      Function<Catalog, GridConfig.Builder> builderFactory, Table<?>... copiedTables) {
     closeMember();
     OperatorView view = fetchViewWithCoordinator();
     closeTransport();
@@ -186,7 +209,7 @@ final class ClusterConnection implements AutoCloseable {
     memberAddress = directAddress.applyPortMapping(userConfig, localAddress, memberAddresses);
     GridConfig memberConfig =
         memberAddress
-            .applyTo(createBuilder(view.catalog()))
+            .applyTo(builderFactory.apply(view.catalog()))
             .setHostName(chooseHostName(view))
             .setDataDirectory(directory.resolve("data-" + random.nextLong(Long.MAX_VALUE)))
             .setSharedMemoryDirectory(directory)
@@ -203,7 +226,11 @@ final class ClusterConnection implements AutoCloseable {
 
   /** Starts a member as {@link #startMember} does, and waits until every partition is readable. */
   Grid joinCluster(Table<?>... copiedTables) throws InterruptedException {
-    EmbeddedGrid grid = startMember(copiedTables);
+    return awaitReady(startMember(copiedTables));
+  }
+
+  /** Waits until every partition is readable, and returns {@code grid}. */
+  EmbeddedGrid awaitReady(EmbeddedGrid grid) throws InterruptedException {
     try {
       grid.awaitReady();
     } catch (GridException e) {
@@ -256,16 +283,29 @@ final class ClusterConnection implements AutoCloseable {
     }
   }
 
-  /** Returns this command's settings, with the cluster's own and the risk model's copied tables. */
+  /** Returns this command's settings, with the cluster's own. */
   private GridConfig.Builder createBuilder(Catalog catalog) {
     if (!catalog.isEstablished()) {
       throw new GridException("the cluster has admitted no member yet; see 'stategrid status'");
     }
+    GridConfig.Builder builder = config.toBuilder();
+    catalog.getSettings().forEach(builder::set);
+    return builder;
+  }
+
+  private GridConfig.Builder createOpenBuilder(Catalog catalog) {
+    if (catalog.getRestoreId() != 0) {
+      throw new GridException(RESTORE_MESSAGE);
+    }
+    return createBuilder(catalog);
+  }
+
+  /** Adds the risk model's copied tables. */
+  private GridConfig.Builder createRiskBuilder(Catalog catalog) {
+    GridConfig.Builder builder = createOpenBuilder(catalog);
     if (!catalog.hasTable(Position.TABLE.getId())) {
       throw new GridException(NO_MODEL_MESSAGE);
     }
-    GridConfig.Builder builder = config.toBuilder();
-    catalog.getSettings().forEach(builder::set);
     List<Table<?>> tables = new RiskModel().registerWith(config.toBuilder()).build().getTables();
     tables.stream().filter(Table::isCopied).forEach(builder::addTable);
     return builder;

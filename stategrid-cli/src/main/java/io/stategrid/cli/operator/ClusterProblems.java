@@ -44,6 +44,10 @@ final class ClusterProblems {
     if (!survey.view().hasCoordinator()) {
       problems.add(new Problem("no_coordinator", true, null, describeMissingCoordinator(survey)));
     }
+    if (survey.view().catalog().getRestoreId() != 0) {
+      problems.add(
+          new Problem("restore_incomplete", true, null, ClusterConnection.RESTORE_MESSAGE));
+    }
     long hostCount = survey.countReplicaHosts();
     int requiredBackups = survey.view().requiredBackups();
     if (hostCount > 0 && hostCount <= requiredBackups) {

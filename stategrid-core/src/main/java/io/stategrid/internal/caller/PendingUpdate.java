@@ -81,6 +81,14 @@ public abstract class PendingUpdate extends CompletionData {
     source.endRead(stamp);
   }
 
+  /** Makes this a write whose request is the first {@code length} of {@code bytes}. */
+  protected final void setEncodedWrite(long routingKey, byte[] bytes, int length) {
+    this.processor = null;
+    this.routingKey = routingKey;
+    setPayloadLength(length);
+    System.arraycopy(bytes, 0, payload, 0, length);
+  }
+
   /** Lets the agent take this update from its queue. Returns false if it has been withdrawn. */
   protected boolean tryTake() {
     return true;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Catalog {
   /** The catalog of a cluster that has admitted no member since it began to keep one. */
-  public static final Catalog EMPTY = new Catalog(0, Map.of(), List.of(), List.of(), List.of());
+  public static final Catalog EMPTY = new Catalog(0, Map.of(), List.of(), List.of(), List.of(), 0);
 
   /** The limit of the encoded length in bytes. Every voter saves the catalog with each commit. */
   public static final int MAX_LENGTH = 1 << 20;
@@ -33,6 +33,7 @@ public final class Catalog {
   private final Map<Integer, TableDeclaration> tablesById = new LinkedHashMap<>();
   private final Map<Integer, ProcessorDeclaration> processorsById = new LinkedHashMap<>();
   private final List<Integer> ignoredTableIds;
+  private final long restoreId;
   private final byte[] encoded;
 
   Catalog(
@@ -40,7 +41,9 @@ public final class Catalog {
       Map<String, String> settings,
       Collection<TableDeclaration> tables,
       Collection<ProcessorDeclaration> processors,
-      Collection<Integer> ignoredTableIds) {
+      Collection<Integer> ignoredTableIds,
+      long restoreId) {
+    this.restoreId = restoreId;
     this.revision = revision;
     this.settings = Collections.unmodifiableMap(new TreeMap<>(settings));
     tables.stream()
@@ -66,7 +69,21 @@ public final class Catalog {
             "owners_per_host", Integer.toString(config.getOwnersPerHost())),
         config.getTables().stream().map(TableDeclaration::of).toList(),
         config.getProcessors().stream().map(ProcessorDeclaration::of).toList(),
-        List.of());
+        List.of(),
+        0);
+  }
+
+  /**
+   * Returns the first catalog of a cluster that restores a backup with this catalog. It has only
+   * the tables: the new members declare their own settings and processors.
+   */
+  public Catalog createForRestore(long backupId) {
+    return new Catalog(0, Map.of(), getTables(), List.of(), ignoredTableIds, backupId);
+  }
+
+  /** Returns the id of the backup that is being restored, or 0. Until then no application joins. */
+  public long getRestoreId() {
+    return restoreId;
   }
 
   /** Returns the number of changes that operators have made. */

@@ -12,7 +12,8 @@ import java.util.OptionalInt;
  * An operator's change of the catalog, encoded in the order of its components.
  *
  * @param name the processor or the table
- * @param value the processor's version or 0 for all, the retention in nanoseconds, or the table id
+ * @param value the processor's version or 0 for all, the retention in nanoseconds, the table id, or
+ *     the backup id
  */
 public record CatalogChange(Kind kind, String name, long value) {
   private static final List<Kind> KINDS = List.of(Kind.values());
@@ -22,7 +23,8 @@ public record CatalogChange(Kind kind, String name, long value) {
     RETIRE_PROCESSOR,
     REINSTATE_PROCESSOR,
     SET_RETENTION,
-    IGNORE_TABLE
+    IGNORE_TABLE,
+    END_RESTORE
   }
 
   /** Returns a change that retires or reinstates one version of a processor, or else all. */
@@ -43,6 +45,11 @@ public record CatalogChange(Kind kind, String name, long value) {
           "tableId=" + tableId + " must be at least " + Identifiers.FIRST_USER_ID);
     }
     return new CatalogChange(Kind.IGNORE_TABLE, "", tableId);
+  }
+
+  /** Returns the change that opens a cluster, once it holds all rows of the backup. */
+  public static CatalogChange endRestore(long backupId) {
+    return new CatalogChange(Kind.END_RESTORE, "", backupId);
   }
 
   /**
@@ -68,12 +75,15 @@ public record CatalogChange(Kind kind, String name, long value) {
     List<TableDeclaration> tables = new ArrayList<>(catalog.getTables());
     List<ProcessorDeclaration> processors = new ArrayList<>(catalog.getProcessors());
     List<Integer> ignoredTableIds = new ArrayList<>(catalog.getIgnoredTableIds());
+    long restoreId = catalog.getRestoreId();
     switch (kind) {
       case RETIRE_PROCESSOR, REINSTATE_PROCESSOR -> changeProcessors(processors);
       case SET_RETENTION -> changeTable(tables);
       case IGNORE_TABLE -> ignoredTableIds.add((int) value);
+      case END_RESTORE -> restoreId = restoreId == value ? 0 : restoreId;
     }
-    return new Catalog(revision, catalog.getSettings(), tables, processors, ignoredTableIds);
+    return new Catalog(
+        revision, catalog.getSettings(), tables, processors, ignoredTableIds, restoreId);
   }
 
   private void changeProcessors(List<ProcessorDeclaration> processors) {

@@ -17,7 +17,7 @@ import java.util.Map;
  *
  * <pre>
  * catalog:   length | formatVersion u8 | revision | count | (name | value)* | count | table*
- *            | count | processor* | count | ignoredTableId*
+ *            | count | processor* | count | ignoredTableId* | restoreId (only during a restore)
  * table:     name | isCopied u8 | retentionNs (0 = none) | layout
  * processor: name | version | layout | layout | isRetired u8
  * layout:    count | (name | kind | decimalPlaces | count | constantName*)*
@@ -53,6 +53,9 @@ public final class CatalogCodec {
     writer.writeList(
         List.copyOf(catalog.getProcessors()), processor -> writeProcessor(writer, processor));
     writer.writeList(catalog.getIgnoredTableIds(), tableId -> writer.writeVarint(tableId));
+    if (catalog.getRestoreId() != 0) {
+      writer.writeVarint(catalog.getRestoreId());
+    }
     return writer.toByteArray();
   }
 
@@ -72,7 +75,8 @@ public final class CatalogCodec {
         settings,
         reader.readList(() -> readTable(reader)),
         reader.readList(() -> readProcessor(reader)),
-        reader.readList(() -> readTableId(reader)));
+        reader.readList(() -> readTableId(reader)),
+        reader.hasRemaining() ? reader.readVarint() : 0);
   }
 
   private static void writeTable(WireWriter writer, TableDeclaration table) {

@@ -126,7 +126,8 @@ public final class CatalogMerger {
             settings,
             tablesById.values(),
             processorsById.values(),
-            catalog.getIgnoredTableIds());
+            catalog.getIgnoredTableIds(),
+            catalog.getRestoreId());
     if (merged.getEncoded().length > Catalog.MAX_LENGTH) {
       addConflict(
           "what would need length=" + merged.getEncoded().length,

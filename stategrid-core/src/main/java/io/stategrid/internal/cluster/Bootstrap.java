@@ -1,6 +1,7 @@
 package io.stategrid.internal.cluster;
 
 import io.stategrid.GridConfig;
+import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.cluster.ClusterSelector.Selection;
 import io.stategrid.internal.cluster.ControlChannel.Message;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
@@ -142,7 +143,11 @@ final class Bootstrap {
   private void repeatLocalRequest(long nowNs) {
     Request request =
         new Request(
-            self.memberId(), self.address(), SeedAddresses.copyFrom(seeds), /* minUptimeNs= */ 0);
+            self.memberId(),
+            self.address(),
+            SeedAddresses.copyFrom(seeds),
+            /* minUptimeNs= */ 0,
+            Catalog.EMPTY);
     CreationStatus status = creator.onRequest(request, nowNs);
     if (status.isFinal()) {
       isCreationRequested = false;

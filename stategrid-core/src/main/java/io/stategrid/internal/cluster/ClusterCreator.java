@@ -56,6 +56,7 @@ final class ClusterCreator {
   private final SequencedSet<Long> pendingRequestIds = new LinkedHashSet<>();
   private final Set<Long> syncedNodeIds = new HashSet<>();
   private CreationStatus status = CreationStatus.createWaiting("polling the seeds");
+  private Catalog firstCatalog = Catalog.EMPTY;
   private long minUptimeNs;
   private long requestDeadlineNs;
   private long nextRoundNs;
@@ -110,6 +111,7 @@ final class ClusterCreator {
       status = CreationStatus.createWaiting("polling the seeds");
     }
     addBounded(pendingRequestIds, request.requestId());
+    firstCatalog = request.catalog();
     minUptimeNs = Math.max(minUptimeNs, request.minUptimeNs());
     requestDeadlineNs = nowNs + REQUEST_LIFETIME_NS;
     return status;
@@ -194,7 +196,10 @@ final class ClusterCreator {
   private Proposal createRecord(List<Voter> voters) {
     List<Assignment> table = Collections.nCopies(config.getPartitionCount(), Assignment.UNASSIGNED);
     ClusterState state =
-        new ClusterState(0, config.getRequiredBackups(), false, 1, List.of(), table, Catalog.EMPTY);
+        new ClusterState(0, config.getRequiredBackups(), false, 1, List.of(), table, firstCatalog);
+    if (firstCatalog.getRestoreId() != 0) {
+      state = state.withNewLossEpoch(random.nextLong()); // A backup lacks the updates after it.
+    }
     byte[] value = ClusterRecord.createFirst(random.nextLong() | 1, state).encode();
     return new Proposal(Ballot.NONE, voters, List.of(), value);
   }

@@ -2,6 +2,7 @@ package io.stategrid.internal.cluster;
 
 import static io.stategrid.internal.cluster.SeedList.describeAddresses;
 
+import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
 import io.stategrid.internal.cluster.CreationMessages.Reply;
 import io.stategrid.internal.cluster.CreationMessages.Request;
@@ -34,6 +35,7 @@ public final class CreationClient {
   private final ControlChannel channel;
   private final SeedList seeds;
   private final long requestId;
+  private final Catalog catalog;
   private final Map<InetSocketAddress, Answer> answers = new HashMap<>();
 
   /** These knew no cluster at first, so the one that they know later may be this request's. */
@@ -45,6 +47,12 @@ public final class CreationClient {
 
   /** Creates a client whose {@code requestId} is random. */
   public CreationClient(Transport transport, SeedList seeds, long requestId) {
+    this(transport, seeds, requestId, Catalog.EMPTY);
+  }
+
+  /** Creates a client whose cluster starts with {@code catalog}. */
+  public CreationClient(Transport transport, SeedList seeds, long requestId, Catalog catalog) {
+    this.catalog = catalog;
     this.transport = transport;
     this.seeds = seeds;
     this.requestId = requestId;
@@ -74,7 +82,7 @@ public final class CreationClient {
       nextSendNs = nowNs + RETRY_INTERVAL_NS;
       SeedAddresses addresses = SeedAddresses.copyFrom(seeds);
       for (InetSocketAddress target : seeds.getAddresses()) {
-        Request request = new Request(requestId, target, addresses, MIN_SEED_UPTIME_NS);
+        Request request = new Request(requestId, target, addresses, MIN_SEED_UPTIME_NS, catalog);
         channel.send(target, MessageType.CREATION_REQUEST, request::write);
       }
     }

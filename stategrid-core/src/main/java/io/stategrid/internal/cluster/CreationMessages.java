@@ -2,6 +2,8 @@ package io.stategrid.internal.cluster;
 
 import static io.stategrid.internal.cluster.SeedList.describeAddresses;
 
+import io.stategrid.internal.catalog.Catalog;
+import io.stategrid.internal.catalog.CatalogCodec;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.consensus.Proposal;
 import io.stategrid.internal.consensus.Voter;
@@ -67,16 +69,26 @@ final class CreationMessages {
    * An operator's request, which is repeated until it has a final status.
    *
    * @param minUptimeNs how long every seed must have listened for members of an existing cluster
+   * @param catalog the cluster's first one, which is empty unless it restores a backup
    */
-  record Request(long requestId, InetSocketAddress target, SeedAddresses seeds, long minUptimeNs) {
+  record Request(
+      long requestId,
+      InetSocketAddress target,
+      SeedAddresses seeds,
+      long minUptimeNs,
+      Catalog catalog) {
     void write(WireWriter writer) {
       seeds.write(writer.writeLong(requestId).writeAddress(target));
-      writer.writeVarint(minUptimeNs);
+      CatalogCodec.write(writer.writeVarint(minUptimeNs), catalog);
     }
 
     static Request read(WireReader reader) {
       return new Request(
-          reader.readLong(), reader.readAddress(), SeedAddresses.read(reader), reader.readVarint());
+          reader.readLong(),
+          reader.readAddress(),
+          SeedAddresses.read(reader),
+          reader.readVarint(),
+          CatalogCodec.read(reader, Catalog.EMPTY));
     }
   }
 

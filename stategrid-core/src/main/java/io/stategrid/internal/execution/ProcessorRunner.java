@@ -363,12 +363,17 @@ public final class ProcessorRunner {
 
   private void executeWrite(
       RowSource source, DirectBuffer buffer, int offset, int length, MutableDirectBuffer entry) {
-    if (!isOneRecord(buffer, offset, length)) {
+    boolean isRestoreStep = RestoreStep.isStep(buffer, offset, length);
+    if (!isRestoreStep && !isOneRecord(buffer, offset, length)) {
       writeFailure(entry, "the row of length=" + length + " is malformed");
       return;
     }
     try {
-      int end = writeMerger.encodeWrite(source, buffer, offset, length, entry);
+      int end =
+          isRestoreStep
+              ? RestoreStep.executeStep(
+                  source, invocation.getLossEpoch(), buffer, offset, length, entry)
+              : writeMerger.encodeWrite(source, buffer, offset, length, entry);
       LogEntry.finish(entry, EntryKind.APPLIED, 0, end);
     } catch (GridException e) {
       writeFailure(entry, describeFailure(e));

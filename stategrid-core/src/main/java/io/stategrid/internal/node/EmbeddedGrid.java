@@ -18,6 +18,7 @@ import io.stategrid.TerminationCause;
 import io.stategrid.UpdateResult;
 import io.stategrid.UpdateSession;
 import io.stategrid.VersionToken;
+import io.stategrid.internal.backup.AgentCaller;
 import io.stategrid.internal.caller.GuardedThread;
 import io.stategrid.internal.cluster.ClusterAgent;
 import io.stategrid.internal.failure.FailureLatch;
@@ -29,10 +30,12 @@ import io.stategrid.internal.schema.RecordBuffer;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Grid} of an application: a {@link Node}, its thread, and the convenient API. */
-public final class EmbeddedGrid implements Grid {
+public final class EmbeddedGrid implements Grid, AgentCaller {
   private final GridConfig config;
   private final Node node;
   private final LocalReads localReads;
@@ -117,7 +120,9 @@ public final class EmbeddedGrid implements Grid {
     String error;
     try {
       boolean hasEnded =
-          agent.waitUntil(() -> node.isReady() || cluster.getJoinError() != null, deadlineNs);
+          agent.waitUntil(
+              () -> (node.isReady() && !node.isRestoring()) || cluster.getJoinError() != null,
+              deadlineNs);
       error =
           hasEnded
               ? cluster.getJoinError()
@@ -136,6 +141,25 @@ public final class EmbeddedGrid implements Grid {
   /** See {@link ClusterAgent#requestCreation}; the caller must have started all members itself. */
   public void requestCreation() {
     node.getClusterAgent().requestCreation();
+  }
+
+  public Node getNode() {
+    return node;
+  }
+
+  @Override
+  public <T extends @Nullable Object> T callAgent(Supplier<T> task) {
+    return agent.call(task, System.nanoTime() + config.getReadTimeout().toNanos());
+  }
+
+  @Override
+  public void awaitProgress() {
+    LockSupport.parkNanos(1_000_000);
+    String error =
+        Thread.currentThread().isInterrupted() ? CallTracker.INTERRUPT_ERROR : calls.getStopError();
+    if (error != null) {
+      throw new GridException(error);
+    }
   }
 
   public boolean isRunning() {
@@ -349,7 +373,9 @@ public final class EmbeddedGrid implements Grid {
             config.getJoinTimeout(),
             node.getStatistics().readablePartitionCount(),
             config.getPartitionCount(),
-            node.getClusterAgent().describeJoinProgress());
+            node.isRestoring()
+                ? "the cluster opens once 'stategrid init --from-backup' has finished"
+                : node.getClusterAgent().describeJoinProgress());
   }
 
   private <T> ReadResult<T> get(long routingKey, RecordBuffer<T> buffer) {

@@ -1,5 +1,6 @@
 package io.stategrid.internal.node;
 
+import io.stategrid.internal.backup.ExportAgent;
 import io.stategrid.internal.caller.ReadForwarder;
 import io.stategrid.internal.caller.UpdateAgent;
 import io.stategrid.internal.cluster.ClusterAgent;
@@ -30,6 +31,7 @@ final class MessageDispatcher implements MessageHandler {
   private final Frame frame = new Frame();
   private final UpdateAgent updates;
   private final ReadForwarder forwarder;
+  private final ExportAgent exports;
   private final ConflationPolicy conflation;
   private final RowMemoryMonitor rowMemoryMonitor;
   private final ClosedLoopDetector closedLoop;
@@ -45,6 +47,7 @@ final class MessageDispatcher implements MessageHandler {
       ListenerAgent listeners,
       UpdateAgent updates,
       ReadForwarder forwarder,
+      ExportAgent exports,
       ConflationPolicy conflation,
       RowMemoryMonitor rowMemoryMonitor,
       ClosedLoopDetector closedLoop,
@@ -58,6 +61,7 @@ final class MessageDispatcher implements MessageHandler {
     this.listeners = listeners;
     this.updates = updates;
     this.forwarder = forwarder;
+    this.exports = exports;
     this.conflation = conflation;
     this.rowMemoryMonitor = rowMemoryMonitor;
     this.statisticsRequestHandler = statisticsRequestHandler;
@@ -104,7 +108,7 @@ final class MessageDispatcher implements MessageHandler {
         int partitionId = reader.getPartitionId();
         if (reader.getBoolean()) {
           hostCopy.onFetchResponse(type, sourceId, partitionId, reader);
-        } else {
+        } else if (!exports.tryHandleResponse(type, sourceId, partitionId, reader)) {
           partitions.getFollower(partitionId).onResponse(type, sourceId, reader);
         }
       }

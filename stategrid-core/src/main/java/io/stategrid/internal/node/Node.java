@@ -8,6 +8,7 @@ import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.UpdateSession;
+import io.stategrid.internal.backup.ExportAgent;
 import io.stategrid.internal.caller.PooledSession;
 import io.stategrid.internal.caller.ReadForwarder;
 import io.stategrid.internal.caller.UpdateAgent;
@@ -72,6 +73,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   private final UpdateAgent updates;
   private final ReadForwarder forwarder;
   private final ListenerAgent listeners;
+  private final ExportAgent exports;
   private final ClusterAgent cluster;
   private final TickPolicy tickPolicy;
   private final DutyCycle dutyCycle;
@@ -130,6 +132,8 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       hostCopy.getPrimaries().setListener(updates::onNewPrimary);
       forwarder = new ReadForwarder(context, hostCopy.getPrimaries(), localReader);
       listeners = new ListenerAgent(context, localReader, conflation, rowMemory);
+      exports =
+          new ExportAgent(context, hostCopy.getPrimaries(), localReader, platform.capacities());
       tickPolicy = new TickPolicy(config, transport, platform.capacities());
       cluster =
           new ClusterAgent(
@@ -165,6 +169,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               listeners,
               updates,
               forwarder,
+              exports,
               conflation,
               rowMemoryMonitor,
               dutyCycle.getClosedLoopDetector(),
@@ -324,6 +329,15 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     return listeners;
   }
 
+  public ExportAgent getExportAgent() {
+    return exports;
+  }
+
+  /** Returns whether the cluster still lacks rows of the backup from which it was created. */
+  public boolean isRestoring() {
+    return declarations.getCatalog().getRestoreId() != 0;
+  }
+
   public LocalReader getLocalReader() {
     return localReader;
   }
@@ -399,6 +413,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
         updates::close,
         forwarder::close,
         listeners::close,
+        exports,
         this::saveAfterDeparture,
         transport,
         resolver,

@@ -243,13 +243,14 @@ public final class SeedConnection implements AutoCloseable {
    *
    * @param progressListener receives what the creation waits for, once a second
    */
-  public CreationStatus createCluster(Transport transport, Consumer<String> progressListener) {
+  public CreationStatus createCluster(
+      Transport transport, Catalog catalog, Consumer<String> progressListener) {
     if (config.getClusterId() != null) {
       return new CreationStatus(
           CreationStatus.Kind.EXISTS,
           "a cluster exists already: the settings have cluster_id=" + config.getClusterId());
     }
-    CreationClient client = new CreationClient(transport, seeds, random.nextLong());
+    CreationClient client = new CreationClient(transport, seeds, random.nextLong(), catalog);
     MutableLong nextReportNs = new MutableLong(getTimeNs() + PROGRESS_INTERVAL_NS);
     waitUntil(() -> {
       CreationStatus status = client.pollStatus(getTimeNs());

@@ -22,7 +22,7 @@ final class AppendHistory {
   /** The most time from an update to the next point. */
   static final long RESOLUTION_MS = 1000;
 
-  private record Point(long key, long index, long timeMs) {}
+  record Point(long key, long index, long timeMs) {}
 
   /** The oldest first. Their keys are consecutive, in any order. */
   private final List<Point> points = new ArrayList<>();
@@ -32,25 +32,30 @@ final class AppendHistory {
     for (long key = SystemRows.FIRST_HISTORY_KEY; SystemRows.readRow(rows, key, row); key++) {
       points.add(new Point(key, row.getValue().getLong(0), row.getValue().getLong(Long.BYTES)));
     }
-    points.sort(Comparator.comparingLong(Point::timeMs).thenComparingLong(Point::index));
+    points.sort(Comparator.comparingLong(Point::timeMs));
+  }
+
+  List<Point> getPoints() {
+    return points;
   }
 
   /** Returns the highest index that is known to have been appended by {@code timeMs}, or 0. */
   long findLastIndex(long timeMs) {
     long index = 0;
     for (int i = 0; i < points.size() && points.get(i).timeMs() <= timeMs; i++) {
-      index = points.get(i).index();
+      index = Math.max(index, points.get(i).index());
     }
     return index;
   }
 
-  /** Adds a point, makes {@code row} its system row, and returns that row. */
-  RowData addPoint(long lastIndex, long nowMs, RowData row) {
+  /** Adds a point at or before {@code nowMs}, makes {@code row} its system row, and returns it. */
+  RowData addPoint(long lastIndex, long timeMs, long nowMs, RowData row) {
     long key = allocateKey(nowMs);
-    points.add(new Point(key, lastIndex, nowMs));
+    points.add(new Point(key, lastIndex, timeMs));
+    points.sort(Comparator.comparingLong(Point::timeMs));
     SystemRows.selectRow(key, row).setValueLength(2 * Long.BYTES);
     row.getValue().putLong(0, lastIndex);
-    row.getValue().putLong(Long.BYTES, nowMs);
+    row.getValue().putLong(Long.BYTES, timeMs);
     return row;
   }
 

@@ -52,8 +52,14 @@ public final class PartitionTime {
   /** From an earlier epoch: for how long {@link #lowerRecord} had waited for a sample. */
   private final ClockRecord waitRecord;
 
-  /** What {@link #getLastRebootTimeMs} was in the earlier epochs. */
-  private final long earlierRebootTimeMs;
+  /** What {@link #getLastRebootTimeMs} was in the earlier epochs, or after a restore. */
+  private long earlierRebootTimeMs;
+
+  /** The upper clock of a backup, until the next {@link #writeRows}. */
+  private @Nullable ClockRecord restoredRecord;
+
+  /** The least age of all entries, or 0, until the next {@link #writeRows}. */
+  private long restoredAgeMs;
 
   private long lastRebootTimeMs;
   private long startMs;
@@ -89,6 +95,21 @@ public final class PartitionTime {
     }
   }
 
+  /** Makes all entries so far at least {@code ageMs} old. They hold the rows of a backup. */
+  public void backdateEntries(long ageMs) {
+    restoredAgeMs = ageMs;
+    dueTimeNs = 0;
+  }
+
+  /**
+   * Continues the upper clock of a backup, which was {@code timeMs} at {@code wallTimeMs}. As after
+   * a reboot of every host, only wall clocks have measured the time since.
+   */
+  public void continueTime(long timeMs, long wallTimeMs) {
+    restoredRecord = new ClockRecord(timeMs, List.of(new ClockSample(0, 0, 0, wallTimeMs, 0)));
+    dueTimeNs = 0;
+  }
+
   /** Takes a follower's sample, which it took after the local time {@code requestNs}. */
   public void onSample(MessageReader reader, long requestNs) {
     if (followers.addSample(reader, requestNs, host.readMonotonicNs())) {
@@ -116,6 +137,12 @@ public final class PartitionTime {
     } else if (upperRecord != null) {
       upperOffsetMs += Math.max(0, computeUpperMs(upperRecord, samples) - getUpperTimeMs(nowNs));
     }
+    if (restoredRecord != null) {
+      upperOffsetMs += Math.max(0, computeUpperMs(restoredRecord, samples) - getUpperTimeMs(nowNs));
+      restoredRecord = null;
+      earlierRebootTimeMs = getUpperTimeMs(nowNs);
+      writeLastRebootTime(earlierRebootTimeMs, writer);
+    }
     writeRecord(SystemRows.UPPER_CLOCK_KEY, getUpperTimeMs(nowNs), samples, writer);
     if (upperRecord != null && upperRecord.hasSameBoot(samples)) {
       upperRecord = null;
@@ -124,12 +151,14 @@ public final class PartitionTime {
     if (tryContinueLowerClock(nowMs, samples, writer)) {
       writeRecord(SystemRows.LOWER_CLOCK_KEY, nowMs + lowerOffsetMs, samples, writer);
       scheduleWrite(nowMs + MAX_LOWER_CLOCK_DELAY_MS);
-      if (nowNs >= historyDueTimeNs) {
+      if (nowNs >= historyDueTimeNs || restoredAgeMs > 0) {
         historyDueTimeNs = Long.MAX_VALUE;
-        writer.accept(history.addPoint(lastIndex, nowMs + lowerOffsetMs + 1, row));
+        long lowerMs = nowMs + lowerOffsetMs + 1;
+        writer.accept(history.addPoint(lastIndex, lowerMs - restoredAgeMs, lowerMs, row));
       }
       dueTimeNs = Math.min(dueTimeNs, historyDueTimeNs);
     }
+    restoredAgeMs = 0;
     for (int tableIndex = 0; tableIndex < retentions.getTableCount(); tableIndex++) {
       writeMarks(tableIndex, lastIndex, nowMs, writer);
     }

@@ -23,6 +23,9 @@ public final class SystemRows {
    */
   static final long SAMPLE_WAIT_KEY = 3;
 
+  /** The key of the attempt that may restore a backup. Its row has another routing key. */
+  public static final long RESTORE_KEY = -1;
+
   /** The key of the first point of the {@link AppendHistory}. It exceeds every table id. */
   static final long FIRST_HISTORY_KEY = 1L << Integer.SIZE;
 
@@ -45,7 +48,7 @@ public final class SystemRows {
   }
 
   /** Makes {@code row} the present row with {@code key}, whose value the caller sets. */
-  static RowData selectRow(long key, RowData row) {
+  public static RowData selectRow(long key, RowData row) {
     row.setTableId(TABLE_ID);
     row.setKey(key);
     row.setPresent(true);

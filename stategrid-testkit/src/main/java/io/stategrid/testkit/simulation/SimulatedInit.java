@@ -1,6 +1,7 @@
 package io.stategrid.testkit.simulation;
 
 import io.stategrid.GridConfig;
+import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.cluster.CreationClient;
 import io.stategrid.internal.cluster.CreationStatus;
 import io.stategrid.internal.cluster.SeedList;
@@ -17,6 +18,11 @@ public final class SimulatedInit implements AutoCloseable {
 
   /** Prepares a run with the settings that a member of {@code cluster} would have now. */
   public SimulatedInit(SimulatedCluster cluster) {
+    this(cluster, Catalog.EMPTY);
+  }
+
+  /** Prepares a run whose cluster starts with {@code catalog}. */
+  SimulatedInit(SimulatedCluster cluster, Catalog catalog) {
     scheduler = cluster.getScheduler();
     GridConfig config = cluster.createConfig(cluster.getProcesses().getFirst());
     RandomGenerator random = cluster.splitRandom();
@@ -30,7 +36,7 @@ public final class SimulatedInit implements AutoCloseable {
             new SimulatedEndpoint(cluster, process, () -> true, () -> true),
             new PrivateRings(random.nextLong() | 1));
     SeedList seeds = new SeedList(config, cluster.getNameServer().openResolver());
-    client = new CreationClient(transport, seeds, random.nextLong());
+    client = new CreationClient(transport, seeds, random.nextLong(), catalog);
   }
 
   /** Sends and receives. Between two calls the command is paused. */

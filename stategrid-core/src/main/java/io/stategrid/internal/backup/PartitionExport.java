@@ -1,0 +1,191 @@
+package io.stategrid.internal.backup;
+
+import io.stategrid.internal.copy.LocalReader;
+import io.stategrid.internal.copy.PartitionView;
+import io.stategrid.internal.copy.PrimaryDirectory;
+import io.stategrid.internal.log.LogRange;
+import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.replication.ReplicaState;
+import io.stategrid.internal.schema.Identifiers;
+import io.stategrid.internal.store.MemoryPool;
+import io.stategrid.internal.store.RowCursor;
+import io.stategrid.internal.time.StoredTimes;
+import io.stategrid.internal.transfer.FetchScheduler;
+import io.stategrid.internal.transfer.LogFollower;
+import io.stategrid.internal.transfer.LogSink;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All rows of one partition at one committed version, at least as new as a read at the start. It
+ * loads a replica's snapshot from the primary, which can include uncommitted entries, and then
+ * waits until the local copy shows them committed in the same epoch. A new epoch starts it again.
+ * Agent thread only.
+ */
+final class PartitionExport implements LogSink {
+  private final MemberContext context;
+  private final FetchScheduler scheduler;
+  private final MemoryPool memory;
+  private final PrimaryDirectory primaries;
+  private final LocalReader localReader;
+  private final int partitionId;
+  private int epoch;
+  private @Nullable LogFollower follower;
+  private @Nullable ReplicaState state;
+  private boolean isLoaded;
+  private long loadedChunkCount;
+
+  /** Once the primary has closed this time, no later epoch had opened before the start. */
+  private long minReadTimeNs;
+
+  /** Set once the loaded state is known to be committed. */
+  private @Nullable RowCursor cursor;
+
+  PartitionExport(
+      MemberContext context,
+      FetchScheduler scheduler,
+      MemoryPool memory,
+      PrimaryDirectory primaries,
+      LocalReader localReader,
+      int partitionId) {
+    this.context = context;
+    this.scheduler = scheduler;
+    this.memory = memory;
+    this.primaries = primaries;
+    this.localReader = localReader;
+    this.partitionId = partitionId;
+  }
+
+  int getPartitionId() {
+    return partitionId;
+  }
+
+  /** Returns a count that rises while the snapshot arrives. */
+  long getLoadedChunkCount() {
+    return loadedChunkCount;
+  }
+
+  boolean isComplete() {
+    return cursor != null;
+  }
+
+  void poll() {
+    if (isComplete()) {
+      return;
+    }
+    long primaryMemberId = primaries.getReachablePrimaryId(partitionId);
+    if (primaries.getEpoch(partitionId) != epoch && primaryMemberId != 0) {
+      close();
+      epoch = primaries.getEpoch(partitionId);
+      minReadTimeNs = Long.MAX_VALUE;
+      follower = new LogFollower(context, scheduler, partitionId, false, this);
+      follower.follow(epoch, primaryMemberId);
+      follower.fetch();
+    }
+    PartitionView view = localReader.openView(partitionId);
+    if (view == null || view.getEpoch() != epoch) {
+      return;
+    }
+    long readTimeNs = Math.min(minReadTimeNs, view.getMinReadTimeNs());
+    boolean isCommitted =
+        isLoaded
+            && view.getAppliedIndex() >= getLastIndex()
+            && view.getReleasedTimeNs() >= readTimeNs;
+    if (view.isValid()) {
+      minReadTimeNs = readTimeNs;
+      if (isCommitted) {
+        cursor = getState().getRows().openCursor(tableId -> tableId >= Identifiers.FIRST_USER_ID);
+      }
+    }
+  }
+
+  void onResponse(byte type, long memberId, MessageReader reader) {
+    if (follower != null) {
+      follower.onResponse(type, memberId, reader);
+    }
+    if (isLoaded) {
+      closeFollower();
+    }
+  }
+
+  /** Reads the clocks and the ages of a complete export's rows. */
+  StoredTimes readTimes() {
+    return new StoredTimes(getState().getRows());
+  }
+
+  /**
+   * Fills {@code buffer} with the next {@link RowCursor} items of a complete export. Returns their
+   * length, which is 0 only at the end.
+   */
+  int readRows(MutableDirectBuffer buffer) {
+    RowCursor rows = Objects.requireNonNull(cursor);
+    int length = 0;
+    while (!rows.isDone() && buffer.capacity() - length >= RowCursor.MIN_CAPACITY) {
+      length = rows.writeRows(buffer, length, buffer.capacity());
+    }
+    return length;
+  }
+
+  void close() {
+    closeFollower();
+    abortSnapshot();
+  }
+
+  @Override
+  public int getLastEpoch() {
+    return state == null ? 0 : state.getLastEpoch();
+  }
+
+  @Override
+  public long getLastIndex() {
+    return state == null ? -1 : state.getLastIndex();
+  }
+
+  @Override
+  public void applyEntries(LogRange entries) {
+    getState().applyEntries(entries.getBuffer(), entries.getOffset(), entries.getLength());
+  }
+
+  @Override
+  public void flushWrites() {}
+
+  @Override
+  public void beginSnapshot(int startEpoch, long startIndex) {
+    abortSnapshot();
+    state = new ReplicaState(partitionId, memory);
+  }
+
+  @Override
+  public void loadSnapshotChunk(DirectBuffer buffer, int offset, int length) {
+    loadedChunkCount++;
+    getState().loadSnapshotChunk(buffer, offset, length);
+  }
+
+  @Override
+  public void completeSnapshot() {
+    isLoaded = true;
+  }
+
+  @Override
+  public void abortSnapshot() {
+    if (state != null) {
+      state.close();
+    }
+    state = null;
+    isLoaded = false;
+  }
+
+  private void closeFollower() {
+    if (follower != null) {
+      follower.close();
+    }
+    follower = null;
+  }
+
+  private ReplicaState getState() {
+    return Objects.requireNonNull(state);
+  }
+}

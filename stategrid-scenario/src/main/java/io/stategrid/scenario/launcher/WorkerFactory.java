@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Derives each worker's grid settings and command line, and starts its JVM. */
 final class WorkerFactory {
@@ -138,11 +139,11 @@ final class WorkerFactory {
     assigned.put("host_name", "host-" + layout.plan().getHostIndex(processIndex));
     assigned.put("bind_address", formatAddress(layout.addresses().get(processIndex)));
     assigned.put("advertised_address", formatAddress(layout.addresses().get(processIndex)));
-    // A cluster is created only once every seed runs, so the processes that join later are none.
+    // Each host's first process. Every seed must run at the creation, so later hosts have none.
     assigned.put(
         "seeds",
-        layout.addresses().stream()
-            .limit(scenario.topology().getProcessCount())
+        IntStream.range(0, scenario.topology().hostCount())
+            .mapToObj(host -> layout.addresses().get(host * scenario.topology().processesPerHost()))
             .map(SettingParser::formatAddress)
             .collect(joining(",")));
     assigned.put("data_directory", directories.getDataDirectory(processIndex).toString());

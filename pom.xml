@@ -179,6 +179,8 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>${stategrid.jvm.flags}</argLine>
+            <!-- One JVM for every 8 cores, since many tests start several members. -->
+            <forkCount>0.125C</forkCount>
             <useModulePath>false</useModulePath>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <properties>

@@ -212,7 +212,6 @@ public final class PacedCopyBenchmark {
     private final int[] samples = new int[SAMPLE_COUNT];
     private final RowData[] rows = new RowData[batchSize];
     private final long[] routingKeys = new long[batchSize];
-    private final long[] batchRoots = new long[batchSize];
     private long refusedCount;
 
     Reader() {
@@ -246,22 +245,18 @@ public final class PacedCopyBenchmark {
       for (int index = 0; index < batchSize; index++) {
         selectRow(samples[firstSample + index], rows[index]);
         routingKeys[index] = getBook(samples[firstSample + index]);
-        batchRoots[index] = roots[getPartitionId(routingKeys[index])];
-      }
-      if (batchSize > 1) {
-        for (int index = 0; index < batchSize; index++) {
-          reader.locateRow(batchRoots[index], routingKeys[index], rows[index]);
-        }
-        for (RowData row : rows) {
-          reader.prefetchLocatedRow(row);
-        }
+        long root = roots[getPartitionId(routingKeys[index])];
+        reader.locateRow(root, routingKeys[index], rows[index]);
       }
       long nowNs = System.nanoTime();
+      for (RowData row : rows) {
+        reader.prefetchLocatedRow(row);
+      }
       for (int index = 0; index < batchSize; index++) {
         RowData row = rows[index];
         long closedNs = closedTimestampsNs.getAcquire(getPartitionId(routingKeys[index]));
         long readTimeNs = Math.min(nowNs, closedNs);
-        if (!reader.read(batchRoots[index], routingKeys[index], row, readTimeNs, 0)) {
+        if (!reader.readLocatedRow(routingKeys[index], row, readTimeNs, 0)) {
           refusedCount++;
         } else if (row.getValue().getLong(0) != samples[firstSample + index]
             || row.getValue().getLong(row.getValueLength() - Long.BYTES) != row.getVersion()

@@ -31,7 +31,7 @@ public final class ClockBounds {
   public static final long UNKNOWN_HIGH_NS = 1L << 62;
 
   /** The drift rate times 2^64, with 0.1% of slack for the choice of the reference clock. */
-  private static final long DRIFT_FACTOR = (long) (MAX_DRIFT_PPM * 1.001e-6 * 0x1p64);
+  public static final long DRIFT_FACTOR = (long) (MAX_DRIFT_PPM * 1.001e-6 * 0x1p64);
 
   /** Covers the truncation of both clocks and of the drift terms. */
   private static final long ROUNDING_NS = 4;
@@ -75,19 +75,19 @@ public final class ClockBounds {
    * call, whichever is later. It never decreases while {@code localNs} does not.
    */
   public long getLowNs(long localNs) {
-    return computeLowNs(localNs, isExact(), lowOffsetNs);
+    return computeLowNs(localNs, driftFactor, lowOffsetNs);
   }
 
   /** Returns a time that the remote clock had not passed at {@code localNs}. */
   public long getHighNs(long localNs) {
-    return computeHighNs(localNs, isExact(), highOffsetNs, highSampleLocalNs);
+    return computeHighNs(localNs, driftFactor, highOffsetNs, highSampleLocalNs);
   }
 
   /** Returns {@link #getLowNs} of bounds whose state has been copied. */
-  public static long computeLowNs(long localNs, boolean isExact, long lowOffsetNs) {
+  public static long computeLowNs(long localNs, long driftFactor, long lowOffsetNs) {
     return lowOffsetNs == Long.MIN_VALUE
         ? UNKNOWN_LOW_NS
-        : localNs - Math.multiplyHigh(localNs, isExact ? 0 : DRIFT_FACTOR) + lowOffsetNs;
+        : localNs - Math.multiplyHigh(localNs, driftFactor) + lowOffsetNs;
   }
 
   /**
@@ -95,7 +95,7 @@ public final class ClockBounds {
    * must be at least as new as {@code highOffsetNs}.
    */
   public static long computeHighNs(
-      long localNs, boolean isExact, long highOffsetNs, long highSampleLocalNs) {
+      long localNs, long driftFactor, long highOffsetNs, long highSampleLocalNs) {
     if (highOffsetNs == Long.MAX_VALUE) {
       return UNKNOWN_HIGH_NS;
     }
@@ -103,7 +103,7 @@ public final class ClockBounds {
     // sample backwards must assume the slowest remote clock instead of the fastest.
     long backwardsNs = Math.min(Math.max(0, highSampleLocalNs - localNs), 1L << 60);
     return localNs
-        + Math.multiplyHigh(localNs + 2 * backwardsNs, isExact ? 0 : DRIFT_FACTOR)
+        + Math.multiplyHigh(localNs + 2 * backwardsNs, driftFactor)
         + highOffsetNs;
   }
 

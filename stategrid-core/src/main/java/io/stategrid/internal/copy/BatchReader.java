@@ -1,5 +1,6 @@
 package io.stategrid.internal.copy;
 
+import static io.stategrid.internal.copy.LocalReader.getData;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.internal.copy.LocalReader.Installation;
@@ -42,14 +43,10 @@ public final class BatchReader {
     return staleCount;
   }
 
-  /** Also notes each row's view, which must be loaded before the clock. */
   private void prefetchRows(
       MappedCopy copy, long[] routingKeys, Row<?>[] rows, int startIndex, int endIndex) {
     for (int index = startIndex; index < endIndex; index++) {
-      int partitionId = reader.getPartitionId(routingKeys[index]);
-      RowData row = getData(rows[index]);
-      row.setViewId(copy.getViewId(partitionId));
-      copy.rows.locateRow(copy.getViewWord(partitionId, CopyLayout.ROOT), routingKeys[index], row);
+      reader.locateRow(copy, routingKeys[index], getData(rows[index]));
     }
     for (int index = startIndex; index < endIndex; index++) {
       copy.rows.prefetchLocatedRow(getData(rows[index]));
@@ -68,27 +65,20 @@ public final class BatchReader {
     int staleCount = 0;
     for (int groupStart = startIndex, groupEnd; groupStart < endIndex; groupStart = groupEnd) {
       groupEnd = findGroupEnd(routingKeys, groupStart, endIndex);
-      Row<?> firstRow = rows[groupStart];
-      ReadStatus status =
-          reader.readRows(
-              installed,
-              getData(firstRow).getViewId(),
-              nowNs,
-              LocalReader.STARTS_NOW,
-              routingKeys[groupStart],
-              firstRow,
-              rows,
-              groupStart,
-              groupEnd);
-      if (status == ReadStatus.STALE) {
+      if (!reader.readRows(
+          installed,
+          nowNs,
+          LocalReader.STARTS_NOW,
+          routingKeys[groupStart],
+          getData(rows[groupStart]),
+          rows,
+          groupStart + 1,
+          groupEnd)) {
         staleCount += setStale(rows, statuses, groupStart, groupEnd);
         continue;
       }
       for (int index = groupStart; index < groupEnd; index++) {
-        setStatus(
-            statuses,
-            index,
-            getData(rows[index]).isPresent() ? ReadStatus.PRESENT : ReadStatus.ABSENT);
+        setStatus(statuses, index, LocalReader.getStatus(getData(rows[index])));
       }
     }
     return staleCount;
@@ -116,9 +106,5 @@ public final class BatchReader {
     if (statuses[index] != status) { // Saves the collector's barrier.
       statuses[index] = status;
     }
-  }
-
-  private static RowData getData(Row<?> row) {
-    return ((RowBuffer<?>) row).getData();
   }
 }

@@ -1,5 +1,6 @@
 package io.stategrid.internal.copy;
 
+import io.stategrid.internal.clock.ClockBounds;
 import org.agrona.BitUtil;
 
 /**
@@ -85,8 +86,9 @@ final class CopyLayout {
     return (int) (viewId >>> Integer.SIZE);
   }
 
-  static boolean isLocalClock(long viewId) {
-    return (viewId & 1) != 0;
+  /** Returns the drift factor of the primary's clock. A branch would depend on the partition. */
+  static long getDriftFactor(long viewId) {
+    return ClockBounds.DRIFT_FACTOR & (viewId & 1) - 1;
   }
 
   int getPartitionCount() {

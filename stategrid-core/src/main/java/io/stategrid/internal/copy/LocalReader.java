@@ -1,5 +1,6 @@
 package io.stategrid.internal.copy;
 
+import io.stategrid.internal.store.CopyReader;
 import io.stategrid.GridConfig;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
@@ -34,6 +35,11 @@ public final class LocalReader {
   private static final int STALENESS_PERCENT = 95;
 
   static final long STARTS_NOW = Long.MAX_VALUE;
+
+  /** Exceeds every release time. */
+  private static final long NO_ANSWER = Long.MAX_VALUE;
+
+  private static final Row<?>[] NO_ROWS = {};
 
   /** A copy from one switch to the next. A read validates the identity of this object. */
   static final class Installation {
@@ -75,11 +81,19 @@ public final class LocalReader {
 
   /** Reads one row. Returns PRESENT, ABSENT or STALE. */
   public ReadStatus read(long routingKey, Row<?> row) {
-    ReadStatus status = read(routingKey, row, null, STARTS_NOW);
-    if (status == ReadStatus.STALE) {
-      ((RowBuffer<?>) row).getData().invalidate();
+    RowData data = getData(row);
+    Installation installed = installation;
+    if (installed != null) {
+      locateRow(installed.copy, routingKey, data);
+      // The clock waits for all earlier loads. After it, the proof overlaps the slot's cache miss.
+      long nowNs = clock.getTimeNs();
+      installed.copy.rows.prefetchLocatedRow(data);
+      if (readRows(installed, nowNs, STARTS_NOW, routingKey, data, NO_ROWS, 0, 0)) {
+        return getStatus(data);
+      }
     }
-    return status;
+    data.invalidate();
+    return ReadStatus.STALE;
   }
 
   /** Reads rows at one time. Returns PRESENT if any exists, ABSENT if none does, or STALE. */
@@ -87,7 +101,7 @@ public final class LocalReader {
     if (rows.length == 0) {
       throw new IllegalArgumentException("rows must not be empty");
     }
-    ReadStatus status = read(routingKey, rows[0], rows, STARTS_NOW);
+    ReadStatus status = readStartedAt(STARTS_NOW, routingKey, rows);
     if (status == ReadStatus.STALE) {
       RowBuffer.invalidateRows(rows);
     }
@@ -99,43 +113,52 @@ public final class LocalReader {
    * call, so a copy that is always late can still answer it after one more frame.
    */
   public ReadStatus readStartedAt(long startNs, long routingKey, Row<?>[] rows) {
-    return read(routingKey, rows[0], rows, startNs);
-  }
-
-  private ReadStatus read(
-      long routingKey, Row<?> firstRow, Row<?> @Nullable [] rows, long startNs) {
-    int partitionId = getPartitionId(routingKey);
     Installation installed = installation;
     if (installed == null) {
       return ReadStatus.STALE;
     }
-    long viewId = installed.copy.getViewId(partitionId);
-    long nowNs = clock.getTimeNs();
-    int rowCount = rows == null ? 1 : rows.length;
-    if (rows != null) {
-      prefetchRows(installed.copy, partitionId, routingKey, rows);
+    for (Row<?> row : rows) {
+      locateRow(installed.copy, routingKey, getData(row));
     }
-    return readRows(installed, viewId, nowNs, startNs, routingKey, firstRow, rows, 0, rowCount);
+    long nowNs = clock.getTimeNs();
+    for (Row<?> row : rows) {
+      installed.copy.rows.prefetchLocatedRow(getData(row));
+    }
+    if (!readRows(installed, nowNs, startNs, routingKey, getData(rows[0]), rows, 1, rows.length)) {
+      return ReadStatus.STALE;
+    }
+    for (Row<?> row : rows) {
+      if (getData(row).isPresent()) {
+        return ReadStatus.PRESENT;
+      }
+    }
+    return ReadStatus.ABSENT;
+  }
+
+  /** Notes the view and the slot of {@code row}. The clock must be read after this. */
+  void locateRow(MappedCopy copy, long routingKey, RowData row) {
+    int partitionId = getPartitionId(routingKey);
+    row.setViewId(copy.getViewId(partitionId));
+    copy.rows.locateRow(copy.getViewWord(partitionId, CopyLayout.ROOT), routingKey, row);
   }
 
   /**
-   * Proves a read time, and reads {@code firstRow} and then {@code rows} up to {@code endIndex}.
-   * The caller has loaded {@code installed}, {@code viewId} and {@code nowNs} in this order.
-   *
-   * @param startIndex the index of {@code firstRow}, unless {@code rows} is null
+   * Proves a read time, and reads {@code firstRow} and then {@code rows} from {@code startIndex} to
+   * before {@code endIndex}. Returns false for a stale read. The caller has loaded {@code
+   * installed}, {@linkplain #locateRow located} these rows in their order, and read {@code nowNs}.
    */
-  ReadStatus readRows(
+  boolean readRows(
       Installation installed,
-      long viewId,
       long nowNs,
       long startNs,
       long routingKey,
-      Row<?> firstRow,
-      Row<?> @Nullable [] rows,
+      RowData firstRow,
+      Row<?>[] rows,
       int startIndex,
       int endIndex) {
     int partitionId = getPartitionId(routingKey);
     MappedCopy copy = installed.copy;
+    long viewId = firstRow.getViewId();
     long closedNs = copy.getClosedTimestampNs(partitionId);
     long lowNs = copy.getLowNs(partitionId, viewId, nowNs);
     long releasedNs =
@@ -145,37 +168,48 @@ public final class LocalReader {
             getFreshTimeNs(installed, partitionId, viewId, Math.min(nowNs, startNs)), releasedNs);
     if (readTimeNs > closedNs || viewId == 0) {
       reportStall(copy, nowNs);
-      return ReadStatus.STALE;
+      return false;
     }
-    long root = copy.getViewWord(partitionId, CopyLayout.ROOT);
     long baseVersion = copy.getViewWord(partitionId, CopyLayout.BASE_VERSION);
-    boolean isAnyPresent = false;
-    long newestReleaseTimeNs = Long.MIN_VALUE;
-    for (int i = startIndex; i < endIndex; i++) {
-      RowData data = ((RowBuffer<?>) (rows == null ? firstRow : rows[i])).getData();
-      if (!tableFilter.isCopied(data.getTableId())
-          || !copy.rows.read(root, routingKey, data, readTimeNs, baseVersion)) {
-        return ReadStatus.STALE;
-      }
-      if (data.isPresent()) {
-        isAnyPresent = true;
-      } else {
-        data.setVersion(0);
-      }
-      newestReleaseTimeNs = Math.max(newestReleaseTimeNs, data.getReleaseTimeNs());
+    long newestReleaseTimeNs = readRow(copy.rows, routingKey, firstRow, readTimeNs, baseVersion);
+    for (int index = startIndex; index < endIndex; index++) {
+      long releaseTimeNs = readRow(copy.rows, routingKey, getData(rows[index]), readTimeNs, baseVersion);
+      newestReleaseTimeNs = Math.max(newestReleaseTimeNs, releaseTimeNs);
     }
     VarHandle.acquireFence(); // The row loads precede the validation.
-    if (readTimeNs < copy.getViewWord(partitionId, CopyLayout.PURGE_TIME)
+    if (newestReleaseTimeNs == NO_ANSWER
+        || readTimeNs < copy.getViewWord(partitionId, CopyLayout.PURGE_TIME)
         || !isCurrent(installed, partitionId, viewId)) {
-      return ReadStatus.STALE;
+      return false;
     }
     if (newestReleaseTimeNs > releasedNs) {
       if (newestReleaseTimeNs > lowNs + maxLeadNs) {
-        return ReadStatus.STALE;
+        return false;
       }
       minimumReadTimes.raiseTime(partitionId, CopyLayout.getEpoch(viewId), newestReleaseTimeNs);
     }
-    return isAnyPresent ? ReadStatus.PRESENT : ReadStatus.ABSENT;
+    return true;
+  }
+
+  /** Returns the release time of the version that it has read, or {@link #NO_ANSWER}. */
+  private long readRow(
+      CopyReader rows, long routingKey, RowData row, long readTimeNs, long baseVersion) {
+    if (!tableFilter.isCopied(row.getTableId())
+        || !rows.readLocatedRow(routingKey, row, readTimeNs, baseVersion)) {
+      return NO_ANSWER;
+    }
+    if (!row.isPresent()) {
+      row.setVersion(0);
+    }
+    return row.getReleaseTimeNs();
+  }
+
+  static RowData getData(Row<?> row) {
+    return ((RowBuffer<?>) row).getData();
+  }
+
+  static ReadStatus getStatus(RowData row) {
+    return row.isPresent() ? ReadStatus.PRESENT : ReadStatus.ABSENT;
   }
 
   /** Returns a partition of the current copy, or null while it is not readable. */
@@ -310,14 +344,6 @@ public final class LocalReader {
 
   void clearStall() {
     hasSeenStall = false;
-  }
-
-  private static void prefetchRows(
-      MappedCopy copy, int partitionId, long routingKey, Row<?>[] rows) {
-    long root = copy.getViewWord(partitionId, CopyLayout.ROOT);
-    for (int i = 0; rows.length > 1 && i < rows.length; i++) {
-      copy.rows.prefetch(root, routingKey, ((RowBuffer<?>) rows[i]).getData());
-    }
   }
 
   /** The agent may be asleep, and only it can switch to another copy or replace the writer. */

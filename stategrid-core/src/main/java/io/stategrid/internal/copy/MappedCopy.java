@@ -1,5 +1,6 @@
 package io.stategrid.internal.copy;
 
+import io.stategrid.internal.platform.PreemptionPoint;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.store.CopyReader;
 import java.lang.ref.Reference;
@@ -14,12 +15,16 @@ final class MappedCopy {
   final CopyReader rows;
 
   private final CopyLayout layout;
+  private final PreemptionPoint preemptionPoint;
+  private final long controlAddress;
   private final long viewsAddress;
 
   MappedCopy(CopyReader rows, CopyLayout layout) {
     this.rows = rows;
     this.layout = layout;
-    viewsAddress = rows.getControlAddress() + layout.getViewOffset(0);
+    preemptionPoint = rows.getPreemptionPoint();
+    controlAddress = rows.getControlAddress();
+    viewsAddress = controlAddress + layout.getViewOffset(0);
   }
 
   /** Returns the word at {@code field}, which is in the header or the heartbeat. */
@@ -34,16 +39,12 @@ final class MappedCopy {
 
   /** Returns the id of a partition's view, or 0 while it has none. */
   long getViewId(int partitionId) {
-    return rows.getControlWord(layout.getViewOffset(partitionId) + CopyLayout.VIEW_ID);
+    preemptionPoint.allowPreemption();
+    return getViewWord(partitionId, CopyLayout.VIEW_ID);
   }
 
-  @SuppressWarnings("ReachabilityFenceUsage") // No load follows an exception.
   long getViewWord(int partitionId, int field) {
-    long word =
-        UnsafeApi.getLongAcquire(
-            null, viewsAddress + (long) partitionId * CopyLayout.LINE_LENGTH + field);
-    Reference.reachabilityFence(rows);
-    return word;
+    return loadWord(viewsAddress + (long) partitionId * CopyLayout.LINE_LENGTH + field);
   }
 
   long getProgressWord(int partitionId, int field) {
@@ -51,20 +52,21 @@ final class MappedCopy {
   }
 
   long getClosedTimestampNs(int partitionId) {
-    return rows.getControlWord(CopyLayout.getClosedOffset(partitionId));
+    preemptionPoint.allowPreemption();
+    return loadWord(controlAddress + CopyLayout.getClosedOffset(partitionId));
   }
 
   /** Returns the lower bound of the primary's clock, as {@link ClockBounds#getLowNs} does. */
   long getLowNs(int partitionId, long viewId, long localNs) {
     return ClockBounds.computeLowNs(
-        localNs, CopyLayout.isLocalClock(viewId), getViewWord(partitionId, CopyLayout.LOW_OFFSET));
+        localNs, CopyLayout.getDriftFactor(viewId), getViewWord(partitionId, CopyLayout.LOW_OFFSET));
   }
 
   /** Returns the upper bound of the primary's clock, as {@link ClockBounds#getHighNs} does. */
   long getHighNs(int partitionId, long viewId, long localNs) {
     return ClockBounds.computeHighNs(
         localNs,
-        CopyLayout.isLocalClock(viewId),
+        CopyLayout.getDriftFactor(viewId),
         getViewWord(partitionId, CopyLayout.HIGH_OFFSET),
         getViewWord(partitionId, CopyLayout.HIGH_SAMPLE_TIME));
   }
@@ -101,5 +103,12 @@ final class MappedCopy {
   long findPrimaryId(int partitionId, int epoch) {
     long memberId = getProgressWord(partitionId, CopyLayout.PRIMARY_ID);
     return getProgressWord(partitionId, CopyLayout.EPOCH) == epoch ? memberId : 0;
+  }
+
+  @SuppressWarnings("ReachabilityFenceUsage") // No load follows an exception.
+  private long loadWord(long address) {
+    long word = UnsafeApi.getLongAcquire(null, address);
+    Reference.reachabilityFence(this);
+    return word;
   }
 }

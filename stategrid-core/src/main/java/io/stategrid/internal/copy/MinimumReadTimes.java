@@ -1,7 +1,9 @@
 package io.stategrid.internal.copy;
 
+import java.util.Arrays;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
  * For each partition, the (epoch, time) that every later read of this process must reach (I10).
@@ -22,18 +24,18 @@ final class MinimumReadTimes {
     }
   }
 
-  private final AtomicReferenceArray<EpochTime> times;
+  private static final VarHandle ELEMENT = MethodHandles.arrayElementVarHandle(EpochTime[].class);
+
+  private final EpochTime[] times;
 
   MinimumReadTimes(int partitionCount) {
-    times = new AtomicReferenceArray<>(partitionCount);
-    for (int partitionId = 0; partitionId < partitionCount; partitionId++) {
-      times.set(partitionId, new EpochTime(0, Long.MIN_VALUE));
-    }
+    times = new EpochTime[partitionCount];
+    Arrays.setAll(times, _ -> new EpochTime(0, Long.MIN_VALUE));
   }
 
   /** Returns the minimum for a copy in {@code epoch}; Long.MAX_VALUE if that epoch is too old. */
   long getTimeNs(int partitionId, int epoch) {
-    EpochTime minimum = times.get(partitionId);
+    EpochTime minimum = (EpochTime) ELEMENT.getVolatile(times, partitionId);
     if (minimum.epoch == epoch) {
       return minimum.get();
     }
@@ -41,10 +43,10 @@ final class MinimumReadTimes {
   }
 
   void raiseTime(int partitionId, int epoch, long timeNs) {
-    EpochTime minimum = times.get(partitionId);
+    EpochTime minimum = (EpochTime) ELEMENT.getVolatile(times, partitionId);
     while (minimum.epoch < epoch) {
-      times.compareAndSet(partitionId, minimum, new EpochTime(epoch, timeNs));
-      minimum = times.get(partitionId);
+      ELEMENT.compareAndSet(times, partitionId, minimum, new EpochTime(epoch, timeNs));
+      minimum = (EpochTime) ELEMENT.getVolatile(times, partitionId);
     }
     if (minimum.epoch == epoch && minimum.get() < timeNs) {
       minimum.accumulateAndGet(timeNs, Math::max);

@@ -41,7 +41,7 @@ public final class InliningLimiter {
           "io/stategrid/(?!internal/)|io/stategrid/internal/(store/|schema/|memory/|clock/"
               + "|copy/(LocalReader|BatchReader|MappedCopy|CopyLayout|MinimumReadTimes|PartitionView)"
               + "|node/(EmbeddedGrid|LocalReads)|catalog/DeclarationGate|caller/GuardedThread"
-              + "|protocol/(Partitioner|TableFilter)|platform/RawMonotonicClock)");
+              + "|protocol/(Partitioner|TableFilter)|platform/(RawMonotonicClock|KernelClocks))");
 
   private InliningLimiter() {}
 

@@ -28,7 +28,7 @@ final class CopyHeader {
   static final int ALIGNMENT = 128;
 
   /** "SGCOPY" and the version of the layout, which includes everything that a reader loads. */
-  private static final long FORMAT = 0x5347_434F_5059_0003L;
+  private static final long FORMAT = 0x5347_434F_5059_0004L;
 
   private static final int HOST_INSTANCE_ID_OFFSET = 8;
   private static final int HASH_SEED_OFFSET = 16;

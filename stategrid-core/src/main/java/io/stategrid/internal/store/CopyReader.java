@@ -1,5 +1,6 @@
 package io.stategrid.internal.store;
 
+import io.stategrid.internal.platform.PreemptionPoint;
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.platform.HostMappings;
 import io.stategrid.internal.platform.Mapping;
@@ -113,30 +114,46 @@ public final class CopyReader implements AutoCloseable {
    *     retries are exhausted, or the root or this reader is closed
    */
   public boolean read(long root, long routingKey, RowData row, long readTimeNs, long baseVersion) {
-    return read(root, routingKey, row, readTimeNs, baseVersion, true);
-  }
-
-  /** Starts to load the slot of {@code row}, so that the misses of several reads overlap. */
-  public void prefetch(long root, long routingKey, RowData row) {
     locateRow(root, routingKey, row);
-    prefetchLocatedRow(row);
+    return readLocatedRow(routingKey, row, readTimeNs, baseVersion);
   }
 
   /**
-   * Notes in {@code row} where its slot probably is. Misses overlap best if this is called for many
-   * rows, and then {@link #prefetchLocatedRow} for each. Neither affects the result of a read.
+   * Notes in {@code row} where its slot is. A read is fastest in three steps: this one, {@link
+   * #prefetchLocatedRow} and {@link #readLocatedRow}. Other work, and the same step for other rows,
+   * then overlap the slot's cache miss.
    */
   public void locateRow(long root, long routingKey, RowData row) {
-    long base = memory.getAddress(root);
-    row.setHomeSlotOffset(lookup.findHomeSlot(base, routingKey, row) - memory.getAddress(0));
-    row.consumeWord(PendingRing.getReleaseTimeNs(PartitionRoot.getQueue(base)));
+    PoolMemory pool = memory;
+    row.root = root;
+    row.mappedLength = mappedLength;
+    DirectLookup.locateRow(pool, pool.getAddress(root), routingKey, row);
     Reference.reachabilityFence(this);
   }
 
-  /** Starts to load the slot that {@link #locateRow} has noted. */
+  /** Starts to load the slot and the queue of a {@link #locateRow}. It affects no result. */
   public void prefetchLocatedRow(RowData row) {
-    row.consumeWord(Segment.loadHomeLines(memory.getAddress(row.getHomeSlotOffset())));
+    PoolMemory pool = memory;
+    row.consumeWord(
+        Segment.loadHomeLines(pool.getAddress(row.homeSlotOffset))
+            + UnsafeApi.getLong(PartitionRoot.getQueue(pool.getAddress(row.root))));
     Reference.reachabilityFence(this);
+  }
+
+  /** Does what {@link #read} does, any time after this reader's {@link #locateRow}. */
+  public boolean readLocatedRow(long routingKey, RowData row, long readTimeNs, long baseVersion) {
+    PoolMemory pool = memory;
+    long root = row.root;
+    long base = pool.getAddress(root);
+    long queue = PartitionRoot.getQueue(base);
+    pool.allowPreemption();
+    if ((!PendingRing.mayBeVisible(queue, readTimeNs, baseVersion)
+            || lookup.isAbsentFromOverlay(queue, routingKey, row, readTimeNs, baseVersion))
+        && DirectLookup.tryReadSlot(pool, base, routingKey, row, readTimeNs, baseVersion)
+        && getUsedLength() <= row.mappedLength) {
+      return isOpen(base, root);
+    }
+    return read(root, routingKey, row, readTimeNs, baseVersion, true);
   }
 
   /**
@@ -164,6 +181,11 @@ public final class CopyReader implements AutoCloseable {
     long word = UnsafeApi.getLongAcquire(null, header.getControlWordAddress(offset));
     Reference.reachabilityFence(this);
     return word;
+  }
+
+  /** Returns the point to call between two loads from {@link #getControlAddress}. */
+  public PreemptionPoint getPreemptionPoint() {
+    return memory.getPreemptionPoint();
   }
 
   /** Returns the control area's address, which is readable while this object is reachable. */

@@ -14,8 +14,8 @@ import org.agrona.collections.LongArrayList;
  * bytes.
  *
  * <pre>
- * | root i64 | purgedVersion i64 | purgedReleaseTimeNs i64 | {@link OverflowTables} i64 | padding |
- * | bucket: {@link TableRoot} x 32 | padding | the queue of a {@link PendingRing} | padding |
+ * | root i64 | purgedVersion i64 | purgedReleaseTimeNs i64 | {@link OverflowTables} i64 |
+ * | the queue of a {@link PendingRing} | padding | bucket: {@link TableRoot} x 32 |
  *
  * root, from bit 0: | offset (36) | generation (28) |
  * </pre>
@@ -32,13 +32,13 @@ final class PartitionRoot {
   private static final int PURGED_VERSION_OFFSET = 8;
   private static final int PURGED_RELEASE_TIME_OFFSET = 16;
   private static final int OVERFLOW_OFFSET = 24;
-  private static final int BUCKETS_OFFSET = 64;
 
-  /** The queue changes with each frame, and everything else rarely. */
-  private static final int QUEUE_OFFSET =
-      BitUtil.align(BUCKETS_OFFSET + BUCKET_COUNT * TableRoot.LENGTH, CopyHeader.ALIGNMENT);
+  /** The queue changes with each frame. Each read loads it and the root, so they share a line. */
+  private static final int QUEUE_OFFSET = 32;
 
-  static final int LENGTH = QUEUE_OFFSET + CopyHeader.ALIGNMENT;
+  private static final int BUCKETS_OFFSET = CopyHeader.ALIGNMENT;
+
+  static final int LENGTH = BUCKETS_OFFSET + BUCKET_COUNT * TableRoot.LENGTH;
 
   private PartitionRoot() {}
 

@@ -34,6 +34,10 @@ sealed class PoolMemory permits MemoryPool {
     return hashSeed;
   }
 
+  final PreemptionPoint getPreemptionPoint() {
+    return preemptionPoint;
+  }
+
   final void allowPreemption() {
     preemptionPoint.allowPreemption();
   }

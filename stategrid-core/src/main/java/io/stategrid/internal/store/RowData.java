@@ -18,7 +18,7 @@ public final class RowData {
   /** The longest value that a {@link RowRecord} may hold. */
   public static final int MAX_VALUE_LENGTH = Limits.MAX_VALUE_LENGTH;
 
-  private static final int INITIAL_VALUE_CAPACITY = 64;
+  private static final int INITIAL_VALUE_CAPACITY = Words.BLOCK_LENGTH;
 
   // Both capacities are multiples of 8, so that the store can copy and compare whole words.
   private byte[] keyBytes = new byte[0];
@@ -33,8 +33,18 @@ public final class RowData {
   private long version;
   private long releaseTimeNs;
 
-  private long homeSlotOffset;
   private long viewId;
+
+  // What CopyReader.locateRow has noted last. A reader masks the offsets and the descriptor, because
+  // a thread that misuses this row may have stored those of another mapping.
+  long root;
+  long mappedLength;
+  long keyWord;
+  long hash;
+  long tableOffset;
+  long structureVersion;
+  long segment;
+  long homeSlotOffset;
 
   @SuppressWarnings("UnusedVariable") // See consumeWord.
   private long consumedWord;
@@ -185,7 +195,7 @@ public final class RowData {
     this.releaseTimeNs = releaseTimeNs;
   }
 
-  /** Returns the id that a batch read has noted for this row's partition. */
+  /** Returns the id that a local read has noted for this row's partition. */
   public long getViewId() {
     return viewId;
   }
@@ -210,13 +220,12 @@ public final class RowData {
     return keyBytes;
   }
 
-  /** Returns what {@link CopyReader#locateRow} has noted last, for any key and copy. */
-  long getHomeSlotOffset() {
-    return homeSlotOffset;
-  }
-
-  void setHomeSlotOffset(long offset) {
-    homeSlotOffset = offset;
+  /** Completes the copy of {@code length} bytes that fit {@link #getValueBytes}. */
+  void setCopiedVersion(int length, long version, long releaseTimeNs) {
+    present = true;
+    valueLength = length;
+    this.version = version;
+    this.releaseTimeNs = releaseTimeNs;
   }
 
   /** Keeps the JIT compiler from removing a load whose only purpose is to fill the cache. */

@@ -48,9 +48,7 @@ final class RowLookup {
       result = searchRow(base, routingKey, row, readTimeNs, baseVersion, searchesOverlay);
     } while (result == RETRY && ++attemptCount < MAX_ATTEMPTS);
     if (result == NOT_FOUND) {
-      row.setAbsent();
-      row.setVersion(Slot.NO_VERSION);
-      row.setReleaseTimeNs(Slot.ALWAYS_RELEASED);
+      setUnwritten(row);
     } else if (result != FOUND) {
       return false;
     }
@@ -60,13 +58,18 @@ final class RowLookup {
             || PartitionRoot.isPurgeVisible(base, readTimeNs, baseVersion);
   }
 
-  /** Returns the address at which a search for {@code row} would begin, or else {@code base}. */
-  long findHomeSlot(long base, long routingKey, RowData row) {
-    long table = PartitionRoot.findTable(memory, base, row.getTableId());
-    return table == TableRoot.NO_TABLE
-        ? base
-        : TableRoot.getHomeSlot(
-            memory, table, KeyHash.getHash(routingKey, row, memory.getHashSeed()));
+  /** Fills in a row that has no slot. */
+  static void setUnwritten(RowData row) {
+    row.setAbsent();
+    row.setVersion(Slot.NO_VERSION);
+    row.setReleaseTimeNs(Slot.ALWAYS_RELEASED);
+  }
+
+  /** Returns whether {@code queue} certainly has no visible write of the located {@code row}. */
+  boolean isAbsentFromOverlay(
+      long queue, long routingKey, RowData row, long readTimeNs, long baseVersion) {
+    return searchOverlay(queue, row.hash, routingKey, row.keyWord, row, readTimeNs, baseVersion)
+        == NOT_FOUND;
   }
 
   /**
@@ -184,8 +187,7 @@ final class RowLookup {
       long readTimeNs,
       long baseVersion) {
     long version = Slot.getVersion(address);
-    long releaseTimeNs =
-        version <= baseVersion ? Slot.ALWAYS_RELEASED : Slot.getReleaseTimeNs(address);
+    long releaseTimeNs = Slot.getReadReleaseTimeNs(address, version, baseVersion);
     if (releaseTimeNs > readTimeNs) {
       return false;
     }

@@ -84,6 +84,11 @@ final class Slot {
     return ((int) header >>> KEY_LENGTH_SHIFT) & 0xFF;
   }
 
+  /** Returns whether {@code header} has {@code keyLength}, and no write is in progress. */
+  static boolean isComplete(long header, int keyLength) {
+    return ((int) header & ((int) WRITING | 0xFF << KEY_LENGTH_SHIFT)) == keyLength << KEY_LENGTH_SHIFT;
+  }
+
   static long getLink(long header) {
     return header >>> LINK_SHIFT;
   }
@@ -110,6 +115,16 @@ final class Slot {
 
   static long getReleaseTimeNs(long slot) {
     return getLong(slot + RELEASE_TIME_OFFSET);
+  }
+
+  /**
+   * Returns the release time of the slot's {@code version} for a read, which is {@link
+   * #ALWAYS_RELEASED} up to {@code baseVersion}. A branch would depend on the row.
+   */
+  static long getReadReleaseTimeNs(long slot, long version, long baseVersion) {
+    long difference = baseVersion - version;
+    long isAboveBase = (difference ^ ((baseVersion ^ version) & (difference ^ baseVersion))) >> 63;
+    return (getReleaseTimeNs(slot) & isAboveBase) | (ALWAYS_RELEASED & ~isAboveBase);
   }
 
   /** Returns whether the version is visible, as {@link CopyReader} defines that. */
@@ -184,6 +199,11 @@ final class Slot {
         : pool.getAddress(getLong(field));
   }
 
+  /** Returns false only if the slot lacks the key. An unused slot may still hold the words. */
+  static boolean hasKeyWords(long slot, long routingKey, long keyWord) {
+    return ((getKeyWord(slot) ^ keyWord) | (getRoutingKey(slot) ^ routingKey)) == 0;
+  }
+
   static boolean hasKey(
       PoolMemory pool,
       long slot,
@@ -193,8 +213,7 @@ final class Slot {
       long keyWord,
       RowData key) {
     int keyLength = key.getKeyLength();
-    return getKeyWord(slot) == keyWord
-        && getRoutingKey(slot) == routingKey
+    return hasKeyWords(slot, routingKey, keyWord)
         && getKeyLength(header) == keyLength
         && isUsed(header)
         && (keyLength == 0

@@ -10,6 +10,9 @@ final class Words {
   /** Above this length, the call to the JVM's bulk copy costs less than a loop. */
   private static final int MAX_LOOP_LENGTH = 64;
 
+  /** The length that {@link #copyValue} copies without a branch. */
+  static final int BLOCK_LENGTH = 64;
+
   private Words() {}
 
   /** Rounds {@code length} up to a multiple of 8; -1 becomes 0. */
@@ -42,6 +45,35 @@ final class Words {
     for (int offset = 0; offset < MAX_LOOP_LENGTH && offset < length; offset += Long.BYTES) {
       UnsafeApi.putLong(target, base + offset, UnsafeApi.getLong(source + offset));
     }
+  }
+
+  /**
+   * Copies at least {@code length} bytes to an array that holds them, and at least {@link #BLOCK_LENGTH}. The branch
+   * of a loop would depend on the length, and be mispredicted whenever the table changes.
+   */
+  static void copyValue(long source, byte[] target, int length) {
+    copyBlock(source, target, 0);
+    if (length > BLOCK_LENGTH) {
+      int lastOffset = pad(length) - BLOCK_LENGTH;
+      if (length > 2 * BLOCK_LENGTH) {
+        copy(source, target, length);
+      } else {
+        copyBlock(source, target, lastOffset);
+      }
+    }
+  }
+
+  private static void copyBlock(long source, byte[] target, long offset) {
+    long from = source + offset;
+    long to = BufferUtil.ARRAY_BASE_OFFSET + offset;
+    UnsafeApi.putLong(target, to, UnsafeApi.getLong(from));
+    UnsafeApi.putLong(target, to + 8, UnsafeApi.getLong(from + 8));
+    UnsafeApi.putLong(target, to + 16, UnsafeApi.getLong(from + 16));
+    UnsafeApi.putLong(target, to + 24, UnsafeApi.getLong(from + 24));
+    UnsafeApi.putLong(target, to + 32, UnsafeApi.getLong(from + 32));
+    UnsafeApi.putLong(target, to + 40, UnsafeApi.getLong(from + 40));
+    UnsafeApi.putLong(target, to + 48, UnsafeApi.getLong(from + 48));
+    UnsafeApi.putLong(target, to + 56, UnsafeApi.getLong(from + 56));
   }
 
   static void copy(byte[] source, long target, int length) {

@@ -157,7 +157,8 @@ class CopyReaderTest {
       for (int count = 0; count < 100; count++) {
         RowKey key = history.getKey(random.nextInt(history.keyCount()));
         long readRoot = count % 10 == 0 ? random.nextLong() : root;
-        reader.prefetch(readRoot, key.routingKey(), key.selectIn(row));
+        reader.locateRow(readRoot, key.routingKey(), key.selectIn(row));
+        reader.prefetchLocatedRow(row);
         if (reader.read(readRoot, key.routingKey(), row, random.nextInt(9000), 0)) {
           assertTrue(row.getValueLength() <= RowData.MAX_VALUE_LENGTH);
         }

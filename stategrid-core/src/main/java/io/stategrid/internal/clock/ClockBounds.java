@@ -102,9 +102,7 @@ public final class ClockBounds {
     // A thread that pauses after reading its clock can see a later sample. Extrapolating that
     // sample backwards must assume the slowest remote clock instead of the fastest.
     long backwardsNs = Math.min(Math.max(0, highSampleLocalNs - localNs), 1L << 60);
-    return localNs
-        + Math.multiplyHigh(localNs + 2 * backwardsNs, driftFactor)
-        + highOffsetNs;
+    return localNs + Math.multiplyHigh(localNs + 2 * backwardsNs, driftFactor) + highOffsetNs;
   }
 
   /** Returns whether these are the bounds of the local clock. */

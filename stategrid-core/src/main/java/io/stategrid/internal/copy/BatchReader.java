@@ -1,11 +1,10 @@
 package io.stategrid.internal.copy;
 
 import static io.stategrid.internal.copy.LocalReader.getData;
+
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.internal.copy.LocalReader.Installation;
-import io.stategrid.internal.schema.RowBuffer;
-import io.stategrid.internal.store.RowData;
 
 /**
  * Reads the rows of many routing keys. Each routing key has its own proof (I9). Thread-safe, and

@@ -1,6 +1,5 @@
 package io.stategrid.internal.copy;
 
-import io.stategrid.internal.store.CopyReader;
 import io.stategrid.GridConfig;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
@@ -9,6 +8,7 @@ import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.schema.RowBuffer;
+import io.stategrid.internal.store.CopyReader;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowVisitor;
 import java.lang.invoke.VarHandle;
@@ -173,7 +173,8 @@ public final class LocalReader {
     long baseVersion = copy.getViewWord(partitionId, CopyLayout.BASE_VERSION);
     long newestReleaseTimeNs = readRow(copy.rows, routingKey, firstRow, readTimeNs, baseVersion);
     for (int index = startIndex; index < endIndex; index++) {
-      long releaseTimeNs = readRow(copy.rows, routingKey, getData(rows[index]), readTimeNs, baseVersion);
+      long releaseTimeNs =
+          readRow(copy.rows, routingKey, getData(rows[index]), readTimeNs, baseVersion);
       newestReleaseTimeNs = Math.max(newestReleaseTimeNs, releaseTimeNs);
     }
     VarHandle.acquireFence(); // The row loads precede the validation.

@@ -1,7 +1,7 @@
 package io.stategrid.internal.copy;
 
-import io.stategrid.internal.platform.PreemptionPoint;
 import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.platform.PreemptionPoint;
 import io.stategrid.internal.store.CopyReader;
 import java.lang.ref.Reference;
 import org.agrona.UnsafeApi;
@@ -59,7 +59,9 @@ final class MappedCopy {
   /** Returns the lower bound of the primary's clock, as {@link ClockBounds#getLowNs} does. */
   long getLowNs(int partitionId, long viewId, long localNs) {
     return ClockBounds.computeLowNs(
-        localNs, CopyLayout.getDriftFactor(viewId), getViewWord(partitionId, CopyLayout.LOW_OFFSET));
+        localNs,
+        CopyLayout.getDriftFactor(viewId),
+        getViewWord(partitionId, CopyLayout.LOW_OFFSET));
   }
 
   /** Returns the upper bound of the primary's clock, as {@link ClockBounds#getHighNs} does. */

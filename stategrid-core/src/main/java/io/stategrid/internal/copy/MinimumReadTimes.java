@@ -1,8 +1,8 @@
 package io.stategrid.internal.copy;
 
-import java.util.Arrays;
-import java.lang.invoke.VarHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**

@@ -74,7 +74,8 @@ final class KernelClocks {
     } catch (Throwable cause) {
       throw Libc.wrapFailure("clock_gettime", cause);
     }
-    return toNanos(clockId, result, UnsafeApi.getLong(entry), UnsafeApi.getLong(entry + Long.BYTES));
+    return toNanos(
+        clockId, result, UnsafeApi.getLong(entry), UnsafeApi.getLong(entry + Long.BYTES));
   }
 
   /** Also takes the entry for later calls, unless its owner is alive. */

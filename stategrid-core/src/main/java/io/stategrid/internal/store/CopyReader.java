@@ -1,10 +1,10 @@
 package io.stategrid.internal.store;
 
-import io.stategrid.internal.platform.PreemptionPoint;
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.platform.HostMappings;
 import io.stategrid.internal.platform.Mapping;
 import io.stategrid.internal.platform.Platform;
+import io.stategrid.internal.platform.PreemptionPoint;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;

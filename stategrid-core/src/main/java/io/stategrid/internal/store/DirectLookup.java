@@ -34,7 +34,12 @@ final class DirectLookup {
    * Returns false if the case is not the common one.
    */
   static boolean tryReadSlot(
-      PoolMemory memory, long base, long routingKey, RowData row, long readTimeNs, long baseVersion) {
+      PoolMemory memory,
+      long base,
+      long routingKey,
+      RowData row,
+      long readTimeNs,
+      long baseVersion) {
     long segment = row.segment;
     int stride = Segment.getStride(segment);
     long slot = memory.getAddress(row.homeSlotOffset);

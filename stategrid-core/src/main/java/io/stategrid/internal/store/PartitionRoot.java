@@ -4,7 +4,6 @@ import static org.agrona.UnsafeApi.getLongAcquire;
 import static org.agrona.UnsafeApi.putLongRelease;
 
 import java.lang.invoke.VarHandle;
-import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 import org.agrona.collections.LongArrayList;
 

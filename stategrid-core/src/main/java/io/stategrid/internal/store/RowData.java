@@ -35,7 +35,8 @@ public final class RowData {
 
   private long viewId;
 
-  // What CopyReader.locateRow has noted last. A reader masks the offsets and the descriptor, because
+  // What CopyReader.locateRow has noted last. A reader masks the offsets and the descriptor,
+  // because
   // a thread that misuses this row may have stored those of another mapping.
   long root;
   long mappedLength;

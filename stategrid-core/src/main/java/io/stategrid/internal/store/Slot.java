@@ -86,7 +86,8 @@ final class Slot {
 
   /** Returns whether {@code header} has {@code keyLength}, and no write is in progress. */
   static boolean isComplete(long header, int keyLength) {
-    return ((int) header & ((int) WRITING | 0xFF << KEY_LENGTH_SHIFT)) == keyLength << KEY_LENGTH_SHIFT;
+    return ((int) header & ((int) WRITING | 0xFF << KEY_LENGTH_SHIFT))
+        == keyLength << KEY_LENGTH_SHIFT;
   }
 
   static long getLink(long header) {

@@ -48,8 +48,9 @@ final class Words {
   }
 
   /**
-   * Copies at least {@code length} bytes to an array that holds them, and at least {@link #BLOCK_LENGTH}. The branch
-   * of a loop would depend on the length, and be mispredicted whenever the table changes.
+   * Copies at least {@code length} bytes to an array that holds them, and at least {@link
+   * #BLOCK_LENGTH}. The branch of a loop would depend on the length, and be mispredicted whenever
+   * the table changes.
    */
   static void copyValue(long source, byte[] target, int length) {
     copyBlock(source, target, 0);

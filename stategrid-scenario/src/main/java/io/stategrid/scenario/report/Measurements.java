@@ -16,6 +16,11 @@ final class Measurements {
 
   private static final int SIGNIFICANT_DIGITS = 2;
 
+  /** A buffer for each histogram would cause most of a worker's young collections. */
+  private static final ThreadLocal<ByteBuffer> ENCODING_BUFFER =
+      ThreadLocal.withInitial(
+          () -> ByteBuffer.allocate(createHistogram().getNeededByteBufferCapacity()));
+
   private final long[] counts = new long[Count.values().length];
   private final long[] cpuTimesNs = new long[ThreadRole.values().length];
   private final Map<String, Long> staleReadsByReason = new TreeMap<>();
@@ -128,6 +133,7 @@ final class Measurements {
   }
 
   void writeTo(DataOutput output) throws IOException {
+    ByteBuffer buffer = ENCODING_BUFFER.get();
     for (long count : counts) {
       output.writeLong(count);
     }
@@ -136,8 +142,8 @@ final class Measurements {
     }
     MetricsFile.encodeCounters(output, staleReadsByReason);
     for (Histogram histogram : histograms) {
-      ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
-      int length = histogram.getTotalCount() == 0 ? 0 : histogram.encodeIntoByteBuffer(buffer);
+      int length =
+          histogram.getTotalCount() == 0 ? 0 : histogram.encodeIntoByteBuffer(buffer.clear());
       output.writeInt(length);
       output.write(buffer.array(), 0, length);
     }

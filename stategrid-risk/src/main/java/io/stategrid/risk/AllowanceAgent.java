@@ -5,9 +5,7 @@ import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.risk.Hierarchy.Parent;
 import java.lang.System.Logger.Level;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,10 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class AllowanceAgent {
   /** An immutable index, in ascending order of the books. */
   @SuppressWarnings("ArrayRecordComponent") // A lookup must not box its key.
-  private record Index(long[] books, AllowanceHolder[] holders) {}
+  private record Index(long[] books, LocalCheck[] checks, AllowanceHolder[] holders) {}
 
   private static final System.Logger LOGGER = System.getLogger(AllowanceAgent.class.getName());
   private static final long POLL_INTERVAL_NS = 1_000_000;
+  private static final long IDLE_INTERVAL_NS = 4_000_000;
   private static final long FAILURE_INTERVAL_NS = 1_000_000_000;
 
   private final Grid grid;
@@ -33,10 +32,9 @@ final class AllowanceAgent {
   private final Row<HierarchyRows.Head> head = Hierarchy.createHeadRow();
   private final Row<?>[] headRows = {head};
   private final Map<RiskScope, PeriodicSum> sumsByScope = new LinkedHashMap<>();
-  private final Map<AllowanceHolder, List<PeriodicSum>> sumsByHolder = new HashMap<>();
   private final SortedMap<Long, AllowanceHolder> holdersByBook = new TreeMap<>();
   private ParentVerifier.@Nullable View view;
-  private volatile Index index = new Index(new long[0], new AllowanceHolder[0]);
+  private volatile Index index = new Index(new long[0], new LocalCheck[0], new AllowanceHolder[0]);
   private boolean isRunning;
 
   AllowanceAgent(Grid grid, Timer timer, ParentVerifier verifier, BooleanSupplier isTerminated) {
@@ -50,7 +48,7 @@ final class AllowanceAgent {
   @Nullable LocalCheck findCheck(long book) {
     Index current = index;
     int position = Arrays.binarySearch(current.books(), book);
-    return position < 0 ? null : current.holders()[position].check;
+    return position < 0 ? null : current.checks()[position];
   }
 
   void addAllowance(long book, AllowanceBalance balance, long maxAmount) {
@@ -68,12 +66,11 @@ final class AllowanceAgent {
       }
       isRunning = true;
     }
-    timer.scheduleTask(0, this::runAgent);
+    timer.startThread("stategrid-allowances", this::runAgent);
   }
 
   private synchronized void removeAllowance(AllowanceHolder holder) {
     holdersByBook.remove(holder.check.book);
-    sumsByHolder.remove(holder);
     publishIndex();
   }
 
@@ -81,6 +78,7 @@ final class AllowanceAgent {
     index =
         new Index(
             holdersByBook.keySet().stream().mapToLong(Long::longValue).toArray(),
+            holdersByBook.values().stream().map(holder -> holder.check).toArray(LocalCheck[]::new),
             holdersByBook.values().toArray(AllowanceHolder[]::new));
   }
 
@@ -92,9 +90,9 @@ final class AllowanceAgent {
   private void runAgent() {
     while (continuesRunning()) {
       try {
-        pollReports();
+        boolean isBusy = pollReports();
         verifyAllowances();
-        timer.parkThread(POLL_INTERVAL_NS);
+        timer.parkThread(isBusy ? POLL_INTERVAL_NS : IDLE_INTERVAL_NS);
       } catch (RuntimeException exception) {
         // Without the agent, allowances expire and orders fall back to the owner.
         if (!isTerminated.getAsBoolean()) {
@@ -105,13 +103,17 @@ final class AllowanceAgent {
     }
   }
 
-  private void pollReports() {
+  /** Returns whether any allowance awaits a reply or a sum. */
+  private boolean pollReports() {
+    boolean isBusy = false;
     long nowNs = timer.getTimeNs();
     for (AllowanceHolder holder : index.holders()) {
       if (!holder.pollReport(nowNs)) {
         removeAllowance(holder);
       }
+      isBusy |= holder.isBusy();
     }
+    return isBusy;
   }
 
   private void verifyAllowances() {
@@ -123,33 +125,30 @@ final class AllowanceAgent {
       current = verifier.getView(head.getLong(HierarchyRows.VERSION));
       view = current;
       sumsByScope.clear();
-      sumsByHolder.clear();
+      Arrays.stream(index.holders()).forEach(AllowanceHolder::clearHierarchy);
     }
     long nowNs = timer.getTimeNs();
     if (nowNs - current.readTimeNs() < verifier.getWaitNs()) {
       return;
     }
+    boolean hasNewSum = false;
     for (PeriodicSum sum : sumsByScope.values()) {
-      sum.pollSum(grid, nowNs);
+      hasNewSum |= sum.pollSum(grid, nowNs);
     }
+    Hierarchy hierarchy = current.hierarchy();
     for (AllowanceHolder holder : index.holders()) {
-      holder.verifyAllowance(
-          current.hierarchy(), listSums(current.hierarchy(), holder, nowNs), nowNs);
+      if (!holder.hasHierarchy()) {
+        holder.setHierarchy(hierarchy, listSums(hierarchy, holder.check.book, nowNs));
+      }
+      holder.verifyAllowance(hierarchy, hasNewSum, nowNs);
     }
   }
 
-  private List<PeriodicSum> listSums(Hierarchy hierarchy, AllowanceHolder holder, long nowNs) {
-    List<PeriodicSum> sums = sumsByHolder.get(holder);
-    if (sums == null) {
-      sums = new ArrayList<>();
-      for (Parent parent : hierarchy.listParents(holder.check.book)) {
-        if (parent.hasLimit()) {
-          sums.add(
-              sumsByScope.computeIfAbsent(parent.scope(), _ -> new PeriodicSum(parent, nowNs)));
-        }
-      }
-      sumsByHolder.put(holder, sums);
-    }
-    return sums;
+  private List<PeriodicSum> listSums(Hierarchy hierarchy, long book, long nowNs) {
+    return hierarchy.listParents(book).stream()
+        .filter(Parent::hasLimit)
+        .map(parent ->
+            sumsByScope.computeIfAbsent(parent.scope(), _ -> new PeriodicSum(parent, nowNs)))
+        .toList();
   }
 }

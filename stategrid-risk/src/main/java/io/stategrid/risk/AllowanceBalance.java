@@ -12,14 +12,19 @@ import java.util.List;
  */
 final class AllowanceBalance {
   private static final int MAX_UNRECORDED_COUNT = 256;
+  private static final int INSTRUMENT = 0;
+  private static final int QUANTITY = 1;
+  private static final int PRICE = 2;
+  private static final int AMOUNT = 3;
+  private static final int BOOK_SEQUENCE = 4;
+  private static final int ORDER_LENGTH = 5;
 
   final long holderId;
   private final String holder;
-  private final long[] instruments = new long[MAX_UNRECORDED_COUNT];
-  private final long[] quantities = new long[MAX_UNRECORDED_COUNT];
-  private final long[] prices = new long[MAX_UNRECORDED_COUNT];
-  private final long[] amounts = new long[MAX_UNRECORDED_COUNT];
-  private final long[] bookSequences = new long[MAX_UNRECORDED_COUNT];
+
+  /** The numbers of one order are adjacent, so that a charge misses the cache once. */
+  private final long[] orders = new long[MAX_UNRECORDED_COUNT * ORDER_LENGTH];
+
   private final String[] orderIds = new String[MAX_UNRECORDED_COUNT];
   private long acceptedCount;
   private long recordedCount;
@@ -27,6 +32,7 @@ final class AllowanceBalance {
   private long returnedTotal;
   private long acknowledgedReturnedTotal;
   private long usableAmount;
+  private long demandedAmount;
   private long unverifiedAmount;
   private long positionLimitEpoch;
   private long acceptedCountAtEpoch;
@@ -41,6 +47,7 @@ final class AllowanceBalance {
   /** Charges an order in full, and returns false if it does not fit. Allocates nothing. */
   boolean tryCharge(
       long instrument, long quantity, long price, String orderId, long amount, long bookSequence) {
+    demandedAmount += Math.min(amount, Long.MAX_VALUE - demandedAmount);
     if (state != State.ACTIVE
         || amount > usableAmount
         || acceptedCount - recordedCount == MAX_UNRECORDED_COUNT) {
@@ -48,13 +55,21 @@ final class AllowanceBalance {
     }
     usableAmount -= amount;
     int index = (int) (acceptedCount++ % MAX_UNRECORDED_COUNT);
-    instruments[index] = instrument;
-    quantities[index] = quantity;
-    prices[index] = price;
-    amounts[index] = amount;
-    bookSequences[index] = bookSequence;
+    int offset = index * ORDER_LENGTH;
+    orders[offset + INSTRUMENT] = instrument;
+    orders[offset + QUANTITY] = quantity;
+    orders[offset + PRICE] = price;
+    orders[offset + AMOUNT] = amount;
+    orders[offset + BOOK_SEQUENCE] = bookSequence;
     orderIds[index] = orderId;
     return true;
+  }
+
+  /** Returns the value of the orders since the last call, including those that did not fit. */
+  long takeDemandedAmount() {
+    long amount = demandedAmount;
+    demandedAmount = 0;
+    return amount;
   }
 
   /** Makes the unverified amount usable, or returns it. */
@@ -98,9 +113,14 @@ final class AllowanceBalance {
     long endCount = Math.min(acceptedCount, recordedCount + OrderRecord.MAX_BATCH_SIZE);
     for (long count = recordedCount; count < endCount; count++) {
       int index = (int) (count % MAX_UNRECORDED_COUNT);
+      int offset = index * ORDER_LENGTH;
       OrderArguments order =
-          new OrderArguments(instruments[index], quantities[index], prices[index], orderIds[index]);
-      records.add(new OrderRecord(order, amounts[index], bookSequences[index]));
+          new OrderArguments(
+              orders[offset + INSTRUMENT],
+              orders[offset + QUANTITY],
+              orders[offset + PRICE],
+              orderIds[index]);
+      records.add(new OrderRecord(order, orders[offset + AMOUNT], orders[offset + BOOK_SEQUENCE]));
     }
     // A total that would overflow stays as it is, and orders fall back to the owner.
     boolean canGrow = requestedAmount <= Long.MAX_VALUE - grantedTotal;
@@ -150,10 +170,6 @@ final class AllowanceBalance {
 
   long getUsableAmount() {
     return usableAmount;
-  }
-
-  long getUnverifiedAmount() {
-    return unverifiedAmount;
   }
 
   long getAcceptedCount() {

@@ -17,10 +17,12 @@ final class AllowanceHolder {
   private static final long SUM_LIFETIME_NS = 2_000_000_000;
   private static final long RETRY_INTERVAL_NS = 100_000_000;
 
-  /**
-   * An allowance holds at most this part of the headroom, so that others can use the last of it.
-   */
-  private static final int HEADROOM_DIVISOR = 16;
+  private static final int IDLE_DIVISOR = 16;
+  private static final int BUSY_DIVISOR = 8;
+  private static final int MAX_BUSY_BOOK_COUNT = 4;
+
+  /** A busy allowance covers the orders of this many sum intervals, so it needs no early sum. */
+  private static final int DEMAND_INTERVAL_COUNT = 6;
 
   final LocalCheck check;
 
@@ -36,8 +38,22 @@ final class AllowanceHolder {
   private long nextRefillNs;
   private long nextReportNs;
   private long nextBookReadNs;
-  private long bookShare;
-  private long parentShare;
+  private long bookHeadroom;
+  private long demandAmount;
+  private long targetAmount;
+  private boolean hasHierarchy;
+  private List<PeriodicSum> sums = List.of();
+  private boolean isListed;
+  private boolean hasUnverifiedAmount;
+
+  /** Whether a refill cannot wait for the periodic sums. */
+  private boolean isLow;
+
+  /** Whether the check has the next two values, for this hierarchy. */
+  private boolean isVerified;
+
+  private boolean fitsParents;
+  private long verifiedStartNs;
 
   AllowanceHolder(Grid grid, Timer timer, LocalCheck check, long maxAmount, long waitNs) {
     this.grid = grid;
@@ -49,32 +65,62 @@ final class AllowanceHolder {
     nextRenewalNs = nextRefillNs = nextReportNs = nextBookReadNs = timer.getTimeNs();
   }
 
+  boolean hasHierarchy() {
+    return hasHierarchy;
+  }
+
+  void clearHierarchy() {
+    hasHierarchy = false;
+  }
+
+  /** Takes the sums of the book's limited parents. */
+  void setHierarchy(Hierarchy hierarchy, List<PeriodicSum> newSums) {
+    hasHierarchy = true;
+    isListed = !hierarchy.listParents(check.book).isEmpty();
+    sums = newSums;
+    isVerified = false;
+  }
+
+  boolean isBusy() {
+    return pending != null || hasUnverifiedAmount;
+  }
+
   /**
-   * Compares the sums of the book's limited parents with their limits.
+   * Compares the sums with their limits. It takes the check's monitor only for a new result.
    *
    * @param nowNs is past the wait for {@code hierarchy}, and precedes this call
    */
-  void verifyAllowance(Hierarchy hierarchy, List<PeriodicSum> sums, long nowNs) {
-    boolean fits = !hierarchy.listParents(check.book).isEmpty();
-    long share = fits ? Long.MAX_VALUE : 0;
+  void verifyAllowance(Hierarchy hierarchy, boolean hasNewSum, long nowNs) {
+    if (isVerified && !hasNewSum && !hasUnverifiedAmount && !sums.isEmpty()) {
+      return;
+    }
+    boolean fits = isListed;
     long startNs = nowNs;
     for (PeriodicSum sum : sums) {
       if (!sum.hasSum()) {
         return;
       }
       fits &= sum.getHeadroom() >= 0;
-      share =
-          Math.min(share, Math.max(0, sum.getHeadroom()) / sum.getBookCount() / HEADROOM_DIVISOR);
       startNs = sum.getStartNs() - startNs < 0 ? sum.getStartNs() : startNs;
     }
-    parentShare = share;
-    synchronized (check) {
-      check.setVerification(hierarchy, startNs + SUM_LIFETIME_NS, fits);
-      if (balance.getUnverifiedAmount() > 0 && startNs - (grantTimeNs + waitNs) >= 0) {
-        balance.settleRefill(fits);
-      } else if (balance.getUnverifiedAmount() > 0) {
-        sums.forEach(sum -> sum.requestSum(grantTimeNs + waitNs));
+    boolean settlesRefill = hasUnverifiedAmount && startNs - (grantTimeNs + waitNs) >= 0;
+    if (settlesRefill
+        || !isVerified
+        || fits != fitsParents
+        || startNs - verifiedStartNs >= PeriodicSum.INTERVAL_NS) {
+      isVerified = true;
+      fitsParents = fits;
+      verifiedStartNs = startNs;
+      hasUnverifiedAmount &= !settlesRefill;
+      synchronized (check) {
+        check.setVerification(hierarchy, startNs + SUM_LIFETIME_NS, fits);
+        if (settlesRefill) {
+          balance.settleRefill(fits);
+        }
+        check.hasChanged = true;
       }
+    } else if (hasUnverifiedAmount && isLow) {
+      sums.forEach(sum -> sum.requestSum(grantTimeNs + waitNs));
     }
   }
 
@@ -88,9 +134,14 @@ final class AllowanceHolder {
       pending = null;
       applyResult(last);
     }
-    readBookShare(nowNs);
+    if (nowNs - nextBookReadNs >= 0) {
+      readBook(nowNs);
+    } else if (last == null && !check.hasChanged) {
+      return true;
+    }
     Report report;
     synchronized (check) {
+      check.hasChanged = false;
       if (balance.isFinished()) {
         return false;
       }
@@ -119,38 +170,53 @@ final class AllowanceHolder {
       check.setReply(reply, sent.timeNs());
       if (balance.applyReply(sent.report(), reply)) {
         grantTimeNs = nowNs;
+        hasUnverifiedAmount = true;
       } else if (sent.report().requestedTotal() > sent.report().grantedTotal()) {
         nextRefillNs = nowNs + RETRY_INTERVAL_NS;
       }
     }
   }
 
-  private void readBookShare(long nowNs) {
-    if (nowNs - nextBookReadNs >= 0 && grid.tryRead(check.book, totals.rows) != ReadStatus.STALE) {
+  private void readBook(long nowNs) {
+    if (grid.tryRead(check.book, totals.rows) != ReadStatus.STALE) {
       nextBookReadNs = nowNs + PeriodicSum.INTERVAL_NS;
       synchronized (check) {
         balance.observePositionLimits(totals.controls.getLong(BookControls.POSITION_LIMIT_EPOCH));
         // What it holds counts against closing orders, because it may cover unrecorded ones.
-        bookShare =
-            check.isReduceOnly(totals)
-                ? 0
-                : Math.max(0, totals.computeHeadroom()) / HEADROOM_DIVISOR;
+        bookHeadroom = check.isReduceOnly(totals) ? 0 : totals.computeHeadroom();
+        long recentAmount =
+            Math.min(maxAmount / DEMAND_INTERVAL_COUNT, balance.takeDemandedAmount());
+        demandAmount =
+            Math.max(recentAmount * DEMAND_INTERVAL_COUNT, demandAmount - demandAmount / 16);
       }
     }
   }
 
   /** Returns the amount to request. */
   private long resizeBalance(long nowNs) {
-    long targetAmount = Math.min(maxAmount, Math.min(bookShare, parentShare));
+    if (isVerified) {
+      targetAmount = Math.min(isListed ? maxAmount : 0, computeShare(bookHeadroom, 1));
+      for (PeriodicSum sum : sums) {
+        targetAmount = Math.min(targetAmount, computeShare(sum.getHeadroom(), sum.getBookCount()));
+      }
+    }
     long usableAmount = balance.getUsableAmount();
     if (usableAmount - targetAmount > targetAmount / 2) {
       balance.returnExcess(targetAmount);
     }
+    isLow = usableAmount <= targetAmount / 2;
     boolean needsRefill =
         balance.isActive()
-            && usableAmount <= targetAmount / 2
-            && balance.getUnverifiedAmount() == 0
+            && usableAmount <= targetAmount - Math.ceilDiv(targetAmount, 4)
+            && !hasUnverifiedAmount
             && nowNs - nextRefillNs >= 0;
     return needsRefill ? targetAmount - usableAmount : 0;
+  }
+
+  /** Returns the part of a scope's headroom to hold, which leaves the last of it to others. */
+  private long computeShare(long headroom, int bookCount) {
+    long busyShare = headroom / BUSY_DIVISOR / Math.min(bookCount, MAX_BUSY_BOOK_COUNT);
+    return Math.max(
+        0, Math.max(headroom / IDLE_DIVISOR / bookCount, Math.min(demandAmount, busyShare)));
   }
 }

@@ -43,6 +43,10 @@ final class LocalCheck {
 
   private @Nullable Reply reply;
   private long reportTimeNs;
+
+  /** Tells the agent to look at the balance, so that it takes no monitor of an idle allowance. */
+  volatile boolean hasChanged;
+
   private long hierarchyVersion;
   private String parentKey = RiskScope.FIRM.getRowKey();
   private long sumExpiryNs;
@@ -113,6 +117,7 @@ final class LocalCheck {
     if ((hasPositionLimits && rows.positionLimit.exists()) || !isPlainId(orderId)) {
       return RiskStatus.OWNER_REQUIRED;
     }
+    hasChanged = true;
     return balance.tryCharge(
             instrument,
             quantity,

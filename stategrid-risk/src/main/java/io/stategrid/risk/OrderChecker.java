@@ -74,7 +74,8 @@ public final class OrderChecker {
    * orders on no other.
    *
    * @param holder names it for operators: the name of this process's source, if it has one
-   * @param maxAmount the most that it holds, in fixed point. It is refilled at half of that.
+   * @param maxAmount the most that it holds, in fixed point. It is refilled at three quarters of
+   *     that.
    * @return the id by which {@link AllowanceControls} knows it
    * @throws IllegalArgumentException if the book is not listed, or the member lacks a table's copy
    * @throws IllegalStateException if this checker has an allowance of the book
@@ -152,6 +153,7 @@ public final class OrderChecker {
     if (check != null) {
       synchronized (check) {
         check.balance.stopOrders();
+        check.hasChanged = true;
       }
       awaitRecords(book);
       awaitBalance(check, () -> allowances.findCheck(book) != check);

@@ -11,9 +11,6 @@ import io.stategrid.risk.Hierarchy.Parent;
 final class PeriodicSum {
   static final long INTERVAL_NS = 100_000_000;
 
-  /** Bounds the CPU time of the sums that refills request. */
-  private static final long MIN_INTERVAL_NS = 5_000_000;
-
   private final Parent parent;
   private final BookTotalRows book = new BookTotalRows();
   private long dueNs;
@@ -29,11 +26,11 @@ final class PeriodicSum {
     dueNs = firstStartNs;
   }
 
-  /** Continues the running sum, or starts one that is due. */
-  void pollSum(Grid grid, long nowNs) {
+  /** Continues the running sum, or starts one that is due. Returns whether it has ended. */
+  boolean pollSum(Grid grid, long nowNs) {
     if (nextBookIndex < 0) {
       if (nowNs - dueNs < 0) {
-        return;
+        return false;
       }
       runningStartNs = nowNs;
       runningSum = WorstCases.ZERO;
@@ -41,7 +38,7 @@ final class PeriodicSum {
     }
     for (; nextBookIndex < parent.books().size(); nextBookIndex++) {
       if (grid.tryRead(parent.books().get(nextBookIndex), book.rows) == ReadStatus.STALE) {
-        return;
+        return false;
       }
       runningSum = runningSum.addAmounts(book.computeWorstCases());
     }
@@ -55,12 +52,14 @@ final class PeriodicSum {
         Math.min(
             parent.limits().netLimit() - netAmount,
             parent.limits().grossLimit() - runningSum.grossAmount());
+    return true;
   }
 
   /** Brings the next sum forward, unless the last one has started at {@code timeNs} or later. */
   void requestSum(long timeNs) {
     if (hasSum && startNs - timeNs < 0) {
-      long earliestNs = timeNs - startNs > MIN_INTERVAL_NS ? timeNs : startNs + MIN_INTERVAL_NS;
+      long earliestNs =
+          startNs + Math.max(timeNs - startNs, SharedSum.getMinIntervalNs(parent.books()));
       dueNs = earliestNs - dueNs < 0 ? earliestNs : dueNs;
     }
   }

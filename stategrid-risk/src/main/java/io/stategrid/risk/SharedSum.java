@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The worst cases of the books of a desk or the firm. The orders that wait share one sum. */
 final class SharedSum {
+  /** About ten times the cost of a read, which bounds the CPU share of a scope's sums. */
+  private static final long MIN_INTERVAL_PER_BOOK_NS = 5_000;
+
   private final Grid grid;
   private final Timer timer;
   private final List<Long> books;
@@ -19,6 +22,11 @@ final class SharedSum {
     this.grid = grid;
     this.timer = timer;
     this.books = books;
+  }
+
+  /** Returns the least time between the starts of two sums. */
+  static long getMinIntervalNs(List<Long> books) {
+    return MIN_INTERVAL_PER_BOOK_NS * books.size();
   }
 
   /** Reads each book's rows at one version. No book is skipped. */
@@ -43,6 +51,10 @@ final class SharedSum {
     }
     if (failure != null && failureTimeNs - earliestStartNs > 0) {
       throw new GridException(String.valueOf(failure.getMessage()));
+    }
+    long pauseNs = sumStartNs + getMinIntervalNs(books) - timer.getTimeNs();
+    if (sum != null && pauseNs > 0) {
+      timer.parkThread(pauseNs);
     }
     long startNs = timer.getTimeNs();
     try {

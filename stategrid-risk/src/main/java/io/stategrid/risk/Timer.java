@@ -24,6 +24,11 @@ interface Timer {
                   delayNs, TimeUnit.NANOSECONDS, Thread::startVirtualThread)
               .execute(task);
         }
+
+        @Override
+        public void startThread(String name, Runnable task) {
+          Thread.ofPlatform().name(name).daemon().start(task);
+        }
       };
 
   long getTimeNs();
@@ -33,4 +38,9 @@ interface Timer {
 
   /** The task may block. */
   void scheduleTask(long delayNs, Runnable task);
+
+  /** Starts a task that parks often, which costs a virtual thread several wake-ups each time. */
+  default void startThread(String name, Runnable task) {
+    scheduleTask(0, task);
+  }
 }

@@ -213,7 +213,7 @@ class TryReserveTest extends FirmFixture {
               holder.openAllowance(book, "gateway-" + index, 100 * UNIT);
               long count = 0;
               // A refusal is final only once the other allowances have shrunk.
-              while (sumOpenBuys() < 860 * UNIT) {
+              while (sumOpenBuys() < 880 * UNIT) {
                 count += holder.reserveOrder(book, createOrder(1)).isAccepted() ? 1 : 0;
               }
               while (holder.reserveOrder(book, createOrder(1)).isAccepted()) {
@@ -222,7 +222,7 @@ class TryReserveTest extends FirmFixture {
               holder.closeAllowance(book);
               return count;
             });
-    assertTrue(acceptedCount >= 850 && acceptedCount < 900, "acceptedCount=" + acceptedCount);
+    assertTrue(acceptedCount >= 870 && acceptedCount < 900, "acceptedCount=" + acceptedCount);
     waitUntil(
         () -> controls.getUsage(scope).worstCases().longAmount() == (acceptedCount + 1) * UNIT);
   }

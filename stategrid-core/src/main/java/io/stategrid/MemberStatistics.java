@@ -1,10 +1,13 @@
 package io.stategrid;
 
+import io.stategrid.internal.protocol.LatencyHistogram;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * A snapshot of one member's figures.
@@ -49,12 +52,42 @@ public record MemberStatistics(
     return counters.getOrDefault("reads_stale", 0L);
   }
 
+  /** Returns an estimate, from a sample, of the reads that have tried the local copy. */
+  public long getAttemptedReadCount() {
+    return counters.getOrDefault("reads_attempted", 0L);
+  }
+
+  /**
+   * Returns a histogram of this member's updates, from their submission to their completion. It
+   * maps each bucket's upper bound in microseconds to its own count.
+   */
+  public SortedMap<Long, Long> getUpdateLatencies() {
+    return collectBuckets("update_latency_us.");
+  }
+
+  /** Returns such a histogram of the reads that were forwarded, or had to wait for the copy. */
+  public SortedMap<Long, Long> getSlowReadLatencies() {
+    return collectBuckets("slow_read_latency_us.");
+  }
+
   /** Returns the number of calls of 10 ms or longer, for each processor that has had one. */
   public Map<String, Long> getSlowCallCounts() {
-    Map<String, Long> counts = new TreeMap<>();
+    return collectCounters(SLOW_CALLS_PREFIX, suffix -> suffix);
+  }
+
+  private SortedMap<Long, Long> collectBuckets(String prefix) {
+    SortedMap<Long, Long> counts = collectCounters(prefix, Long::valueOf);
+    for (long boundUs : LatencyHistogram.listBoundsUs()) {
+      counts.putIfAbsent(boundUs, 0L);
+    }
+    return counts;
+  }
+
+  private <K> SortedMap<K, Long> collectCounters(String prefix, Function<String, K> suffixParser) {
+    SortedMap<K, Long> counts = new TreeMap<>();
     counters.forEach((name, count) -> {
-      if (name.startsWith(SLOW_CALLS_PREFIX)) {
-        counts.put(name.substring(SLOW_CALLS_PREFIX.length()), count);
+      if (name.startsWith(prefix)) {
+        counts.put(suffixParser.apply(name.substring(prefix.length())), count);
       }
     });
     return counts;

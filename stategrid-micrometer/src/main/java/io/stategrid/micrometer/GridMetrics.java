@@ -49,6 +49,8 @@ public final class GridMetrics implements AutoCloseable {
   private final ScheduledExecutorService scheduler =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("stategrid-metrics").daemon().factory());
+  private final LatencyTimer updateTimer;
+  private final LatencyTimer slowReadTimer;
   private volatile Map<Series, Double> values = Map.of();
 
   GridMetrics(
@@ -58,6 +60,8 @@ public final class GridMetrics implements AutoCloseable {
     this.statusSource = statusSource;
     this.statisticsSource = statisticsSource;
     this.registry = registry;
+    updateTimer = new LatencyTimer(registry, "update.latency");
+    slowReadTimer = new LatencyTimer(registry, "slow.read.latency");
   }
 
   /** Adds the meters of {@code grid} to {@code registry}, which must not have another member's. */
@@ -75,6 +79,7 @@ public final class GridMetrics implements AutoCloseable {
     scheduler.shutdownNow();
     scheduler.close();
     publishValues(Map.of());
+    removeTimers();
   }
 
   /**
@@ -90,11 +95,14 @@ public final class GridMetrics implements AutoCloseable {
               .anyMatch(problem -> problem.kind() == MemberProblem.Kind.AGENT_BLOCKED);
       sampleStatistics(statistics, samples);
       sampleProblems(statistics.problems(), samples);
+      updateTimer.recordNewCounts(statistics.getUpdateLatencies());
+      slowReadTimer.recordNewCounts(statistics.getSlowReadLatencies());
       if (!isBlocked) {
         sampleStatus(statusSource.get(), samples);
       }
       samples.put(defineGauge("member.running"), isBlocked ? 0.0 : 1.0);
     } catch (GridException stopped) {
+      removeTimers();
       samples.put(defineGauge("member.running"), 0.0);
     }
     try {
@@ -102,6 +110,11 @@ public final class GridMetrics implements AutoCloseable {
     } catch (RuntimeException e) {
       LOGGER.log(Level.WARNING, "cannot register a meter", e);
     }
+  }
+
+  private void removeTimers() {
+    updateTimer.removeMeter();
+    slowReadTimer.removeMeter();
   }
 
   /** An error would silently cancel the schedule, and leave the last figures in place for good. */
@@ -123,6 +136,7 @@ public final class GridMetrics implements AutoCloseable {
           defineGauge("release.delay.seconds"),
           statistics.releaseDelayNs() / NANOSECONDS_PER_SECOND);
     }
+    add.accept(defineCounter("reads.attempted"), statistics.getAttemptedReadCount());
     add.accept(defineCounter("reads.forwarded"), statistics.getForwardedReadCount());
     add.accept(defineCounter("reads.refused"), statistics.getRefusedReadCount());
     add.accept(defineCounter("reads.stale"), statistics.getStaleReadCount());
@@ -143,7 +157,11 @@ public final class GridMetrics implements AutoCloseable {
             add.accept(defineCounter("processor.slow.calls", "processor", name), count));
     statistics
         .counters()
-        .forEach((name, value) -> add.accept(defineGauge("statistic", "name", name), value));
+        .forEach((name, value) -> {
+          if (!name.contains("_latency_us.")) {
+            add.accept(defineGauge("statistic", "name", name), value);
+          }
+        });
   }
 
   /** Each severity has a series even without a problem, so that an alert can compare it with 0. */
@@ -215,11 +233,19 @@ public final class GridMetrics implements AutoCloseable {
 
   private Meter registerMeter(Series series) {
     String name = "stategrid." + series.name();
+    String description = MeterDescriptions.getDescription(series.name());
     Tags tags = Tags.of(series.tags().toArray(String[]::new));
     ToDoubleFunction<GridMetrics> reader = metrics -> metrics.values.getOrDefault(series, 0.0);
     return series.isCounter()
-        ? FunctionCounter.builder(name, this, reader).tags(tags).register(registry)
-        : Gauge.builder(name, this, reader).tags(tags).strongReference(true).register(registry);
+        ? FunctionCounter.builder(name, this, reader)
+            .description(description)
+            .tags(tags)
+            .register(registry)
+        : Gauge.builder(name, this, reader)
+            .description(description)
+            .tags(tags)
+            .strongReference(true)
+            .register(registry);
   }
 
   private static Series defineGauge(String name, String... tags) {

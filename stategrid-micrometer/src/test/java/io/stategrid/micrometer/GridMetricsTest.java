@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,8 @@ class GridMetricsTest {
           Thread.sleep(20); // A saturated member would hand over its primaries.
         }
         assertScrapeContains(
+            "# HELP stategrid_members_up Members whose heartbeats",
+            "# TYPE stategrid_update_latency_seconds histogram",
             "stategrid_member_running 1.0",
             "stategrid_members_up 3.0",
             "stategrid_partitions_unavailable 0.0",
@@ -85,6 +88,10 @@ class GridMetricsTest {
             "stategrid_row_memory_limit_bytes ",
             "stategrid_processor_slow_calls_total{processor=\"sleep version 1\"} 1.0",
             "stategrid_statistic{name=\"updates_executed\"} ");
+        // The call of SLEEP took 15 ms.
+        while (registry.get("stategrid.update.latency").timer().max(TimeUnit.MILLISECONDS) < 12) {
+          Thread.sleep(20);
+        }
         cluster.crash(index);
         while (!registry.scrape().contains("stategrid_member_running 0.0")) {
           Thread.sleep(20);

@@ -180,11 +180,19 @@ public final class RiskControls {
 
   /** Returns the scope's own halts, oldest first, without those of its parents. */
   public List<Halt> listHalts(RiskScope scope) {
-    Row<HaltSet> row = HaltSet.createRow(scope);
-    Row<BookLimit> limit = BookLimit.TABLE.newRow().setKey(BookLimit.KEY);
     if (scope.kind() == RiskScope.Kind.FIRM) {
       refreshFirmHalts(grid);
     }
+    return readHalts(scope);
+  }
+
+  /**
+   * Works as {@link #listHalts} does, but runs no update. After an accepted loss, it lacks the
+   * firm's halt until an order or a command has met that.
+   */
+  public List<Halt> readHalts(RiskScope scope) {
+    Row<HaltSet> row = HaltSet.createRow(scope);
+    Row<BookLimit> limit = BookLimit.TABLE.newRow().setKey(BookLimit.KEY);
     GridCalls.readRows(grid, scope, row, limit);
     return HaltSet.listHalts(
         row, scope.kind() == RiskScope.Kind.BOOK && limit.getBoolean(BookLimit.HALTED));

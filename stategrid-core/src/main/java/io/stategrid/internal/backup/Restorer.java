@@ -38,7 +38,7 @@ public final class Restorer {
       partitionId = Partitioner.getPartitionId(routingKey, routingKeys.length);
       chargeBytes = step.getLength() + UPDATE_OVERHEAD_BYTES;
       rowCount = step.getRowCount();
-      setEncodedWrite(routingKey, step.encode(routingKeys[partitionId]), step.getLength());
+      setEncodedRequest(null, routingKey, step.encode(routingKeys[partitionId]), step.getLength());
     }
 
     @Override

@@ -81,9 +81,10 @@ public abstract class PendingUpdate extends CompletionData {
     source.endRead(stamp);
   }
 
-  /** Makes this a write whose request is the first {@code length} of {@code bytes}. */
-  protected final void setEncodedWrite(long routingKey, byte[] bytes, int length) {
-    this.processor = null;
+  /** Makes this a call, or a write without a processor, of the first {@code length} bytes. */
+  protected final void setEncodedRequest(
+      @Nullable Processor<?, ?> processor, long routingKey, byte[] bytes, int length) {
+    this.processor = processor;
     this.routingKey = routingKey;
     setPayloadLength(length);
     System.arraycopy(bytes, 0, payload, 0, length);

@@ -530,6 +530,7 @@ public final class ReadForwarder {
 
   private void completeRead(PendingRead read, ReadStatus status) {
     readCount.decrementAndGet();
+    context.getSlowReadLatencies().recordLatency(context.getNowNs() - read.startNs);
     if (status == ReadStatus.UNAVAILABLE) {
       RowBuffer.invalidateRows(read.rows);
       refuseRead(read.answer);

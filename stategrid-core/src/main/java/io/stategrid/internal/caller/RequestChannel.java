@@ -345,6 +345,9 @@ final class RequestChannel {
         }
         localReader.raiseMinimumReadTime(partitionId, update.epoch, update.releaseTimeNs);
       }
+      if (deliverSequence < untimedSequence) {
+        context.getUpdateLatencies().recordLatency(nowNs - update.deadlineNs + updateTimeoutNs);
+      }
       deliverOldest();
     }
     loadedDeliveryCount =

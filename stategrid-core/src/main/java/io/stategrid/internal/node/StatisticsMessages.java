@@ -34,7 +34,7 @@ public final class StatisticsMessages {
   private static final List<Severity> SEVERITIES = List.of(Severity.values());
 
   // A reply must fit in one message, however many counters and problems there are.
-  private static final int MAX_COUNTER_COUNT = 200;
+  private static final int MAX_COUNTER_COUNT = 300;
   private static final int MAX_PROBLEM_COUNT = 16;
   private static final int MAX_PROBLEM_MESSAGE_LENGTH = 800;
 

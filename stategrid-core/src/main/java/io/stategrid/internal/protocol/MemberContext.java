@@ -29,6 +29,8 @@ public final class MemberContext {
   private final Waker waker;
   private final Transport transport;
   private final MessageWriter writer;
+  private final LatencyHistogram updateLatencies = new LatencyHistogram("update_latency_us.");
+  private final LatencyHistogram slowReadLatencies = new LatencyHistogram("slow_read_latency_us.");
   private final long[] counters = new long[Counter.values().length];
   private final List<ProblemSource> problemSources = new ArrayList<>();
   private final long startTimeNs;
@@ -226,7 +228,19 @@ public final class MemberContext {
     return counters[counter.ordinal()];
   }
 
+  /** Returns the histogram of the time from the agent's taking an update to its completion. */
+  public LatencyHistogram getUpdateLatencies() {
+    return updateLatencies;
+  }
+
+  /** Returns the histogram of the reads that the agent has completed for a stale copy. */
+  public LatencyHistogram getSlowReadLatencies() {
+    return slowReadLatencies;
+  }
+
   public void collectCounters(ObjLongConsumer<String> consumer) {
+    updateLatencies.collectCounters(consumer);
+    slowReadLatencies.collectCounters(consumer);
     for (Counter counter : Counter.values()) {
       consumer.accept(counter.getKey(), counters[counter.ordinal()]);
     }

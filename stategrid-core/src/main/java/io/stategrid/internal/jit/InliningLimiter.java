@@ -39,6 +39,7 @@ public final class InliningLimiter {
   private static final Pattern EXEMPT_CLASSES =
       Pattern.compile(
           "io/stategrid/(?!internal/)|io/stategrid/internal/(store/|schema/|memory/|clock/"
+              + "|log/(Change(Batch|Decompressor)|CompressionState)"
               + "|copy/(LocalReader|BatchReader|MappedCopy|CopyLayout|MinimumReadTimes|PartitionView)"
               + "|node/(EmbeddedGrid|LocalReads)|catalog/DeclarationGate|caller/GuardedThread"
               + "|protocol/(Partitioner|TableFilter)|platform/(RawMonotonicClock|KernelClocks))");

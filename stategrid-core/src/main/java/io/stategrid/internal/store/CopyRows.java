@@ -77,12 +77,10 @@ public final class CopyRows extends PartitionRows {
     // ALWAYS_RELEASED selects a load.
     long timeNs = Math.max(releaseTimeNs, Slot.ALWAYS_RELEASED + 1);
     if (!queue.isBypassable(timeNs)) {
-      RowData key = memory.getOverlay().getAppendedKey();
-      int valueOffset = RowRecord.decodeKey(buffer, recordOffset, key);
-      int valueLength = RowRecord.getCheckedValueLength(buffer, valueOffset);
       try {
-        if (queue.tryAppend(routingKey, key, buffer, valueOffset, valueLength, version, timeNs)) {
-          return valueOffset + Math.max(valueLength, 0);
+        int endOffset = queue.tryAppend(routingKey, buffer, recordOffset, version, timeNs);
+        if (endOffset >= 0) {
+          return endOffset;
         }
       } catch (RuntimeException | Error failure) {
         pool.markFailed(failure);

@@ -5,7 +5,6 @@ import static io.stategrid.internal.store.PendingRing.NO_LINK;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The write side of a copy's <em>overlay</em>: the newest writes of each partition, which wait in a
@@ -24,17 +23,17 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class Overlay {
   private static final int STEPS_PER_LAP = 16;
-  private static final int BATCH_CAPACITY = 128;
 
   private final MemoryPool pool;
   private final PendingRing ring;
-  private final UndoRing undoRing;
-  private final UnsafeBuffer ringRecords = new UnsafeBuffer();
+  private final PromotionBatch batch;
+  private final long stepWordCount;
   private final RowData appendedKey = new RowData();
-  private final RowData key = new RowData();
+
   private final List<PendingQueue> queues = new ArrayList<>();
 
-  /** By queue index, the local time at which its first group is released. */
+  // By queue index, its first group, and the local time at which that is released.
+  private long[] firstLinks = new long[0];
   private long[] dueTimesNs = new long[0];
 
   private long nowNs = Long.MIN_VALUE;
@@ -42,18 +41,11 @@ final class Overlay {
   /** The head of the ring at which the oldest groups must be promoted again. */
   private long maxHead;
 
-  // The writes that are being promoted. As in a WriteBatch, their cache misses overlap.
-  private final long[] records = new long[BATCH_CAPACITY];
-  private final int[] queueIndexes = new int[BATCH_CAPACITY];
-  private final long[] tables = new long[BATCH_CAPACITY];
-  private final long[] hashes = new long[BATCH_CAPACITY];
-  private final long[] homeSlots = new long[BATCH_CAPACITY];
-  private int recordCount;
-
   Overlay(MemoryPool pool, PendingRing ring, UndoRing undoRing) {
     this.pool = pool;
     this.ring = ring;
-    this.undoRing = undoRing;
+    stepWordCount = ring.wordCount / STEPS_PER_LAP;
+    batch = new PromotionBatch(pool, ring, undoRing);
   }
 
   PendingRing getRing() {
@@ -63,7 +55,7 @@ final class Overlay {
   /** Must precede the first write. {@code offset} is aligned to a cache line. */
   void setRecordsOffset(long offset) {
     ring.setRecordsOffset(offset);
-    ringRecords.wrap(pool.getAddress(offset), ring.getRecordsLength());
+    batch.setRecordsOffset(offset);
   }
 
   /** Returns a scratch key for the decoding of one write. */
@@ -80,6 +72,7 @@ final class Overlay {
   int addQueue(PendingQueue queue) {
     if (queues.size() == dueTimesNs.length) {
       dueTimesNs = Arrays.copyOf(dueTimesNs, 2 * queues.size() + 1);
+      firstLinks = Arrays.copyOf(firstLinks, dueTimesNs.length);
     }
     dueTimesNs[queues.size()] = Long.MAX_VALUE;
     queues.add(queue);
@@ -91,12 +84,14 @@ final class Overlay {
     if (index < queues.size()) {
       queues.set(index, last);
       dueTimesNs[index] = dueTimesNs[queues.size()];
+      firstLinks[index] = firstLinks[queues.size()];
       last.setIndex(index);
     }
   }
 
-  void setDueTimeNs(int index, long timeNs) {
-    dueTimesNs[index] = timeNs;
+  void setFirstGroup(int index, long link, long dueTimeNs) {
+    firstLinks[index] = link;
+    dueTimesNs[index] = dueTimeNs;
   }
 
   /** Promotes the writes that are released by the local time {@code timeNs}. */
@@ -115,109 +110,40 @@ final class Overlay {
    * Returns false if the record is too long for that.
    */
   boolean reserveWords(int wordCount) {
-    long step = ring.wordCount / STEPS_PER_LAP;
-    long head = ring.getHead();
-    if (head > maxHead) {
-      // The head advances by one step and one record until the next promotion. The third step
-      // covers that record's group, and the lead of the ring's limit.
-      maxHead = head + step;
-      promoteGroups(0, queues.size(), Long.MIN_VALUE, head - ring.wordCount + 3 * step);
+    if (ring.getHead() > maxHead) {
+      promoteOldestGroups();
     }
-    return wordCount <= step;
+    return wordCount <= stepWordCount;
+  }
+
+  /**
+   * The head advances by one step and one record until the next call. The third step covers that
+   * record's group, and the lead of the ring's limit.
+   */
+  private void promoteOldestGroups() {
+    maxHead = ring.getHead() + stepWordCount;
+    promoteGroups(0, queues.size(), Long.MIN_VALUE, maxHead - ring.wordCount + 2 * stepWordCount);
   }
 
   /** Promotes the groups that are due at {@code timeNs}, or precede {@code minLink}. */
   private void promoteGroups(int startIndex, int endIndex, long timeNs, long minLink) {
     try {
+      long sum = 0;
       for (int index = startIndex; index < endIndex; index++) {
-        if (dueTimesNs[index] > timeNs && minLink == NO_LINK) {
-          continue;
-        }
-        PendingQueue queue = queues.get(index);
-        for (long link; (link = queue.takeGroup(timeNs, minLink)) != NO_LINK; ) {
-          for (int item = 0; PendingRing.hasRecord(ring.getRecord(link), item); item++) {
-            queueIndexes[recordCount] = index;
-            records[recordCount++] = ring.getGroupRecord(link, item);
-          }
-          if (recordCount + PendingRing.GROUP_CAPACITY > BATCH_CAPACITY) {
-            promoteRecords();
-          }
+        if (dueTimesNs[index] <= timeNs) {
+          sum += ring.loadGroupLines(firstLinks[index]); // The misses of all queues overlap.
         }
       }
-      promoteRecords();
+      appendedKey.consumeWord(sum);
+      for (int index = startIndex; index < endIndex; index++) {
+        if (dueTimesNs[index] <= timeNs || minLink != NO_LINK) {
+          batch.addGroups(queues.get(index), timeNs, minLink);
+        }
+      }
+      batch.flush();
     } catch (RuntimeException | Error failure) {
       pool.markFailed(failure);
       throw failure;
     }
-  }
-
-  /** Writes the collected records to their slots, and removes their groups from the queues. */
-  private void promoteRecords() {
-    int count = recordCount;
-    if (count == 0) {
-      return;
-    }
-    recordCount = 0;
-    pool.requireOpen();
-    pool.getWriteBatch().flush(); // Its writes are older.
-    loadSlots(count);
-    for (int index = 0; index < count; index++) {
-      if (!tryOverwriteRow(records[index], tables[index], hashes[index])) {
-        pool.getWriteBatch()
-            .performPendingWrite(
-                queues.get(queueIndexes[index]).getRows(), ringRecords, records[index]);
-      }
-      if (index + 1 == count || queueIndexes[index + 1] != queueIndexes[index]) {
-        queues.get(queueIndexes[index]).publishFirstGroup();
-      }
-    }
-  }
-
-  private void loadSlots(int count) {
-    long sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += PendingRing.loadRecordLines(records[index]);
-    }
-    for (int index = 0; index < count; index++) {
-      long record = records[index];
-      long base = queues.get(queueIndexes[index]).getRootAddress();
-      long table = PartitionRoot.findTable(pool, base, PendingRing.getTableId(record));
-      long hash =
-          KeyHash.getHash(Slot.getRoutingKey(record), Slot.getKeyWord(record), pool.getHashSeed());
-      tables[index] = table;
-      hashes[index] = hash;
-      homeSlots[index] =
-          table == TableRoot.NO_TABLE ? base : TableRoot.getHomeSlot(pool, table, hash);
-    }
-    for (int index = 0; index < count; index++) {
-      sum += Segment.loadHomeLines(homeSlots[index]);
-    }
-    key.consumeWord(sum);
-  }
-
-  /** Performs the common write, which changes neither a table's structure nor its size. */
-  private boolean tryOverwriteRow(long record, long table, long hash) {
-    long recordHeader = Slot.getHeader(record);
-    int valueLength = Slot.getValueLength(recordHeader);
-    if (table == TableRoot.NO_TABLE || valueLength == Slot.ABSENT) {
-      return false;
-    }
-    Slot.copyKey(pool, record, PendingRing.RECORD_STRIDE, key);
-    long segment = TableRoot.getSegment(pool, table, RowTable.getPosition(hash));
-    long slot =
-        Segment.findSlot(
-            pool, segment, hash, Slot.getRoutingKey(record), Slot.getKeyWord(record), key);
-    if (slot == Segment.NO_SLOT || Slot.getValueLength(Slot.getHeader(slot)) != valueLength) {
-      return false;
-    }
-    long releaseTimeNs = Slot.getReleaseTimeNs(record);
-    long valueAddress = Slot.getValueAddress(pool, slot, Segment.getStride(segment), recordHeader);
-    long header =
-        undoRing.append(slot, valueAddress, releaseTimeNs) | Slot.replaceLink(recordHeader, 0);
-    Slot.beginWrite(slot, header, Slot.getVersion(record), releaseTimeNs);
-    pool.allowPreemption();
-    Words.copy(PendingRing.getValueAddress(record, recordHeader), valueAddress, valueLength);
-    Slot.setHeaderRelease(slot, header);
-    return true;
   }
 }

@@ -58,51 +58,41 @@ final class PendingQueue {
   }
 
   /**
-   * Appends the write of {@code key}. Returns false if it is too long, after it has promoted all
-   * earlier ones.
+   * Appends the write of a {@link RowRecord}, and returns the record's end offset. Returns -1 if it
+   * is too long, after it has promoted all earlier writes.
    */
-  boolean tryAppend(
-      long routingKey,
-      RowData key,
-      DirectBuffer buffer,
-      int valueOffset,
-      int valueLength,
-      long version,
-      long releaseTimeNs) {
-    int keyLength = key.getKeyLength();
-    int wordCount = Slot.getInlineStride(keyLength, valueLength) / Long.BYTES;
+  int tryAppend(
+      long routingKey, DirectBuffer buffer, int recordOffset, long version, long releaseTimeNs) {
+    int keyLength = RowRecord.getKeyLength(buffer, recordOffset);
+    int valueOffset = recordOffset + RowRecord.getPrefixLength(keyLength);
+    int valueLength = RowRecord.getCheckedValueLength(buffer, valueOffset);
+    int wordCount = Slot.getInlineStride(keyLength, valueLength) >>> 3;
     if (!overlay.reserveWords(wordCount)) {
       promoteAll();
-      return false;
+      return -1;
     }
-    if (releaseTimeNs < lastReleaseTimeNs) {
-      promoteAll(); // The earlier writes have another owner's clock, or are being replayed.
-    }
-    if (nextLink == NO_LINK
-        || releaseTimeNs != lastReleaseTimeNs
+    if (releaseTimeNs != lastReleaseTimeNs
         || lastRecordCount == PendingRing.GROUP_CAPACITY
+        || nextLink == NO_LINK
         || ring.getHead() - lastLink > PendingRing.MAX_DISTANCE) {
       appendGroup(releaseTimeNs, version);
     }
     long recordLink = ring.claimWords(wordCount);
-    long record = ring.getRecord(recordLink);
-    long keyWord = KeyHash.getKeyWord(key, pool.getHashSeed());
-    long header =
-        Slot.encodeHeader(keyLength, valueLength, Integer.toUnsignedLong(key.getTableId()));
-    Slot.setHeader(record, header);
+    long record = ring.getOwnRecord(recordLink);
+    int tableId = RowRecord.getTableId(buffer, recordOffset);
+    long keyWord =
+        keyLength == 0
+            ? buffer.getLong(recordOffset + RowRecord.KEY_OFFSET)
+            : copyByteKey(buffer, recordOffset, record);
+    Slot.setHeader(
+        record, Slot.encodeHeader(keyLength, valueLength, Integer.toUnsignedLong(tableId)));
     Slot.setVersion(record, version, releaseTimeNs);
     Slot.setKey(record, routingKey, keyWord);
-    if (keyLength != 0) {
-      Words.copy(key.getKeyBytes(), Slot.getKeyField(record), keyLength);
-    }
     pool.allowPreemption();
-    if (valueLength > 0) {
-      Words.copyUnpadded(
-          buffer, valueOffset, PendingRing.getValueAddress(record, header), valueLength);
-    }
+    copyValue(buffer, valueOffset, Slot.getKeyField(record) + Words.pad(keyLength), valueLength);
     long hash = KeyHash.getHash(routingKey, keyWord, pool.getHashSeed());
-    ring.publishRecord(lastLink, lastRecordCount++, recordLink, hash, key.getTableId());
-    return true;
+    ring.publishRecord(lastLink, lastRecordCount++, recordLink, hash, tableId);
+    return valueOffset + Math.max(valueLength, 0);
   }
 
   void promoteAll() {
@@ -120,9 +110,9 @@ final class PendingQueue {
     if (link == NO_LINK || (nextReleaseTimeNs - clockOffsetNs > timeNs && link >= minLink)) {
       return NO_LINK;
     }
-    nextLink = PendingRing.getLink(ring.getRecord(link));
+    nextLink = PendingRing.getLink(ring.getOwnRecord(link));
     if (nextLink != NO_LINK) {
-      nextReleaseTimeNs = PendingRing.getReleaseTimeNs(ring.getRecord(nextLink));
+      nextReleaseTimeNs = PendingRing.getReleaseTimeNs(ring.getOwnRecord(nextLink));
     }
     return link;
   }
@@ -139,14 +129,33 @@ final class PendingQueue {
     overlay.removeQueue(index);
   }
 
+  /** Copies the record's byte key to {@code record}, and returns its key word. */
+  private long copyByteKey(DirectBuffer buffer, int recordOffset, long record) {
+    RowData key = overlay.getAppendedKey();
+    RowRecord.decodeKey(buffer, recordOffset, key);
+    Words.copy(key.getKeyBytes(), Slot.getKeyField(record), key.getKeyLength());
+    return KeyHash.getKeyWord(key, pool.getHashSeed());
+  }
+
+  private static void copyValue(DirectBuffer buffer, int offset, long target, int length) {
+    if (offset + Words.pad(length) <= buffer.capacity()) {
+      Words.copy(buffer.byteArray(), buffer.addressOffset() + offset, target, length);
+    } else {
+      Words.copyUnpadded(buffer, offset, target, length);
+    }
+  }
+
   private void appendGroup(long releaseTimeNs, long firstVersion) {
+    if (releaseTimeNs < lastReleaseTimeNs) {
+      promoteAll(); // The earlier writes have another owner's clock, or are being replayed.
+    }
     long link = ring.appendGroup(releaseTimeNs, firstVersion);
     if (nextLink == NO_LINK) {
       nextLink = link;
       nextReleaseTimeNs = releaseTimeNs;
       publishFirstGroup();
     } else {
-      PendingRing.setLink(ring.getRecord(lastLink), link);
+      PendingRing.setLink(ring.getOwnRecord(lastLink), link);
     }
     lastLink = link;
     lastReleaseTimeNs = releaseTimeNs;
@@ -154,7 +163,7 @@ final class PendingQueue {
   }
 
   private void updateDueTime() {
-    overlay.setDueTimeNs(
-        index, nextLink == NO_LINK ? Long.MAX_VALUE : nextReleaseTimeNs - clockOffsetNs);
+    overlay.setFirstGroup(
+        index, nextLink, nextLink == NO_LINK ? Long.MAX_VALUE : nextReleaseTimeNs - clockOffsetNs);
   }
 }

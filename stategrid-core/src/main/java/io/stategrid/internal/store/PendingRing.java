@@ -70,9 +70,32 @@ final class PendingRing extends RecordRing {
     return (int) Slot.getLink(Slot.getHeader(record));
   }
 
-  /** Loads the first cache lines of {@code record}. The caller must use the result. */
-  static long loadRecordLines(long record) {
-    return getLong(record) + getLong(record + CACHE_LINE_LENGTH);
+  /**
+   * Loads the cache lines from a group on, which usually hold its records and the next group. The
+   * caller must use the result. Writer thread only.
+   */
+  long loadGroupLines(long link) {
+    long group = getOwnRecord(link);
+    return loadFourLines(group)
+        + loadFourLines(group + 4 * CACHE_LINE_LENGTH)
+        + loadFourLines(group + 8 * CACHE_LINE_LENGTH)
+        + loadFourLines(group + 12 * CACHE_LINE_LENGTH);
+  }
+
+  /**
+   * Stores the addresses of a group's records from {@code index} on, and returns the index after
+   * them. It may change {@link #GROUP_CAPACITY} elements. Writer thread only.
+   */
+  int listRecords(long link, long[] records, int index) {
+    long group = getOwnRecord(link);
+    for (int item = 0; item < GROUP_CAPACITY; item++) {
+      records[index + item] =
+          getOwnRecord(link + UnsafeApi.getChar(group + DISTANCES_OFFSET + item * Character.BYTES));
+    }
+    int unusedBitCount = Long.numberOfLeadingZeros(getLong(group + TAGS_OFFSET)) & -Character.SIZE;
+    int unusedHighBitCount =
+        Long.numberOfLeadingZeros(getLong(group + TAGS_OFFSET + Long.BYTES)) & -Character.SIZE;
+    return index + GROUP_CAPACITY - (unusedBitCount + unusedHighBitCount) / Character.SIZE;
   }
 
   static long getValueAddress(long record, long header) {
@@ -145,11 +168,11 @@ final class PendingRing extends RecordRing {
     return isIntact(firstLink);
   }
 
-  static boolean hasRecord(long group, int index) {
+  private static boolean hasRecord(long group, int index) {
     return index < GROUP_CAPACITY && loadTag(group, index) != 0;
   }
 
-  long getGroupRecord(long link, int index) {
+  private long getGroupRecord(long link, int index) {
     long field = getRecord(link) + DISTANCES_OFFSET + (long) index * Character.BYTES;
     return getRecord(link + UnsafeApi.getChar(field));
   }
@@ -158,7 +181,7 @@ final class PendingRing extends RecordRing {
   long appendGroup(long releaseTimeNs, long firstVersion) {
     long link = BitUtil.align(getHead(), (long) GROUP_WORD_COUNT);
     claimWords((int) (link - getHead()) + GROUP_WORD_COUNT);
-    long group = getRecord(link);
+    long group = getOwnRecord(link);
     putLong(group, releaseTimeNs);
     putLong(group + FIRST_VERSION_OFFSET, firstVersion);
     putLong(group + LINK_OFFSET, NO_LINK);
@@ -169,14 +192,14 @@ final class PendingRing extends RecordRing {
 
   /** Makes the initialized record at {@code recordLink} visible to searches of its group. */
   void publishRecord(long link, int index, long recordLink, long hash, int tableId) {
-    long field = getRecord(link) + (long) index * Character.BYTES;
+    long field = getOwnRecord(link) + (long) index * Character.BYTES;
     UnsafeApi.putChar(field + DISTANCES_OFFSET, (char) (recordLink - link));
     UnsafeApi.putCharRelease(null, field + TAGS_OFFSET, getTag(hash, tableId));
   }
 
   /** Lets {@code queue} begin at {@code link}, after all earlier writes are in their slots. */
   void setFirstGroup(long queue, long link) {
-    long group = getRecord(link);
+    long group = getOwnRecord(link);
     setLink(queue, link);
     memory.allowPreemption();
     putLongRelease(
@@ -192,6 +215,13 @@ final class PendingRing extends RecordRing {
     return nextLink > link && Long.compareUnsigned(nextLink - firstLink, wordCount) < 0
         ? nextLink
         : NO_LINK;
+  }
+
+  private static long loadFourLines(long address) {
+    return getLong(address)
+        + getLong(address + CACHE_LINE_LENGTH)
+        + getLong(address + 2 * CACHE_LINE_LENGTH)
+        + getLong(address + 3 * CACHE_LINE_LENGTH);
   }
 
   private static char getTag(long hash, int tableId) {

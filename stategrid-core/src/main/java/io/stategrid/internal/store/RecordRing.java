@@ -8,7 +8,7 @@ import org.agrona.UnsafeApi;
  * record is intact.
  *
  * <pre>
- * state: | limit i64 | recordsOffset i64, padding | head i64, padding |
+ * state: | limit i64 | recordsOffset i64, padding |
  * ring:  | records ... | overhang |
  * </pre>
  *
@@ -29,20 +29,25 @@ abstract sealed class RecordRing permits PendingRing, UndoRing {
   final PoolMemory memory;
   final long wordCount;
   private final long limitAddress;
-  private final long headAddress;
+
+  // Only the writer uses these.
+  private long head;
+  private long limit;
+  private long recordsAddress;
 
   /** Wraps a ring of {@code capacity} bytes, a power of two, whose state is at {@code address}. */
   RecordRing(PoolMemory memory, long address, int capacity) {
     this.memory = memory;
     limitAddress = address;
-    headAddress = address + CopyHeader.ALIGNMENT;
+
     wordCount = capacity / Long.BYTES;
   }
 
   final void format() {
     // Link 0 starts out as overwritten.
-    UnsafeApi.putLong(limitAddress, 2 * wordCount);
-    UnsafeApi.putLong(headAddress, 2 * wordCount);
+    head = 2 * wordCount;
+    limit = head;
+    UnsafeApi.putLong(limitAddress, limit);
   }
 
   final int getRecordsLength() {
@@ -51,12 +56,13 @@ abstract sealed class RecordRing permits PendingRing, UndoRing {
 
   /** Must precede the first {@link #claimWords}. */
   final void setRecordsOffset(long offset) {
+    recordsAddress = memory.getAddress(offset);
     UnsafeApi.putLongRelease(null, limitAddress + RECORDS_OFFSET, offset);
   }
 
   /** Returns the link of the next record. Writer thread only. */
   final long getHead() {
-    return UnsafeApi.getLong(headAddress);
+    return head;
   }
 
   /** Returns a link whose record is not intact. Writer thread only. */
@@ -66,7 +72,12 @@ abstract sealed class RecordRing permits PendingRing, UndoRing {
 
   /** Returns a readable address for any {@code link}. */
   final long getRecord(long link) {
-    long recordsAddress = memory.getAddress(UnsafeApi.getLong(limitAddress + RECORDS_OFFSET));
+    long address = memory.getAddress(UnsafeApi.getLong(limitAddress + RECORDS_OFFSET));
+    return address + (link & (wordCount - 1)) * Long.BYTES;
+  }
+
+  /** Does the same as {@link #getRecord} with fewer loads. Writer thread only. */
+  final long getOwnRecord(long link) {
     return recordsAddress + (link & (wordCount - 1)) * Long.BYTES;
   }
 
@@ -78,14 +89,18 @@ abstract sealed class RecordRing permits PendingRing, UndoRing {
 
   /** Returns the link of a new record of {@code count} words. */
   final long claimWords(int count) {
-    long link = getHead();
-    long head = link + count;
-    UnsafeApi.putLong(headAddress, head);
-    if (head > UnsafeApi.getLong(limitAddress)) {
-      // Readers must see the new limit before any store that overwrites a record.
-      UnsafeApi.putLongRelease(null, limitAddress, head + wordCount / LIMIT_STEPS_PER_LAP);
-      VarHandle.storeStoreFence();
+    long link = head;
+    head = link + count;
+    if (head > limit) {
+      raiseLimit();
     }
     return link;
+  }
+
+  /** Readers must see the new limit before any store that overwrites a record. */
+  private void raiseLimit() {
+    limit = head + wordCount / LIMIT_STEPS_PER_LAP;
+    UnsafeApi.putLongRelease(null, limitAddress, limit);
+    VarHandle.storeStoreFence();
   }
 }

@@ -213,7 +213,7 @@ final class Segment {
     putLong(base + MIN_REMOVABLE_VERSION_OFFSET, version);
   }
 
-  private static long getNextSlot(long base, long segment, long slot) {
+  static long getNextSlot(long base, long segment, long slot) {
     long next = slot + getStride(segment);
     return next < base + getLength(segment) ? next : base + SLOTS_OFFSET;
   }

@@ -28,7 +28,7 @@ final class UndoRing extends RecordRing {
     }
     int valueLength = Slot.getValueLength(header);
     long link = claimWords((Slot.VERSION_FIELDS_LENGTH + Words.pad(valueLength)) / Long.BYTES);
-    long record = getRecord(link);
+    long record = getOwnRecord(link);
     long previousReleaseTimeNs = Slot.getReleaseTimeNs(slot);
     UnsafeApi.putLong(record, header);
     Slot.setVersion(record, Slot.getVersion(slot), previousReleaseTimeNs);

@@ -4,6 +4,7 @@ import java.util.Objects;
 import org.agrona.BufferUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /** Unchecked operations on byte ranges that are padded to whole 8-byte words. */
 final class Words {
@@ -12,6 +13,8 @@ final class Words {
 
   /** The length that {@link #copyValue} copies without a branch. */
   static final int BLOCK_LENGTH = 64;
+
+  private static final int HALF_BLOCK_LENGTH = BLOCK_LENGTH / 2;
 
   private Words() {}
 
@@ -25,12 +28,21 @@ final class Words {
   }
 
   static void copy(long source, long target, int length) {
-    if (length > MAX_LOOP_LENGTH) {
-      UnsafeApi.copyMemory(source, target, pad(length));
-      return;
-    }
-    for (int offset = 0; offset < MAX_LOOP_LENGTH && offset < length; offset += Long.BYTES) {
-      UnsafeApi.putLong(target + offset, UnsafeApi.getLong(source + offset));
+    copy(null, source, target, length);
+  }
+
+  /**
+   * Copies whole words from {@code array}, or from native memory if it is null. Two half blocks
+   * that may overlap cover the usual lengths, so rows of different tables cause no mispredicted
+   * branch.
+   */
+  static void copy(byte @Nullable [] array, long source, long target, int length) {
+    int secondOffset = pad(length) - HALF_BLOCK_LENGTH;
+    if (secondOffset >= 0 && secondOffset <= HALF_BLOCK_LENGTH) {
+      copyHalfBlock(array, source, target);
+      copyHalfBlock(array, source + secondOffset, target + secondOffset);
+    } else {
+      copyOtherLength(array, source, target, length);
     }
   }
 
@@ -107,5 +119,27 @@ final class Words {
       }
     }
     return true;
+  }
+
+  private static void copyHalfBlock(byte @Nullable [] array, long source, long target) {
+    long first = UnsafeApi.getLong(array, source);
+    long second = UnsafeApi.getLong(array, source + Long.BYTES);
+    long third = UnsafeApi.getLong(array, source + 2 * Long.BYTES);
+    long fourth = UnsafeApi.getLong(array, source + 3 * Long.BYTES);
+    UnsafeApi.putLong(target, first);
+    UnsafeApi.putLong(target + Long.BYTES, second);
+    UnsafeApi.putLong(target + 2 * Long.BYTES, third);
+    UnsafeApi.putLong(target + 3 * Long.BYTES, fourth);
+  }
+
+  private static void copyOtherLength(
+      byte @Nullable [] array, long source, long target, int length) {
+    if (length > HALF_BLOCK_LENGTH) {
+      UnsafeApi.copyMemory(array, source, null, target, pad(length));
+      return;
+    }
+    for (int offset = 0; offset < HALF_BLOCK_LENGTH && offset < length; offset += Long.BYTES) {
+      UnsafeApi.putLong(target + offset, UnsafeApi.getLong(array, source + offset));
+    }
   }
 }

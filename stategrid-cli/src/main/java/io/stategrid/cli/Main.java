@@ -3,6 +3,7 @@ package io.stategrid.cli;
 import io.stategrid.cli.operator.AcceptLossCommand;
 import io.stategrid.cli.operator.AllowancesCommand;
 import io.stategrid.cli.operator.BackupCommand;
+import io.stategrid.cli.operator.CallCommand;
 import io.stategrid.cli.operator.CatalogCommand;
 import io.stategrid.cli.operator.CloseOrderCommand;
 import io.stategrid.cli.operator.ExportCommand;
@@ -16,16 +17,19 @@ import io.stategrid.cli.operator.OrdersCommand;
 import io.stategrid.cli.operator.ReconcileCommand;
 import io.stategrid.cli.operator.ResumeCommand;
 import io.stategrid.cli.operator.SafeToStopCommand;
+import io.stategrid.cli.operator.ScanCommand;
 import io.stategrid.cli.operator.SetLimitCommand;
 import io.stategrid.cli.operator.StatusCommand;
 import io.stategrid.cli.operator.StopCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** The operator commands of {@code stategrid}. */
 @Command(
     name = "stategrid",
     description = "Runs, checks and operates StateGrid clusters.",
+    versionProvider = VersionProvider.class,
     subcommands = {
       MemberCommand.class,
       InitCommand.class,
@@ -34,6 +38,8 @@ import picocli.CommandLine.Command;
       ImportCommand.class,
       ExportCommand.class,
       BackupCommand.class,
+      ScanCommand.class,
+      CallCommand.class,
       ReconcileCommand.class,
       LimitsCommand.class,
       SetLimitCommand.class,
@@ -60,6 +66,12 @@ import picocli.CommandLine.Command;
       "  simulate      Runs the grid in a deterministic simulation with random faults.",
     })
 public final class Main extends RootCommand {
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Shows the version.")
+  boolean isVersionRequested;
+
   private Main() {}
 
   /** Executes a command line and exits with its code. */

@@ -25,6 +25,12 @@ class MainTest {
     }
   }
 
+  @Test
+  void printsVersion() {
+    assertEquals(0, executeCommand("--version"));
+    assertTrue(console.toString().matches("stategrid \\S+ \\(Java 25.*\\)\\R"), console::toString);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"cluster_secret: @0123456789abcdef", "0123456789abcdef"})
   void syntaxErrorOfSettingsFileDoesNotPrintItsText(String text, @TempDir Path directory)

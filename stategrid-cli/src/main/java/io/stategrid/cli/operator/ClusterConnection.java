@@ -7,13 +7,16 @@ import io.stategrid.MemberInfo;
 import io.stategrid.Table;
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.CatalogChange;
+import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.CreationStatus;
 import io.stategrid.internal.cluster.LossAcceptance;
+import io.stategrid.internal.cluster.Member;
 import io.stategrid.internal.cluster.OperatorClient;
 import io.stategrid.internal.cluster.OperatorCommand;
 import io.stategrid.internal.cluster.OperatorView;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.node.EmbeddedGrid;
+import io.stategrid.internal.node.Node;
 import io.stategrid.internal.operator.SeedConnection;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.internal.platform.RawMonotonicClock;
@@ -192,6 +195,11 @@ final class ClusterConnection implements AutoCloseable {
     return startMember(this::createOpenBuilder);
   }
 
+  /** Works as {@link #startEmptyMember} does, but declares and copies {@code table}. */
+  EmbeddedGrid startCopyingMember(Table<?> table) {
+    return startMember(catalog -> createOpenBuilder(catalog).addTable(table), table);
+  }
+
   /** Works as {@link #startEmptyMember} does, in a cluster that is being restored. */
   EmbeddedGrid startRestoringMember() {
     return startMember(this::createBuilder);
@@ -227,6 +235,23 @@ final class ClusterConnection implements AutoCloseable {
   /** Starts a member as {@link #startMember} does, and waits until every partition is readable. */
   Grid joinCluster(Table<?>... copiedTables) throws InterruptedException {
     return awaitReady(startMember(copiedTables));
+  }
+
+  /** Waits until {@code grid} knows the catalog, but not for any partition. */
+  void awaitAdmission(EmbeddedGrid grid) throws InterruptedException {
+    long deadlineNs = getTimeNs() + timeout.toNanos();
+    while (!grid.callAgent(() -> isAdmitted(grid.getNode()))) {
+      if (getTimeNs() > deadlineNs) {
+        throw diagnoseTimeout("could not join the cluster", _ -> false);
+      }
+      grid.awaitProgress();
+    }
+  }
+
+  private static boolean isAdmitted(Node node) {
+    ClusterState state = node.getHostCopy().getPrimaries().getClusterState();
+    Member self = state == null ? null : state.findMember(node.getMemberId());
+    return self != null && self.hasCallerId();
   }
 
   /** Waits until every partition is readable, and returns {@code grid}. */

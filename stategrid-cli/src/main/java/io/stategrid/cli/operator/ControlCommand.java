@@ -2,10 +2,10 @@ package io.stategrid.cli.operator;
 
 import io.stategrid.Grid;
 import io.stategrid.Table;
+import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.risk.Halt;
 import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskControls;
-import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskScope;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -54,24 +54,13 @@ abstract class ControlCommand extends ClusterCommand {
   @Override
   final int execute(PrintWriter output) throws IOException, InterruptedException {
     try (ClusterConnection connection = openConnection()) {
-      Grid grid = connection.startMember(listCopiedTables().toArray(Table<?>[]::new));
-      awaitAdmission(connection, grid);
+      EmbeddedGrid grid = connection.startMember(listCopiedTables().toArray(Table<?>[]::new));
+      connection.awaitAdmission(grid);
       int exitCode =
           executeSession(new Session(grid, new Registry(grid), new RiskControls(grid), output));
       // After this wait, a change binds every process.
       Thread.sleep(connection.getMaxReadSkew());
       return exitCode;
-    }
-  }
-
-  /** Until its admission, a member knows no processor. */
-  private void awaitAdmission(ClusterConnection connection, Grid grid) throws InterruptedException {
-    long deadlineNs = System.nanoTime() + getTimeout().toNanos();
-    while (!grid.isCallable(RiskModel.CHECK_BOOK)) {
-      if (System.nanoTime() - deadlineNs > 0) {
-        throw connection.diagnoseTimeout("could not join the cluster", _ -> false);
-      }
-      Thread.sleep(1);
     }
   }
 }

@@ -5,11 +5,17 @@ import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.TerminationCause;
 import io.stategrid.cli.RootCommand;
+import io.stategrid.cli.http.AccessPolicy;
+import io.stategrid.cli.http.ReadEndpoint;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.risk.RiskModel;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +42,20 @@ public final class MemberCommand implements Callable<Integer> {
   @Nullable String metricsAddress;
 
   @Option(
+      names = "--http-address",
+      paramLabel = "[HOST:]PORT",
+      description =
+          "Serves a live page, and books and tables as JSON and CSV, read-only. HOST is 127.0.0.1"
+              + " by default; any but loopback needs --http-token-file.")
+  @Nullable String httpAddress;
+
+  @Option(
+      names = "--http-token-file",
+      paramLabel = "FILE",
+      description = "A file with the token that every HTTP request must send.")
+  @Nullable Path httpTokenFile;
+
+  @Option(
       names = "--execution-retention",
       paramLabel = "DURATION",
       description =
@@ -47,6 +67,7 @@ public final class MemberCommand implements Callable<Integer> {
   public Integer call() {
     PrintWriter output = new PrintWriter(spec.commandLine().getOut(), true);
     GridConfig config = createModel().registerWith(settings.createBuilder()).build();
+    AccessPolicy httpPolicy = createHttpPolicy();
     output.printf(
         "Joining cluster %s as %s at %s.%n",
         config.getClusterName(),
@@ -55,13 +76,37 @@ public final class MemberCommand implements Callable<Integer> {
     // It has no application that needs to read, so it stays while a partition is unavailable. An
     // operator can accept a loss only while the surviving members run.
     try (EmbeddedGrid grid = EmbeddedGrid.start(config, Platforms.openNative(config));
-        var _ = openMetricsEndpoint(grid)) {
+        var _ = openMetricsEndpoint(grid);
+        MemberClusterAccess cluster = new MemberClusterAccess(config);
+        ReadEndpoint http =
+            httpPolicy == null ? null : new ReadEndpoint(grid, cluster, httpPolicy)) {
+      if (http != null) {
+        output.println("Serving " + http.getUri());
+      }
       Runtime.getRuntime().addShutdownHook(new Thread(grid::close));
       CompletableFuture<TerminationCause> termination = grid.getTermination();
       awaitReady(grid, output);
       TerminationCause cause = termination.join();
       output.println("Stopped: " + cause);
       return cause == TerminationCause.FAILED ? RootCommand.EXIT_FAILURE : 0;
+    }
+  }
+
+  private @Nullable AccessPolicy createHttpPolicy() {
+    if (httpAddress == null) {
+      if (httpTokenFile != null) {
+        throw new IllegalArgumentException("--http-token-file needs --http-address");
+      }
+      return null;
+    }
+    try {
+      return new AccessPolicy(
+          SettingParser.parseAddress(
+              "--http-address",
+              httpAddress.matches("\\d+") ? "127.0.0.1:" + httpAddress : httpAddress),
+          httpTokenFile == null ? null : Files.readString(httpTokenFile).strip());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read --http-token-file", e);
     }
   }
 

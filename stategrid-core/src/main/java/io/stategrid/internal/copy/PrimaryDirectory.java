@@ -63,6 +63,11 @@ public final class PrimaryDirectory {
     }
   }
 
+  /** Returns the newest state that the member has applied, or null. */
+  public @Nullable ClusterState getClusterState() {
+    return state;
+  }
+
   /** Records that {@code memberId} has opened {@code epoch}. */
   void observePrimary(int partitionId, int epoch, long memberId) {
     Entry entry = entries[partitionId];

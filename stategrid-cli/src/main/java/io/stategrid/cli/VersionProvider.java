@@ -1,0 +1,26 @@
+package io.stategrid.cli;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Properties;
+import picocli.CommandLine.IVersionProvider;
+
+/** Prints the version that Maven has recorded in the jar. */
+final class VersionProvider implements IVersionProvider {
+  private static final String RESOURCE =
+      "/META-INF/maven/io.stategrid/stategrid-cli/pom.properties";
+
+  @Override
+  public String[] getVersion() throws IOException {
+    Properties properties = new Properties();
+    try (InputStream resource = VersionProvider.class.getResourceAsStream(RESOURCE)) {
+      if (resource != null) {
+        properties.load(resource);
+      }
+    }
+    return new String[] {
+      "stategrid %s (Java %s)"
+          .formatted(properties.getProperty("version", "unpackaged"), Runtime.version())
+    };
+  }
+}

@@ -1,26 +1,13 @@
 package io.stategrid.testkit.cluster;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.BindException;
-import java.net.DatagramSocket;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /** Support for tests that run members in their own JVMs, so that a signal can end them. */
 public final class TestProcesses {
-  private static final int FIRST_PORT = 10_000;
-  private static final int PORT_COUNT = 17_000;
-
-  /** Starts at random, so that concurrent builds rarely use the same ports. */
-  private static final AtomicInteger NEXT_PORT_INDEX =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(PORT_COUNT));
+  private static final PortAllocator PORTS = new PortAllocator();
 
   private TestProcesses() {}
 
@@ -55,32 +42,6 @@ public final class TestProcesses {
    * is stopped, and successive calls return different ones.
    */
   public static List<InetSocketAddress> findFreeAddresses(int count) {
-    List<InetSocketAddress> addresses =
-        Stream.generate(TestProcesses::getNextAddress)
-            .limit(PORT_COUNT)
-            .filter(TestProcesses::isFree)
-            .limit(count)
-            .toList();
-    if (addresses.size() < count) {
-      throw new IllegalStateException(
-          "fewer than count=" + count + " ports are free from port=" + FIRST_PORT);
-    }
-    return addresses;
-  }
-
-  private static InetSocketAddress getNextAddress() {
-    int port = FIRST_PORT + Math.floorMod(NEXT_PORT_INDEX.getAndIncrement(), PORT_COUNT);
-    return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
-  }
-
-  private static boolean isFree(InetSocketAddress address) {
-    try (DatagramSocket _ = new DatagramSocket(address);
-        ServerSocket _ = new ServerSocket(address.getPort(), 1, address.getAddress())) {
-      return true;
-    } catch (BindException _) {
-      return false;
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+    return PORTS.allocateAddresses(count);
   }
 }

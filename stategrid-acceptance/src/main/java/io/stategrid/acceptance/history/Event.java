@@ -39,7 +39,6 @@ public record Event(
   public static final List<String> STATISTIC_NAMES =
       List.of(
           "copy_snapshots",
-          "shared_snapshots",
           "writes_conflated",
           "low_priority_refusals",
           "overload_increments",

@@ -125,7 +125,8 @@ public final class ApplyBenchmark {
     publisher = new FramePublisher(context, new ConflationPolicy(context));
     reader = new LocalReader(config, () -> nowNs, () -> {});
     copyWriter =
-        CopyWriter.createDetached(context, Capacities.STANDARD, new FetchScheduler(pool), reader);
+        CopyWriter.createDetached(
+            context, Capacities.STANDARD, new FetchScheduler(context, pool), reader);
     Arrays.setAll(
         replicas,
         id ->

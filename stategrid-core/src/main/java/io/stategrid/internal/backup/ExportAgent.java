@@ -44,7 +44,7 @@ public final class ExportAgent implements AutoCloseable {
       return false;
     }
     export.onResponse(type, memberId, reader);
-    getResources().scheduler().doWork();
+    runScheduler();
     return true;
   }
 
@@ -81,13 +81,18 @@ public final class ExportAgent implements AutoCloseable {
   /** Advances every export, and repeats the requests that have timed out. */
   void pollExports() {
     exports.values().forEach(PartitionExport::poll);
+    runScheduler();
+  }
+
+  private void runScheduler() {
     getResources().scheduler().doWork();
+    getResources().scheduler().doTransferWork(false);
   }
 
   private Resources getResources() {
     if (resources == null) {
       MemoryPool memory = new MemoryPool(capacities, context.getMemberId());
-      resources = new Resources(memory, new FetchScheduler(memory));
+      resources = new Resources(memory, new FetchScheduler(context, memory));
     }
     return resources;
   }

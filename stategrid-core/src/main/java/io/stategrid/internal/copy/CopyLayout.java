@@ -28,6 +28,7 @@ final class CopyLayout {
   static final int SUCCESSOR_ID = 32;
   static final int IS_HANDING_OVER = 40;
   static final int EPOCH_CHANGE_COUNT = 48;
+  static final int IS_CATCHING_UP = 56;
 
   // The heartbeat.
   static final int HEARTBEAT_DEADLINE = 128;

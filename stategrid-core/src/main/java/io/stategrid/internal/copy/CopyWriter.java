@@ -36,6 +36,7 @@ public final class CopyWriter {
   private final Long2ObjectHashMap<FrameAgeMonitor> monitors = new Long2ObjectHashMap<>();
   private @Nullable CopyImporter importer;
   private boolean isReportingFrameAge;
+  private boolean isCatchingUp;
 
   /** Creates the writer of the empty {@code memory}, which first imports from {@code sources}. */
   CopyWriter(
@@ -144,6 +145,10 @@ public final class CopyWriter {
       memory.setControlWord(CopyLayout.ALLOCATED_BYTES, memory.getAllocatedByteCount());
     }
     fetchScheduler.doWork();
+    if (isCatchingUp != fetchScheduler.isCatchingUp()) {
+      isCatchingUp = !isCatchingUp;
+      memory.setControlWord(CopyLayout.IS_CATCHING_UP, isCatchingUp ? 1 : 0);
+    }
   }
 
   /** Abandons the fetches. It stores nothing in the mapping. */

@@ -48,6 +48,7 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
   private final CopyDirectory directory;
   private final Candidacy candidacy;
   private final SuccessorSelector selector;
+  private final FetchScheduler fetchScheduler;
   private final WriterElection election;
   private @Nullable ClusterState state;
   private @Nullable KnownCopy current;
@@ -73,14 +74,8 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
     directory = new CopyDirectory(context, platform, layout);
     candidacy = new Candidacy(context);
     selector = new SuccessorSelector(context);
-    election =
-        new WriterElection(
-            context,
-            directory,
-            layout,
-            candidacy,
-            selector,
-            new FetchScheduler(pool, reorderMeter::getHoldTimeNs));
+    fetchScheduler = new FetchScheduler(context, pool, reorderMeter::getHoldTimeNs);
+    election = new WriterElection(context, directory, layout, candidacy, selector, fetchScheduler);
     applyRole();
   }
 
@@ -170,6 +165,16 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
     readLeadMonitor.doWork();
   }
 
+  /** Loads snapshots for a short time, and returns whether more of that may be due. */
+  public boolean doTransferWork(boolean hasBacklog) {
+    try {
+      return fetchScheduler.doTransferWork(hasBacklog);
+    } catch (SharedMemoryException exception) {
+      onExhaustion(exception);
+      return false;
+    }
+  }
+
   /**
    * Returns the local time by which {@link #doWork} must run again, apart from {@link #needsTicks},
    * or Long.MAX_VALUE if any duty cycle within the next 50 ms will do.
@@ -253,6 +258,7 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
 
   public void collectCounters(ObjLongConsumer<String> consumer) {
     consumer.accept("copy_bytes", current == null ? 0 : current.copy.rows.getUsedLength());
+    consumer.accept("copy_snapshots_loading", fetchScheduler.getDownloadCount());
     consumer.accept("copies_written", isWriting() ? 1 : 0);
     consumer.accept("leading_copies_written", isHostWriter() ? 1 : 0);
     consumer.accept("private_copies", hasPrivateCopy() ? 1 : 0);

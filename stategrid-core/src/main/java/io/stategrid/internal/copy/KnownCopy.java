@@ -28,6 +28,7 @@ final class KnownCopy {
   long term;
   long successorId;
   boolean isHandingOver;
+  boolean isCatchingUp;
   private long state;
 
   /** The writer was running while it was in this member's cluster state. */
@@ -51,6 +52,7 @@ final class KnownCopy {
     state = copy.getHeaderWord(CopyLayout.STATE);
     successorId = copy.getHeaderWord(CopyLayout.SUCCESSOR_ID);
     isHandingOver = copy.getHeaderWord(CopyLayout.IS_HANDING_OVER) != 0;
+    isCatchingUp = copy.getHeaderWord(CopyLayout.IS_CATCHING_UP) != 0;
     long deadlineNs = copy.getHeaderWord(CopyLayout.HEARTBEAT_DEADLINE);
     silenceNs = deadlineNs == heartbeatDeadlineNs && memory == null ? silenceNs + elapsedNs : 0;
     heartbeatDeadlineNs = deadlineNs;

@@ -187,9 +187,16 @@ final class WriterElection {
     candidacy.reportTo(leader.writerId);
     boolean isSuccessor = leader.successorId == context.getMemberId() && candidacy.isEligible();
     boolean shouldLead = (isCutOff(leader, state) || leader.isHandingOver) && isSuccessor;
+    // A host loads each snapshot once: the standby imports the leader's rows afterwards.
+    boolean awaitsLeader =
+        leader.isCatchingUp
+            && (own == null || (own.known().isStandby() && fetchScheduler.getDownloadCount() > 0));
     boolean shouldWrite =
         shouldLead
-            || (isSuccessor && context.getConfig().isStandbyCopy() && !candidacy.isMemoryFull());
+            || (isSuccessor
+                && context.getConfig().isStandbyCopy()
+                && !candidacy.isMemoryFull()
+                && !awaitsLeader);
     if (own == null) {
       if (shouldWrite) {
         startWriter(shouldLead ? computeNextTerm() : KnownCopy.STANDBY_TERM);

@@ -36,11 +36,13 @@ final class DutyCycle implements Schedule {
   private final ListenerAgent listeners;
   private final RowMemoryMonitor rowMemoryMonitor;
   private final BooleanSupplier readiness;
+  private final StartupLog startupLog;
   private final CycleScheduler scheduler = new CycleScheduler();
   private final ClosedLoopDetector closedLoop;
   private boolean wasReady;
   private boolean hasSlept;
   private boolean hasBackgroundWork;
+  private boolean hasTransferWork;
 
   DutyCycle(
       MemberContext context,
@@ -54,7 +56,9 @@ final class DutyCycle implements Schedule {
       ReadForwarder forwarder,
       ListenerAgent listeners,
       RowMemoryMonitor rowMemoryMonitor,
-      BooleanSupplier readiness) {
+      BooleanSupplier readiness,
+      StartupLog startupLog) {
+    this.startupLog = startupLog;
     this.context = context;
     this.tickPolicy = tickPolicy;
     this.transport = transport;
@@ -99,9 +103,13 @@ final class DutyCycle implements Schedule {
         messageCount,
         transport.getDatagramCount() - datagramCount,
         transport.getRoutedMessageCount() - routedMessageCount);
+    runTransferStep();
     scheduleNextCycle(tickIntervalNs, type != CycleType.POLL);
-    while (hasBackgroundWork && isBatching() && context.readClockNs() < getDueTimeNs()) {
-      hasBackgroundWork = partitions.doBackgroundWork();
+    while ((hasBackgroundWork || hasTransferWork)
+        && isBatching()
+        && context.readClockNs() < getDueTimeNs()) {
+      hasBackgroundWork = hasBackgroundWork && partitions.doBackgroundWork();
+      runTransferStep();
     }
     return messageCount;
   }
@@ -151,6 +159,7 @@ final class DutyCycle implements Schedule {
   private void runTickSteps() {
     if (!wasReady && readiness.getAsBoolean()) {
       wasReady = true;
+      startupLog.onReady();
       partitions.allowDiscards();
     }
     rowMemoryMonitor.doWork();
@@ -169,6 +178,16 @@ final class DutyCycle implements Schedule {
     transport.flushUrgent();
     listeners.doWork();
     hasBackgroundWork = hasBackgroundWork && partitions.doBackgroundWork();
+  }
+
+  /** Follows the live work and its flush. Its datagrams are not charged: they would delay that. */
+  private void runTransferStep() {
+    long messageCount = context.getWriter().getMessageCount();
+    hasTransferWork = partitions.doTransferWork();
+    hasTransferWork |= hostCopy.doTransferWork(partitions.hasBacklog());
+    if (context.getWriter().getMessageCount() != messageCount) {
+      transport.flushUrgent();
+    }
   }
 
   private void chargeCycle(
@@ -197,7 +216,7 @@ final class DutyCycle implements Schedule {
   private void scheduleNextCycle(long tickIntervalNs, boolean hasSent) {
     long nowNs = context.readClockNs();
     long deadlineNs = context.takeRequestedCycleNs();
-    boolean hasWork = hasBackgroundWork || transport.hasLoopbackMessages();
+    boolean hasWork = hasBackgroundWork || hasTransferWork || transport.hasLoopbackMessages();
     transport.setLoaded(scheduler.isLoaded());
     if (partitions.hasBacklog()) {
       scheduler.awaitEvents(nowNs, nowNs); // Waiting requests already are a batch.

@@ -81,6 +81,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   private final RemovedMembers removedMembers = new RemovedMembers();
   private final ExitReporter exitReporter;
   private final FailureLatch failureLatch;
+  private final StartupLog startupLog;
   private boolean isAdmitted;
   private volatile boolean mayRunProcessors;
   private Runnable firstAssignmentListener = () -> {};
@@ -88,6 +89,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
 
   /** Opens the data directory, recovers its replicas, and prepares to join. */
   public Node(GridConfig config, Platform platform) {
+    startupLog = new StartupLog(platform.clock());
     memberId = platform.random().nextLong(1, Long.MAX_VALUE);
     partitionCount = config.getPartitionCount();
     resolver = platform.resolver();
@@ -124,6 +126,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               logMemory,
               runner,
               conflation);
+      startupLog.onRecovered();
       localReader = hostCopy.getReader();
       localReads = new LocalReads(declarations, localReader);
       updates =
@@ -158,7 +161,8 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               forwarder,
               listeners,
               rowMemoryMonitor,
-              this::isReady);
+              this::isReady,
+              startupLog);
       dispatcher =
           new MessageDispatcher(
               context,
@@ -358,6 +362,10 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   public void onClusterState(ClusterState state) {
     Member self = state.findMember(memberId);
     isAdmitted = self != null && self.hasCallerId();
+    if (isAdmitted) {
+      startupLog.onAdmitted();
+    }
+
     declarations.updateCatalog(state.catalog());
     tickPolicy.setMembers(state.members());
     removedMembers.onClusterState(state, context.getNowNs());

@@ -255,11 +255,6 @@ final class Partition implements LogSource {
   }
 
   @Override
-  public boolean isServing() {
-    return getOpenPrimary() != null;
-  }
-
-  @Override
   public LogTail getLog() {
     return replica.getLog();
   }

@@ -95,7 +95,7 @@ public final class PartitionAgent {
             context,
             nodeId,
             storage,
-            new FetchScheduler(rowMemory),
+            new FetchScheduler(context, rowMemory),
             new LeasePolicy(context),
             hostClocks,
             retentions,
@@ -263,8 +263,13 @@ public final class PartitionAgent {
    * follows the flush of the transport.
    */
   public boolean doBackgroundWork() {
-    fetchServer.doWork(congestion.isCongested());
     return cycle.doBackgroundWork();
+  }
+
+  /** Serves and loads snapshots for a short time, and returns whether more of that may be due. */
+  public boolean doTransferWork() {
+    boolean hasPendingChunks = fetchServer.doWork(hasBacklog());
+    return services.fetchScheduler().doTransferWork(hasBacklog()) || hasPendingChunks;
   }
 
   public void collectReports(ReportSink sink) {
@@ -329,6 +334,7 @@ public final class PartitionAgent {
             .mapToLong(
                 partition -> partition.getReplica().getAppliedState().getCallers().getCapacity())
             .sum());
+    consumer.accept("replica_snapshots_loading", services.fetchScheduler().getDownloadCount());
     consumer.accept("lease_duration_us", services.leasePolicy().getDurationNs() / 1000);
   }
 

@@ -93,13 +93,13 @@ final class ReplicationCycle {
   boolean doBackgroundWork() {
     long nowNs = context.getNowNs();
     boolean hasDueBatches = backupApplier.applyDueBatches(nowNs);
-    services.storage().doWork(nowNs);
+    boolean hasDueCheckpoint = services.storage().doWork(nowNs);
     for (int id = unsweptIds.nextSetBit(0); id >= 0; id = unsweptIds.nextSetBit(id + 1)) {
       expirySweeper.sweepAfterWrites(partitions[id].getReplica().getAppliedState());
     }
     unsweptIds.clear();
     expirySweeper.sweepSteadily(assignedReplicas, nowNs);
     bufferTrimmer.trimBuffers(assignedReplicas, nowNs);
-    return hasDueBatches;
+    return hasDueBatches || hasDueCheckpoint;
   }
 }

@@ -10,6 +10,7 @@ public final class MessageWriter {
   private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Transport.MAX_MESSAGE_LENGTH]);
   private final Transport transport;
   private int position;
+  private long messageCount;
 
   public MessageWriter(Transport transport) {
     this.transport = transport;
@@ -18,7 +19,13 @@ public final class MessageWriter {
   /** Discards the current message and starts one of {@code type}. */
   public MessageWriter begin(byte type) {
     position = 0;
+    messageCount++;
     return putByte(type);
+  }
+
+  /** Returns how many messages have been started. */
+  public long getMessageCount() {
+    return messageCount;
   }
 
   /** Starts a message whose first field is a partition id. */

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaSnapshot implements SnapshotCursor {
   private static final int MAX_PAYLOAD_LENGTH = MAX_CHUNK_LENGTH - SnapshotChunk.HEADER_LENGTH;
 
+  /** No window limits a transfer's first chunk, so it has no rows and at most this many bytes. */
+  private static final int FIRST_PAYLOAD_LENGTH = 1024;
+
   private final ReplicaState state;
   private final RowCursor rows;
   private final int rowChunkLength;
@@ -49,19 +52,22 @@ final class ReplicaSnapshot implements SnapshotCursor {
 
   @Override
   public int writeChunk(MutableDirectBuffer buffer, int offset) {
-    int flags = hasStarted ? 0 : startFlags;
+    boolean isFirst = !hasStarted;
+    int flags = isFirst ? startFlags : 0;
     hasStarted = true;
     if ((flags & SnapshotChunk.PATCH) != 0) {
       callersLength = state.getCallers().encode(callers);
     }
     int end = offset + SnapshotChunk.HEADER_LENGTH;
     if (callersPosition < callersLength) {
-      int length = Math.min(MAX_PAYLOAD_LENGTH, callersLength - callersPosition);
+      int length =
+          Math.min(
+              isFirst ? FIRST_PAYLOAD_LENGTH : MAX_PAYLOAD_LENGTH, callersLength - callersPosition);
       buffer.putBytes(end, callers, callersPosition, length);
       callersPosition += length;
       end += length;
       flags |= SnapshotChunk.CALLERS;
-    } else {
+    } else if (!isFirst) {
       end = rows.writeRows(buffer, end, offset + rowChunkLength);
       isDone = rows.isDone();
       flags |= isDone ? SnapshotChunk.LAST : 0;

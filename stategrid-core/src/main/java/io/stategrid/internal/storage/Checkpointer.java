@@ -25,8 +25,11 @@ final class Checkpointer {
   private static final int REQUIRED_CAPACITY_TO_LIVE_RATIO = 8;
   private static final int REQUIRED_SPARE_SEGMENT_COUNT = 16;
   private static final int RESERVED_SEGMENT_COUNT = 2;
-  private static final long URGENT_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(200);
-  private static final long MAX_URGENT_STEP_NS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** An agent without idle time writes a first checkpoint at one step in each such interval. */
+  private static final long URGENT_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(100);
+
+  private static final long MAX_URGENT_STEP_NS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long COMPACTION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** A step ends with the record that reaches this length. */
@@ -133,11 +136,15 @@ final class Checkpointer {
             + (long) REQUIRED_SPARE_SEGMENT_COUNT * settings.segmentLength();
   }
 
-  void doWork(LogAppender appender, long nowNs) {
+  /** Writes what is due. Returns whether a first checkpoint can continue at once. */
+  boolean doWork(LogAppender appender, long nowNs) {
     long appendedLength = Math.max(0, appender.getTailPosition() - previousTailPosition);
     PartitionLog partition = selectPartition(appender);
     owedLength = isOverdue ? owedLength + appendedLength : 0;
-    if (partition != null && (isOverdue || nowNs - previousStepNs >= getIntervalNs(partition))) {
+    if (partition != null
+        && (isOverdue
+            || !partition.hasCheckpoint
+            || nowNs - previousStepNs >= COMPACTION_INTERVAL_NS)) {
       long budget = Math.clamp(owedLength, STEP_LENGTH, 1 << 20);
       if (!partition.hasCheckpoint) {
         budget = Math.max(budget, getUrgentBudget(nowNs));
@@ -152,16 +159,13 @@ final class Checkpointer {
     }
     previousTailPosition = appender.getTailPosition();
     previousCallNs = nowNs;
+    return partition != null && !partition.hasCheckpoint && canWrite(appender, partition);
   }
 
   /** Long ticks allow few steps, so each must write more while acknowledgements are waiting. */
   private long getUrgentBudget(long nowNs) {
     long elapsedNs = Math.min(nowNs - previousCallNs, MAX_URGENT_STEP_NS);
     return elapsedNs / URGENT_INTERVAL_NS * STEP_LENGTH;
-  }
-
-  private static long getIntervalNs(PartitionLog partition) {
-    return partition.hasCheckpoint ? COMPACTION_INTERVAL_NS : URGENT_INTERVAL_NS;
   }
 
   /** Leaves most of the ring to entries, unless that would let the log grow without bound. */

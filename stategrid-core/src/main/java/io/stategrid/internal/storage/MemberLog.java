@@ -186,15 +186,17 @@ final class MemberLog implements ReplicaStorage, Closeable {
   }
 
   @Override
-  public void doWork(long nowNs) {
+  public boolean doWork(long nowNs) {
     LogAppender appender = pipeline.getAppender();
     pipeline.observeProgress(nowNs);
     if (appender == null || pipeline.isOverSpaceLimit()) {
-      return;
+      return false;
     }
-    checkpointer.doWork(appender, nowNs);
+
+    boolean hasMore = checkpointer.doWork(appender, nowNs);
     writeMarkers();
     pipeline.submitRecords(appender);
+    return hasMore;
   }
 
   @Override

@@ -58,8 +58,8 @@ public interface ReplicaStorage {
   /** Returns whether the log is stalled or the cluster register cannot be saved. */
   boolean isImpaired();
 
-  /** Does one short step of checkpointing. */
-  void doWork(long nowNs);
+  /** Does one short step of checkpointing, and returns whether the next one is due at once. */
+  boolean doWork(long nowNs);
 
   void collectCounters(ObjLongConsumer<String> counters);
 }

@@ -1,5 +1,6 @@
 package io.stategrid.internal.transfer;
 
+import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.store.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,9 +11,8 @@ import java.util.function.LongSupplier;
  * Limits the outstanding fetches of a group of followers, so that the responses fit the socket
  * buffer. Followers take turns, one request each.
  *
- * <p>Of the copies that are far behind, only a few catch up at a time. Each also fetches what is
- * written meanwhile, so if all took turns, the whole change stream would compete with the
- * snapshots.
+ * <p>Of the copies that are far behind, only a few catch up at a time. Each buffers what is written
+ * meanwhile, and can be read as soon as it has finished.
  */
 public final class FetchScheduler {
   private static final int MAX_OUTSTANDING_FETCHES = 12;
@@ -20,6 +20,7 @@ public final class FetchScheduler {
   private static final int MAX_CATCH_UP_COUNT = 9;
 
   private final BlockPool blockPool;
+  private final DownloadScheduler downloads;
   private final LongSupplier holdTimeNs;
   private final List<LogFollower> catchingUp = new ArrayList<>();
   private final ArrayDeque<LogFollower> waiting = new ArrayDeque<>();
@@ -27,12 +28,13 @@ public final class FetchScheduler {
   private long firstRequestId = 1;
 
   /** Buffers the entries that arrive after a gap in {@code memory}. */
-  public FetchScheduler(MemoryPool memory) {
-    this(memory, () -> 0);
+  public FetchScheduler(MemberContext context, MemoryPool memory) {
+    this(context, memory, () -> 0);
   }
 
   /** Also lets each new gap wait {@code holdTimeNs} for entries that are only late. */
-  public FetchScheduler(MemoryPool memory, LongSupplier holdTimeNs) {
+  public FetchScheduler(MemberContext context, MemoryPool memory, LongSupplier holdTimeNs) {
+    downloads = new DownloadScheduler(context, memory);
     blockPool = new BlockPool(memory);
     this.holdTimeNs = holdTimeNs;
   }
@@ -40,6 +42,31 @@ public final class FetchScheduler {
   /** Prepares the memory for a gap in {@code followerCount} partitions at once. */
   public void prepareBuffers(int followerCount) {
     blockPool.prepareBlocks(followerCount);
+  }
+
+  /** Returns the number of snapshots whose chunks are being loaded. */
+  public int getDownloadCount() {
+    return downloads.getDownloadCount();
+  }
+
+  /** Returns whether any copy is far behind, and is catching up. */
+  public boolean isCatchingUp() {
+    catchingUp.removeIf(follower -> !follower.isCatchingUp());
+    return !catchingUp.isEmpty();
+  }
+
+  /**
+   * Loads snapshot chunks for under 1 ms, and requests further ones. Returns whether more may wait
+   * to be loaded. The caller flushes the transport.
+   *
+   * @param hasBacklog whether live work waits for this agent
+   */
+  public boolean doTransferWork(boolean hasBacklog) {
+    return downloads.doWork(hasBacklog);
+  }
+
+  DownloadScheduler getDownloads() {
+    return downloads;
   }
 
   long getHoldTimeNs() {
@@ -97,6 +124,7 @@ public final class FetchScheduler {
       return true;
     }
     if (catchingUp.size() >= MAX_CATCH_UP_COUNT && !follower.isLoadingSnapshot()) {
+      follower.releaseBuffers();
       return false;
     }
     return catchingUp.add(follower);

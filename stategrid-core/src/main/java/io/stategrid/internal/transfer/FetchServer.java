@@ -4,7 +4,6 @@ import io.stategrid.internal.log.ChangeEncoder;
 import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.LogTail;
-import io.stategrid.internal.log.SnapshotChunk;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
@@ -12,24 +11,24 @@ import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.MessageWriter;
 import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.storage.SnapshotCursor;
-import io.stategrid.internal.transport.Transport;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
-import org.agrona.ExpandableArrayBuffer;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the fetches of {@link LogFollower}s with log entries or, if the follower's position is
- * not in the log tail, with a snapshot. Entries travel along with the chunks, so a snapshot may
- * take longer than the tail covers.
+ * not in the log tail, with the short first chunk of a snapshot. The follower requests the other
+ * chunks, which are written and sent in {@link TimeSlice}s.
  *
  * <pre>
- * header:        partitionId u16, isForCopy u8, requestId i64, requesterId i64, isRouted u8,
- *                epoch i32, baseIndex i64 (a position below it needs a snapshot)
+ * header:        partitionId u16, isForCopy u8, requestId i64, isRouted u8, epoch i32
  * FETCH_ENTRIES: header, isLast u8, sourceIndex i64, section
- * FETCH_CHUNK:   header, transferId i64, chunkIndex i32, isLast u8 (of this response), SnapshotChunk
+ * FETCH_CHUNK:   header, transferId i64, chunkIndex i32, and unless that is UNKNOWN_TRANSFER:
+ *                sendTimeNs i64, SnapshotChunk
  * </pre>
  *
  * <p>A replica whose last entry conflicts with the log first gets an empty section with a {@code
@@ -51,178 +50,124 @@ public final class FetchServer {
 
   static final long CONFLICT = -1;
 
-  // Set when a message is sent: saved chunks may be sent again on another path or in a new epoch.
-  private static final int IS_ROUTED_OFFSET = 20;
-  private static final int EPOCH_OFFSET = 21;
+  /** The chunk index of the answer to a request for chunks of a snapshot that has ended. */
+  static final int UNKNOWN_TRANSFER = -1;
 
-  private static final int MAX_CHUNKS_PER_DUTY_CYCLE = 2;
-
-  /** A request takes two ticks, so with long ticks a replica gets several chunks for each. */
-  private static final long TICK_PER_REPLICA_CHUNK_NS = 500_000;
-
-  private static final int MAX_CHUNKS_PER_RESPONSE = 8;
-
-  /**
-   * While a partition is unavailable, its snapshot is this much faster, at the cost of other work.
-   */
-  private static final int URGENT_CHUNK_FACTOR = 4;
-
-  /** The responses of all urgent transfers together must fit a socket buffer. */
-  private static final int MAX_URGENT_CHUNK_COUNT = 64;
-
-  private static final long TRANSFER_TIMEOUT_NS = 2_000_000_000L;
+  private static final long UPLOAD_TIMEOUT_NS = 2_000_000_000L;
 
   /** Added for each partition, because all of a follower's may take a turn between two requests. */
   private static final long TURN_TIMEOUT_NS = 20_000_000;
 
-  /** Each transfer keeps its last response, so with many transfers a response has fewer chunks. */
+  /** Beyond this many unacknowledged chunks, each upload may have only one. */
   private static final int MAX_SAVED_CHUNK_COUNT = 256;
 
-  private record TransferKey(long memberId, int partitionId, boolean isForCopy) {}
+  private record FollowerKey(long memberId, int partitionId, boolean isForCopy) {}
 
+  /** A request for whatever follows a log position. */
   private record Request(
-      TransferKey key,
+      FollowerKey key,
       boolean isRouted,
       int epoch,
       long requestId,
-      long transferId,
       int lastEpoch,
       long lastIndex,
       long untilIndex,
       int minEntryCount,
-      int nextChunkIndex,
       TableFilter tables,
       boolean acceptsConflict,
-      @Nullable ConflictingTail tail,
-      long arrivalRunTimeNs) {
-    /** Returns whether a snapshot for this request also suits the host's other copies. */
-    boolean isShareable() {
-      return key.isForCopy() && !isRouted && tables.isUnrestricted();
-    }
-
+      @Nullable ConflictingTail tail) {
     ResponseBudget createBudget() {
       return new ResponseBudget(lastIndex + minEntryCount);
-    }
-  }
-
-  /** A snapshot in progress, with the chunks of its newest response. */
-  private static final class Transfer {
-    final long transferId;
-    final LogTail log;
-    final SnapshotCursor cursor;
-
-    /** Reused, because a collection of discarded chunks would pause the primary. */
-    final ExpandableArrayBuffer chunkMessages = new ExpandableArrayBuffer();
-
-    final IntArrayList messageLengths = new IntArrayList();
-    int chunkCount;
-    long requestId;
-    long asOfIndex;
-
-    /** Until then, a request from the same host may have been sent before the first chunk came. */
-    long sharedUntilNs = Long.MIN_VALUE;
-
-    long deadlineNs;
-
-    Transfer(long transferId, LogTail log, SnapshotCursor cursor) {
-      this.transferId = transferId;
-      this.log = log;
-      this.cursor = cursor;
     }
   }
 
   private final MemberContext context;
   private final IntFunction<LogSource> sources;
   private final GapHandler gapHandler;
-  private final Map<TransferKey, Transfer> transfers = new LinkedHashMap<>();
+  private final Map<FollowerKey, SnapshotUpload> uploads = new LinkedHashMap<>();
 
-  /** Requests for chunks. They are paced, because this thread also keeps all copies fresh. */
-  private final LinkedHashMap<TransferKey, Request> copyRequests = new LinkedHashMap<>();
+  /** The uploads that may have a pending chunk, in the order of their turns. */
+  private final LinkedHashSet<FollowerKey> pendingKeys = new LinkedHashSet<>();
 
-  /** The same for replicas. They take turns with all copies together: an epoch may wait for one. */
-  private final LinkedHashMap<TransferKey, Request> replicaRequests = new LinkedHashMap<>();
-
+  private final ArrayDeque<SnapshotUpload.Chunk> freeChunks = new ArrayDeque<>();
+  private final TimeSlice timeSlice;
+  private final BooleanSupplier sender = this::sendNextChunk;
   private final LogRange range = new LogRange();
   private final ChangeEncoder changeEncoder = new ChangeEncoder();
   private long transferCount;
-  private long servedChunkCount;
   private long nextExpiryNs;
 
   public FetchServer(MemberContext context, IntFunction<LogSource> sources, GapHandler gapHandler) {
     this.gapHandler = gapHandler;
     this.context = context;
     this.sources = sources;
+    timeSlice = new TimeSlice(context);
   }
 
   /** Handles FETCH, after its partition id. */
   public void onFetch(long memberId, int partitionId, MessageReader reader) {
-    TransferKey key = new TransferKey(memberId, partitionId, reader.getBoolean());
+    FollowerKey key = new FollowerKey(memberId, partitionId, reader.getBoolean());
+    boolean isRouted = reader.getBoolean();
+    int epoch = reader.getInt();
+    long transferId = reader.getLong();
+    if (transferId != 0) {
+      onChunkRequest(key, isRouted, epoch, transferId, reader.getInt(), reader.getLong());
+      return;
+    }
+
     Request request =
         new Request(
             key,
-            reader.getBoolean(),
-            reader.getInt(),
-            reader.getLong(),
-            reader.getLong(),
-            reader.getInt(),
-            reader.getLong(),
+            isRouted,
+            epoch,
             reader.getLong(),
             reader.getInt(),
+            reader.getLong(),
+            reader.getLong(),
             reader.getInt(),
             TableFilter.read(reader),
             reader.getBoolean(),
-            reader.getBoolean() ? ConflictingTail.read(reader) : null,
-            context.getRunTimeNs());
+            reader.getBoolean() ? ConflictingTail.read(reader) : null);
     LogSource source = sources.apply(partitionId);
-    long limit = source.getFetchLimit(request.epoch(), key.isForCopy());
+    long limit = source.getFetchLimit(epoch, key.isForCopy());
     if (limit < 0) {
       return;
     }
-    if (request.transferId() == 0
-        && source.getLog().containsPosition(request.lastEpoch(), request.lastIndex())) {
-      transfers.computeIfPresent(key, (_, old) -> old.requestId < request.requestId() ? null : old);
+
+    if (source.getLog().containsPosition(request.lastEpoch(), request.lastIndex())) {
       answerFromLog(request, source.getLog(), Math.min(limit, request.untilIndex()));
     } else if (!tryReportConflict(request, source.getLog())) {
-      (key.isForCopy() ? copyRequests : replicaRequests)
-          .merge(key, request, FetchServer::selectRequest);
-      if (key.isForCopy() && request.transferId() != 0) {
-        // Transfers in progress come first: if all take turns, each falls behind the log tail.
-        copyRequests.putFirst(key, copyRequests.get(key));
-      }
+      startUpload(request, source);
     }
   }
 
-  /** Sends some of the requested chunks, and forgets abandoned snapshots. */
-  public void doWork(boolean isCongested) {
-    int chunkCount = isCongested ? 1 : MAX_CHUNKS_PER_DUTY_CYCLE;
-    while (chunkCount > 0 && !(copyRequests.isEmpty() && replicaRequests.isEmpty())) {
-      boolean isReplicaTurn =
-          copyRequests.isEmpty() || (servedChunkCount++ % 2 == 0 && !replicaRequests.isEmpty());
-      Request request =
-          (isReplicaTurn ? replicaRequests : copyRequests).pollFirstEntry().getValue();
-      if (!isServedBySharedTransfer(request, sources.apply(request.key().partitionId()).getLog())) {
-        continueSnapshot(request);
-        context.getTransport().flush();
-        chunkCount--;
-      }
+  /**
+   * Sends some of the requested chunks, and forgets abandoned snapshots. Returns whether more
+   * chunks may be pending. The caller flushes the transport.
+   *
+   * @param hasBacklog whether live work waits for this agent
+   */
+  public boolean doWork(boolean hasBacklog) {
+    if (uploads.isEmpty()) {
+      return false;
     }
+
     long runTimeNs = context.getRunTimeNs();
-    if (runTimeNs > nextExpiryNs && !transfers.isEmpty()) {
-      nextExpiryNs = runTimeNs + TRANSFER_TIMEOUT_NS;
-      transfers.values().removeIf(transfer -> transfer.deadlineNs < runTimeNs);
+    if (runTimeNs > nextExpiryNs) {
+      nextExpiryNs = runTimeNs + UPLOAD_TIMEOUT_NS;
+      uploads.keySet().stream()
+          .filter(key -> uploads.get(key).deadlineNs < runTimeNs)
+          .toList()
+          .forEach(this::closeUpload);
     }
-  }
 
-  /** Selects the newer request. A direct one that still waits here has not failed. */
-  private static Request selectRequest(Request waiting, Request arrived) {
-    boolean isRoutedRetry = waiting.requestId() == arrived.requestId() && arrived.isRouted();
-    return waiting.requestId() > arrived.requestId() || isRoutedRetry ? waiting : arrived;
+    return timeSlice.runSteps(sender, hasBacklog);
   }
 
   private void answerFromLog(Request request, LogTail log, long limit) {
-    TransferKey key = request.key();
+    FollowerKey key = request.key();
     if (!key.isForCopy() || request.isRouted() || request.untilIndex() == Long.MAX_VALUE) {
-      sendEntries(request, log, limit, true);
+      sendEntries(request, log, limit);
     } else if (gapHandler.repairGap(
         key.memberId(),
         key.partitionId(),
@@ -231,7 +176,7 @@ public final class FetchServer {
         request.lastIndex(),
         limit,
         request.createBudget())) {
-      sendEntries(request, log, request.lastIndex(), true);
+      sendEntries(request, log, request.lastIndex());
     }
   }
 
@@ -240,10 +185,32 @@ public final class FetchServer {
     if (!request.acceptsConflict() || index < 0) {
       return false;
     }
-    MessageWriter writer = beginResponse(MessageType.FETCH_ENTRIES, request, log);
+
+    MessageWriter writer = beginEntries(request);
     log.read(index, index, range).writeTo(writer.putBoolean(true).putLong(CONFLICT));
-    sendResponse(writer, request, false);
+    sendResponse(writer, request.key(), request.isRouted());
     return true;
+  }
+
+  private void startUpload(Request request, LogSource source) {
+    LogTail log = source.getLog();
+    SnapshotUpload upload = uploads.get(request.key());
+    if (upload != null && upload.requestId > request.requestId()) {
+      return;
+    }
+
+    if (upload == null || upload.log != log || upload.requestId < request.requestId()) {
+      if (request.lastIndex() > log.getBaseIndex()) {
+        context.increment(Counter.TAILS_TRUNCATED);
+      }
+
+      closeUpload(request.key());
+      SnapshotCursor cursor = openCursor(request, source);
+      upload = new SnapshotUpload(++transferCount, request.requestId(), log, cursor, freeChunks);
+      uploads.put(request.key(), upload);
+    }
+
+    onChunkRequest(request.key(), request.isRouted(), request.epoch(), upload.transferId, 0, 1);
   }
 
   private static SnapshotCursor openCursor(Request request, LogSource source) {
@@ -253,136 +220,97 @@ public final class FetchServer {
         : source.openSnapshot(request.key().isForCopy(), request.tables());
   }
 
-  private void continueSnapshot(Request request) {
-    TransferKey key = request.key();
+  private void onChunkRequest(
+      FollowerKey key, boolean isRouted, int epoch, long transferId, int firstIndex, long mask) {
     LogSource source = sources.apply(key.partitionId());
-    long limit = source.getFetchLimit(request.epoch(), key.isForCopy());
-    Transfer transfer = transfers.get(key);
-    if (limit < 0 || (transfer != null && request.requestId() < transfer.requestId)) {
+    SnapshotUpload upload = uploads.get(key);
+    if (source.getFetchLimit(epoch, key.isForCopy()) < 0) {
       return;
     }
-    LogTail log = source.getLog();
 
-    if (transfer == null || transfer.log != log || request.requestId() > transfer.requestId) {
-      if (transfer == null
-          || transfer.log != log
-          || transfer.transferId != request.transferId()
-          || transfer.cursor.isDone()
-          || !log.containsPosition(request.lastEpoch(), request.lastIndex())) {
-        countTruncation(request, log);
-        transfer = new Transfer(++transferCount, log, openCursor(request, source));
-        transfers.put(key, transfer);
-        if (request.isShareable()) {
-          transfer.sharedUntilNs = context.getRunTimeNs() + context.getRetryTimeoutNs() / 2;
-        }
-      }
-      writeChunks(request, transfer, selectChunkCount(key, source));
-      source.onChunkWritten(key.memberId());
+    if (upload == null || upload.transferId != transferId || upload.log != source.getLog()) {
+      MessageWriter writer = beginResponse(MessageType.FETCH_CHUNK, key, 0, isRouted, epoch);
+      sendResponse(writer.putLong(transferId).putInt(UNKNOWN_TRANSFER), key, isRouted);
+      return;
     }
-    if (transfer.transferId == request.transferId()
-        && log.containsPosition(request.lastEpoch(), request.lastIndex())) {
-      // Entries newer than the chunk must wait: the chunk would overwrite their rows.
-      sendEntries(request, log, Math.min(limit, transfer.asOfIndex), false);
-    }
-    transfer.deadlineNs =
+
+    upload.epoch = epoch;
+    upload.isRouted = isRouted;
+    upload.deadlineNs =
         context.getRunTimeNs()
-            + TRANSFER_TIMEOUT_NS
+            + UPLOAD_TIMEOUT_NS
             + TURN_TIMEOUT_NS * context.getConfig().getPartitionCount();
-    for (int i = 0, offset = 0; i < transfer.messageLengths.size(); i++) {
-      int length = transfer.messageLengths.getInt(i);
-      int chunkIndex = transfer.chunkCount - transfer.messageLengths.size() + i;
-      if (transfer.transferId != request.transferId() || chunkIndex >= request.nextChunkIndex()) {
-        sendResponse(
-            context.getWriter().restore(transfer.chunkMessages, offset, length), request, true);
-      }
-      offset += length;
+    upload.addRequest(firstIndex, mask);
+    if (upload.isComplete() && mask == 0) {
+      closeUpload(key);
+    } else {
+      pendingKeys.add(key);
     }
   }
 
-  /** Returns whether the requester can load a snapshot that has just begun for its host. */
-  @SuppressWarnings("ReferenceEquality") // A host has one ClockBounds object.
-  private boolean isServedBySharedTransfer(Request request, LogTail log) {
-    if (request.transferId() != 0
-        || !request.isShareable()
-        || request.lastIndex() >= log.getBaseIndex()) {
-      return false;
-    }
-    Transport transport = context.getTransport();
-    long memberId = request.key().memberId();
-    for (Map.Entry<TransferKey, Transfer> other : transfers.entrySet()) {
-      long otherId = other.getKey().memberId();
-      if (other.getValue().log == log
-          && other.getValue().sharedUntilNs > request.arrivalRunTimeNs()
-          && otherId != memberId
-          && transport.getClockBounds(otherId) == transport.getClockBounds(memberId)) {
+  private boolean sendNextChunk() {
+    while (!pendingKeys.isEmpty()) {
+      FollowerKey key = pendingKeys.removeFirst();
+      SnapshotUpload upload = uploads.get(key);
+      if (upload != null && trySendChunk(key, upload)) {
+        pendingKeys.add(key);
         return true;
       }
     }
+
     return false;
   }
 
-  private static void sendResponse(MessageWriter response, Request request, boolean isSnapshot) {
-    response.getBuffer().putByte(IS_ROUTED_OFFSET, (byte) (request.isRouted() ? 1 : 0));
-    response.getBuffer().putInt(EPOCH_OFFSET, request.epoch());
-    if (request.isRouted()) {
-      response.send(request.key().memberId());
-    } else if (isSnapshot && request.isShareable()) {
-      response.sendToHost(request.key().memberId());
-    } else {
-      response.sendDirect(request.key().memberId());
+  private boolean trySendChunk(FollowerKey key, SnapshotUpload upload) {
+    LogSource source = sources.apply(key.partitionId());
+    int chunkIndex = upload.findPendingIndex();
+    if (chunkIndex < 0
+        || upload.log != source.getLog()
+        || source.getFetchLimit(upload.epoch, key.isForCopy()) < 0) {
+      return false;
+    }
+
+    if (chunkIndex == upload.getWrittenCount()) {
+      if (upload.getSavedCount() > 0 && countSavedChunks() >= MAX_SAVED_CHUNK_COUNT) {
+        return false;
+      }
+
+      source.onChunkWritten(key.memberId());
+    }
+
+    SnapshotUpload.Chunk chunk = upload.takeChunk(chunkIndex);
+    MessageWriter writer =
+        beginResponse(MessageType.FETCH_CHUNK, key, upload.requestId, upload.isRouted, upload.epoch)
+            .putLong(upload.transferId)
+            .putInt(chunkIndex)
+            .putLong(context.readClockNs())
+            .putBytes(chunk.buffer, 0, chunk.length);
+    sendResponse(writer, key, upload.isRouted);
+    context.add(Counter.SNAPSHOT_BYTES_SENT, chunk.length);
+    return true;
+  }
+
+  private int countSavedChunks() {
+    int count = 0;
+    for (SnapshotUpload upload : uploads.values()) {
+      count += upload.getSavedCount();
+    }
+
+    return count;
+  }
+
+  private void closeUpload(FollowerKey key) {
+    SnapshotUpload upload = uploads.remove(key);
+    if (upload != null) {
+      upload.close();
     }
   }
 
-  private void countTruncation(Request request, LogTail log) {
-    if (request.transferId() == 0 && request.lastIndex() > log.getBaseIndex()) {
-      context.increment(Counter.TAILS_TRUNCATED);
-    }
-  }
-
-  private int selectChunkCount(TransferKey key, LogSource source) {
-    if (key.isForCopy()) {
-      return 1;
-    }
-    int activeCount = 0;
-    for (Transfer transfer : transfers.values()) {
-      activeCount += transfer.cursor.isDone() ? 0 : 1;
-    }
-    int count =
-        Math.clamp(
-            context.getTickIntervalNs() / TICK_PER_REPLICA_CHUNK_NS,
-            1,
-            Math.clamp(MAX_SAVED_CHUNK_COUNT / transfers.size(), 1, MAX_CHUNKS_PER_RESPONSE));
-    return source.isServing()
-        ? count
-        : Math.clamp(
-            MAX_URGENT_CHUNK_COUNT / Math.max(1, activeCount), count, URGENT_CHUNK_FACTOR * count);
-  }
-
-  private void writeChunks(Request request, Transfer transfer, int maxCount) {
-    transfer.messageLengths.clear();
-    int savedLength = 0;
-    boolean isLast = false;
-    while (!isLast) {
-      MessageWriter writer = beginResponse(MessageType.FETCH_CHUNK, request, transfer.log);
-      writer.putLong(transfer.transferId).putInt(transfer.chunkCount++).putBoolean(false);
-      int offset = writer.getPosition();
-      writer.setPosition(offset + transfer.cursor.writeChunk(writer.getBuffer(), offset));
-      isLast = transfer.cursor.isDone() || transfer.messageLengths.size() + 1 == maxCount;
-      writer.getBuffer().putByte(offset - 1, (byte) (isLast ? 1 : 0));
-      transfer.asOfIndex = SnapshotChunk.getAsOfIndex(writer.getBuffer(), offset);
-      transfer.chunkMessages.putBytes(savedLength, writer.getBuffer(), 0, writer.getPosition());
-      transfer.messageLengths.addInt(writer.getPosition());
-      savedLength += writer.getPosition();
-    }
-    transfer.requestId = request.requestId();
-  }
-
-  private void sendEntries(Request request, LogTail log, long limit, boolean endsResponse) {
+  private void sendEntries(Request request, LogTail log, long limit) {
     long index = request.lastIndex();
     ResponseBudget budget = request.createBudget();
-    boolean hasMore = index < limit || endsResponse;
-    while (hasMore) {
-      MessageWriter writer = beginResponse(MessageType.FETCH_ENTRIES, request, log);
+    for (boolean hasMore = true; hasMore; ) {
+      MessageWriter writer = beginEntries(request);
       int isLastOffset = writer.getPosition();
       writer.putBoolean(false).putLong(limit);
       index = log.read(index, limit, range).getLastIndex();
@@ -391,21 +319,38 @@ public final class FetchServer {
       } else {
         range.writeTo(writer);
       }
+
       hasMore = index < limit && budget.allowsMoreAfter(index, writer.getPosition());
-      writer.getBuffer().putByte(isLastOffset, (byte) (endsResponse && !hasMore ? 1 : 0));
-      sendResponse(writer, request, !endsResponse);
+      writer.getBuffer().putByte(isLastOffset, (byte) (hasMore ? 0 : 1));
+      sendResponse(writer, request.key(), request.isRouted());
     }
   }
 
-  private MessageWriter beginResponse(byte type, Request request, LogTail log) {
+  private MessageWriter beginEntries(Request request) {
+    return beginResponse(
+        MessageType.FETCH_ENTRIES,
+        request.key(),
+        request.requestId(),
+        request.isRouted(),
+        request.epoch());
+  }
+
+  private MessageWriter beginResponse(
+      byte type, FollowerKey key, long requestId, boolean isRouted, int epoch) {
     return context
         .getWriter()
-        .begin(type, request.key().partitionId())
-        .putBoolean(request.key().isForCopy())
-        .putLong(request.requestId())
-        .putLong(request.key().memberId())
-        .putBoolean(false)
-        .putInt(request.epoch())
-        .putLong(log.getBaseIndex());
+        .begin(type, key.partitionId())
+        .putBoolean(key.isForCopy())
+        .putLong(requestId)
+        .putBoolean(isRouted)
+        .putInt(epoch);
+  }
+
+  private static void sendResponse(MessageWriter response, FollowerKey key, boolean isRouted) {
+    if (isRouted) {
+      response.send(key.memberId());
+    } else {
+      response.sendDirect(key.memberId());
+    }
   }
 }

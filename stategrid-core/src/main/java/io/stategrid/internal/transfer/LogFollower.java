@@ -3,12 +3,15 @@ package io.stategrid.internal.transfer;
 import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.SnapshotChunk;
+import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.MessageWriter;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -20,27 +23,24 @@ import org.jspecify.annotations.Nullable;
  * its conflicting entries wrote.
  *
  * <pre>
- * FETCH: partitionId u16, isForCopy u8, isRouted u8, epoch i32, requestId i64, transferId i64 (0 unless chunks
- *        are being loaded), lastEpoch i32, lastIndex i64, untilIndex i64,
- *        minEntryCount i32, nextChunkIndex i32, TableFilter, acceptsConflict u8, hasTail u8,
- *        ConflictingTail if it has one
+ * FETCH:       partitionId u16, isForCopy u8, isRouted u8, epoch i32, transferId i64, and then
+ * if it is 0:  requestId i64, lastEpoch i32, lastIndex i64, untilIndex i64, minEntryCount i32,
+ *              TableFilter, acceptsConflict u8, hasTail u8, ConflictingTail if it has one
+ * otherwise:   firstIndex i32 (of the chunks that are missing), mask i64 (of those to send)
  * </pre>
  *
- * <p>The request id changes only after a whole response, so a retry gets the missing chunks again.
- * Each request asks for twice as many entries as have been pushed since the previous one, so a
- * follower catches up at any rate of updates.
+ * <p>Each request for entries asks for twice as many as have been pushed since the previous one, so
+ * a follower catches up at any rate of updates.
  *
- * <p>Requests and responses go from socket to socket. Without a response, every other request and
- * its response take the route of the frames instead, which avoids a link that is cut.
- *
- * <p>A copy's snapshot goes to its whole host. Another copy there that needs one too loads it
- * passively, and sends no request unless the chunks stop.
+ * <p>During a snapshot, the pushed entries are buffered, and applied up to the index at which the
+ * last loaded chunk was written: a later chunk then overwrites no newer row. So a snapshot of any
+ * duration needs the source's log tail only to repair a gap (I20).
  */
 public final class LogFollower {
+  private static final Logger LOGGER = MemberLogger.of(LogFollower.class);
 
-  private static final int MAX_BACKOFF_EXPONENT = 4;
+  /** For the source to take its turn among the other transfers. */
   private static final long SNAPSHOT_TIMEOUT_NS = 20_000_000;
-  private static final long PASSIVE_TIMEOUT_NS = 500_000_000;
 
   /** The request for a patch is long. If it does not get through, a snapshot is requested. */
   private static final long PATCH_TIMEOUT_NS = 1_000_000_000;
@@ -50,15 +50,6 @@ public final class LogFollower {
   /** A copy that misses more entries is far behind. */
   private static final long MAX_NEAR_GAP = 4096;
 
-  /** After this many requests without a response, the source is busy or gone. */
-  private static final int MAX_RESPONSIVE_ATTEMPTS = 3;
-
-  /** After this many requests without a response, the other path is tried too. */
-  private static final int ATTEMPTS_BEFORE_OTHER_PATH = 2;
-
-  /** The direct path is tried first again once the route has been unused for this long. */
-  private static final long ROUTE_PREFERENCE_NS = 1_000_000_000;
-
   private final MemberContext context;
   private final FetchScheduler scheduler;
   private final int partitionId;
@@ -67,7 +58,7 @@ public final class LogFollower {
   private final LogRange fetchedRange;
 
   private final RangeBuffer bufferedRanges;
-  private final EarlyChunks earlyChunks = new EarlyChunks();
+  private final RequestTimer timer;
 
   /**
    * The last pushed entry that is missing, or 0. Later ones are buffered or in transit. Fetching
@@ -84,20 +75,21 @@ public final class LogFollower {
   /** The sink's index at the previous request. */
   private long requestLastIndex;
 
-  private long firstAttemptRunTimeNs;
   private int epoch;
   private long sourceMemberId;
   private long requestId;
   private boolean isSuspended;
   private boolean isFetching;
-  private int attemptCount;
   private long holdEndNs;
-  private long deadlineNs;
-  private long routePreferenceEndNs;
-  private long transferId;
-  private boolean isPassive;
-  private int nextChunkIndex;
-  private boolean hasCallerTable;
+
+  /** Set from a snapshot's first chunk until its last one is loaded. */
+  private @Nullable SnapshotDownload download;
+
+  /** The last entry that may be applied. It has no limit without a {@link #download}. */
+  private long applyLimit = Long.MAX_VALUE;
+
+  private int loadedChunkCount;
+  private long snapshotStartNs;
   private boolean isPatch;
   private boolean isPatchRefused;
 
@@ -122,6 +114,7 @@ public final class LogFollower {
     this.isCopy = isCopy;
     this.sink = sink;
     requestId = scheduler.getFirstRequestId();
+    timer = new RequestTimer(context);
     fetchedRange = new LogRange(isCopy);
     bufferedRanges = new RangeBuffer(scheduler.getBlockPool());
   }
@@ -131,11 +124,8 @@ public final class LogFollower {
    * from the same source continues in a new epoch: the source restarts it if its log was replaced.
    */
   public void follow(int epoch, long sourceMemberId) {
-    if (transferId == 0
-        || isPassive
-        || sourceMemberId != this.sourceMemberId
-        || epoch == this.epoch) {
-      finishRequest();
+    finishRequest();
+    if (download == null || sourceMemberId != this.sourceMemberId || epoch == this.epoch) {
       abortSnapshot();
     }
     this.epoch = epoch;
@@ -160,6 +150,7 @@ public final class LogFollower {
   /** Leaves the scheduler and releases its buffers, without a call of the sink. */
   public void close() {
     finishRequest();
+    closeDownload();
     bufferedRanges.clear();
     scheduler.skipRequestIds(requestId);
   }
@@ -171,18 +162,19 @@ public final class LogFollower {
 
   /** Returns whether a request waits for its turn, and its source has answered the last one. */
   public boolean isAwaitingTurn() {
-    return isFetching && attemptCount == 0;
+    return download != null
+        ? download.getTimer().getAttemptCount() == 0
+        : isFetching && timer.getAttemptCount() == 0;
   }
 
   /** Returns whether the source has left several requests unanswered, for that long. */
   public boolean isSourceSilentFor(long durationNs) {
-    return attemptCount > MAX_RESPONSIVE_ATTEMPTS
-        && context.getRunTimeNs() - firstAttemptRunTimeNs > durationNs;
+    return getActiveTimer().isSourceSilentFor(durationNs);
   }
 
   /** Returns how many chunks of the current snapshot have been loaded. */
   public int getLoadedChunkCount() {
-    return nextChunkIndex;
+    return loadedChunkCount;
   }
 
   public boolean isLoadingSnapshot() {
@@ -199,13 +191,14 @@ public final class LogFollower {
       gapEndIndex = Math.max(gapEndIndex, bufferedRanges.add(range));
       return false;
     }
-    if (transferId != 0) {
-      if (isPassive && hasTimedOut()) {
-        finishRequest();
-        fetch();
+    if (download != null) {
+      if (range.getLastIndex() > applyLimit || !applyRange(range)) {
+        gapEndIndex = Math.max(gapEndIndex, bufferedRanges.add(range));
       }
+
       return false;
     }
+
     if (applyRange(range)) {
       if (!bufferedRanges.isEmpty()) {
         applyBufferedRanges();
@@ -233,58 +226,32 @@ public final class LogFollower {
 
   /** Asks the source for whatever follows the sink's position, unless that is under way. */
   public void fetch() {
-    if (!isFetching) {
-      isFetching = true;
-      scheduler.enqueue(this);
+    if (download == null) {
+      enqueueRequest();
     }
   }
 
   /** Handles FETCH_ENTRIES or FETCH_CHUNK, whose layouts {@link FetchServer} documents. */
   public void onResponse(byte type, long memberId, MessageReader reader) {
-    long responseId = reader.getLong();
-    boolean isOwn = reader.getLong() == context.getMemberId();
+    boolean isAwaited = reader.getLong() == requestId && isFetching;
     boolean isRouted = reader.getBoolean();
-    int responseEpoch = reader.getInt();
-    long sourceBaseIndex = reader.getLong();
-    if (memberId != sourceMemberId
-        || responseEpoch != epoch
-        || !isFetching
-        || !(isOwn ? responseId == requestId : canShare(type, sourceBaseIndex))) {
+    if (reader.getInt() != epoch || memberId != sourceMemberId) {
       return;
     }
-    // A long response can take longer than the timeout.
-    deadlineNs = Math.max(deadlineNs, context.getRunTimeNs() + context.getRetryTimeoutNs());
-    routePreferenceEndNs = isRouted ? context.getRunTimeNs() + ROUTE_PREFERENCE_NS : 0;
+
     if (type == MessageType.FETCH_CHUNK) {
-      onChunk(reader, isOwn);
-      loadEarlyChunks(isOwn);
-      return;
-    }
-    boolean isLast = reader.getBoolean();
-    long sourceIndex = reader.getLong();
-    fetchedRange.readFrom(reader);
-    if (sourceIndex == FetchServer.CONFLICT) {
-      onConflict(fetchedRange.getPreviousEpoch(), fetchedRange.getPreviousIndex());
-      return;
-    }
-    if (transferId == 0 || hasCallerTable) {
-      applyRange(fetchedRange);
-    }
-    if (isLast && transferId == 0) {
-      completeRepair();
-      applyBufferedRanges();
-      if (sink.getLastIndex() < Math.max(sourceIndex, gapEndIndex) || !bufferedRanges.isEmpty()) {
-        fetch();
-      }
+      onChunk(reader, isAwaited, isRouted);
+    } else if (isAwaited) {
+      timer.onResponse(isRouted);
+      onEntries(reader);
     }
   }
 
   /** Returns whether this is a copy that is far behind and is fetching from a responsive source. */
   boolean isCatchingUp() {
     return isCopy
-        && isFetching
-        && !isPassive
-        && attemptCount <= MAX_RESPONSIVE_ATTEMPTS
+        && (isFetching || download != null)
+        && getActiveTimer().isSourceResponsive()
         && (isLoadingSnapshot()
             || sink.getLastIndex() <= 0
             || gapEndIndex - sink.getLastIndex() > MAX_NEAR_GAP);
@@ -296,53 +263,127 @@ public final class LogFollower {
   }
 
   boolean hasTimedOut() {
-    return context.getRunTimeNs() > deadlineNs;
+    return timer.hasTimedOut();
+  }
+
+  /** Leaves the shared buffers to the followers whose turn it is. */
+  void releaseBuffers() {
+    bufferedRanges.clear();
   }
 
   void sendRequest() {
     // A long response may be what has overrun a buffer, so a retry asks for a short one.
     long minEntryCount =
-        attemptCount > 0 || requestPushedIndex == 0 ? 0 : 2 * (pushedIndex - requestPushedIndex);
-    if (attemptCount == 0 || sink.getLastIndex() > requestLastIndex) {
-      attemptCount = 0;
-      firstAttemptRunTimeNs = context.getRunTimeNs();
+        timer.getAttemptCount() > 0 || requestPushedIndex == 0
+            ? 0
+            : 2 * (pushedIndex - requestPushedIndex);
+    if (sink.getLastIndex() > requestLastIndex) {
+      timer.resetAttempts();
     }
+
     requestPushedIndex = pushedIndex;
     requestLastIndex = sink.getLastIndex();
-    long timeoutNs = context.getRetryTimeoutNs();
-    if (transferId != 0 || sink.getLastIndex() <= 0) {
-      timeoutNs += SNAPSHOT_TIMEOUT_NS;
-    }
-    boolean isOtherPath = attemptCount >= ATTEMPTS_BEFORE_OTHER_PATH && attemptCount % 2 == 0;
-    boolean isRouted = (context.getRunTimeNs() < routePreferenceEndNs) != isOtherPath;
-    deadlineNs =
-        context.getRunTimeNs() + (timeoutNs << Math.min(attemptCount++, MAX_BACKOFF_EXPONENT));
+    timer.beginAttempt(sink.getLastIndex() <= 0 ? SNAPSHOT_TIMEOUT_NS : 0);
+
     MessageWriter writer =
-        context
-            .getWriter()
-            .begin(MessageType.FETCH, partitionId)
-            .putBoolean(isCopy)
-            .putBoolean(isRouted)
-            .putInt(epoch)
+        beginRequest(timer)
+            .putLong(0)
             .putLong(requestId)
-            .putLong(transferId)
             .putInt(sink.getLastEpoch())
             .putLong(sink.getLastIndex())
             .putLong(getUntilIndex(minEntryCount))
-            .putInt(Math.clamp(minEntryCount, 0, Integer.MAX_VALUE))
-            .putInt(nextChunkIndex);
+            .putInt(Math.clamp(minEntryCount, 0, Integer.MAX_VALUE));
     context.getTableFilter().writeTo(writer);
-    ConflictingTail tail = isSourceSilentFor(PATCH_TIMEOUT_NS) ? null : conflictingTail;
+    ConflictingTail tail = timer.isSourceSilentFor(PATCH_TIMEOUT_NS) ? null : conflictingTail;
     writer
         .putBoolean(!isCopy && !hasConflict && !isPatchRefused && !isLoadingSnapshot())
         .putBoolean(tail != null);
     if (tail != null) {
       tail.writeTo(writer);
     }
-    if (isRouted) {
-      writer.send(sourceMemberId);
-    } else {
-      writer.sendDirect(sourceMemberId);
+
+    timer.sendRequest(writer, sourceMemberId);
+  }
+
+  SnapshotDownload getDownload() {
+    return Objects.requireNonNull(download);
+  }
+
+  /** Requests up to {@code maxCount} chunks, and returns false if it needs none now. */
+  boolean requestChunks(int maxCount) {
+    long mask = getDownload().selectChunks(maxCount);
+    if (mask != 0) {
+      sendChunkRequest(mask);
+    }
+
+    return mask != 0;
+  }
+
+  /** Loads the next chunk, and returns false if it has not arrived. */
+  boolean loadNextChunk() {
+    DirectBuffer chunk = getDownload().getNextChunk();
+    if (chunk == null) {
+      return false;
+    }
+
+    int length = getDownload().getNextChunkLength();
+    getDownload().removeNextChunk();
+    loadChunk(chunk, 0, length);
+    return true;
+  }
+
+  private RequestTimer getActiveTimer() {
+    return download != null ? download.getTimer() : timer;
+  }
+
+  private void enqueueRequest() {
+    if (!isFetching) {
+      isFetching = true;
+      scheduler.enqueue(this);
+    }
+  }
+
+  private MessageWriter beginRequest(RequestTimer requestTimer) {
+    return context
+        .getWriter()
+        .begin(MessageType.FETCH, partitionId)
+        .putBoolean(isCopy)
+        .putBoolean(requestTimer.isRouted())
+        .putInt(epoch);
+  }
+
+  private void sendChunkRequest(long mask) {
+    RequestTimer chunkTimer = getDownload().getTimer();
+    chunkTimer.sendRequest(
+        getDownload().writeRequest(beginRequest(chunkTimer), mask), sourceMemberId);
+  }
+
+  private void onEntries(MessageReader reader) {
+    boolean isLast = reader.getBoolean();
+    long sourceIndex = reader.getLong();
+    fetchedRange.readFrom(reader);
+    if (sourceIndex == FetchServer.CONFLICT) {
+      onConflict(fetchedRange.getPreviousEpoch(), fetchedRange.getPreviousIndex());
+      return;
+    }
+
+    if (fetchedRange.getLastIndex() <= applyLimit) {
+      applyRange(fetchedRange);
+    }
+
+    if (!isLast) {
+      return;
+    }
+
+    completeRepair();
+    if (download != null) {
+      replayEntries();
+      return;
+    }
+
+    applyBufferedRanges();
+    if (sink.getLastIndex() < Math.max(sourceIndex, gapEndIndex) || !bufferedRanges.isEmpty()) {
+      fetch();
     }
   }
 
@@ -357,123 +398,128 @@ public final class LogFollower {
 
   /** If the buffer is full, the gap also takes in what is pushed until the response arrives. */
   private long getUntilIndex(long minEntryCount) {
+    if (download != null) {
+      return Math.min(gapEndIndex, applyLimit);
+    }
+
     if (gapEndIndex <= sink.getLastIndex() || isLoadingSnapshot()) {
       return Long.MAX_VALUE;
     }
     return bufferedRanges.hasOverflowed() ? gapEndIndex + minEntryCount : gapEndIndex;
   }
 
-  /** Returns whether a response to another member of this host may be of use. */
-  private boolean canShare(byte type, long sourceBaseIndex) {
-    return isPassive
-        || (type == MessageType.FETCH_CHUNK
-            && isCopy
-            && !isLoadingSnapshot()
-            && sink.getLastIndex() < sourceBaseIndex
-            && context.getTableFilter().isUnrestricted());
-  }
-
-  /** Loads the chunks of this response that overtook an earlier one and are now next in order. */
-  private void loadEarlyChunks(boolean isOwn) {
-    for (MessageReader chunk;
-        transferId != 0 && (chunk = earlyChunks.remove(nextChunkIndex)) != null; ) {
-      int chunkIndex = nextChunkIndex;
-      onChunk(chunk, isOwn);
-      if (nextChunkIndex == chunkIndex) {
-        return; // It belongs to another transfer.
-      }
-    }
-  }
-
-  private void onChunk(MessageReader reader, boolean isOwn) {
-    int messageOffset = reader.getPosition();
-    long chunkTransferId = reader.getLong();
+  private void onChunk(MessageReader reader, boolean isAwaited, boolean isRouted) {
+    long transferId = reader.getLong();
     int chunkIndex = reader.getInt();
-    boolean endsResponse = reader.getBoolean();
+    boolean isCurrent = download != null && download.transferId == transferId;
+    if (chunkIndex == FetchServer.UNKNOWN_TRANSFER) {
+      // The source forgets a snapshot once every chunk has arrived.
+      if (isCurrent && !getDownload().hasAllChunks()) {
+        restartTransfer();
+      }
+
+      return;
+    }
+
+    DownloadScheduler downloads = scheduler.getDownloads();
+    long delayNs = downloads.measureQueueDelayNs(sourceMemberId, reader.getLong());
     DirectBuffer buffer = reader.getBuffer();
     int length = reader.getRemainingLength();
     int offset = SnapshotChunk.skipChunk(reader);
-    boolean hasCallers = SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.CALLERS);
-    boolean startsPatch = SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.PATCH);
-    if (chunkTransferId == 0
-        || (startsPatch && conflictingTail == null)
-        || (hasCallers && (isCopy || SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.LAST)))) {
+    boolean isLast = SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.LAST);
+    if (transferId == 0
+        || (chunkIndex == 0) != SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.FIRST)
+        || (SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.CALLERS) && (isCopy || isLast))) {
       throw new MalformedMessageException(
-          "transferId="
-              + chunkTransferId
-              + " or flags="
-              + buffer.getByte(offset)
-              + " of a snapshot chunk is invalid");
+          "transferId=%d, chunkIndex=%d or flags=%d of a snapshot chunk is invalid"
+              .formatted(transferId, chunkIndex, buffer.getByte(offset)));
     }
-    boolean isFirst = SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.FIRST);
-    if (!isOwn && chunkTransferId != transferId && (transferId != 0 || !isFirst)) {
-      return;
+
+    if (isCurrent) {
+      getDownload().getTimer().onResponse(isRouted);
+      if (getDownload().addChunk(chunkIndex, buffer, offset, length, isLast, delayNs)) {
+        downloads.onChunkReceived(delayNs);
+      }
+    } else if (isAwaited && chunkIndex == 0 && beginSnapshot(buffer, offset)) {
+      timer.onResponse(isRouted);
+      download = downloads.openDownload(this, transferId, isRouted);
+      loadChunk(buffer, offset, length);
     }
-    if (chunkTransferId != transferId && isFirst) {
-      abortSnapshot();
-      if (sink.getLastEpoch() == epoch
-          && sink.getLastIndex() > SnapshotChunk.getStartIndex(buffer, offset)) {
-        // Late pushes have overtaken this snapshot, which would undo acknowledged entries.
-        finishRequest();
-        fetch();
-        return;
-      }
-      bufferedRanges.clear();
-      transferId = chunkTransferId;
-      snapshotEndIndex = Long.MAX_VALUE;
-      if (!isOwn) {
-        context.increment(Counter.SHARED_SNAPSHOTS);
-      }
-      isPatch = startsPatch;
-      if (isPatch) {
-        sink.beginPatch(Objects.requireNonNull(conflictingTail));
-      } else {
-        sink.beginSnapshot(
-            SnapshotChunk.getStartEpoch(buffer, offset),
-            SnapshotChunk.getStartIndex(buffer, offset));
-      }
-    } else if (chunkTransferId != transferId || chunkIndex != nextChunkIndex) {
-      boolean isDuplicate = chunkTransferId == transferId && chunkIndex < nextChunkIndex;
-      if (!isDuplicate) {
-        earlyChunks.add(chunkIndex, buffer, messageOffset, offset + length - messageOffset);
-      }
-      return;
+  }
+
+  /** Prepares the sink for a snapshot's first chunk. Returns false if the chunk is outdated. */
+  private boolean beginSnapshot(DirectBuffer buffer, int offset) {
+    ConflictingTail tail = conflictingTail;
+    boolean startsPatch = SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.PATCH);
+    if (startsPatch && tail == null) {
+      throw new MalformedMessageException("flags=" + buffer.getByte(offset) + " start a patch");
     }
-    if (sink.getLastIndex() > SnapshotChunk.getAsOfIndex(buffer, offset)) {
-      // A passive copy can get later entries first, and the chunk would overwrite their rows.
-      restartTransfer();
-      return;
+
+    finishRequest();
+    abortSnapshot();
+    long startIndex = SnapshotChunk.getStartIndex(buffer, offset);
+    if (sink.getLastEpoch() == epoch && sink.getLastIndex() > startIndex) {
+      // Late pushes have overtaken this snapshot, which would undo acknowledged entries.
+      fetch();
+      return false;
     }
-    nextChunkIndex = chunkIndex + 1;
-    requestLastIndex = Long.MIN_VALUE; // A part of a response shows that the source answers.
+
+    snapshotEndIndex = Long.MAX_VALUE;
+    snapshotStartNs = context.getNowNs();
+    applyLimit = -1;
+    isPatch = startsPatch;
+    if (isPatch) {
+      sink.beginPatch(Objects.requireNonNull(tail));
+    } else {
+      sink.beginSnapshot(SnapshotChunk.getStartEpoch(buffer, offset), startIndex);
+    }
+
+    return true;
+  }
+
+  private void loadChunk(DirectBuffer buffer, int offset, int length) {
+    loadedChunkCount = getDownload().getLoadedCount();
+    requestId += isFetching ? 0 : 1;
+    context.add(Counter.SNAPSHOT_BYTES_LOADED, length);
     try {
       sink.loadSnapshotChunk(buffer, offset, length);
     } catch (MalformedMessageException exception) {
       // The caller table spans chunks, so its defect shows only now. The transfer starts again.
+      context.reportMalformedMessage(sourceMemberId, exception);
       restartTransfer();
-      throw exception;
+      return;
     }
-    hasCallerTable = !hasCallers;
+
+    long asOfIndex = SnapshotChunk.getAsOfIndex(buffer, offset);
     if (SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.LAST)) {
-      transferId = 0;
-      snapshotEndIndex = SnapshotChunk.getAsOfIndex(buffer, offset);
-      completeSnapshotIfConsistent();
-    }
-    if (!isOwn && transferId != 0) {
-      awaitSharedChunk();
-    } else if (endsResponse || transferId == 0) {
+      sendChunkRequest(0); // Lets the source free its chunks.
+      closeDownload();
       finishRequest();
+      snapshotEndIndex = asOfIndex;
+      completeSnapshotIfConsistent();
+      applyBufferedRanges();
       fetch();
+    } else if (!SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.CALLERS)) {
+      applyLimit = asOfIndex;
+      replayEntries();
     }
   }
 
-  private void awaitSharedChunk() {
-    if (!isPassive) {
-      finishRequest();
-      isFetching = true;
-      isPassive = true;
+  /** Applies the entries that no later chunk precedes, and fetches those that were not pushed. */
+  private void replayEntries() {
+    applyBufferedRanges();
+    long lastIndex = sink.getLastIndex();
+    if (lastIndex < Math.min(gapEndIndex, applyLimit) && !bufferedRanges.continuesAt(lastIndex)) {
+      enqueueRequest();
     }
-    deadlineNs = context.getRunTimeNs() + PASSIVE_TIMEOUT_NS;
+  }
+
+  private void closeDownload() {
+    if (download != null) {
+      scheduler.getDownloads().closeDownload(this);
+      download = null;
+      applyLimit = Long.MAX_VALUE;
+    }
   }
 
   private void restartTransfer() {
@@ -503,7 +549,8 @@ public final class LogFollower {
   }
 
   private void applyBufferedRanges() {
-    for (LogRange range; (range = bufferedRanges.pollAfter(sink.getLastIndex())) != null; ) {
+    for (LogRange range;
+        (range = bufferedRanges.pollAfter(sink.getLastIndex(), applyLimit)) != null; ) {
       applyRange(range);
       sink.flushWrites(); // A later section of the same frame may be buffered over these bytes.
     }
@@ -520,19 +567,29 @@ public final class LogFollower {
       Counter replicaCounter = isPatch ? Counter.REPLICA_PATCHES : Counter.REPLICA_SNAPSHOTS;
       context.increment(isCopy ? Counter.COPY_SNAPSHOTS : replicaCounter);
       sink.completeSnapshot();
+      LOGGER.log(
+          Level.DEBUG,
+          () ->
+              "loaded a snapshot: partitionId=%d isCopy=%b isPatch=%b chunkCount=%d durationMs=%d"
+                  .formatted(
+                      partitionId,
+                      isCopy,
+                      isPatch,
+                      loadedChunkCount,
+                      (context.getNowNs() - snapshotStartNs) / 1_000_000));
     }
   }
 
   private void abortSnapshot() {
     if (isLoadingSnapshot()) {
       snapshotEndIndex = NO_SNAPSHOT;
-      transferId = 0;
+      closeDownload();
       sink.abortSnapshot();
     }
   }
 
   private void completeRepair() {
-    if (attemptCount > 0) {
+    if (timer.getAttemptCount() > 0) {
       context.increment(isCopy ? Counter.COPY_REPAIRS : Counter.REPLICA_REPAIRS);
     }
     finishRequest();
@@ -543,9 +600,7 @@ public final class LogFollower {
       scheduler.cancel(this);
     }
     isFetching = false;
-    isPassive = false;
-    attemptCount = 0;
-    earlyChunks.clear();
+    timer.resetAttempts();
     hasConflict = false;
     conflictingTail = null;
     requestId++;

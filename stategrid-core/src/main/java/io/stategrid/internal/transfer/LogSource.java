@@ -19,9 +19,6 @@ public interface LogSource {
   /** Starts a snapshot of the caller table and the rows of {@code tail}. */
   SnapshotCursor openPatch(ConflictingTail tail);
 
-  /** Returns whether this is an open primary. Otherwise a takeover waits for the snapshot. */
-  boolean isServing();
-
   /** Called for each new chunk of a snapshot for {@code memberId}. */
   default void onChunkWritten(long memberId) {}
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Pushed entries that arrived after a gap, until the gap is repaired. */
@@ -17,6 +18,10 @@ public final class RangeBuffer {
   private final TreeMap<Long, LogRange> ranges = new TreeMap<>();
 
   private final List<MutableDirectBuffer> blocks = new ArrayList<>();
+
+  /** For each block, the highest previous index of its ranges. */
+  private final LongArrayList blockEndKeys = new LongArrayList();
+
   private int lastBlockLength;
   private long endIndex;
   private boolean hasOverflowed;
@@ -46,10 +51,17 @@ public final class RangeBuffer {
       }
       ranges.put(range.getPreviousIndex(), range.copyTo(blocks.getLast(), lastBlockLength));
       lastBlockLength += range.getLength();
+      int last = blocks.size() - 1;
+      blockEndKeys.setLong(last, Math.max(blockEndKeys.getLong(last), range.getPreviousIndex()));
     }
     long missingIndex = range.getPreviousIndex() > endIndex ? range.getPreviousIndex() : 0;
     endIndex = Math.max(endIndex, range.getLastIndex());
     return missingIndex;
+  }
+
+  /** Returns whether no gap separates the first range from {@code lastIndex}. */
+  boolean continuesAt(long lastIndex) {
+    return !ranges.isEmpty() && ranges.firstKey() <= lastIndex;
   }
 
   /**
@@ -57,16 +69,20 @@ public final class RangeBuffer {
    * next call of any method.
    */
   public @Nullable LogRange pollAfter(long lastIndex) {
-    if (ranges.isEmpty()) {
-      releaseBlocks();
-      return null;
-    }
-    return ranges.firstKey() <= lastIndex ? ranges.pollFirstEntry().getValue() : null;
+    return pollAfter(lastIndex, Long.MAX_VALUE);
+  }
+
+  /** Like {@link #pollAfter(long)}, but keeps a range that ends after {@code maxIndex}. */
+  @Nullable LogRange pollAfter(long lastIndex, long maxIndex) {
+    releaseUnusedBlocks();
+    return continuesAt(lastIndex) && ranges.firstEntry().getValue().getLastIndex() <= maxIndex
+        ? ranges.pollFirstEntry().getValue()
+        : null;
   }
 
   public void clear() {
     ranges.clear();
-    releaseBlocks();
+    releaseUnusedBlocks();
     endIndex = 0;
   }
 
@@ -79,13 +95,15 @@ public final class RangeBuffer {
       return false;
     }
     blocks.add(block);
+    blockEndKeys.addLong(0);
     lastBlockLength = 0;
     return true;
   }
 
-  private void releaseBlocks() {
-    while (!blocks.isEmpty()) {
-      pool.releaseBlock(blocks.removeLast());
+  private void releaseUnusedBlocks() {
+    while (!blocks.isEmpty() && (ranges.isEmpty() || blockEndKeys.getLong(0) < ranges.firstKey())) {
+      pool.releaseBlock(blocks.removeFirst());
+      blockEndKeys.removeAt(0);
     }
   }
 }

@@ -104,16 +104,21 @@ class ChangeStreamTest {
   }
 
   @Test
-  void chunkThatIsOlderThanAppliedEntriesDiscardsTheSnapshot() {
+  void entriesWaitForTheChunksThatAreOlder() {
     stream.appendPut(1, KEY + 1, 0);
     stream.deliverChunk(0, FIRST, 2, KEY + 1, 2);
     stream.appendPut(1, KEY, 1);
     stream.deliverFetchedEntries(2);
-    assertEquals(3, stream.copy.getLastIndex());
+    stream.deliverEntries(1, 2, 3, 0);
+    assertEquals(2, stream.copy.getLastIndex());
     stream.deliverChunk(1, LAST, 2, KEY, 1);
-    stream.advanceTime(1);
-    stream.deliverEntries(1, 3, 3, 0);
     assertStale();
+    for (int count = 0; count < 3; count++) {
+      stream.advanceTime(2);
+      stream.deliverEntries(1, 3, 3, 0);
+    }
+
+    assertValue(3);
   }
 
   @Test

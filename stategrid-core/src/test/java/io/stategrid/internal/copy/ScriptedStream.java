@@ -54,7 +54,7 @@ final class ScriptedStream implements AutoCloseable {
   Runnable readerPause = () -> {};
 
   private final MemoryPool pool = new MemoryPool(Capacities.SMALL, 0);
-  private final FetchScheduler fetchScheduler = new FetchScheduler(pool);
+  private final FetchScheduler fetchScheduler;
   private final LogTail log = new LogMemory(pool).createLog(0, 0);
   private final UnsafeBuffer entry = new UnsafeBuffer(new byte[LogEntry.MAX_LENGTH]);
   private final List<DirectBuffer> sentFrames = new ArrayList<>();
@@ -75,6 +75,7 @@ final class ScriptedStream implements AutoCloseable {
         Proxy.newProxyInstance(
             getClass().getClassLoader(), new Class<?>[] {Transport.class}, this::invokeTransport);
     context = new MemberContext(MEMBER_ID, config, () -> nowNs, (Transport) transport);
+    fetchScheduler = new FetchScheduler(context, pool);
     reader = new LocalReader(config, this::readClockAndPause, () -> {});
     publisher = new FramePublisher(context, new ConflationPolicy(context));
     copyWriter = CopyWriter.createDetached(context, Capacities.SMALL, fetchScheduler, reader);
@@ -159,12 +160,13 @@ final class ScriptedStream implements AutoCloseable {
   /** Answers a fetch with a chunk of one row, of a snapshot that began at {@code startIndex}. */
   void deliverChunk(int chunkIndex, int flags, long startIndex, long key, long version) {
     MessageWriter writer = beginResponse(MessageType.FETCH_CHUNK);
-    int chunk = writer.putLong(1).putInt(chunkIndex).putBoolean(false).getPosition();
+    int chunk = writer.putLong(1).putInt(chunkIndex).putLong(nowNs).getPosition();
     SnapshotChunk.putHeader(writer.getBuffer(), chunk, flags, 1, startIndex, startIndex);
     writer.setPosition(chunk + SnapshotChunk.HEADER_LENGTH);
     int record = writer.putLong(0).putLong(version).getPosition();
     writer.setPosition(RowRecord.encode(createData(key, version), writer.getBuffer(), record));
     deliverResponse(writer);
+    fetchScheduler.doTransferWork(false);
   }
 
   /** Answers a fetch with the entries after {@code previousIndex}. */
@@ -197,10 +199,8 @@ final class ScriptedStream implements AutoCloseable {
     return new MessageWriter(context.getTransport())
         .begin(type)
         .putLong(requestId)
-        .putLong(MEMBER_ID)
         .putBoolean(false)
-        .putInt(copy.getEpoch())
-        .putLong(log.getBaseIndex());
+        .putInt(copy.getEpoch());
   }
 
   private void deliverResponse(MessageWriter writer) {
@@ -220,6 +220,7 @@ final class ScriptedStream implements AutoCloseable {
   private Object invokeTransport(Object proxy, Method method, Object[] arguments) {
     return switch (method.getName()) {
       case "getRoundTripNs" -> 0L;
+      case "sendDirect" -> null;
       case "getClockBounds" -> ClockBounds.createExact();
       case "broadcast" -> {
         byte[] frame = new byte[(int) arguments[2]];

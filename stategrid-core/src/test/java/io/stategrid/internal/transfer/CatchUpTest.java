@@ -45,13 +45,14 @@ class CatchUpTest {
   @AutoClose private final MemoryPool gapMemory = new MemoryPool(Capacities.SMALL, 0);
   private final LogTail log = new LogMemory(pool).createLog(0, 0);
   private final ArrayDeque<byte[]> messages = new ArrayDeque<>();
-  private final FetchScheduler scheduler = new FetchScheduler(gapMemory);
+
   private final List<LogFollower> followers = new ArrayList<>();
   private final MemberContext context = createContext();
+  private final FetchScheduler scheduler = new FetchScheduler(context, gapMemory);
   private final FetchServer server =
       new FetchServer(context, _ -> new Source(), (_, _, _, _, _, _, _) -> false);
   private long nowNs;
-  private boolean isServing = true;
+
   private int chunkCount = 1;
   private int maxMessagesPerStep = Integer.MAX_VALUE;
 
@@ -117,14 +118,13 @@ class CatchUpTest {
   }
 
   @Test
-  void snapshotThatTakeoverAwaitsIsFourTimesAsFast() {
+  void snapshotHasManyChunksInTransit() {
     CountingSink sink = addFollower();
     sink.lastIndex = -1;
-    chunkCount = 320;
-    isServing = false;
+    chunkCount = 960;
 
     followers.getFirst().fetch();
-    for (int step = 0; step < 22; step++) {
+    for (int step = 0; step < 54; step++) {
       runStep();
     }
 
@@ -218,6 +218,7 @@ class CatchUpTest {
     deliverMessages();
     server.doWork(false);
     scheduler.doWork();
+    scheduler.doTransferWork(false);
   }
 
   private void deliverMessages() {
@@ -263,11 +264,6 @@ class CatchUpTest {
     @Override
     public long getFetchLimit(int epoch, boolean isForCopy) {
       return log.getLastIndex();
-    }
-
-    @Override
-    public boolean isServing() {
-      return isServing;
     }
 
     @Override

@@ -13,11 +13,9 @@ import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.transport.MessageHandler;
 import io.stategrid.testkit.simulation.CounterCluster.Counter;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -49,7 +47,7 @@ class SnapshotReorderingTest {
       backup.kill();
       backup.replaceDisk(grid.cluster.createDisk());
       backup.start();
-      ChunkReverser reverser = new ChunkReverser(backup.getNode());
+      ChunkReverser reverser = new ChunkReverser(grid, backup.getNode());
       backup.interceptMessages(reverser);
       grid.cluster.awaitHealth();
 
@@ -58,37 +56,47 @@ class SnapshotReorderingTest {
     }
   }
 
-  /** Delivers the chunks of each response in reverse order, and drops their retransmissions. */
+  /** Delivers the chunks of each millisecond in reverse order, and drops their retransmissions. */
   private static final class ChunkReverser implements MessageHandler {
-    private record ResponseId(long sourceId, int partitionId, boolean isForCopy, long requestId) {}
+    private record ChunkId(long sourceId, long transferId, int chunkIndex) {}
 
+    private final CounterCluster grid;
     private final Node node;
-    private final Map<ResponseId, List<DirectBuffer>> pendingChunks = new HashMap<>();
-    private final Set<ResponseId> deliveredIds = new HashSet<>();
+    private final Deque<Runnable> deliveries = new ArrayDeque<>();
+    private final Set<ChunkId> receivedIds = new HashSet<>();
+    private long deliveryTimeNs;
     private int maxChunkCount;
 
-    ChunkReverser(Node node) {
+    ChunkReverser(CounterCluster grid, Node node) {
+      this.grid = grid;
       this.node = node;
     }
 
     @Override
     public void onMessage(long sourceId, DirectBuffer buffer, int offset, int length) {
+      long nowNs = grid.cluster.getScheduler().getNowNs();
+      if (nowNs > deliveryTimeNs) {
+        deliveryTimeNs = nowNs + 1_000_000;
+        maxChunkCount = Math.max(maxChunkCount, deliveries.size());
+        while (!deliveries.isEmpty()) {
+          deliveries.removeLast().run();
+        }
+      }
+
       MessageReader reader = new MessageReader(Short.MAX_VALUE).wrap(buffer, offset, length);
       if (reader.getByte() != MessageType.FETCH_CHUNK) {
         node.onMessage(sourceId, buffer, offset, length);
         return;
       }
-      ResponseId id =
-          new ResponseId(sourceId, reader.getPartitionId(), reader.getBoolean(), reader.getLong());
-      reader.skip(3 * Long.BYTES + 1 + 2 * Integer.BYTES); // From requesterId to chunkIndex.
-      boolean endsResponse = reader.getBoolean();
+
+      reader.skip(Short.BYTES + Long.BYTES + Integer.BYTES + 2); // From partitionId to epoch.
+      ChunkId id = new ChunkId(sourceId, reader.getLong(), reader.getInt());
       byte[] bytes = new byte[length];
       buffer.getBytes(offset, bytes);
-      List<DirectBuffer> chunks = pendingChunks.computeIfAbsent(id, _ -> new ArrayList<>());
-      chunks.addFirst(new UnsafeBuffer(bytes));
-      if (endsResponse && deliveredIds.add(id)) {
-        maxChunkCount = Math.max(maxChunkCount, chunks.size());
-        chunks.forEach(chunk -> node.onMessage(sourceId, chunk, 0, chunk.capacity()));
+      if (id.chunkIndex() <= 0) {
+        node.onMessage(sourceId, buffer, offset, length);
+      } else if (receivedIds.add(id)) {
+        deliveries.add(() -> node.onMessage(sourceId, new UnsafeBuffer(bytes), 0, length));
       }
     }
   }

@@ -31,7 +31,6 @@ class SeededSimulationTest {
           "node.cold_starts",
           "node.copy_repairs",
           "node.copy_snapshots",
-          "node.shared_snapshots",
           "node.writes_conflated",
           "node.duplicate_requests",
           "node.leases_expired",

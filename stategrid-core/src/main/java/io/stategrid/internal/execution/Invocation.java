@@ -29,15 +29,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Invocation implements ProcessorContext {
   private static final int MAX_ROW_COUNT = LogEntry.MAX_WRITE_COUNT;
-  private static final int BUCKET_COUNT = 1024;
+  private static final int BUCKET_COUNT = 256;
+  private static final int POOL_CACHE_LENGTH = 64;
   private static final int MAX_POOLED_ROW_COUNT = 64;
   private static final long NOT_READ = Long.MIN_VALUE;
 
-  private static final int NO_SLOT = -1;
+  private static final short NO_ROW = -1;
 
   /**
    * A pooled row and its link in the hash chain of the rows that this call has accessed. Links are
-   * indexes into {@link #slots}, because under G1 each stored reference can cost a fence.
+   * indexes into {@link #accessedIndexes}, because under G1 each stored reference can cost a fence.
    */
   private static final class Slot {
     final RowBuffer<?> row;
@@ -52,7 +53,7 @@ final class Invocation implements ProcessorContext {
 
     int index;
     int bucket;
-    int nextIndex;
+    short nextAccessIndex;
 
     Slot(RowPool pool) {
       this.pool = pool;
@@ -66,7 +67,8 @@ final class Invocation implements ProcessorContext {
 
   private static final class RowPool {
     final Table<?> table;
-    final List<Slot> slots = new ArrayList<>();
+    Slot[] slots = new Slot[1];
+    int slotCount;
     int usedCount;
 
     RowPool(Table<?> table) {
@@ -77,10 +79,15 @@ final class Invocation implements ProcessorContext {
   private final DeclarationGate declarations;
   private final Int2ObjectHashMap<RowPool> pools = new Int2ObjectHashMap<>();
   private final int[] accessedIndexes = new int[MAX_ROW_COUNT];
-  private final int[] buckets = new int[BUCKET_COUNT];
+  private final short[] buckets = new short[BUCKET_COUNT];
+
+  /** By the low bits of a table id, the first of {@link #pools} that had them. */
+  private final @Nullable RowPool[] poolCache = new RowPool[POOL_CACHE_LENGTH];
 
   /** The slots of all pools. It keeps those of a replaced pool until {@link #indexSlots}. */
-  private final List<Slot> slots = new ArrayList<>();
+  private Slot[] slots = new Slot[MAX_POOLED_ROW_COUNT];
+
+  private int slotCount;
 
   private int accessedCount;
   private boolean hasReplacedPool;
@@ -98,7 +105,7 @@ final class Invocation implements ProcessorContext {
 
   Invocation(DeclarationGate declarations) {
     this.declarations = declarations;
-    Arrays.fill(buckets, NO_SLOT);
+    Arrays.fill(buckets, NO_ROW);
   }
 
   void begin(RowSource source, long routingKey, long startNs, boolean reusesHandles) {
@@ -120,7 +127,7 @@ final class Invocation implements ProcessorContext {
       if (!reusesHandles) {
         slot.newHandle.revoke();
       }
-      buckets[slot.bucket] = NO_SLOT;
+      buckets[slot.bucket] = NO_ROW;
       slot.pool.usedCount = 0;
     }
     hasWideCall |= accessedCount > MAX_POOLED_ROW_COUNT;
@@ -145,7 +152,7 @@ final class Invocation implements ProcessorContext {
   /** Drops the large pools, unless a call has accessed many rows since the last time. */
   void trimPools() {
     if (!hasWideCall
-        && pools.values().removeIf(pool -> pool.slots.size() > MAX_POOLED_ROW_COUNT + 1)) {
+        && pools.values().removeIf(pool -> pool.slotCount > MAX_POOLED_ROW_COUNT + 1)) {
       indexSlots();
     }
     hasWideCall = false;
@@ -323,43 +330,62 @@ final class Invocation implements ProcessorContext {
   }
 
   private Slot getAccessedSlot(int accessIndex) {
-    return slots.get(accessedIndexes[accessIndex]);
+    return slots[accessedIndexes[accessIndex]];
   }
 
   /** Forgets the slots of the pools that were dropped. No call may be running. */
   private void indexSlots() {
     hasReplacedPool = false;
-    slots.clear();
-    pools.values().forEach(pool -> pool.slots.forEach(this::indexSlot));
+    Arrays.fill(poolCache, null);
+    slots = new Slot[MAX_POOLED_ROW_COUNT];
+    slotCount = 0;
+    for (RowPool pool : pools.values()) {
+      Arrays.stream(pool.slots, 0, pool.slotCount).forEach(this::indexSlot);
+    }
   }
 
   private void indexSlot(Slot slot) {
-    slot.index = slots.size();
-    slots.add(slot);
+    slots = appendSlot(slots, slotCount, slot);
+    slot.index = slotCount++;
+  }
+
+  /** Returns {@code array} or a longer copy, with {@code slot} after its first {@code count}. */
+  private static Slot[] appendSlot(Slot[] array, int count, Slot slot) {
+    Slot[] result = count < array.length ? array : Arrays.copyOf(array, 2 * count);
+    result[count] = slot;
+    return result;
   }
 
   private Slot getFreeSlot(Table<?> table) {
-    RowPool pool = pools.get(table.getId());
-    return pool != null && pool.table == table && pool.usedCount < pool.slots.size()
-        ? pool.slots.get(pool.usedCount)
-        : createSlot(table);
+    RowPool pool = poolCache[table.getId() & (POOL_CACHE_LENGTH - 1)];
+    return pool != null && pool.table == table && pool.usedCount < pool.slotCount
+        ? pool.slots[pool.usedCount]
+        : findOrCreateSlot(table);
   }
 
-  private Slot createSlot(Table<?> table) {
+  private Slot findOrCreateSlot(Table<?> table) {
     RowPool pool = pools.get(table.getId());
     if (pool == null || (pool.table != table && pool.usedCount == 0)) {
       declarations.requireRetained(table);
       hasReplacedPool |= pool != null;
       pool = new RowPool(table);
+      poolCache[table.getId() & (POOL_CACHE_LENGTH - 1)] = null;
       pools.put(table.getId(), pool);
     } else if (pool.table != table) {
       throw new GridException(
           "one call uses two Table objects with name=" + table.getName() + "; share one");
     }
-    Slot slot = new Slot(pool);
-    indexSlot(slot);
-    pool.slots.add(slot);
-    return slot;
+    int cacheIndex = table.getId() & (POOL_CACHE_LENGTH - 1);
+    if (poolCache[cacheIndex] == null) {
+      poolCache[cacheIndex] = pool;
+    }
+    if (pool.usedCount == pool.slotCount) {
+      Slot slot = new Slot(pool);
+      indexSlot(slot);
+      pool.slots = appendSlot(pool.slots, pool.slotCount, slot);
+      pool.slotCount++;
+    }
+    return pool.slots[pool.usedCount];
   }
 
   /** Returns the row that this call already has for the slot's key, or else loads the slot. */
@@ -367,12 +393,12 @@ final class Invocation implements ProcessorContext {
   private <T> Row<T> accessRow(Table<T> table, Slot slot, int keyHash) {
     RowSource rows = getSource();
     int bucket = Hashing.hash(keyHash + table.getId(), BUCKET_COUNT - 1);
-    for (int index = buckets[bucket]; index != NO_SLOT; ) {
-      Slot other = slots.get(index);
+    for (int index = buckets[bucket]; index != NO_ROW; ) {
+      Slot other = getAccessedSlot(index);
       if (other.data.hasSameKey(slot.data)) {
         return (Row<T>) (reusesHandles ? other.reusedHandle : other.newHandle);
       }
-      index = other.nextIndex;
+      index = other.nextAccessIndex;
     }
     if (accessedCount == MAX_ROW_COUNT) {
       throw new GridException("one update may access at most " + MAX_ROW_COUNT + " rows");
@@ -384,10 +410,10 @@ final class Invocation implements ProcessorContext {
     }
     slot.loan.beginCall();
     // No method is called after this one, so a StackOverflowError cannot leave half a link.
-    accessedIndexes[accessedCount++] = slot.index;
+    accessedIndexes[accessedCount] = slot.index;
     slot.bucket = bucket;
-    slot.nextIndex = buckets[bucket];
-    buckets[bucket] = slot.index;
+    slot.nextAccessIndex = buckets[bucket];
+    buckets[bucket] = (short) accessedCount++;
     slot.pool.usedCount++;
     return (Row<T>) (reusesHandles ? slot.reusedHandle : slot.newHandle);
   }

@@ -155,7 +155,7 @@ public final class ProcessorRunner {
     invocation.setLossEpoch(state.lossEpoch());
   }
 
-  /** Lets the current write batch load the rows that a request will probably access. */
+  /** Adds the rows that a request will probably access to the prefetcher of {@code rows}. */
   public void prefetchRows(
       ReplicaRows rows,
       int processorId,

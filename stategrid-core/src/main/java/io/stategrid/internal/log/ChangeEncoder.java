@@ -10,16 +10,25 @@ import org.agrona.MutableDirectBuffer;
 /** Converts log entries into the {@link ChangeBatch}es that copies receive. */
 public final class ChangeEncoder {
 
-  private static final int RECENT_ROW_COUNT = 1024;
+  private static final int MAX_ROW_COUNT = 1024;
 
-  // By key hash, the newest row that had it. A row that a collision evicts is merely not conflated.
-  private final int[] recentRows = new int[RECENT_ROW_COUNT];
-  private final long[] recentRoutingKeys = new long[RECENT_ROW_COUNT];
-  private final long[] recentBatchNumbers = new long[RECENT_ROW_COUNT];
+  /** About four buckets for each row, so that a short section touches few cache lines. */
+  private static final int BYTES_PER_BUCKET = 32;
+
+  // The recent rows of the current batch, in order.
+  private final int[] rowOffsets = new int[MAX_ROW_COUNT];
+  private final long[] rowRoutingKeys = new long[MAX_ROW_COUNT];
+
+  /**
+   * By key hash, the index of the newest row that had it, which may be from an earlier batch. A row
+   * that a collision evicts is merely not conflated.
+   */
+  private final short[] buckets = new short[2 * MAX_ROW_COUNT];
 
   private final IntPredicate needsEveryChange;
 
-  private long batchNumber;
+  private int rowCount;
+  private int bucketMask;
   private int position;
   private boolean hasRows;
   private long lastRoutingKey;
@@ -63,6 +72,8 @@ public final class ChangeEncoder {
     long index = entries.previousIndex;
     position = start;
     conflatedCount = 0;
+    int bucketCount = Math.clamp(entries.length / BYTES_PER_BUCKET, 32, buckets.length);
+    bucketMask = Integer.highestOneBit(bucketCount) - 1;
     for (int entry = entries.offset;
         entry < limit && hasSpace(target, ChangeBatch.HEADER_LENGTH, source, entry); ) {
       int batch = position;
@@ -107,7 +118,7 @@ public final class ChangeEncoder {
   private void beginBatch(MutableDirectBuffer target, int epoch, long index, long releaseTimeNs) {
     ChangeBatch.begin(target, position, epoch, index, releaseTimeNs);
     position += ChangeBatch.HEADER_LENGTH;
-    batchNumber++;
+    rowCount = 0;
     hasRows = false;
   }
 
@@ -149,18 +160,21 @@ public final class ChangeEncoder {
    */
   private int selectRow(
       long routingKey, DirectBuffer source, int record, int length, DirectBuffer target) {
-    int slot = (int) RowRecord.hashKey(routingKey, source, record) & (RECENT_ROW_COUNT - 1);
-    if (recentBatchNumbers[slot] == batchNumber && recentRoutingKeys[slot] == routingKey) {
-      int earlier = ChangeBatch.getRecordOffset(target, recentRows[slot]);
+    int bucket = (int) RowRecord.hashKey(routingKey, source, record) & bucketMask;
+    int row = buckets[bucket];
+    if (row < rowCount && rowRoutingKeys[row] == routingKey) {
+      int earlier = ChangeBatch.getRecordOffset(target, rowOffsets[row]);
       if (RowRecord.skip(target, earlier) - earlier == length
           && RowRecord.haveSameKey(source, record, target, earlier)
           && !needsEveryChange.test(RowRecord.getTableId(source, record))) {
-        return recentRows[slot];
+        return rowOffsets[row];
       }
     }
-    recentBatchNumbers[slot] = batchNumber;
-    recentRoutingKeys[slot] = routingKey;
-    recentRows[slot] = position;
+    row = rowCount % MAX_ROW_COUNT;
+    rowCount = row + 1;
+    buckets[bucket] = (short) row;
+    rowRoutingKeys[row] = routingKey;
+    rowOffsets[row] = position;
     return position;
   }
 

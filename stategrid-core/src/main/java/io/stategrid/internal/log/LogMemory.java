@@ -55,6 +55,7 @@ public final class LogMemory {
       segment = new LogSegment(pool.allocateBuffer(Math.max(minimumLength, segmentLength)));
     }
     segment.entryCount = 0;
+    segment.length = 0;
     segment.allocationNumber = allocationCount++;
     usedSegmentCount++;
     return segment;

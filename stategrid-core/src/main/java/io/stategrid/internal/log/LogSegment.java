@@ -1,5 +1,7 @@
 package io.stategrid.internal.log;
 
+import static org.agrona.BitUtil.CACHE_LINE_LENGTH;
+
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -13,8 +15,16 @@ final class LogSegment {
   long firstIndex;
   int entryCount;
 
+  /** Equals {@code offsets[entryCount]}, whose load would miss the cache. */
+  int length;
+
+  int lastEpoch;
+
   /** Orders the segments of all partitions by age. */
   long allocationNumber;
+
+  @SuppressWarnings("UnusedVariable") // It keeps the JIT compiler from removing a load.
+  private int loadedSum;
 
   LogSegment(UnsafeBuffer buffer) {
     this.buffer = buffer;
@@ -30,19 +40,34 @@ final class LogSegment {
     return offsets[(int) (index - firstIndex)];
   }
 
-  boolean hasSpace(int length) {
-    return offsets[entryCount] + length <= buffer.capacity();
+  boolean hasSpace(int entryLength) {
+    return length + entryLength <= buffer.capacity();
   }
 
   /** Appends the entries in {@code [offset, limit)} as far as they fit, and returns their end. */
   int append(DirectBuffer source, int offset, int limit) {
-    int start = offsets[entryCount];
-    int length = 0;
-    while (offset + length < limit && hasSpace(LogEntry.getLength(source, offset + length))) {
-      length += LogEntry.getLength(source, offset + length);
-      offsets[++entryCount] = (char) (start + length);
+    int start = length;
+    int entry = offset;
+    while (entry < limit && hasSpace(LogEntry.getLength(source, entry))) {
+      int entryLength = LogEntry.getLength(source, entry);
+      lastEpoch = LogEntry.getEpoch(source, entry);
+      length += entryLength;
+      offsets[++entryCount] = (char) length;
+      entry += entryLength;
     }
-    buffer.putBytes(start, source, offset, length);
-    return offset + length;
+    buffer.putBytes(start, source, offset, entry - offset);
+    return entry;
+  }
+
+  /**
+   * Loads the entries from {@code firstIndex} to {@code lastIndex}, so that their misses overlap.
+   */
+  void prefetchEntries(long firstIndex, long lastIndex) {
+    int sum = 0;
+    int end = getOffset(lastIndex + 1);
+    for (int offset = getOffset(firstIndex); offset < end; offset += CACHE_LINE_LENGTH) {
+      sum += buffer.getByte(offset);
+    }
+    loadedSum = sum;
   }
 }

@@ -60,8 +60,7 @@ public final class LogTail {
       }
       position = segment.append(buffer, position, offset + length);
       lastIndex = segment.getLastIndex();
-      int lastLength = segment.getOffset(lastIndex + 1) - segment.getOffset(lastIndex);
-      lastEpoch = LogEntry.getEpoch(buffer, position - lastLength);
+      lastEpoch = segment.lastEpoch;
     }
   }
 
@@ -115,7 +114,9 @@ public final class LogTail {
   public void setReleaseTimeNs(long previousIndex, long toIndex, long releaseTimeNs) {
     for (long index = previousIndex + 1; index <= toIndex; ) {
       LogSegment segment = findSegment(index);
-      for (long last = Math.min(toIndex, segment.getLastIndex()); index <= last; index++) {
+      long last = Math.min(toIndex, segment.getLastIndex());
+      segment.prefetchEntries(index, last); // Their results and rows are encoded next.
+      for (; index <= last; index++) {
         LogEntry.setReleaseTimeNs(segment.buffer, segment.getOffset(index), releaseTimeNs);
       }
     }

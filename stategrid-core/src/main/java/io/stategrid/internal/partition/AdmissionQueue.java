@@ -5,11 +5,7 @@ import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
-import io.stategrid.internal.store.WriteBatch;
-import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
-import org.agrona.ExpandableRingBuffer;
-import org.agrona.MutableDirectBuffer;
 
 /**
  * Holds requests and forwarded reads until the duty cycle serves them, for a limited time. Under
@@ -20,12 +16,14 @@ import org.agrona.MutableDirectBuffer;
  * of many requests overlap.
  */
 final class AdmissionQueue {
-  /** More than the send windows of all callers. A message that does not fit is retried. */
+  /** Over twice the send windows of all callers. A message that does not fit is retried. */
   private static final int MAX_CAPACITY = 16 << 20;
 
+  private static final int MEMBER_ID_OFFSET = Integer.BYTES;
+  private static final int HEADER_LENGTH = MEMBER_ID_OFFSET + Long.BYTES;
+
   // Commits, acknowledgements and the next tick wait for one slice, plus one message. Shorter
-  // slices
-  // have smaller batches; see journal/decisions/owner-cycle.md.
+  // slices have smaller batches; see journal/decisions/owner-cycle.md.
   private static final long MIN_SLICE_NS = 250_000;
   private static final int SLICES_PER_TICK = 8;
 
@@ -41,30 +39,36 @@ final class AdmissionQueue {
   private final MemberContext context;
   private final SaturationMeter saturation;
   private final ProcessorRunner runner;
-  private final WriteBatch batch;
   private final Handler prefetcher;
+  private final Runnable prefetchFinisher;
   private final Handler server;
   private final MessageReader queuedReader;
-  private final ExpandableRingBuffer messages = new ExpandableRingBuffer(0, MAX_CAPACITY, false);
-  private final ExpandableArrayBuffer envelope = new ExpandableArrayBuffer();
-  private final ExpandableRingBuffer.MessageConsumer prefetchConsumer = this::prefetchMessage;
-  private final ExpandableRingBuffer.MessageConsumer serveConsumer = this::serveMessage;
-  private int groupMessageCount;
+
+  /**
+   * Each message follows its length i32 and its sender's member id i64. Unlike a ring, the queue
+   * returns to the same cache lines whenever it is empty.
+   */
+  private final ExpandableArrayBuffer messages = new ExpandableArrayBuffer();
+
+  private int headOffset;
+  private int prefetchedOffset;
+  private int tailOffset;
   private int lastPartitionId;
   private boolean wasEmptySinceTick;
 
+  /** Calls {@code prefetcher} for each message of a group, and then {@code prefetchFinisher}. */
   AdmissionQueue(
       MemberContext context,
       SaturationMeter saturation,
       ProcessorRunner runner,
-      WriteBatch batch,
       Handler prefetcher,
+      Runnable prefetchFinisher,
       Handler server) {
     this.context = context;
     this.saturation = saturation;
     this.runner = runner;
-    this.batch = batch;
     this.prefetcher = prefetcher;
+    this.prefetchFinisher = prefetchFinisher;
     this.server = server;
     this.queuedReader = new MessageReader(context.getConfig().getPartitionCount());
   }
@@ -77,15 +81,21 @@ final class AdmissionQueue {
   /** Adds the whole message of {@code reader}. */
   void add(long memberId, MessageReader reader) {
     int length = reader.getBuffer().capacity();
-    envelope.putLong(0, memberId);
-    envelope.putBytes(Long.BYTES, reader.getBuffer(), 0, length);
-    if (!messages.append(envelope, 0, Long.BYTES + length)) {
-      context.increment(Counter.REQUESTS_DROPPED);
+    if (headOffset > 0 && headOffset >= tailOffset - headOffset) {
+      removeServedMessages();
     }
+    if (tailOffset + HEADER_LENGTH + length > MAX_CAPACITY) {
+      context.increment(Counter.REQUESTS_DROPPED);
+      return;
+    }
+    messages.putInt(tailOffset, length);
+    messages.putLong(tailOffset + MEMBER_ID_OFFSET, memberId);
+    messages.putBytes(tailOffset + HEADER_LENGTH, reader.getBuffer(), 0, length);
+    tailOffset += HEADER_LENGTH + length;
   }
 
   boolean hasBacklog() {
-    return !messages.isEmpty();
+    return headOffset < tailOffset;
   }
 
   /** Serves waiting messages for one slice. With a backlog, the next cycle must follow at once. */
@@ -105,55 +115,61 @@ final class AdmissionQueue {
     long nowNs = runner.readClockNs();
     long endNs = nowNs + getSliceNs(context);
     do {
-      if (groupMessageCount == 0) {
+      if (headOffset == prefetchedOffset) {
         prefetchGroup();
       }
-      messages.consume(serveConsumer, 1);
+      serveOldestMessage();
       long startNs = nowNs;
       nowNs =
           runner.getLastClockReadNs() > startNs
               ? runner.getLastClockReadNs()
               : runner.readClockNs();
       saturation.recordService(lastPartitionId, nowNs - startNs);
-    } while (!messages.isEmpty() && nowNs < endNs);
+    } while (hasBacklog() && nowNs < endNs);
+  }
+
+  private void removeServedMessages() {
+    byte[] bytes = messages.byteArray();
+    System.arraycopy(bytes, headOffset, bytes, 0, tailOffset - headOffset);
+    prefetchedOffset -= headOffset;
+    tailOffset -= headOffset;
+    headOffset = 0;
   }
 
   private void prefetchGroup() {
-    batch.begin();
-    try {
-      messages.forEach(prefetchConsumer, Integer.MAX_VALUE);
-    } finally {
-      batch.end();
+    while (prefetchedOffset < Math.min(tailOffset, headOffset + GROUP_BYTES)) {
+      int offset = prefetchedOffset;
+      prefetchedOffset = getEndOffset(offset);
+      try {
+        passMessage(prefetcher, offset);
+      } catch (MalformedMessageException _) {
+        break; // It is reported when it is served.
+      }
     }
+    prefetchFinisher.run();
   }
 
-  private boolean prefetchMessage(
-      MutableDirectBuffer buffer, int offset, int length, int headOffset) {
-    groupMessageCount++;
+  private void serveOldestMessage() {
     try {
-      passMessage(prefetcher, buffer, offset, length);
-    } catch (MalformedMessageException _) {
-      return false; // It is reported when it is served.
-    }
-    return headOffset < GROUP_BYTES;
-  }
-
-  private boolean serveMessage(MutableDirectBuffer buffer, int offset, int length, int headOffset) {
-    try {
-      if (!passMessage(server, buffer, offset, length)) {
-        return false;
+      if (!passMessage(server, headOffset)) {
+        return;
       }
     } catch (MalformedMessageException exception) {
-      context.reportMalformedMessage(buffer.getLong(offset), exception);
+      context.reportMalformedMessage(messages.getLong(headOffset + MEMBER_ID_OFFSET), exception);
     }
-    groupMessageCount--;
-    return true;
+    headOffset = getEndOffset(headOffset);
   }
 
-  private boolean passMessage(Handler handler, DirectBuffer buffer, int offset, int length) {
-    MessageReader reader = queuedReader.wrap(buffer, offset + Long.BYTES, length - Long.BYTES);
+  private int getEndOffset(int offset) {
+    return offset + HEADER_LENGTH + messages.getInt(offset);
+  }
+
+  private boolean passMessage(Handler handler, int offset) {
+    MessageReader reader =
+        queuedReader.wrap(messages, offset + HEADER_LENGTH, messages.getInt(offset));
     byte type = reader.getByte();
     lastPartitionId = reader.getPartitionId();
-    return handler.handleMessage(type, buffer.getLong(offset), lastPartitionId, reader);
+    long memberId = messages.getLong(offset + MEMBER_ID_OFFSET);
+    return handler.handleMessage(type, memberId, lastPartitionId, reader);
   }
 }

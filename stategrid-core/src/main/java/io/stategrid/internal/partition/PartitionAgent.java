@@ -131,13 +131,15 @@ public final class PartitionAgent {
     saturation = new SaturationMeter(context);
     handoverProgress = new HandoverProgress(context);
     diskHealth = new DiskHealth(partitionCount);
+    RequestPrefetcher prefetcher =
+        new RequestPrefetcher(partitions, runner, rowMemory.getPrefetcher());
     admissionQueue =
         new AdmissionQueue(
             context,
             saturation,
             runner,
-            rowMemory.getWriteBatch(),
-            this::prefetchRows,
+            prefetcher::addMessage,
+            prefetcher::loadGroup,
             this::serveCaller);
     congestion = new CongestionMonitor(context);
     releaseDelayPolicy = new ReleaseDelayPolicy(context);
@@ -352,14 +354,6 @@ public final class PartitionAgent {
       return LoadLevel.CONGESTED;
     }
     return saturation.isBusy() ? LoadLevel.BUSY : LoadLevel.LIGHT;
-  }
-
-  private boolean prefetchRows(byte type, long memberId, int partitionId, MessageReader reader) {
-    Primary primary = partitions[partitionId].getOpenPrimary();
-    if (primary != null && type == MessageType.REQUESTS) {
-      requestServer.prefetchRows(primary, reader);
-    }
-    return true;
   }
 
   private boolean serveCaller(byte type, long memberId, int partitionId, MessageReader reader) {

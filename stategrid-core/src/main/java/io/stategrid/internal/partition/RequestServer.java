@@ -59,19 +59,6 @@ final class RequestServer {
     heldReader = new MessageReader(context.getConfig().getPartitionCount());
   }
 
-  /** Adds the probable rows of REQUESTS, after its partition id, to the current write batch. */
-  void prefetchRows(Primary primary, MessageReader reader) {
-    ReplicaRows rows = primary.getReplica().getState().getRows();
-    reader.skip(Integer.BYTES + 2 * Long.BYTES);
-    while (reader.getRemainingLength() > 0) {
-      int processorId = reader.getInt();
-      long routingKey = reader.getLong();
-      int length = reader.getUnsignedShort();
-      runner.prefetchRows(
-          rows, processorId, routingKey, reader.getBuffer(), reader.skip(length), length);
-    }
-  }
-
   /**
    * Handles REQUESTS, after its partition id. An early message is held; anything else that cannot
    * run now is dropped and retried. Returns false if its calls have taken a slice: the agent must

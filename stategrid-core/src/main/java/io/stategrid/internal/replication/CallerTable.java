@@ -20,8 +20,19 @@ public final class CallerTable {
   private final Int2ObjectHashMap<CompletionRecords> recordsByCaller = new Int2ObjectHashMap<>();
   private long expiryStateVersion;
 
+  @SuppressWarnings("UnusedVariable") // It keeps the JIT compiler from removing a load.
+  private long loadedWord;
+
   public @Nullable CompletionRecords findRecords(int callerId) {
     return recordsByCaller.get(callerId);
+  }
+
+  /** Loads what a caller's next result needs into the cache. Consecutive calls overlap. */
+  public void prefetchRecords(int callerId) {
+    CompletionRecords records = recordsByCaller.get(callerId);
+    if (records != null) {
+      loadedWord += records.loadNextSlot();
+    }
   }
 
   public long getExpiryStateVersion() {
@@ -37,7 +48,7 @@ public final class CallerTable {
     getOrCreateRecords(LogEntry.getCallerId(buffer, entryOffset)).add(index, buffer, entryOffset);
   }
 
-  CompletionRecords getOrCreateRecords(int callerId) {
+  private CompletionRecords getOrCreateRecords(int callerId) {
     CompletionRecords records = recordsByCaller.get(callerId);
     if (records == null) {
       records = new CompletionRecords();

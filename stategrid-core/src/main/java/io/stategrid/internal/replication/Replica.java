@@ -123,13 +123,12 @@ public final class Replica implements LogSink {
     }
   }
 
-  /** Applies the oldest pending entries, of which there must be some. */
+  /** Applies the pending entries of the oldest log segment. There must be some. */
   void applyNextBatch() {
     ReplicaState state = content.state();
     LogTail log = content.log();
-    long index = state.getLastIndex();
-    log.read(index, Math.min(log.getLastIndex(), index + BackupApplier.MAX_BATCH_COUNT), range);
-    applier.applyEntries(state, range);
+    log.read(state.getLastIndex(), log.getLastIndex(), range);
+    state.addEntries(range.getBuffer(), range.getOffset(), range.getLength(), applier);
     pendingLength -= range.getLength();
     log.setEvictionLimit(pendingLength == 0 ? Long.MAX_VALUE : range.getLastIndex());
   }

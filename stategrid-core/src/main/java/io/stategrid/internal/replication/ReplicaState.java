@@ -163,31 +163,37 @@ public final class ReplicaState implements StoredReplica {
   }
 
   /**
-   * Applies entries, in the caller's write batch if there is one. {@code applier}, if any, defers
-   * their results.
+   * Applies entries: with the batches of {@code applier}, or else one by one, in the caller's write
+   * batch if there is one.
    */
   void addEntries(DirectBuffer buffer, int offset, int length, @Nullable BackupApplier applier) {
+    if (applier != null) {
+      applier.getWrites().begin(rows, buffer);
+    }
     for (int entry = offset; entry < offset + length; ) {
       int end = entry + LogEntry.getLength(buffer, entry);
       long index = ++lastIndex;
       long routingKey = LogEntry.getRoutingKey(buffer, entry);
-      for (int record = LogEntry.getWritesOffset(buffer, entry);
-          record < end;
-          unsweptWriteCount++) {
-        record = rows.apply(routingKey, buffer, record, index);
+      int record = LogEntry.getWritesOffset(buffer, entry);
+      if (applier != null) {
+        unsweptWriteCount += applier.getWrites().addWrites(routingKey, record, end, index);
+      } else {
+        for (; record < end; unsweptWriteCount++) {
+          record = rows.apply(routingKey, buffer, record, index);
+        }
       }
       byte kind = LogEntry.getKind(buffer, entry);
       if (index <= callersIndex) {
         // Only the entry's writes are new.
       } else if (EntryKind.isResult(kind)) {
         if (applier != null) {
-          applier.addResult(callers, index, buffer, entry);
+          applier.getResults().addResult(callers, index, buffer, entry);
         } else {
           callers.addResult(index, buffer, entry);
         }
       } else if (kind == EntryKind.CALLER_EXPIRY || kind == EntryKind.RESULTS_RECEIVED) {
         if (applier != null) {
-          applier.flushResults();
+          applier.getResults().recordResults(callers, buffer);
         }
         int callerId = LogEntry.getCallerId(buffer, entry);
         if (kind == EntryKind.CALLER_EXPIRY) {
@@ -202,6 +208,10 @@ public final class ReplicaState implements StoredReplica {
       lastEpoch = LogEntry.getEpoch(buffer, entry);
       isSealed = kind == EntryKind.SEAL;
       entry = end;
+    }
+    if (applier != null) {
+      applier.getWrites().end();
+      applier.getResults().recordResults(callers, buffer);
     }
   }
 

@@ -33,6 +33,7 @@ public final class MemoryPool extends PoolMemory implements AutoCloseable {
   private final BlockAllocator allocator;
   private @Nullable PagePopulator populator;
   private final TableRegistry tableRegistry = new TableRegistry();
+  private final RowPrefetcher prefetcher = new RowPrefetcher(this);
   private final RowWriter writer;
   private final WriteBatch writeBatch;
   private @Nullable ExpandableArrayBuffer spareKeyBuffer;
@@ -79,6 +80,10 @@ public final class MemoryPool extends PoolMemory implements AutoCloseable {
     populator = capacities.usesHugePages() ? new PagePopulator(mapping, threadFactory) : null;
     writer = new RowWriter(this);
     writeBatch = new WriteBatch(this, writer);
+  }
+
+  public RowPrefetcher getPrefetcher() {
+    return prefetcher;
   }
 
   public WriteBatch getWriteBatch() {

@@ -1,34 +1,40 @@
 package io.stategrid.internal.store;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of one partition. All writes to them pass through the pool's {@link WriteBatch}. */
 public abstract sealed class PartitionRows permits CopyRows, ReplicaRows {
+  /** A collision costs each lookup of that table a mispredicted branch. */
+  private static final int BUCKETS_PER_TABLE = 4;
+
   final MemoryPool pool;
   final RowWriter writer;
-  private final TableRegistry registry;
-  private final int ownerId;
   private final List<RowTable> tables = new ArrayList<>();
+
+  /** The same tables, by the hash of their id, with linear probing. */
+  private @Nullable RowTable[] buckets = new RowTable[4 * BUCKETS_PER_TABLE];
+
   private long rowBytes;
   private boolean closed;
 
   PartitionRows(MemoryPool pool) {
     this.pool = pool;
     writer = pool.getWriter();
-    registry = pool.getTableRegistry();
-    ownerId = registry.createOwnerId();
   }
 
   /** Returns the memory to the pool. Later writes throw, and a copy's reads have no answer. */
   public void close() {
     flushWrites();
     closed = true;
+    Arrays.fill(buckets, null);
     while (!tables.isEmpty()) {
       RowTable table = tables.removeLast();
-      registry.removeTable(ownerId, table);
+      pool.getTableRegistry().removeTable(table);
       if (pool.isWritable()) {
         table.free();
       }
@@ -53,20 +59,36 @@ public abstract sealed class PartitionRows permits CopyRows, ReplicaRows {
   }
 
   final @Nullable RowTable findTable(int tableId) {
-    int number = findTableNumber(tableId);
-    return number == TableRegistry.NO_NUMBER ? null : registry.getTable(number);
+    return buckets[findBucket(tableId)];
   }
 
-  /** Returns the table's number in the {@link TableRegistry}, if it exists. */
-  final int findTableNumber(int tableId) {
-    return registry.findNumber(ownerId, tableId);
+  final RowTable getOrAddTable(int tableId) {
+    RowTable table = findTable(tableId);
+    return table != null ? table : addTable(tableId);
   }
 
-  /** Creates a table that does not exist, and returns its number. */
-  final int addTable(int tableId) {
+  /** Creates a table that does not exist. */
+  final RowTable addTable(int tableId) {
     requireOpen();
-    tables.add(createTable(tableId));
-    return registry.addTable(ownerId, tables.getLast());
+    RowTable table = createTable(tableId);
+    tables.add(table);
+    if (tables.size() * BUCKETS_PER_TABLE > buckets.length) {
+      buckets = new RowTable[2 * buckets.length];
+      tables.forEach(each -> buckets[findBucket(each.getTableId())] = each);
+    }
+    buckets[findBucket(tableId)] = table;
+    return table;
+  }
+
+  /** Returns the bucket of {@code tableId}, or else an empty one. */
+  private int findBucket(int tableId) {
+    int mask = buckets.length - 1;
+    for (int bucket = Hashing.hash(tableId, mask); ; bucket = (bucket + 1) & mask) {
+      RowTable table = buckets[bucket];
+      if (table == null || table.getTableId() == tableId) {
+        return bucket;
+      }
+    }
   }
 
   final boolean isClosed() {

@@ -13,6 +13,9 @@ import org.agrona.ExpandableArrayBuffer;
  * certain to see the deferred writes.
  */
 public final class ReplicaRows extends PartitionRows {
+  /** A search for a long key takes only the key length from its key object. */
+  private static final RowData ANY_LONG_KEY = new RowData();
+
   private long rowCount;
   private long byteCount;
 
@@ -60,17 +63,59 @@ public final class ReplicaRows extends PartitionRows {
     return false;
   }
 
-  /** Lets the current {@link WriteBatch} load the row of {@code key} into the cache. */
+  /** Adds the row of {@code key} to the pool's {@link RowPrefetcher}. */
   public void prefetch(long routingKey, RowData key) {
-    int tableNumber = findTableNumber(key.getTableId());
-    if (tableNumber != TableRegistry.NO_NUMBER) {
-      pool.getWriteBatch().addPrefetch(tableNumber, routingKey, key);
+    RowTable table = findTable(key.getTableId());
+    if (table != null) {
+      pool.getPrefetcher().addRow(table, KeyHash.getHash(routingKey, key, pool.getHashSeed()));
     }
   }
 
   /** Writes or deletes the row of a {@link RowRecord}, and returns the record's end offset. */
   public int apply(long routingKey, DirectBuffer buffer, int recordOffset, long version) {
-    return addWrite(routingKey, buffer, recordOffset, version, Slot.ALWAYS_RELEASED);
+    if (RowRecord.getKeyLength(buffer, recordOffset) != 0 || pool.getWriteBatch().isOpen()) {
+      return addWrite(routingKey, buffer, recordOffset, version, Slot.ALWAYS_RELEASED);
+    }
+    RowTable table = getOrAddTable(RowRecord.getTableId(buffer, recordOffset));
+    long key = buffer.getLong(recordOffset + RowRecord.KEY_OFFSET);
+    long hash = KeyHash.getHash(routingKey, key, pool.getHashSeed());
+    return writeRow(table, hash, routingKey, buffer, recordOffset, version);
+  }
+
+  /** Applies a {@link RowRecord} with a long key at once, and returns its end offset. */
+  int writeRow(
+      RowTable table,
+      long hash,
+      long routingKey,
+      DirectBuffer buffer,
+      int recordOffset,
+      long version) {
+    pool.requireOpen();
+    long key = buffer.getLong(recordOffset + RowRecord.KEY_OFFSET);
+    int valueOffset = recordOffset + RowRecord.getPrefixLength(0);
+    int valueLength = RowRecord.getCheckedValueLength(buffer, valueOffset);
+    long segment = table.getSegment(RowTable.getPosition(hash));
+    long slot = Segment.findSlot(pool, segment, hash, routingKey, key, ANY_LONG_KEY);
+    long header = slot == Segment.NO_SLOT ? Slot.EMPTY : Slot.getHeader(slot);
+    if (valueLength > 0
+        && valueLength == Slot.getValueLength(header)
+        && version >= Slot.getVersion(slot)) {
+      // The common write changes no counter, and no other thread reads a replica.
+      long valueAddress = Slot.getValueAddress(pool, slot, Segment.getStride(segment), header);
+      Slot.setVersion(slot, version, Slot.ALWAYS_RELEASED);
+      Words.copyUnpadded(buffer, valueOffset, valueAddress, valueLength);
+    } else {
+      RowWrite write = writer.getLongKeyWrite();
+      write.tableNumber = table.getNumber();
+      write.routingKey = routingKey;
+      write.keyWord = key;
+      write.hash = hash;
+      write.segment = segment;
+      write.slot = slot;
+      write.setValue(buffer, valueOffset, valueLength, version);
+      performWrite(write);
+    }
+    return valueOffset + Math.max(valueLength, 0);
   }
 
   /**

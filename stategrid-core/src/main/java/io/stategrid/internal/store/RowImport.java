@@ -125,7 +125,7 @@ public final class RowImport {
       if (target.findTable(tableId) != null) {
         return false;
       }
-      table = target.pool.getTableRegistry().getTable(target.addTable(tableId));
+      table = target.addTable(tableId);
     }
     long lengthBefore = source.getMappedLength();
     long structureVersion = TableRoot.getStructureVersion(sourceTable);

@@ -19,6 +19,7 @@ final class RowTable {
   private final PartitionRows owner;
   private final MemoryPool pool;
   private final int tableId;
+  private final int number;
   private final SweepState sweepState = new SweepState();
 
   /** The address of the {@link TableRoot}, which has copies of the next two fields for readers. */
@@ -58,6 +59,7 @@ final class RowTable {
     // A segment without slots is full, so the first row selects the stride.
     publishSegment(Segment.allocate(pool, 0, Slot.getMinStride(0), 0), 0);
     TableRoot.publishTableId(rootAddress, tableId);
+    number = pool.getTableRegistry().addTable(this);
   }
 
   static int getPosition(long hash) {
@@ -75,6 +77,11 @@ final class RowTable {
 
   int getTableId() {
     return tableId;
+  }
+
+  /** Returns the number of this table in the {@link TableRegistry}. */
+  int getNumber() {
+    return number;
   }
 
   SweepState getSweepState() {

@@ -5,9 +5,6 @@ import org.agrona.DirectBuffer;
 /** A decoded {@link RowRecord} in a {@link WriteBatch}, and where its row is. Reusable. */
 @SuppressWarnings("NullAway.Init") // WriteBatch sets every field before it is read.
 final class RowWrite {
-  /** The key length of an element that only loads its row. */
-  static final int PREFETCH_ONLY = -1;
-
   private final TableRegistry registry;
 
   int tableNumber;

@@ -9,6 +9,7 @@ final class RowWriter {
   private final MemoryPool pool;
   private final SegmentRebuilder rebuilder;
   private final RowSweeper sweeper;
+  private final RowWrite longKeyWrite;
 
   /** The key of the write that was last passed to {@link #seekRow}. */
   private final RowData key = new RowData();
@@ -17,6 +18,13 @@ final class RowWriter {
     this.pool = pool;
     rebuilder = new SegmentRebuilder(pool);
     sweeper = new RowSweeper(pool, rebuilder);
+    longKeyWrite = new RowWrite(pool.getTableRegistry());
+    longKeyWrite.releaseTimeNs = Slot.ALWAYS_RELEASED;
+  }
+
+  /** Returns a reusable write of a replica's row with a long key, whose slot the caller finds. */
+  RowWrite getLongKeyWrite() {
+    return longKeyWrite;
   }
 
   RowSweeper getSweeper() {

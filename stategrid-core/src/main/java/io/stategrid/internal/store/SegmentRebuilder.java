@@ -61,15 +61,22 @@ final class SegmentRebuilder {
       slots = new long[2 * Segment.getCapacity(segment)];
       hashes = new long[slots.length];
     }
+    // Branch-free, because a quarter of the slots is empty, and their cache misses must overlap.
+    int count = 0;
+    long end = base + Segment.getLength(segment);
+    int stride = Segment.getStride(segment);
+    for (long slot = Segment.getSlot(base, segment, 0); slot < end; slot += stride) {
+      slots[count] = slot;
+      count += (Slot.ABSENT - 1 - Slot.getValueLength(Slot.getHeader(slot))) >>> (Integer.SIZE - 1);
+    }
+    rowCount = count;
     Arrays.fill(rowCountByStride, 0);
     minStride = Slot.getMinStride(0);
-    rowCount = 0;
-    for (int index = -1; (index = Segment.findRowIndex(base, segment, index + 1)) >= 0; ) {
-      long slot = Segment.getSlot(base, segment, index);
+    for (int row = 0; row < count; row++) {
+      long slot = slots[row];
       long header = Slot.getHeader(slot);
       countRow(Slot.getKeyLength(header), Slot.getValueLength(header));
-      slots[rowCount] = slot;
-      hashes[rowCount++] =
+      hashes[row] =
           KeyHash.getHash(Slot.getRoutingKey(slot), Slot.getKeyWord(slot), pool.getHashSeed());
     }
   }

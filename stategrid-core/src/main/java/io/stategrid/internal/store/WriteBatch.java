@@ -1,7 +1,5 @@
 package io.stategrid.internal.store;
 
-import static org.agrona.UnsafeApi.getLong;
-
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 
@@ -13,10 +11,6 @@ import org.agrona.DirectBuffer;
  *
  * <p>The writes of one row keep their order. A write replaces a deferred one with the same long key
  * and release time, which no read time could select.
- *
- * <p>Java has no prefetch instruction, and a load stays in the CPU's reorder buffer until it
- * completes, so misses overlap only if the loads are close together. Each level of a lookup
- * (directory, slot) is therefore loaded for all rows in a short loop of its own.
  */
 public final class WriteBatch {
   /** An index must fit a byte. */
@@ -27,16 +21,8 @@ public final class WriteBatch {
   private final RowData key = new RowData();
   private final RowWrite[] writes = new RowWrite[CAPACITY];
 
-  /** For each write, the address of the next level of its lookup. */
-  private final long[] addresses = new long[CAPACITY];
-
-  private final long[] segmentBases = new long[CAPACITY];
-
   /** By hash bits, the index of the last write that had them. It may be from an earlier batch. */
   private final byte[] lastIndexes = new byte[4 * CAPACITY];
-
-  /** By hash bits, a row that was prefetched recently. It is probably still in the cache. */
-  private final int[] prefetchedRows = new int[4 * CAPACITY];
 
   private int writeCount;
   private int depth;
@@ -103,22 +89,9 @@ public final class WriteBatch {
     performOnlyWrite(write);
   }
 
-  /** Loads a row's cache lines together with those of the deferred writes. */
-  void addPrefetch(int tableNumber, long routingKey, RowData row) {
-    long hash = KeyHash.getHash(routingKey, row, pool.getHashSeed());
-    RowWrite write = writes[writeCount];
-    write.tableNumber = tableNumber;
-    write.hash = hash;
-    write.keyLength = RowWrite.PREFETCH_ONLY;
-    int fingerprint = (int) hash + tableNumber;
-    int bucket = fingerprint & (prefetchedRows.length - 1);
-    // Branch-free, because with skewed keys about every second row is skipped.
-    int difference = prefetchedRows[bucket] ^ fingerprint;
-    writeCount += (difference | -difference) >>> (Integer.SIZE - 1);
-    prefetchedRows[bucket] = fingerprint;
-    if (depth == 0 || writeCount == CAPACITY) {
-      flush();
-    }
+  /** Returns whether a write now would be deferred. */
+  boolean isOpen() {
+    return depth > 0;
   }
 
   /** Performs the deferred writes now. */
@@ -129,11 +102,12 @@ public final class WriteBatch {
     }
     writeCount = 0;
     pool.requireOpen();
-    loadSlots(count);
     for (int index = 0; index < count; index++) {
-      if (writes[index].keyLength != RowWrite.PREFETCH_ONLY) {
-        performWrite(writes[index]);
-      }
+      pool.getPrefetcher().addRow(writes[index].getTable(), writes[index].hash);
+    }
+    pool.getPrefetcher().loadRows();
+    for (int index = 0; index < count; index++) {
+      performWrite(writes[index]);
     }
   }
 
@@ -146,10 +120,7 @@ public final class WriteBatch {
       int keyLength,
       long releaseTimeNs) {
     pool.requireOpen();
-    int tableNumber = rows.findTableNumber(tableId);
-    if (tableNumber == TableRegistry.NO_NUMBER) {
-      tableNumber = rows.addTable(tableId);
-    }
+    int tableNumber = rows.getOrAddTable(tableId).getNumber();
     long hash = KeyHash.getHash(routingKey, keyWord, pool.getHashSeed());
     int bucket = (int) hash & (lastIndexes.length - 1);
     RowWrite write = writes[lastIndexes[bucket]];
@@ -179,23 +150,6 @@ public final class WriteBatch {
   private void performOnlyWrite(RowWrite write) {
     writeCount = 0;
     performWrite(write);
-  }
-
-  private void loadSlots(int count) {
-    for (int index = 0; index < count; index++) {
-      addresses[index] = writes[index].getTable().getEntryAddress(writes[index].getPosition());
-    }
-    for (int index = 0; index < count; index++) {
-      long segment = getLong(addresses[index]);
-      addresses[index] = Segment.getHomeSlot(pool.getAddress(segment), segment, writes[index].hash);
-      segmentBases[index] = pool.getAddress(segment);
-    }
-    long sum = 0;
-    for (int index = 0; index < count; index++) {
-      // An insert also needs the counters of its segment.
-      sum += Segment.loadHomeLines(addresses[index]) + getLong(segmentBases[index]);
-    }
-    key.consumeWord(sum);
   }
 
   private void performWrite(RowWrite write) {

@@ -62,6 +62,10 @@ public final class PartitionTime {
   private long restoredAgeMs;
 
   private long lastRebootTimeMs;
+
+  /** The highest expired version of {@link #marks}. */
+  private long maxExpiredVersion;
+
   private long startMs;
   private boolean hasStarted;
   private long upperOffsetMs;
@@ -166,6 +170,9 @@ public final class PartitionTime {
 
   /** Returns whether {@code storedRow} has expired, although it has not been removed yet. */
   public boolean isExpired(RowData storedRow) {
+    if (storedRow.getVersion() > maxExpiredVersion && marks.size() == retentions.getTableCount()) {
+      return false;
+    }
     int tableIndex = retentions.findTableIndex(storedRow.getTableId());
     return tableIndex >= 0 && storedRow.getVersion() <= getMarks(tableIndex).getExpiredVersion();
   }
@@ -259,6 +266,7 @@ public final class PartitionTime {
       hasChanged |= tableMarks.expireRows(history, nowMs + lowerOffsetMs, retentionMs);
       scheduleWrite(tableMarks.getDeadlineMs() - lowerOffsetMs);
     }
+    maxExpiredVersion = Math.max(maxExpiredVersion, tableMarks.getExpiredVersion());
     if (hasChanged) {
       writer.accept(tableMarks.encode(row));
     }
@@ -267,6 +275,7 @@ public final class PartitionTime {
   private ExpiryMarks getMarks(int tableIndex) {
     while (marks.size() <= tableIndex) {
       marks.add(new ExpiryMarks(rows, retentions.getTableId(marks.size()), row));
+      maxExpiredVersion = Math.max(maxExpiredVersion, marks.getLast().getExpiredVersion());
     }
     return marks.get(tableIndex);
   }

@@ -22,8 +22,8 @@ import org.junit.jupiter.api.Test;
 class BackupApplierTest {
   private static final int ENTRY_LENGTH = 128;
 
-  /** Half a log segment. */
-  private static final int BATCH_COUNT = 4;
+  /** One log segment. */
+  private static final int BATCH_COUNT = 8;
 
   private final MemoryPool memory = new MemoryPool(Capacities.SMALL, 0);
   private final LogMemory logMemory = new LogMemory(memory);
@@ -69,8 +69,8 @@ class BackupApplierTest {
       receiveEntries(first, 10 * BATCH_COUNT);
       receiveEntries(second, 10 * BATCH_COUNT);
       applier.applyDueBatches(0);
-      assertTrue(first.getPendingLength() < 4 * BATCH_COUNT * ENTRY_LENGTH);
-      assertTrue(second.getPendingLength() < 4 * BATCH_COUNT * ENTRY_LENGTH);
+      assertTrue(first.getPendingLength() < 2 * BATCH_COUNT * ENTRY_LENGTH);
+      assertTrue(second.getPendingLength() < 2 * BATCH_COUNT * ENTRY_LENGTH);
     }
   }
 

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaStateTest {
   private static final int SYSTEM_TABLE_ID = 1;
@@ -137,13 +138,46 @@ class ReplicaStateTest {
     expected.applyEntries(expiry, 0, LogEntry.HEADER_LENGTH);
     entries.add(expiry);
 
-    memory.getWriteBatch().begin();
-    entries.forEach(entry -> actual.addEntries(entry, 0, LogEntry.getLength(entry, 0), applier));
-    applier.flushResults();
-    memory.getWriteBatch().end();
+    applyAsBatch(entries, actual, applier);
 
     assertNull(actual.getCallers().findRecords(1));
     assertEquals(describeState(expected), describeState(actual));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 100, 1500})
+  void batchesMatchImmediateEntriesForCallersWithEqualLowBits(int batchLength) {
+    SplittableRandom random = new SplittableRandom(batchLength);
+    ReplicaState expected = new ReplicaState(0, memory);
+    ReplicaState actual = new ReplicaState(0, memory);
+    BackupApplier applier = new BackupApplier(memory);
+    int[] callerIds = {1, 2, 257, 513};
+    long[] lastSequences = new long[callerIds.length];
+    for (int round = 0; round < 20; round++) {
+      List<UnsafeBuffer> entries = new ArrayList<>();
+      for (int count = 0; count < batchLength; count++) {
+        int caller = random.nextInt(callerIds.length);
+        lastSequences[caller] += random.nextInt(50) == 0 ? 3 : 1;
+        int awaitedDistance = (int) Math.min(lastSequences[caller] - 1, random.nextInt(12));
+        UnsafeBuffer entry =
+            createEntry(1, callerIds[caller], (int) lastSequences[caller], awaitedDistance, random);
+        expected.applyEntries(entry, 0, LogEntry.getLength(entry, 0));
+        entries.add(entry);
+      }
+      applyAsBatch(entries, actual, applier);
+      assertEquals(describeState(expected), describeState(actual), "round=" + round);
+    }
+  }
+
+  private static void applyAsBatch(
+      List<UnsafeBuffer> entries, ReplicaState state, BackupApplier applier) {
+    ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
+    int length = 0;
+    for (UnsafeBuffer entry : entries) {
+      batch.putBytes(length, entry, 0, LogEntry.getLength(entry, 0));
+      length += LogEntry.getLength(entry, 0);
+    }
+    state.addEntries(batch, 0, length, applier);
   }
 
   private static void loadPatch(

@@ -48,6 +48,24 @@
               </arguments>
             </configuration>
           </execution>
+          <execution>
+            <!-- See journal/decisions/deoptimization.md. -->
+            <id>suppress-traps</id>
+            <phase>compile</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>${stategrid.java}</executable>
+              <arguments>
+                <argument>-XX:TieredStopAtLevel=1</argument>
+                <argument>-classpath</argument>
+                <classpath/>
+                <argument>io.stategrid.internal.jit.TrapSuppressorInserter</argument>
+                <argument>${project.build.outputDirectory}</argument>
+              </arguments>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>

@@ -1,4 +1,4 @@
-/** A build step that limits the work of the JIT compiler. No member runs it. */
+/** Limits the work of the JIT compiler, mostly by build steps. */
 @NullMarked
 package io.stategrid.internal.jit;
 

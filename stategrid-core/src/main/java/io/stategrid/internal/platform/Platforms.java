@@ -5,6 +5,7 @@ import io.stategrid.GridException;
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.config.JvmOptions;
 import io.stategrid.internal.failure.FailureLatch;
+import io.stategrid.internal.jit.TrapSuppressor;
 import io.stategrid.internal.storage.Disk;
 import io.stategrid.internal.storage.NativeDisk;
 import java.security.SecureRandom;
@@ -28,6 +29,7 @@ public final class Platforms {
    */
   public static Platform openNative(GridConfig config) {
     requireSupportedRuntime();
+    TrapSuppressor.start();
     if (config.getBindAddress().getPort() == 0) {
       throw new GridException(
           "bind_address must have a fixed port, not 0, so that other members can reach it");

@@ -21,7 +21,7 @@ final class ReadSampler {
   private long intervalNs;
   private final int[] credits = new int[AFTER_MISS + 1];
   private int[] hotPositions = new int[0];
-  private volatile long[] faultWindows = new long[0];
+  private volatile long[] faultWindows = {Long.MAX_VALUE, Long.MAX_VALUE};
   private long creditedUntilNs = Long.MIN_VALUE;
   private boolean hasMissed;
 
@@ -63,7 +63,7 @@ final class ReadSampler {
     if (nowNs - creditedUntilNs < intervalNs / FAULT_RATE_FACTOR) {
       return;
     }
-    long currentIntervalNs = isNearFault(nowNs) ? intervalNs / FAULT_RATE_FACTOR : intervalNs;
+    long currentIntervalNs = intervalNs / getRateFactor(nowNs);
     long earned = (nowNs - creditedUntilNs) / currentIntervalNs;
     creditedUntilNs += earned * currentIntervalNs;
     for (int i = 0; i < credits.length; i++) {
@@ -114,13 +114,16 @@ final class ReadSampler {
     return false;
   }
 
-  private boolean isNearFault(long nowNs) {
+  /**
+   * Returns {@link #FAULT_RATE_FACTOR} near a fault, and otherwise 1. A branch that only a fault
+   * takes would make the JVM discard the compiled load loop just before each measured outage.
+   */
+  private int getRateFactor(long nowNs) {
     long[] windows = faultWindows;
+    int outsideBit = 1;
     for (int i = 0; i < windows.length; i += 2) {
-      if (windows[i] <= nowNs && nowNs <= windows[i + 1]) {
-        return true;
-      }
+      outsideBit &= Long.signum(nowNs ^ Math.max(windows[i], Math.min(nowNs, windows[i + 1])));
     }
-    return false;
+    return FAULT_RATE_FACTOR - outsideBit * (FAULT_RATE_FACTOR - 1);
   }
 }

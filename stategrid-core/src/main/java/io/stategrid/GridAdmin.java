@@ -69,8 +69,8 @@ public final class GridAdmin {
   }
 
   /**
-   * Changes the retention of a replicas-only table at once, also for its stored rows. Running
-   * members continue, and those that start later must declare {@code retention}.
+   * Changes the retention of a table that has one or is replicas-only, at once, also for its stored
+   * rows. Running members continue, and those that start later must declare {@code retention}.
    */
   public static void setRetention(GridConfig config, String tableName, Duration retention) {
     requestCatalog(config, CatalogChange.setRetention(tableName, retention));

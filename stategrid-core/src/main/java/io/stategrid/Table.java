@@ -35,6 +35,15 @@ public final class Table<T> {
     return new Table<>(name, Schema.of(rowType), true, null);
   }
 
+  /**
+   * Declares a copied table whose rows the primary deletes at least {@code retention} after their
+   * last write. Subscriptions see those deletes. A row can stay for longer, so where the exact time
+   * matters, store it in the row.
+   */
+  public static <T extends Record> Table<T> of(String name, Class<T> rowType, Duration retention) {
+    return new Table<>(name, Schema.of(rowType), true, Identifiers.checkRetention(name, retention));
+  }
+
   /** Declares a table that only a partition's replicas hold, for use by entry processors. */
   public static <T extends Record> Table<T> ofReplicasOnly(String name, Class<T> rowType) {
     return new Table<>(name, Schema.of(rowType), false, null);

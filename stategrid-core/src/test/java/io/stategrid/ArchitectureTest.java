@@ -148,6 +148,7 @@ class ArchitectureTest {
             .flatMap(type -> type.getMethods().stream())
             .filter(method -> method.getModifiers().contains(JavaModifier.PUBLIC))
             .filter(method -> !method.getRawReturnType().getName().matches("void|boolean"))
+            .filter(method -> !method.getName().equals("appendDelete")) // It returns a log index.
             .map(method -> method.getName())
             .sorted()
             .toList();

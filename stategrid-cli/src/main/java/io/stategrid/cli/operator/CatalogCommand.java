@@ -107,7 +107,7 @@ public final class CatalogCommand {
         index = "1..*",
         arity = "1..*",
         paramLabel = "TABLE",
-        description = "The names of replicas-only tables.")
+        description = "The names of tables that have a retention, or are replicas-only.")
     List<String> tableNames;
 
     @Override

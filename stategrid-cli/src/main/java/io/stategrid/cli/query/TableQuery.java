@@ -16,6 +16,7 @@ import io.stategrid.internal.store.RowRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -63,7 +64,10 @@ public final class TableQuery {
 
   /** Returns a table that a member can register in order to copy that of {@code declaration}. */
   public static Table<OpaqueValue> declareCopiedTable(TableDeclaration declaration) {
-    return Table.of(declaration.name(), OpaqueValue.class);
+    Duration retention = declaration.retention();
+    return retention == null
+        ? Table.of(declaration.name(), OpaqueValue.class)
+        : Table.of(declaration.name(), OpaqueValue.class, retention);
   }
 
   /**

@@ -105,10 +105,14 @@ public record CatalogChange(Kind kind, String name, long value) {
 
   private void changeTable(List<TableDeclaration> tables) {
     List<String> names =
-        tables.stream().filter(table -> !table.isCopied()).map(TableDeclaration::name).toList();
+        tables.stream()
+            .filter(table -> !table.isCopied() || table.retention() != null)
+            .map(TableDeclaration::name)
+            .toList();
     if (!names.contains(name)) {
       throw new IllegalArgumentException(
-          "table=%s is not among the catalog's replicas-only tables %s".formatted(name, names));
+          "table=%s is not among the tables that are replicas-only or have a retention: %s"
+              .formatted(name, names));
     }
     Duration retention = Identifiers.checkRetention(name, Duration.ofNanos(value));
     tables.replaceAll(known -> known.name().equals(name) ? known.withRetention(retention) : known);

@@ -12,7 +12,9 @@ import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.store.RowData;
+import io.stategrid.internal.store.RowRecord;
 import io.stategrid.internal.stream.FramePublisher;
+import io.stategrid.internal.time.ExpiryDeleter;
 import io.stategrid.internal.time.PartitionTime;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
@@ -40,6 +42,7 @@ final class Primary implements RowSource {
   private final Followers followers;
   private final long startIndex;
   private final PartitionTime time;
+  private final ExpiryDeleter expiryDeleter;
   private long publishedIndex;
 
   /** The published entries after this one have gone only to the hosts of their callers. */
@@ -66,6 +69,12 @@ final class Primary implements RowSource {
     time =
         new PartitionTime(
             services.hostClocks(), services.retentions(), replica.getState().getRows());
+    expiryDeleter =
+        new ExpiryDeleter(
+            services.retentions(),
+            replica.getState().getRows(),
+            context.getConfig().getPartitionCount(),
+            this::appendDelete);
     followers = new Followers(context, services.leasePolicy(), replica, set, time);
     long lastIndex = replica.getState().getLastIndex();
     long oldestIndex =
@@ -217,6 +226,9 @@ final class Primary implements RowSource {
   /** Sends the new entries to the followers and to the storage. */
   void replicate() {
     recordTime(context.getNowNs());
+    if (services.retentions().hasCopiedTables() && isWritable()) {
+      expiryDeleter.deleteRows(context.getNowNs(), publishedIndex);
+    }
     followers.sendEntries(broadcastIndex);
     replica.storeEntries();
   }
@@ -327,6 +339,16 @@ final class Primary implements RowSource {
 
   private long getLeaseEndNs() {
     return isSuspended ? Long.MIN_VALUE : Math.min(followers.getLeaseEndNs(), timestampLimitNs);
+  }
+
+  private long appendDelete(long routingKey, RowData row) {
+    UnsafeBuffer entry = services.entry();
+    LogEntry.begin(entry, set.epoch(), 0, 0, 0, routingKey);
+    LogEntry.finish(
+        entry, EntryKind.MAINTENANCE, 0, RowRecord.encode(row, entry, LogEntry.HEADER_LENGTH));
+    appendEntry(entry);
+    context.increment(Counter.EXPIRY_DELETES);
+    return replica.getLastIndex();
   }
 
   private void appendControlEntry(byte kind, int callerId, long sequence) {

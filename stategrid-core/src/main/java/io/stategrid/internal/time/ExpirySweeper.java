@@ -1,14 +1,16 @@
 package io.stategrid.internal.time;
 
+import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.replication.Replica;
 import io.stategrid.internal.replication.ReplicaState;
 import io.stategrid.internal.store.RowData;
 import org.agrona.collections.LongArrayList;
 
 /**
- * Removes the expired rows of a member's replicas. A replica is swept in proportion to the rows
- * that it writes, which bounds its expired rows at about a quarter of its live ones. A small,
- * steady budget besides empties the replicas that have gone idle.
+ * Removes the expired rows of a member's replicas-only tables; see also {@link ExpiryDeleter}. A
+ * replica is swept in proportion to the rows that it writes, which bounds its expired rows at about
+ * a quarter of its live ones. A small, steady budget besides empties the replicas that have gone
+ * idle.
  */
 public final class ExpirySweeper {
   private static final int SLOTS_PER_WRITE = 6;
@@ -65,7 +67,7 @@ public final class ExpirySweeper {
         expiredVersions.addLong(ExpiryMarks.readExpiredVersion(state.getRows(), tableId, row));
       }
       long expiredVersion = expiredVersions.getLong(tableIndex);
-      if (expiredVersion > 0) {
+      if (expiredVersion > 0 && !TableFilter.isCopiedAnywhere(tableId)) {
         removedCount += state.getRows().removeExpired(tableId, expiredVersion, slotBudget);
       }
     }

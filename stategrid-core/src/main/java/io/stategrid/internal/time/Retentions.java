@@ -2,6 +2,7 @@ package io.stategrid.internal.time;
 
 import io.stategrid.Table;
 import io.stategrid.internal.catalog.Catalog;
+import io.stategrid.internal.protocol.TableFilter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ public final class Retentions {
   private final LongArrayList retentionsMs = new LongArrayList();
   private final Int2IntHashMap indexesByTableId = new Int2IntHashMap(-1);
   private int changeCount;
+  private boolean hasCopiedTables;
 
   public Retentions(List<Table<?>> declaredTables) {
     declaredTables.stream()
@@ -63,18 +65,23 @@ public final class Retentions {
     return changeCount;
   }
 
-  /** Returns the index of {@code tableId}, or -1 if its rows never expire. */
+  public boolean hasCopiedTables() {
+    return hasCopiedTables;
+  }
+
+  /** Returns the index of {@code tableId}, or -1 if its rows never expire, or only by a delete. */
   int findTableIndex(int tableId) {
-    return indexesByTableId.get(tableId);
+    return TableFilter.isCopiedAnywhere(tableId) ? -1 : indexesByTableId.get(tableId);
   }
 
   private void setRetention(int tableId, Duration retention) {
     addTable(tableId);
-    retentionsMs.setLong(findTableIndex(tableId), retention.plusNanos(999_999).toMillis());
+    retentionsMs.setLong(indexesByTableId.get(tableId), retention.plusNanos(999_999).toMillis());
   }
 
   private void addTable(int tableId) {
-    if (findTableIndex(tableId) < 0) {
+    if (!indexesByTableId.containsKey(tableId)) {
+      hasCopiedTables |= TableFilter.isCopiedAnywhere(tableId);
       indexesByTableId.put(tableId, tableIds.size());
       tableIds.addInt(tableId);
       retentionsMs.addLong(NONE);

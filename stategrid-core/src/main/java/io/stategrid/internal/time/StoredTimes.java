@@ -1,5 +1,6 @@
 package io.stategrid.internal.time;
 
+import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.internal.store.RowData;
 import java.util.Arrays;
@@ -22,7 +23,7 @@ public final class StoredTimes {
     for (int tableId :
         rows.findTableIds().filter(id -> id > SystemRows.SAMPLE_WAIT_KEY).toArray()) {
       long version = ExpiryMarks.readExpiredVersion(rows, tableId, row);
-      if (version > 0) {
+      if (version > 0 && !TableFilter.isCopiedAnywhere(tableId)) {
         expiredVersionsByTableId.put(tableId, version);
       }
     }
@@ -40,6 +41,7 @@ public final class StoredTimes {
     }
   }
 
+  /** Returns false for a copied table, whose rows are present until they are deleted. */
   public boolean isExpired(int tableId, long version) {
     return version <= expiredVersionsByTableId.get(tableId);
   }

@@ -17,7 +17,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class ExpirySweeperTest {
-  private static final int TABLE_ID = 1000;
+  private static final int TABLE_ID = 1001; // An odd id is replicas-only.
 
   @Test
   void removesRowThatExpiresAfterAnEarlierSweep() {

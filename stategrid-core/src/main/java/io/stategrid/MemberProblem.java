@@ -41,7 +41,13 @@ public record MemberProblem(Kind kind, Severity severity, String message) {
     /** Some of the member's local copies have not caught up with their primaries for seconds. */
     COPY_BEHIND,
     /** The data directory has no current stamp, so a restored copy could pass for it. */
-    RESTORE_UNDETECTABLE
+    RESTORE_UNDETECTABLE,
+
+    /**
+     * The member's host has a much worse link, disk or CPU than the others, and so is no primary.
+     * {@code stategrid status} exits with 1.
+     */
+    HOST_SLOW
   }
 
   /** The effect of a problem, most severe first. */

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Names every cause of failing updates, and every warning, that a survey has found. */
 final class ClusterProblems {
+  static final String HOST_SLOW = "host_slow";
+
   /**
    * For this long after its removal, a silent member counts as a process whose updates fail. After
    * that it is taken for a host that has been retired.
@@ -59,8 +61,12 @@ final class ClusterProblems {
               "only %d hosts with replicas run, but required_backups=%d needs %d"
                   .formatted(hostCount, requiredBackups, requiredBackups + 1)));
     }
+    survey.view().slowHosts().forEach(host -> problems.add(new Problem(HOST_SLOW, false, null, host.formatMessage())));
     for (SurveyedMember member : survey.members()) {
       for (MemberProblem problem : member.getProblems()) {
+        if (problem.kind() == MemberProblem.Kind.HOST_SLOW) {
+          continue; // The cluster state names it once, even if its members do not answer.
+        }
         problems.add(
             new Problem(
                 problem.kind().name().toLowerCase(Locale.ROOT),

@@ -9,8 +9,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description =
-        "Shows members, partitions and load. Exits with 1 if updates are failing, and names the"
-            + " cause.")
+        "Shows members, partitions and load. Exits with 1 if updates are failing or a host is"
+ + " slow, and names the cause.")
 public final class StatusCommand extends ClusterCommand {
   @Option(names = "--json", description = "Prints JSON, with every counter.")
   boolean isJson;
@@ -26,7 +26,7 @@ public final class StatusCommand extends ClusterCommand {
       } else {
         StatusPrinter.printReport(report, output);
       }
-      return report.hasFailingUpdates() ? EXIT_NEGATIVE : 0;
+      return report.hasFailingUpdatesOrSlowHost() ? EXIT_NEGATIVE : 0;
     }
   }
 }

@@ -111,8 +111,8 @@ record StatusReport(
         survey.members().stream().map(member -> describeMember(survey, member)).toList());
   }
 
-  boolean hasFailingUpdates() {
-    return problems.stream().anyMatch(Problem::updatesFail);
+  boolean hasFailingUpdatesOrSlowHost() {
+    return problems.stream().anyMatch(problem -> problem.updatesFail() || problem.kind().equals(ClusterProblems.HOST_SLOW));
   }
 
   String formatJson() {

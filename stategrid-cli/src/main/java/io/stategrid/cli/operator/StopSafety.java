@@ -70,9 +70,9 @@ final class StopSafety {
     if (hostNames.size() > Math.max(2, survey.view().requiredBackups() + 1)) {
       return List.of();
     }
-    return holders.stream()
-        .flatMap(member ->
-            member.faultyLinkHostNames().stream()
+    return survey.members().stream()
+.filter(member -> hostNames.contains(member.hostName()))
+.flatMap(member -> member.faultyLinkHostNames().stream()
                 .filter(hostNames::contains)
                 .map(other ->
                     "the link from %s to %s loses long messages, and survivingHostCount=%d cannot avoid it"

@@ -61,7 +61,7 @@ public final class ClusterAgent {
   private final Bootstrap bootstrap;
   private final Discovery discovery;
   private final RecoveryAgent recovery;
-  private final LinkProbe linkProbe;
+  private final LinkReporter linkReporter;
   private final SplitBrainGuard splitBrainGuard;
   private final OperatorServer operatorServer;
   private final Departure departure;
@@ -114,10 +114,11 @@ public final class ClusterAgent {
     lastStepNs = lastClockNs;
     maxActiveStepNs = TimingLimits.getMaxControlStepNs(config);
     channel = new ControlChannel(transport);
-    linkProbe = new LinkProbe(config, memberId, channel);
+    
     seeds = new SeedList(config, resolver);
     reportCache = new ReportCache(config.getPartitionCount());
     view = new LocalView(config, self, transport, dataPlane);
+    linkReporter = new LinkReporter(transport, view);
     admission = new Admission(config, memberId, dataPlane.findStoredTableIds());
     lastDeclarations = admission.getRequest().declarations();
     departure = new Departure(self, config.getLeaveTimeout().toNanos());
@@ -129,7 +130,7 @@ public final class ClusterAgent {
             random,
             seeds,
             channel,
-            new ReportCollector(dataPlane, reportCache),
+            new ReportCollector(this::collectReports, reportCache),
             pauseMeter,
             admission,
             this::coordinateHeartbeat);
@@ -266,8 +267,7 @@ public final class ClusterAgent {
     splitBrainGuard.doWork(register.isLeader(), activeNs);
     Voter leader = heartbeats.getCoordinator(activeNs);
     view.setCoordinatorMemberId(leader == null ? 0 : leader.memberId());
-    // A change of the coordinator must not reset the probes, or it would end a link's blame.
-    linkProbe.doWork(!heartbeats.isCoordinatorSilent(activeNs), nowNs);
+    
     if (!view.isReplaced()) {
       // A savedVersion above the next startVersion would make this directory count as an old copy.
       heartbeats.setSavedVersion(
@@ -366,12 +366,20 @@ public final class ClusterAgent {
   /** Passes this member's current problems to {@code consumer}. */
   public void collectProblems(Consumer<MemberProblem> consumer) {
     admission.collectProblems(consumer);
-    linkProbe.collectProblems(consumer);
+    linkReporter.collectProblems(consumer);
+    ClusterRecord record = view.getRecord();
+    Member member = record == null ? null : record.state().findMember(self.memberId());
+    if (record != null && member != null) {
+      record.slowHosts().stream()
+          .filter(slowHost -> slowHost.hostName().equals(member.hostName()))
+          .map(slowHost -> MemberProblem.createWarning(MemberProblem.Kind.HOST_SLOW, slowHost.formatMessage()))
+          .forEach(consumer);
+    }
   }
 
   /** Returns the hosts to which this member's direct link does not carry long messages. */
   public List<String> getFaultyLinkHostNames() {
-    return linkProbe.getFaultyLinkHostNames();
+    return linkReporter.getFaultyLinkHostNames();
   }
 
   /** Returns this member's view of the cluster. */
@@ -391,6 +399,11 @@ public final class ClusterAgent {
     consumer.accept("cluster_state_repairs", disseminator.getRepairCount());
     consumer.accept("cluster_malformed_messages", malformedMessageCount);
     view.collectCounters(consumer);
+  }
+
+  private void collectReports(ReportSink sink) {
+    dataPlane.collectReports(sink);
+    linkReporter.collectReports(sink);
   }
 
   private void recoverSavedState() {
@@ -447,8 +460,7 @@ public final class ClusterAgent {
             | (isHandingOverCopy ? Heartbeat.HANDING_OVER_COPY : 0)
             | (dataPlane.isWritingSharedCopy() ? Heartbeat.WRITES_COPY : 0)
             | (operatorRequests.pollStop(previousNs, nowNs) ? Heartbeat.STOP_CLUSTER : 0)
-            | (linkProbe.isDegraded() ? Heartbeat.DEGRADED_LINK : 0)
-            | (transport.isHostSlow() ? Heartbeat.SLOW_HOST : 0));
+            );
     if (departure.isComplete(heartbeats, activeNs)) {
       register.stop();
       coordinator = null;
@@ -500,7 +512,7 @@ public final class ClusterAgent {
               channel,
               detector,
               new CatalogPlanner(self.memberId(), this::sendAdmissionNotice),
-              record == null ? List.of() : record.partitionWeights());
+              record == null ? List.of() : record.slowHosts());
     }
     return coordinator;
   }
@@ -561,8 +573,7 @@ public final class ClusterAgent {
           operatorServer.onCatalogRequest(CatalogRequest.read(body), source, activeNs);
       case CLUSTER_QUERY, CLUSTER_ANSWER, CREATION_REQUEST, CREATION_QUERY, SEED_REPORT ->
           bootstrap.onMessage(message, source, activeNs);
-      case LINK_PROBE -> linkProbe.onProbe(body, source);
-      case LINK_PROBE_REPLY -> linkProbe.onReply(body);
+      
       case CLUSTER_CHECK, CLUSTER_REPORT, CLUSTER_VERDICT -> {
         if (!isIsolated) {
           splitBrainGuard.onMessage(message, source, isServing(), activeNs);
@@ -721,7 +732,7 @@ public final class ClusterAgent {
       heartbeats.setState(record, proposal, proposal.ballot().version());
       admission.onState(record.state(), activeNs);
       operatorRequests.onState(record.state(), self.memberId());
-      linkProbe.onState(record.state());
+      
       departure.onCommitted(record, proposal, activeNs);
       if (view.deliverState()) {
         stateChangeNs = activeNs;

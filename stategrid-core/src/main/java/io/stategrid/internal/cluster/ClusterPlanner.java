@@ -62,15 +62,14 @@ final class ClusterPlanner {
       int initialHostCount,
       int ownersPerHost,
       FailureDetector detector,
-      CatalogPlanner catalogPlanner,
-      List<Integer> partitionWeights) {
+      CatalogPlanner catalogPlanner) {
     this.localMemberId = localMemberId;
     this.detector = detector;
     this.catalogPlanner = catalogPlanner;
     this.initialHostCount = initialHostCount;
     placement =
         new PlacementTracker(
-            ownersPerHost, new LoadMonitor(partitionWeights, detector.getTimeNs()));
+            ownersPerHost);
     newestEpochs = new int[partitionCount];
     newestEpochTimesNs = new long[partitionCount];
   }
@@ -127,7 +126,7 @@ final class ClusterPlanner {
             state.withTable(assignments, isStopping),
             false,
             detector.getFalseSuspicionScore(),
-            placement.getPartitionWeights(),
+            detector.getHostHealth().listSlowHosts(),
             record.lineage()),
         nextVoters,
         isUrgent,
@@ -184,7 +183,7 @@ final class ClusterPlanner {
             detector,
             reports,
             handoffEndTimesNs,
-            member -> placement.isAvoided(member, nowNs),
+            member -> placement.isAvoided(member, detector),
             changes);
     for (int partitionId = 0; partitionId < assignments.size(); partitionId++) {
       Assignment assignment = assignments.get(partitionId);

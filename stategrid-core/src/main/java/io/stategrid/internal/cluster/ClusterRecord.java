@@ -26,7 +26,8 @@ import org.agrona.collections.Long2LongHashMap;
  * (state | callerId | formerNodeId (absent in format version 2)) for each member
  * lineage | rollbackSource (both absent before format version 5)
  * lossEpoch (absent before format version 6)
- * nextCallerId | isStopping u8 | isStopped u8 | falseSuspicionScore | count | weight*
+ * nextCallerId | isStopping u8 | isStopped u8 | falseSuspicionScore 
+ * count | slowHost* (before format version 7: partition weights, which are ignored)
  * partitionCount | assignment*
  * savedVersion | count | restoredMemberId* of the lineage (absent before format version 5)
  * lostState of the lineage (absent if it has none)
@@ -43,7 +44,7 @@ import org.agrona.collections.Long2LongHashMap;
  * @param state its version is the proposal's, and is not encoded
  * @param isStopped a cluster stop is complete: every member exits
  * @param falseSuspicionScore passes the damping of an overloaded cluster to the next coordinator
- * @param partitionWeights passes {@link LoadMonitor#getWeights} to the next coordinator
+ * @param slowHosts the verdicts of {@link HostHealth}, for operators and the next coordinator
  */
 record ClusterRecord(
     long clusterId,
@@ -51,9 +52,10 @@ record ClusterRecord(
     ClusterState state,
     boolean isStopped,
     int falseSuspicionScore,
-    List<Integer> partitionWeights,
+    List<SlowHost> slowHosts,
     Lineage lineage) {
-  private static final int FORMAT_VERSION = 6;
+  private static final int FORMAT_VERSION = 7;
+  private static final int SLOW_HOSTS_FORMAT_VERSION = 7;
   private static final int LINEAGE_FORMAT_VERSION = 5;
   private static final int UNRELEASED_FORMAT_VERSION = 4;
   private static final int OLDEST_FORMAT_VERSION = 2;
@@ -72,8 +74,7 @@ record ClusterRecord(
         newState,
         isStopped,
         falseSuspicionScore,
-        partitionWeights,
-        newLineage);
+        slowHosts, newLineage);
   }
 
   /** Returns the former ids, without those whose directories this cluster may only have copied. */
@@ -141,7 +142,7 @@ record ClusterRecord(
     writer.writeString(state.rollbackSource()).writeVarint(state.lossEpoch());
     writer.writeVarint(state.nextCallerId()).writeBoolean(state.isStopping());
     writer.writeBoolean(isStopped).writeVarint(falseSuspicionScore);
-    writer.writeList(partitionWeights, weight -> writer.writeVarint(weight));
+    writer.writeList(slowHosts, slowHost -> slowHost.write(writer));
     writer.writeList(state.assignments(), row -> writeAssignment(writer, row, references));
     writer.writeVarint(lineage.savedVersion());
     writer.writeList(lineage.restoredMemberIds(), writer::writeLong);
@@ -189,7 +190,12 @@ record ClusterRecord(
     boolean isStopping = reader.readBoolean();
     boolean isStopped = reader.readBoolean();
     int falseSuspicionScore = reader.readInt();
-    List<Integer> partitionWeights = reader.readList(reader::readInt);
+    List<SlowHost> slowHosts = List.of();
+    if (formatVersion >= SLOW_HOSTS_FORMAT_VERSION) {
+      slowHosts = reader.readList(() -> SlowHost.read(reader));
+    } else {
+      reader.readList(reader::readInt);
+    }
     List<Assignment> assignments =
         reader.readList(() -> readAssignment(reader, formatVersion, members));
     if (hasLineage) {
@@ -198,14 +204,7 @@ record ClusterRecord(
     if (!rollbackSource.isEmpty() && reader.hasRemaining()) {
       lineage = lineage.withLostState(Lineage.StateId.read(reader));
     }
-    if (partitionWeights.contains(0)
-        || !(partitionWeights.isEmpty() || partitionWeights.size() == assignments.size())) {
-      throw new WireFormatException(
-          "partitionWeights="
-              + partitionWeights
-              + " must be positive, for partitionCount="
-              + assignments.size());
-    }
+    
     long version = proposal.ballot().version();
     return new ClusterRecord(
         clusterId,
@@ -222,8 +221,7 @@ record ClusterRecord(
             lossEpoch),
         isStopped,
         falseSuspicionScore,
-        partitionWeights,
-        lineage);
+        slowHosts, lineage);
   }
 
   /** Writes what a process says about itself. */

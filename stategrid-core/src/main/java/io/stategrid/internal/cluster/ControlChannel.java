@@ -63,9 +63,7 @@ final class ControlChannel {
     FRAGMENT_REQUEST,
     CLUSTER_CHECK,
     CLUSTER_REPORT,
-    CLUSTER_VERDICT,
-    LINK_PROBE,
-    LINK_PROBE_REPLY
+    CLUSTER_VERDICT
   }
 
   /** A complete message; {@code body} is positioned after the header. */
@@ -143,14 +141,24 @@ final class ControlChannel {
     transport.sendToAddress(address, message.frame(), 0, message.frame().capacity());
   }
 
-  /** Sends a message in fragments that need no IP fragmentation. That takes many round trips. */
+  /**
+   * Sends a message in fragments that fit any MTU, unless it has too many. That takes many round
+   * trips. A long manifest is split in turn.
+   */
   void sendInShortPackets(InetSocketAddress address, MessageType type, Consumer<WireWriter> body) {
     body.accept(startMessage(type));
-    send(
-        address,
+    if (writer.getLength() > FragmentedMessage.MAX_SHORT_FRAGMENT_COUNT * SHORT_FRAGMENT_LENGTH) {
+      return;
+    }
+    EncodedMessage message =
         writer.getLength() <= SHORT_FRAGMENT_LENGTH
             ? finishMessage()
-            : splitMessage(SHORT_FRAGMENT_LENGTH));
+            : splitMessage(SHORT_FRAGMENT_LENGTH);
+    if (writer.getLength() > SHORT_FRAGMENT_LENGTH) {
+      store.storeFragments(message.fragments());
+      message = splitMessage(SHORT_FRAGMENT_LENGTH);
+    }
+    send(address, message);
   }
 
   /** Sends all fragments at once, because each member's requests would cost more. */
@@ -177,13 +185,7 @@ final class ControlChannel {
     WireReader body = message.body();
     byte[] bytes = null;
     switch (message.type()) {
-      case MANIFEST -> {
-        FragmentedMessage manifest = FragmentedMessage.read(body);
-        boolean isBroadcast =
-            transport.getSourceAddress() == null
-                && manifest.head()[0] != getTypeCode(MessageType.CONSENSUS);
-        bytes = store.onManifest(source, manifest, isBroadcast ? _ -> {} : createRequester(source));
-      }
+      case MANIFEST -> bytes = onManifest(source, body);
       case FRAGMENT ->
           bytes =
               store.onFragment(source, Fragment.create(body.readBytes()), createRequester(source));
@@ -192,7 +194,18 @@ final class ControlChannel {
         return message;
       }
     }
+    if (bytes != null && bytes[0] == getTypeCode(MessageType.MANIFEST)) {
+      bytes = onManifest(source, decodeHeader(new WireReader(bytes)).body());
+    }
     return bytes == null ? null : decodeHeader(new WireReader(bytes));
+  }
+
+  private byte @Nullable [] onManifest(long source, WireReader body) {
+    FragmentedMessage manifest = FragmentedMessage.read(body);
+    boolean isBroadcast =
+        transport.getSourceAddress() == null
+            && manifest.head()[0] != getTypeCode(MessageType.CONSENSUS);
+    return store.onManifest(source, manifest, isBroadcast ? _ -> {} : createRequester(source));
   }
 
   /** Polls the transport of a process that is not a member, for messages of {@code type}. */
@@ -245,11 +258,11 @@ final class ControlChannel {
 
   private EncodedMessage splitMessage(int fragmentLength) {
     byte[] bytes = writer.getBuffer().byteArray();
-    int headLength = Math.clamp(writer.getLongestValueOffset(), 1, fragmentLength);
+    int headLength = Math.clamp(writer.getLongestValueOffset(), 1, fragmentLength / 2);
     List<Fragment> fragments =
         FragmentedMessage.splitBytes(bytes, headLength, writer.getLength(), fragmentLength);
     new FragmentedMessage(
-            Arrays.copyOf(bytes, headLength), fragments.stream().map(Fragment::checksum).toList())
+            Arrays.copyOf(bytes, headLength), fragmentLength, fragments.stream().map(Fragment::checksum).toList())
         .write(startMessage(MessageType.MANIFEST));
     return new EncodedMessage(new UnsafeBuffer(writer.toByteArray()), fragments);
   }

@@ -24,7 +24,7 @@ final class Coordinator {
 
   /**
    * After this long with only routine heartbeats, the only timers left are the expiries of cut
-   * links and weights. A plan allocates about 2 KB per partition.
+   * links and slow hosts. A plan allocates about 2 KB per partition.
    */
   private static final long DORMANT_THRESHOLD_NS = 15_000_000_000L;
 
@@ -81,7 +81,8 @@ final class Coordinator {
       ControlChannel channel,
       FailureDetector detector,
       CatalogPlanner catalogPlanner,
-      List<Integer> partitionWeights) {
+      List<SlowHost> slowHosts) {
+    detector.getHostHealth().inheritVerdicts(slowHosts, detector.getTimeNs());
     this.detector = detector;
     this.catalogPlanner = catalogPlanner;
     this.register = register;
@@ -96,8 +97,7 @@ final class Coordinator {
             config.getInitialHostCount(),
             config.getOwnersPerHost(),
             detector,
-            catalogPlanner,
-            partitionWeights);
+            catalogPlanner);
   }
 
   long getTerm() {
@@ -168,7 +168,7 @@ final class Coordinator {
       channel.send(member.address(), MessageType.PROBE, _ -> {});
     }
     // A voter that no host can replace keeps its vote, but need not coordinate.
-    if (detector.hasDegradedLink(memberId)
+    if (detector.getHostHealth().findVerdict(memberId) != null
         && !plan.isUrgent()
         && plan.voters().equals(committed.voters())) {
       register.transferLeadership();
@@ -179,7 +179,7 @@ final class Coordinator {
     if (next.state().hasSameContent(state)
         && next.isStopped() == record.isStopped()
         && next.lineage().getHead().equals(record.lineage().getHead())
-        && next.partitionWeights().equals(record.partitionWeights())
+        && next.slowHosts().equals(record.slowHosts())
         && voters.equals(committed.voters())) {
       if (clockNs - versionTimeNs >= getMaxVersionAgeNs(record, next)) {
         versionTimeNs = clockNs;
@@ -203,6 +203,9 @@ final class Coordinator {
       return 0;
     }
     register.propose(value, voters);
+    next.slowHosts().stream()
+        .filter(slowHost -> !record.slowHosts().contains(slowHost))
+        .forEach(slowHost -> LOGGER.log(Level.WARNING, slowHost::formatMessage));
     if (!plan.primaryChanges().isEmpty()) {
       LOGGER.log(Level.INFO, "proposed: {0}", plan.primaryChanges());
     }
@@ -255,19 +258,17 @@ final class Coordinator {
         : QUIET_PLAN_INTERVAL_NS;
   }
 
-  /** Returns whether the sender has no request, no fault to report and no high load. */
+  /** Returns whether the sender has no request and no fault to report. */
   private static boolean isRoutine(Heartbeat heartbeat) {
-    long updatesPerSecond = 0;
+    
     for (Report report : heartbeat.reports()) {
-      if (report.kind() == ReportKind.LOAD) {
-        updatesPerSecond += report.value();
-      } else if (report.kind() != ReportKind.LEARNER_READY) {
+      if (report.kind() != ReportKind.LOAD && report.kind() != ReportKind.LEARNER_READY) {
         return false;
       }
     }
     return heartbeat.flags() == 0
         && heartbeat.joinRequest() == null
         && heartbeat.lossAcceptance() == null
-        && updatesPerSecond < LoadMonitor.HIGH_UPDATES_PER_SECOND;
+        ;
   }
 }

@@ -225,9 +225,11 @@ final class FailoverPlanner {
     if (primary == null || !primary.hasCallerId() || isPrimaryDown(partitionId, set, primary)) {
       return Reason.DOWN;
     }
-    if (detector.isImpaired(primary.memberId())
-        || (detector.isSlow(primary.memberId()) && hasFasterBackup(set))) {
-      return detector.hasDegradedLink(primary.memberId()) ? Reason.DEGRADED_LINK : Reason.SLOW_DISK;
+    SlowHost verdict = detector.getHostHealth().findVerdict(primary.memberId());
+    // A host that only stalls can hand its roles over, and stays a backup throughout.
+    boolean isUrgent = verdict == null ? detector.isSlow(primary.memberId()) : verdict.symptom() != Symptom.STALLS;
+    if (detector.isImpaired(primary.memberId()) || (isUrgent && hasFasterBackup(set))) {
+      return verdict == null ? Reason.FAILING_DISK : Reason.SLOW_HOST;
     }
     return null;
   }

@@ -39,11 +39,7 @@ final class FailureDetector {
     long leaveStartNs = -1;
     long stallDurationNs;
     long stalledUntilNs;
-    boolean hasLateSaves;
-    long slowUntilNs;
-    long degradedSinceNs = -1;
-    long degradedReportExpiryNs;
-    long degradedUntilNs;
+    
     long suspectedNs;
     long quarantineNs;
     boolean isSuspicionOpen;
@@ -66,14 +62,8 @@ final class FailureDetector {
 
   private static final long STALL_MEMORY_NS = 5_000_000_000L;
 
-  /** An overload reaches the other hosts' probes within this time. */
-  private static final long MIN_DEGRADED_DURATION_NS = 750_000_000;
 
-  /** A link that is degraded for this long is worse than those that were degraded in turn. */
-  private static final long MIN_SHARED_DEGRADED_DURATION_NS = 5_000_000_000L;
 
-  private static final long DEGRADED_MEMORY_NS = 10_000_000_000L;
-  private static final int HOSTS_PER_DEGRADED_HOST = 4;
   private static final long FALSE_SUSPICION_WINDOW_NS = 1_000_000_000;
   private static final int MAX_REMOVED_MEMBER_COUNT = 1024;
 
@@ -83,6 +73,7 @@ final class FailureDetector {
   private final SequencedMap<Long, Long> lastSequencesOfRemovedMembers = new LinkedHashMap<>();
 
   private final AccusationDelay accusationDelay;
+  private final HostHealth hostHealth = new HostHealth();
   private long nowNs;
   private boolean canOthersCommit;
   private boolean canOthersTolerateCrash;
@@ -96,6 +87,10 @@ final class FailureDetector {
 
   int getFalseSuspicionScore() {
     return accusationDelay.getFalseSuspicionScore();
+  }
+
+  HostHealth getHostHealth() {
+    return hostHealth;
   }
 
   long getTimeNs() {
@@ -124,12 +119,7 @@ final class FailureDetector {
     if (heartbeat.hasFlag(Heartbeat.LEAVING) && history.leaveStartNs < 0) {
       history.leaveStartNs = receiveNs;
     }
-    if (!heartbeat.hasFlag(Heartbeat.DEGRADED_LINK)) {
-      history.degradedSinceNs = -1;
-    } else {
-      history.degradedSinceNs = history.degradedSinceNs < 0 ? receiveNs : history.degradedSinceNs;
-      history.degradedReportExpiryNs = receiveNs + DEGRADED_MEMORY_NS;
-    }
+    
     if (history.isSuspicionOpen && history.contactNs > history.suspectedNs) {
       history.isSuspicionOpen = false;
       if (receiveNs - history.suspectedNs < FALSE_SUSPICION_WINDOW_NS) {
@@ -138,7 +128,7 @@ final class FailureDetector {
     }
     boolean hasNewReport = replaceReports(history, heartbeat, receiveNs);
     return hasNewReport
-        || history.degradedSinceNs >= 0
+        
         || wasSilent
         || previous == null
         || previous.flags() != heartbeat.flags()
@@ -153,8 +143,7 @@ final class FailureDetector {
     nowNs = newNowNs;
     accusationDelay.update(elapsedNs, getFreshHeartbeats());
     detectStalledStorage(state);
-    detectSlowDisk(state);
-    detectDegradedLinks(state);
+    hostHealth.updateVerdicts(state, this);
     long hostCount = countUnblamedOwnerHosts(state);
     canOthersCommit = hostCount > state.requiredBackups();
     canOthersTolerateCrash =
@@ -287,9 +276,9 @@ final class FailureDetector {
   boolean isImpaired(long memberId) {
     History history = getHistory(memberId);
     return canOthersTolerateCrash
-        ? isBlamed(history)
+        ? isBlamed(memberId)
         : (nowNs < history.stalledUntilNs && history.stallDurationNs > 0)
-            || (canOthersCommit && hasDegradedLink(memberId) && history.degradedSinceNs >= 0);
+            || (canOthersCommit && hostHealth.isImpaired(memberId) && hostHealth.hasSymptom(memberId));
   }
 
   /** Returns whether the member's last heartbeat reports a stalled disk, for however long. */
@@ -324,14 +313,9 @@ final class FailureDetector {
 
   /** Returns whether the member should be no primary. Unless impaired, it keeps its other roles. */
   boolean isSlow(long memberId) {
-    History history = getHistory(memberId);
-    return nowNs < history.slowUntilNs || isBlamed(history);
+    return hostHealth.findVerdict(memberId) != null || isBlamed(memberId);
   }
 
-  /** Returns whether the member is blamed for its link, and so should not coordinate. */
-  boolean hasDegradedLink(long memberId) {
-    return nowNs < getHistory(memberId).degradedUntilNs;
-  }
 
   /** Returns whether the member was suspected too recently to be promoted to a backup. */
   boolean isQuarantinedAsBackup(long memberId) {
@@ -365,7 +349,7 @@ final class FailureDetector {
     boolean hasNewReport =
         !hasSameKeys(history.reports, reports) && realignReports(history, heartbeat, receiveNs);
     history.stallDurationNs = 0;
-    history.hasLateSaves = false;
+    
     for (int i = 0; i < reports.size(); i++) {
       Report report = reports.get(i);
       TimedReport timed = history.reports.get(i);
@@ -373,7 +357,7 @@ final class FailureDetector {
         history.reports.set(
             i, new TimedReport(timed.reporterId(), report, timed.firstSeenNs(), receiveNs));
       }
-      history.hasLateSaves |= report.kind() == ReportKind.SAVES_LATE;
+      
       if (report.kind() == ReportKind.STORAGE_STALLED) {
         history.stallDurationNs = report.value();
       }
@@ -405,49 +389,7 @@ final class FailureDetector {
     }
   }
 
-  /**
-   * If many hosts have degraded links, the network or the cluster is overloaded, and none is
-   * blamed. Under equal loss they are degraded in turn and briefly, so the recent ones count too,
-   * unless a link stays degraded for long. Never more hosts are blamed than may be degraded.
-   */
-  private void detectDegradedLinks(ClusterState state) {
-    int maxHostCount = Math.max(1, Availability.countOwnerHosts(state) / HOSTS_PER_DEGRADED_HOST);
-    int hostCount = countHosts(state, history -> history.degradedSinceNs >= 0);
-    if (hostCount == 0 || hostCount > maxHostCount) {
-      return;
-    }
-    long minDurationNs =
-        countHosts(state, history -> nowNs < history.degradedReportExpiryNs) > maxHostCount
-            ? MIN_SHARED_DEGRADED_DURATION_NS
-            : MIN_DEGRADED_DURATION_NS;
-    for (Member member : state.members()) {
-      History history = getHistory(member.memberId());
-      if (member.isRunning()
-          && history.degradedSinceNs >= 0
-          && (nowNs < history.degradedUntilNs
-              || history.receiveNs - history.degradedSinceNs >= minDurationNs)) {
-        history.degradedUntilNs = nowNs + DEGRADED_MEMORY_NS;
-      }
-    }
-    if (countHosts(state, history -> nowNs < history.degradedUntilNs) > maxHostCount) {
-      histories.values().stream()
-          .filter(history -> history.degradedSinceNs < 0)
-          .forEach(history -> history.degradedUntilNs = 0);
-    }
-  }
 
-  /**
-   * Blames a host's disks only while no other host's are slow, so that the primaries never gather
-   * on a few hosts.
-   */
-  private void detectSlowDisk(ClusterState state) {
-    Predicate<History> isLate = history -> history.hasLateSaves && isFresh(history);
-    if (countHosts(state, isLate.or(history -> nowNs < history.slowUntilNs)) == 1) {
-      histories.values().stream()
-          .filter(isLate)
-          .forEach(history -> history.slowUntilNs = nowNs + STALL_MEMORY_NS);
-    }
-  }
 
   private long countUnblamedOwnerHosts(ClusterState state) {
     return state.members().stream()
@@ -455,25 +397,15 @@ final class FailureDetector {
             member.state() == MemberState.UP
                 && member.ownPartitions()
                 && hasJoined(member.memberId())
-                && !isBlamed(getHistory(member.memberId())))
+                && !isBlamed(member.memberId()))
         .map(Member::hostName)
         .distinct()
         .count();
   }
 
-  /** Returns the number of hosts with a running member whose history passes {@code filter}. */
-  private int countHosts(ClusterState state, Predicate<History> filter) {
-    Set<String> hostNames = new HashSet<>();
-    for (Member member : state.members()) {
-      if (member.isRunning() && filter.test(getHistory(member.memberId()))) {
-        hostNames.add(member.hostName());
-      }
-    }
-    return hostNames.size();
-  }
 
-  private boolean isBlamed(History history) {
-    return nowNs < Math.max(history.stalledUntilNs, history.degradedUntilNs);
+  private boolean isBlamed(long memberId) {
+    return nowNs < getHistory(memberId).stalledUntilNs || hostHealth.isImpaired(memberId);
   }
 
   private boolean hasStallReport(History history) {

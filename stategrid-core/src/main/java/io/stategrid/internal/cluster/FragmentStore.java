@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * into the kernel's default socket buffers.
  */
 final class FragmentStore {
-  /** The newest incomplete message of one type from one sender. */
+  /** The newest incomplete message of one type and fragment length from one sender. */
   private static final class Assembly {
     final long source;
     FragmentedMessage message;
@@ -100,7 +100,7 @@ final class FragmentStore {
 
   private Assembly getAssembly(long source, FragmentedMessage message) {
     for (Assembly assembly : assemblies) {
-      if (assembly.source == source && assembly.message.head()[0] == message.head()[0]) {
+      if (assembly.source == source && assembly.message.head()[0] == message.head()[0] && assembly.message.fragmentLength() == message.fragmentLength()) {
         return assembly;
       }
     }
@@ -119,7 +119,7 @@ final class FragmentStore {
     }
     assemblies.remove(assembly);
     ByteArrayOutputStream bytes =
-        new ByteArrayOutputStream((parts.size() + 1) * FragmentedMessage.FRAGMENT_LENGTH);
+        new ByteArrayOutputStream((parts.size() + 1) * assembly.message.fragmentLength());
     bytes.writeBytes(assembly.message.head());
     parts.forEach(bytes::writeBytes);
     return bytes.toByteArray();

@@ -17,7 +17,7 @@ import java.util.zip.CRC32C;
  * @param head the bytes before the first fragment, which begin with the message's type
  */
 @SuppressWarnings("ArrayRecordComponent") // Neither record is compared.
-record FragmentedMessage(byte[] head, List<Long> checksums) {
+record FragmentedMessage(byte[] head, int fragmentLength, List<Long> checksums) {
   /** A part of one or more messages. */
   record Fragment(long checksum, byte[] bytes) {
     static Fragment create(byte[] bytes) {
@@ -32,6 +32,9 @@ record FragmentedMessage(byte[] head, List<Long> checksums) {
   static final int FRAGMENT_LENGTH = 32 << 10;
   static final int MAX_FRAGMENT_COUNT = 512;
 
+  /** Short fragments of this count hold the longest catalog, with all members and partitions. */
+  static final int MAX_SHORT_FRAGMENT_COUNT = 2048;
+
   /** Returns the fragments of the bytes from {@code offset} on. */
   static List<Fragment> splitBytes(byte[] bytes, int offset, int endOffset, int fragmentLength) {
     List<Fragment> fragments = new ArrayList<>();
@@ -44,13 +47,14 @@ record FragmentedMessage(byte[] head, List<Long> checksums) {
   }
 
   void write(WireWriter writer) {
-    writer.writeBytes(head).writeList(checksums, writer::writeLong);
+    writer.writeBytes(head).writeVarint(fragmentLength).writeList(checksums, writer::writeLong);
   }
 
   static FragmentedMessage read(WireReader reader) {
     FragmentedMessage message =
-        new FragmentedMessage(reader.readBytes(), reader.readList(reader::readLong));
-    if (message.head.length == 0 || message.checksums.size() > MAX_FRAGMENT_COUNT) {
+        new FragmentedMessage(reader.readBytes(), reader.readIndex(FRAGMENT_LENGTH + 1), reader.readList(reader::readLong));
+    int maxCount = message.fragmentLength < FRAGMENT_LENGTH ? MAX_SHORT_FRAGMENT_COUNT : MAX_FRAGMENT_COUNT;
+    if (message.head.length == 0 || message.checksums.size() > maxCount) {
       throw new WireFormatException(
           "headLength=%d or fragmentCount=%d is out of range"
               .formatted(message.head.length, message.checksums.size()));

@@ -53,11 +53,8 @@ record Heartbeat(
   static final int LEAVING = 1;
   static final int STOP_CLUSTER = 2;
 
-  /** The sender's {@link LinkProbe} fails. */
-  static final int DEGRADED_LINK = 4;
 
   static final int NEEDS_STATE = 8;
-  static final int SLOW_HOST = 32;
 
   /** Nothing has reached the sender at its advertised address yet, so that may be another's. */
   static final int NEVER_ANSWERED = 16;

@@ -12,6 +12,7 @@ import java.util.List;
  * @param isStopping whether the whole cluster has been told to stop
  * @param voterGroups the member ids of the voters, and during a change also of the previous ones
  * @param logHolderNodeIds the directories that run and may hold logs
+ * @param slowHosts the hosts that have lost roles because they would delay the others
  */
 public record OperatorView(
     ClusterStatus status,
@@ -21,7 +22,7 @@ public record OperatorView(
     boolean isStopping,
     List<List<Long>> voterGroups,
     Catalog catalog,
-    List<Long> logHolderNodeIds) {
+    List<Long> logHolderNodeIds, List<SlowHost> slowHosts) {
   /** Starts the unavailable reason of each partition that accepting the loss would open. */
   public static final String POSSIBLE_LOSS_PREFIX = "the log cannot be proven complete";
 

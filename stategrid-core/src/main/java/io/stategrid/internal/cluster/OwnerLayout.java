@@ -15,10 +15,10 @@ import org.agrona.collections.Long2LongHashMap;
  * @param ownersByHost the node ids of each host's owners. The hosts form a ring in the order of
  *     their instance ids, in which adjacent hosts are nearly always neighbours for the transport.
  * @param cutLinks pairs of running owners that cannot reach each other
- * @param partitionWeights each partition's relative load, or an empty list to balance by count
+ 
  */
 record OwnerLayout(
-    List<List<Long>> ownersByHost, Set<Link> cutLinks, List<Integer> partitionWeights) {
+    List<List<Long>> ownersByHost, Set<Link> cutLinks) {
 
   /** An unordered pair of node ids. */
   record Link(long lowNodeId, long highNodeId) {
@@ -27,9 +27,6 @@ record OwnerLayout(
     }
   }
 
-  OwnerLayout withWeights(List<Integer> newWeights) {
-    return new OwnerLayout(ownersByHost, cutLinks, newWeights);
-  }
 
   /**
    * Chooses each host's owners: those that hold the most replicas, so the role is sticky. A further

@@ -18,17 +18,16 @@ final class PlacementTracker {
   private static final long CUT_LINK_MEMORY_NS = 60_000_000_000L;
 
   private final int ownersPerHost;
-  private final SlowHosts slowHosts = new SlowHosts();
+  
   private final PrimaryShifter shifter = new PrimaryShifter();
   private final Map<Link, Long> cutLinkExpiriesNs = new HashMap<>();
-  private final LoadMonitor loadMonitor;
-  private OwnerLayout layout = new OwnerLayout(List.of(), Set.of(), List.of());
+  
+  private OwnerLayout layout = new OwnerLayout(List.of(), Set.of());
   private List<List<Long>> targets = List.of();
   private List<List<Long>> balancedTargets = List.of();
   private long layoutChangeNs;
 
-  PlacementTracker(int ownersPerHost, LoadMonitor loadMonitor) {
-    this.loadMonitor = loadMonitor;
+  PlacementTracker(int ownersPerHost) {
     this.ownersPerHost = ownersPerHost;
   }
 
@@ -40,13 +39,10 @@ final class PlacementTracker {
     return targets;
   }
 
-  List<Integer> getPartitionWeights() {
-    return layout.partitionWeights();
-  }
 
   /** Returns whether {@code member} is on a slow host, or was recently saturated. */
-  boolean isAvoided(Member member, long nowNs) {
-    return slowHosts.isAvoided(member.hostName()) || shifter.hasBackoff(member.nodeId(), nowNs);
+  boolean isAvoided(Member member, FailureDetector detector) {
+    return detector.isSlow(member.memberId()) || shifter.hasBackoff(member.nodeId(), detector.getTimeNs());
   }
 
   int getHostCount() {
@@ -62,7 +58,7 @@ final class PlacementTracker {
 
   /** Forces the next update to compute the targets from where the replicas are then. */
   void discardTargets() {
-    layout = new OwnerLayout(List.of(), Set.of(), List.of());
+    layout = new OwnerLayout(List.of(), Set.of());
     balancedTargets = List.of();
     targets = List.of();
   }
@@ -72,25 +68,16 @@ final class PlacementTracker {
     long nowNs = detector.getTimeNs();
     List<List<Long>> owners = OwnerLayout.chooseOwners(state, voters, detector, ownersPerHost);
     detectCutLinks(state, detector, reports);
-    loadMonitor.updateWeights(
-        state,
-        reports,
-        layout.ownersByHost().equals(owners) ? balancedTargets : List.of(),
-        targets,
-        weights -> TargetPlanner.planTargets(state, layout.withWeights(weights)),
-        nowNs);
+    
     cutLinkExpiriesNs.values().removeIf(expiryNs -> expiryNs < nowNs);
     OwnerLayout newLayout =
-        new OwnerLayout(owners, Set.copyOf(cutLinkExpiriesNs.keySet()), loadMonitor.getWeights());
+        new OwnerLayout(owners, Set.copyOf(cutLinkExpiriesNs.keySet()));
     if (!newLayout.equals(layout)) {
       layout = newLayout;
       layoutChangeNs = nowNs;
       balancedTargets = TargetPlanner.planTargets(state, layout);
     }
-    slowHosts.update(state, detector.getFreshHeartbeats(), getHostCount(), nowNs);
-    LongPredicate isHealthy =
-        nodeId ->
-            slowHosts.isEmpty() || !slowHosts.isAvoided(state.getMemberByNodeId(nodeId).hostName());
+    LongPredicate isHealthy = nodeId -> !detector.isSlow(state.getMemberByNodeId(nodeId).memberId());
     targets =
         shifter.shiftPrimaries(
             state,

@@ -61,8 +61,7 @@ final class PlannerWarmUp {
             HOST_COUNT,
             1,
             detector,
-            new CatalogPlanner(1, (_, _) -> {}),
-            List.of());
+            new CatalogPlanner(1, (_, _) -> {}));
     for (int step = 1; step <= STEP_COUNT; step++) {
       long failedId = step > 2 ? HOST_COUNT : 0;
       for (Member member : members) {

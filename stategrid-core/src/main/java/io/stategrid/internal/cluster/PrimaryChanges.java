@@ -12,8 +12,8 @@ final class PrimaryChanges {
   enum Reason {
     ACCUSED("its backups have lost contact with it"),
     DOWN("it is down"),
-    DEGRADED_LINK("its network link is degraded"),
-    SLOW_DISK("its disk is slow, full or failing"),
+    SLOW_HOST("its host is slow"),
+    FAILING_DISK("its disk is full or failing"),
     STALLED("its takeover makes no progress"),
     ACCEPTED_LOSS("an operator has accepted a loss"),
     LEAVING("it is leaving"),

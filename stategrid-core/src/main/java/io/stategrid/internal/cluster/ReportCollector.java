@@ -1,20 +1,21 @@
 package io.stategrid.internal.cluster;
+import java.util.function.Consumer;
 
 import java.util.ArrayList;
 import java.util.List;
 
-/** Polls the data plane's reports and detects changes, without allocating while nothing is new. */
+/** Polls this member's reports and detects changes, without allocating while nothing is new. */
 final class ReportCollector implements ReportSink {
   private static final long MIX_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  private final DataPlane dataPlane;
+  private final Consumer<ReportSink> source;
   private final List<Report> reports = new ArrayList<>();
   private final ReportSink listSink;
   private List<Report> lastReports = List.of();
   private long digest;
 
-  ReportCollector(DataPlane dataPlane, ReportCache cache) {
-    this.dataPlane = dataPlane;
+  ReportCollector(Consumer<ReportSink> source, ReportCache cache) {
+    this.source = source;
     listSink =
         (kind, partitionId, epoch, subject, value) ->
             reports.add(cache.getReport(kind, partitionId, epoch, subject, value));
@@ -24,14 +25,14 @@ final class ReportCollector implements ReportSink {
   boolean pollChange() {
     long previousDigest = digest;
     digest = 0;
-    dataPlane.collectReports(this);
+    source.accept(this);
     return digest != previousDigest;
   }
 
   /** Returns the current reports. */
   List<Report> collectReports() {
     reports.clear();
-    dataPlane.collectReports(listSink);
+    source.accept(listSink);
     if (!reports.equals(lastReports)) {
       lastReports = List.copyOf(reports);
     }

@@ -44,6 +44,9 @@ public enum ReportKind {
    */
   LOG_END,
 
-  /** By any member, for partition 0 and epoch 0: its disk works, but delays a primary. */
-  SAVES_LATE
+  /**
+   * By any member, for partition 0; subject = the code of a {@link Symptom}, value = its value. The
+   * epoch is 1 while that is high and 0 otherwise, so that the change is sent at once.
+   */
+  SYMPTOM
 }

@@ -9,13 +9,12 @@ import java.util.Map;
 /**
  * Computes where each partition's replicas should be.
  *
- * <p>Every owner is the primary of the same number of partitions, give or take one, unless the
- * layout has weights for {@link LoadBalancer}. All of an owner's partitions have the same backups:
+ * <p>Every owner is the primary of the same number of partitions, give or take one. All of an owner's partitions have the same backups:
  * the owners of the next hosts in the ring. A partition changes its primary only for balance, and
  * those whose existing replicas stay in use move first.
  */
 final class TargetPlanner {
-  static final int NO_GROUP = -1;
+  private static final int NO_GROUP = -1;
 
   private final List<List<Long>> groups;
   private final List<List<Long>> currentSets = new ArrayList<>();
@@ -61,11 +60,7 @@ final class TargetPlanner {
       return List.of();
     }
     TargetPlanner planner = new TargetPlanner(state, layout.createReplicaGroups(backupCount));
-    if (layout.partitionWeights().isEmpty()) {
-      planner.balanceCounts(backupCount);
-    } else {
-      planner.balanceWeights(layout.partitionWeights());
-    }
+    planner.balanceCounts(backupCount);
     if (!planner.hasMoved
         && layout.cutLinks().isEmpty()
         && planner.isCurrentBalanced(state, backupCount)) {
@@ -78,16 +73,6 @@ final class TargetPlanner {
     return targets;
   }
 
-  private void balanceWeights(List<Integer> weights) {
-    hasMoved =
-        new LoadBalancer(
-                groups,
-                groupIndexByOwner,
-                weights,
-                groupIndexByPartition,
-                (partitionId, groupIndex) -> countLostReplicas(partitionId, groups.get(groupIndex)))
-            .balanceLoad();
-  }
 
   private void balanceCounts(int backupCount) {
     for (int groupIndex : groupIndexByPartition) {

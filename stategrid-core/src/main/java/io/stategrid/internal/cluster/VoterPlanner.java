@@ -56,8 +56,7 @@ final class VoterPlanner {
           || detector.getLeaveDurationNs(member.memberId()) >= LEAVE_GRACE_NS) {
         continue;
       }
-      if (detector.isReplaceable(member.memberId()) || detector.isImpaired(member.memberId())) {
-        impairedVoters.add(member);
+      if (detector.isReplaceable(member.memberId()) || isDegraded(member, detector)) { impairedVoters.add(member);
       } else {
         healthyVoters.add(member);
         if (member.ownPartitions()) {
@@ -72,7 +71,7 @@ final class VoterPlanner {
     List<Member> nonVoters = new ArrayList<>();
     for (Member member : state.members()) {
       if (!candidates.contains(member) && isSuitable(state, member, witness, detector)) {
-        (detector.isImpaired(member.memberId()) ? degradedMembers : nonVoters).add(member);
+        (isDegraded(member, detector) ? degradedMembers : nonVoters).add(member);
       }
     }
     removeDuplicateDirectories(candidates, nonVoters, detector);
@@ -111,6 +110,10 @@ final class VoterPlanner {
             || responsiveCount <= planned.size() / 2
         ? voters
         : planned;
+  }
+
+  private static boolean isDegraded(Member member, FailureDetector detector) {
+    return detector.isImpaired(member.memberId()) || detector.getHostHealth().findVerdict(member.memberId()) != null;
   }
 
   /** Returns whether {@code member} is a voter, or runs on a voter's moved directory. */

@@ -144,7 +144,7 @@ public final class VoterRecovery {
             state.withNewLossEpoch(seed),
             record.isStopped(),
             0,
-            record.partitionWeights(),
+            List.of(),
             record
                 .lineage()
                 .withUnknownTermsAfter(record.findCommittedState(base.ballot(), 0).version())

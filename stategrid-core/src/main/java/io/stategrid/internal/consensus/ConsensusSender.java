@@ -39,12 +39,17 @@ final class ConsensusSender {
     locations.observeNode(location, storage.getAccepted());
   }
 
-  /** Sends a leader's heartbeats, with the accepted proposal for each voter that may lack it. */
-  void sendAcceptRequests() {
+  /**
+   * Sends a leader's heartbeats, with the accepted proposal for each voter that may lack it.
+   *
+   * @param isIndispensable whether this leader was elected again after its proposal had timed out,
+   *     so that no other voter can win without its value
+   */
+  void sendAcceptRequests(boolean isIndispensable) {
     Proposal accepted = storage.getAccepted();
     // After a restart a majority is no quorum. It does show that this leader's link is not at
     // fault.
-    boolean isAwaitingMinority = !storage.isCommitted() && quorum.hasMajoritySynced(accepted);
+    boolean needsShortPackets = !storage.isCommitted() && (isIndispensable || quorum.hasMajoritySynced(accepted));
     for (NodeLocation voter : locations.listReceivers(accepted, formerNodeId)) {
       Reply reply = quorum.findReply(voter.nodeId());
       boolean isPayloadNeeded =
@@ -57,10 +62,7 @@ final class ConsensusSender {
       if (isPayloadNeeded) {
         sendRequest(voter, MessageKind.ACCEPT_REQUEST, storage.getTerm(), accepted);
       }
-      if (isPayloadNeeded
-          && isAwaitingMinority
-          && voter.nodeId() != self.nodeId()
-          && accepted.value().length <= LONG_VALUE_LENGTH) {
+      if (isPayloadNeeded && needsShortPackets && voter.nodeId() != self.nodeId()) {
         channel.sendInShortPackets(
             voter.address(),
             createRequest(MessageKind.ACCEPT_REQUEST, storage.getTerm(), accepted));

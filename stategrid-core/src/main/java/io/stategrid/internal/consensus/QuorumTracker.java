@@ -56,15 +56,25 @@ public final class QuorumTracker {
             || hasQuorumOf(proposal.previousVoters(), proposal.witness(), filter));
   }
 
+  /** Returns whether the replies that pass {@code filter} would be a quorum but for a restart. */
+  boolean isAwaitingRestartQuorum(Proposal proposal, Predicate<Reply> filter) {
+    return hasMajorityOf(proposal.voters(), filter)
+        && (!proposal.isJoint() || hasMajorityOf(proposal.previousVoters(), filter))
+        && !hasQuorum(proposal, filter);
+  }
+
   /** Returns whether a majority of all its voters has synced {@code proposal}, restarted or not. */
   boolean hasMajoritySynced(Proposal proposal) {
-    List<Voter> voters = proposal.getAllVoters();
-    long syncedCount =
+    return hasMajorityOf(proposal.getAllVoters(), reply -> reply.hasSynced(proposal));
+  }
+
+  private boolean hasMajorityOf(List<Voter> voters, Predicate<Reply> filter) {
+    long replyCount =
         voters.stream()
             .map(voter -> findReply(voter.nodeId()))
-            .filter(reply -> reply != null && reply.hasSynced(proposal))
+            .filter(reply -> reply != null && filter.test(reply))
             .count();
-    return syncedCount > voters.size() / 2;
+    return replyCount > voters.size() / 2;
   }
 
   private boolean hasQuorumOf(

@@ -32,6 +32,12 @@ public final class ReplicatedRegister {
   /** A voter that has had no leader for this long helps outdated candidates to catch up. */
   private static final long CATCH_UP_DELAY_NS = 1_000_000_000;
 
+  /**
+   * After a restart the quorum can need a voter behind a slow link. A candidate or a leader that has
+   * a majority waits this long for it, because a new election would need that voter too.
+   */
+  private static final long SLOW_VOTER_TIMEOUT_NS = 1_500_000_000;
+
   /** The register's connection to its member. No method may call back into the register. */
   public interface Listener {
     /** Sends {@code message} unreliably. */
@@ -67,8 +73,10 @@ public final class ReplicatedRegister {
   private long nowNs;
   private long leaderContactNs;
   private long proposalTimeNs;
+  private long roundStartNs;
   private long nextSendNs;
   private boolean isGroupOpen;
+  private boolean hasProposalTimedOut;
   private long electionCount;
 
   /**
@@ -202,6 +210,7 @@ public final class ReplicatedRegister {
         becomeFollower();
       }
     }
+    hasProposalTimedOut &= proposal.isJoint();
     committed = proposal;
     listener.onCommitted(proposal);
   }
@@ -240,7 +249,7 @@ public final class ReplicatedRegister {
     if (role == Role.STOPPED) {
       return;
     }
-    if (role != Role.LEADER && timer.isExpired(nowNs)) {
+    if (role != Role.LEADER && timer.isExpired(nowNs) && !isAwaitingSlowVote()) {
       startPreVote();
     }
     if (role != Role.FOLLOWER && nowNs >= nextSendNs) {
@@ -296,8 +305,7 @@ public final class ReplicatedRegister {
 
   private void onPreVoteRequest(ConsensusMessage request) {
     boolean hasLiveLeader =
-        role == Role.LEADER
-            || (leader != null && nowNs - leaderContactNs < timer.getTimeoutNs() / 2);
+        role == Role.LEADER || isAwaitingSlowVote() || (leader != null && nowNs - leaderContactNs < timer.getTimeoutNs() / 2);
     boolean isGranted = !hasLiveLeader && request.term() > getTerm() && isUpToDate(request);
     sender.sendReply(
         request.sender(),
@@ -346,6 +354,12 @@ public final class ReplicatedRegister {
     } else {
       awaitingCandidate = candidate;
     }
+  }
+
+  private boolean isAwaitingSlowVote() {
+    return role == Role.CANDIDATE
+        && nowNs - roundStartNs < SLOW_VOTER_TIMEOUT_NS
+        && quorum.isAwaitingRestartQuorum(storage.getAccepted(), _ -> true);
   }
 
   private boolean isUpToDate(ConsensusMessage request) {
@@ -410,10 +424,11 @@ public final class ReplicatedRegister {
       return;
     }
     Proposal proposal = storage.getAccepted();
+    boolean hasFaultyLink = hasProposalTimedOut;
     learn(proposal);
     if (proposal.isJoint()) {
       replicate(proposal.voters(), List.of(), proposal.value());
-    } else if (!proposal.hasNode(self.nodeId())) {
+    } else if (hasFaultyLink || !proposal.hasNode(self.nodeId())) {
       transferLeadership();
     }
   }
@@ -450,15 +465,20 @@ public final class ReplicatedRegister {
   }
 
   private void checkQuorum() {
-    long oldestNs = nowNs - 2 * timer.getTimeoutNs();
+    long recentNs = nowNs - 2 * timer.getTimeoutNs();
     timer.onHeartbeatGap(timer.getHeartbeatIntervalNs());
     quorum.addReply(sender.createOwnReply(MessageKind.ACCEPT_REPLY), nowNs);
+    long oldestNs =
+        quorum.isAwaitingRestartQuorum(storage.getAccepted(), reply -> reply.timeNs() >= recentNs)
+            ? Math.min(recentNs, nowNs - SLOW_VOTER_TIMEOUT_NS)
+            : recentNs;
     if (leaderContactNs < oldestNs
         && !quorum.hasQuorum(storage.getAccepted(), reply -> reply.timeNs() >= oldestNs)) {
       becomeFollower();
     } else if (!storage.isCommitted()
         && nowNs - proposalTimeNs > PROPOSAL_TIMEOUT_NS
         && !quorum.hasQuorum(storage.getAccepted(), reply -> reply.message().isPositive())) {
+      hasProposalTimedOut = true;
       transferLeadership(); // Its short heartbeats arrive, but its long value does not.
     }
   }
@@ -492,6 +512,7 @@ public final class ReplicatedRegister {
 
   private void startRound(Role newRole) {
     role = newRole;
+    roundStartNs = nowNs;
     quorum.clearReplies();
     quorum.addReply(sender.createOwnReply(MessageKind.VOTE_REPLY), nowNs);
     sendRequests();
@@ -514,7 +535,7 @@ public final class ReplicatedRegister {
     updateVoterCount();
     nextSendNs = nowNs + timer.getHeartbeatIntervalNs();
     switch (role) {
-      case LEADER -> sender.sendAcceptRequests();
+      case LEADER -> sender.sendAcceptRequests(hasProposalTimedOut);
       case CANDIDATE -> sender.sendVoteRequests(MessageKind.VOTE_REQUEST, getTerm());
       case PRE_CANDIDATE -> sender.sendVoteRequests(MessageKind.PRE_VOTE_REQUEST, getTerm() + 1);
       case FOLLOWER, STOPPED -> {}

@@ -1,4 +1,5 @@
 package io.stategrid.internal.partition;
+import io.stategrid.internal.cluster.Symptom;
 
 import io.stategrid.internal.cluster.ReportKind;
 import io.stategrid.internal.cluster.ReportSink;
@@ -9,8 +10,8 @@ import io.stategrid.internal.replication.Replica;
  * reset that time, so a disk that fails most of its syncs loses its roles too.
  *
  * <p>Saves are late if a primary has not saved what its backups have. Disks that are all slow also
- * take turns in that, so it is reported apart from a stall, and moves only primary roles. A member
- * that has lost those has no such evidence, so for a while any late save counts.
+ * take turns in that, so it is a {@link Symptom}, which the coordinator compares between hosts. A member
+ * that has lost its primary roles has no such evidence, so for a while any late save counts.
  */
 final class DiskHealth {
   private static final long STALL_DURATION_NS = 300_000_000;
@@ -27,7 +28,8 @@ final class DiskHealth {
   private long probationEndNs;
   private long lateEndNs;
   private long lateProbationEndNs;
-  private boolean hasLateSave;
+  private long longestWaitNs;
+  private long saveDelayNs;
 
   DiskHealth(int partitionCount) {
     awaitedIndexes = new long[partitionCount];
@@ -56,18 +58,19 @@ final class DiskHealth {
       awaitedIndexes[partitionId] = dueIndex;
       awaitedSinceNs[partitionId] = nowNs;
     }
-    hasLateSave |= nowNs - awaitedSinceNs[partitionId] >= STALL_DURATION_NS;
+    longestWaitNs = Math.max(longestWaitNs, nowNs - awaitedSinceNs[partitionId]);
   }
 
   /** Follows the observation of every assigned partition. */
   void collectReports(boolean isImpaired, long nowNs, ReportSink sink) {
-    if (hasLateSave) {
+    if (longestWaitNs >= saveDelayNs || nowNs >= lateEndNs) {
+      saveDelayNs = longestWaitNs;
       lateEndNs = nowNs + RECOVERY_DURATION_NS;
+    }
+    if (Symptom.SAVE_DELAY.isHigh(longestWaitNs / 1_000_000)) {
       lateProbationEndNs = nowNs + PROBATION_DURATION_NS;
     }
-    if (nowNs < lateEndNs) {
-      sink.addReport(ReportKind.SAVES_LATE, 0, 0, 0, 0);
-    }
+    Symptom.SAVE_DELAY.addReport(sink, saveDelayNs / 1_000_000);
     if (isImpaired) {
       long minDurationNs = nowNs < probationEndNs ? STALL_DURATION_NS : 1;
       stallDurationNs = Math.max(minDurationNs, stallDurationNs + nowNs - lastUpdateNs);
@@ -78,7 +81,7 @@ final class DiskHealth {
     } else if (nowNs >= recoveryEndNs) {
       stallDurationNs = 0;
     }
-    hasLateSave = false;
+    longestWaitNs = 0;
     lastUpdateNs = nowNs;
     if (stallDurationNs > 0) {
       sink.addReport(ReportKind.STORAGE_STALLED, 0, 0, 0, stallDurationNs);

@@ -150,7 +150,7 @@ final class Dispatcher implements RingReader.RecordHandler {
       detourClocks.onSample(buffer, offset, length);
     } else if (baseKind == FrameBuffer.BROADCAST || baseKind == FrameBuffer.CLOCK_SAMPLE) {
       forwardFrame(peers.findHost(target), kind, source, target, buffer, offset, length);
-    } else {
+    } else if (baseKind != FrameBuffer.PADDING) {
       countDrop();
     }
   }

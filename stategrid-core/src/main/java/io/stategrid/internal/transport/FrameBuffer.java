@@ -32,6 +32,9 @@ final class FrameBuffer {
   /** A copy of a broadcast for its own sender. */
   static final int LOOPBACK = 16;
 
+  /** Lengthens a packet of {@link HostProber}, and is ignored. */
+  static final int PADDING = 32;
+
   static final int HEADER_LENGTH = 20;
 
   private final int capacity;

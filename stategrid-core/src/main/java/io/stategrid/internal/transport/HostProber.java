@@ -1,4 +1,6 @@
 package io.stategrid.internal.transport;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.DirectBuffer;
 
 import io.stategrid.internal.transport.TransportCounters.Counter;
 import java.util.List;
@@ -10,12 +12,18 @@ import java.util.List;
 final class HostProber {
   private static final long SCAN_INTERVAL_NS = 2_000_000;
   private static final long RETRY_STEP_NS = 5_000_000;
+  private static final long PADDING_INTERVAL_NS = 50_000_000;
+
+  /** Exceeds a jumbo frame. */
+  private static final DirectBuffer PADDING = new UnsafeBuffer(new byte[9_100]);
 
   private final PeerTable peers;
   private final Router router;
   private final PacketWriter writer;
   private final TransportCounters counters;
   private long nextScanNs;
+  private long nextPaddingNs;
+  private int paddedIndex;
 
   HostProber(PeerTable peers, Router router, PacketWriter writer, TransportCounters counters) {
     this.peers = peers;
@@ -25,6 +33,11 @@ final class HostProber {
   }
 
   void sendHeartbeats(long nowNs) {
+    if (nowNs >= nextPaddingNs && !router.neighbours.isEmpty()) {
+      nextPaddingNs = nowNs + PADDING_INTERVAL_NS;
+      paddedIndex = (paddedIndex + 1) % router.neighbours.size();
+      sendLongHeartbeat(router.neighbours.get(paddedIndex));
+    }
     for (int index = 0; index < router.neighbours.size(); index++) {
       RemoteHost host = router.neighbours.get(index);
       if (nowNs - host.lastSendNs >= LinkHealth.HEARTBEAT_INTERVAL_NS) {
@@ -58,6 +71,17 @@ final class HostProber {
         host.nextProbeNs = pollTimeNs + intervalNs - (pollTimeNs + phaseNs) % intervalNs;
         sendProbe(host.getRelay(), 0);
       }
+    }
+  }
+
+  /** Lets the {@link LinkMeter} find a loss of long packets, or its end, without any load. */
+  private void sendLongHeartbeat(RemoteHost host) {
+    Link relay = host.getRelay();
+    if (host.health.isHeard()
+        && relay.frames.isEmpty()
+        && relay.meter.getDelayMs() < LinkQuality.HIGH_DELAY_MS) {
+      relay.frames.add(FrameBuffer.PADDING, 0, 0, PADDING, 0, PADDING.capacity());
+      writer.sendPacket(relay, 0);
     }
   }
 

@@ -39,6 +39,7 @@ public final class HostTransport implements Transport {
   private final HostRings hostRings;
   private final PeerTable peers;
   private final Router router;
+  private final LinkSurvey linkSurvey;
   private final SiblingRings rings;
   private final RelayElection election;
   private final HostStateExchange hostStates;
@@ -87,6 +88,7 @@ public final class HostTransport implements Transport {
     context = new TransportContext(clusterName, memberId, hostId, clock, endpoint, guard, counters);
     peers = new PeerTable(memberId, hostId);
     router = new Router(peers, hostId, config.getFanOut(), counters);
+    linkSurvey = new LinkSurvey(peers);
     rings = new SiblingRings(context, hostRings);
     election = new RelayElection(memberId, rings, pollTimeNs);
     hostStates = new HostStateExchange(peers, rings);
@@ -224,7 +226,7 @@ public final class HostTransport implements Transport {
     isPolling = true;
     try {
       // The socket comes first: after a pause it holds older packets than the substitute's ring.
-      int messageCount = receiver.poll() + rings.poll(dispatcher) + pollLoopback();
+      int messageCount = receiver.poll(pollTimeNs) + rings.poll(dispatcher) + pollLoopback();
       if (rings.hadBacklog()) {
         election.markBacklog(pollTimeNs);
       }
@@ -251,7 +253,7 @@ public final class HostTransport implements Transport {
     }
     outbox.sendPackets();
     if (election.isRelay()) {
-      router.updateRoutes(pollTimeNs);
+      router.updateRoutes(getLinkQuality(), pollTimeNs);
       prober.sendHeartbeats(pollTimeNs);
       hostStates.publishIfDue(pollTimeNs);
     }
@@ -326,8 +328,8 @@ public final class HostTransport implements Transport {
   }
 
   @Override
-  public boolean isHostSlow() {
-    return election.isRelay() && router.needsHandoff();
+  public LinkQuality getLinkQuality() {
+    return linkSurvey.getQuality(election.isRelay(), pollTimeNs);
   }
 
   @Override

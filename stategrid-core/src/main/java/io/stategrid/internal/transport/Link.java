@@ -10,15 +10,15 @@ final class Link {
   final @Nullable RemoteHost host;
 
   final FrameBuffer frames;
-  final LossMeter lossMeter;
+  final LinkMeter meter;
 
   /** Whether this link is in the {@link Outbox}'s list for the next flush. */
   boolean isQueued;
 
-  Link(Peer peer, @Nullable RemoteHost host, FrameBuffer frames, LossMeter lossMeter) {
+  Link(Peer peer, @Nullable RemoteHost host, FrameBuffer frames, LinkMeter meter) {
     this.peer = peer;
     this.host = host;
     this.frames = frames;
-    this.lossMeter = lossMeter;
+    this.meter = meter;
   }
 }

@@ -105,14 +105,18 @@ final class LinkHealth {
     lastHeardNs = nowNs;
   }
 
-  /** Records a heartbeat, and returns whether it changes anything that routes depend on. */
+  /**
+   * Records a heartbeat, and returns whether it changes anything that routes depend on.
+   *
+   * @param remoteNowNs the send time of a heartbeat that would arrive now with the usual delay
+   */
   boolean observeHeartbeat(
-      DirectBuffer packet, long nowNs, ClockBounds bounds, boolean isNeighbour) {
+      DirectBuffer packet, long nowNs, long remoteNowNs, boolean isNeighbour) {
     if (isNeighbour) {
       neighbourTimeout.observeGap(nowNs - lastHeardNs);
       stallMeter.observeHeartbeat(
           packet.getLong(PacketFormat.SEND_TIME_OFFSET),
-          bounds.getLowNs(nowNs),
+          remoteNowNs,
           nowNs - lastHeardNs);
     }
     lastHeardNs = nowNs;
@@ -129,7 +133,7 @@ final class LinkHealth {
     boolean wasLossy = isLossy;
     isLossy = hasInboundLoss() || (flags & PacketFormat.INBOUND_LOSS) != 0;
     int previousLossyCount = lossyCount;
-    lossyCount = Math.clamp(packet.getInt(PacketFormat.LOSSY_COUNT_OFFSET), 0, count);
+    lossyCount = Math.min(packet.getChar(PacketFormat.LOSSY_COUNT_OFFSET), count);
     boolean isChanged =
         wasReachable != isReachable()
             || wasSlow != isSlow

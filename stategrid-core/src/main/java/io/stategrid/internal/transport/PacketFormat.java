@@ -15,7 +15,8 @@ import java.util.zip.CRC32C;
  *          40 sourceHostInstanceId i64, 48 relayMemberId i64 (0 = unknown), 56 sendTimeNs i64
  *          64 echoHostInstanceId i64, 72 echoSendTimeNs i64, 80 echoReceiveTimeNs i64
  *          88 bodySequence i64 (0 = no body)
- *          96 shortPacketCount u16, 98 longPacketCount u16, 100 lossyCount i32
+ *          96 shortPacketCount u16, 98 longPacketCount u16, 100 lossyCount u16
+ *         102 lossPercent u8 and 103 delayMs u8 of the packets from the target
  *         104 unreachableCount ids of the neighbour hosts that the source cannot reach, or, for the
  *             last lossyCount, reaches over a lossy link; frames, tag
  * body      headEnd: broadcast frames, tag
@@ -55,8 +56,11 @@ final class PacketFormat {
   static final int ADDRESS_ID_OFFSET = ECHO_SEND_TIME_OFFSET;
   static final int ECHO_RECEIVE_TIME_OFFSET = 80;
   static final int BODY_SEQUENCE_OFFSET = 88;
-  static final int PACKET_COUNTS_OFFSET = 96;
+  static final int SHORT_PACKET_COUNT_OFFSET = 96;
+  static final int LONG_PACKET_COUNT_OFFSET = 98;
   static final int LOSSY_COUNT_OFFSET = 100;
+  static final int LOSS_PERCENT_OFFSET = 102;
+  static final int DELAY_MS_OFFSET = 103;
   static final int UNREACHABLE_OFFSET = 104;
 
   /** The source is its host's relay, so the packet is a heartbeat of the link. */
@@ -80,7 +84,7 @@ final class PacketFormat {
   /** Answers a {@link #BY_ADDRESS} packet whose targetMemberId was not that of its receiver. */
   static final int IDENTITY = 64;
 
-  /** The packet counts are set; see {@link LossMeter}. */
+  /** The packet counts, the loss and the delay are set; see {@link LinkMeter}. */
   static final int HAS_PACKET_COUNTS = 128;
 
   /** The source has recently missed many packets from the target's host. */

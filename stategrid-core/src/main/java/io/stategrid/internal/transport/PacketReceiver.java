@@ -14,6 +14,8 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
   private static final int BATCH_SIZE = 16;
   private static final int POLL_PACKET_LIMIT = 512;
   private static final int POLL_BYTE_LIMIT = 2 << 20;
+  private static final int DETOUR_LOSS_PERCENT = 15;
+  private static final long MAX_SOCKET_WAIT_NS = 10_000_000;
 
   private final TransportContext context;
   private final PacketValidator validator;
@@ -25,6 +27,9 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
   private final AddressSender addressSender;
   private final Dispatcher dispatcher;
   private int polledByteCount;
+
+  /** The start of the last poll that left the socket empty. */
+  private long drainTimeNs;
 
   PacketReceiver(
       TransportContext context,
@@ -51,7 +56,7 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
   }
 
   /** Handles a bounded number of waiting packets, and returns their count. */
-  int poll() {
+  int poll(long pollTimeNs) {
     polledByteCount = 0;
     int packetCount = 0;
     int batchCount;
@@ -61,6 +66,7 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
     } while (batchCount >= BATCH_SIZE
         && packetCount < POLL_PACKET_LIMIT
         && polledByteCount < POLL_BYTE_LIMIT);
+    drainTimeNs = batchCount < BATCH_SIZE ? pollTimeNs : drainTimeNs;
     context.counters().add(Counter.PACKETS_RECEIVED, packetCount);
     context.counters().add(Counter.BYTES_RECEIVED, polledByteCount);
     return packetCount;
@@ -101,11 +107,10 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
     if (link != null
         && host != null
         && host.hostInstanceId == packet.getLong(PacketFormat.SOURCE_HOST_OFFSET)) {
-      if ((flags & PacketFormat.HAS_PACKET_COUNTS) != 0
-          && link.lossMeter.observePacket(packet, length)) {
-        host.health.recordInboundLoss(nowNs);
+      observeHead(host, link.meter, packet, flags, nowNs);
+      if ((flags & PacketFormat.HAS_PACKET_COUNTS) != 0) {
+        measureLink(host, link.meter, packet, length, nowNs);
       }
-      observeHead(host, packet, flags, nowNs);
     }
     if ((flags & PacketFormat.REPLY_REQUESTED) != 0) {
       writer.sendReply(address, source, host, packet, nowNs);
@@ -119,7 +124,20 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
     dispatcher.dispatchFrames(address, packet, framesOffset, headEnd - tagLength);
   }
 
-  private void observeHead(RemoteHost host, DirectBuffer packet, int flags, long nowNs) {
+  private void measureLink(RemoteHost host, LinkMeter meter, DirectBuffer packet, int length, long nowNs) {
+    meter.observePacket(packet, length, nowNs);
+    if (meter.getInboundLossPercent() >= DETOUR_LOSS_PERCENT) {
+      host.health.recordInboundLoss(nowNs);
+    }
+    // The packet has arrived since drainTimeNs, so its wait in the socket is not counted.
+    if (nowNs - drainTimeNs <= MAX_SOCKET_WAIT_NS && host.clockBounds.isKnown()) {
+      long sendTimeNs = packet.getLong(PacketFormat.SEND_TIME_OFFSET);
+      meter.observeDelay(host.clockBounds.getHighNs(nowNs) - sendTimeNs - (nowNs - drainTimeNs), nowNs);
+      host.activeUntilNs = Math.max(host.activeUntilNs, meter.getActiveUntilNs());
+    }
+  }
+
+  private void observeHead(RemoteHost host, LinkMeter meter, DirectBuffer packet, int flags, long nowNs) {
     election.markConnected(nowNs);
     long sendTimeNs = packet.getLong(PacketFormat.SEND_TIME_OFFSET);
     host.observeRelay(packet.getLong(PacketFormat.RELAY_OFFSET), sendTimeNs);
@@ -136,7 +154,7 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
       hostStates.requestPublication();
     }
     if ((flags & PacketFormat.FROM_RELAY) != 0
-        && host.health.observeHeartbeat(packet, nowNs, bounds, host.isNeighbour)) {
+        && host.health.observeHeartbeat(packet, nowNs, bounds.getLowNs(nowNs) - meter.getInboundDelayMs() * 1_000_000L, host.isNeighbour)) {
       router.invalidateRoutes();
     }
   }

@@ -57,7 +57,7 @@ final class PacketWriter {
             link.peer.memberId(),
             flags,
             link.host,
-            link.lossMeter,
+            link.meter,
             frames,
             body);
     if (link.host != null && link.host.getRelay().peer.memberId() == link.peer.memberId()) {
@@ -124,7 +124,7 @@ final class PacketWriter {
       long targetMemberId,
       int flags,
       @Nullable RemoteHost host,
-      @Nullable LossMeter lossMeter,
+      @Nullable LinkMeter meter,
       FrameBuffer frames,
       FrameBuffer body) {
     int allFlags = flags;
@@ -144,16 +144,16 @@ final class PacketWriter {
     frames.clear();
     int headEnd = tagOffset + guard.getTagLength();
     int bodyLength = body.isEmpty() ? 0 : body.getLength() + guard.getTagLength();
-    if (lossMeter != null) {
+    if (meter != null) {
       allFlags |= PacketFormat.HAS_PACKET_COUNTS;
-      lossMeter.writeCounts(head, headEnd + bodyLength);
+      meter.writeHead(head, headEnd + bodyLength);
     }
     long sendTimeNs = clock.getTimeNs();
     head.putLong(PacketFormat.SEQUENCE_OFFSET, ++lastSequence);
     head.putInt(PacketFormat.HEAD_END_OFFSET, headEnd);
     head.putChar(PacketFormat.FLAGS_OFFSET, (char) allFlags);
     head.putChar(PacketFormat.UNREACHABLE_COUNT_OFFSET, (char) unreachableCount);
-    head.putInt(PacketFormat.LOSSY_COUNT_OFFSET, lossyCount);
+    head.putChar(PacketFormat.LOSSY_COUNT_OFFSET, (char) lossyCount);
     head.putLong(PacketFormat.TARGET_OFFSET, targetMemberId);
     head.putLong(PacketFormat.SOURCE_HOST_OFFSET, hostInstanceId);
     head.putLong(PacketFormat.RELAY_OFFSET, election.getAnnouncedRelayId());

@@ -49,7 +49,7 @@ final class PeerTable {
       FrameBuffer frames =
           oldLink != null ? oldLink.frames : new FrameBuffer(PacketFormat.MAX_FRAMES_LENGTH);
       Link link =
-          new Link(peer, host, frames, oldLink != null ? oldLink.lossMeter : new LossMeter());
+          new Link(peer, host, frames, oldLink != null ? oldLink.meter : new LinkMeter());
       linksByMemberId.put(peer.memberId(), link);
       if (host != null) {
         host.members.add(link);

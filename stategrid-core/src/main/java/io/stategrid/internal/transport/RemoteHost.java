@@ -22,6 +22,10 @@ final class RemoteHost {
   int layoutIndex;
   boolean isNeighbour;
   long lastSendNs;
+
+  /** Until when the {@link LinkMeter} of some member is active. */
+  long activeUntilNs = Long.MIN_VALUE;
+
   long nextProbeNs;
   int unansweredProbeCount;
 

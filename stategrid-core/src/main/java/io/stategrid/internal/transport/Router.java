@@ -16,8 +16,6 @@ final class Router {
   /** The overdue share from which a detour around this host pays; see {@link StallMeter}. */
   private static final double DETOUR_SHARE = 0.025;
 
-  /** The same for moving its primaries, which interrupts their partitions. */
-  private static final double HANDOFF_SHARE = 0.06;
 
   private static final int NEIGHBOURS_PER_LOSSY_LINK = 4;
 
@@ -86,12 +84,12 @@ final class Router {
   }
 
   /** Times out silent links. Every packet that arrived before {@code pollTimeNs} has been read. */
-  void updateRoutes(long pollTimeNs) {
+  void updateRoutes(LinkQuality quality, long pollTimeNs) {
 
     for (int index = 0; index < neighbours.size(); index++) {
       checkTimeout(neighbours.get(index), pollTimeNs);
     }
-    needsDetour = isLocalHostStalling(DETOUR_SHARE);
+    needsDetour = isLocalHostStalling() || quality.delayMs() >= LinkQuality.HIGH_DELAY_MS;
     if (isOutdated) {
       computeRoutes();
     }
@@ -102,10 +100,6 @@ final class Router {
     return needsDetour;
   }
 
-  /** Returns whether this host should have no primaries. */
-  boolean needsHandoff() {
-    return needsDetour && isLocalHostStalling(HANDOFF_SHARE);
-  }
 
   /** Returns whether the link to {@code host} is down, while its next hop reaches it. */
   boolean isReachedOnlyByDetour(RemoteHost host) {
@@ -113,10 +107,10 @@ final class Router {
   }
 
   /** If most links of a two-hop layout stall, the cause is on this host. */
-  private boolean isLocalHostStalling(double minShare) {
+  private boolean isLocalHostStalling() {
     int stalledCount = 0;
     for (int index = 0; index < neighbours.size(); index++) {
-      stalledCount += neighbours.get(index).health.stallMeter.getOverdueShare() > minShare ? 1 : 0;
+      stalledCount += neighbours.get(index).health.stallMeter.getOverdueShare() > DETOUR_SHARE ? 1 : 0;
     }
     return !rowHosts.isEmpty() && 3 * stalledCount > 2 * neighbours.size();
   }

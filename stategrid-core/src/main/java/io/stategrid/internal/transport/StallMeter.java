@@ -2,7 +2,7 @@ package io.stategrid.internal.transport;
 
 /** Measures the share of recent time in which one neighbour's newest heartbeat was overdue. */
 final class StallMeter {
-  /** Beyond the link's least delay; several times the longest default tick. */
+  /** Beyond the link's usual delay; several times the longest default tick. */
   private static final long OVERDUE_AGE_NS = 18_000_000;
 
   private static final double TIME_CONSTANT_NS = 2e9;
@@ -16,7 +16,7 @@ final class StallMeter {
   /**
    * Records a heartbeat.
    *
-   * @param remoteNowNs a lower bound of the neighbour's clock, which {@code sendTimeNs} is on
+   * @param remoteNowNs a lower bound of the neighbour's clock, less the link's usual delay
    * @param gapNs the time since the previous heartbeat arrived
    */
   void observeHeartbeat(long sendTimeNs, long remoteNowNs, long gapNs) {

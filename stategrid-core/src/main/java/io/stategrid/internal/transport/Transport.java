@@ -68,8 +68,8 @@ public interface Transport extends AutoCloseable {
   /** Returns whether this process currently forwards its host's traffic. */
   boolean isRelay();
 
-  /** Returns whether this process is the relay of a host that often stalls, in a large cluster. */
-  boolean isHostSlow();
+  /** Returns the loss, the delay and the stalls of this member's links. */
+  LinkQuality getLinkQuality();
 
   /** Returns the bounds on a member's clock, or null if it is neither a peer nor local. */
   @Nullable ClockBounds getClockBounds(long memberId);

@@ -135,7 +135,7 @@ final class ControlFormatTest {
             77, 1, true, memberCount, members, assignments, Catalog.EMPTY, "a member", 99),
         true,
         3,
-        Collections.nCopies(assignments.size(), 40_000),
+        List.of(new SlowHost("host-1", Symptom.LINK_DELAY, 50, true)),
         new Lineage(List.of(), 2, null).withTerm(-3, 70));
   }
 }

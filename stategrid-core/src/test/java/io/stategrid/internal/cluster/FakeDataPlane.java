@@ -105,7 +105,7 @@ final class FakeDataPlane implements DataPlane {
       }
     }
     if (process.hasLateSaves) {
-      sink.addReport(ReportKind.SAVES_LATE, 0, 0, 0, 0);
+      Symptom.SAVE_DELAY.addReport(sink, 400);
     }
     if (process.isStorageStalled) {
       sink.addReport(

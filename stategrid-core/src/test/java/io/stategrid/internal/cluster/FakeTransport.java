@@ -1,4 +1,5 @@
 package io.stategrid.internal.cluster;
+import io.stategrid.internal.transport.LinkQuality;
 
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
@@ -25,6 +26,7 @@ final class FakeTransport implements Transport {
   private final ArrayDeque<Datagram> inbox = new ArrayDeque<>();
   private List<Peer> peers = List.of();
   boolean isHostSlow;
+  LinkQuality linkQuality = LinkQuality.PERFECT;
   private InetSocketAddress sourceAddress;
   private long inboxByteCount;
   long packetCount;
@@ -131,8 +133,8 @@ final class FakeTransport implements Transport {
   public void setRelayAvoided(boolean isAvoided) {}
 
   @Override
-  public boolean isHostSlow() {
-    return isHostSlow;
+  public LinkQuality getLinkQuality() {
+    return isHostSlow ? new LinkQuality(0, 0, 20, List.of()) : linkQuality;
   }
 
   @Override

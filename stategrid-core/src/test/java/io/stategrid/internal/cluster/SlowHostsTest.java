@@ -23,11 +23,11 @@ final class SlowHostsTest {
   }
 
   @Test
-  void primariesReturnFifteenSecondsAfterTheLastDeclaration() {
+  void primariesReturnEightSecondsAfterTheLastSymptom() {
     setSlow(first, true);
     cluster.waitUntil(() -> cluster.countPrimaries(first) == 0, 10_000);
     setSlow(first, false);
-    cluster.runFor(14_500);
+    cluster.runFor(7_900);
     assertEquals(0, cluster.countPrimaries(first));
     cluster.waitUntil(() -> cluster.countPrimaries(first) == 6, 10_000);
   }

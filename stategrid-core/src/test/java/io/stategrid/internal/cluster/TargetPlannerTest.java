@@ -67,7 +67,7 @@ final class TargetPlannerTest {
   void severalOwnersOfOneHostNeverShareAPartition() {
     OwnerLayout layout =
         new OwnerLayout(
-            List.of(List.of(1L, 2L), List.of(3L), List.of(4L, 5L)), Set.of(), List.of());
+            List.of(List.of(1L, 2L), List.of(3L), List.of(4L, 5L)), Set.of());
     List<List<Long>> targets = TargetPlanner.planTargets(UNASSIGNED, layout);
 
     assertEquals(5, targets.stream().map(List::getFirst).distinct().count());
@@ -83,7 +83,7 @@ final class TargetPlannerTest {
             .mapToObj(host -> List.of(2 * host, 2 * host + 1))
             .toList();
     List<List<Long>> targets =
-        TargetPlanner.planTargets(UNASSIGNED, new OwnerLayout(ownersByHost, Set.of(), List.of()));
+        TargetPlanner.planTargets(UNASSIGNED, new OwnerLayout(ownersByHost, Set.of()));
 
     assertEquals(
         PARTITION_COUNT, targets.stream().map(ids -> ids.getFirst() / 2).distinct().count());
@@ -91,7 +91,7 @@ final class TargetPlannerTest {
 
   private static OwnerLayout createLayout(int hostCount, Set<Link> cutLinks) {
     return new OwnerLayout(
-        LongStream.rangeClosed(1, hostCount).mapToObj(List::of).toList(), cutLinks, List.of());
+        LongStream.rangeClosed(1, hostCount).mapToObj(List::of).toList(), cutLinks);
   }
 
   private static ClusterState createAssignedState(List<List<Long>> targets) {

@@ -55,8 +55,8 @@ class DeliveryTest {
           int targetIndex = network.random.nextInt(network.processes.size());
           process.sendValue(network.processes.get(targetIndex), 2);
         });
-    assertTrue(
-        network.packetCount <= 100L * hostCount * maxPacketsPerTick, "" + network.packetCount);
+    int longHeartbeatCount = 2;
+    assertTrue(network.packetCount <= hostCount * (100L * maxPacketsPerTick + longHeartbeatCount), "" + network.packetCount);
   }
 
   @ParameterizedTest

@@ -1,4 +1,5 @@
 package io.stategrid.internal.transport;
+import io.stategrid.internal.cluster.Symptom;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -73,7 +74,7 @@ class ReroutingTest {
     }
     assertEquals(
         List.of(slowProcess),
-        network.processes.stream().filter(process -> process.transport.isHostSlow()).toList());
+        network.processes.stream().filter(process -> Symptom.STALLS.isHigh(process.transport.getLinkQuality().stallPercent())).toList());
 
     // The link timeouts have adapted to the stalls, so none expires during this check.
     slowProcess.isPaused = true;
@@ -81,7 +82,7 @@ class ReroutingTest {
 
     slowProcess.isPaused = false;
     network.runTicks(8000);
-    assertFalse(slowProcess.transport.isHostSlow());
+    assertEquals(0, slowProcess.transport.getLinkQuality().stallPercent());
     assertAllConnected(network, network.processes);
     for (TestProcess target : network.processes) {
       assertEquals(2 * network.processes.size(), target.messages.size(), "no duplicates remain");

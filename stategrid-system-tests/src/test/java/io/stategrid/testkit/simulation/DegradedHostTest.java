@@ -65,9 +65,7 @@ class DegradedHostTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "N154: about half of the link's probes still succeed",
-      withExceptions = AssertionError.class)
+  
   void rolesLeaveHostThatLosesOneInFiveJumboFrames() {
     try (CounterCluster grid = new CounterCluster(5)) {
       SimulatedProcess degraded = grid.getPrimary();
@@ -377,12 +375,10 @@ class DegradedHostTest {
     restartBesideSmallMtu(300);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "N123: a cluster state above 64 KiB is not sent in short packets",
-      withExceptions = AssertionError.class)
-  void votersRestartBesideSmallMtuWithStateAbove64KiB() {
-    restartBesideSmallMtu(1_000);
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 2_500})
+  void votersRestartBesideSmallMtuWithStateAbove64KiB(int tableCount) {
+    restartBesideSmallMtu(tableCount);
   }
 
   @Test

@@ -1,0 +1,186 @@
+package io.stategrid.internal.cluster;
+
+import io.stategrid.internal.cluster.FailureDetector.TimedReport;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the hosts that answer, but would delay the others (I21). One rule serves every {@link
+ * Symptom}: a host is slow if its value is high, and several times the median of the other hosts. A
+ * cluster that is uniformly slow thus has no slow host. See journal/decisions/slow-hosts.md.
+ */
+final class HostHealth {
+  private static final int HOSTS_PER_SLOW_HOST = 3;
+
+  /** Replicas move only for a severe symptom that has outlasted the move of the primaries. */
+  private static final long IMPAIRMENT_DELAY_NS = 750_000_000;
+
+  /** The highest value of one host's members, and since when one of them has been high. */
+  private record Sample(long value, long highSinceNs) {
+    static final Sample NONE = new Sample(0, Long.MAX_VALUE);
+
+    Sample merge(Sample other) {
+      return new Sample(Math.max(value, other.value), Math.min(highSinceNs, other.highSinceNs));
+    }
+  }
+
+  private static final class History {
+    final SaturationBackoff backoff = new SaturationBackoff();
+    @Nullable SlowHost verdict;
+    long verdictTimeNs;
+    long symptomTimeNs = Long.MIN_VALUE;
+  }
+
+  private final Map<String, History> historiesByHostName = new TreeMap<>();
+  private final Map<Long, History> slowHistoriesByMemberId = new HashMap<>();
+  private long nowNs;
+
+  /** Continues with the previous coordinator's {@code slowHosts}, whose recovery starts again. */
+  void inheritVerdicts(List<SlowHost> slowHosts, long timeNs) {
+    for (SlowHost slowHost : slowHosts) {
+      History history = getHistory(slowHost.hostName());
+      history.verdict = slowHost;
+      history.verdictTimeNs = timeNs;
+      history.backoff.recordSaturation(timeNs);
+    }
+  }
+
+  List<SlowHost> listSlowHosts() {
+    List<SlowHost> slowHosts = new ArrayList<>();
+    for (History history : historiesByHostName.values()) {
+      if (history.verdict != null) {
+        slowHosts.add(history.verdict);
+      }
+    }
+    return slowHosts;
+  }
+
+  /** Returns the verdict on the member's host, or null if that is healthy. */
+  @Nullable SlowHost findVerdict(long memberId) {
+    History history = slowHistoriesByMemberId.get(memberId);
+    return history == null ? null : history.verdict;
+  }
+
+  boolean isImpaired(long memberId) {
+    SlowHost verdict = findVerdict(memberId);
+    return verdict != null && verdict.isImpaired();
+  }
+
+  /** Returns whether the member's host is slow now, and not merely within its backoff. */
+  boolean hasSymptom(long memberId) {
+    History history = slowHistoriesByMemberId.get(memberId);
+    return history != null && history.symptomTimeNs == nowNs;
+  }
+
+  void updateVerdicts(ClusterState state, FailureDetector detector) {
+    nowNs = detector.getTimeNs();
+    historiesByHostName.values().removeIf(history -> history.backoff.isExpired(nowNs));
+    for (History history : historiesByHostName.values()) {
+      history.verdict = history.backoff.isActive(nowNs) ? history.verdict : null;
+    }
+    for (Symptom symptom : Symptom.values()) {
+      compareHosts(symptom, collectSamples(state, detector, symptom));
+    }
+    slowHistoriesByMemberId.clear();
+    for (Member member : state.members()) {
+      History history = historiesByHostName.get(member.hostName());
+      if (history != null && history.verdict != null) {
+        slowHistoriesByMemberId.put(member.memberId(), history);
+      }
+    }
+  }
+
+  /** Returns a sample for each host that may own partitions. A joining member runs cold code. */
+  private static Map<String, Sample> collectSamples(
+      ClusterState state, FailureDetector detector, Symptom symptom) {
+    Map<String, Sample> samples = new HashMap<>();
+    for (Member member : state.members()) {
+      if (member.isRunning() && member.ownPartitions()) {
+        samples.put(member.hostName(), Sample.NONE);
+      }
+    }
+    for (Member member : state.members()) {
+      if (!member.isRunning()
+          || (symptom == Symptom.STALLS && !detector.hasJoined(member.memberId()))) {
+        continue;
+      }
+      for (TimedReport timed : detector.getReports(member.memberId())) {
+        Report report = timed.report();
+        if (report.kind() == ReportKind.SYMPTOM && report.subject() == symptom.getCode()) {
+          boolean isHigh = symptom.isHigh(report.value());
+          Sample sample = new Sample(report.value(), isHigh ? timed.firstSeenNs() : Long.MAX_VALUE);
+          samples.computeIfPresent(member.hostName(), (_, known) -> known.merge(sample));
+        }
+      }
+    }
+    return samples;
+  }
+
+  private void compareHosts(Symptom symptom, Map<String, Sample> samples) {
+    if (samples.size() < 2 || samples.values().stream().allMatch(Sample.NONE::equals)) {
+      return;
+    }
+    long minValue =
+        Math.max(symptom.slowValue, Symptom.MIN_OUTLIER_RATIO * computeMedian(samples.values()));
+    Map<String, Sample> outliers = new TreeMap<>(samples);
+    outliers.values().removeIf(sample -> sample.value() < minValue);
+    int maxCount = Math.max(1, samples.size() / HOSTS_PER_SLOW_HOST);
+    outliers.forEach((hostName, sample) -> {
+      if (isSlow(hostName)
+          || (nowNs - sample.highSinceNs() >= symptom.confirmationDelayNs
+              && outliers.size() <= maxCount
+              && tryMakeRoom(maxCount, outliers.keySet()))) {
+        recordSymptom(hostName, symptom, sample);
+      }
+    });
+  }
+
+  /** Returns the upper median of the hosts but the worst one. */
+  private static long computeMedian(Collection<Sample> samples) {
+    return samples.stream().mapToLong(Sample::value).sorted().toArray()[(samples.size() - 1) / 2];
+  }
+
+  /** A host that is slow now takes precedence over one that has lately had no symptom. */
+  private boolean tryMakeRoom(int maxCount, Collection<String> outlierNames) {
+    int excessCount = listSlowHosts().size() + 1 - maxCount;
+    for (Map.Entry<String, History> entry : historiesByHostName.entrySet()) {
+      History history = entry.getValue();
+      if (excessCount > 0
+          && history.verdict != null
+          && history.symptomTimeNs < nowNs - IMPAIRMENT_DELAY_NS
+          && !outlierNames.contains(entry.getKey())) {
+        history.verdict = null;
+        excessCount--;
+      }
+    }
+    return excessCount <= 0;
+  }
+
+  private void recordSymptom(String hostName, Symptom symptom, Sample sample) {
+    History history = getHistory(hostName);
+    history.backoff.recordSaturation(nowNs);
+    history.symptomTimeNs = nowNs;
+    history.verdictTimeNs = history.verdict == null ? nowNs : history.verdictTimeNs;
+    boolean isImpaired =
+        sample.value() >= symptom.impairedValue
+            && nowNs - history.verdictTimeNs >= IMPAIRMENT_DELAY_NS;
+    if (history.verdict == null || (isImpaired && !history.verdict.isImpaired())) {
+      int value = Math.clamp(sample.value(), 0, Integer.MAX_VALUE);
+      history.verdict = new SlowHost(hostName, symptom, value, isImpaired);
+    }
+  }
+
+  private boolean isSlow(String hostName) {
+    History history = historiesByHostName.get(hostName);
+    return history != null && history.verdict != null;
+  }
+
+  private History getHistory(String hostName) {
+    return historiesByHostName.computeIfAbsent(hostName, _ -> new History());
+  }
+}

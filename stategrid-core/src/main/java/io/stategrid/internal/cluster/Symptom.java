@@ -1,0 +1,72 @@
+package io.stategrid.internal.cluster;
+
+import io.stategrid.internal.transport.LinkQuality;
+
+/**
+ * A measurement by which {@link HostHealth} compares the hosts. Its position is its code on disk, so
+ * only append here.
+ */
+public enum Symptom {
+  PACKET_LOSS(
+      LinkQuality.HIGH_LOSS_PERCENT,
+      LinkQuality.HIGH_LOSS_PERCENT,
+      60,
+      "its links lose at least %d%% of their packets, or of the long ones. Check its network"
+          + " interface, its switch port and the MTU"),
+  LINK_DELAY(
+      LinkQuality.HIGH_DELAY_MS,
+      100,
+      60,
+      "its links delay packets by at least %d ms. It is distant, or its link is saturated"),
+
+  /** A primary's wait for its own disk, after its backups have saved. */
+  SAVE_DELAY(200, Integer.MAX_VALUE, 0, "its disk delays saves by at least %d ms"),
+
+  /** Cold code and collections cause stalls too, so they must persist for long. */
+  STALLS(
+      6,
+      Integer.MAX_VALUE,
+      3_000,
+      "it stalls for at least %d%% of the time. Check its CPU load, CPU quota and steal time");
+
+  /** The factor by which a slow host exceeds the median of the others. */
+  static final int MIN_OUTLIER_RATIO = 3;
+
+  /** From this value on, a host should be no primary and no voter. */
+  final int slowValue;
+
+  /** From this value on, a host should hold no replica. */
+  final int impairedValue;
+
+  /** A cause that all hosts share shows in their reports within this time. */
+  final long confirmationDelayNs;
+
+  private final String format;
+
+  Symptom(int slowValue, int impairedValue, int confirmationDelayMs, String format) {
+    this.slowValue = slowValue;
+    this.impairedValue = impairedValue;
+    this.confirmationDelayNs = confirmationDelayMs * 1_000_000L;
+    this.format = format;
+  }
+
+  /** Reports {@code value}, unless it is too small to affect any comparison. */
+  public void addReport(ReportSink sink, long value) {
+    if (value * MIN_OUTLIER_RATIO >= slowValue) {
+      sink.addReport(ReportKind.SYMPTOM, 0, isHigh(value) ? 1 : 0, getCode(), value);
+    }
+  }
+
+  public boolean isHigh(long value) {
+    return value >= slowValue;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The position is the documented code.
+  int getCode() {
+    return ordinal();
+  }
+
+  String describeValue(int value) {
+    return format.formatted(value);
+  }
+}

@@ -61,7 +61,10 @@ final class ClusterProblems {
               "only %d hosts with replicas run, but required_backups=%d needs %d"
                   .formatted(hostCount, requiredBackups, requiredBackups + 1)));
     }
-    survey.view().slowHosts().forEach(host -> problems.add(new Problem(HOST_SLOW, false, null, host.formatMessage())));
+    survey
+        .view()
+        .slowHosts()
+        .forEach(host -> problems.add(new Problem(HOST_SLOW, false, null, host.formatMessage())));
     for (SurveyedMember member : survey.members()) {
       for (MemberProblem problem : member.getProblems()) {
         if (problem.kind() == MemberProblem.Kind.HOST_SLOW) {

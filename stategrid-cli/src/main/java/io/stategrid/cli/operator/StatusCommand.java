@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
     name = "status",
     description =
         "Shows members, partitions and load. Exits with 1 if updates are failing or a host is"
- + " slow, and names the cause.")
+            + " slow, and names the cause.")
 public final class StatusCommand extends ClusterCommand {
   @Option(names = "--json", description = "Prints JSON, with every counter.")
   boolean isJson;

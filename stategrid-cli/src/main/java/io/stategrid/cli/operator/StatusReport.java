@@ -112,7 +112,9 @@ record StatusReport(
   }
 
   boolean hasFailingUpdatesOrSlowHost() {
-    return problems.stream().anyMatch(problem -> problem.updatesFail() || problem.kind().equals(ClusterProblems.HOST_SLOW));
+    return problems.stream()
+        .anyMatch(
+            problem -> problem.updatesFail() || problem.kind().equals(ClusterProblems.HOST_SLOW));
   }
 
   String formatJson() {

@@ -71,8 +71,9 @@ final class StopSafety {
       return List.of();
     }
     return survey.members().stream()
-.filter(member -> hostNames.contains(member.hostName()))
-.flatMap(member -> member.faultyLinkHostNames().stream()
+        .filter(member -> hostNames.contains(member.hostName()))
+        .flatMap(member ->
+            member.faultyLinkHostNames().stream()
                 .filter(hostNames::contains)
                 .map(other ->
                     "the link from %s to %s loses long messages, and survivingHostCount=%d cannot avoid it"

@@ -212,7 +212,8 @@ class ClusterSurveyTest {
             isStopping,
             voterGroups,
             Catalog.EMPTY,
-            List.of(), List.of());
+            List.of(),
+            List.of());
     return ClusterSurvey.createSurvey(
         view,
         LongStream.rangeClosed(1, 5).mapToObj(this::createMember).toList(),

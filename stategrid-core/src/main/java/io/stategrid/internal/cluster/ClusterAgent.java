@@ -114,7 +114,7 @@ public final class ClusterAgent {
     lastStepNs = lastClockNs;
     maxActiveStepNs = TimingLimits.getMaxControlStepNs(config);
     channel = new ControlChannel(transport);
-    
+
     seeds = new SeedList(config, resolver);
     reportCache = new ReportCache(config.getPartitionCount());
     view = new LocalView(config, self, transport, dataPlane);
@@ -267,7 +267,7 @@ public final class ClusterAgent {
     splitBrainGuard.doWork(register.isLeader(), activeNs);
     Voter leader = heartbeats.getCoordinator(activeNs);
     view.setCoordinatorMemberId(leader == null ? 0 : leader.memberId());
-    
+
     if (!view.isReplaced()) {
       // A savedVersion above the next startVersion would make this directory count as an old copy.
       heartbeats.setSavedVersion(
@@ -372,7 +372,8 @@ public final class ClusterAgent {
     if (record != null && member != null) {
       record.slowHosts().stream()
           .filter(slowHost -> slowHost.hostName().equals(member.hostName()))
-          .map(slowHost -> MemberProblem.createWarning(MemberProblem.Kind.HOST_SLOW, slowHost.formatMessage()))
+          .map(slowHost ->
+              MemberProblem.createWarning(MemberProblem.Kind.HOST_SLOW, slowHost.formatMessage()))
           .forEach(consumer);
     }
   }
@@ -459,8 +460,7 @@ public final class ClusterAgent {
             | (departure.isDeparting() ? Heartbeat.LEAVING : 0)
             | (isHandingOverCopy ? Heartbeat.HANDING_OVER_COPY : 0)
             | (dataPlane.isWritingSharedCopy() ? Heartbeat.WRITES_COPY : 0)
-            | (operatorRequests.pollStop(previousNs, nowNs) ? Heartbeat.STOP_CLUSTER : 0)
-            );
+            | (operatorRequests.pollStop(previousNs, nowNs) ? Heartbeat.STOP_CLUSTER : 0));
     if (departure.isComplete(heartbeats, activeNs)) {
       register.stop();
       coordinator = null;
@@ -573,7 +573,7 @@ public final class ClusterAgent {
           operatorServer.onCatalogRequest(CatalogRequest.read(body), source, activeNs);
       case CLUSTER_QUERY, CLUSTER_ANSWER, CREATION_REQUEST, CREATION_QUERY, SEED_REPORT ->
           bootstrap.onMessage(message, source, activeNs);
-      
+
       case CLUSTER_CHECK, CLUSTER_REPORT, CLUSTER_VERDICT -> {
         if (!isIsolated) {
           splitBrainGuard.onMessage(message, source, isServing(), activeNs);
@@ -732,7 +732,7 @@ public final class ClusterAgent {
       heartbeats.setState(record, proposal, proposal.ballot().version());
       admission.onState(record.state(), activeNs);
       operatorRequests.onState(record.state(), self.memberId());
-      
+
       departure.onCommitted(record, proposal, activeNs);
       if (view.deliverState()) {
         stateChangeNs = activeNs;

@@ -67,9 +67,7 @@ final class ClusterPlanner {
     this.detector = detector;
     this.catalogPlanner = catalogPlanner;
     this.initialHostCount = initialHostCount;
-    placement =
-        new PlacementTracker(
-            ownersPerHost);
+    placement = new PlacementTracker(ownersPerHost);
     newestEpochs = new int[partitionCount];
     newestEpochTimesNs = new long[partitionCount];
   }

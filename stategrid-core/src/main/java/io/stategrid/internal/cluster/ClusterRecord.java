@@ -26,7 +26,7 @@ import org.agrona.collections.Long2LongHashMap;
  * (state | callerId | formerNodeId (absent in format version 2)) for each member
  * lineage | rollbackSource (both absent before format version 5)
  * lossEpoch (absent before format version 6)
- * nextCallerId | isStopping u8 | isStopped u8 | falseSuspicionScore 
+ * nextCallerId | isStopping u8 | isStopped u8 | falseSuspicionScore
  * count | slowHost* (before format version 7: partition weights, which are ignored)
  * partitionCount | assignment*
  * savedVersion | count | restoredMemberId* of the lineage (absent before format version 5)
@@ -69,12 +69,7 @@ record ClusterRecord(
 
   ClusterRecord withLineage(Lineage newLineage, ClusterState newState) {
     return new ClusterRecord(
-        clusterId,
-        formerClusters,
-        newState,
-        isStopped,
-        falseSuspicionScore,
-        slowHosts, newLineage);
+        clusterId, formerClusters, newState, isStopped, falseSuspicionScore, slowHosts, newLineage);
   }
 
   /** Returns the former ids, without those whose directories this cluster may only have copied. */
@@ -204,7 +199,7 @@ record ClusterRecord(
     if (!rollbackSource.isEmpty() && reader.hasRemaining()) {
       lineage = lineage.withLostState(Lineage.StateId.read(reader));
     }
-    
+
     long version = proposal.ballot().version();
     return new ClusterRecord(
         clusterId,
@@ -221,7 +216,8 @@ record ClusterRecord(
             lossEpoch),
         isStopped,
         falseSuspicionScore,
-        slowHosts, lineage);
+        slowHosts,
+        lineage);
   }
 
   /** Writes what a process says about itself. */

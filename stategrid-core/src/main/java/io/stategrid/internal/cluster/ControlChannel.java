@@ -262,7 +262,9 @@ final class ControlChannel {
     List<Fragment> fragments =
         FragmentedMessage.splitBytes(bytes, headLength, writer.getLength(), fragmentLength);
     new FragmentedMessage(
-            Arrays.copyOf(bytes, headLength), fragmentLength, fragments.stream().map(Fragment::checksum).toList())
+            Arrays.copyOf(bytes, headLength),
+            fragmentLength,
+            fragments.stream().map(Fragment::checksum).toList())
         .write(startMessage(MessageType.MANIFEST));
     return new EncodedMessage(new UnsafeBuffer(writer.toByteArray()), fragments);
   }

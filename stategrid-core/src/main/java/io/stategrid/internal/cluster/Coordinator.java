@@ -260,7 +260,7 @@ final class Coordinator {
 
   /** Returns whether the sender has no request and no fault to report. */
   private static boolean isRoutine(Heartbeat heartbeat) {
-    
+
     for (Report report : heartbeat.reports()) {
       if (report.kind() != ReportKind.LOAD && report.kind() != ReportKind.LEARNER_READY) {
         return false;
@@ -268,7 +268,6 @@ final class Coordinator {
     }
     return heartbeat.flags() == 0
         && heartbeat.joinRequest() == null
-        && heartbeat.lossAcceptance() == null
-        ;
+        && heartbeat.lossAcceptance() == null;
   }
 }

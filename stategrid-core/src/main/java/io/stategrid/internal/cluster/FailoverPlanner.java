@@ -227,7 +227,8 @@ final class FailoverPlanner {
     }
     SlowHost verdict = detector.getHostHealth().findVerdict(primary.memberId());
     // A host that only stalls can hand its roles over, and stays a backup throughout.
-    boolean isUrgent = verdict == null ? detector.isSlow(primary.memberId()) : verdict.symptom() != Symptom.STALLS;
+    boolean isUrgent =
+        verdict == null ? detector.isSlow(primary.memberId()) : verdict.symptom() != Symptom.STALLS;
     if (detector.isImpaired(primary.memberId()) || (isUrgent && hasFasterBackup(set))) {
       return verdict == null ? Reason.FAILING_DISK : Reason.SLOW_HOST;
     }

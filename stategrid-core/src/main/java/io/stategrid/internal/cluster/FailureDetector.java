@@ -3,14 +3,11 @@ package io.stategrid.internal.cluster;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +36,7 @@ final class FailureDetector {
     long leaveStartNs = -1;
     long stallDurationNs;
     long stalledUntilNs;
-    
+
     long suspectedNs;
     long quarantineNs;
     boolean isSuspicionOpen;
@@ -61,8 +58,6 @@ final class FailureDetector {
   private static final long MIN_SHARED_STALL_DURATION_NS = 5_000_000_000L;
 
   private static final long STALL_MEMORY_NS = 5_000_000_000L;
-
-
 
   private static final long FALSE_SUSPICION_WINDOW_NS = 1_000_000_000;
   private static final int MAX_REMOVED_MEMBER_COUNT = 1024;
@@ -119,7 +114,7 @@ final class FailureDetector {
     if (heartbeat.hasFlag(Heartbeat.LEAVING) && history.leaveStartNs < 0) {
       history.leaveStartNs = receiveNs;
     }
-    
+
     if (history.isSuspicionOpen && history.contactNs > history.suspectedNs) {
       history.isSuspicionOpen = false;
       if (receiveNs - history.suspectedNs < FALSE_SUSPICION_WINDOW_NS) {
@@ -128,7 +123,6 @@ final class FailureDetector {
     }
     boolean hasNewReport = replaceReports(history, heartbeat, receiveNs);
     return hasNewReport
-        
         || wasSilent
         || previous == null
         || previous.flags() != heartbeat.flags()
@@ -278,7 +272,9 @@ final class FailureDetector {
     return canOthersTolerateCrash
         ? isBlamed(memberId)
         : (nowNs < history.stalledUntilNs && history.stallDurationNs > 0)
-            || (canOthersCommit && hostHealth.isImpaired(memberId) && hostHealth.hasSymptom(memberId));
+            || (canOthersCommit
+                && hostHealth.isImpaired(memberId)
+                && hostHealth.hasSymptom(memberId));
   }
 
   /** Returns whether the member's last heartbeat reports a stalled disk, for however long. */
@@ -316,7 +312,6 @@ final class FailureDetector {
     return hostHealth.findVerdict(memberId) != null || isBlamed(memberId);
   }
 
-
   /** Returns whether the member was suspected too recently to be promoted to a backup. */
   boolean isQuarantinedAsBackup(long memberId) {
     History history = getHistory(memberId);
@@ -349,7 +344,7 @@ final class FailureDetector {
     boolean hasNewReport =
         !hasSameKeys(history.reports, reports) && realignReports(history, heartbeat, receiveNs);
     history.stallDurationNs = 0;
-    
+
     for (int i = 0; i < reports.size(); i++) {
       Report report = reports.get(i);
       TimedReport timed = history.reports.get(i);
@@ -357,7 +352,7 @@ final class FailureDetector {
         history.reports.set(
             i, new TimedReport(timed.reporterId(), report, timed.firstSeenNs(), receiveNs));
       }
-      
+
       if (report.kind() == ReportKind.STORAGE_STALLED) {
         history.stallDurationNs = report.value();
       }
@@ -389,8 +384,6 @@ final class FailureDetector {
     }
   }
 
-
-
   private long countUnblamedOwnerHosts(ClusterState state) {
     return state.members().stream()
         .filter(member ->
@@ -402,7 +395,6 @@ final class FailureDetector {
         .distinct()
         .count();
   }
-
 
   private boolean isBlamed(long memberId) {
     return nowNs < getHistory(memberId).stalledUntilNs || hostHealth.isImpaired(memberId);

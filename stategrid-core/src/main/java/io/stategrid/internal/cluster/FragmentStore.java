@@ -100,7 +100,9 @@ final class FragmentStore {
 
   private Assembly getAssembly(long source, FragmentedMessage message) {
     for (Assembly assembly : assemblies) {
-      if (assembly.source == source && assembly.message.head()[0] == message.head()[0] && assembly.message.fragmentLength() == message.fragmentLength()) {
+      if (assembly.source == source
+          && assembly.message.head()[0] == message.head()[0]
+          && assembly.message.fragmentLength() == message.fragmentLength()) {
         return assembly;
       }
     }

@@ -52,8 +52,12 @@ record FragmentedMessage(byte[] head, int fragmentLength, List<Long> checksums) 
 
   static FragmentedMessage read(WireReader reader) {
     FragmentedMessage message =
-        new FragmentedMessage(reader.readBytes(), reader.readIndex(FRAGMENT_LENGTH + 1), reader.readList(reader::readLong));
-    int maxCount = message.fragmentLength < FRAGMENT_LENGTH ? MAX_SHORT_FRAGMENT_COUNT : MAX_FRAGMENT_COUNT;
+        new FragmentedMessage(
+            reader.readBytes(),
+            reader.readIndex(FRAGMENT_LENGTH + 1),
+            reader.readList(reader::readLong));
+    int maxCount =
+        message.fragmentLength < FRAGMENT_LENGTH ? MAX_SHORT_FRAGMENT_COUNT : MAX_FRAGMENT_COUNT;
     if (message.head.length == 0 || message.checksums.size() > maxCount) {
       throw new WireFormatException(
           "headLength=%d or fragmentCount=%d is out of range"

@@ -53,7 +53,6 @@ record Heartbeat(
   static final int LEAVING = 1;
   static final int STOP_CLUSTER = 2;
 
-
   static final int NEEDS_STATE = 8;
 
   /** Nothing has reached the sender at its advertised address yet, so that may be another's. */

@@ -100,7 +100,8 @@ public final class OperatorClient {
                   .map(voters -> voters.stream().map(Voter::memberId).toList())
                   .toList(),
               state.catalog(),
-              LossAcceptance.listLogHolders(state), record.slowHosts());
+              LossAcceptance.listLogHolders(state),
+              record.slowHosts());
     } else if (view == null) {
       view =
           new OperatorView(
@@ -111,7 +112,8 @@ public final class OperatorClient {
               false,
               List.of(),
               Catalog.EMPTY,
-              List.of(), List.of());
+              List.of(),
+              List.of());
     }
   }
 }

@@ -22,7 +22,8 @@ public record OperatorView(
     boolean isStopping,
     List<List<Long>> voterGroups,
     Catalog catalog,
-    List<Long> logHolderNodeIds, List<SlowHost> slowHosts) {
+    List<Long> logHolderNodeIds,
+    List<SlowHost> slowHosts) {
   /** Starts the unavailable reason of each partition that accepting the loss would open. */
   public static final String POSSIBLE_LOSS_PREFIX = "the log cannot be proven complete";
 

@@ -15,10 +15,8 @@ import org.agrona.collections.Long2LongHashMap;
  * @param ownersByHost the node ids of each host's owners. The hosts form a ring in the order of
  *     their instance ids, in which adjacent hosts are nearly always neighbours for the transport.
  * @param cutLinks pairs of running owners that cannot reach each other
- 
  */
-record OwnerLayout(
-    List<List<Long>> ownersByHost, Set<Link> cutLinks) {
+record OwnerLayout(List<List<Long>> ownersByHost, Set<Link> cutLinks) {
 
   /** An unordered pair of node ids. */
   record Link(long lowNodeId, long highNodeId) {
@@ -26,7 +24,6 @@ record OwnerLayout(
       return new Link(Math.min(nodeId, otherNodeId), Math.max(nodeId, otherNodeId));
     }
   }
-
 
   /**
    * Chooses each host's owners: those that hold the most replicas, so the role is sticky. A further

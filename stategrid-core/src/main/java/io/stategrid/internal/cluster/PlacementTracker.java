@@ -18,10 +18,10 @@ final class PlacementTracker {
   private static final long CUT_LINK_MEMORY_NS = 60_000_000_000L;
 
   private final int ownersPerHost;
-  
+
   private final PrimaryShifter shifter = new PrimaryShifter();
   private final Map<Link, Long> cutLinkExpiriesNs = new HashMap<>();
-  
+
   private OwnerLayout layout = new OwnerLayout(List.of(), Set.of());
   private List<List<Long>> targets = List.of();
   private List<List<Long>> balancedTargets = List.of();
@@ -39,10 +39,10 @@ final class PlacementTracker {
     return targets;
   }
 
-
   /** Returns whether {@code member} is on a slow host, or was recently saturated. */
   boolean isAvoided(Member member, FailureDetector detector) {
-    return detector.isSlow(member.memberId()) || shifter.hasBackoff(member.nodeId(), detector.getTimeNs());
+    return detector.isSlow(member.memberId())
+        || shifter.hasBackoff(member.nodeId(), detector.getTimeNs());
   }
 
   int getHostCount() {
@@ -68,16 +68,16 @@ final class PlacementTracker {
     long nowNs = detector.getTimeNs();
     List<List<Long>> owners = OwnerLayout.chooseOwners(state, voters, detector, ownersPerHost);
     detectCutLinks(state, detector, reports);
-    
+
     cutLinkExpiriesNs.values().removeIf(expiryNs -> expiryNs < nowNs);
-    OwnerLayout newLayout =
-        new OwnerLayout(owners, Set.copyOf(cutLinkExpiriesNs.keySet()));
+    OwnerLayout newLayout = new OwnerLayout(owners, Set.copyOf(cutLinkExpiriesNs.keySet()));
     if (!newLayout.equals(layout)) {
       layout = newLayout;
       layoutChangeNs = nowNs;
       balancedTargets = TargetPlanner.planTargets(state, layout);
     }
-    LongPredicate isHealthy = nodeId -> !detector.isSlow(state.getMemberByNodeId(nodeId).memberId());
+    LongPredicate isHealthy =
+        nodeId -> !detector.isSlow(state.getMemberByNodeId(nodeId).memberId());
     targets =
         shifter.shiftPrimaries(
             state,

@@ -56,12 +56,7 @@ final class PlannerWarmUp {
     FailureDetector detector = new FailureDetector(0, 0);
     ClusterPlanner planner =
         new ClusterPlanner(
-            1,
-            PARTITION_COUNT,
-            HOST_COUNT,
-            1,
-            detector,
-            new CatalogPlanner(1, (_, _) -> {}));
+            1, PARTITION_COUNT, HOST_COUNT, 1, detector, new CatalogPlanner(1, (_, _) -> {}));
     for (int step = 1; step <= STEP_COUNT; step++) {
       long failedId = step > 2 ? HOST_COUNT : 0;
       for (Member member : members) {

@@ -1,8 +1,8 @@
 package io.stategrid.internal.cluster;
-import java.util.function.Consumer;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Polls this member's reports and detects changes, without allocating while nothing is new. */
 final class ReportCollector implements ReportSink {

@@ -3,8 +3,8 @@ package io.stategrid.internal.cluster;
 import io.stategrid.internal.transport.LinkQuality;
 
 /**
- * A measurement by which {@link HostHealth} compares the hosts. Its position is its code on disk, so
- * only append here.
+ * A measurement by which {@link HostHealth} compares the hosts. Its position is its code on disk,
+ * so only append here.
  */
 public enum Symptom {
   PACKET_LOSS(

@@ -9,9 +9,9 @@ import java.util.Map;
 /**
  * Computes where each partition's replicas should be.
  *
- * <p>Every owner is the primary of the same number of partitions, give or take one. All of an owner's partitions have the same backups:
- * the owners of the next hosts in the ring. A partition changes its primary only for balance, and
- * those whose existing replicas stay in use move first.
+ * <p>Every owner is the primary of the same number of partitions, give or take one. All of an
+ * owner's partitions have the same backups: the owners of the next hosts in the ring. A partition
+ * changes its primary only for balance, and those whose existing replicas stay in use move first.
  */
 final class TargetPlanner {
   private static final int NO_GROUP = -1;
@@ -72,7 +72,6 @@ final class TargetPlanner {
     }
     return targets;
   }
-
 
   private void balanceCounts(int backupCount) {
     for (int groupIndex : groupIndexByPartition) {

@@ -56,7 +56,8 @@ final class VoterPlanner {
           || detector.getLeaveDurationNs(member.memberId()) >= LEAVE_GRACE_NS) {
         continue;
       }
-      if (detector.isReplaceable(member.memberId()) || isDegraded(member, detector)) { impairedVoters.add(member);
+      if (detector.isReplaceable(member.memberId()) || isDegraded(member, detector)) {
+        impairedVoters.add(member);
       } else {
         healthyVoters.add(member);
         if (member.ownPartitions()) {
@@ -113,7 +114,8 @@ final class VoterPlanner {
   }
 
   private static boolean isDegraded(Member member, FailureDetector detector) {
-    return detector.isImpaired(member.memberId()) || detector.getHostHealth().findVerdict(member.memberId()) != null;
+    return detector.isImpaired(member.memberId())
+        || detector.getHostHealth().findVerdict(member.memberId()) != null;
   }
 
   /** Returns whether {@code member} is a voter, or runs on a voter's moved directory. */

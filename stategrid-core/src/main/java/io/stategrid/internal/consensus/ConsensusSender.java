@@ -49,7 +49,8 @@ final class ConsensusSender {
     Proposal accepted = storage.getAccepted();
     // After a restart a majority is no quorum. It does show that this leader's link is not at
     // fault.
-    boolean needsShortPackets = !storage.isCommitted() && (isIndispensable || quorum.hasMajoritySynced(accepted));
+    boolean needsShortPackets =
+        !storage.isCommitted() && (isIndispensable || quorum.hasMajoritySynced(accepted));
     for (NodeLocation voter : locations.listReceivers(accepted, formerNodeId)) {
       Reply reply = quorum.findReply(voter.nodeId());
       boolean isPayloadNeeded =

@@ -33,8 +33,8 @@ public final class ReplicatedRegister {
   private static final long CATCH_UP_DELAY_NS = 1_000_000_000;
 
   /**
-   * After a restart the quorum can need a voter behind a slow link. A candidate or a leader that has
-   * a majority waits this long for it, because a new election would need that voter too.
+   * After a restart the quorum can need a voter behind a slow link. A candidate or a leader that
+   * has a majority waits this long for it, because a new election would need that voter too.
    */
   private static final long SLOW_VOTER_TIMEOUT_NS = 1_500_000_000;
 
@@ -305,7 +305,9 @@ public final class ReplicatedRegister {
 
   private void onPreVoteRequest(ConsensusMessage request) {
     boolean hasLiveLeader =
-        role == Role.LEADER || isAwaitingSlowVote() || (leader != null && nowNs - leaderContactNs < timer.getTimeoutNs() / 2);
+        role == Role.LEADER
+            || isAwaitingSlowVote()
+            || (leader != null && nowNs - leaderContactNs < timer.getTimeoutNs() / 2);
     boolean isGranted = !hasLiveLeader && request.term() > getTerm() && isUpToDate(request);
     sender.sendReply(
         request.sender(),

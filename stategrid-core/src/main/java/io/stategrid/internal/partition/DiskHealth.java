@@ -1,8 +1,8 @@
 package io.stategrid.internal.partition;
-import io.stategrid.internal.cluster.Symptom;
 
 import io.stategrid.internal.cluster.ReportKind;
 import io.stategrid.internal.cluster.ReportSink;
+import io.stategrid.internal.cluster.Symptom;
 import io.stategrid.internal.replication.Replica;
 
 /**
@@ -10,8 +10,8 @@ import io.stategrid.internal.replication.Replica;
  * reset that time, so a disk that fails most of its syncs loses its roles too.
  *
  * <p>Saves are late if a primary has not saved what its backups have. Disks that are all slow also
- * take turns in that, so it is a {@link Symptom}, which the coordinator compares between hosts. A member
- * that has lost its primary roles has no such evidence, so for a while any late save counts.
+ * take turns in that, so it is a {@link Symptom}, which the coordinator compares between hosts. A
+ * member that has lost its primary roles has no such evidence, so for a while any late save counts.
  */
 final class DiskHealth {
   private static final long STALL_DURATION_NS = 300_000_000;

@@ -1,9 +1,9 @@
 package io.stategrid.internal.transport;
-import org.agrona.concurrent.UnsafeBuffer;
-import org.agrona.DirectBuffer;
 
 import io.stategrid.internal.transport.TransportCounters.Counter;
 import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Sends the packets that no traffic has caused: heartbeats to idle neighbours, clock samples to all

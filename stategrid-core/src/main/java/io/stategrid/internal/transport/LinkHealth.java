@@ -110,14 +110,11 @@ final class LinkHealth {
    *
    * @param remoteNowNs the send time of a heartbeat that would arrive now with the usual delay
    */
-  boolean observeHeartbeat(
-      DirectBuffer packet, long nowNs, long remoteNowNs, boolean isNeighbour) {
+  boolean observeHeartbeat(DirectBuffer packet, long nowNs, long remoteNowNs, boolean isNeighbour) {
     if (isNeighbour) {
       neighbourTimeout.observeGap(nowNs - lastHeardNs);
       stallMeter.observeHeartbeat(
-          packet.getLong(PacketFormat.SEND_TIME_OFFSET),
-          remoteNowNs,
-          nowNs - lastHeardNs);
+          packet.getLong(PacketFormat.SEND_TIME_OFFSET), remoteNowNs, nowNs - lastHeardNs);
     }
     lastHeardNs = nowNs;
     boolean wasReachable = isReachable();

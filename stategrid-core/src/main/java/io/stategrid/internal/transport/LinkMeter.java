@@ -83,7 +83,9 @@ final class LinkMeter {
     (length > MAX_SHORT_LENGTH ? longPackets : shortPackets).sentCount++;
     head.putShort(PacketFormat.SHORT_PACKET_COUNT_OFFSET, shortPackets.sentCount);
     head.putShort(PacketFormat.LONG_PACKET_COUNT_OFFSET, longPackets.sentCount);
-    head.putByte(PacketFormat.LOSS_PERCENT_OFFSET, (byte) (getInboundLossPercent() | (isInboundFaulty() ? FAULTY_FLAG : 0)));
+    head.putByte(
+        PacketFormat.LOSS_PERCENT_OFFSET,
+        (byte) (getInboundLossPercent() | (isInboundFaulty() ? FAULTY_FLAG : 0)));
     head.putByte(PacketFormat.DELAY_MS_OFFSET, (byte) inboundDelayMs);
   }
 

@@ -124,7 +124,8 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
     dispatcher.dispatchFrames(address, packet, framesOffset, headEnd - tagLength);
   }
 
-  private void measureLink(RemoteHost host, LinkMeter meter, DirectBuffer packet, int length, long nowNs) {
+  private void measureLink(
+      RemoteHost host, LinkMeter meter, DirectBuffer packet, int length, long nowNs) {
     meter.observePacket(packet, length, nowNs);
     if (meter.getInboundLossPercent() >= DETOUR_LOSS_PERCENT) {
       host.health.recordInboundLoss(nowNs);
@@ -132,12 +133,14 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
     // The packet has arrived since drainTimeNs, so its wait in the socket is not counted.
     if (nowNs - drainTimeNs <= MAX_SOCKET_WAIT_NS && host.clockBounds.isKnown()) {
       long sendTimeNs = packet.getLong(PacketFormat.SEND_TIME_OFFSET);
-      meter.observeDelay(host.clockBounds.getHighNs(nowNs) - sendTimeNs - (nowNs - drainTimeNs), nowNs);
+      meter.observeDelay(
+          host.clockBounds.getHighNs(nowNs) - sendTimeNs - (nowNs - drainTimeNs), nowNs);
       host.activeUntilNs = Math.max(host.activeUntilNs, meter.getActiveUntilNs());
     }
   }
 
-  private void observeHead(RemoteHost host, LinkMeter meter, DirectBuffer packet, int flags, long nowNs) {
+  private void observeHead(
+      RemoteHost host, LinkMeter meter, DirectBuffer packet, int flags, long nowNs) {
     election.markConnected(nowNs);
     long sendTimeNs = packet.getLong(PacketFormat.SEND_TIME_OFFSET);
     host.observeRelay(packet.getLong(PacketFormat.RELAY_OFFSET), sendTimeNs);
@@ -154,7 +157,11 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
       hostStates.requestPublication();
     }
     if ((flags & PacketFormat.FROM_RELAY) != 0
-        && host.health.observeHeartbeat(packet, nowNs, bounds.getLowNs(nowNs) - meter.getInboundDelayMs() * 1_000_000L, host.isNeighbour)) {
+        && host.health.observeHeartbeat(
+            packet,
+            nowNs,
+            bounds.getLowNs(nowNs) - meter.getInboundDelayMs() * 1_000_000L,
+            host.isNeighbour)) {
       router.invalidateRoutes();
     }
   }

@@ -53,13 +53,7 @@ final class PacketWriter {
     writeEcho(link.host);
     long sendTimeNs =
         transmit(
-            link.peer.address(),
-            link.peer.memberId(),
-            flags,
-            link.host,
-            link.meter,
-            frames,
-            body);
+            link.peer.address(), link.peer.memberId(), flags, link.host, link.meter, frames, body);
     if (link.host != null && link.host.getRelay().peer.memberId() == link.peer.memberId()) {
       link.host.lastSendNs = sendTimeNs;
     }

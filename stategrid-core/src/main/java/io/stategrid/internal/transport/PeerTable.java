@@ -48,8 +48,7 @@ final class PeerTable {
       Link oldLink = oldLinks.get(peer.memberId());
       FrameBuffer frames =
           oldLink != null ? oldLink.frames : new FrameBuffer(PacketFormat.MAX_FRAMES_LENGTH);
-      Link link =
-          new Link(peer, host, frames, oldLink != null ? oldLink.meter : new LinkMeter());
+      Link link = new Link(peer, host, frames, oldLink != null ? oldLink.meter : new LinkMeter());
       linksByMemberId.put(peer.memberId(), link);
       if (host != null) {
         host.members.add(link);

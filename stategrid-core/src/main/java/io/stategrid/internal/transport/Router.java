@@ -16,7 +16,6 @@ final class Router {
   /** The overdue share from which a detour around this host pays; see {@link StallMeter}. */
   private static final double DETOUR_SHARE = 0.025;
 
-
   private static final int NEIGHBOURS_PER_LOSSY_LINK = 4;
 
   /** The neighbours in the local column, which get local and forwarded broadcasts. */
@@ -100,7 +99,6 @@ final class Router {
     return needsDetour;
   }
 
-
   /** Returns whether the link to {@code host} is down, while its next hop reaches it. */
   boolean isReachedOnlyByDetour(RemoteHost host) {
     return !host.health.isReachable() && canReach(host.nextHop, host, true);
@@ -110,7 +108,8 @@ final class Router {
   private boolean isLocalHostStalling() {
     int stalledCount = 0;
     for (int index = 0; index < neighbours.size(); index++) {
-      stalledCount += neighbours.get(index).health.stallMeter.getOverdueShare() > DETOUR_SHARE ? 1 : 0;
+      stalledCount +=
+          neighbours.get(index).health.stallMeter.getOverdueShare() > DETOUR_SHARE ? 1 : 0;
     }
     return !rowHosts.isEmpty() && 3 * stalledCount > 2 * neighbours.size();
   }

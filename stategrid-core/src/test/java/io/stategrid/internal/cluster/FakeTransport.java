@@ -1,8 +1,8 @@
 package io.stategrid.internal.cluster;
-import io.stategrid.internal.transport.LinkQuality;
 
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
+import io.stategrid.internal.transport.LinkQuality;
 import io.stategrid.internal.transport.MessageHandler;
 import io.stategrid.internal.transport.Peer;
 import io.stategrid.internal.transport.Transport;

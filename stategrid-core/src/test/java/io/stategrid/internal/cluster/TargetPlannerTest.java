@@ -66,8 +66,7 @@ final class TargetPlannerTest {
   @Test
   void severalOwnersOfOneHostNeverShareAPartition() {
     OwnerLayout layout =
-        new OwnerLayout(
-            List.of(List.of(1L, 2L), List.of(3L), List.of(4L, 5L)), Set.of());
+        new OwnerLayout(List.of(List.of(1L, 2L), List.of(3L), List.of(4L, 5L)), Set.of());
     List<List<Long>> targets = TargetPlanner.planTargets(UNASSIGNED, layout);
 
     assertEquals(5, targets.stream().map(List::getFirst).distinct().count());

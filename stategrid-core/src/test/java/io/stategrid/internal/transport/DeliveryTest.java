@@ -56,7 +56,9 @@ class DeliveryTest {
           process.sendValue(network.processes.get(targetIndex), 2);
         });
     int longHeartbeatCount = 2;
-    assertTrue(network.packetCount <= hostCount * (100L * maxPacketsPerTick + longHeartbeatCount), "" + network.packetCount);
+    assertTrue(
+        network.packetCount <= hostCount * (100L * maxPacketsPerTick + longHeartbeatCount),
+        "" + network.packetCount);
   }
 
   @ParameterizedTest

@@ -1,11 +1,11 @@
 package io.stategrid.internal.transport;
-import io.stategrid.internal.cluster.Symptom;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.FanOut;
+import io.stategrid.internal.cluster.Symptom;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,7 +74,10 @@ class ReroutingTest {
     }
     assertEquals(
         List.of(slowProcess),
-        network.processes.stream().filter(process -> Symptom.STALLS.isHigh(process.transport.getLinkQuality().stallPercent())).toList());
+        network.processes.stream()
+            .filter(
+                process -> Symptom.STALLS.isHigh(process.transport.getLinkQuality().stallPercent()))
+            .toList());
 
     // The link timeouts have adapted to the stalls, so none expires during this check.
     slowProcess.isPaused = true;

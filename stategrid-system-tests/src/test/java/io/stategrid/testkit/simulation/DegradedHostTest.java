@@ -27,7 +27,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** A host that still answers heartbeats, but whose link or disk cannot do an owner's work. */
@@ -65,7 +64,6 @@ class DegradedHostTest {
   }
 
   @Test
-  
   void rolesLeaveHostThatLosesOneInFiveJumboFrames() {
     try (CounterCluster grid = new CounterCluster(5)) {
       SimulatedProcess degraded = grid.getPrimary();

@@ -7,12 +7,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /** Carries datagrams between simulated processes. It never corrupts one, as UDP does not. */
 public final class SimulatedNetwork {
   private static final long LOOPBACK_DELAY_NS = 5_000;
   private static final long DROPPED = -1;
+  private static final long MAX_QUEUEING_NS = 100_000_000;
 
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -25,11 +27,11 @@ public final class SimulatedNetwork {
   /** Drops or delays the matching packets until it is removed. */
   public final class Rule {
     private final Predicate<Packet> predicate;
-    private final long delayNs;
+    private final ToLongFunction<Packet> delayFunction;
 
-    private Rule(Predicate<Packet> predicate, long delayNs) {
+    private Rule(Predicate<Packet> predicate, ToLongFunction<Packet> delayFunction) {
       this.predicate = predicate;
-      this.delayNs = delayNs;
+      this.delayFunction = delayFunction;
       rules.add(this);
     }
 
@@ -49,7 +51,7 @@ public final class SimulatedNetwork {
 
   /** Drops each packet that matches {@code predicate} when it is sent. */
   public Rule dropPackets(Predicate<Packet> predicate) {
-    return new Rule(predicate, DROPPED);
+    return new Rule(predicate, _ -> DROPPED);
   }
 
   /** Adds {@code delayNs} to the delay of each packet that matches {@code predicate}. */
@@ -57,7 +59,36 @@ public final class SimulatedNetwork {
     if (delayNs < 0) {
       throw new IllegalArgumentException("delayNs=" + delayNs + " must not be negative");
     }
-    return new Rule(predicate, delayNs);
+    return new Rule(predicate, _ -> delayNs);
+  }
+
+  /** Adds a random delay of up to {@code maxDelayNs} to each match, which reorders packets. */
+  public Rule addJitter(Predicate<Packet> predicate, long maxDelayNs) {
+    if (maxDelayNs < 0) {
+      throw new IllegalArgumentException("maxDelayNs=" + maxDelayNs + " must not be negative");
+    }
+    return new Rule(predicate, _ -> random.nextLong(maxDelayNs + 1));
+  }
+
+  /**
+   * Sends the matching packets through one queue, which drops those that would wait over 100 ms.
+   */
+  public Rule limitBandwidth(Predicate<Packet> predicate, long bitsPerSecond) {
+    if (bitsPerSecond <= 0) {
+      throw new IllegalArgumentException("bitsPerSecond=" + bitsPerSecond + " must be positive");
+    }
+    long[] queueEndNs = {0};
+    return new Rule(
+        predicate,
+        packet -> {
+          long nowNs = scheduler.getNowNs();
+          if (queueEndNs[0] - nowNs > MAX_QUEUEING_NS) {
+            return DROPPED;
+          }
+          queueEndNs[0] =
+              Math.max(queueEndNs[0], nowNs) + packet.length() * 8_000_000_000L / bitsPerSecond;
+          return queueEndNs[0] - nowNs;
+        });
   }
 
   public long getPacketCount() {
@@ -96,10 +127,11 @@ public final class SimulatedNetwork {
     long delayNs = 0;
     for (Rule rule : rules) {
       if (rule.predicate.test(packet)) {
-        if (rule.delayNs == DROPPED) {
+        long addedNs = rule.delayFunction.applyAsLong(packet);
+        if (addedNs == DROPPED) {
           return;
         }
-        delayNs += rule.delayNs;
+        delayNs += addedNs;
       }
     }
     if (!packet.isRemote()) {

@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -49,12 +50,14 @@ final class Application {
   private final Oracle oracle;
   private final Parameters parameters;
   private final RandomSource random;
+  private final SimulatedProcess process;
   private final Node node;
   private final Observer observer;
   private final UpdateSession session;
   private final Processor<Command, Cell> processor;
   private final Value<Command> arguments;
   private final Long2LongHashMap routingKeysByOperationId = new Long2LongHashMap(Long.MIN_VALUE);
+  private final Map<Long, Runnable> latencyTimersByOperationId = new HashMap<>();
   private final Set<Long> unwrittenRoutingKeys;
   private final Set<Long> unreadRoutingKeys;
   private final @Nullable ListenerThreads listenerThreads;
@@ -74,6 +77,7 @@ final class Application {
     this.oracle = workload.getOracle();
     this.parameters = workload.getParameters();
     this.random = random;
+    this.process = process;
     this.node = process.getNode();
     this.observer = new Observer(process.toString(), process.getHost().getClock());
     this.session = node.openSession(random.drawElement(List.of(4, 16, 64)));
@@ -178,6 +182,7 @@ final class Application {
     arguments.set(command);
     if (session.trySubmit(processor, routingKey, arguments, command.operationId())) {
       routingKeysByOperationId.put(command.operationId(), routingKey);
+      latencyTimersByOperationId.put(command.operationId(), workload.startLatencyTimer(process));
     } else {
       oracle.refuseUpdate(command);
     }
@@ -186,6 +191,7 @@ final class Application {
   private void completeUpdate(Completion completion) {
     long routingKey = routingKeysByOperationId.remove(completion.getCorrelationId());
     oracle.completeUpdate(completion);
+    Objects.requireNonNull(latencyTimersByOperationId.remove(completion.getCorrelationId())).run();
     if (completion.getOutcome() != Outcome.APPLIED) {
       return;
     }

@@ -282,6 +282,10 @@ final class FaultGenerator implements ProcessListener {
     checkHealth();
   }
 
+  void runSlowHostFault(Workload workload) {
+    new SlowHostFault(context).runFault(workload);
+  }
+
   /** Injects {@code fault} after 300 ms of load. */
   void runScriptedFault(ScriptedFault fault) {
     context.scheduler.runFor(300 * MILLISECOND_NS);

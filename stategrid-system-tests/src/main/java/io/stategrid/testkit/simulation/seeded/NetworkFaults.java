@@ -108,17 +108,36 @@ final class NetworkFaults {
         packet -> packet.length() > maxLength && packet.crossesBoundaryOf(target.getHost()));
   }
 
-  /** Delays one direction only, which moves the true clock to one end of its bounds. */
+  /**
+   * Delays one direction only, which moves the true clock to one end of its bounds: by a constant,
+   * by jitter that reorders, or by a queue.
+   */
   void slowDownLinks(SimulatedProcess target) {
     List<SimulatedHost> side = List.of(target.getHost());
     boolean isOutbound = random.drawBoolean(0.5);
+    Predicate<Packet> isAffected =
+        packet -> isOutbound ? isLeaving(packet, side) : isEntering(packet, side);
     long delayNs = random.drawLogUniform(MILLISECOND_NS / 2, 150 * MILLISECOND_NS);
-    context.beginFault(
-        "slow_link",
-        (isOutbound ? "from " : "to ") + side + " delayNs=" + delayNs,
-        network.delayPackets(
-                packet -> isOutbound ? isLeaving(packet, side) : isEntering(packet, side), delayNs)
-            ::remove);
+    String link = (isOutbound ? "from " : "to ") + side;
+    switch (random.drawInt(0, 2)) {
+      case 0 ->
+          context.beginFault(
+              "slow_link",
+              link + " delayNs=" + delayNs,
+              network.delayPackets(isAffected, delayNs)::remove);
+      case 1 ->
+          context.beginFault(
+              "jitter",
+              link + " maxDelayNs=" + delayNs,
+              network.addJitter(isAffected, delayNs)::remove);
+      default -> {
+        long bitsPerSecond = random.drawLogUniform(1_000_000, 30_000_000);
+        context.beginFault(
+            "narrow_link",
+            link + " bitsPerSecond=" + bitsPerSecond,
+            network.limitBandwidth(isAffected, bitsPerSecond)::remove);
+      }
+    }
   }
 
   /** Loses, duplicates and reorders packets on all links. */

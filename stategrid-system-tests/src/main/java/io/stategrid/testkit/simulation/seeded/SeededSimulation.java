@@ -132,7 +132,9 @@ public final class SeededSimulation {
     cluster.getNetwork().setConditions(parameters.network());
     faults.planCreation();
     cluster.getProcesses().forEach(SimulatedProcess::start);
-    faults.injectFormationFault();
+    if (options.faultProfile() != SimulationOptions.FaultProfile.SLOW_HOST) {
+      faults.injectFormationFault();
+    }
     waitUntilResolved("cluster formation", faults::findRedundancyProblem);
 
     if (options.hasFixedSize()) {
@@ -179,6 +181,10 @@ public final class SeededSimulation {
   }
 
   private void startRandomFaults() {
+    if (options.faultProfile() == SimulationOptions.FaultProfile.SLOW_HOST) {
+      faults.runSlowHostFault(workload);
+      return;
+    }
     faults.startFaults();
     lateFrames.startFaults(parameters.faultPhaseNs());
   }

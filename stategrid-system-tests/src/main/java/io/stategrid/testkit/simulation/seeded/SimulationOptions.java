@@ -20,7 +20,9 @@ public record SimulationOptions(int hostCount, int processesPerHost, FaultProfil
     /** Every kind is equally likely to be enabled. */
     ALL,
     /** Frequent faults, most of which are restarts, old disks and lost disks. */
-    RESTARTS
+    RESTARTS,
+    /** One host is slow, and the latency of the other hosts' updates is bounded. */
+    SLOW_HOST
   }
 
   /** Throws {@link IllegalArgumentException} for a count that is out of range. */

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs an {@link Application} in every process that starts, and moves them through the phases. */
@@ -33,6 +34,7 @@ final class Workload implements ProcessListener {
   private final Map<SimulatedProcess, Application> applications = new LinkedHashMap<>();
   private final boolean hasListeners;
   private Phase phase = Phase.LOAD;
+  private ObjLongConsumer<SimulatedProcess> latencyListener = (_, _) -> {};
   private IntConsumer acknowledgementListener = _ -> {};
 
   Workload(SimulatedCluster cluster, Oracle oracle, Parameters parameters, boolean hasListeners) {
@@ -81,6 +83,18 @@ final class Workload implements ProcessListener {
   /** Sets the receiver of the partition id of each applied update, at its acknowledgement. */
   void setAcknowledgementListener(IntConsumer listener) {
     acknowledgementListener = listener;
+  }
+
+  /** Sets the receiver of the latency of each update that is submitted from now on. */
+  void setLatencyListener(ObjLongConsumer<SimulatedProcess> listener) {
+    latencyListener = listener;
+  }
+
+  /** Returns the action that passes the latency of an update that starts now to that listener. */
+  Runnable startLatencyTimer(SimulatedProcess caller) {
+    ObjLongConsumer<SimulatedProcess> listener = latencyListener;
+    long startNs = getScheduler().getNowNs();
+    return () -> listener.accept(caller, getScheduler().getNowNs() - startNs);
   }
 
   /** Makes {@code process}, if it runs, submit a burst of updates of one partition. */

@@ -34,6 +34,7 @@ public final class BatchReader {
       endIndex = findGroupEnd(routingKeys, lastIndex, rowCount);
       Installation installed = reader.getInstallation();
       if (installed == null) {
+        reader.countAttempts(rowCount - startIndex);
         return staleCount + setStale(rows, statuses, startIndex, rowCount);
       }
       prefetchRows(installed.copy, routingKeys, rows, startIndex, endIndex);

@@ -1,5 +1,6 @@
 package io.stategrid.internal.copy;
 
+import java.util.concurrent.atomic.LongAdder;
 import io.stategrid.GridConfig;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
@@ -41,6 +42,11 @@ public final class LocalReader {
 
   private static final Row<?>[] NO_ROWS = {};
 
+  /** A hash of the time selects one in 256 reads, so that counting writes no shared line. */
+  private static final int ATTEMPT_SAMPLING_BITS = 8;
+
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
   /** A copy from one switch to the next. A read validates the identity of this object. */
   static final class Installation {
     final MappedCopy copy;
@@ -59,6 +65,7 @@ public final class LocalReader {
   private final int partitionCount;
   private final long maxLeadNs;
   private final MinimumReadTimes minimumReadTimes;
+  private final LongAdder attemptCount = new LongAdder();
   private volatile @Nullable Installation installation;
   private volatile boolean hasSeenStall;
   private boolean hasHadCopy;
@@ -91,6 +98,8 @@ public final class LocalReader {
       if (readRows(installed, nowNs, STARTS_NOW, routingKey, data, NO_ROWS, 0, 0)) {
         return getStatus(data);
       }
+    } else {
+      countAttempts(1);
     }
     data.invalidate();
     return ReadStatus.STALE;
@@ -115,6 +124,7 @@ public final class LocalReader {
   public ReadStatus readStartedAt(long startNs, long routingKey, Row<?>[] rows) {
     Installation installed = installation;
     if (installed == null) {
+      countAttempts(startNs == STARTS_NOW ? 1 : 0);
       return ReadStatus.STALE;
     }
     for (Row<?> row : rows) {
@@ -159,6 +169,9 @@ public final class LocalReader {
     int partitionId = getPartitionId(routingKey);
     MappedCopy copy = installed.copy;
     long viewId = firstRow.getViewId();
+    if ((nowNs + routingKey) * GOLDEN_RATIO >>> (Long.SIZE - ATTEMPT_SAMPLING_BITS) == 0 && startNs == STARTS_NOW) {
+      countAttempts(1 << ATTEMPT_SAMPLING_BITS);
+    }
     long closedNs = copy.getClosedTimestampNs(partitionId);
     long lowNs = copy.getLowNs(partitionId, viewId, nowNs);
     long releasedNs =
@@ -310,6 +323,15 @@ public final class LocalReader {
       }
     }
     return maxLagNs;
+  }
+
+  /** Returns an estimate of the number of reads that have begun, by routing key. */
+  public long getAttemptCount() {
+    return attemptCount.sum();
+  }
+
+  void countAttempts(int count) {
+    attemptCount.add(count);
   }
 
   int getPartitionId(long routingKey) {

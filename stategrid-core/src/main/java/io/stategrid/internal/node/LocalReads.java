@@ -100,5 +100,6 @@ public final class LocalReads {
       totalCount += count;
     }
     consumer.accept("reads_stale", totalCount);
+    consumer.accept("reads_attempted", localReader.getAttemptCount());
   }
 }

@@ -56,13 +56,9 @@ public final class HistoryRecorder implements AutoCloseable {
   private final ReadCheck readCheck;
   private final Value<RiskResult> result = RiskResult.SCHEMA.newValue();
 
-  private final int[] floorIndexes = new int[MAX_UNCHECKED_READS];
   private int[] slotBooks = new int[64];
   private @Nullable BookSummaries summaries;
   private int samplingInterval = 1;
-
-  @SuppressWarnings("UnusedVariable") // The JIT compiler removes a load whose value is not stored.
-  private int prefetchedSum;
 
   private long lastCompletionNs;
   private long unwrittenReadCount;
@@ -238,18 +234,6 @@ public final class HistoryRecorder implements AutoCloseable {
     return lastCompletionNs;
   }
 
-  /** Loads what the checks of the first {@code count} positions need, with overlapping misses. */
-  public void prefetchPositions(int[] positions, int count) {
-    for (int index = 0; index < count; index++) {
-      floorIndexes[index] = floors.getIndex(positions[index]);
-    }
-    int sum = 0;
-    for (int index = 0; index < count; index++) { // The shorter this loop, the more misses overlap.
-      sum += floors.loadFloor(floorIndexes[index]);
-    }
-    prefetchedSum = sum;
-  }
-
   /** Call this just before a read of the local copy. One that is refused needs no further call. */
   public void beginLocalRead(ReadTicket ticket, ReadKind kind, int book, int position) {
     ticket.beginRead(kind, book, position);
@@ -292,6 +276,15 @@ public final class HistoryRecorder implements AutoCloseable {
   /** Does the same for a read of a limit. */
   public void completeLimitRead(int book, Row<BookLimit> row) {
     readCheck.addLimit(book, ReadCheck.CURRENT_FLOOR, row);
+    unwrittenReadCount++;
+  }
+
+  /** Does the same for a snapshot of a position, its book's exposure and its book's limit. */
+  public void completeSnapshotRead(
+      int book, int position, Row<Position> row, Row<BookExposure> exposure, Row<BookLimit> limit) {
+    readCheck.addPosition(position, ReadCheck.CURRENT_FLOOR, row);
+    readCheck.addExposure(book, ReadCheck.CURRENT_FLOOR, true, exposure);
+    readCheck.addLimit(book, ReadCheck.CURRENT_FLOOR, limit);
     unwrittenReadCount++;
   }
 

@@ -37,7 +37,12 @@ final class KeySpace {
 
   /** Returns an index for tables by key, in which the most used keys share few cache lines. */
   int getTableIndex(int key) {
-    return isPosition(key) ? state.getAccessRank(key) : key;
+    return isPosition(key) ? getPositionTableIndex(key) : key;
+  }
+
+  /** Returns {@link #getTableIndex} of a position. That of any other key is the key. */
+  int getPositionTableIndex(int position) {
+    return state.getAccessRank(position);
   }
 
   /** Returns the number of rows in {@code book}: its positions, its exposure and its limit. */

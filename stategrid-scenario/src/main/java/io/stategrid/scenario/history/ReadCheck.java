@@ -25,14 +25,22 @@ final class ReadCheck {
   private static final int SECOND_VALUE = 4;
   private static final int CHECKSUM = 5;
   private static final int ROW_LENGTH = 6;
+  private static final int MAX_ROW_COUNT = HistoryRecorder.MAX_UNCHECKED_READS * MAX_ROWS_PER_READ;
 
   private final KeySpace keys;
   private final RecordWriter writer;
   private final NanoClock clock;
   private final VersionFloors floors;
-  private final long[] queue =
-      new long[HistoryRecorder.MAX_UNCHECKED_READS * MAX_ROWS_PER_READ * ROW_LENGTH];
-  private int queueLength;
+  private final long[] queue = new long[MAX_ROW_COUNT * ROW_LENGTH];
+
+  /** The {@linkplain VersionFloors#getIndex index} of each queued row's floor. */
+  private final int[] floorIndexes = new int[MAX_ROW_COUNT];
+
+  private int rowCount;
+
+  @SuppressWarnings("UnusedVariable") // The JIT compiler removes a load whose value is not stored.
+  private int loadedSum;
+
 
   ReadCheck(KeySpace keys, VersionFloors floors, RecordWriter writer, NanoClock clock) {
     this.keys = keys;
@@ -59,16 +67,16 @@ final class ReadCheck {
   void addAnswer(
       ReadTicket ticket, Row<Position> position, Row<BookExposure> exposure, Row<BookLimit> limit) {
     long endNs = ticket.isSampled ? clock.nanoTime() : 0;
-    if (queueLength > queue.length - MAX_ROWS_PER_READ * ROW_LENGTH) {
+    if (rowCount > MAX_ROW_COUNT - MAX_ROWS_PER_READ) {
       checkQueuedRows();
     }
-    int firstOffset = queueLength;
+    int firstOffset = getEndOffset();
     if (ticket.hasPosition) {
       addPosition(
           ticket.position, ticket.hasFloors ? ticket.positionFloor : CURRENT_FLOOR, position);
     }
     if (ticket.hasExposure) {
-      addExposure(ticket, exposure);
+      addExposure(ticket.book, ticket.hasFloors ? ticket.exposureFloor : CURRENT_FLOOR, ticket.hasPosition, exposure);
     }
     if (ticket.hasLimit) {
       addLimit(ticket.book, ticket.hasFloors ? ticket.limitFloor : CURRENT_FLOOR, limit);
@@ -81,6 +89,7 @@ final class ReadCheck {
   void addPosition(int position, int floor, Row<Position> row) {
     addRow(
         position,
+        keys.getPositionTableIndex(position),
         floor,
         row.getLong(Position.SEQUENCE),
         row.getLong(Position.QUANTITY),
@@ -93,49 +102,68 @@ final class ReadCheck {
     long sequence = row.getLong(BookLimit.SEQUENCE);
     long limit = row.getLong(BookLimit.LIMIT);
     long used = row.getLong(BookLimit.USED);
-    addRow(key, floor, sequence, limit, used, row.getLong(BookLimit.CHECKSUM));
-    if (used > limit && isIntact(queueLength - ROW_LENGTH)) {
+    addRow(key, key, floor, sequence, limit, used, row.getLong(BookLimit.CHECKSUM));
+    if (used > limit && isIntact(getEndOffset() - ROW_LENGTH)) {
       reportViolation(ViolationKind.LIMIT_EXCEEDED, key, sequence, sequence);
     }
   }
 
   /** Makes the queued reads concurrent: none is compared with another one. */
   void captureQueuedFloors() {
-    for (int offset = 0; offset < queueLength; offset += ROW_LENGTH) {
-      if (queue[offset + FLOOR] == CURRENT_FLOOR) {
-        queue[offset + FLOOR] = floors.getFloor((int) queue[offset + KEY]);
+    for (int row = 0; row < rowCount; row++) {
+      if (queue[row * ROW_LENGTH + FLOOR] == CURRENT_FLOOR) {
+        queue[row * ROW_LENGTH + FLOOR] = floors.loadFloor(floorIndexes[row]);
       }
     }
   }
 
   /** Checks the queued rows, in the order of their reads. */
   void checkQueuedRows() {
-    for (int offset = 0; offset < queueLength; offset += ROW_LENGTH) {
-      int key = (int) queue[offset + KEY];
-      long sequence = queue[offset + SEQUENCE];
-      int index = floors.getIndex(key);
-      int floor = (int) queue[offset + FLOOR];
-      floor = floor == CURRENT_FLOOR ? floors.loadFloor(index) : floor;
-      if (!isIntact(offset) || sequence < VersionFloors.getSequence(floor)) {
-        reportRow(offset, floor);
-      } else if (sequence > VersionFloors.getSequence(floor)) {
-        floors.recordRead(index, (int) sequence);
-      }
+    if (rowCount > 0) {
+      loadFloors();
+      checkRows();
     }
-    queueLength = 0;
   }
 
-  private void addExposure(ReadTicket ticket, Row<BookExposure> row) {
-    long sequence = row.getLong(BookExposure.SEQUENCE);
-    if (ticket.hasPosition) {
-      long positionSequence = queue[queueLength - ROW_LENGTH + SEQUENCE];
-      if (positionSequence > sequence && row.exists()) {
-        reportViolation(ViolationKind.TORN, ticket.position, positionSequence, sequence);
+  /** The shorter this loop, the more cache misses overlap. */
+  private void loadFloors() {
+    int sum = 0;
+    for (int row = 0; row < rowCount; row++) {
+      sum += floors.loadFloor(floorIndexes[row]);
+    }
+    loadedSum = sum;
+  }
+
+  private void checkRows() {
+    for (int row = 0; row < rowCount; row++) {
+      int offset = row * ROW_LENGTH;
+      long sequence = queue[offset + SEQUENCE];
+      int floor = (int) queue[offset + FLOOR];
+      floor = floor == CURRENT_FLOOR ? floors.loadFloor(floorIndexes[row]) : floor;
+      if (!isIntact(offset) || sequence < VersionFloors.getSequence(floor)) {
+        reportRow(offset, floor);
+      } else {
+        floors.recordRead(floorIndexes[row], (int) sequence);
       }
     }
+    rowCount = 0;
+  }
+
+  /** With {@code followsPosition}, the last queued row is a position of the same snapshot. */
+  void addExposure(int book, int floor, boolean followsPosition, Row<BookExposure> row) {
+    long sequence = row.getLong(BookExposure.SEQUENCE);
+    if (followsPosition) {
+      int offset = getEndOffset() - ROW_LENGTH;
+      long positionSequence = queue[offset + SEQUENCE];
+      if (positionSequence > sequence && row.exists()) {
+        reportViolation(ViolationKind.TORN, (int) queue[offset + KEY], positionSequence, sequence);
+      }
+    }
+    int key = keys.getExposureKey(book);
     addRow(
-        keys.getExposureKey(ticket.book),
-        ticket.hasFloors ? ticket.exposureFloor : CURRENT_FLOOR,
+        key,
+        key,
+        floor,
         sequence,
         row.getLong(BookExposure.EXPOSURE),
         0,
@@ -143,15 +171,19 @@ final class ReadCheck {
   }
 
   private void addRow(
-      int key, int floor, long sequence, long firstValue, long secondValue, long checksum) {
-    int offset = queueLength;
+      int key, int floorIndex, int floor, long sequence, long firstValue, long secondValue, long checksum) {
+    int offset = getEndOffset();
     queue[offset + KEY] = key;
     queue[offset + FLOOR] = floor;
     queue[offset + SEQUENCE] = sequence;
     queue[offset + FIRST_VALUE] = firstValue;
     queue[offset + SECOND_VALUE] = secondValue;
     queue[offset + CHECKSUM] = checksum;
-    queueLength = offset + ROW_LENGTH;
+    floorIndexes[rowCount++] = floorIndex;
+  }
+
+  private int getEndOffset() {
+    return rowCount * ROW_LENGTH;
   }
 
   private boolean isIntact(int offset) {
@@ -162,10 +194,10 @@ final class ReadCheck {
 
   private void writeSamples(ReadTicket ticket, int firstOffset, long endNs) {
     long snapshotSequence = 0;
-    for (int offset = firstOffset; offset < queueLength; offset += ROW_LENGTH) {
+    for (int offset = firstOffset; offset < getEndOffset(); offset += ROW_LENGTH) {
       snapshotSequence = Math.max(snapshotSequence, queue[offset + SEQUENCE]);
     }
-    for (int offset = firstOffset; offset < queueLength; offset += ROW_LENGTH) {
+    for (int offset = firstOffset; offset < getEndOffset(); offset += ROW_LENGTH) {
       int key = (int) queue[offset + KEY];
       boolean isLimit = key == keys.getLimitKey(ticket.book);
       if (isIntact(offset)) {

@@ -86,6 +86,16 @@ final class Read {
     return isAnswered;
   }
 
+  /** Does the same for a snapshot. */
+  boolean tryReadSnapshot(int book, int position, int instrument) {
+    positionRow.setKey(instrument);
+    boolean isAnswered = isAnswer(grid.tryRead(book, rowsByKind[ReadKind.BOOK_SNAPSHOT.ordinal()]));
+    if (isAnswered) {
+      history.completeSnapshotRead(book, position, positionRow, exposureRow, limitRow);
+    }
+    return isAnswered;
+  }
+
   Row<?>[] getRows() {
     return rowsByKind[kindIndex];
   }

@@ -1,5 +1,6 @@
 package io.stategrid.scenario.worker;
 
+import io.stategrid.scenario.workload.DrawnReads;
 import io.stategrid.risk.Position;
 import io.stategrid.scenario.definition.Phase;
 import io.stategrid.scenario.definition.Scenario;
@@ -26,7 +27,7 @@ final class ReadLoad {
 
   private static final ReadKind[] KINDS = ReadKind.values();
   private static final int LIMIT_INDEX = ReadKind.LIMIT.ordinal();
-  private static final int SNAPSHOT_INDEX = ReadKind.BOOK_SNAPSHOT.ordinal();
+  private static final int POSITION_INDEX = ReadKind.POSITION.ordinal();
 
   private final DataSet dataSet;
   private final HistoryRecorder history;
@@ -40,14 +41,10 @@ final class ReadLoad {
   private final CallCounts counts;
   private final int[] partitionIds;
   private final ReadGenerator generator;
+  private final DrawnReads drawnReads;
   private final ArrivalSchedule schedule;
   private final ReadPool.Listener forwardingListener = this::onForwardingEnded;
   private final CpuStopwatch stopwatch = new CpuStopwatch();
-  private final int[] kindIndexes = new int[MAX_READS_PER_CYCLE];
-  private final int[] hotKeyIndexes = new int[MAX_READS_PER_CYCLE];
-  private final int[] positions = new int[MAX_READS_PER_CYCLE];
-  private final int[] books = new int[MAX_READS_PER_CYCLE];
-  private final int[] instruments = new int[MAX_READS_PER_CYCLE];
   private long dueCount;
   private long nextOrdinal;
 
@@ -79,6 +76,7 @@ final class ReadLoad {
     schedule = ArrivalSchedule.createForReads(scenario, share.processIndex(), share.threadCount());
     generator =
         new ReadGenerator(scenario, dataSet, share.processIndex(), share.threadIndex(), beginNs);
+    drawnReads = new DrawnReads(generator, dataSet);
     dueCount = schedule.countArrivals(beginNs);
     nextOrdinal = dueCount;
   }
@@ -99,7 +97,7 @@ final class ReadLoad {
     }
     long scheduledNs = schedule.getTimeNs(nextOrdinal);
     metrics.recordGeneratorLag(Math.max(0, elapsedNs - scheduledNs));
-    generator.advanceTo(scheduledNs);
+    drawnReads.advanceTo(scheduledNs);
     int batchLength = generator.getPhase().readBatchLength();
     if (count > batchLength) {
       count -= count % batchLength; // The rest begins the next batch.
@@ -131,8 +129,7 @@ final class ReadLoad {
 
   private void runBlock(int count, int batchLength) {
     boolean isTimed = stopwatch.startIfSampled();
-    drawKeys(count);
-    history.prefetchPositions(positions, count);
+    drawnReads.takeBlock(count);
     long generatorNs = stopwatch.takeElapsedNs();
     long readNs = 0;
     boolean areAllLocal = true;
@@ -156,18 +153,6 @@ final class ReadLoad {
     }
   }
 
-  private void drawKeys(int count) {
-    for (int index = 0; index < count; index++) {
-      kindIndexes[index] = generator.drawRead().ordinal();
-      hotKeyIndexes[index] = generator.getHotKeyIndex();
-      positions[index] = generator.getPosition();
-    }
-    for (int index = 0; index < count; index++) {
-      books[index] = dataSet.getBook(positions[index]);
-      instruments[index] = dataSet.getInstrument(books[index], positions[index]);
-    }
-  }
-
   /** Most reads need neither a ticket nor the clock, and take a shorter path to the same checks. */
   private boolean runSingleReads(int count) {
     boolean areAllLocal = true;
@@ -176,17 +161,14 @@ final class ReadLoad {
     boolean usesShortPath = canUseShortPath();
     Read localRead = reads.getLocalRead();
     for (int index = 0; index < count; index++) {
-      int kindIndex = kindIndexes[index];
-      if (index == timedIndex || !usesShortPath || kindIndex == SNAPSHOT_INDEX) {
+      if (index == timedIndex || !usesShortPath) {
         Read read = beginRead(index);
         areAllLocal &=
             runSingleRead(
                 read, index == timedIndex ? System.nanoTime() : MetricsRecorder.NOT_TIMED);
         timedIndex += index == timedIndex ? metrics.getTimingInterval() : 0;
         usesShortPath = canUseShortPath();
-      } else if (kindIndex == LIMIT_INDEX
-          ? localRead.tryReadLimit(books[index])
-          : localRead.tryReadPosition(books[index], positions[index], instruments[index])) {
+      } else if (tryShortPath(localRead, index)) {
         shortPathCount++;
       } else {
         forwardMiss(beginRead(index), MetricsRecorder.NOT_TIMED);
@@ -199,6 +181,17 @@ final class ReadLoad {
     return areAllLocal;
   }
 
+  private boolean tryShortPath(Read read, int index) {
+    int kindIndex = drawnReads.getKindIndex(index);
+    int book = drawnReads.getBook(index);
+    if (kindIndex == POSITION_INDEX) {
+      return read.tryReadPosition(book, drawnReads.getPosition(index), drawnReads.getInstrument(index));
+    }
+    return kindIndex == LIMIT_INDEX
+        ? read.tryReadLimit(book)
+        : read.tryReadSnapshot(book, drawnReads.getPosition(index), drawnReads.getInstrument(index));
+  }
+
   private boolean canUseShortPath() {
     return !history.needsTicket()
         && !metrics.hasReadOutage()
@@ -207,10 +200,10 @@ final class ReadLoad {
 
   private Read beginRead(int index) {
     Read read =
-        generator.getPhase().usesRowHandles() && hotKeyIndexes[index] >= 0
-            ? handleReads[hotKeyIndexes[index]]
+        generator.getPhase().usesRowHandles() && drawnReads.getHotKeyIndex(index) >= 0
+            ? handleReads[drawnReads.getHotKeyIndex(index)]
             : reads.getLocalRead();
-    read.beginRead(KINDS[kindIndexes[index]], books[index], positions[index], instruments[index]);
+    read.beginRead(KINDS[drawnReads.getKindIndex(index)], drawnReads.getBook(index), drawnReads.getPosition(index), drawnReads.getInstrument(index));
     return read;
   }
 
@@ -228,7 +221,7 @@ final class ReadLoad {
   private long runBatch(int startIndex, int readCount) {
     batch.clear();
     for (int index = startIndex; index < startIndex + readCount; index++) {
-      batch.addRead(KINDS[kindIndexes[index]], books[index], positions[index], instruments[index]);
+      batch.addRead(KINDS[drawnReads.getKindIndex(index)], drawnReads.getBook(index), drawnReads.getPosition(index), drawnReads.getInstrument(index));
     }
     long token = metrics.beginRead();
     int answeredCount = batch.runReads();

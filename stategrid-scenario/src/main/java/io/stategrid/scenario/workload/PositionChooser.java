@@ -44,6 +44,11 @@ final class PositionChooser {
     return phaseIndex;
   }
 
+  /** Returns the time at which the distribution next changes. */
+  long getValidUntilNs() {
+    return validUntilNs;
+  }
+
   int choosePosition(long randomBits) {
     return permutation.getIndex(samplers[phaseIndex].getRank(randomBits));
   }

@@ -154,6 +154,33 @@ class GeneratorTest {
     assertShare(0.6, kinds, kind -> kind == ReadKind.LIMIT);
   }
 
+  @Test
+  void drawingAheadKeepsTheSequenceAndEndsWithThePhase() {
+    Scenario scenario =
+        createWithPhases(
+            "{duration: 1s, read_mix: {position: 1, limit: 1}, hot_keys: [{read_share: 0.2}]},"
+                + " {duration: 1s, read_mix: {book_snapshot: 1}, hot_keys: []}");
+    DataSet dataSet = new DataSet(scenario);
+    ReadGenerator expected = new ReadGenerator(scenario, dataSet, 0, 0, 0);
+    DrawnReads reads = new DrawnReads(new ReadGenerator(scenario, dataSet, 0, 0, 0), dataSet);
+    expected.advanceTo(0);
+    for (int readCount = 1; readCount <= 256; readCount++) {
+      reads.advanceTo(readCount);
+      reads.takeBlock(readCount);
+      for (int index = 0; index < readCount; index++) {
+        assertEquals(expected.drawRead().ordinal(), reads.getKindIndex(index));
+        assertEquals(expected.getHotKeyIndex(), reads.getHotKeyIndex(index));
+        assertEquals(expected.getPosition(), reads.getPosition(index));
+        assertEquals(dataSet.getBook(expected.getPosition()), reads.getBook(index));
+        assertEquals(dataSet.getInstrument(expected.getPosition()), reads.getInstrument(index));
+      }
+    }
+
+    reads.advanceTo(scenario.getPhaseStartNs(1));
+    reads.takeBlock(1);
+    assertEquals(ReadKind.BOOK_SNAPSHOT.ordinal(), reads.getKindIndex(0));
+  }
+
   private static boolean isFill(Drawn update) {
     return update.kind() == UpdateKind.FILL;
   }

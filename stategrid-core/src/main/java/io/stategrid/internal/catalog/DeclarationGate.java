@@ -5,6 +5,7 @@ import io.stategrid.GridException;
 import io.stategrid.Processor;
 import io.stategrid.Row;
 import io.stategrid.Table;
+import io.stategrid.internal.jit.OutOfLine;
 import io.stategrid.internal.schema.Fingerprints;
 import io.stategrid.internal.schema.RowBuffer;
 import java.util.Objects;
@@ -64,6 +65,7 @@ public final class DeclarationGate {
   }
 
   /** Throws an IllegalArgumentException unless the catalog includes {@code table}. */
+  @OutOfLine
   public void requireDeclared(Table<?> table) {
     String error = findError(table);
     if (error != null) {

@@ -1,11 +1,11 @@
 package io.stategrid.internal.copy;
 
-import java.util.concurrent.atomic.LongAdder;
 import io.stategrid.GridConfig;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.clock.ClockBounds;
+import io.stategrid.internal.jit.OutOfLine;
 import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.schema.RowBuffer;
@@ -14,6 +14,7 @@ import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowVisitor;
 import java.lang.invoke.VarHandle;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,7 +170,8 @@ public final class LocalReader {
     int partitionId = getPartitionId(routingKey);
     MappedCopy copy = installed.copy;
     long viewId = firstRow.getViewId();
-    if ((nowNs + routingKey) * GOLDEN_RATIO >>> (Long.SIZE - ATTEMPT_SAMPLING_BITS) == 0 && startNs == STARTS_NOW) {
+    if ((nowNs + routingKey) * GOLDEN_RATIO >>> (Long.SIZE - ATTEMPT_SAMPLING_BITS) == 0
+        && startNs == STARTS_NOW) {
       countAttempts(1 << ATTEMPT_SAMPLING_BITS);
     }
     long closedNs = copy.getClosedTimestampNs(partitionId);
@@ -185,9 +187,9 @@ public final class LocalReader {
     }
     long baseVersion = copy.getViewWord(partitionId, CopyLayout.BASE_VERSION);
     long newestReleaseTimeNs = readRow(copy.rows, routingKey, firstRow, readTimeNs, baseVersion);
-    for (int index = startIndex; index < endIndex; index++) {
+    if (startIndex < endIndex) {
       long releaseTimeNs =
-          readRow(copy.rows, routingKey, getData(rows[index]), readTimeNs, baseVersion);
+          readOtherRows(copy.rows, routingKey, rows, startIndex, endIndex, readTimeNs, baseVersion);
       newestReleaseTimeNs = Math.max(newestReleaseTimeNs, releaseTimeNs);
     }
     VarHandle.acquireFence(); // The row loads precede the validation.
@@ -203,6 +205,25 @@ public final class LocalReader {
       minimumReadTimes.raiseTime(partitionId, CopyLayout.getEpoch(viewId), newestReleaseTimeNs);
     }
     return true;
+  }
+
+  /** Returns the highest result of {@link #readRow}. */
+  @OutOfLine
+  private long readOtherRows(
+      CopyReader reader,
+      long routingKey,
+      Row<?>[] rows,
+      int startIndex,
+      int endIndex,
+      long readTimeNs,
+      long baseVersion) {
+    long newestReleaseTimeNs = Long.MIN_VALUE;
+    for (int index = startIndex; index < endIndex; index++) {
+      long releaseTimeNs =
+          readRow(reader, routingKey, getData(rows[index]), readTimeNs, baseVersion);
+      newestReleaseTimeNs = Math.max(newestReleaseTimeNs, releaseTimeNs);
+    }
+    return newestReleaseTimeNs;
   }
 
   /** Returns the release time of the version that it has read, or {@link #NO_ANSWER}. */
@@ -330,6 +351,7 @@ public final class LocalReader {
     return attemptCount.sum();
   }
 
+  @OutOfLine
   void countAttempts(int count) {
     attemptCount.add(count);
   }
@@ -370,6 +392,7 @@ public final class LocalReader {
   }
 
   /** The agent may be asleep, and only it can switch to another copy or replace the writer. */
+  @OutOfLine
   private void reportStall(MappedCopy copy, long nowNs) {
     if (!hasSeenStall && copy.isLate(nowNs)) {
       hasSeenStall = true;

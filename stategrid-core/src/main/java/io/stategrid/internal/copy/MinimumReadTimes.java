@@ -1,5 +1,6 @@
 package io.stategrid.internal.copy;
 
+import io.stategrid.internal.jit.OutOfLine;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -42,6 +43,7 @@ final class MinimumReadTimes {
     return minimum.epoch < epoch ? Long.MIN_VALUE : Long.MAX_VALUE;
   }
 
+  @OutOfLine
   void raiseTime(int partitionId, int epoch, long timeNs) {
     EpochTime minimum = (EpochTime) ELEMENT.getVolatile(times, partitionId);
     while (minimum.epoch < epoch) {

@@ -51,8 +51,7 @@ public final class InliningLimiter {
     try (Stream<Path> files = Files.walk(Path.of(arguments[0]))) {
       for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
         ClassModel type = ClassFile.of().parse(file);
-        if (!EXEMPT_CLASSES.matcher(type.thisClass().asInternalName()).lookingAt()
-            && type.methods().stream().anyMatch(InliningLimiter::needsPadding)) {
+        if (type.methods().stream().anyMatch(method -> needsPadding(type, method))) {
           Files.write(file, padMethods(type));
         }
       }
@@ -62,7 +61,7 @@ public final class InliningLimiter {
   private static byte[] padMethods(ClassModel type) {
     ClassTransform transform =
         (builder, element) -> {
-          if (element instanceof MethodModel method && needsPadding(method)) {
+          if (element instanceof MethodModel method && needsPadding(type, method)) {
             int length = PADDED_LENGTH - getCodeLength(method);
             builder.transformMethod(
                 method,
@@ -84,12 +83,23 @@ public final class InliningLimiter {
   }
 
   /** A constructor stays inlinable, since escape analysis removes no allocation across a call. */
-  private static boolean needsPadding(MethodModel method) {
+  private static boolean needsPadding(ClassModel type, MethodModel method) {
     int length = getCodeLength(method);
-    return length > MAX_INLINED_LENGTH
-        && length <= HOT_INLINING_LIMIT
-        && !method.methodName().equalsString(ConstantDescs.INIT_NAME)
-        && !method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME);
+    if (length > HOT_INLINING_LIMIT) {
+      return false;
+    }
+    return isOutOfLine(method)
+        || (length > MAX_INLINED_LENGTH
+            && !EXEMPT_CLASSES.matcher(type.thisClass().asInternalName()).lookingAt()
+            && !method.methodName().equalsString(ConstantDescs.INIT_NAME)
+            && !method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME));
+  }
+
+  private static boolean isOutOfLine(MethodModel method) {
+    return method.findAttribute(Attributes.runtimeInvisibleAnnotations()).stream()
+        .flatMap(attribute -> attribute.annotations().stream())
+        .anyMatch(
+            annotation -> annotation.className().equalsString(OutOfLine.class.descriptorString()));
   }
 
   static int getCodeLength(MethodModel method) {

@@ -7,6 +7,7 @@ import io.stategrid.internal.catalog.DeclarationGate;
 import io.stategrid.internal.copy.BatchReader;
 import io.stategrid.internal.copy.LocalReader;
 import io.stategrid.internal.copy.StaleReason;
+import io.stategrid.internal.jit.OutOfLine;
 import io.stategrid.internal.schema.RowBuffer;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ObjLongConsumer;
@@ -87,9 +88,14 @@ public final class LocalReads {
   /** Counts a status that the application receives from {@code tryRead}, and returns it. */
   ReadStatus countIfStale(long routingKey, ReadStatus status) {
     if (status == ReadStatus.STALE) {
-      staleReadCounts[localReader.findStaleReason(routingKey).ordinal()].increment();
+      countStaleRead(routingKey);
     }
     return status;
+  }
+
+  @OutOfLine
+  private void countStaleRead(long routingKey) {
+    staleReadCounts[localReader.findStaleReason(routingKey).ordinal()].increment();
   }
 
   void collectCounters(ObjLongConsumer<String> consumer) {

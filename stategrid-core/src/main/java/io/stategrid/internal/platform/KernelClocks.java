@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.stategrid.internal.jit.OutOfLine;
 import io.stategrid.internal.libc.Libc;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -79,6 +80,7 @@ final class KernelClocks {
   }
 
   /** Also takes the entry for later calls, unless its owner is alive. */
+  @OutOfLine
   private static long readWithoutEntry(int clockId, long entry) {
     Thread thread = Thread.currentThread();
     int index = (int) thread.threadId() & (ENTRY_COUNT - 1);

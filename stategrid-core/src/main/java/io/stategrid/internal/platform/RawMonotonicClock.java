@@ -1,6 +1,7 @@
 package io.stategrid.internal.platform;
 
 import io.stategrid.internal.clock.Clock;
+import io.stategrid.internal.jit.OutOfLine;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntToLongFunction;
 
@@ -61,6 +62,7 @@ public final class RawMonotonicClock implements Clock {
     return suspendedNs.get() != 0;
   }
 
+  @OutOfLine
   private void measureSuspendedTime() {
     long offsetNs =
         kernelClocks.applyAsLong(CLOCK_REALTIME_COARSE)

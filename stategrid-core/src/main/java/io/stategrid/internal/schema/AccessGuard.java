@@ -1,5 +1,6 @@
 package io.stategrid.internal.schema;
 
+import io.stategrid.internal.jit.OutOfLine;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
@@ -208,6 +209,7 @@ public abstract class AccessGuard {
     return beginSharedUse(threadId, usedParts, stillPendingParts);
   }
 
+  @OutOfLine
   private long beginSharedUse(long threadId, int usedParts, int stillPendingParts) {
     if (isBorrowed) {
       throw createLifetimeError();
@@ -247,6 +249,7 @@ public abstract class AccessGuard {
     ownerUsedParts = 0;
   }
 
+  @OutOfLine
   private void beginSharedWrite(long threadId, int usedParts, int parts) {
     if (isBorrowed) {
       throw createLifetimeError();
@@ -282,6 +285,7 @@ public abstract class AccessGuard {
     }
   }
 
+  @OutOfLine
   private void endSharedWrite(long threadId) {
     Handover current = handover;
     if (current == null) {

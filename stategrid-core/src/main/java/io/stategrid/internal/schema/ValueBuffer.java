@@ -9,6 +9,7 @@ import io.stategrid.IntField;
 import io.stategrid.LongField;
 import io.stategrid.Schema;
 import io.stategrid.Value;
+import io.stategrid.internal.jit.OutOfLine;
 import io.stategrid.internal.store.RowData;
 
 /** A {@link FieldAccessor} as the application sees it: behind an {@link AccessGuard}. */
@@ -93,11 +94,14 @@ public sealed class ValueBuffer<T> extends AccessGuard implements Value<T> permi
   @Override
   public final long getLong(LongField<T> field) {
     long result = accessor.getLong(field);
-    if (!tryEndOwnerRead()) {
-      long stamp = beginRead();
-      result = accessor.getLong(field);
-      endRead(stamp);
-    }
+    return tryEndOwnerRead() ? result : getSharedLong(field);
+  }
+
+  @OutOfLine
+  private long getSharedLong(LongField<T> field) {
+    long stamp = beginRead();
+    long result = accessor.getLong(field);
+    endRead(stamp);
     return result;
   }
 
@@ -114,11 +118,14 @@ public sealed class ValueBuffer<T> extends AccessGuard implements Value<T> permi
   @Override
   public final int getInt(IntField<T> field) {
     int result = accessor.getInt(field);
-    if (!tryEndOwnerRead()) {
-      long stamp = beginRead();
-      result = accessor.getInt(field);
-      endRead(stamp);
-    }
+    return tryEndOwnerRead() ? result : getSharedInt(field);
+  }
+
+  @OutOfLine
+  private int getSharedInt(IntField<T> field) {
+    long stamp = beginRead();
+    int result = accessor.getInt(field);
+    endRead(stamp);
     return result;
   }
 
@@ -135,11 +142,14 @@ public sealed class ValueBuffer<T> extends AccessGuard implements Value<T> permi
   @Override
   public final double getDouble(DoubleField<T> field) {
     double result = accessor.getDouble(field);
-    if (!tryEndOwnerRead()) {
-      long stamp = beginRead();
-      result = accessor.getDouble(field);
-      endRead(stamp);
-    }
+    return tryEndOwnerRead() ? result : getSharedDouble(field);
+  }
+
+  @OutOfLine
+  private double getSharedDouble(DoubleField<T> field) {
+    long stamp = beginRead();
+    double result = accessor.getDouble(field);
+    endRead(stamp);
     return result;
   }
 
@@ -156,11 +166,14 @@ public sealed class ValueBuffer<T> extends AccessGuard implements Value<T> permi
   @Override
   public final boolean getBoolean(BooleanField<T> field) {
     boolean result = accessor.getBoolean(field);
-    if (!tryEndOwnerRead()) {
-      long stamp = beginRead();
-      result = accessor.getBoolean(field);
-      endRead(stamp);
-    }
+    return tryEndOwnerRead() ? result : getSharedBoolean(field);
+  }
+
+  @OutOfLine
+  private boolean getSharedBoolean(BooleanField<T> field) {
+    long stamp = beginRead();
+    boolean result = accessor.getBoolean(field);
+    endRead(stamp);
     return result;
   }
 

@@ -1,6 +1,7 @@
 package io.stategrid.internal.store;
 
 import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.jit.OutOfLine;
 import io.stategrid.internal.platform.HostMappings;
 import io.stategrid.internal.platform.Mapping;
 import io.stategrid.internal.platform.Platform;
@@ -147,10 +148,15 @@ public final class CopyReader implements AutoCloseable {
     long base = pool.getAddress(root);
     long queue = PartitionRoot.getQueue(base);
     pool.allowPreemption();
-    if ((!PendingRing.mayBeVisible(queue, readTimeNs, baseVersion)
-            || lookup.isAbsentFromOverlay(queue, routingKey, row, readTimeNs, baseVersion))
-        && DirectLookup.tryReadSlot(pool, base, routingKey, row, readTimeNs, baseVersion)
-        && getUsedLength() <= row.mappedLength) {
+    int result =
+        PendingRing.mayBeVisible(queue, readTimeNs, baseVersion)
+            ? lookup.searchOverlay(queue, routingKey, row, readTimeNs, baseVersion)
+            : RowLookup.NOT_FOUND;
+    boolean hasAnswer =
+        result == RowLookup.NOT_FOUND
+            ? DirectLookup.tryReadSlot(pool, base, routingKey, row, readTimeNs, baseVersion)
+            : result == RowLookup.FOUND;
+    if (hasAnswer && getUsedLength() <= row.mappedLength) {
       return isOpen(base, root);
     }
     return read(root, routingKey, row, readTimeNs, baseVersion, true);
@@ -229,6 +235,7 @@ public final class CopyReader implements AutoCloseable {
   }
 
   /** Reads as {@link RowLookup#readRow} does, from an open root and mapped extents. */
+  @OutOfLine
   boolean read(
       long root,
       long routingKey,

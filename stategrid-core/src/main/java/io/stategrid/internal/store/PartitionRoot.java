@@ -3,6 +3,7 @@ package io.stategrid.internal.store;
 import static org.agrona.UnsafeApi.getLongAcquire;
 import static org.agrona.UnsafeApi.putLongRelease;
 
+import io.stategrid.internal.jit.OutOfLine;
 import java.lang.invoke.VarHandle;
 import org.agrona.UnsafeApi;
 import org.agrona.collections.LongArrayList;
@@ -114,6 +115,7 @@ final class PartitionRoot {
     return base + QUEUE_OFFSET;
   }
 
+  @OutOfLine
   private static long searchTable(PoolMemory memory, long base, int tableId) {
     for (int probe = 1; probe < MAX_PROBE_COUNT; probe++) {
       if (TableRoot.hasTableId(getBucket(base, tableId, probe), tableId)) {

@@ -1,5 +1,6 @@
 package io.stategrid.internal.store;
 
+import io.stategrid.internal.jit.OutOfLine;
 import java.lang.invoke.VarHandle;
 
 /**
@@ -15,8 +16,8 @@ final class RowLookup {
   private static final int MAX_UNDO_STEPS = 1 << 16;
 
   // The results of a search.
-  private static final int FOUND = 0;
-  private static final int NOT_FOUND = 1;
+  static final int FOUND = 0;
+  static final int NOT_FOUND = 1;
   private static final int NO_ANSWER = 2;
   private static final int RETRY = 3;
 
@@ -53,7 +54,7 @@ final class RowLookup {
       return false;
     }
     return row.isPresent()
-        ? row.getValueLength() <= RowData.MAX_VALUE_LENGTH
+        ? isPlausibleValue(row)
         : row.getVersion() != Slot.NO_VERSION
             || PartitionRoot.isPurgeVisible(base, readTimeNs, baseVersion);
   }
@@ -65,11 +66,18 @@ final class RowLookup {
     row.setReleaseTimeNs(Slot.ALWAYS_RELEASED);
   }
 
-  /** Returns whether {@code queue} certainly has no visible write of the located {@code row}. */
-  boolean isAbsentFromOverlay(
-      long queue, long routingKey, RowData row, long readTimeNs, long baseVersion) {
-    return searchOverlay(queue, row.hash, routingKey, row.keyWord, row, readTimeNs, baseVersion)
-        == NOT_FOUND;
+  /**
+   * Searches {@code queue} for a row that {@link DirectLookup} has located. A delete has no answer.
+   */
+  @OutOfLine
+  int searchOverlay(long queue, long routingKey, RowData row, long readTimeNs, long baseVersion) {
+    int result =
+        searchOverlay(queue, row.hash, routingKey, row.keyWord, row, readTimeNs, baseVersion);
+    return result == FOUND && !isPlausibleValue(row) ? NO_ANSWER : result;
+  }
+
+  private static boolean isPlausibleValue(RowData row) {
+    return row.isPresent() && row.getValueLength() <= RowData.MAX_VALUE_LENGTH;
   }
 
   /**

@@ -108,6 +108,13 @@ class InliningLimiterTest {
   }
 
   @Test
+  void padsOutOfLineMethodOfExemptClass() throws IOException {
+    assertTrue(
+        getCodeLengths(readClass(LocalReader.class)).getOrDefault("reportStall", 0)
+            > HOT_INLINING_LIMIT);
+  }
+
+  @Test
   void limitsAreThoseOfThisJvm() {
     HotSpotDiagnosticMXBean jvm =
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);

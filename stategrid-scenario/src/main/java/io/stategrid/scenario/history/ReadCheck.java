@@ -41,7 +41,6 @@ final class ReadCheck {
   @SuppressWarnings("UnusedVariable") // The JIT compiler removes a load whose value is not stored.
   private int loadedSum;
 
-
   ReadCheck(KeySpace keys, VersionFloors floors, RecordWriter writer, NanoClock clock) {
     this.keys = keys;
     this.writer = writer;
@@ -76,7 +75,11 @@ final class ReadCheck {
           ticket.position, ticket.hasFloors ? ticket.positionFloor : CURRENT_FLOOR, position);
     }
     if (ticket.hasExposure) {
-      addExposure(ticket.book, ticket.hasFloors ? ticket.exposureFloor : CURRENT_FLOOR, ticket.hasPosition, exposure);
+      addExposure(
+          ticket.book,
+          ticket.hasFloors ? ticket.exposureFloor : CURRENT_FLOOR,
+          ticket.hasPosition,
+          exposure);
     }
     if (ticket.hasLimit) {
       addLimit(ticket.book, ticket.hasFloors ? ticket.limitFloor : CURRENT_FLOOR, limit);
@@ -171,7 +174,13 @@ final class ReadCheck {
   }
 
   private void addRow(
-      int key, int floorIndex, int floor, long sequence, long firstValue, long secondValue, long checksum) {
+      int key,
+      int floorIndex,
+      int floor,
+      long sequence,
+      long firstValue,
+      long secondValue,
+      long checksum) {
     int offset = getEndOffset();
     queue[offset + KEY] = key;
     queue[offset + FLOOR] = floor;

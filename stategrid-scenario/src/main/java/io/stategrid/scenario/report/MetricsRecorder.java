@@ -15,16 +15,16 @@ import org.jspecify.annotations.Nullable;
  * allocates nothing and does no I/O.
  *
  * <p>A call is counted in the second in which it ends, but its latency belongs to the phase in
- * which it was due. Every update and every forwarded or refused read is timed. From 100,000 reads
- * per second, a random 1 in 2 to 1 in 32 of the local reads is timed, with the matching weight,
- * which leaves at least 50,000 samples per second.
+ * which it was due. Every update and every forwarded or refused read is timed. From 25,000 reads
+ * per second, a random 1 in 2 to 1 in 64 of the local reads is timed, with the matching weight,
+ * which leaves at least 12,500 samples per second.
  */
 public final class MetricsRecorder implements AutoCloseable {
   /** The token of a read whose latency is not recorded. */
   public static final long NOT_TIMED = Long.MIN_VALUE;
 
-  private static final long MIN_TIMED_READS_PER_SECOND = 50_000;
-  private static final int MAX_SAMPLING_WEIGHT = 32;
+  private static final long MIN_TIMED_READS_PER_SECOND = 12_500;
+  private static final int MAX_SAMPLING_WEIGHT = 64;
 
   private final Path path;
   private final int processIndex;

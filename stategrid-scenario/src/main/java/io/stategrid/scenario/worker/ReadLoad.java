@@ -1,6 +1,5 @@
 package io.stategrid.scenario.worker;
 
-import io.stategrid.scenario.workload.DrawnReads;
 import io.stategrid.risk.Position;
 import io.stategrid.scenario.definition.Phase;
 import io.stategrid.scenario.definition.Scenario;
@@ -10,6 +9,7 @@ import io.stategrid.scenario.report.MetricsRecorder;
 import io.stategrid.scenario.worker.CallCounts.Kind;
 import io.stategrid.scenario.workload.ArrivalSchedule;
 import io.stategrid.scenario.workload.DataSet;
+import io.stategrid.scenario.workload.DrawnReads;
 import io.stategrid.scenario.workload.ReadGenerator;
 import java.util.Arrays;
 
@@ -185,11 +185,13 @@ final class ReadLoad {
     int kindIndex = drawnReads.getKindIndex(index);
     int book = drawnReads.getBook(index);
     if (kindIndex == POSITION_INDEX) {
-      return read.tryReadPosition(book, drawnReads.getPosition(index), drawnReads.getInstrument(index));
+      return read.tryReadPosition(
+          book, drawnReads.getPosition(index), drawnReads.getInstrument(index));
     }
     return kindIndex == LIMIT_INDEX
         ? read.tryReadLimit(book)
-        : read.tryReadSnapshot(book, drawnReads.getPosition(index), drawnReads.getInstrument(index));
+        : read.tryReadSnapshot(
+            book, drawnReads.getPosition(index), drawnReads.getInstrument(index));
   }
 
   private boolean canUseShortPath() {
@@ -203,7 +205,11 @@ final class ReadLoad {
         generator.getPhase().usesRowHandles() && drawnReads.getHotKeyIndex(index) >= 0
             ? handleReads[drawnReads.getHotKeyIndex(index)]
             : reads.getLocalRead();
-    read.beginRead(KINDS[drawnReads.getKindIndex(index)], drawnReads.getBook(index), drawnReads.getPosition(index), drawnReads.getInstrument(index));
+    read.beginRead(
+        KINDS[drawnReads.getKindIndex(index)],
+        drawnReads.getBook(index),
+        drawnReads.getPosition(index),
+        drawnReads.getInstrument(index));
     return read;
   }
 
@@ -221,7 +227,11 @@ final class ReadLoad {
   private long runBatch(int startIndex, int readCount) {
     batch.clear();
     for (int index = startIndex; index < startIndex + readCount; index++) {
-      batch.addRead(KINDS[drawnReads.getKindIndex(index)], drawnReads.getBook(index), drawnReads.getPosition(index), drawnReads.getInstrument(index));
+      batch.addRead(
+          KINDS[drawnReads.getKindIndex(index)],
+          drawnReads.getBook(index),
+          drawnReads.getPosition(index),
+          drawnReads.getInstrument(index));
     }
     long token = metrics.beginRead();
     int answeredCount = batch.runReads();

@@ -34,7 +34,10 @@ public final class ReadGenerator {
     mix = mixes[0];
   }
 
-  /** Selects the distribution that holds at a scheduled time, which must not decrease. Returns whether it may have changed. */
+  /**
+   * Selects the distribution that holds at a scheduled time, which must not decrease. Returns
+   * whether it may have changed.
+   */
   public boolean advanceTo(long timeNs) {
     boolean hasEnded = timeNs >= positions.getValidUntilNs();
     int phaseIndex = positions.advanceTo(timeNs);

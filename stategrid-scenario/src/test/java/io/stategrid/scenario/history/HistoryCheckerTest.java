@@ -386,6 +386,18 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void checksSnapshotWithoutTicket() {
+    first.runUpdate(book, FILL);
+    first.runUpdate(book, createReserve(0, 1));
+    book.copyPosition(0, first.position);
+    initialBook.copyExposure(first.exposure);
+    initialBook.copyLimit(first.limit);
+    first.recorder.completeSnapshotRead(0, 0, first.position, first.exposure, first.limit);
+    assertEquals(2, checkHistory().violations().getCount(READ_YOUR_WRITES));
+    assertEquals(1, checkHistory().violations().getCount(TORN));
+  }
+
+  @Test
   void comparesDeferredReadOnlyWithEarlierWrites() {
     first.runRead(initialBook, ReadKind.POSITION, 0);
     first.runUpdate(book, FILL);

@@ -60,6 +60,7 @@ final class RequestChannel {
 
   private volatile boolean isOverloaded;
   private int sendEpoch;
+  private long sendMemberId;
   private long retryTimeoutNs;
   private int timeoutCount;
   private long progressRunTimeNs;
@@ -165,9 +166,14 @@ final class RequestChannel {
   int sendRequests(int callerId, SendWindow window, int budgetBytes) {
     long runTimeNs = context.getRunTimeNs();
     retryTimeoutNs = context.getRetryTimeoutNs() + 2 * window.getLatencyNs();
-    if (sendEpoch != primaries.getEpoch(partitionId) || !isAwaitingResults()) {
-      sendEpoch = primaries.getEpoch(partitionId);
-      repeatRequests(awaitedSequence, unsentSequence);
+    int epoch = primaries.getEpoch(partitionId);
+    if (sendEpoch != epoch || !isAwaitingResults()) {
+      // A primary that only changes its backups keeps the requests and sends their results.
+      if (epoch != sendEpoch + 1 || window.primaryMemberId != sendMemberId || timeoutCount > 0) {
+        repeatRequests(awaitedSequence, unsentSequence);
+      }
+      sendEpoch = epoch;
+      sendMemberId = window.primaryMemberId;
       recordProgress();
     } else if (runTimeNs - progressRunTimeNs > retryTimeoutNs << timeoutCount) {
       context.increment(Counter.REQUEST_TIMEOUTS);

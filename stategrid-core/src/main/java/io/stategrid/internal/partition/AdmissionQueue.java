@@ -1,5 +1,8 @@
 package io.stategrid.internal.partition;
 
+import org.agrona.collections.Int2ObjectHashMap;
+import java.util.Map;
+import java.io.ByteArrayOutputStream;
 import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MalformedMessageException;
@@ -14,6 +17,9 @@ import org.agrona.ExpandableArrayBuffer;
  *
  * <p>Messages are served in groups whose rows are loaded together first, so that the cache misses
  * of many requests overlap.
+ *
+ * <p>A partition that awaits a lease has its messages deferred, and then served before all others.
+ * A dropped request would cost its caller a timeout and two more passes through this queue.
  */
 final class AdmissionQueue {
   /** Over twice the send windows of all callers. A message that does not fit is retried. */
@@ -36,12 +42,18 @@ final class AdmissionQueue {
     boolean handleMessage(byte type, long memberId, int partitionId, MessageReader reader);
   }
 
+  /** Tells which partitions cannot serve a message at {@code nowNs}, but are about to. */
+  interface LeaseCheck {
+    boolean isAwaitingLease(int partitionId, long nowNs);
+  }
+
   private final MemberContext context;
   private final SaturationMeter saturation;
   private final ProcessorRunner runner;
   private final Handler prefetcher;
   private final Runnable prefetchFinisher;
   private final Handler server;
+  private final LeaseCheck leaseCheck;
   private final MessageReader queuedReader;
 
   /**
@@ -50,6 +62,11 @@ final class AdmissionQueue {
    */
   private final ExpandableArrayBuffer messages = new ExpandableArrayBuffer();
 
+  /** The deferred messages in the same format, by partition id. */
+  private final Int2ObjectHashMap<ByteArrayOutputStream> deferredMessages =
+      new Int2ObjectHashMap<>();
+
+  private int deferredLength;
   private int headOffset;
   private int prefetchedOffset;
   private int tailOffset;
@@ -63,7 +80,9 @@ final class AdmissionQueue {
       ProcessorRunner runner,
       Handler prefetcher,
       Runnable prefetchFinisher,
-      Handler server) {
+      Handler server,
+      LeaseCheck leaseCheck) {
+    this.leaseCheck = leaseCheck;
     this.context = context;
     this.saturation = saturation;
     this.runner = runner;
@@ -84,7 +103,7 @@ final class AdmissionQueue {
     if (headOffset > 0 && headOffset >= tailOffset - headOffset) {
       removeServedMessages();
     }
-    if (tailOffset + HEADER_LENGTH + length > MAX_CAPACITY) {
+    if (deferredLength + tailOffset + HEADER_LENGTH + length > MAX_CAPACITY) {
       context.increment(Counter.REQUESTS_DROPPED);
       return;
     }
@@ -100,6 +119,9 @@ final class AdmissionQueue {
 
   /** Serves waiting messages for one slice. With a backlog, the next cycle must follow at once. */
   void doWork(boolean isTick) {
+    if (deferredLength > 0) {
+      resumeDeferredMessages();
+    }
     if (hasBacklog()) {
       serveMessages();
     }
@@ -118,7 +140,7 @@ final class AdmissionQueue {
       if (headOffset == prefetchedOffset) {
         prefetchGroup();
       }
-      serveOldestMessage();
+      serveOldestMessage(nowNs);
       long startNs = nowNs;
       nowNs =
           runner.getLastClockReadNs() > startNs
@@ -141,7 +163,9 @@ final class AdmissionQueue {
       int offset = prefetchedOffset;
       prefetchedOffset = getEndOffset(offset);
       try {
-        passMessage(prefetcher, offset);
+        MessageReader reader = wrapMessage(offset);
+        byte type = reader.getByte();
+        prefetcher.handleMessage(type, getMemberId(offset), reader.getPartitionId(), reader);
       } catch (MalformedMessageException _) {
         break; // It is reported when it is served.
       }
@@ -149,13 +173,18 @@ final class AdmissionQueue {
     prefetchFinisher.run();
   }
 
-  private void serveOldestMessage() {
+  private void serveOldestMessage(long nowNs) {
     try {
-      if (!passMessage(server, headOffset)) {
+      MessageReader reader = wrapMessage(headOffset);
+      byte type = reader.getByte();
+      lastPartitionId = reader.getPartitionId();
+      if (leaseCheck.isAwaitingLease(lastPartitionId, nowNs)) {
+        deferOldestMessage();
+      } else if (!server.handleMessage(type, getMemberId(headOffset), lastPartitionId, reader)) {
         return;
       }
     } catch (MalformedMessageException exception) {
-      context.reportMalformedMessage(messages.getLong(headOffset + MEMBER_ID_OFFSET), exception);
+      context.reportMalformedMessage(getMemberId(headOffset), exception);
     }
     headOffset = getEndOffset(headOffset);
   }
@@ -164,12 +193,46 @@ final class AdmissionQueue {
     return offset + HEADER_LENGTH + messages.getInt(offset);
   }
 
-  private boolean passMessage(Handler handler, int offset) {
-    MessageReader reader =
-        queuedReader.wrap(messages, offset + HEADER_LENGTH, messages.getInt(offset));
-    byte type = reader.getByte();
-    lastPartitionId = reader.getPartitionId();
-    long memberId = messages.getLong(offset + MEMBER_ID_OFFSET);
-    return handler.handleMessage(type, memberId, lastPartitionId, reader);
+  private void deferOldestMessage() {
+    ByteArrayOutputStream deferred = deferredMessages.get(lastPartitionId);
+    if (deferred == null) {
+      deferred = new ByteArrayOutputStream();
+      deferredMessages.put(lastPartitionId, deferred);
+    }
+    int length = getEndOffset(headOffset) - headOffset;
+    deferred.write(messages.byteArray(), headOffset, length);
+    deferredLength += length;
+  }
+
+  private void resumeDeferredMessages() {
+    for (var entries = deferredMessages.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<Integer, ByteArrayOutputStream> entry = entries.next();
+      if (!leaseCheck.isAwaitingLease(entry.getKey(), context.getNowNs())) {
+        deferredLength -= entry.getValue().size();
+        insertAtHead(entry.getValue().toByteArray());
+        entries.remove();
+      }
+    }
+  }
+
+  private void insertAtHead(byte[] bytes) {
+    int shift = Math.max(0, bytes.length - headOffset);
+    if (shift > 0) {
+      messages.checkLimit(tailOffset + shift);
+      byte[] array = messages.byteArray();
+      System.arraycopy(array, headOffset, array, headOffset + shift, tailOffset - headOffset);
+    }
+    tailOffset += shift;
+    headOffset += shift - bytes.length;
+    prefetchedOffset = headOffset;
+    messages.putBytes(headOffset, bytes);
+  }
+
+  private MessageReader wrapMessage(int offset) {
+    return queuedReader.wrap(messages, offset + HEADER_LENGTH, messages.getInt(offset));
+  }
+
+  private long getMemberId(int offset) {
+    return messages.getLong(offset + MEMBER_ID_OFFSET);
   }
 }

@@ -140,7 +140,8 @@ public final class PartitionAgent {
             runner,
             prefetcher::addMessage,
             prefetcher::loadGroup,
-            this::serveCaller);
+            this::serveCaller,
+ (partitionId, nowNs) -> partitions[partitionId].isAwaitingLease(nowNs));
     congestion = new CongestionMonitor(context);
     releaseDelayPolicy = new ReleaseDelayPolicy(context);
   }

@@ -132,6 +132,12 @@ final class Primary implements RowSource {
     return isOpen && timeNs <= getLeaseEndNs();
   }
 
+  /** Returns whether the lease has ended so shortly before {@code timeNs} that it may be renewed. */
+  boolean isAwaitingRenewal(long timeNs) {
+    long leaseEndNs = getLeaseEndNs();
+    return timeNs > leaseEndNs && timeNs - LeasePolicy.MAX_LEASE_NS < leaseEndNs;
+  }
+
   /** Returns whether entries may be appended. */
   boolean isWritable() {
     return hasLeaseAt(context.getNowNs()) && !replica.getState().isSealed();

@@ -88,6 +88,10 @@ final class Recovery {
     slowSourceId = Objects.requireNonNull(previous.source).memberId();
   }
 
+  long getStartTimeNs() {
+    return startTimeNs;
+  }
+
   ReplicaSet getSet() {
     return set;
   }

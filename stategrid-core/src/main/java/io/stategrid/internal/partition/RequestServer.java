@@ -170,7 +170,8 @@ final class RequestServer {
         if (sequence >= resumeSequence) {
           repeatResult(primary, callerId, records, sequence);
         }
-      } else if (runner.getLastClockReadNs() > sliceEndNs) {
+      } else if (runner.getLastClockReadNs() > sliceEndNs
+          || primary.isAwaitingRenewal(runner.getLastClockReadNs())) {
         interruptedSequence = sequence;
         return false;
       } else if (!canExecute || !primary.hasLeaseAt(runner.getLastClockReadNs())) {

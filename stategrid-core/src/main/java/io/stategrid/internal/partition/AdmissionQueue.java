@@ -1,14 +1,14 @@
 package io.stategrid.internal.partition;
 
-import org.agrona.collections.Int2ObjectHashMap;
-import java.util.Map;
-import java.io.ByteArrayOutputStream;
 import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
+import java.io.ByteArrayOutputStream;
+import java.util.Map;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Holds requests and forwarded reads until the duty cycle serves them, for a limited time. Under
@@ -32,6 +32,12 @@ final class AdmissionQueue {
   // slices have smaller batches; see journal/decisions/owner-cycle.md.
   private static final long MIN_SLICE_NS = 250_000;
   private static final int SLICES_PER_TICK = 8;
+
+  /**
+   * Up to this limit, a slice lasts as long as its backlog has waited for the agent's other work. A
+   * busy backup would otherwise execute too few requests to get their code compiled.
+   */
+  private static final long MAX_SLICE_NS = 4_000_000;
 
   /** About a hundred requests, whose rows stay in the cache until they run. */
   private static final int GROUP_BYTES = 4096;
@@ -71,6 +77,10 @@ final class AdmissionQueue {
   private int prefetchedOffset;
   private int tailOffset;
   private int lastPartitionId;
+
+  /** The end of the last slice, or Long.MAX_VALUE if that has left no message. */
+  private long backlogStartNs = Long.MAX_VALUE;
+
   private boolean wasEmptySinceTick;
 
   /** Calls {@code prefetcher} for each message of a group, and then {@code prefetchFinisher}. */
@@ -92,7 +102,7 @@ final class AdmissionQueue {
     this.queuedReader = new MessageReader(context.getConfig().getPartitionCount());
   }
 
-  /** Returns for how long a duty cycle serves messages, and the requests of one message. */
+  /** Returns for how long a duty cycle at least serves messages, and at most one message. */
   static long getSliceNs(MemberContext context) {
     return Math.max(MIN_SLICE_NS, context.getTickIntervalNs() / SLICES_PER_TICK);
   }
@@ -135,7 +145,8 @@ final class AdmissionQueue {
 
   private void serveMessages() {
     long nowNs = runner.readClockNs();
-    long endNs = nowNs + getSliceNs(context);
+    long waitNs = Math.min(nowNs - Math.min(nowNs, backlogStartNs), MAX_SLICE_NS);
+    long endNs = nowNs + Math.max(getSliceNs(context), waitNs);
     do {
       if (headOffset == prefetchedOffset) {
         prefetchGroup();
@@ -148,6 +159,7 @@ final class AdmissionQueue {
               : runner.readClockNs();
       saturation.recordService(lastPartitionId, nowNs - startNs);
     } while (hasBacklog() && nowNs < endNs);
+    backlogStartNs = hasBacklog() ? nowNs : Long.MAX_VALUE;
   }
 
   private void removeServedMessages() {

@@ -141,7 +141,7 @@ public final class PartitionAgent {
             prefetcher::addMessage,
             prefetcher::loadGroup,
             this::serveCaller,
- (partitionId, nowNs) -> partitions[partitionId].isAwaitingLease(nowNs));
+            (partitionId, nowNs) -> partitions[partitionId].isAwaitingLease(nowNs));
     congestion = new CongestionMonitor(context);
     releaseDelayPolicy = new ReleaseDelayPolicy(context);
   }

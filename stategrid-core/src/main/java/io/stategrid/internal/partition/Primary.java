@@ -132,7 +132,9 @@ final class Primary implements RowSource {
     return isOpen && timeNs <= getLeaseEndNs();
   }
 
-  /** Returns whether the lease has ended so shortly before {@code timeNs} that it may be renewed. */
+  /**
+   * Returns whether the lease has ended so shortly before {@code timeNs} that it may be renewed.
+   */
   boolean isAwaitingRenewal(long timeNs) {
     long leaseEndNs = getLeaseEndNs();
     return timeNs > leaseEndNs && timeNs - LeasePolicy.MAX_LEASE_NS < leaseEndNs;

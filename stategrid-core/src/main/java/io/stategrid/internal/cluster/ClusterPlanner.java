@@ -129,7 +129,7 @@ final class ClusterPlanner {
         nextVoters,
         isUrgent,
         failover.getFailoverCount(),
-        failover.hasPendingAccusation(),
+        failover.hasPendingAccusation() || detector.getHostHealth().isAwaitingConfirmation(),
         failover.getAccusedMemberIds().stream()
             .map(state::findMember)
             .filter(Objects::nonNull)

@@ -167,10 +167,12 @@ final class Coordinator {
     for (Member member : plan.membersToProbe()) {
       channel.send(member.address(), MessageType.PROBE, _ -> {});
     }
-    // A voter that no host can replace keeps its vote, but need not coordinate.
-    if (detector.getHostHealth().findVerdict(memberId) != null
-        && !plan.isUrgent()
-        && plan.voters().equals(committed.voters())) {
+    // A voter that no host can replace keeps its vote, but need not coordinate. Over a slow link,
+    // even the failover would take longer than an election.
+    SlowHost verdict = detector.getHostHealth().findVerdict(memberId);
+    if (verdict != null
+        && (verdict.symptom().isOfLink()
+            || (!plan.isUrgent() && plan.voters().equals(committed.voters())))) {
       register.transferLeadership();
       return 0;
     }

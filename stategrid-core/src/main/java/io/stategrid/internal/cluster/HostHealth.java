@@ -20,12 +20,13 @@ final class HostHealth {
   /** Replicas move only for a severe symptom that has outlasted the move of the primaries. */
   private static final long IMPAIRMENT_DELAY_NS = 750_000_000;
 
-  /** The highest value of one host's members, and since when one of them has been high. */
-  private record Sample(long value, long highSinceNs) {
+  /** The highest value of one host's members, and since when one of them has been harmful. */
+  private record Sample(long value, long harmfulSinceNs) {
     static final Sample NONE = new Sample(0, Long.MAX_VALUE);
 
     Sample merge(Sample other) {
-      return new Sample(Math.max(value, other.value), Math.min(highSinceNs, other.highSinceNs));
+      return new Sample(
+          Math.max(value, other.value), Math.min(harmfulSinceNs, other.harmfulSinceNs));
     }
   }
 
@@ -39,6 +40,7 @@ final class HostHealth {
   private final Map<String, History> historiesByHostName = new TreeMap<>();
   private final Map<Long, History> slowHistoriesByMemberId = new HashMap<>();
   private long nowNs;
+  private boolean isAwaitingConfirmation;
 
   /** Continues with the previous coordinator's {@code slowHosts}, whose recovery starts again. */
   void inheritVerdicts(List<SlowHost> slowHosts, long timeNs) {
@@ -66,6 +68,11 @@ final class HostHealth {
     return history == null ? null : history.verdict;
   }
 
+  /** Returns whether the next plan should follow soon, because a host may be found slow. */
+  boolean isAwaitingConfirmation() {
+    return isAwaitingConfirmation;
+  }
+
   boolean isImpaired(long memberId) {
     SlowHost verdict = findVerdict(memberId);
     return verdict != null && verdict.isImpaired();
@@ -79,6 +86,7 @@ final class HostHealth {
 
   void updateVerdicts(ClusterState state, FailureDetector detector) {
     nowNs = detector.getTimeNs();
+    isAwaitingConfirmation = false;
     historiesByHostName.values().removeIf(history -> history.backoff.isExpired(nowNs));
     for (History history : historiesByHostName.values()) {
       history.verdict = history.backoff.isActive(nowNs) ? history.verdict : null;
@@ -112,8 +120,9 @@ final class HostHealth {
       for (TimedReport timed : detector.getReports(member.memberId())) {
         Report report = timed.report();
         if (report.kind() == ReportKind.SYMPTOM && report.subject() == symptom.getCode()) {
-          boolean isHigh = symptom.isHigh(report.value());
-          Sample sample = new Sample(report.value(), isHigh ? timed.firstSeenNs() : Long.MAX_VALUE);
+          boolean isHarmful = report.epoch() == Symptom.HARMFUL_LEVEL;
+          Sample sample =
+              new Sample(report.value(), isHarmful ? timed.firstSeenNs() : Long.MAX_VALUE);
           samples.computeIfPresent(member.hostName(), (_, known) -> known.merge(sample));
         }
       }
@@ -131,10 +140,12 @@ final class HostHealth {
     outliers.values().removeIf(sample -> sample.value() < minValue);
     int maxCount = Math.max(1, samples.size() / HOSTS_PER_SLOW_HOST);
     outliers.forEach((hostName, sample) -> {
-      if (isSlow(hostName)
-          || (nowNs - sample.highSinceNs() >= symptom.confirmationDelayNs
-              && outliers.size() <= maxCount
-              && tryMakeRoom(maxCount, outliers.keySet()))) {
+      long durationNs = nowNs - sample.harmfulSinceNs();
+      if (isSlow(hostName)) {
+        recordSymptom(hostName, symptom, sample);
+      } else if (durationNs < symptom.confirmationDelayNs) {
+        isAwaitingConfirmation |= durationNs >= 0 && symptom != Symptom.STALLS;
+      } else if (outliers.size() <= maxCount && tryMakeRoom(maxCount, outliers.keySet())) {
         recordSymptom(hostName, symptom, sample);
       }
     });

@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -17,9 +19,8 @@ import java.util.stream.IntStream;
  * partitions on to its own backups. See journal/decisions/saturation.md.
  *
  * <p>Partitions leave in quick steps while the saturation lasts, and return in slow ones while
- * their owner's load is light. Only a lightly loaded member receives one, so nothing moves when the
- * whole cluster is overloaded. A light load does not show how much capacity is spare, so a member
- * is filled only to the share that it would have among half of the owners.
+ * their owner's load is light. Only a lightly loaded member receives one. Nothing moves unless at
+ * least half of the owners have been light lately: otherwise the cause is common to them.
  */
 final class PrimaryShifter {
   private static final long SHIFT_INTERVAL_NS = 250_000_000;
@@ -48,9 +49,6 @@ final class PrimaryShifter {
   private final Map<Integer, Shift> shifts = new TreeMap<>();
   private final Map<Long, SaturationBackoff> backoffs = new HashMap<>();
   private final Map<Long, Long> nextReturnTimesNs = new HashMap<>();
-
-  /** The number of further shifts that each node id may receive in the current call. */
-  private final Map<Long, Integer> allowances = new HashMap<>();
 
   private List<List<Long>> targets = List.of();
   private long nextStepNs;
@@ -83,7 +81,7 @@ final class PrimaryShifter {
         .removeIf(entry ->
             targets.isEmpty()
                 || !entry.getValue().appliesTo(targets.get(entry.getKey()), isHealthy));
-    computeAllowances();
+
     deferHandoffs(state, isHealthy, nowNs);
     if (nowNs >= nextStepNs) {
       updateShifts(state, reports, isHealthy, nowNs);
@@ -91,28 +89,6 @@ final class PrimaryShifter {
     return IntStream.range(0, targets.size())
         .mapToObj(id -> withPrimary(targets.get(id), getPrimaryNodeId(id)))
         .toList();
-  }
-
-  private void computeAllowances() {
-    allowances.clear();
-    targets.forEach(target -> target.forEach(nodeId -> allowances.put(nodeId, 0)));
-    int minOwnerCount = Math.max(2, Math.ceilDiv(allowances.size(), 2));
-    allowances.replaceAll((_, _) -> Math.ceilDiv(targets.size(), minOwnerCount));
-    targets.forEach(target -> allowances.merge(target.getFirst(), -1, Integer::sum));
-    shifts.values().forEach(this::reduceAllowance);
-  }
-
-  private int getAllowance(long nodeId) {
-    return allowances.getOrDefault(nodeId, 0);
-  }
-
-  private void reduceAllowance(Shift shift) {
-    allowances.put(shift.primaryNodeId(), getAllowance(shift.primaryNodeId()) - 1);
-  }
-
-  private void addShift(int partitionId, Shift shift) {
-    shifts.put(partitionId, shift);
-    reduceAllowance(shift);
   }
 
   /** New targets even out the counts, and so would refill an owner that was just relieved. */
@@ -124,9 +100,8 @@ final class PrimaryShifter {
         Shift shift = new Shift(target.getFirst(), newest.primary().nodeId());
         if (shift.primaryNodeId() != shift.ownerNodeId()
             && shift.appliesTo(target, isHealthy)
-            && !shifts.containsKey(partitionId)
-            && getAllowance(shift.primaryNodeId()) > 0) {
-          addShift(partitionId, shift);
+            && !shifts.containsKey(partitionId)) {
+          shifts.put(partitionId, shift);
         }
       }
     }
@@ -141,6 +116,10 @@ final class PrimaryShifter {
       backoffs.computeIfAbsent(nodeId, _ -> new SaturationBackoff()).recordSaturation(nowNs);
       nextStepNs = nowNs + SHIFT_INTERVAL_NS;
     }
+    if ((candidatesByOwner.isEmpty() && shifts.isEmpty())
+        || isClusterOverloaded(state, reports, nowNs)) {
+      return;
+    }
     LongPredicate isEligible = isHealthy.and(nodeId -> !hasBackoff(nodeId, nowNs));
     candidatesByOwner.values().forEach(owned -> relieveOwner(owned, state, reports, isEligible));
     shifts
@@ -148,6 +127,20 @@ final class PrimaryShifter {
         .removeIf(entry ->
             startReturn(
                 entry.getKey(), entry.getValue().ownerNodeId(), state, reports, isEligible, nowNs));
+  }
+
+  private boolean isClusterOverloaded(ClusterState state, ReportIndex reports, long nowNs) {
+    Set<Long> ownerNodeIds = new HashSet<>();
+    Set<Long> lightNodeIds = new HashSet<>();
+    for (int partitionId = 0; partitionId < targets.size(); partitionId++) {
+      ownerNodeIds.addAll(targets.get(partitionId));
+      ReplicaSet active = state.assignments().get(partitionId).active();
+      if (active != null) {
+        lightNodeIds.addAll(
+            findSuccessors(partitionId, active, reports, id -> !hasBackoff(id, nowNs)));
+      }
+    }
+    return 2 * lightNodeIds.size() < ownerNodeIds.size();
   }
 
   /** Returns the node id of the primary that {@code partitionId} should have now. */
@@ -188,13 +181,12 @@ final class PrimaryShifter {
       long ownerNodeId = targets.get(partitionId).getFirst();
       long successor =
           findSuccessors(partitionId, owned.get(i).active(), reports, isEligible).stream()
-              .filter(nodeId -> nodeId == ownerNodeId || getAllowance(nodeId) > 0)
               .min(Comparator.comparingLong(nodeId -> estimateLoad(nodeId, state, reports)))
               .orElse(NO_NODE);
       if (successor == ownerNodeId) {
         shifts.remove(partitionId);
       } else if (successor != NO_NODE) {
-        addShift(partitionId, new Shift(ownerNodeId, successor));
+        shifts.put(partitionId, new Shift(ownerNodeId, successor));
       }
       remainingCount -= successor == NO_NODE ? 0 : 1;
     }

@@ -46,7 +46,7 @@ public enum ReportKind {
 
   /**
    * By any member, for partition 0; subject = the code of a {@link Symptom}, value = its value. The
-   * epoch is 1 while that is high and 0 otherwise, so that the change is sent at once.
+   * epoch is its level, so that a change of that is sent at once.
    */
   SYMPTOM
 }

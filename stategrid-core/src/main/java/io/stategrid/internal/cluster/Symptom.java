@@ -19,8 +19,8 @@ public enum Symptom {
       60,
       "its links delay packets by at least %d ms. It is distant, or its link is saturated"),
 
-  /** A primary's wait for its own disk, after its backups have saved. */
-  SAVE_DELAY(200, Integer.MAX_VALUE, 0, "its disk delays saves by at least %d ms"),
+  /** The age of the oldest unsaved entry. */
+  SAVE_DELAY(150, Integer.MAX_VALUE, 10, "its disk delays saves by at least %d ms"),
 
   /** Cold code and collections cause stalls too, so they must persist for long. */
   STALLS(
@@ -31,6 +31,9 @@ public enum Symptom {
 
   /** The factor by which a slow host exceeds the median of the others. */
   static final int MIN_OUTLIER_RATIO = 3;
+
+  /** The level of a report whose value is high and harmful. It is 1 if only high, or else 0. */
+  static final int HARMFUL_LEVEL = 2;
 
   /** From this value on, a host should be no primary and no voter. */
   final int slowValue;
@@ -50,11 +53,24 @@ public enum Symptom {
     this.format = format;
   }
 
-  /** Reports {@code value}, unless it is too small to affect any comparison. */
-  public void addReport(ReportSink sink, long value) {
+  void addReport(ReportSink sink, long value) {
+    addReport(sink, value, true);
+  }
+
+  /**
+   * Reports {@code value}, unless it is too small to affect any comparison.
+   *
+   * @param isHarmful false if the value delays nobody, and so cannot make a healthy host slow
+   */
+  public void addReport(ReportSink sink, long value, boolean isHarmful) {
     if (value * MIN_OUTLIER_RATIO >= slowValue) {
-      sink.addReport(ReportKind.SYMPTOM, 0, isHigh(value) ? 1 : 0, getCode(), value);
+      int highLevel = isHarmful ? HARMFUL_LEVEL : 1;
+      sink.addReport(ReportKind.SYMPTOM, 0, isHigh(value) ? highLevel : 0, getCode(), value);
     }
+  }
+
+  boolean isOfLink() {
+    return this == PACKET_LOSS || this == LINK_DELAY;
   }
 
   public boolean isHigh(long value) {

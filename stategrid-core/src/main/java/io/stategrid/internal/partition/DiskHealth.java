@@ -9,9 +9,8 @@ import io.stategrid.internal.replication.Replica;
  * Measures for how long this member's disk has been full, failing or slow. Short recoveries do not
  * reset that time, so a disk that fails most of its syncs loses its roles too.
  *
- * <p>Saves are late if a primary has not saved what its backups have. Disks that are all slow also
- * take turns in that, so it is a {@link Symptom}, which the coordinator compares between hosts. A
- * member that has lost its primary roles has no such evidence, so for a while any late save counts.
+ * <p>The age of the oldest unsaved entry is a {@link Symptom}, which the coordinator compares
+ * between hosts. Only a primary's makes a host slow, since a replica that loads saves late too.
  */
 final class DiskHealth {
   private static final long STALL_DURATION_NS = 300_000_000;
@@ -26,10 +25,10 @@ final class DiskHealth {
   private long stallDurationNs;
   private long recoveryEndNs;
   private long probationEndNs;
-  private long lateEndNs;
-  private long lateProbationEndNs;
+  private long windowEndNs;
+  private long primaryLateEndNs;
   private long longestWaitNs;
-  private long saveDelayNs;
+  private long previousWaitNs;
 
   DiskHealth(int partitionCount) {
     awaitedIndexes = new long[partitionCount];
@@ -40,37 +39,36 @@ final class DiskHealth {
   /** Observes one partition. All times are the member's run time. */
   void observePartition(Partition partition, long nowNs) {
     Replica replica = partition.getReplica();
-    Primary primary = partition.getOpenPrimary();
+
     int partitionId = replica.getPartitionId();
     int epoch = replica.getLog().getLastEpoch();
     long savedIndex = replica.getSavedIndex();
     // A loaded snapshot is saved only by its checkpoint, which takes long on any disk.
     long dueIndex = savedIndex == 0 ? 0 : replica.getLog().getLastIndex();
-    if (nowNs >= lateProbationEndNs) {
-      dueIndex =
-          primary != null && primary.getSet().requiredAcks() > 0
-              ? primary.getFollowers().getReplicatedIndex()
-              : 0;
-    }
+
     if (epoch != awaitedEpochs[partitionId]
         || Math.min(dueIndex, awaitedIndexes[partitionId]) <= savedIndex) {
       awaitedEpochs[partitionId] = epoch;
       awaitedIndexes[partitionId] = dueIndex;
       awaitedSinceNs[partitionId] = nowNs;
     }
-    longestWaitNs = Math.max(longestWaitNs, nowNs - awaitedSinceNs[partitionId]);
+    long waitNs = nowNs - awaitedSinceNs[partitionId];
+    longestWaitNs = Math.max(longestWaitNs, waitNs);
+    if (Symptom.SAVE_DELAY.isHigh(waitNs / 1_000_000) && partition.getOpenPrimary() != null) {
+      primaryLateEndNs = nowNs + RECOVERY_DURATION_NS;
+    }
   }
 
   /** Follows the observation of every assigned partition. */
   void collectReports(boolean isImpaired, long nowNs, ReportSink sink) {
-    if (longestWaitNs >= saveDelayNs || nowNs >= lateEndNs) {
-      saveDelayNs = longestWaitNs;
-      lateEndNs = nowNs + RECOVERY_DURATION_NS;
+    if (nowNs >= windowEndNs) {
+      windowEndNs = nowNs + RECOVERY_DURATION_NS;
+      previousWaitNs = longestWaitNs;
+      longestWaitNs = 0;
     }
-    if (Symptom.SAVE_DELAY.isHigh(longestWaitNs / 1_000_000)) {
-      lateProbationEndNs = nowNs + PROBATION_DURATION_NS;
-    }
-    Symptom.SAVE_DELAY.addReport(sink, saveDelayNs / 1_000_000);
+
+    Symptom.SAVE_DELAY.addReport(
+        sink, Math.max(longestWaitNs, previousWaitNs) / 1_000_000, nowNs < primaryLateEndNs);
     if (isImpaired) {
       long minDurationNs = nowNs < probationEndNs ? STALL_DURATION_NS : 1;
       stallDurationNs = Math.max(minDurationNs, stallDurationNs + nowNs - lastUpdateNs);
@@ -81,7 +79,6 @@ final class DiskHealth {
     } else if (nowNs >= recoveryEndNs) {
       stallDurationNs = 0;
     }
-    longestWaitNs = 0;
     lastUpdateNs = nowNs;
     if (stallDurationNs > 0) {
       sink.addReport(ReportKind.STORAGE_STALLED, 0, 0, 0, stallDurationNs);

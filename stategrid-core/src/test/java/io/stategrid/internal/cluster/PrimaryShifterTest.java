@@ -106,11 +106,11 @@ final class PrimaryShifterTest {
   }
 
   @Test
-  void onlyLightOwnerReceivesAtMostHalfOfAllPrimaries() {
+  void onlyLightOwnerOfFourReceivesNoPrimary() {
     cluster.processes.forEach(process -> process.capacity = 500);
     owner.capacity = 100_000;
 
-    assertEquals(12, measurePeakPrimaryCount(10_000));
+    assertEquals(6, measurePeakPrimaryCount(10_000));
   }
 
   @Test

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 final class SlowHostFault {
   private static final long WARM_UP_NS = 500 * MILLISECOND_NS;
   private static final long DURATION_NS = 2 * SECOND_NS;
-  private static final long MAX_LATENCY_NS = 750 * MILLISECOND_NS;
+  private static final long MAX_LATENCY_NS = 500 * MILLISECOND_NS;
 
   private enum Kind {
     LOSS,

@@ -92,6 +92,12 @@ class SeededSimulationTest {
   }
 
   @Test
+  void boundsLatencyOfOtherHostsBesideSlowHost() {
+    SimulationOptions options = new SimulationOptions(0, 1, FaultProfile.SLOW_HOST);
+    assertEquals(List.of(), SeedRangeRunner.runSeeds(1, 10, 2, options, _ -> {}).failures());
+  }
+
+  @Test
   void keepsEveryPromiseAndCountsTrafficAtFixedSize() {
     SeedResult result =
         SeededSimulation.runSeed(1, new SimulationOptions(9, 2, FaultProfile.RESTARTS));

@@ -1,0 +1,148 @@
+package io.stategrid.testkit.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.MemberProblem;
+import io.stategrid.Outcome;
+import io.stategrid.PartitionInfo;
+import io.stategrid.Row;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+
+/** A slow host harms only its own processes (I21). Five hosts; durations are in simulated time. */
+class SlowHostTest {
+  private static final long MAX_LATENCY_NS = 500_000_000;
+
+  enum Fault {
+    LOSS("lose at least"),
+    BANDWIDTH("its links"),
+    DELAY("delay packets"),
+    DISK("delays saves");
+
+    private final String expectedReason;
+
+    Fault(String expectedReason) {
+      this.expectedReason = expectedReason;
+    }
+  }
+
+  @CartesianTest
+  void slowHostLosesItsRolesBeforeOthersWaitHalfASecond(
+      @CartesianTest.Enum Fault fault,
+      @CartesianTest.Values(booleans = {false, true}) boolean isCoordinator) {
+    try (CounterCluster grid = startCluster()) {
+      long coordinatorId = grid.getPrimary().getClusterStatus().coordinatorMemberId();
+      List<SimulatedProcess> others = new ArrayList<>(grid.cluster.getProcesses());
+      SimulatedProcess slow =
+          others.stream()
+              .filter(each -> (each.getNode().getMemberId() == coordinatorId) == isCoordinator)
+              .findFirst()
+              .orElseThrow();
+      others.remove(slow);
+      injectFault(grid, fault, slow);
+
+      long latencyNs = measureMaxLatencyNs(grid, others);
+
+      assertTrue(latencyNs < MAX_LATENCY_NS, "latencyNs=" + latencyNs);
+      assertFalse(listPrimaryIds(others.getFirst()).contains(slow.getNode().getMemberId()));
+      assertFalse(grid.getVoters().contains(slow));
+      for (SimulatedProcess process : others) {
+        assertEquals(List.of(), listVerdicts(process));
+        long delayNs = process.getNode().getStatistics().releaseDelayNs();
+        assertTrue(delayNs < 15_000_000, "releaseDelayNs=" + delayNs);
+      }
+      String verdict = listVerdicts(slow).getFirst();
+      assertTrue(verdict.startsWith("host " + slow.getHostName() + " is slow"), verdict);
+      assertTrue(verdict.contains(fault.expectedReason), verdict);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DELAY", "DISK"})
+  void uniformlySlowClusterHasNoSlowHost(Fault fault) {
+    try (CounterCluster grid = startCluster()) {
+      List<SimulatedProcess> all = grid.cluster.getProcesses();
+      List<Long> primaryIds = listPrimaryIds(all.getFirst());
+      all.forEach(process -> injectFault(grid, fault, process));
+
+      measureMaxLatencyNs(grid, all);
+
+      all.forEach(process -> assertEquals(List.of(), listVerdicts(process)));
+      assertEquals(primaryIds, listPrimaryIds(all.getFirst()));
+    }
+  }
+
+  /** The lease outlasts the sudden delay, so that no failure detection moves a primary. */
+  private static CounterCluster startCluster() {
+    CounterCluster grid =
+        new CounterCluster(
+            1,
+            5,
+            builder ->
+                builder
+                    .setPartitionCount(10)
+                    .setTickInterval(Duration.ofMillis(2))
+                    .setLeaseDuration(Duration.ofMillis(150))
+                    .setReleaseDelay(null));
+    grid.cluster.runFor(Duration.ofSeconds(1));
+    return grid;
+  }
+
+  private static void injectFault(CounterCluster grid, Fault fault, SimulatedProcess target) {
+    SimulatedNetwork network = grid.cluster.getNetwork();
+    RandomGenerator random = grid.cluster.splitRandom();
+    Predicate<Packet> isSent = packet -> packet.isRemote() && packet.source().equals(target);
+    switch (fault) {
+      case LOSS -> network.dropPackets(isSent.and(_ -> random.nextDouble() < 0.3));
+      case BANDWIDTH -> network.limitBandwidth(isSent, 4_000_000);
+      case DELAY -> network.delayPackets(isSent, 50_000_000);
+      case DISK -> target.getDisk().setLatency(400_000_000, 400_000_001);
+    }
+  }
+
+  /** Submits 1,000 writes a second for 2 s, all of which must apply. */
+  private static long measureMaxLatencyNs(CounterCluster grid, List<SimulatedProcess> callers) {
+    Scheduler scheduler = grid.cluster.getScheduler();
+    List<CompletableFuture<Long>> latenciesNs = new ArrayList<>();
+    for (int index = 0; index < 2_000; index++) {
+      Row<CounterCluster.Counter> row = CounterCluster.newRow();
+      row.set(new CounterCluster.Counter(index, Long.toString(index).repeat(100)));
+      long startNs = scheduler.getNowNs();
+      latenciesNs.add(
+          callers
+              .get(index % callers.size())
+              .getClient()
+              .writeAsync(index % 97, row)
+              .thenApply(result -> {
+                assertEquals(Outcome.APPLIED, result.outcome());
+                return scheduler.getNowNs() - startNs;
+              }));
+      grid.cluster.runFor(Duration.ofMillis(1));
+    }
+    grid.cluster.runUntil(
+        () -> latenciesNs.stream().allMatch(CompletableFuture::isDone), CounterCluster.TIMEOUT);
+    return latenciesNs.stream().mapToLong(CompletableFuture::join).max().orElseThrow();
+  }
+
+  private static List<Long> listPrimaryIds(SimulatedProcess observer) {
+    return observer.getClusterStatus().partitions().stream()
+        .map(PartitionInfo::primaryMemberId)
+        .toList();
+  }
+
+  private static List<String> listVerdicts(SimulatedProcess process) {
+    return process.getNode().getStatistics().problems().stream()
+        .filter(problem -> problem.kind() == MemberProblem.Kind.HOST_SLOW)
+        .map(MemberProblem::message)
+        .toList();
+  }
+}

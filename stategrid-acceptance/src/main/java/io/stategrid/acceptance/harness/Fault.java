@@ -32,7 +32,7 @@ public enum Fault {
   DAMAGED_LOG,
   /** Closes every member together, and deletes the shared memory of all hosts. */
   STOP_CLUSTER,
-  /** Sends one primary more updates than it can execute, so that partitions move by load. */
+  /** Sends one primary more updates than it can execute, so that its other partitions move. */
   OVERLOAD,
   KILL_DURING_OVERLOAD
 }

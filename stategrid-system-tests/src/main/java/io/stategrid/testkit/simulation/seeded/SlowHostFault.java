@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 
 /** Makes one host slow but not dead, and bounds the latency of the other hosts' updates (I21). */
 final class SlowHostFault {
-  private static final long WARM_UP_NS = 500 * MILLISECOND_NS;
+  private static final long WARM_UP_NS = 750 * MILLISECOND_NS;
   private static final long DURATION_NS = 2 * SECOND_NS;
   private static final long MAX_LATENCY_NS = 500 * MILLISECOND_NS;
 
@@ -36,7 +36,10 @@ final class SlowHostFault {
     network = context.cluster.getNetwork();
   }
 
-  /** Runs the fault to its end. The bound holds if the other hosts can commit by themselves. */
+  /**
+   * Runs the fault to its end. The bound holds if the other hosts have every committed update, and
+   * can commit.
+   */
   void runFault(Workload workload) {
     context.scheduler.runFor(WARM_UP_NS);
     SimulatedProcess observer = context.cluster.getProcesses().getFirst();
@@ -48,7 +51,8 @@ final class SlowHostFault {
     SimulatedHost host = Objects.requireNonNull(target).getHost();
     Kind kind = random.drawElement(List.of(Kind.values()));
     context.recordFault("slow_host_" + kind, host);
-    if (context.parameters.processCounts().size() > context.parameters.requiredBackups() + 1) {
+    int requiredBackups = context.parameters.requiredBackups();
+    if (requiredBackups > 0 && context.parameters.processCounts().size() > requiredBackups + 1) {
       workload.setLatencyListener((caller, latencyNs) -> {
         if (latencyNs > MAX_LATENCY_NS && !caller.getHost().equals(host)) {
           throw context.scheduler.recordFailure(

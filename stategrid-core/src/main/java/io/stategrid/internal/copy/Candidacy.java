@@ -27,7 +27,7 @@ final class Candidacy {
   /** This many recent pauses count as much as one that reaches the writer's timeout. */
   private static final int PAUSE_LIMIT = 3;
 
-  private static final long PAUSE_DECAY_INTERVAL_NS = 20_000_000_000L;
+  
 
   /**
    * A process must be at that limit for this long to lose HEALTHY. While a host is short of CPU
@@ -36,7 +36,7 @@ final class Candidacy {
    */
   private static final long LASTING_PAUSES_NS = 30_000_000_000L;
 
-  /** After this long without a pause, the time at the limit counts from zero again. */
+  /** After this long without a pause, all pauses are forgotten. A slow start has several. */
   private static final long MAX_PAUSE_INTERVAL_NS = 5_000_000_000L;
 
   private final MemberContext context;
@@ -46,7 +46,7 @@ final class Candidacy {
   private int pauseCount;
   private long pauseLimitStartNs = Long.MAX_VALUE;
   private long lastPauseEndNs;
-  private long nextDecayNs;
+  
   private long reportedWriterId;
   private int reportedPriority;
   private long reportIntervalNs;
@@ -100,20 +100,15 @@ final class Candidacy {
 
   void recordPause(long durationNs) {
     int weight = durationNs < KnownCopy.PAUSE_TIMEOUT_NS ? 1 : PAUSE_LIMIT;
-    pauseCount = Math.min(pauseCount + weight, 2 * PAUSE_LIMIT);
+    pauseCount = Math.min(pauseCount + weight, PAUSE_LIMIT);
     lastPauseEndNs = context.getNowNs();
-    nextDecayNs = context.getNowNs() + PAUSE_DECAY_INTERVAL_NS;
+    
   }
 
   int computePriority() {
-    if (pauseCount > 0 && context.getNowNs() > nextDecayNs) {
-      pauseCount--;
-      nextDecayNs = context.getNowNs() + PAUSE_DECAY_INTERVAL_NS;
-    }
     long nowNs = context.getNowNs();
-    boolean isPausing =
-        pauseCount >= PAUSE_LIMIT && nowNs - lastPauseEndNs <= MAX_PAUSE_INTERVAL_NS;
-    pauseLimitStartNs = isPausing ? Math.min(pauseLimitStartNs, nowNs) : Long.MAX_VALUE;
+    pauseCount = nowNs - lastPauseEndNs > MAX_PAUSE_INTERVAL_NS ? 0 : pauseCount;
+    pauseLimitStartNs = pauseCount == PAUSE_LIMIT ? Math.min(pauseLimitStartNs, nowNs) : Long.MAX_VALUE;
     boolean keepsPausing = pauseLimitStartNs < nowNs - LASTING_PAUSES_NS;
     if (isWithdrawn) {
       return 0;
@@ -121,7 +116,7 @@ final class Candidacy {
     return ELIGIBLE
         | (keepsPausing || isMemoryFull ? 0 : HEALTHY)
         | (isOwner ? 0 : NOT_OWNER)
-        | Math.max(0, PAUSE_LIMIT - pauseCount);
+        | (PAUSE_LIMIT - pauseCount);
   }
 
   /** Sends the priority to {@code writerId}, if either is new or the last report is old. */

@@ -79,6 +79,23 @@ class HostCopyTest {
   }
 
   @Test
+  void ownerGivesTheCopyToASiblingSoonAfterItsSlowStart() {
+    SimulatedProcess owner = grid.getPrimary();
+    configurer = config -> config.setOwnPartitions(false);
+    SimulatedProcess added = owner.getHost().addProcess();
+    grid.cluster.startAll();
+    for (int pauseCount = 0; pauseCount < 2; pauseCount++) {
+      added.pause(300 * MILLISECOND_NS);
+      grid.cluster.runFor(Duration.ofMillis(350));
+    }
+    assertEquals(List.of(owner), listWriters(owner.getHost()));
+
+    grid.cluster.runFor(Duration.ofSeconds(7));
+
+    assertEquals(List.of(added), listWriters(owner.getHost()));
+  }
+
+  @Test
   void successorOfAKilledWriterImportsItsRowsAtOnce() {
     startClients(3, _ -> {});
     getWriter().kill();

@@ -27,8 +27,6 @@ final class Candidacy {
   /** This many recent pauses count as much as one that reaches the writer's timeout. */
   private static final int PAUSE_LIMIT = 3;
 
-  
-
   /**
    * A process must be at that limit for this long to lose HEALTHY. While a host is short of CPU
    * time or its code is cold, whichever process writes seems to pause, and each import makes that
@@ -46,7 +44,7 @@ final class Candidacy {
   private int pauseCount;
   private long pauseLimitStartNs = Long.MAX_VALUE;
   private long lastPauseEndNs;
-  
+
   private long reportedWriterId;
   private int reportedPriority;
   private long reportIntervalNs;
@@ -102,13 +100,13 @@ final class Candidacy {
     int weight = durationNs < KnownCopy.PAUSE_TIMEOUT_NS ? 1 : PAUSE_LIMIT;
     pauseCount = Math.min(pauseCount + weight, PAUSE_LIMIT);
     lastPauseEndNs = context.getNowNs();
-    
   }
 
   int computePriority() {
     long nowNs = context.getNowNs();
     pauseCount = nowNs - lastPauseEndNs > MAX_PAUSE_INTERVAL_NS ? 0 : pauseCount;
-    pauseLimitStartNs = pauseCount == PAUSE_LIMIT ? Math.min(pauseLimitStartNs, nowNs) : Long.MAX_VALUE;
+    pauseLimitStartNs =
+        pauseCount == PAUSE_LIMIT ? Math.min(pauseLimitStartNs, nowNs) : Long.MAX_VALUE;
     boolean keepsPausing = pauseLimitStartNs < nowNs - LASTING_PAUSES_NS;
     if (isWithdrawn) {
       return 0;

@@ -112,7 +112,9 @@ public final class PartitionCopy implements LogSink {
       return;
     }
     closedTimestampNs = closedNs;
-    rows.setClockOffsetNs(bounds.getLowNs(context.getNowNs()) - context.getNowNs());
+    if (range.getLength() > 0 || !publisher.hasView()) {
+      rows.setClockOffsetNs(bounds.getLowNs(context.getNowNs()) - context.getNowNs());
+    }
     publisher.publishAppliedIndex(
         lastIndex, lastIndex <= baseVersion ? Long.MIN_VALUE : lastReleaseTimeNs);
     publisher.publishClosedTimestamp(closedNs, bounds, context.getNowNs());

@@ -37,7 +37,10 @@ final class CycleScheduler {
   private static final int CLOSED_LOOP_OPERATIONS_PER_TICK = 96;
 
   /** A longer tick shows that packets are scarce, so no caller may raise their rate. */
-  private static final long MAX_CLOSED_LOOP_TICK_NS = 2_000_000;
+  private static final long MAX_SHORT_TICK_NS = 2_000_000;
+
+  /** With a long tick, a member that has had no activity for this long is idle. */
+  private static final long IDLE_TIMEOUT_NS = 1_000_000_000;
 
   /** Both the largest credit and the largest debt of the budget. */
   private static final int BURST_TICK_COUNT = 4;
@@ -47,6 +50,8 @@ final class CycleScheduler {
 
   private long tickIntervalNs;
   private long cycleStartNs;
+  private long activityCount = -1;
+  private long lastActivityNs;
   private long nextTickNs = Long.MIN_VALUE;
   private long dueTimeNs = Long.MAX_VALUE;
 
@@ -78,7 +83,7 @@ final class CycleScheduler {
    */
   void chargeCycle(
       int wakeUpCount, long datagramCount, long messageCount, boolean hasClosedLoopCaller) {
-    if (hasClosedLoopCaller && tickIntervalNs <= MAX_CLOSED_LOOP_TICK_NS) {
+    if (hasClosedLoopCaller && tickIntervalNs <= MAX_SHORT_TICK_NS) {
       long operationCount = wakeUpCount + datagramCount + messageCount;
       chargeTime(operationCount * tickIntervalNs / CLOSED_LOOP_OPERATIONS_PER_TICK);
       return;
@@ -88,6 +93,22 @@ final class CycleScheduler {
         wakeUpCount * Math.max(minCostNs, WAKE_UP_COST_NS)
             + datagramCount * Math.max(minCostNs, DATAGRAM_COST_NS)
             + messageCount * Math.max(minCostNs, MESSAGE_COST_NS));
+  }
+
+  /** Records a number that changes with each step of an update, a transfer or a failover. */
+  void observeActivity(long count) {
+    if (count != activityCount) {
+      activityCount = count;
+      lastActivityNs = cycleStartNs;
+    }
+  }
+
+  /**
+   * Returns whether only heartbeats arrive, in a cluster with a long tick. Waking for each would
+   * cost several times the ticks, and speed up only the first update.
+   */
+  boolean isIdle() {
+    return tickIntervalNs > MAX_SHORT_TICK_NS && cycleStartNs - lastActivityNs > IDLE_TIMEOUT_NS;
   }
 
   /**

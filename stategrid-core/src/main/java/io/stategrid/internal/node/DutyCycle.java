@@ -44,6 +44,9 @@ final class DutyCycle implements Schedule {
   private boolean hasBackgroundWork;
   private boolean hasTransferWork;
 
+  /** Counts the cluster states, and the duty cycles in which a transfer has sent a message. */
+  private long otherActivityCount;
+
   DutyCycle(
       MemberContext context,
       TickPolicy tickPolicy,
@@ -72,6 +75,7 @@ final class DutyCycle implements Schedule {
     this.rowMemoryMonitor = rowMemoryMonitor;
     this.readiness = readiness;
     closedLoop = new ClosedLoopDetector(context);
+    transport.setPeriodicTypes(DutyCycle::isPeriodic);
     transport.setStreamFilter(
         MessageType.FRAME, () -> hostCopy.isWriting() || listeners.hasSubscriptions());
   }
@@ -104,6 +108,7 @@ final class DutyCycle implements Schedule {
         transport.getDatagramCount() - datagramCount,
         transport.getRoutedMessageCount() - routedMessageCount);
     runTransferStep();
+    scheduler.observeActivity(getUpdateEventCount() + otherActivityCount);
     scheduleNextCycle(tickIntervalNs, type != CycleType.POLL);
     while ((hasBackgroundWork || hasTransferWork)
         && isBatching()
@@ -112,6 +117,10 @@ final class DutyCycle implements Schedule {
       runTransferStep();
     }
     return messageCount;
+  }
+
+  void onClusterState() {
+    otherActivityCount++;
   }
 
   ClosedLoopDetector getClosedLoopDetector() {
@@ -156,6 +165,14 @@ final class DutyCycle implements Schedule {
     return partitions.hasAssignment() || transport.isRelay() || !updates.isIdle();
   }
 
+  /** Returns whether an idle cluster routes messages of {@code type} too. */
+  private static boolean isPeriodic(int type) {
+    return type < MessageType.FIRST_DATA_PLANE_TYPE
+        || type == MessageType.FRAME_AGE
+        || type == MessageType.COPY_CANDIDATE
+        || type == MessageType.ROW_USAGE;
+  }
+
   private void runTickSteps() {
     if (!wasReady && readiness.getAsBoolean()) {
       wasReady = true;
@@ -186,6 +203,7 @@ final class DutyCycle implements Schedule {
     hasTransferWork = partitions.doTransferWork();
     hasTransferWork |= hostCopy.doTransferWork(partitions.hasBacklog());
     if (context.getWriter().getMessageCount() != messageCount) {
+      otherActivityCount++;
       transport.flushUrgent();
     }
   }
@@ -233,11 +251,12 @@ final class DutyCycle implements Schedule {
         return;
       }
     }
+    boolean isIdle = scheduler.isIdle() && tickPolicy.isReleaseDelayAboveTick();
     // A relay that sends only on its ticks makes its siblings' earlier duty cycles useless.
     scheduler.scheduleNextCycle(
         nowNs,
         hasWork ? nowNs : deadlineNs,
-        tickPolicy.getPollIntervalNs(tickIntervalNs),
-        transport.isRelayLoaded());
+        tickPolicy.getPollIntervalNs(tickIntervalNs, isIdle),
+        transport.isRelayLoaded() || isIdle);
   }
 }

@@ -378,6 +378,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     rowMemoryMonitor.onClusterState(state, partitions.isOwner());
     hostCopy.onClusterState(state, cluster.getClusterId(), partitions.hasAssignment());
     updates.onClusterState(state);
+    dutyCycle.onClusterState();
   }
 
   @Override

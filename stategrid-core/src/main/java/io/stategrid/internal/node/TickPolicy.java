@@ -31,6 +31,7 @@ final class TickPolicy {
 
   private final Transport transport;
   private final long fixedIntervalNs;
+  private final long fixedReleaseDelayNs;
   private final long minimumIntervalNs;
 
   /** Until its admission a member serves nothing, and its cluster may be of any size. */
@@ -40,6 +41,8 @@ final class TickPolicy {
     this.transport = transport;
     Duration fixed = config.getTickInterval();
     fixedIntervalNs = fixed == null ? 0 : fixed.toNanos();
+    Duration releaseDelay = config.getReleaseDelay();
+    fixedReleaseDelayNs = releaseDelay == null ? Long.MAX_VALUE : releaseDelay.toNanos();
     minimumIntervalNs = config.isBusySpin() ? SPINNING_INTERVAL_NS : capacities.minTickIntervalNs();
   }
 
@@ -54,20 +57,29 @@ final class TickPolicy {
   }
 
   /** Returns the longest time between two duty cycles while the agent sends only on its ticks. */
-  long getPollIntervalNs(long tickIntervalNs) {
+  long getPollIntervalNs(long tickIntervalNs, boolean isIdle) {
     return tickIntervalNs
-        / Math.max(1, tickIntervalNs / Math.max(getTargetPollIntervalNs(), minimumIntervalNs));
+        / Math.max(
+            1,
+            tickIntervalNs
+                / Math.max(getTargetPollIntervalNs(tickIntervalNs, isIdle), minimumIntervalNs));
   }
 
   /**
-   * A configured tick may be meant to save wake-ups, so only the relay receives in between. It
-   * must, because the time that a packet waits in the socket widens the clock bounds.
+   * A configured tick may be meant to save wake-ups, so only the relay receives in between, as in
+   * an idle member. It must, because the time that a packet waits in the socket widens the clock
+   * bounds.
    */
-  private long getTargetPollIntervalNs() {
-    if (fixedIntervalNs == 0) {
+  private long getTargetPollIntervalNs(long tickIntervalNs, boolean isIdle) {
+    if (fixedIntervalNs == 0 && !isIdle) {
       return transport.isRelay() ? RELAY_POLL_INTERVAL_NS : SIBLING_POLL_INTERVAL_NS;
     }
-    return transport.isRelay() ? 2 * RELAY_POLL_INTERVAL_NS : fixedIntervalNs;
+    return transport.isRelay() ? 2 * RELAY_POLL_INTERVAL_NS : tickIntervalNs;
+  }
+
+  /** Returns false if a fixed release delay lets updates take less than a tick. */
+  boolean isReleaseDelayAboveTick() {
+    return fixedReleaseDelayNs > getIntervalNs();
   }
 
   long getIntervalNs() {

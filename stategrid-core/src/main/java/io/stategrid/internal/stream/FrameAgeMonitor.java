@@ -3,7 +3,6 @@ package io.stategrid.internal.stream;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageType;
-import java.util.Arrays;
 
 /**
  * Measures how old one primary's newest heartbeat gets in this process, and tells the primary which
@@ -20,7 +19,7 @@ public final class FrameAgeMonitor {
 
   static final long WINDOW_NS = 25_000_000;
   private static final int WINDOW_COUNT = 64;
-  private static final int UNCOVERED_WINDOW_COUNT = 2;
+
   private static final int LATEST_WINDOW_COUNT = 20;
 
   /** Without a margin, the usual jitter would exceed the delay several times a second. */
@@ -33,7 +32,7 @@ public final class FrameAgeMonitor {
   private final long primaryMemberId;
   private final long stalenessNs;
   private final long[] windowAgesNs = new long[WINDOW_COUNT];
-  private final long[] sortedAgesNs = new long[WINDOW_COUNT];
+
   private int windowIndex;
   private long reportedAgeNs;
   private long nextReportNs;
@@ -91,8 +90,14 @@ public final class FrameAgeMonitor {
       latestAgeNs =
           Math.max(latestAgeNs, windowAgesNs[Math.floorMod(windowIndex - count, WINDOW_COUNT)]);
     }
-    System.arraycopy(windowAgesNs, 0, sortedAgesNs, 0, WINDOW_COUNT);
-    Arrays.sort(sortedAgesNs);
-    return Math.min(latestAgeNs, sortedAgesNs[WINDOW_COUNT - 1 - UNCOVERED_WINDOW_COUNT]);
+    long firstNs = 0;
+    long secondNs = 0;
+    long thirdNs = 0;
+    for (long ageNs : windowAgesNs) {
+      thirdNs = Math.max(thirdNs, Math.min(secondNs, ageNs));
+      secondNs = Math.max(secondNs, Math.min(firstNs, ageNs));
+      firstNs = Math.max(firstNs, ageNs);
+    }
+    return Math.min(latestAgeNs, thirdNs);
   }
 }

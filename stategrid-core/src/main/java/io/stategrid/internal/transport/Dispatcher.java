@@ -84,7 +84,7 @@ final class Dispatcher implements RingReader.RecordHandler {
   public void onRecord(int type, long source, long target, DirectBuffer buffer, int length) {
     switch (type & ~SiblingRings.STREAM_FLAG) {
       case SiblingRings.LOCAL_MESSAGE -> {
-        countRoutedMessage();
+        context.counters().countRoutedMessage(buffer, 0);
         handler.onMessage(source, buffer, 0, length);
       }
       case SiblingRings.LOCAL_BROADCAST -> handler.onMessage(source, buffer, 0, length);
@@ -107,7 +107,7 @@ final class Dispatcher implements RingReader.RecordHandler {
     if (link == null || link.host == null) {
       countDrop();
     } else if (type == SiblingRings.OUTBOUND_MESSAGE) {
-      countRoutedMessage();
+      context.counters().countRoutedMessage(buffer, 0);
       outbox.routeFrame(link.host, FrameBuffer.ROUTED, sourceId, targetId, buffer, 0, length);
     } else {
       outbox.routeBroadcast(link.host, sourceId, buffer, 0, length);
@@ -127,7 +127,7 @@ final class Dispatcher implements RingReader.RecordHandler {
       int kind, long source, long target, DirectBuffer buffer, int offset, int length) {
     int baseKind = kind & ~FrameBuffer.FORWARDED;
     if (baseKind == FrameBuffer.ROUTED) {
-      countRoutedMessage();
+      context.counters().countRoutedMessage(buffer, offset);
     }
     if (baseKind == FrameBuffer.LOOPBACK) {
       handler.onMessage(source, buffer, offset, length);
@@ -175,10 +175,6 @@ final class Dispatcher implements RingReader.RecordHandler {
     context.counters().increment(Counter.MESSAGES_FORWARDED);
     outbox.addFrame(
         host.getRelay(), kind | FrameBuffer.FORWARDED, source, target, buffer, offset, length);
-  }
-
-  private void countRoutedMessage() {
-    context.counters().increment(Counter.MESSAGES_ROUTED);
   }
 
   private void countDrop() {

@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.ObjLongConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +113,11 @@ public final class HostTransport implements Transport {
     dispatcher.setStreamDemand(demand);
   }
 
+  /** Excludes the messages whose first byte is one of {@code types} from the routed count. */
+  public void setPeriodicTypes(IntPredicate types) {
+    context.counters().setPeriodicTypes(types);
+  }
+
   /**
    * Keeps this process from yielding the relay's role because of its load. True for the writer of
    * the host's copy: it must apply every frame anyway, and a substitute would only add a hop.
@@ -131,7 +137,7 @@ public final class HostTransport implements Transport {
     if (link == null) {
       return;
     }
-    context.counters().increment(Counter.MESSAGES_ROUTED);
+    context.counters().countRoutedMessage(buffer, offset);
     if (link.host == null) {
       rings.write(SiblingRings.LOCAL_MESSAGE, memberId, targetId, buffer, offset, length);
     } else if (election.isRelay()) {

@@ -2,6 +2,7 @@ package io.stategrid.internal.transport;
 
 import io.stategrid.internal.transport.SiblingRings.Sibling;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the host's relay from the heartbeats in the rings: the live process with the highest
@@ -18,6 +19,7 @@ final class RelayElection {
   private static final int CONNECTED = 8;
   private static final int HAS_PEERS = 16;
   private static final long MIN_TIMEOUT_NS = 5_000_000;
+
   private static final long MAX_TIMEOUT_NS = 200_000_000;
 
   /** A standby can relieve a writer that pauses for longer only if frames reach it. */
@@ -138,21 +140,12 @@ final class RelayElection {
     int bestStatus = isRequired ? status | UNPAUSED | UNSATURATED : status;
     rings.writeHeartbeat(nowNs + timeout.getTimeoutNs(), bestStatus);
     boolean wasRelay = isRelay();
-    relayMemberId = memberId;
-    isRelayLoaded = false;
-    List<Sibling> siblings = rings.getSiblings();
-    for (int index = 0; index < siblings.size(); index++) {
-      Sibling sibling = siblings.get(index);
-      int siblingStatus = sibling.getRelayStatus();
-      boolean isBetter =
-          siblingStatus > bestStatus
-              || (siblingStatus == bestStatus && sibling.memberId < relayMemberId);
-      if (isBetter && rings.isLive(sibling, nowNs)) {
-        bestStatus = siblingStatus;
-        relayMemberId = sibling.memberId;
-        isRelayLoaded = sibling.isLoaded();
-      }
-    }
+    Sibling relay;
+    do {
+      relay = findBestSibling(bestStatus, nowNs);
+    } while (relay != null && rings.detectEnd(relay, nowNs));
+    relayMemberId = relay == null ? memberId : relay.memberId;
+    isRelayLoaded = relay != null && relay.isLoaded();
     if (!wasRelay) {
       lastConnectedNs = nowNs;
     }
@@ -162,6 +155,25 @@ final class RelayElection {
   /** Lets a sibling take over at once. */
   void resign() {
     rings.writeHeartbeat(0, 0);
+  }
+
+  /** Returns the best live sibling, or null if this process with {@code ownStatus} is better. */
+  private @Nullable Sibling findBestSibling(int ownStatus, long nowNs) {
+    Sibling best = null;
+    int bestStatus = ownStatus;
+    List<Sibling> siblings = rings.getSiblings();
+    for (int index = 0; index < siblings.size(); index++) {
+      Sibling sibling = siblings.get(index);
+      int siblingStatus = sibling.getRelayStatus();
+      long bestId = best == null ? memberId : best.memberId;
+      boolean isBetter =
+          siblingStatus > bestStatus || (siblingStatus == bestStatus && sibling.memberId < bestId);
+      if (isBetter && sibling.isLive(nowNs)) {
+        best = sibling;
+        bestStatus = siblingStatus;
+      }
+    }
+    return best;
   }
 
   private void setStatus(int flag, boolean isSet) {

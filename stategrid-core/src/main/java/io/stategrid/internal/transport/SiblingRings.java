@@ -74,6 +74,10 @@ final class SiblingRings {
       return reader.getStatus() & (LOADED - 1);
     }
 
+    boolean isLive(long nowNs) {
+      return !hasEnded && reader.getHeartbeatDeadlineNs() > nowNs;
+    }
+
     boolean isLoaded() {
       return (reader.getStatus() & LOADED) != 0;
     }
@@ -140,20 +144,19 @@ final class SiblingRings {
   }
 
   /**
-   * Returns whether the heartbeat of {@code sibling} is valid. If that stops changing, the kernel
-   * is asked whether the process has ended, so a crash need not wait for a timeout that covers
-   * lateness.
+   * Returns whether the process of a live {@code sibling} has ended. The kernel is asked once its
+   * heartbeat stops changing, so a crash need not wait for a timeout that covers lateness.
    */
-  boolean isLive(Sibling sibling, long nowNs) {
+  boolean detectEnd(Sibling sibling, long nowNs) {
     long deadlineNs = sibling.reader.getHeartbeatDeadlineNs();
     if (deadlineNs != sibling.observedDeadlineNs) {
       sibling.observedDeadlineNs = deadlineNs;
       sibling.nextProbeNs = nowNs + PROBE_INTERVAL_NS;
-    } else if (deadlineNs > nowNs && nowNs >= sibling.nextProbeNs && !sibling.hasEnded) {
+    } else if (nowNs >= sibling.nextProbeNs) {
       sibling.nextProbeNs = nowNs + PROBE_INTERVAL_NS;
       sibling.hasEnded = rings.hasWriterEnded(sibling.memberId);
     }
-    return deadlineNs > nowNs && !sibling.hasEnded;
+    return sibling.hasEnded;
   }
 
   List<Sibling> getSiblings() {

@@ -5,7 +5,9 @@ import io.stategrid.internal.logging.MemberLogger;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.util.Locale;
+import java.util.function.IntPredicate;
 import java.util.function.ObjLongConsumer;
+import org.agrona.DirectBuffer;
 
 /** The transport's counters, and the rate-limited log of the packets that it drops. */
 final class TransportCounters {
@@ -40,8 +42,19 @@ final class TransportCounters {
   private final long[] nextLogTimesNs = new long[counters.length];
   private final Clock clock;
 
+  private IntPredicate periodicTypes = _ -> false;
+
   TransportCounters(Clock clock) {
     this.clock = clock;
+  }
+
+  void setPeriodicTypes(IntPredicate periodicTypes) {
+    this.periodicTypes = periodicTypes;
+  }
+
+  /** Counts the routed message at {@code offset}, unless an idle cluster sends its type too. */
+  void countRoutedMessage(DirectBuffer buffer, int offset) {
+    add(Counter.MESSAGES_ROUTED, periodicTypes.test(buffer.getByte(offset)) ? 0 : 1);
   }
 
   void increment(Counter counter) {

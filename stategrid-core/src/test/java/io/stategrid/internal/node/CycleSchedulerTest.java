@@ -69,6 +69,19 @@ class CycleSchedulerTest {
     assertTrue(scheduler.isBatching());
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, false", "5, true"})
+  void memberWithLongTickIsIdleFromOneSecondAfterItsLastActivity(long tickMs, boolean expected) {
+    long tickNs = tickMs * 1_000_000;
+    for (long nowNs = 0; nowNs < 1_500_000_000; nowNs += tickNs) {
+      scheduler.beginCycle(nowNs, tickNs);
+      scheduler.observeActivity(7);
+      assertEquals(expected && nowNs > 1_000_000_000, scheduler.isIdle());
+    }
+    scheduler.observeActivity(8);
+    assertFalse(scheduler.isIdle());
+  }
+
   /** Offers an event every {@link #EVENT_INTERVAL_NS}. */
   private void runCycles(
       int operationsPerTick, int operationsPerEvent, boolean hasClosedLoopCaller) {

@@ -75,7 +75,7 @@ final class TickPolicyTest {
       assertNotEquals(CycleType.EVENT, type);
       tickCount += type == CycleType.TICK ? 1 : 0;
       scheduler.scheduleNextCycle(
-          nowNs, Long.MAX_VALUE, policy.getPollIntervalNs(policy.getIntervalNs()), true);
+          nowNs, Long.MAX_VALUE, policy.getPollIntervalNs(policy.getIntervalNs(), false), true);
       cycleCount++;
     }
 

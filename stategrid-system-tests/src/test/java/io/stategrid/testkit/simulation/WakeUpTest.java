@@ -87,6 +87,23 @@ class WakeUpTest {
     }
   }
 
+  @Test
+  void idleClusterWithLongTickDoesNotWakeForEachHeartbeat() {
+    try (CounterCluster grid =
+        new CounterCluster(1, 3, config -> config.set("tick_interval", "5ms"))) {
+      grid.addVoterProcesses();
+      grid.cluster.runFor(Duration.ofSeconds(3));
+      List<SimulatedProcess> processes = grid.cluster.getProcesses();
+      long startCount = processes.stream().mapToLong(WakeUpTest::getCycleCount).sum();
+
+      grid.cluster.runFor(Duration.ofSeconds(1));
+
+      long cycleCount = processes.stream().mapToLong(WakeUpTest::getCycleCount).sum() - startCount;
+      assertTrue(cycleCount <= 2 * 200L * processes.size(), "cycleCount=" + cycleCount);
+      grid.assertIncrementReturns(processes.getLast(), 1);
+    }
+  }
+
   private static long getCycleCount(SimulatedProcess process) {
     return process.getTraffic(TrafficMetric.DUTY_CYCLES);
   }

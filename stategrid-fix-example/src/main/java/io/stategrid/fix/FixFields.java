@@ -101,8 +101,11 @@ final class FixFields {
   }
 
   private static boolean isNumber(String value) {
-    return !value.isEmpty()
-        && value.length() < 9
-        && value.chars().allMatch(character -> character >= '0' && character <= '9');
+    for (int index = 0; index < value.length(); index++) {
+      if (value.charAt(index) < '0' || value.charAt(index) > '9') {
+        return false;
+      }
+    }
+    return !value.isEmpty() && value.length() < 9;
   }
 }

@@ -15,6 +15,7 @@ import quickfix.field.MassStatusReqID;
 import quickfix.field.MassStatusReqType;
 import quickfix.field.OrdType;
 import quickfix.field.OrderQty;
+import quickfix.field.OrigClOrdID;
 import quickfix.field.Price;
 import quickfix.field.SecurityID;
 import quickfix.field.SecurityIDSource;
@@ -27,6 +28,8 @@ import quickfix.field.TradeRequestID;
 import quickfix.field.TradeRequestType;
 import quickfix.field.TransactTime;
 import quickfix.fix44.NewOrderSingle;
+import quickfix.fix44.OrderCancelReplaceRequest;
+import quickfix.fix44.OrderCancelRequest;
 import quickfix.fix44.OrderMassStatusRequest;
 import quickfix.fix44.TradeCaptureReportRequest;
 
@@ -39,7 +42,35 @@ final class FixMessages {
   private FixMessages() {}
 
   static Message createNewOrder(Order order, LongFunction<String> idFormatter) {
-    Message message = new NewOrderSingle();
+    return addTerms(new NewOrderSingle(), order, idFormatter);
+  }
+
+  static Message createReplacement(
+      String originalId, Order order, LongFunction<String> idFormatter) {
+    Message message = new OrderCancelReplaceRequest();
+    message.setField(new OrigClOrdID(originalId));
+    return addTerms(message, order, idFormatter);
+  }
+
+  /** {@code order} has the id of the request, and the terms of the order to cancel. */
+  static Message createCancellation(
+      String originalId, Order order, LongFunction<String> idFormatter) {
+    Message message = new OrderCancelRequest();
+    message.setField(new OrigClOrdID(originalId));
+    return addIdentity(message, order, idFormatter);
+  }
+
+  private static Message addTerms(Message message, Order order, LongFunction<String> idFormatter) {
+    message.setField(new OrdType(OrdType.LIMIT));
+    message.setField(new TimeInForce(TimeInForce.DAY));
+    message.setDecimal(
+        Price.FIELD,
+        Instrument.decodePrice(order.price(), Firm.getPriceDecimalPlaces(order.instrument())));
+    return addIdentity(message, order, idFormatter);
+  }
+
+  private static Message addIdentity(
+      Message message, Order order, LongFunction<String> idFormatter) {
     message.setField(new ClOrdID(order.clientOrderId()));
     message.setField(new Account(idFormatter.apply(order.book())));
     message.setField(new Symbol("[N/A]"));
@@ -47,16 +78,11 @@ final class FixMessages {
     message.setField(new SecurityIDSource(SecurityIDSource.EXCHANGE_SYMBOL));
     message.setField(new Side(order.quantity() > 0 ? Side.BUY : Side.SELL));
     message.setField(new TransactTime(LocalDateTime.now(ZoneOffset.UTC)));
-    message.setField(new OrdType(OrdType.LIMIT));
-    message.setField(new TimeInForce(TimeInForce.DAY));
     message.setDecimal(
         OrderQty.FIELD,
         Instrument.decodeQuantity(
                 order.quantity(), Firm.getQuantityDecimalPlaces(order.instrument()))
             .abs());
-    message.setDecimal(
-        Price.FIELD,
-        Instrument.decodePrice(order.price(), Firm.getPriceDecimalPlaces(order.instrument())));
     return message;
   }
 

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import org.apache.mina.core.filterchain.IoFilterAdapter;
 import org.apache.mina.core.session.IoSession;
 import org.jspecify.annotations.Nullable;
 import quickfix.Message;
+import quickfix.MessageStore;
 import quickfix.MessageUtils;
 import quickfix.Session;
 import quickfix.SessionID;
@@ -25,6 +27,21 @@ final class FixSession extends IoFilterAdapter {
   private final AtomicInteger callbackCount = new AtomicInteger();
   private volatile @Nullable Session session;
   private volatile int lastNumber;
+  private volatile @Nullable SavedNumberStore store;
+
+  MessageStore wrapStore(MessageStore file, IntSupplier firstUnsavedNumber) {
+    SavedNumberStore newStore = new SavedNumberStore(file, firstUnsavedNumber);
+    store = newStore;
+    return newStore;
+  }
+
+  void writeSavedNumber() {
+    try {
+      Objects.requireNonNull(store).writeSavedNumber();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
 
   void bindSession(SessionID sessionId) {
     session = Session.lookupSession(sessionId);
@@ -69,10 +86,21 @@ final class FixSession extends IoFilterAdapter {
     return lastNumber;
   }
 
-  /** Returns whether the messages up to an earlier {@link #getLastNumber} are processed. */
+  /**
+   * Returns whether the messages up to an earlier {@link #getLastNumber} are processed and saved.
+   */
   boolean hasProcessed(int sequenceNumber) {
+    return isPast(Objects.requireNonNull(store).getSavedNumber(), sequenceNumber);
+  }
+
+  /** Works as {@link #hasProcessed}, but their reports may still be in the pipeline. */
+  boolean hasDispatched(int sequenceNumber) {
+    return isPast(getExpectedNumber(), sequenceNumber);
+  }
+
+  private boolean isPast(int nextNumber, int sequenceNumber) {
     // A reset lowers the last number.
-    return getExpectedNumber() > Math.min(sequenceNumber, lastNumber);
+    return nextNumber > Math.min(sequenceNumber, lastNumber);
   }
 
   int getExpectedNumber() {

@@ -10,6 +10,7 @@ import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.OrderChecker;
 import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.RiskStatus;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -24,7 +25,7 @@ import quickfix.ConfigError;
 import quickfix.SessionSettings;
 
 /**
- * Runs a gateway that takes one order per line from standard input, until the input ends or the
+ * Runs a gateway that takes one request per line from standard input, until the input ends or the
  * grid terminates.
  */
 public final class GatewayMain {
@@ -39,22 +40,23 @@ public final class GatewayMain {
       System.exit(2);
     }
     SessionSettings settings = new SessionSettings(args[1]);
-    try (Grid grid = joinGrid(Path.of(args[0]))) {
+    try (Grid grid = joinGrid(Path.of(args[0]), GatewaySettings.parseMaxAllowance(settings) > 0)) {
       runGateway(grid, settings);
     }
   }
 
-  static Grid joinGrid(Path propertiesFile) throws IOException {
-    return Grid.join(readConfig(propertiesFile));
+  static Grid joinGrid(Path propertiesFile, boolean hasAllowances) throws IOException {
+    return Grid.join(readConfig(propertiesFile, hasAllowances));
   }
 
-  static GridConfig readConfig(Path propertiesFile) throws IOException {
+  static GridConfig readConfig(Path propertiesFile, boolean hasAllowances) throws IOException {
     Properties properties = new Properties();
     try (Reader reader = Files.newBufferedReader(propertiesFile)) {
       properties.load(reader);
     }
     List<Table<?>> tables = new ArrayList<>(List.of(OpenOrder.TABLE, NameEntry.TABLE));
     tables.addAll(OrderChecker.TABLES);
+    tables.addAll(hasAllowances ? OrderChecker.ALLOWANCE_TABLES : List.of());
     GridConfig.Builder builder =
         GridConfig.builder()
             .setOwnPartitions(false)
@@ -77,8 +79,8 @@ public final class GatewayMain {
       Registry registry = new Registry(grid);
       for (String line = IO.readln(); line != null; line = IO.readln()) {
         try {
-          Order order = parseOrder(line, registry);
-          IO.println(order.clientOrderId() + " " + gateway.submitOrder(order));
+          String[] fields = line.strip().split("\\s+", -1);
+          IO.println(fields[0] + " " + submitRequest(fields, gateway, registry));
         } catch (IllegalArgumentException
             | ArithmeticException
             | GridException
@@ -100,11 +102,23 @@ public final class GatewayMain {
     }
   }
 
-  private static Order parseOrder(String line, Registry registry) {
-    String[] fields = line.strip().split("\\s+", -1);
-    if (fields.length != 5) {
-      throw new IllegalArgumentException("expected ORDER_ID BOOK INSTRUMENT QUANTITY PRICE");
+  private static RiskStatus submitRequest(
+      String[] fields, OrderGateway gateway, Registry registry) {
+    if (fields.length == 3 && fields[1].equalsIgnoreCase("cancels")) {
+      return gateway.cancelOrder(fields[2], fields[0]);
     }
+    if (fields.length == 7 && fields[5].equalsIgnoreCase("replaces")) {
+      return gateway.replaceOrder(fields[6], parseOrder(fields, registry));
+    }
+    if (fields.length != 5) {
+      throw new IllegalArgumentException(
+          "expected ORDER_ID BOOK INSTRUMENT QUANTITY PRICE [replaces ORDER_ID], or REQUEST_ID"
+              + " cancels ORDER_ID");
+    }
+    return gateway.submitOrder(parseOrder(fields, registry));
+  }
+
+  private static Order parseOrder(String[] fields, Registry registry) {
     return new Order(
         fields[0],
         registry.getBookId(fields[1]),

@@ -2,6 +2,8 @@ package io.stategrid.fix;
 
 import io.stategrid.risk.NameKind;
 import io.stategrid.risk.Registry;
+import io.stategrid.risk.RiskModel;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,10 +20,19 @@ import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.mina.NetworkingOptions;
 
-/** The gateway's own keys in a QuickFIX/J settings file. */
-record GatewaySettings(SessionID sessionId, Set<Long> books, Duration statementTimeout) {
+/**
+ * The gateway's own keys in a QuickFIX/J settings file.
+ *
+ * @param maxAllowance lets the gateway check orders in listed books in microseconds, instead of two
+ *     round trips. It is 0 by default, because it needs a copy of all positions, and withholds that
+ *     amount from other processes. Set it if order latency matters; see
+ *     journal/decisions/report-pipeline.md.
+ */
+record GatewaySettings(
+    SessionID sessionId, Set<Long> books, Duration statementTimeout, long maxAllowance) {
   private static final String BOOKS = "Books";
   private static final String STATEMENT_TIMEOUT = "StatementTimeout";
+  private static final String MAX_ALLOWANCE = "MaxAllowance";
   private static final int MAX_BOOK_COUNT = 10_000;
   private static final Pattern BOOK_RANGE = Pattern.compile("(-?[0-9]+)(?:\\s*-\\s*(-?[0-9]+))?");
 
@@ -47,12 +58,7 @@ record GatewaySettings(SessionID sessionId, Set<Long> books, Duration statementT
 
   static GatewaySettings parseSettings(SessionSettings settings, Registry registry)
       throws ConfigError {
-    List<SessionID> sessionIds = new ArrayList<>();
-    settings.sectionIterator().forEachRemaining(sessionIds::add);
-    if (sessionIds.size() != 1) {
-      throw new ConfigError("sessionCount=" + sessionIds.size() + " must be 1");
-    }
-    SessionID sessionId = sessionIds.getFirst();
+    SessionID sessionId = getSessionId(settings);
     String timeout = getValue(settings, sessionId, STATEMENT_TIMEOUT, "10");
     if (!timeout.matches("[1-9][0-9]{0,5}")) {
       throw new ConfigError(STATEMENT_TIMEOUT + "=" + timeout + " must be 1 to 999999 seconds");
@@ -60,7 +66,26 @@ record GatewaySettings(SessionID sessionId, Set<Long> books, Duration statementT
     return new GatewaySettings(
         sessionId,
         parseBooks(getValue(settings, sessionId, BOOKS, ""), registry),
-        Duration.ofSeconds(Long.parseLong(timeout)));
+        Duration.ofSeconds(Long.parseLong(timeout)),
+        parseMaxAllowance(settings));
+  }
+
+  /** Needs no grid, whose copied tables depend on it. */
+  static long parseMaxAllowance(SessionSettings settings) throws ConfigError {
+    String text = getValue(settings, getSessionId(settings), MAX_ALLOWANCE, "0");
+    if (!text.matches("[0-9]{1,14}(\\.[0-9]{1,4})?")) {
+      throw new ConfigError(MAX_ALLOWANCE + "=" + text + " must be an amount such as 250000, or 0");
+    }
+    return new BigDecimal(text).movePointRight(RiskModel.DECIMAL_PLACES).longValueExact();
+  }
+
+  private static SessionID getSessionId(SessionSettings settings) throws ConfigError {
+    List<SessionID> sessionIds = new ArrayList<>();
+    settings.sectionIterator().forEachRemaining(sessionIds::add);
+    if (sessionIds.size() != 1) {
+      throw new ConfigError("sessionCount=" + sessionIds.size() + " must be 1");
+    }
+    return sessionIds.getFirst();
   }
 
   void applyRequiredSettings(SessionSettings settings) {

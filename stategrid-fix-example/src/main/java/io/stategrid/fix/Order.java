@@ -2,6 +2,7 @@ package io.stategrid.fix;
 
 import io.stategrid.risk.Instrument;
 import java.math.BigDecimal;
+import java.util.regex.Pattern;
 
 /**
  * A limit order for the day.
@@ -13,8 +14,14 @@ import java.math.BigDecimal;
  * @param price the limit price; it and {@code quantity} have the instrument's decimal places
  */
 public record Order(String clientOrderId, long book, long instrument, long quantity, long price) {
+  private static final Pattern ID_PATTERN = Pattern.compile("\\p{Graph}{1,64}");
+
   public Order {
-    if (!clientOrderId.matches("\\p{Graph}{1,64}")) {
+    checkId(clientOrderId);
+  }
+
+  static void checkId(String clientOrderId) {
+    if (!ID_PATTERN.matcher(clientOrderId).matches()) {
       throw new IllegalArgumentException(
           "clientOrderId=" + clientOrderId + " must be 1 to 64 visible ASCII characters");
     }

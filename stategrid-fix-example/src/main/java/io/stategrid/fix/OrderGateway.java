@@ -1,6 +1,7 @@
 package io.stategrid.fix;
 
 import io.stategrid.Grid;
+import io.stategrid.GridException;
 import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
@@ -23,16 +24,19 @@ public final class OrderGateway implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration STATEMENT_POLL_INTERVAL = Duration.ofMillis(10);
 
+  private static final Duration STORE_INTERVAL = Duration.ofMillis(20);
+
   private final SessionID sessionId;
   private final RiskClient risk;
   private final SessionBooks books;
+  private final ReportPipeline pipeline;
   private final OrderSender sender;
   private final SocketInitiator initiator;
 
   /** Has a thread for each task, because each may wait for the grid. */
   private final ScheduledExecutorService pollExecutor =
       Executors.newScheduledThreadPool(
-          3, Thread.ofPlatform().name("fix-poll-", 0).daemon().factory());
+          4, Thread.ofPlatform().name("fix-poll-", 0).daemon().factory());
 
   private boolean isClosed;
 
@@ -48,13 +52,14 @@ public final class OrderGateway implements AutoCloseable {
     GatewaySettings gatewaySettings = GatewaySettings.parseSettings(settings, new Registry(grid));
     gatewaySettings.applyRequiredSettings(settings);
     sessionId = gatewaySettings.sessionId();
-    risk = new RiskClient(grid, model, sessionId.toString());
+    risk = new RiskClient(grid, model, sessionId.toString(), gatewaySettings.maxAllowance());
+    pipeline = new ReportPipeline(risk);
     FixSession session = new FixSession();
     OrderIndex orders = new OrderIndex(sessionId.toString());
     books = new SessionBooks(risk, session, gatewaySettings.books());
     DropCopyChecker copies = new DropCopyChecker(risk);
-    ReportHandler reports = new ReportHandler(risk, books, orders, copies);
-    StatementApplier applier = new StatementApplier(risk, books, orders);
+    ReportHandler reports = new ReportHandler(risk, books, orders, copies, pipeline);
+    StatementApplier applier = new StatementApplier(risk, books, orders, pipeline);
     StatementRequester statements =
         new StatementRequester(risk, session, books, applier, gatewaySettings.statementTimeout());
     SessionHandler handler = new SessionHandler(session, books, reports, statements);
@@ -62,7 +67,9 @@ public final class OrderGateway implements AutoCloseable {
     initiator =
         new SocketInitiator(
             handler,
-            new FileStoreFactory(settings),
+            id ->
+                session.wrapStore(
+                    new FileStoreFactory(settings).create(id), pipeline::getFirstUnsavedNumber),
             settings,
             new FileLogFactory(settings),
             new MessageFactory());
@@ -73,8 +80,10 @@ public final class OrderGateway implements AutoCloseable {
     risk.retryAction(books::writeSuspensions);
     risk.retryAction(() -> applier.loadOrders(books.getBooks()));
     initiator.start();
+    pipeline.startThread();
     GapMonitor gapMonitor = new GapMonitor(session, books);
     scheduleTask(statements::pollStatement, STATEMENT_POLL_INTERVAL);
+    scheduleTask(session::writeSavedNumber, STORE_INTERVAL);
     scheduleTask(handler::pollLeases, POLL_INTERVAL);
     scheduleTask(
         () -> {
@@ -105,6 +114,28 @@ public final class OrderGateway implements AutoCloseable {
   }
 
   /**
+   * Checks {@code order} as {@link #submitOrder} does, and sends it as the replacement of the
+   * working order whose ClOrdID is {@code originalId}. Its quantity includes that order's fills.
+   *
+   * @return {@code UNKNOWN_ORDER} unless that order has the same book, instrument and side, and
+   *     {@code REPLACEMENT_PENDING} until the venue has answered its last replacement
+   */
+  public RiskStatus replaceOrder(String originalId, Order order) {
+    return sender.replaceOrder(originalId, order);
+  }
+
+  /**
+   * Asks the venue to cancel the working order whose ClOrdID is {@code originalId}, also in a
+   * halted or suspended book. The order stays reserved until the venue reports its end.
+   *
+   * @return {@code APPLIED} if the request was sent, {@code UNKNOWN_ORDER}, {@code DUPLICATE} for
+   *     the id of a working order, or {@code UNRECONCILED} if the session is not logged on
+   */
+  public RiskStatus cancelOrder(String originalId, String requestId) {
+    return sender.cancelOrder(originalId, requestId);
+  }
+
+  /**
    * Logs out, and suspends the session's books. Open orders stay at the venue and stay reserved.
    */
   @Override
@@ -117,8 +148,14 @@ public final class OrderGateway implements AutoCloseable {
     risk.stopRetries();
     pollExecutor.shutdown();
     initiator.stop();
+    pipeline.close();
     pollExecutor.close();
     books.suspendAllBooks("the gateway is closed");
+    try {
+      StatementApplier.forEachBook(books.getBooks(), risk.getAllowances()::closeAllowance);
+    } catch (GridException exception) {
+      LOGGER.log(Level.WARNING, "the next start frees the allowances: " + exception.getMessage());
+    }
   }
 
   private void scheduleTask(Runnable task, Duration interval) {

@@ -20,7 +20,9 @@ import quickfix.field.MassStatusReqID;
  * loaded after each statement.
  */
 final class OrderIndex {
-  /** Held from the choice of a row key until the grid's result is in this index. */
+  /**
+   * Held from the choice of a row key until its report is submitted. It keeps the pipeline empty.
+   */
   final Object bookingLock = new Object();
 
   private final String sessionName;
@@ -134,6 +136,23 @@ final class OrderIndex {
       }
     }
     removeOrder(order);
+  }
+
+  /** Removes an order that the grid has not left open, unless a later report has changed it. */
+  synchronized void endUnchangedOrder(TrackedOrder order, boolean isEndReported) {
+    if (order.equals(getOrders(order.book()).get(order.rowKey()))) {
+      if (!isEndReported) {
+        removeOrder(order);
+      }
+      endOrder(order, isEndReported);
+    }
+  }
+
+  /** Adds an order that the grid has left open, unless a later report has added its row. */
+  synchronized void putAbsentOrder(TrackedOrder order) {
+    if (!isOpen(order)) {
+      putOrder(order);
+    }
   }
 
   synchronized void setStatementRunning(boolean isRunning) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import quickfix.Message;
 
 /** Reserves orders, sends each at most once, and releases those that it does not send. */
 final class OrderSender implements AutoCloseable {
@@ -48,9 +49,7 @@ final class OrderSender implements AutoCloseable {
 
   /** Repeats no failed grid call, because an order that waits for an outage has an old price. */
   RiskStatus submitOrder(Order order) {
-    if (isClosed) {
-      throw new IllegalStateException("the gateway is closed");
-    }
+    checkOpen();
     long book = order.book();
     if (!books.getBooks().contains(book)) {
       return RiskStatus.UNKNOWN_BOOK;
@@ -63,7 +62,16 @@ final class OrderSender implements AutoCloseable {
     long startNs = System.nanoTime();
     boolean needsRelease = false;
     try {
-      for (Long generation; (generation = awaitBook(book, startNs)) != null; ) {
+      Long localGeneration = reserveLocally(order, tracked, startNs);
+      if (localGeneration != null) {
+        needsRelease = true;
+        if (sendOrder(order, tracked, localGeneration)) {
+          needsRelease = false;
+          return RiskStatus.APPLIED;
+        }
+      }
+      for (Long generation;
+          (generation = awaitBook(book, startNs, session.getLastNumber())) != null; ) {
         RiskStatus status;
         if (needsRelease) {
           status = risk.verifyOrder(order, tracked.rowKey());
@@ -98,16 +106,65 @@ final class OrderSender implements AutoCloseable {
           break;
         }
       }
-      return risk.checkBook(book) == RiskStatus.HALTED
-          ? RiskStatus.HALTED
-          : RiskStatus.UNRECONCILED;
+      return getRefusal(book);
     } finally {
       if (needsRelease) {
-        Thread.startVirtualThread(() -> releaseOrder(order, tracked));
+        releaseInBackground(() -> releaseOrder(order, tracked));
       } else {
         pendingIds.remove(order.clientOrderId());
       }
     }
+  }
+
+  /** Sends a replacement only while its order holds the larger of the old and the new terms. */
+  RiskStatus replaceOrder(String originalId, Order order) {
+    checkOpen();
+    long book = order.book();
+    if (!books.getBooks().contains(book)) {
+      return RiskStatus.UNKNOWN_BOOK;
+    }
+    Long generation = awaitBook(book, System.nanoTime(), session.getLastNumber());
+    if (generation == null) {
+      return getRefusal(book);
+    }
+    TrackedOrder original = orders.findOrder(originalId);
+    if (original == null || original.book() != book || original.isSpread()) {
+      return RiskStatus.UNKNOWN_ORDER;
+    }
+    if (isUsed(order.clientOrderId())) {
+      return RiskStatus.DUPLICATE;
+    }
+    Message request = FixMessages.createReplacement(originalId, order, risk.getNames()::formatId);
+    RiskStatus status = risk.reserveReplacement(order, original.rowKey());
+    boolean needsRelease = status == RiskStatus.APPLIED;
+    try {
+      needsRelease = needsRelease && !sendRequest(order, request, generation, () -> {});
+      return needsRelease ? getRefusal(book) : status;
+    } finally {
+      if (needsRelease) {
+        releaseInBackground(
+            () -> risk.retryAction(() -> risk.releaseReplacement(original, order.clientOrderId())));
+      }
+    }
+  }
+
+  /** Waits for nothing, because no halt or suspension may delay a cancellation. */
+  RiskStatus cancelOrder(String originalId, String requestId) {
+    checkOpen();
+    Order.checkId(requestId);
+    TrackedOrder original = orders.findOrder(originalId);
+    if (original == null) {
+      return RiskStatus.UNKNOWN_ORDER;
+    }
+    if (isUsed(requestId)) {
+      return RiskStatus.DUPLICATE;
+    }
+    long quantity = original.totalQuantity() * (original.isBuy() ? 1 : -1);
+    Order terms = new Order(requestId, original.book(), original.instrument(), quantity, 0);
+    Message request = FixMessages.createCancellation(originalId, terms, risk.getNames()::formatId);
+    return session.isLoggedOn() && (session.sendMessage(request) || failRequest(terms))
+        ? RiskStatus.APPLIED
+        : RiskStatus.UNRECONCILED;
   }
 
   /** Gives the next suspension of each resumed book a full timeout. */
@@ -120,9 +177,48 @@ final class OrderSender implements AutoCloseable {
     isClosed = true;
   }
 
-  /** Returns the generation in which the book is reconciled, or null at a halt or the timeout. */
-  private @Nullable Long awaitBook(long book, long startNs) {
+  private void checkOpen() {
+    if (isClosed) {
+      throw new IllegalStateException("the gateway is closed");
+    }
+  }
+
+  private boolean isUsed(String clientOrderId) {
+    return pendingIds.contains(clientOrderId) || orders.findOrder(clientOrderId) != null;
+  }
+
+  private RiskStatus getRefusal(long book) {
+    return risk.checkBook(book) == RiskStatus.HALTED ? RiskStatus.HALTED : RiskStatus.UNRECONCILED;
+  }
+
+  /**
+   * Returns the generation in which the book's allowance has accepted the order, or null. It waits
+   * for no fill or close of a reserved order, because those raise no worst case.
+   */
+  private @Nullable Long reserveLocally(Order order, TrackedOrder tracked, long startNs) {
+    if (!risk.getAllowances().prepareAllowance(order.book())) {
+      return null;
+    }
     int lastNumber = session.getLastNumber();
+    while (!session.hasDispatched(lastNumber)) {
+      if (hasTimedOut(order.book(), startNs)) {
+        return null;
+      }
+      LockSupport.parkNanos(WAIT_INTERVAL.toNanos());
+    }
+    Long generation = awaitBook(order.book(), startNs, reports.getLastRaisingNumber());
+    return generation != null
+            && orders.findOrder(order.clientOrderId()) == null
+            && risk.tryReserve(order, tracked.rowKey())
+        ? generation
+        : null;
+  }
+
+  /**
+   * Waits until the reports up to {@code lastNumber} are saved. Returns the generation in which the
+   * book is reconciled, or null at a halt or the timeout.
+   */
+  private @Nullable Long awaitBook(long book, long startNs, int lastNumber) {
     while (risk.checkBook(book) != RiskStatus.HALTED) {
       boolean isProcessed = session.hasProcessed(lastNumber);
       long generation = books.getGeneration(book);
@@ -153,15 +249,26 @@ final class OrderSender implements AutoCloseable {
 
   /** Returns false, and sends nothing, if the book has been suspended since {@code generation}. */
   private boolean sendOrder(Order order, TrackedOrder tracked, long generation) {
+    Message request = FixMessages.createNewOrder(order, risk.getNames()::formatId);
+    return sendRequest(order, request, generation, () -> orders.putOrder(tracked));
+  }
+
+  private boolean sendRequest(
+      Order order, Message request, long generation, Runnable beforeSending) {
     synchronized (session.requestLock) {
       if (!session.isLoggedOn() || !books.isResumed(order.book(), generation)) {
         return false;
       }
-      orders.putOrder(tracked);
-      if (session.sendMessage(FixMessages.createNewOrder(order, risk.getNames()::formatId))) {
+      beforeSending.run();
+      if (session.sendMessage(request)) {
         return true;
       }
     }
+    return failRequest(order);
+  }
+
+  /** Returns false after a disconnection, and throws for any other cause. */
+  private boolean failRequest(Order order) {
     String cause = "cannot store or send ClOrdID=" + order.clientOrderId();
     books.suspendBooks(Set.of(order.book()), cause);
     if (session.isLoggedOn()) {
@@ -170,12 +277,20 @@ final class OrderSender implements AutoCloseable {
     return false;
   }
 
-  /** Waits for the grid in place of a caller whose order has failed. */
+  /** Waits for the grid in place of a caller whose request has failed. */
+  private static void releaseInBackground(Runnable release) {
+    Thread.startVirtualThread(() -> {
+      try {
+        release.run();
+      } catch (GridException _) {
+        // The gateway has stopped. The statement after its next start releases it.
+      }
+    });
+  }
+
   private void releaseOrder(Order order, TrackedOrder tracked) {
     try {
       reports.releaseOrder(tracked);
-    } catch (GridException _) {
-      // The gateway has stopped. The statement after its next start releases the order.
     } finally {
       pendingIds.remove(order.clientOrderId());
     }

@@ -8,10 +8,13 @@ import java.lang.System.Logger.Level;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.BusinessRejectRefID;
+import quickfix.field.ClOrdID;
+import quickfix.field.CxlRejResponseTo;
+import quickfix.field.OrigClOrdID;
 
 /**
- * Applies the venue's live reports and rejects. It returns once the grid has acknowledged a report,
- * and throws if the gateway stops first. A report outside the venue contract suspends its book.
+ * Applies the venue's live reports and rejects. Most reports only enter the pipeline. A report
+ * outside the venue contract suspends its book.
  */
 final class ReportHandler {
   private static final System.Logger LOGGER = System.getLogger(ReportHandler.class.getName());
@@ -20,15 +23,37 @@ final class ReportHandler {
   private final SessionBooks books;
   private final OrderIndex orders;
   private final DropCopyChecker copies;
+  private final ReportPipeline pipeline;
 
-  ReportHandler(RiskClient risk, SessionBooks books, OrderIndex orders, DropCopyChecker copies) {
+  /** The MsgSeqNum of the last report that may add to a worst case. */
+  private volatile int lastRaisingNumber;
+
+  ReportHandler(
+      RiskClient risk,
+      SessionBooks books,
+      OrderIndex orders,
+      DropCopyChecker copies,
+      ReportPipeline pipeline) {
+    this.pipeline = pipeline;
     this.risk = risk;
     this.books = books;
     this.orders = orders;
     this.copies = copies;
   }
 
-  void handleReport(FixFields fields) {
+  int getLastRaisingNumber() {
+    return lastRaisingNumber;
+  }
+
+  /** Waits until the earlier reports are saved, and throws if the gateway stops first. */
+  void awaitReports() {
+    synchronized (orders.bookingLock) {
+      pipeline.awaitReports();
+      lastRaisingNumber = 0; // The venue's numbers may restart.
+    }
+  }
+
+  void handleReport(FixFields fields, int messageNumber) {
     VenueReport report = new VenueReport(fields, risk.getNames());
     synchronized (orders.bookingLock) {
       Long book = report.findBook();
@@ -36,9 +61,9 @@ final class ReportHandler {
       try {
         order = report.isDropCopy() ? null : orders.findOrder(report);
         if (order != null && !amendsEndedOrder(report.withOrder(order), order)) {
-          applyToOpenOrder(report.withOrder(order), order);
+          applyToOpenOrder(report.withOrder(order), order, messageNumber);
         } else if (report.getType() != ReportType.REJECTION) {
-          applyToOtherOrder(report, book);
+          applyToOtherOrder(report, book, messageNumber);
         } else {
           orders.recordRejection(report.findClientId());
         }
@@ -72,19 +97,32 @@ final class ReportHandler {
 
   /** Releases an order that was refused or never sent. An accepted one needs a statement. */
   void releaseOrder(TrackedOrder order) {
-    OrderReport rejection =
-        OrderReport.builder(ReportType.REJECTION, order.instrument(), order.isBuy())
-            .setOrder(order.rowKey())
-            .build();
     synchronized (orders.bookingLock) {
-      orders.recordRejection(order.clientOrderId());
-      if (!bookReport(order, rejection, "the rejection of order=" + order.rowKey()).open()) {
-        orders.endOrder(order, false);
-      }
+      // It has no MsgSeqNum, so it must not hide that of an earlier report.
+      pipeline.awaitReports();
+      submitRejection(order, Integer.MAX_VALUE);
+      pipeline.awaitReports();
     }
   }
 
-  private void applyToOpenOrder(VenueReport report, TrackedOrder order) {
+  /** Releases the replacement that an OrderCancelReject names. A cancellation holds nothing. */
+  void handleCancelReject(FixFields reject) {
+    try {
+      TrackedOrder order = orders.findOrder(reject.findValue(OrigClOrdID.FIELD));
+      String requestId = reject.findValue(ClOrdID.FIELD);
+      if (order != null && requestId != null) {
+        LOGGER.log(Level.INFO, "the venue rejected a request: " + reject);
+        if (reject.getCode(CxlRejResponseTo.FIELD) != CxlRejResponseTo.ORDER_CANCEL_REQUEST) {
+          awaitReports();
+          risk.retryAction(() -> risk.releaseReplacement(order, requestId));
+        }
+      }
+    } catch (IllegalArgumentException exception) {
+      books.suspendAllBooks(exception.getMessage() + " in message=" + reject);
+    }
+  }
+
+  private void applyToOpenOrder(VenueReport report, TrackedOrder order, int messageNumber) {
     if (!report.matchesOrder(order) || hasUnreportedClientId(report, order)) {
       throw new IllegalArgumentException("the ids or terms contradict the open order=" + order);
     }
@@ -92,18 +130,18 @@ final class ReportHandler {
       return;
     }
     if (report.getType() == ReportType.REJECTION) {
-      releaseOrder(order);
+      submitRejection(order, messageNumber);
       return;
     }
     if (report.isExecution() && !report.isLeg() && hasUnreportedTerms(report, order)) {
       books.suspendBooks(
           Set.of(order.book()), "the terms of order=" + order + " do not explain report=" + report);
     }
-    applyReport(report, order);
+    applyReport(report, order, messageNumber);
   }
 
   /** The order is new, has ended, or is another session's. */
-  private void applyToOtherOrder(VenueReport report, @Nullable Long book) {
+  private void applyToOtherOrder(VenueReport report, @Nullable Long book, int messageNumber) {
     if (book == null || !books.getBooks().contains(book)) {
       throw new IllegalArgumentException("the Account is not in the setting Books");
     }
@@ -112,7 +150,7 @@ final class ReportHandler {
         copies.addCopy(book, report);
       }
     } else if (!report.isLeg() || report.isExecution()) {
-      applyReport(report, orders.createOrder(report, book, Set.of()));
+      applyReport(report, orders.createOrder(report, book, Set.of()), messageNumber);
     } else if (report.getLeavesQuantity() > 0) {
       throw new IllegalArgumentException("a working leg has no open parent");
     }
@@ -149,28 +187,105 @@ final class ReportHandler {
         && Math.absExact(price) > Math.absExact(order.price());
   }
 
-  private void applyReport(VenueReport report, TrackedOrder order) {
+  /** Changes the index at once if the report shows whether its order stays open. */
+  private void applyReport(VenueReport report, TrackedOrder order, int messageNumber) {
     TrackedOrder updatedOrder = report.isLeg() ? order : order.applyReport(report);
-    ReportOutcome outcome = bookReport(updatedOrder, report.createLiveReport(updatedOrder), report);
-    // A retry after an unknown outcome is a DUPLICATE, and must update the index too.
-    if (!outcome.open()) {
-      orders.endOrder(updatedOrder, !report.isLeg() && report.isChangeOfWorkingOrder());
-    } else if (!report.isLeg()) {
-      orders.putOrder(updatedOrder);
+    boolean wasOpen = orders.isOpen(order);
+    boolean isPlain =
+        !report.isLeg() && !updatedOrder.isSpread() && !report.isAmendment() && !report.isResent();
+    if (!isPlain
+        || !wasOpen
+        || updatedOrder.totalQuantity() > order.totalQuantity()
+        || Math.abs(report.getOrderPrice()) > Math.abs(order.price())) {
+      lastRaisingNumber = messageNumber;
     }
+    Booking booking = new Booking(updatedOrder, report, wasOpen);
+    booking.isLeg = report.isLeg();
+    booking.isEndReported = wasOpen || (!report.isLeg() && report.isChangeOfWorkingOrder());
+    if (isPlain) {
+      booking.isOpenExpected =
+          report.getLeavesQuantity() > 0
+              || (wasOpen && report.getType() == ReportType.DELAYED_STATUS);
+    }
+    booking.submitReport(messageNumber, report.createLiveReport(updatedOrder));
   }
 
-  private ReportOutcome bookReport(TrackedOrder order, OrderReport report, Object description) {
-    long book = order.book();
-    // Only an open order confirms the report's Account.
-    Set<Long> affectedBooks = orders.isOpen(order) ? Set.of(book) : books.getBooks();
-    ReportOutcome outcome = risk.retryCall(() -> risk.applyReport(book, report));
-    if (outcome.status() == RiskStatus.HALTED) {
-      LOGGER.log(Level.ERROR, "the grid has halted book=" + book + " at " + description);
+  private void submitRejection(TrackedOrder order, int messageNumber) {
+    orders.recordRejection(order.clientOrderId());
+    Booking booking =
+        new Booking(order, "the rejection of order=" + order.rowKey(), orders.isOpen(order));
+    booking.isOpenExpected = order.venueOrderId() == 0 ? Boolean.FALSE : null;
+    booking.submitReport(
+        messageNumber,
+        OrderReport.builder(ReportType.REJECTION, order.instrument(), order.isBuy())
+            .setOrder(order.rowKey()));
+  }
+
+  /** One report on its way to the grid. */
+  private final class Booking implements ReportPipeline.Listener {
+    private final TrackedOrder order;
+    private final Object description;
+    private final boolean wasOpen;
+    boolean isLeg;
+    boolean isEndReported;
+
+    /** Null if only the grid knows, so that later reports must wait for its outcome. */
+    @Nullable Boolean isOpenExpected;
+
+    Booking(TrackedOrder order, Object description, boolean wasOpen) {
+      this.order = order;
+      this.description = description;
+      this.wasOpen = wasOpen;
     }
-    if (outcome.needsStatement() && books.isResumed(book, books.getGeneration(book))) {
-      books.suspendBooks(affectedBooks, "status=" + outcome.status() + " after " + description);
+
+    void submitReport(int messageNumber, OrderReport.Builder report) {
+      pipeline.submitReport(messageNumber, order.book(), report, this);
+      if (isOpenExpected == null) {
+        pipeline.awaitReports();
+      }
     }
-    return outcome;
+
+    @Override
+    public void onSubmitting() {
+      if (isOpenExpected != null) {
+        updateIndex(isOpenExpected);
+      }
+    }
+
+    @Override
+    public void onSaved(ReportOutcome outcome) {
+      // A retry after an unknown outcome is a DUPLICATE, and must update the index too.
+      if (isOpenExpected == null) {
+        updateIndex(outcome.open());
+      } else if (isOpenExpected && !outcome.open()) {
+        orders.endUnchangedOrder(order, isEndReported);
+      } else if (!isOpenExpected && outcome.open()) {
+        orders.putAbsentOrder(order);
+      }
+      long book = order.book();
+      if (outcome.status() == RiskStatus.HALTED) {
+        LOGGER.log(Level.ERROR, "the grid has halted book=" + book + " at " + description);
+      }
+      if (outcome.needsStatement() && books.isResumed(book, books.getGeneration(book))) {
+        // Only an open order confirms the report's Account.
+        books.suspendBooks(
+            wasOpen ? Set.of(book) : books.getBooks(),
+            "status=" + outcome.status() + " after " + description);
+      }
+    }
+
+    @Override
+    public void onInvalid(RuntimeException exception) {
+      books.suspendBooks(
+          Set.of(order.book()), exception.getMessage() + " in report=" + description);
+    }
+
+    private void updateIndex(boolean isOpen) {
+      if (!isOpen) {
+        orders.endOrder(order, isEndReported);
+      } else if (!isLeg) {
+        orders.putOrder(order);
+      }
+    }
   }
 }

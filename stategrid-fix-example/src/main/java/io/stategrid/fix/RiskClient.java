@@ -26,7 +26,7 @@ import java.util.function.Supplier;
 
 /**
  * The grid calls of one FIX session. Each makes one attempt, and throws a {@link GridException}
- * without the grid's answer. All but {@link #reserveOrder} may be passed to {@link #retryCall}.
+ * without the grid's answer. All but the reservations may be passed to {@link #retryCall}.
  */
 final class RiskClient {
   private static final System.Logger LOGGER = System.getLogger(RiskClient.class.getName());
@@ -35,22 +35,28 @@ final class RiskClient {
   private final Grid grid;
   private final Reconciler reconciler;
   private final OrderChecker checker;
+  private final SessionAllowances allowances;
   private final Registry registry;
   private final SessionNames names;
   private final CompletableFuture<TerminationCause> termination;
   private volatile boolean isStopped;
 
-  RiskClient(Grid grid, RiskModel model, String sessionName) {
+  RiskClient(Grid grid, RiskModel model, String sessionName, long maxAllowance) {
     this.grid = grid;
     reconciler = new Reconciler(grid, model, sessionName);
     names = new SessionNames(grid, this);
     checker = new OrderChecker(grid);
+    allowances = new SessionAllowances(grid, checker, sessionName, maxAllowance);
     registry = new Registry(grid);
     termination = grid.getTermination();
   }
 
   SessionNames getNames() {
     return names;
+  }
+
+  SessionAllowances getAllowances() {
+    return allowances;
   }
 
   Reconciler getReconciler() {
@@ -81,6 +87,22 @@ final class RiskClient {
 
   void stopRetries() {
     isStopped = true;
+  }
+
+  /** Returns whether the book's allowance has accepted the order. */
+  boolean tryReserve(Order order, String rowKey) {
+    return checker.tryReserve(order.book(), createArguments(order, rowKey)) == RiskStatus.APPLIED;
+  }
+
+  RiskStatus reserveReplacement(Order order, String rowKey) {
+    return logDecision(
+        order,
+        checker.reserveReplacement(
+            order.book(), createArguments(order, rowKey), order.clientOrderId()));
+  }
+
+  void releaseReplacement(TrackedOrder order, String replacementId) {
+    checker.releaseReplacement(order.book(), order.rowKey(), replacementId);
   }
 
   /** An order stays reserved only if this returns {@code APPLIED}. */

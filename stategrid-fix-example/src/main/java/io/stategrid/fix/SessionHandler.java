@@ -12,7 +12,8 @@ import quickfix.field.Text;
 
 /**
  * Dispatches the venue's messages, and suspends the books at each session event that can lose one.
- * QuickFIX/J stores a message's sequence number only after its callback has returned.
+ * Each session message waits for the earlier reports, so no Heartbeat or Logout confirms one that
+ * is not saved.
  */
 final class SessionHandler extends ApplicationAdapter {
   private static final System.Logger LOGGER = System.getLogger(SessionHandler.class.getName());
@@ -112,8 +113,16 @@ final class SessionHandler extends ApplicationAdapter {
     if (statements.consumeReply(type, fields)) {
       return;
     }
+    if (type.equals(MsgType.EXECUTION_REPORT)) {
+      reports.handleReport(fields, session.getExpectedNumber());
+      return;
+    }
+    if (type.equals(MsgType.ORDER_CANCEL_REJECT)) {
+      reports.handleCancelReject(fields);
+      return;
+    }
+    reports.awaitReports();
     switch (type) {
-      case MsgType.EXECUTION_REPORT -> reports.handleReport(fields);
       case MsgType.REJECT, MsgType.BUSINESS_MESSAGE_REJECT -> reports.handleReject(fields);
       case MsgType.LOGOUT ->
           hasVenueLoggedOut =
@@ -127,7 +136,7 @@ final class SessionHandler extends ApplicationAdapter {
       // After a ResendRequest, the gap fill discards the orders that the venue has missed.
       case MsgType.RESEND_REQUEST, MsgType.SEQUENCE_RESET, MsgType.TRADE_CAPTURE_REPORT ->
           books.suspendAllBooks("the venue sent message=" + fields);
-      case MsgType.HEARTBEAT, MsgType.TEST_REQUEST, MsgType.ORDER_CANCEL_REJECT -> {}
+      case MsgType.HEARTBEAT, MsgType.TEST_REQUEST -> {}
       default -> LOGGER.log(Level.WARNING, "ignoring message=" + fields);
     }
   }

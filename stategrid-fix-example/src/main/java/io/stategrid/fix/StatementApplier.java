@@ -37,8 +37,11 @@ final class StatementApplier {
   private final RiskClient risk;
   private final SessionBooks books;
   private final OrderIndex orders;
+  private final ReportPipeline pipeline;
 
-  StatementApplier(RiskClient risk, SessionBooks books, OrderIndex orders) {
+  StatementApplier(
+      RiskClient risk, SessionBooks books, OrderIndex orders, ReportPipeline pipeline) {
+    this.pipeline = pipeline;
     this.risk = risk;
     this.books = books;
     this.orders = orders;
@@ -52,6 +55,7 @@ final class StatementApplier {
   /** Replaces the indexed orders of {@code loadedBooks} with those in the grid. */
   void loadOrders(Set<Long> loadedBooks) {
     synchronized (orders.bookingLock) {
+      pipeline.awaitReports();
       forEachBook(loadedBooks, this::loadBook);
     }
   }
@@ -67,6 +71,7 @@ final class StatementApplier {
       List<VenueReport> listedOrders,
       List<VenueReport> executions) {
     synchronized (orders.bookingLock) {
+      pipeline.awaitReports();
       Map<Long, BookStatement> parts = new HashMap<>();
       begunStates.keySet().forEach(book -> parts.put(book, new BookStatement()));
       Map<Long, String> haltCauses = new HashMap<>();
@@ -208,7 +213,10 @@ final class StatementApplier {
                 result.detail());
     LOGGER.log(result.status() == RiskStatus.APPLIED ? Level.INFO : Level.WARNING, message);
     switch (result.status()) {
-      case APPLIED, HALTED -> books.resumeBook(book, generation, true);
+      case APPLIED, HALTED -> {
+        books.resumeBook(book, generation, true);
+        risk.retryAction(() -> risk.getAllowances().releaseRevokedAllowances(book));
+      }
       case STALE_STATEMENT -> {}
       default -> books.delayStatement(book);
     }
@@ -219,7 +227,7 @@ final class StatementApplier {
   }
 
   /** Overlaps the books' update latencies. */
-  private static void forEachBook(Set<Long> selectedBooks, Consumer<Long> action) {
+  static void forEachBook(Set<Long> selectedBooks, Consumer<Long> action) {
     selectedBooks.stream()
         .gather(
             Gatherers.mapConcurrent(

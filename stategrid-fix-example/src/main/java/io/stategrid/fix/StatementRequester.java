@@ -94,6 +94,7 @@ final class StatementRequester {
     generations = books.findDueBooks();
     removeResumedBooks(generations);
     if (!generations.isEmpty()) {
+      StatementApplier.forEachBook(generations.keySet(), risk.getAllowances()::prepareStatement);
       applier.setStatementRunning(true);
       begunStates = risk.getReconciler().beginStatements(generations.keySet());
       sendRequest(FixMessages.createMassStatusRequest(expectReply(Kind.ORDERS)));

@@ -235,7 +235,7 @@ record VenueReport(FixFields fields, SessionNames names, long orderInstrument) {
   }
 
   /** Converts a live report. {@code order} has the ids after it. */
-  OrderReport createLiveReport(TrackedOrder order) {
+  OrderReport.Builder createLiveReport(TrackedOrder order) {
     OrderReport.Builder builder =
         isLeg()
             ? OrderReport.builder(getType(), getInstrument(), isBuy()).setOrder(order.rowKey())
@@ -245,12 +245,14 @@ record VenueReport(FixFields fields, SessionNames names, long orderInstrument) {
     } else if (fields.hasTag(TransactTime.FIELD)) {
       builder.setTimeMs(getTimeMs(TransactTime.FIELD));
     }
-    return builder.setResent(isResent()).build();
+    return builder.setResent(isResent());
   }
 
   /** Converts a statement's entry for {@code order}. */
   OrderReport createListedOrder(TrackedOrder order) {
-    OrderReport.Builder builder = createOrderBuilder(ReportType.STATUS, order);
+    boolean isPending = fields.getCode(OrdStatus.FIELD) == OrdStatus.PENDING_REPLACE;
+    OrderReport.Builder builder =
+        createOrderBuilder(isPending ? ReportType.DELAYED_STATUS : ReportType.STATUS, order);
     String clientOrderId = findClientId();
     return (clientOrderId == null ? builder : builder.setClientOrderId(clientOrderId)).build();
   }
@@ -323,7 +325,7 @@ record VenueReport(FixFields fields, SessionNames names, long orderInstrument) {
     return MsgType.TRADE_CAPTURE_REPORT.equals(fields.findValue(MsgType.FIELD));
   }
 
-  private boolean isResent() {
+  boolean isResent() {
     return fields.isFlagSet(PossResend.FIELD);
   }
 

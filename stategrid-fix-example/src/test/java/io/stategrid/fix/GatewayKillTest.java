@@ -6,11 +6,16 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridConfig;
+import io.stategrid.risk.AllowanceControls;
+import io.stategrid.risk.LimitChange;
+import io.stategrid.risk.RiskControls;
+import io.stategrid.risk.RiskScope;
 import io.stategrid.risk.RiskStatus;
 import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +82,43 @@ class GatewayKillTest extends VenueModelFixture {
     startProcess("none");
     assertTrading(0, 0);
     assertEquals(0, countMessages("D"));
+  }
+
+  @Test
+  void statementFreesAllowanceOfKilledGatewayAndKeepsItsWorkingOrders() throws Exception {
+    RiskControls controls = new RiskControls(grid);
+    controls.changeLimits(RiskScope.FIRM, new LimitChange().addBooks(List.of(book)));
+    AllowanceControls allowances = new AllowanceControls(grid);
+    startProcess("none");
+    session.orderHandler = request -> model.createOrder(request.get(11), book, 1);
+    int orderCount = 0;
+    while (allowances.listAllowances(book).values().stream()
+        .noneMatch(allowance -> allowance.recordedOrderCount() > 0)) {
+      process.outputWriter().append("o" + orderCount + " " + book + " 7 1 1.00\n").flush();
+      readLineWithPrefix("o" + orderCount++ + " APPLIED");
+    }
+    assertEquals(SIGKILL_EXIT_CODE, process.destroyForcibly().waitFor());
+    assertFalse(allowances.listAllowances(book).isEmpty());
+
+    startProcess("none");
+    waitUntil(() -> allowances.listAllowances(book).isEmpty());
+    assertEquals(
+        model.getOrders().size() * PRICE,
+        controls.getUsage(RiskScope.ofBook(book)).worstCases().longAmount());
+  }
+
+  @Test
+  void booksEachFillOfBurstOnceWhenKilledInsideIt() throws Exception {
+    startProcess("none");
+    VenueModel.ModelOrder order = model.acceptOrder("m", book, 1000);
+    for (int index = 0; index < 600; index++) {
+      model.fillOrder(order, 1, "");
+      if (index == 300) {
+        killGatewayAt(REPORT_PROCESSOR + " APPLIED");
+      }
+    }
+    startProcess("none");
+    assertTrading(600, 400);
   }
 
   @Test

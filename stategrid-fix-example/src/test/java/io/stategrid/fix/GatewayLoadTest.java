@@ -59,7 +59,7 @@ class GatewayLoadTest {
     private Member() {}
 
     static void main(String[] args) throws IOException {
-      try (var _ = GatewayMain.joinGrid(Path.of(args[0]))) {
+      try (var _ = GatewayMain.joinGrid(Path.of(args[0]), false)) {
         IO.readln();
       }
     }
@@ -90,9 +90,9 @@ class GatewayLoadTest {
     for (int index = 0; index < MEMBER_COUNT; index++) {
       startMember(index);
     }
-    GridAdmin.createCluster(GatewayMain.readConfig(writeGridProperties(AUDITOR_INDEX)));
+    GridAdmin.createCluster(GatewayMain.readConfig(writeGridProperties(AUDITOR_INDEX), false));
     try (SocketVenue venue = new SocketVenue("VENUE");
-        Grid auditor = GatewayMain.joinGrid(writeGridProperties(AUDITOR_INDEX))) {
+        Grid auditor = GatewayMain.joinGrid(writeGridProperties(AUDITOR_INDEX), false)) {
       for (long book = 0; book < BOOK_COUNT; book++) {
         auditor
             .update(RiskModel.CREATE_BOOK, book, new AmountArguments(1L << 60))

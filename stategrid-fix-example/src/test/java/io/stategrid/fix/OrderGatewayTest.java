@@ -67,7 +67,8 @@ class OrderGatewayTest extends VenueModelFixture {
         "Books=5-4",
         "Books=0-9223372036854775807",
         "Books=99999999999999999999",
-        "StatementTimeout=0"
+        "StatementTimeout=0",
+        "MaxAllowance=-1"
       })
   void namesInvalidSetting(String setting) {
     String message = assertThrows(ConfigError.class, () -> startGateway(setting)).getMessage();
@@ -80,6 +81,10 @@ class OrderGatewayTest extends VenueModelFixture {
     for (Message request :
         List.of(
             FixMessages.createNewOrder(new Order("a", book, INSTRUMENT, 1, PRICE), Long::toString),
+            FixMessages.createReplacement(
+                "a", new Order("b", book, INSTRUMENT, 2, PRICE), Long::toString),
+            FixMessages.createCancellation(
+                "a", new Order("c", book, INSTRUMENT, 1, 0), Long::toString),
             FixMessages.createMassStatusRequest("id"),
             FixMessages.createTradeRequest("id", 0),
             FixMessages.createTradeRequest("id", 1))) {
@@ -163,7 +168,8 @@ class OrderGatewayTest extends VenueModelFixture {
     model.replaceOrder(order, "b", "");
     model.fillOrder(order, 30, "");
     assertUninterrupted(30, 70);
-    assertEquals(9, attemptCount.get());
+    // The replacement and the fill may be in flight together, which repeats the second.
+    assertTrue(attemptCount.get() >= 9, "attemptCount=" + attemptCount);
   }
 
   @Test

@@ -18,7 +18,7 @@ final class SuspendingGateway {
   private SuspendingGateway() {}
 
   static void main(String[] args) throws Exception {
-    try (Grid grid = GatewayMain.joinGrid(Path.of(args[0]))) {
+    try (Grid grid = GatewayMain.joinGrid(Path.of(args[0]), true)) {
       UpdateInterceptor interceptor =
           (name, update) -> {
             printEvent(name + " STARTED", args[2]);

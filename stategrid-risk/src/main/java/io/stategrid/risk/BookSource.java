@@ -23,6 +23,8 @@ import io.stategrid.Table;
  * @param fileTimeMs the time of the current statement if it is from a file, and otherwise 0
  * @param unlistedCount the number of live trades that no statement has listed
  * @param dueCount the number of those that precede the current statement
+ * @param reportWriterId the sender of the last numbered report
+ * @param reportNumber its {@link OrderReport#number}
  */
 record BookSource(
     boolean suspended,
@@ -39,7 +41,9 @@ record BookSource(
     long suspendTimeMs,
     long fileTimeMs,
     long unlistedCount,
-    long dueCount) {
+    long dueCount,
+    long reportWriterId,
+    long reportNumber) {
   static final Table<BookSource> TABLE = Table.ofReplicasOnly("risk.sources", BookSource.class);
 
   private static final Schema<BookSource> SCHEMA = TABLE.getSchema();
@@ -58,4 +62,7 @@ record BookSource(
   static final LongField<BookSource> FILE_TIME_MS = SCHEMA.getLongField("fileTimeMs");
   static final LongField<BookSource> UNLISTED_COUNT = SCHEMA.getLongField("unlistedCount");
   static final LongField<BookSource> DUE_COUNT = SCHEMA.getLongField("dueCount");
+
+  static final LongField<BookSource> REPORT_WRITER_ID = SCHEMA.getLongField("reportWriterId");
+  static final LongField<BookSource> REPORT_NUMBER = SCHEMA.getLongField("reportNumber");
 }

@@ -42,7 +42,33 @@ final class CheckedOrders {
           ChangeResult.class,
           CheckedOrders::releaseOrder);
 
+  static final Processor<Request, OrderCheck> REPLACE =
+      Processor.of(
+          "risk.reserve_replacement",
+          1,
+          Request.class,
+          OrderCheck.class,
+          CheckedOrders::reserveReplacement);
+  static final Processor<Request, ChangeResult> RELEASE_REPLACEMENT =
+      Processor.of(
+          "risk.release_replacement",
+          1,
+          Request.class,
+          ChangeResult.class,
+          CheckedOrders::releaseReplacement);
+
   private CheckedOrders() {}
+
+  private static void reserveReplacement(
+      ProcessorContext context, Value<Request> arguments, Value<OrderCheck> result) {
+    finishUpdate(context, OrderReplacements.addReplacement(context, arguments.get()), result);
+  }
+
+  private static void releaseReplacement(
+      ProcessorContext context, Value<Request> arguments, Value<ChangeResult> result) {
+    OrderReplacements.releaseReplacement(context, arguments.get());
+    result.set(new ChangeResult(RiskStatus.APPLIED));
+  }
 
   private static void reserveOrder(
       ProcessorContext context, Value<Request> arguments, Value<OrderCheck> result) {
@@ -79,10 +105,7 @@ final class CheckedOrders {
     }
     // The first caller may still fail, and must not release what this one accepts.
     order.setLong(OrderState.RESERVATION_TOKEN, request.token());
-    OrderCheck refusal = OrderLimits.checkBook(context, instrument, true);
-    if (refusal == null) {
-      refusal = OrderLimits.checkTerms(context, instrument, request.quantity(), request.price());
-    }
+    OrderCheck refusal = OrderLimits.checkOrder(context, request, true);
     return refusal != null ? refusal : OrderLimits.checkTotals(context, instrument, side);
   }
 

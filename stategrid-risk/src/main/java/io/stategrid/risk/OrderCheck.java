@@ -5,7 +5,8 @@ package io.stategrid.risk;
  *
  * @param value what the order would have made of the quantity that refuses it
  * @param limit that quantity's limit
- * @param direction 1 if the order's fills raise the exposure, and -1 if they lower it
+ * @param direction 1 if the order's fills raise the exposure, -1 if they lower it, and 0 for a
+ *     replacement that holds no more
  * @param closing whether the order, with its side's open orders, at most closes its position
  * @param reducing whether it is closing, and no allowance of the book can have unrecorded orders
  * @param needsVerification {@link BookControls#needsVerification} at the reservation

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.stategrid.Grid;
 import io.stategrid.GridException;
+import io.stategrid.Processor;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.TerminationCause;
@@ -64,6 +65,16 @@ public final class OrderChecker {
     allowances = new AllowanceAgent(grid, timer, verifier, termination::isDone);
   }
 
+  /** Throws an {@link IllegalArgumentException} unless the member can open an allowance. */
+  public void checkCopiedTables() {
+    List<String> copiedNames = grid.getConfig().getCopiedTables();
+    List<String> names =
+        Stream.concat(TABLES.stream(), ALLOWANCE_TABLES.stream()).map(Table::getName).toList();
+    if (copiedNames != null && !copiedNames.containsAll(names)) {
+      throw new IllegalArgumentException("an allowance needs copied_tables to include " + names);
+    }
+  }
+
   /**
    * Starts to hold a part of a listed book's headroom, from which {@link #tryReserve} accepts
    * orders. A background thread obtains it within milliseconds, refills it, and shrinks it near a
@@ -86,13 +97,8 @@ public final class OrderChecker {
           "maxAmount=%d must be positive, and holder 1 to 200 printable ASCII characters"
               .formatted(maxAmount));
     }
-    List<String> copiedNames = grid.getConfig().getCopiedTables();
-    List<String> names =
-        Stream.concat(TABLES.stream(), ALLOWANCE_TABLES.stream()).map(Table::getName).toList();
-    if (copiedNames != null && !copiedNames.containsAll(names)) {
-      throw new IllegalArgumentException("an allowance needs copied_tables to include " + names);
-    }
-    if (readHierarchy(Hierarchy.createHeadRow()).listParents(book).isEmpty()) {
+    checkCopiedTables();
+    if (!isListed(book)) {
       throw new IllegalArgumentException("book=" + book + " must be listed in a desk or the firm");
     }
     long id = lastToken.incrementAndGet();
@@ -105,6 +111,7 @@ public final class OrderChecker {
    * grid, and allocates only in a thread's first call. An accepted order is reserved in the
    * background, as by {@link #reserveOrder}.
    *
+   * @param instrument one without a name; its quantity is whole, and its price has four places
    * @param orderId unique within the book. A duplicate is not detected, and is reserved twice.
    * @return {@code APPLIED} if the order may be sent; {@code NO_ALLOWANCE}, {@code STALE_COPY} or
    *     {@code OWNER_REQUIRED} if {@link #reserveOrder} may still accept it; or else why it is
@@ -112,6 +119,34 @@ public final class OrderChecker {
    * @throws ArithmeticException if its value overflows
    */
   public RiskStatus tryReserve(
+      long book, long instrument, long quantity, long price, String orderId) {
+    Firm.checkScale(instrument, false);
+    return checkLocally(book, instrument, quantity, price, orderId);
+  }
+
+  /**
+   * Works as the other forms, for a named instrument. It allocates nothing.
+   *
+   * @param quantity from {@link Instrument#encodeQuantity}
+   * @param price from {@link Instrument#encodePrice}
+   */
+  public RiskStatus tryReserveEncoded(
+      long book, Instrument instrument, long quantity, long price, String orderId) {
+    return checkLocally(book, instrument.getRegisteredId(), quantity, price, orderId);
+  }
+
+  /** Works as the other forms, for any instrument. */
+  public RiskStatus tryReserve(long book, OrderArguments order) {
+    order.checkScale();
+    return checkLocally(book, order.instrument(), order.quantity(), order.price(), order.orderId());
+  }
+
+  /** Returns whether a desk or the firm lists the book, as {@link #openAllowance} requires. */
+  public boolean isListed(long book) {
+    return !readHierarchy(Hierarchy.createHeadRow()).listParents(book).isEmpty();
+  }
+
+  private RiskStatus checkLocally(
       long book, long instrument, long quantity, long price, String orderId) {
     OrderArguments.checkQuantity(quantity);
     LocalCheck check = allowances.findCheck(book);
@@ -172,21 +207,53 @@ public final class OrderChecker {
    * @throws IllegalArgumentException if the order is invalid, or its value overflows
    */
   public OrderDecision reserveOrder(long book, OrderArguments order) {
-    order.checkScale();
-    RiskScope scope = RiskScope.ofBook(book);
     if (isAcceptedLocally(book, order)) {
-      return new OrderDecision(RiskStatus.APPLIED, scope, "");
+      return new OrderDecision(RiskStatus.APPLIED, RiskScope.ofBook(book), "");
     }
     Request request = new Request(order, lastToken.incrementAndGet());
+    return reserveAtOwner(book, request, CheckedOrders.RESERVE, CheckedOrders.RELEASE);
+  }
+
+  /**
+   * Checks new terms of a source's working order at its book's owner. Send the replacement only if
+   * it is accepted. The order then holds the larger quantity at the larger price, until a {@link
+   * Reconciler}'s report has {@code replacementId} as its client order id, a statement lists the
+   * order, or {@link #releaseReplacement}. One that holds no more passes an exceeded limit.
+   *
+   * @param order its id in the book, its new price, and its new quantity including its fills
+   * @return the status {@code UNKNOWN_ORDER} unless such an order works on that side
+   * @throws GridException as {@link #reserveOrder} does
+   */
+  public OrderDecision reserveReplacement(long book, OrderArguments order, String replacementId) {
+    order.checkScale();
+    awaitRecords(book);
+    Request request = new Request(order, OrderReport.computeDigest(replacementId));
+    return reserveAtOwner(book, request, CheckedOrders.REPLACE, CheckedOrders.RELEASE_REPLACEMENT);
+  }
+
+  /** Releases a replacement that was not sent, or that the venue has rejected. Safe to repeat. */
+  public void releaseReplacement(long book, String orderId, String replacementId) {
+    Request request = new Request(0, 0, 0, orderId, OrderReport.computeDigest(replacementId));
+    var _ =
+        GridCalls.callProcessor(
+            grid, CheckedOrders.RELEASE_REPLACEMENT, RiskScope.ofBook(book), request);
+  }
+
+  private OrderDecision reserveAtOwner(
+      long book,
+      Request request,
+      Processor<Request, OrderCheck> reservation,
+      Processor<Request, ChangeResult> release) {
+    RiskScope scope = RiskScope.ofBook(book);
     OrderDecision halt = findEarlyHalt(book);
     if (halt != null) {
       return halt;
     }
     OrderCheck check;
     try {
-      check = GridCalls.callProcessor(grid, CheckedOrders.RESERVE, scope, request);
+      check = GridCalls.callProcessor(grid, reservation, scope, request);
     } catch (GridException exception) {
-      timer.scheduleTask(0, () -> releaseOrder(book, request));
+      timer.scheduleTask(0, () -> releaseOrder(book, request, release));
       throw exception;
     }
     if (check.status() != RiskStatus.APPLIED) {
@@ -196,11 +263,11 @@ public final class OrderChecker {
     try {
       decision = verifyReservation(scope, check);
     } catch (RuntimeException exception) {
-      timer.scheduleTask(0, () -> releaseOrder(book, request));
+      timer.scheduleTask(0, () -> releaseOrder(book, request, release));
       throw exception;
     }
     if (!decision.isAccepted()) {
-      releaseOrder(book, request);
+      releaseOrder(book, request, release);
     }
     return decision;
   }
@@ -227,8 +294,7 @@ public final class OrderChecker {
 
   private boolean isAcceptedLocally(long book, OrderArguments order) {
     try {
-      return tryReserve(book, order.instrument(), order.quantity(), order.price(), order.orderId())
-          == RiskStatus.APPLIED;
+      return tryReserve(book, order) == RiskStatus.APPLIED;
     } catch (ArithmeticException exception) {
       throw new IllegalArgumentException("the value of " + order + " overflows", exception);
     }
@@ -335,10 +401,10 @@ public final class OrderChecker {
   }
 
   /** Makes one attempt, and repeats it in the background for as long as the member runs. */
-  private void releaseOrder(long book, Request request) {
-    if (!termination.isDone()
-        && grid.update(CheckedOrders.RELEASE, book, request).value() == null) {
-      timer.scheduleTask(RELEASE_RETRY_INTERVAL.toNanos(), () -> releaseOrder(book, request));
+  private void releaseOrder(long book, Request request, Processor<Request, ChangeResult> release) {
+    if (!termination.isDone() && grid.update(release, book, request).value() == null) {
+      timer.scheduleTask(
+          RELEASE_RETRY_INTERVAL.toNanos(), () -> releaseOrder(book, request, release));
     }
   }
 }

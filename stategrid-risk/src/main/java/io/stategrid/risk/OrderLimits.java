@@ -36,6 +36,15 @@ final class OrderLimits {
         : createRefusal(RiskStatus.NO_VALID_MARK);
   }
 
+  /** Returns why the book, or the order's size or price, refuses it; or null. */
+  static @Nullable OrderCheck checkOrder(
+      ProcessorContext context, CheckedOrders.Request order, boolean isVerified) {
+    OrderCheck refusal = checkBook(context, order.instrument(), isVerified);
+    return refusal != null
+        ? refusal
+        : checkTerms(context, order.instrument(), order.quantity(), order.price());
+  }
+
   /** Returns why the order's size or price is refused, or null. Its mark is valid. */
   static @Nullable OrderCheck checkTerms(
       ProcessorContext context, long instrument, long quantity, long price) {

@@ -39,7 +39,9 @@ public record OrderReport(
     boolean copy,
     String source,
     long writerId,
-    long statementId) {
+    long statementId,
+    long number,
+    boolean awaitsPrevious) {
   private static final Schema<OrderReport> SCHEMA = Schema.of(OrderReport.class);
   static final int MIN_LEG_COUNT = 2;
 
@@ -174,6 +176,17 @@ public record OrderReport(
     /** Marks a report that may have been sent before, and may be out of order. */
     public Builder setResent(boolean isResent) {
       return setBoolean("resent", isResent);
+    }
+
+    /**
+     * Numbers the live reports of one book and one {@link Reconciler} from 1, so that several can
+     * be in flight. One whose number has been reached changes nothing, and is a {@code DUPLICATE}.
+     *
+     * @param awaitsPrevious whether it is {@code OUT_OF_ORDER} until the previous number is booked.
+     *     Pass false once every earlier report has its final outcome.
+     */
+    public Builder setNumber(long number, boolean awaitsPrevious) {
+      return setLong("number", number).setBoolean("awaitsPrevious", awaitsPrevious);
     }
 
     /** Marks a drop copy, which is compared with the book's executions and changes nothing. */

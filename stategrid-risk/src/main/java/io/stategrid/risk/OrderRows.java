@@ -78,9 +78,12 @@ final class OrderRows {
   static boolean saveState(ProcessorContext context, CharSequence orderId, Row<OrderState> order) {
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     long missingQuantity = Math.subtractExact(order.getLong(CUMULATIVE), order.getLong(BOOKED));
+    if (order.getLong(LEAVES) == 0 && order.getLong(OrderState.REPLACEMENT_TOKEN) != 0) {
+      OrderReplacements.clearReplacement(order);
+    }
     long reservedQuantity =
         Math.addExact(
-            order.getLong(LEAVES),
+            OrderReplacements.getHeldQuantity(order),
             Math.addExact(
                 Math.max(0, missingQuantity), order.getLong(OrderState.SUMMARY_QUANTITY)));
     boolean isUnreconciled = missingQuantity != 0 || order.getBoolean(OrderState.LEGS_OVERDUE);
@@ -107,7 +110,7 @@ final class OrderRows {
     if (isOpen) {
       reservation.setLong(OpenOrder.INSTRUMENT, order.getLong(INSTRUMENT));
       reservation.setLong(OpenOrder.QUANTITY, reservedQuantity * order.getInt(SIDE));
-      reservation.setLong(OpenOrder.PRICE, order.getLong(PRICE));
+      reservation.setLong(OpenOrder.PRICE, OrderReplacements.getHeldPrice(order));
     } else {
       reservation.delete();
     }
@@ -131,7 +134,8 @@ final class OrderRows {
           reservation.getLong(OpenOrder.QUANTITY),
           reservation.getLong(OpenOrder.PRICE));
     }
-    OpenAmounts.addReservation(context, instrument, quantity, order.getLong(PRICE));
+    OpenAmounts.addReservation(
+        context, instrument, quantity, OrderReplacements.getHeldPrice(order));
     OpenAmounts.deleteEmptyTotals(context, oldInstrument);
   }
 

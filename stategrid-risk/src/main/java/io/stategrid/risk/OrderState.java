@@ -47,6 +47,10 @@ import java.time.Duration;
  * @param reportTimeMs the venue's time of that report, or 0
  * @param reservationToken identifies the call of an {@link OrderChecker} that may release the
  *     order; negative if a close has preceded the record of an allowance
+ * @param replacementToken the digest of the id of a replacement that the venue has not answered, or
+ *     0
+ * @param replacementQuantity its total quantity, which includes the fills so far
+ * @param replacementPrice its price, positive
  */
 public record OrderState(
     long instrument,
@@ -79,7 +83,10 @@ public record OrderState(
     long statementId,
     long updateTimeMs,
     long reportTimeMs,
-    long reservationToken) {
+    long reservationToken,
+    long replacementToken,
+    long replacementQuantity,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long replacementPrice) {
   /** How long a closed order is remembered. */
   public static final Duration CLOSED_RETENTION = Duration.ofDays(7);
 
@@ -112,4 +119,9 @@ public record OrderState(
   static final LongField<OrderState> REPORT_TIME_MS = SCHEMA.getLongField("reportTimeMs");
   static final LongField<OrderState> RESERVATION_TOKEN = SCHEMA.getLongField("reservationToken");
   static final BytesField<OrderState> CLIENT_ORDER_ID = SCHEMA.getBytesField("clientOrderId");
+
+  static final LongField<OrderState> REPLACEMENT_TOKEN = SCHEMA.getLongField("replacementToken");
+  static final LongField<OrderState> REPLACEMENT_QUANTITY =
+      SCHEMA.getLongField("replacementQuantity");
+  static final LongField<OrderState> REPLACEMENT_PRICE = SCHEMA.getLongField("replacementPrice");
 }

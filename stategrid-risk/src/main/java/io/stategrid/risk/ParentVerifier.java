@@ -81,7 +81,7 @@ final class ParentVerifier {
             + waitNs;
     waitUntil(startNs);
     for (Parent parent : hierarchy.listParents(book)) {
-      if (parent.hasLimit()) {
+      if (parent.hasLimit() && check.direction() != 0) {
         WorstCases sum = Objects.requireNonNull(current.sums().get(parent.scope())).getSum(startNs);
         OrderDecision refusal = compareSum(parent, sum, check);
         if (refusal != null) {

@@ -32,6 +32,11 @@ final class ReportProcessor {
           "the book lacks the terms of instrument=" + report.instrument());
     }
     Row<BookSource> source = BookSources.getSource(context, report.source());
+    RiskStatus numberStatus = advanceNumber(source, report);
+    if (numberStatus != RiskStatus.APPLIED) {
+      result.set(createOutcome(context, source, orderId, numberStatus));
+      return;
+    }
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     long sequence = BookRows.getSequence(BookRows.getExposureRow(context), limit) + 1;
     boolean wasHalted = limit.getBoolean(BookLimit.HALTED);
@@ -49,11 +54,34 @@ final class ReportProcessor {
     if (status == RiskStatus.APPLIED && limit.exists()) {
       BookRows.writeLimitSequence(limit, sequence);
     }
-    result.set(
-        new ReportOutcome(
-            limit.getBoolean(BookLimit.HALTED) == wasHalted ? status : RiskStatus.HALTED,
-            !orderId.isEmpty() && context.getRow(OpenOrder.TABLE, orderId).exists(),
-            source.getBoolean(BookSource.SUSPENDED)));
+    boolean hasHalted = limit.getBoolean(BookLimit.HALTED) != wasHalted;
+    result.set(createOutcome(context, source, orderId, hasHalted ? RiskStatus.HALTED : status));
+  }
+
+  private static ReportOutcome createOutcome(
+      ProcessorContext context, Row<BookSource> source, String orderId, RiskStatus status) {
+    return new ReportOutcome(
+        status,
+        !orderId.isEmpty() && context.getRow(OpenOrder.TABLE, orderId).exists(),
+        source.getBoolean(BookSource.SUSPENDED));
+  }
+
+  /** Keeps a close or a confirmation behind its order's fills, whichever of them is repeated. */
+  private static RiskStatus advanceNumber(Row<BookSource> source, OrderReport report) {
+    if (report.number() == 0) {
+      return RiskStatus.APPLIED;
+    }
+    boolean isSameWriter = source.getLong(BookSource.REPORT_WRITER_ID) == report.writerId();
+    long lastNumber = isSameWriter ? source.getLong(BookSource.REPORT_NUMBER) : 0;
+    if (report.number() <= lastNumber) {
+      return RiskStatus.DUPLICATE;
+    }
+    if (report.awaitsPrevious() && report.number() != lastNumber + 1) {
+      return RiskStatus.OUT_OF_ORDER;
+    }
+    source.setLong(BookSource.REPORT_WRITER_ID, report.writerId());
+    source.setLong(BookSource.REPORT_NUMBER, report.number());
+    return RiskStatus.APPLIED;
   }
 
   /** Returns whether the order works with neither a price nor a mark. */

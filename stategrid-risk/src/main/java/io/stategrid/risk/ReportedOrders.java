@@ -33,7 +33,7 @@ final class ReportedOrders {
       return order.getInt(SIDE) != 0 && !(report.isAmendment() && quantityChange != 0);
     }
     if (report.type() == ReportType.REJECTION) {
-      return applyRejection(order);
+      return applyRejection(context, order);
     }
     boolean isLate =
         report.resent()
@@ -67,6 +67,9 @@ final class ReportedOrders {
             && report.leavesQuantity() > order.getLong(LEAVES);
     markCurrent(source, order, source.getLong(BookSource.STATEMENT_ID));
     applyTerms(order, report);
+    if (OrderReplacements.isConfirmation(order, report)) {
+      OrderReplacements.clearReplacement(order);
+    }
     order.setLong(OrderState.UPDATE_TIME_MS, context.getWallTimeMs());
     order.setLong(REPORT_TIME_MS, Math.max(order.getLong(REPORT_TIME_MS), report.timeMs()));
     // A difference that has suspended the source must not invalidate each of its statements.
@@ -134,7 +137,10 @@ final class ReportedOrders {
     order.setLong(OrderState.STATEMENT_ID, statementId);
   }
 
-  private static boolean applyRejection(Row<OrderState> order) {
+  private static boolean applyRejection(ProcessorContext context, Row<OrderState> order) {
+    if (OrderRecord.mayAwaitRecord(context, order)) {
+      OrderRecord.storeEarlyClose(context, order);
+    }
     boolean isWorking = order.getBoolean(ACKNOWLEDGED) && order.getLong(LEAVES) > 0;
     if (!isWorking) {
       order.setLong(LEAVES, 0);

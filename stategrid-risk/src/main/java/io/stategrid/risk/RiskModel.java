@@ -354,6 +354,8 @@ public final class RiskModel {
             CheckedOrders.RESERVE,
             CheckedOrders.CHECK_AGAIN,
             CheckedOrders.RELEASE,
+            CheckedOrders.REPLACE,
+            CheckedOrders.RELEASE_REPLACEMENT,
             AllowanceProcessors.REPORT,
             AllowanceProcessors.COMMAND,
             BookControlProcessor.CHANGE_BOOK,

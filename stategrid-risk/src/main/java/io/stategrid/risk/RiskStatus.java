@@ -72,5 +72,9 @@ public enum RiskStatus {
    * A reduce-only halt or a new position limit depends on orders that an allowance may not have
    * recorded. It lasts until the allowance's holder reports, or until its release.
    */
-  ALLOWANCE_UNCONFIRMED
+  ALLOWANCE_UNCONFIRMED,
+  /** The book lacks the report with the previous {@link OrderReport#number}. Submit that first. */
+  OUT_OF_ORDER,
+  /** The venue has not answered the order's last replacement. */
+  REPLACEMENT_PENDING
 }

@@ -31,6 +31,9 @@ final class StatementOrders {
     }
     ReportedOrders.markCurrent(source, order, entry.statementId());
     ReportedOrders.applyTerms(order, entry);
+    if (entry.type() != ReportType.DELAYED_STATUS) {
+      OrderReplacements.clearReplacement(order);
+    }
     SpreadLegs.releaseSummaries(context, entry.orderId(), order);
     SpreadLegs.addReport(context, order, entry);
     acceptDifference(order);

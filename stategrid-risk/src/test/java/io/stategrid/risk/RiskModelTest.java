@@ -183,7 +183,7 @@ class RiskModelTest {
             .filter(Objects::nonNull)
             .sorted()
             .toList());
-    assertEquals(39, config.getProcessors().size());
+    assertEquals(41, config.getProcessors().size());
   }
 
   @Property(tries = 50, seed = "1")

@@ -113,7 +113,9 @@ class TryReserveTest extends FirmFixture {
     grid.update(RiskModel.MARK, 1, new MarkArguments(future.id(), price, 1, true))
         .getValueOrThrow();
     long quantity = future.encodeQuantity(new BigDecimal("0.5"));
-    waitUntil(() -> checker.tryReserve(1, future.id(), quantity, price / 2, "a") == APPLIED);
+    assertThrows(
+        IllegalArgumentException.class, () -> checker.tryReserve(1, future.id(), 1, price, "a"));
+    waitUntil(() -> checker.tryReserveEncoded(1, future, quantity, price / 2, "a") == APPLIED);
     checker.awaitRecords(1);
     assertEquals(
         11 * UNIT, new AllowanceControls(grid).listAllowances(1).get(allowanceId).consumedTotal());

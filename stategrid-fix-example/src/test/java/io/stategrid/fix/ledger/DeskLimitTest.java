@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.risk.RiskStatus;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.Test;
 
 /** A gateway process and the operator's commands. A limit binds the whole cluster of this class. */
@@ -14,6 +16,8 @@ class DeskLimitTest extends ClusterFixture {
   @Test
   void gatewayProcessObeysLimitAndHaltsOfDesk() throws Exception {
     TradingSystem system = createSystem(2);
+    // Without an allowance, one order can take all of the headroom.
+    Files.writeString(system.sessionFile, "MaxAllowance=0\n", StandardOpenOption.APPEND);
     system.gateway = createGatewayProcess(system);
     LedgerBook first = system.books.getFirst();
     LedgerBook second = system.books.getLast();

@@ -1,0 +1,129 @@
+package io.stategrid.fix;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.Grid;
+import io.stategrid.Processor;
+import io.stategrid.UpdateResult;
+import io.stategrid.fix.VenueModel.ModelOrder;
+import io.stategrid.risk.AllowanceControls;
+import io.stategrid.risk.LimitChange;
+import io.stategrid.risk.RiskControls;
+import io.stategrid.risk.RiskScope;
+import io.stategrid.risk.RiskStatus;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Reports in flight, and orders from the allowance. */
+class GatewayPipelineTest extends VenueModelFixture {
+  /** The asynchronous updates of the selected processor, which have not reached the grid. */
+  private final Queue<Runnable> heldUpdates = new ConcurrentLinkedQueue<>();
+
+  private volatile String heldProcessor = "";
+
+  @Test
+  void storesNoSequenceNumberOfUnsavedReport() throws Exception {
+    startGateway(createHoldingMember());
+    ModelOrder order = placeOrder("a", 100);
+    int firstNumber = session.getNextNumber();
+    heldProcessor = REPORT_PROCESSOR;
+    IntStream.range(0, 50).forEach(_ -> model.fillOrder(order, 1, ""));
+    session.sendMessage("1", "112=after");
+    waitUntil(() -> heldUpdates.size() == 50);
+
+    IntStream.range(0, 20).forEach(_ -> heldUpdates.remove().run());
+    waitUntil(() -> readStoredNumber() >= firstNumber + 20);
+    assertEquals(firstNumber + 20, readStoredNumber());
+    assertTrue(
+        session.receivedMessages.stream().noneMatch(message -> "after".equals(message.get(112))));
+
+    releaseUpdates();
+    assertUninterrupted(50, 50);
+  }
+
+  @Test
+  void booksCloseAfterEarlierFillThatArrivesLast() throws Exception {
+    startGateway(createHoldingMember());
+    ModelOrder order = placeOrder("a", 100);
+    heldProcessor = REPORT_PROCESSOR;
+    model.fillOrder(order, 30, "");
+    model.endOrder(order, "4", "");
+    waitUntil(() -> heldUpdates.size() == 2);
+    Runnable fill = heldUpdates.remove();
+    releaseUpdates();
+    assertEquals(100, getReservedQuantity());
+
+    fill.run();
+    assertUninterrupted(30, 0);
+  }
+
+  @Test
+  void sendsOrderFromAllowanceAndReleasesItIfItsRejectionPrecedesItsRecord() throws Exception {
+    RiskControls controls = new RiskControls(grid);
+    controls.changeLimits(RiskScope.FIRM, new LimitChange().addBooks(List.of(book)));
+    startGateway(createHoldingMember());
+    session.orderHandler =
+        request ->
+            session.sendMessage("8", "37=NONE|17=0|150=8|39=8|151=0|14=0|11=" + request.get(11));
+    AllowanceControls allowances = new AllowanceControls(grid);
+    for (int index = 0;
+        allowances.listAllowances(book).values().stream()
+            .noneMatch(allowance -> allowance.recordedOrderCount() > 0);
+        index++) {
+      placeOrder("first" + index, 1);
+    }
+    heldProcessor = "risk.report_allowance";
+    placeOrder("a", 5);
+    releaseUpdates();
+
+    setHalted(book, true);
+    assertEquals(RiskStatus.HALTED, submitOrder("b", 1));
+    gateway.close();
+    assertEquals(0, controls.getUsage(RiskScope.ofBook(book)).worstCases().longAmount());
+  }
+
+  private void releaseUpdates() {
+    heldProcessor = "";
+    for (Runnable update; (update = heldUpdates.poll()) != null; ) {
+      update.run();
+    }
+  }
+
+  private int readStoredNumber() {
+    String name = "FIX.4.4-GATEWAY-VENUE" + book + ".targetseqnums";
+    try (RandomAccessFile file =
+        new RandomAccessFile(directory.resolve("fix/store/" + name).toFile(), "r")) {
+      return Integer.parseInt(file.readUTF());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // The arguments are those of a call with this processor.
+  private Grid createHoldingMember() {
+    return (Grid)
+        Proxy.newProxyInstance(
+            Grid.class.getClassLoader(),
+            new Class<?>[] {Grid.class},
+            (_, method, arguments) -> {
+              if (!method.getName().equals("updateAsync")
+                  || !((Processor<?, ?>) arguments[0]).getName().equals(heldProcessor)) {
+                return method.invoke(grid, arguments);
+              }
+              CompletableFuture<UpdateResult<?>> result = new CompletableFuture<>();
+              var processor = (Processor<Object, ?>) arguments[0];
+              heldUpdates.add(
+                  () -> result.complete(grid.update(processor, (Long) arguments[1], arguments[2])));
+              return result;
+            });
+  }
+}

@@ -1,0 +1,110 @@
+package io.stategrid.fix;
+
+import static io.stategrid.risk.RiskStatus.APPLIED;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.stategrid.fix.VenueModel.ModelOrder;
+import io.stategrid.risk.AmountArguments;
+import io.stategrid.risk.LimitChange;
+import io.stategrid.risk.RiskControls;
+import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.RiskScope;
+import io.stategrid.risk.RiskStatus;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** The venue answers a request only when the test does. */
+@Execution(ExecutionMode.SAME_THREAD) // A limit of a desk binds the whole cluster.
+class GatewayReplacementTest extends VenueModelFixture {
+  private ModelOrder order;
+
+  @BeforeEach
+  void placeFirstOrder() throws Exception {
+    startGateway();
+    order = placeOrder("a", 400);
+  }
+
+  @Test
+  void holdsLargerQuantityAtLargerPriceThroughFillsUntilConfirmation() throws Exception {
+    assertEquals(RiskStatus.LIMIT_EXCEEDED, replaceOrder("a", "b", 100, 3 * PRICE));
+    assertEquals(APPLIED, replaceOrder("a", "b", 100, 2 * PRICE));
+    assertTrading(0, 800);
+    assertEquals(RiskStatus.REPLACEMENT_PENDING, replaceOrder("a", "c", 50, PRICE));
+    model.fillOrder(order, 30, "");
+    model.sendReport(order, "E", "39=E|11=b|41=a");
+    assertTrading(30, 740);
+
+    confirmReplacement("b", 100, "44=2");
+    assertTrading(30, 140);
+    assertEquals(APPLIED, replaceOrder("b", "c", 500, PRICE));
+    model.fillOrder(order, 20, "");
+    assertTrading(50, 900);
+    confirmReplacement("c", 500, "44=1");
+    model.fillOrder(order, 450, "");
+    assertUninterrupted(500, 0);
+    assertEquals(2, countMessages("G"));
+  }
+
+  @Test
+  void rejectionOrStatementRestoresOldTerms() throws Exception {
+    assertEquals(APPLIED, replaceOrder("a", "b", 500, 2 * PRICE));
+    session.sendMessage("9", "37=V1|11=other|41=a|39=0|434=2");
+    assertTrading(0, 1000);
+    session.sendMessage("9", "37=V1|11=b|41=a|39=0|434=2");
+    assertUninterrupted(0, 400);
+
+    assertEquals(APPLIED, replaceOrder("a", "c", 900, PRICE));
+    order.terms = "39=E";
+    skipNumber();
+    assertTrading(0, 900);
+    order.terms = "";
+    skipNumber();
+    assertTrading(0, 400);
+  }
+
+  @Test
+  void refusalByDeskReleasesReplacementAndReductionPassesExceededLimit() throws Exception {
+    RiskControls controls = new RiskControls(grid);
+    RiskScope desk = RiskScope.ofDesk(book);
+    controls.changeLimits(desk, new LimitChange().addBooks(List.of(book)).setNetLimit(300 * PRICE));
+    try {
+      assertEquals(RiskStatus.LIMIT_EXCEEDED, replaceOrder("a", "b", 401, PRICE));
+      assertTrading(0, 400);
+      grid.update(RiskModel.SET_LIMIT, book, new AmountArguments(PRICE));
+      assertEquals(APPLIED, replaceOrder("a", "c", 350, PRICE));
+    } finally {
+      // While any parent has a limit, the other tests' unlisted books refuse orders.
+      controls.changeLimits(desk, new LimitChange().setNetLimit(LimitChange.NO_LIMIT));
+    }
+  }
+
+  @Test
+  void cancelsInHaltedBookAndReleasesOnlyAtTheReport() throws Exception {
+    assertEquals(RiskStatus.UNKNOWN_ORDER, replaceOrder("a", "b", -1, PRICE));
+    assertEquals(RiskStatus.DUPLICATE, replaceOrder("a", "a", 1, PRICE));
+    assertEquals(APPLIED, replaceOrder("a", "b", 500, PRICE));
+    setHalted(book, true);
+    assertEquals(RiskStatus.HALTED, replaceOrder("a", "c", 1, PRICE));
+    assertEquals(RiskStatus.UNKNOWN_ORDER, gateway.cancelOrder("unknown", "c"));
+    assertEquals(APPLIED, gateway.cancelOrder("a", "c"));
+    setHalted(book, false);
+    assertTrading(0, 500);
+    assertEquals(1, countMessages("F"));
+
+    model.endOrder(order, "4", "11=c|41=a");
+    assertUninterrupted(0, 0);
+  }
+
+  private RiskStatus replaceOrder(String originalId, String id, long quantity, long price) {
+    return gateway.replaceOrder(originalId, new Order(id, book, INSTRUMENT, quantity, price));
+  }
+
+  private void confirmReplacement(String id, long quantity, String terms) {
+    order.quantity = quantity;
+    order.terms = terms;
+    model.replaceOrder(order, id, "");
+  }
+}

@@ -1,0 +1,97 @@
+package io.stategrid.risk;
+
+import static io.stategrid.risk.OrderState.REPLACEMENT_PRICE;
+import static io.stategrid.risk.OrderState.REPLACEMENT_QUANTITY;
+import static io.stategrid.risk.OrderState.REPLACEMENT_TOKEN;
+
+import io.stategrid.ProcessorContext;
+import io.stategrid.Row;
+import io.stategrid.risk.CheckedOrders.Request;
+
+/**
+ * An order whose replacement the venue has not answered holds the larger quantity at the larger
+ * price, because fills under the old terms can precede those under the new ones.
+ */
+final class OrderReplacements {
+  private OrderReplacements() {}
+
+  /** Writes the replacement and then checks the totals, so the caller must reject a refusal. */
+  static OrderCheck addReplacement(ProcessorContext context, Request request) {
+    Row<OrderState> order = OrderRows.getState(context, request.orderId());
+    long instrument = request.instrument();
+    int side = Long.signum(request.quantity());
+    if (order.getLong(OrderState.LEAVES) == 0
+        || order.getLong(OrderState.INSTRUMENT) != instrument
+        || order.getInt(OrderState.SIDE) != side) {
+      return OrderCheck.createRefusal(RiskStatus.UNKNOWN_ORDER);
+    }
+    if (order.getLong(REPLACEMENT_TOKEN) != 0) {
+      return OrderCheck.createRefusal(RiskStatus.REPLACEMENT_PENDING);
+    }
+    OrderCheck refusal = OrderLimits.checkOrder(context, request, true);
+    if (refusal != null) {
+      return refusal;
+    }
+    order.setLong(REPLACEMENT_TOKEN, request.token());
+    order.setLong(REPLACEMENT_QUANTITY, Math.absExact(request.quantity()));
+    order.setLong(REPLACEMENT_PRICE, Math.absExact(request.price()));
+    order.setLong(OrderState.UPDATE_TIME_MS, context.getWallTimeMs());
+    boolean holdsMore =
+        getHeldQuantity(order) > order.getLong(OrderState.LEAVES)
+            || getHeldPrice(order) > order.getLong(OrderState.PRICE);
+    OrderRows.saveState(context, request.orderId(), order);
+    OrderCheck check = OrderLimits.checkTotals(context, instrument, side);
+    if (holdsMore
+        || (check.status() != RiskStatus.APPLIED
+            && BookControls.getRow(context).getBoolean(BookControls.HAS_HALTS))) {
+      return check;
+    }
+    // It passes an exceeded limit, so that a trader can reduce an order.
+    return new OrderCheck(
+        RiskStatus.APPLIED,
+        0,
+        0,
+        0,
+        check.closing(),
+        check.reducing(),
+        BookControls.getRow(context).getBoolean(BookControls.NEEDS_VERIFICATION),
+        context.getLossEpoch());
+  }
+
+  /** Has no effect unless the order awaits the replacement with the request's token. */
+  static void releaseReplacement(ProcessorContext context, Request request) {
+    Row<OrderState> order = OrderRows.getState(context, request.orderId());
+    if (order.getLong(REPLACEMENT_TOKEN) == request.token()) {
+      clearReplacement(order);
+      OrderRows.saveState(context, request.orderId(), order);
+      BookRows.incrementSequence(context);
+    }
+  }
+
+  static boolean isConfirmation(Row<OrderState> order, OrderReport report) {
+    long token = order.getLong(REPLACEMENT_TOKEN);
+    return token != 0
+        && report.type() != ReportType.DELAYED_STATUS
+        && token == OrderReport.computeDigest(report.clientOrderId());
+  }
+
+  static void clearReplacement(Row<OrderState> order) {
+    order.setLong(REPLACEMENT_TOKEN, 0);
+    order.setLong(REPLACEMENT_QUANTITY, 0);
+    order.setLong(REPLACEMENT_PRICE, 0);
+  }
+
+  /** Returns the quantity that can still be filled, under the old terms or the new ones. */
+  static long getHeldQuantity(Row<OrderState> order) {
+    long leavesQuantity = order.getLong(OrderState.LEAVES);
+    return order.getLong(REPLACEMENT_TOKEN) == 0
+        ? leavesQuantity
+        : Math.max(
+            leavesQuantity,
+            order.getLong(REPLACEMENT_QUANTITY) - order.getLong(OrderState.CUMULATIVE));
+  }
+
+  static long getHeldPrice(Row<OrderState> order) {
+    return Math.max(order.getLong(OrderState.PRICE), order.getLong(REPLACEMENT_PRICE));
+  }
+}

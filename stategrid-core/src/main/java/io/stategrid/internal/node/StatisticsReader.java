@@ -22,6 +22,8 @@ final class StatisticsReader {
     this.agent = agent;
     this.calls = calls;
     this.watchdog = watchdog;
+    // The first call links its code for 15 ms or more, which would stall the running agent.
+    var _ = node.getStatistics();
   }
 
   MemberStatistics getStatistics() {

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The agents run on events. The tick is 10 ms and a member without a role sleeps for longer, so one
@@ -28,7 +27,6 @@ class WakeUpTest {
   }
 
   @Test
-  @ExpectedToFail("With 20 processes, one update takes slightly longer than the limit")
   void updateWaitsForNoTickInLargerCluster() {
     for (Durability durability : Durability.values()) {
       assertNoUpdateWaitsForTick(4, durability);
@@ -90,7 +88,8 @@ class WakeUpTest {
   @Test
   void idleClusterWithLongTickDoesNotWakeForEachHeartbeat() {
     try (CounterCluster grid =
-        new CounterCluster(1, 3, config -> config.set("tick_interval", "5ms"))) {
+        new CounterCluster(
+            1, 3, config -> config.set("tick_interval", "5ms").set("release_delay", "25ms"))) {
       grid.addVoterProcesses();
       grid.cluster.runFor(Duration.ofSeconds(3));
       List<SimulatedProcess> processes = grid.cluster.getProcesses();

@@ -27,6 +27,8 @@ final class HotKeySampler {
   private Long2LongCounterMap current = new Long2LongCounterMap(0);
   private Long2LongCounterMap previous = new Long2LongCounterMap(0);
   private long windowIndex;
+  private long reportedWindowIndex;
+  private List<HotKey> reportedKeys = List.of();
   private int countdown = MEAN_SAMPLE_INTERVAL;
 
   void recordRequest(long routingKey, long nowNs) {
@@ -40,6 +42,14 @@ final class HotKeySampler {
   /** Returns the hot keys of the last complete window, highest rate first. */
   List<HotKey> getHotKeys(long nowNs) {
     advanceWindow(nowNs);
+    if (reportedWindowIndex != windowIndex) {
+      reportedWindowIndex = windowIndex;
+      reportedKeys = findHotKeys();
+    }
+    return reportedKeys;
+  }
+
+  private List<HotKey> findHotKeys() {
     List<HotKey> hotKeys = new ArrayList<>();
     previous.forEach((routingKey, sampleCount) -> {
       if (sampleCount >= MIN_SAMPLE_COUNT) {
@@ -48,7 +58,7 @@ final class HotKeySampler {
       }
     });
     hotKeys.sort(Comparator.comparingLong(HotKey::updatesPerSecond).reversed());
-    return hotKeys.subList(0, Math.min(hotKeys.size(), MAX_REPORTED_COUNT));
+    return List.copyOf(hotKeys.subList(0, Math.min(hotKeys.size(), MAX_REPORTED_COUNT)));
   }
 
   private void advanceWindow(long nowNs) {

@@ -1,12 +1,11 @@
 package io.stategrid.internal.log;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static org.agrona.BufferUtil.ARRAY_BASE_OFFSET;
 
 import io.stategrid.internal.protocol.MalformedMessageException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
+import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -22,8 +21,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <p>See journal/decisions/packed-entries.md.
  */
 public final class EntryPacker {
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
   private static final int PLAIN_LENGTH_OFFSET = 2;
   private static final int HEADER_LENGTH = 4;
   private static final long LOW_BITS = 0x0101010101010101L;
@@ -56,15 +53,15 @@ public final class EntryPacker {
     byte[] source = plainBytes;
     byte[] target = packedBytes;
     buffer.getBytes(offset, source, 0, length);
-    WORDS.set(source, length, 0L);
+    putWord(source, length, 0);
     packed.putShort(0, (short) 0);
     packed.putShort(PLAIN_LENGTH_OFFSET, (short) length);
     int position = HEADER_LENGTH + wordCount;
     for (int index = 0; index < wordCount; index++) {
-      long word = (long) WORDS.get(source, index * Long.BYTES);
+      long word = getWord(source, index * Long.BYTES);
       long flags = ((((word & VALUE_BITS) + VALUE_BITS) | word) >>> 7) & LOW_BITS;
       target[HEADER_LENGTH + index] = (byte) Long.compress(flags, LOW_BITS);
-      WORDS.set(target, position, Long.compress(word, flags * 0xFF));
+      putWord(target, position, Long.compress(word, flags * 0xFF));
       position += Long.bitCount(flags);
     }
     return position;
@@ -85,8 +82,8 @@ public final class EntryPacker {
     for (int index = 0; index < wordCount; index++) {
       int mask = Byte.toUnsignedInt(source[HEADER_LENGTH + index]);
       long word =
-          Long.expand((long) WORDS.get(source, position), Long.expand(mask, LOW_BITS) * 0xFF);
-      WORDS.set(target, index * Long.BYTES, word);
+          Long.expand(getWord(source, position), Long.expand(mask, LOW_BITS) * 0xFF);
+      putWord(target, index * Long.BYTES, word);
       position += Integer.bitCount(mask);
     }
     if (position != length) {
@@ -94,6 +91,15 @@ public final class EntryPacker {
           "packed entries have length=" + length + ", but their masks give length=" + position);
     }
     return plainLength;
+  }
+
+  /** Has no bounds check, because {@link #reserveWords} covers any masks. */
+  private static long getWord(byte[] bytes, int offset) {
+    return UnsafeApi.getLongUnaligned(bytes, ARRAY_BASE_OFFSET + offset, false);
+  }
+
+  private static void putWord(byte[] bytes, int offset, long word) {
+    UnsafeApi.putLongUnaligned(bytes, ARRAY_BASE_OFFSET + offset, word, false);
   }
 
   /** Makes room for {@code plainLength} bytes, and returns the number of their words. */

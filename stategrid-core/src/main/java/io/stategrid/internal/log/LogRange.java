@@ -1,5 +1,7 @@
 package io.stategrid.internal.log;
 
+import static org.agrona.BitUtil.CACHE_LINE_LENGTH;
+
 import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageWriter;
@@ -28,6 +30,9 @@ public final class LogRange {
   private int packedOffset;
   int packedLength;
 
+  @SuppressWarnings("UnusedVariable") // It keeps the JIT compiler from removing a load.
+  private int loadedSum;
+
   /** Creates a view of log entries. */
   public LogRange() {
     this(false);
@@ -52,6 +57,16 @@ public final class LogRange {
   /** Returns the index of the last entry, or of the preceding entry if the range is empty. */
   public long getLastIndex() {
     return lastIndex;
+  }
+
+  /** Loads the entries into the cache. A walk through them would take one miss after another. */
+  public LogRange prefetchEntries() {
+    int sum = 0;
+    for (int position = offset; position < offset + length; position += CACHE_LINE_LENGTH) {
+      sum += buffer.getByte(position);
+    }
+    loadedSum = sum;
+    return this;
   }
 
   /** Returns the buffer of the entries as they are sent and stored: packed, or else plain. */

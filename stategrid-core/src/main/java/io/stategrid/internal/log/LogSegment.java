@@ -1,7 +1,5 @@
 package io.stategrid.internal.log;
 
-import static org.agrona.BitUtil.CACHE_LINE_LENGTH;
-
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -22,9 +20,6 @@ final class LogSegment {
 
   /** Orders the segments of all partitions by age. */
   long allocationNumber;
-
-  @SuppressWarnings("UnusedVariable") // It keeps the JIT compiler from removing a load.
-  private int loadedSum;
 
   LogSegment(UnsafeBuffer buffer) {
     this.buffer = buffer;
@@ -57,17 +52,5 @@ final class LogSegment {
     }
     buffer.putBytes(start, source, offset, entry - offset);
     return entry;
-  }
-
-  /**
-   * Loads the entries from {@code firstIndex} to {@code lastIndex}, so that their misses overlap.
-   */
-  void prefetchEntries(long firstIndex, long lastIndex) {
-    int sum = 0;
-    int end = getOffset(lastIndex + 1);
-    for (int offset = getOffset(firstIndex); offset < end; offset += CACHE_LINE_LENGTH) {
-      sum += buffer.getByte(offset);
-    }
-    loadedSum = sum;
   }
 }

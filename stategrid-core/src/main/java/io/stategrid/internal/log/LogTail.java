@@ -21,6 +21,10 @@ public final class LogTail {
   private long lastIndex;
   private long evictionLimit = Long.MAX_VALUE;
 
+  // Of the first segment, unless it is the last. Each eviction compares these in every log.
+  private long firstAllocationNumber = Long.MAX_VALUE;
+  private long firstSegmentLastIndex;
+
   LogTail(LogMemory memory, int lastEpoch, long lastIndex) {
     this.memory = memory;
     this.baseEpoch = lastEpoch;
@@ -57,6 +61,7 @@ public final class LogTail {
         segment.firstIndex = lastIndex + 1;
         segments.add(segment);
         lastSegment = segment;
+        describeFirstSegment();
       }
       position = segment.append(buffer, position, offset + length);
       lastIndex = segment.getLastIndex();
@@ -114,9 +119,7 @@ public final class LogTail {
   public void setReleaseTimeNs(long previousIndex, long toIndex, long releaseTimeNs) {
     for (long index = previousIndex + 1; index <= toIndex; ) {
       LogSegment segment = findSegment(index);
-      long last = Math.min(toIndex, segment.getLastIndex());
-      segment.prefetchEntries(index, last); // Their results and rows are encoded next.
-      for (; index <= last; index++) {
+      for (long last = Math.min(toIndex, segment.getLastIndex()); index <= last; index++) {
         LogEntry.setReleaseTimeNs(segment.buffer, segment.getOffset(index), releaseTimeNs);
       }
     }
@@ -133,14 +136,13 @@ public final class LogTail {
     segments.forEach(memory::freeSegment);
     segments.clear();
     lastSegment = null;
+    describeFirstSegment();
     memory.removeLog(this);
   }
 
   /** Returns the allocation number of the first segment, or Long.MAX_VALUE if it must stay. */
   long getEvictableAllocationNumber() {
-    boolean isEvictable =
-        segments.size() > 1 && segments.getFirst().getLastIndex() <= evictionLimit;
-    return isEvictable ? segments.getFirst().allocationNumber : Long.MAX_VALUE;
+    return firstSegmentLastIndex <= evictionLimit ? firstAllocationNumber : Long.MAX_VALUE;
   }
 
   void evictFirstSegment() {
@@ -148,6 +150,13 @@ public final class LogTail {
     baseEpoch = getEpoch(index);
     baseIndex = index;
     memory.freeSegment(segments.removeFirst());
+    describeFirstSegment();
+  }
+
+  private void describeFirstSegment() {
+    boolean isFull = segments.size() > 1;
+    firstAllocationNumber = isFull ? segments.getFirst().allocationNumber : Long.MAX_VALUE;
+    firstSegmentLastIndex = isFull ? segments.getFirst().getLastIndex() : 0;
   }
 
   private int getEpoch(long index) {

@@ -80,7 +80,7 @@ final class ResultSender {
   long addResults(int partitionId, int epoch, LogTail log, long previousIndex, long lastIndex) {
     int soleCallerId = 0;
     for (long index = previousIndex; index < lastIndex; ) {
-      DirectBuffer buffer = log.read(index, lastIndex, range).getBuffer();
+      DirectBuffer buffer = log.read(index, lastIndex, range).prefetchEntries().getBuffer();
       for (int entry = range.getOffset();
           index < range.getLastIndex();
           entry += LogEntry.getLength(buffer, entry)) {

@@ -38,18 +38,23 @@ public final class MessageReader {
 
   /** Consumes {@code length} bytes and returns the offset of the first. */
   public int skip(int length) {
-    if (length < 0 || length > limit - position) {
-      throw new MalformedMessageException(
-          "field of length="
-              + length
-              + " at offset="
-              + position
-              + " exceeds message length="
-              + limit);
-    }
     int offset = position;
-    position += length;
+    requireRemaining(length);
+    position = offset + length;
     return offset;
+  }
+
+  /** This and {@link #skip} are short enough to be inlined; see InliningLimiter. */
+  private void requireRemaining(int length) {
+    if (length < 0 || length > limit - position) {
+      throw createLengthError(length);
+    }
+  }
+
+  private MalformedMessageException createLengthError(int length) {
+    return new MalformedMessageException(
+        "field of length=%d at offset=%d exceeds message length=%d"
+            .formatted(length, position, limit));
   }
 
   public byte getByte() {

@@ -127,7 +127,7 @@ public final class Replica implements LogSink {
   void applyNextBatch() {
     ReplicaState state = content.state();
     LogTail log = content.log();
-    log.read(state.getLastIndex(), log.getLastIndex(), range);
+    log.read(state.getLastIndex(), log.getLastIndex(), range).prefetchEntries();
     state.addEntries(range.getBuffer(), range.getOffset(), range.getLength(), applier);
     pendingLength -= range.getLength();
     log.setEvictionLimit(pendingLength == 0 ? Long.MAX_VALUE : range.getLastIndex());

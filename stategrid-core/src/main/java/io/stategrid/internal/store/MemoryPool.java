@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.LongConsumer;
 import org.agrona.BitUtil;
-import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,6 @@ public final class MemoryPool extends PoolMemory implements AutoCloseable {
   private final RowPrefetcher prefetcher = new RowPrefetcher(this);
   private final RowWriter writer;
   private final WriteBatch writeBatch;
-  private @Nullable ExpandableArrayBuffer spareKeyBuffer;
   private long rowBytes;
 
   /** The allocator's greatest used length so far, rounded up to {@link #growthStep}. */
@@ -202,18 +200,6 @@ public final class MemoryPool extends PoolMemory implements AutoCloseable {
 
   public Capacities.Memory getCapacities() {
     return capacities;
-  }
-
-  /** Returns a scratch buffer for a scan, which need not be returned. Writer thread only. */
-  ExpandableArrayBuffer takeKeyBuffer() {
-    ExpandableArrayBuffer buffer = spareKeyBuffer;
-    spareKeyBuffer = null;
-    return buffer == null ? new ExpandableArrayBuffer() : buffer;
-  }
-
-  /** Keeps the buffer of a finished scan for the next one. Writer thread only. */
-  void returnKeyBuffer(ExpandableArrayBuffer buffer) {
-    spareKeyBuffer = buffer;
   }
 
   TableRegistry getTableRegistry() {

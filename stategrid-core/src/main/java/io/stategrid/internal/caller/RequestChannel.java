@@ -58,6 +58,9 @@ final class RequestChannel {
   /** How many updates the last delivery loaded, which predicts the next one. */
   private int loadedDeliveryCount = 1;
 
+  /** No update from here on has a low priority. */
+  private long lowPriorityEndSequence;
+
   private volatile boolean isOverloaded;
   private int sendEpoch;
   private long sendMemberId;
@@ -132,7 +135,40 @@ final class RequestChannel {
     return isOverloaded;
   }
 
+  /** Ends a low-priority update that has no sequence, or whose sequence was never sent. */
+  void refuseUpdate(PendingUpdate update) {
+    context.increment(Counter.LOW_PRIORITY_REFUSALS);
+    update.setFailure(Outcome.NOT_APPLIED, UpdateAgent.OVERLOAD_ERROR);
+    update.deliver();
+  }
+
+  /**
+   * Refuses the low-priority updates that were accepted before the overload was known. The other
+   * unsent ones take their sequences, in order. All of them must have a deadline.
+   */
+  void refuseUnsentLowPriorityUpdates() {
+    if (lowPriorityEndSequence <= unsentSequence) {
+      return;
+    }
+    lowPriorityEndSequence = 0;
+    long endSequence = nextSequence;
+    nextSequence = unsentSequence;
+    for (long sequence = unsentSequence; sequence < endSequence; sequence++) {
+      PendingUpdate update = getUpdate(sequence);
+      updates[(int) sequence & (updates.length - 1)] = null;
+      if (update.isLowPriority()) {
+        refuseUpdate(update);
+      } else {
+        updates[(int) nextSequence++ & (updates.length - 1)] = update;
+      }
+    }
+    untimedSequence = nextSequence;
+  }
+
   void add(PendingUpdate update) {
+    if (update.isLowPriority()) {
+      lowPriorityEndSequence = nextSequence + 1;
+    }
     if (nextSequence - deliverSequence == updates.length) {
       @Nullable PendingUpdate[] grown = new PendingUpdate[2 * updates.length];
       for (long sequence = deliverSequence; sequence < nextSequence; sequence++) {

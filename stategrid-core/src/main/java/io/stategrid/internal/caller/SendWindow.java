@@ -26,6 +26,7 @@ final class SendWindow {
   final long primaryMemberId;
   private int limitBytes;
   private int shareBytes;
+  private int scale = ResultRecord.WHOLE_SHARE;
   private long shareEndRunTimeNs;
   private int usedBytes;
   private long smoothedLatencyNs;
@@ -47,6 +48,11 @@ final class SendWindow {
     shareEndRunTimeNs = runTimeNs + SHARE_LIFETIME_NS;
   }
 
+  /** Takes the {@code windowScale} of the same message. It lasts as long as the share. */
+  void setScale(int scale) {
+    this.scale = scale;
+  }
+
   /** Returns the recent time from sending a request to its result, queueing included. */
   long getLatencyNs() {
     return smoothedLatencyNs;
@@ -59,9 +65,7 @@ final class SendWindow {
   /** Charges {@code update} to this window unless it is full. Returns whether it may be sent. */
   boolean tryAcquire(PendingUpdate update, boolean isForced, long runTimeNs) {
     if (update.window != this) {
-      if (usedBytes >= limitBytes
-          && (usedBytes >= shareBytes || runTimeNs > shareEndRunTimeNs)
-          && !isForced) {
+      if (usedBytes >= getLimitBytes(runTimeNs) && !isForced) {
         return false;
       }
       release(update);
@@ -89,6 +93,12 @@ final class SendWindow {
     if (update.window != null && computeCharge(update) > 2 * update.chargedBytes) {
       release(update);
     }
+  }
+
+  private int getLimitBytes(long runTimeNs) {
+    return runTimeNs > shareEndRunTimeNs
+        ? limitBytes
+        : Math.max(limitBytes, shareBytes) * scale / ResultRecord.WHOLE_SHARE;
   }
 
   private static int computeCharge(PendingUpdate update) {

@@ -11,7 +11,6 @@ import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.copy.LocalReader;
 import io.stategrid.internal.copy.PrimaryDirectory;
-import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.Partitioner;
@@ -140,9 +139,11 @@ public final class UpdateAgent {
     int resultCallerId = reader.getInt();
     long sendTimeNs = reader.getLong();
     int share = Byte.toUnsignedInt(reader.getByte());
+    int windowScale = Byte.toUnsignedInt(reader.getByte());
     SendWindow window = windows.get(memberId);
     if (window != null) {
       window.recordShare(share, context.getRunTimeNs());
+      window.setScale(windowScale);
     }
     ClockBounds bounds = null;
     prefetchResults(reader);
@@ -294,16 +295,20 @@ public final class UpdateAgent {
   private long serveChannel(RequestChannel channel, long nowNs) {
     channel.startTimeouts(nowNs);
     long primaryMemberId = channel.hasUnresolvedUpdates() ? channel.getReachablePrimaryId() : 0;
-    if (primaryMemberId != 0 && callerId != 0) {
+    boolean canSend = primaryMemberId != 0 && callerId != 0;
+    if (canSend) {
       remainingCycleBytes =
           channel.sendRequests(callerId, getWindow(primaryMemberId), remainingCycleBytes);
     }
     pendingCount -= channel.getPendingCount();
     long dueNs = Math.min(channel.deliverCompletions(nowNs), channel.sendReceipt(callerId, nowNs));
-    pendingCount += channel.getPendingCount();
-    if (channel.hasUnsentUpdates() || channel.isOverloaded()) {
-      channel.checkOverload(); // The detector must know when the backlog began.
+    // The detector must know when the backlog began. A partition without a primary keeps it.
+    if ((channel.hasUnsentUpdates() || channel.isOverloaded())
+        && channel.checkOverload()
+        && canSend) {
+      channel.refuseUnsentLowPriorityUpdates();
     }
+    pendingCount += channel.getPendingCount();
     return dueNs;
   }
 
@@ -364,9 +369,7 @@ public final class UpdateAgent {
     RequestChannel channel =
         activateChannel(Partitioner.getPartitionId(update.getRoutingKey(), channels.length));
     if (update.isLowPriority() && channel.checkOverload()) {
-      context.increment(Counter.LOW_PRIORITY_REFUSALS);
-      update.setFailure(Outcome.NOT_APPLIED, OVERLOAD_ERROR);
-      update.deliver();
+      channel.refuseUpdate(update);
       return;
     }
     update.entryEstimate = processor == null ? null : getEntryEstimate(processor);

@@ -81,8 +81,7 @@ public final class EntryPacker {
     int position = HEADER_LENGTH + wordCount;
     for (int index = 0; index < wordCount; index++) {
       int mask = Byte.toUnsignedInt(source[HEADER_LENGTH + index]);
-      long word =
-          Long.expand(getWord(source, position), Long.expand(mask, LOW_BITS) * 0xFF);
+      long word = Long.expand(getWord(source, position), Long.expand(mask, LOW_BITS) * 0xFF);
       putWord(target, index * Long.BYTES, word);
       position += Integer.bitCount(mask);
     }

@@ -76,6 +76,8 @@ final class AdmissionQueue {
   private int headOffset;
   private int prefetchedOffset;
   private int tailOffset;
+  private long drainTimeNs;
+  private long unmeasuredNs;
   private int lastPartitionId;
 
   /** The end of the last slice, or Long.MAX_VALUE if that has left no message. */
@@ -123,6 +125,11 @@ final class AdmissionQueue {
     tailOffset += HEADER_LENGTH + length;
   }
 
+  /** Returns how long the waiting messages will take at the rate of the last served ones. */
+  long getDrainTimeNs() {
+    return drainTimeNs;
+  }
+
   boolean hasBacklog() {
     return headOffset < tailOffset;
   }
@@ -147,6 +154,8 @@ final class AdmissionQueue {
     long nowNs = runner.readClockNs();
     long waitNs = Math.min(nowNs - Math.min(nowNs, backlogStartNs), MAX_SLICE_NS);
     long endNs = nowNs + Math.max(getSliceNs(context), waitNs);
+    long periodStartNs = nowNs - waitNs;
+    int startOffset = headOffset;
     do {
       if (headOffset == prefetchedOffset) {
         prefetchGroup();
@@ -160,6 +169,16 @@ final class AdmissionQueue {
       saturation.recordService(lastPartitionId, nowNs - startNs);
     } while (hasBacklog() && nowNs < endNs);
     backlogStartNs = hasBacklog() ? nowNs : Long.MAX_VALUE;
+    estimateDrainTime(nowNs - periodStartNs, headOffset - startOffset);
+  }
+
+  /** A message can take several duty cycles, which all count towards the one that ends it. */
+  private void estimateDrainTime(long elapsedNs, int servedLength) {
+    unmeasuredNs += elapsedNs;
+    if (servedLength > 0) {
+      drainTimeNs = unmeasuredNs * (tailOffset - headOffset) / servedLength;
+      unmeasuredNs = 0;
+    }
   }
 
   private void removeServedMessages() {

@@ -233,6 +233,7 @@ public final class PartitionAgent {
     }
     services.hostClocks().detectStep(context.getNowNs());
     admissionQueue.doWork(isTick);
+    services.resultSender().setDrainTimeNs(admissionQueue.getDrainTimeNs());
     if (isTick) {
       requestServer.reportGaps();
       updateRelayRole();

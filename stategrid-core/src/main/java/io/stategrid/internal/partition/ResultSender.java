@@ -22,14 +22,23 @@ import org.agrona.collections.Int2ObjectHashMap;
  * cycle.
  *
  * <pre>
- * RESULTS: callerId i32, sendTimeNs i64, share u8, ResultRecords
+ * RESULTS: callerId i32, sendTimeNs i64, share u8, windowScale u8, ResultRecords
  * </pre>
  *
  * <p>{@code share} is the caller's part of this primary's recent results, in 255ths. It sizes the
- * caller's send window.
+ * caller's send window. {@code windowScale}, also in 255ths, shrinks all windows in inverse
+ * proportion to this primary's queue. A backlog thus waits at the callers, which can refuse its low
+ * priorities. See journal/decisions/backlog-at-callers.md.
  */
 final class ResultSender {
-  private static final int MESSAGE_HEADER_LENGTH = 14;
+  private static final int MESSAGE_HEADER_LENGTH = 15;
+
+  // A queue up to the longer of these times leaves the send windows whole.
+  private static final long MIN_TARGET_DRAIN_TIME_NS = 5_000_000;
+  private static final int TARGET_DRAIN_TICK_COUNT = 2;
+
+  /** One slow duty cycle overestimates the queue, and must not stop an ordinary load. */
+  private static final int MIN_WINDOW_SCALE = 16;
 
   /** The counts of recent results are halved at this interval. */
   private static final long HALF_LIFE_NS = 100_000_000;
@@ -55,6 +64,7 @@ final class ResultSender {
   private final LogRange range = new LogRange();
   private long recentCount;
   private long halvedTimeNs;
+  private int windowScale = ResultRecord.WHOLE_SHARE;
 
   ResultSender(MemberContext context) {
     this.context = context;
@@ -149,6 +159,14 @@ final class ResultSender {
     recipient.results.putBytes(start + ResultRecord.HEADER_LENGTH, buffer, offset, length);
   }
 
+  /** Sets how long the requests that wait in this member will take. */
+  void setDrainTimeNs(long drainTimeNs) {
+    long targetNs =
+        Math.max(MIN_TARGET_DRAIN_TIME_NS, TARGET_DRAIN_TICK_COUNT * context.getTickIntervalNs());
+    long scale = ResultRecord.WHOLE_SHARE * targetNs / Math.max(drainTimeNs, targetNs);
+    windowScale = (int) Math.max(scale, MIN_WINDOW_SCALE);
+  }
+
   void flush() {
     for (int i = 0; i < waitingRecipients.size(); i++) {
       sendResults(waitingRecipients.get(i));
@@ -174,6 +192,7 @@ final class ResultSender {
         .putInt(recipient.callerId)
         .putLong(context.getNowNs())
         .putByte((byte) (ResultRecord.WHOLE_SHARE * recipient.recentCount / recentCount))
+        .putByte((byte) windowScale)
         .putBytes(recipient.results, 0, recipient.length)
         .send(recipient.memberId);
     recipient.length = 0;

@@ -6,8 +6,9 @@ import java.util.function.IntPredicate;
 import org.agrona.MutableDirectBuffer;
 
 /**
- * Scans {@link ReplicaRows} by listing the slots of one segment at a time, and reading each row when
- * it is written out. If a table's rows have moved between two calls, it finds the listed ones again.
+ * Scans {@link ReplicaRows} by listing the slots of one segment at a time, and reading each row
+ * when it is written out. If a table's rows have moved between two calls, it finds the listed ones
+ * again.
  */
 final class ReplicaCursor implements RowCursor {
   /** Bounds the work of one call when most segments are empty. */
@@ -112,8 +113,8 @@ final class ReplicaCursor implements RowCursor {
   }
 
   /**
-   * Lists the present slots of the listed rows instead. Of a byte key only the hash is known, so all
-   * rows that have it are listed.
+   * Lists the present slots of the listed rows instead. Of a byte key only the hash is known, so
+   * all rows that have it are listed.
    */
   private void relocateRows(RowTable table) {
     int oldEnd = listEnd;

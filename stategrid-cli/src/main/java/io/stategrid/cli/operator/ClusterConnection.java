@@ -296,7 +296,11 @@ final class ClusterConnection implements AutoCloseable {
   public void close() {
     closeTransport();
     releaseResources();
-    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    try {
+ Runtime.getRuntime().removeShutdownHook(shutdownHook);
+ } catch (IllegalStateException _) {
+ // A signal has begun the shutdown.
+ }
   }
 
   private synchronized void releaseResources() {

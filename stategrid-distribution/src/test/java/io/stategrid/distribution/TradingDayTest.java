@@ -42,23 +42,29 @@ class TradingDayTest {
             .results()
             .map(block -> block.group(1))
             .collect(Collectors.joining());
-    List<String> expectedParts = EXPECTATION.matcher(script).results().map(match -> match.group(1)).toList();
+    List<String> expectedParts =
+        EXPECTATION.matcher(script).results().map(match -> match.group(1)).toList();
     List<InetSocketAddress> addresses = TestProcesses.findFreeAddresses(5);
-    script = PORT.matcher(script).replaceAll(port -> "" + addresses.get(Integer.parseInt(port.group(1)) - 1).getPort());
+    script =
+        PORT.matcher(script)
+            .replaceAll(port -> "" + addresses.get(Integer.parseInt(port.group(1)) - 1).getPort());
 
     String output = runScript(EXPECTATION.matcher(script).replaceAll("echo " + SEPARATOR));
 
     String[] stepOutputs = output.split(SEPARATOR);
     assertTrue(expectedParts.size() >= 10, script);
     for (int index = 0; index < expectedParts.size(); index++) {
-      assertTrue(stepOutputs[index].contains(expectedParts.get(index)), expectedParts.get(index) + " is not in its step of:\n" + output);
+      assertTrue(
+          stepOutputs[index].contains(expectedParts.get(index)),
+          expectedParts.get(index) + " is not in its step of:\n" + output);
     }
   }
 
   @Test
   void printsItsVersion() throws IOException, InterruptedException {
     String output = runScript("./stategrid --version");
-    assertTrue(output.startsWith("stategrid " + System.getProperty("stategrid.version") + " "), output);
+    assertTrue(
+        output.startsWith("stategrid " + System.getProperty("stategrid.version") + " "), output);
   }
 
   @Test
@@ -83,7 +89,8 @@ class TradingDayTest {
   private static String runScript(String script) throws IOException, InterruptedException {
     Path log = Files.createTempFile(directory, "script", ".log");
     ProcessBuilder builder =
-        new ProcessBuilder("bash", "-ec", "trap 'kill -9 $(jobs -p) 2>/dev/null || true' EXIT\n" + script)
+        new ProcessBuilder(
+                "bash", "-ec", "trap 'kill -9 $(jobs -p) 2>/dev/null || true' EXIT\n" + script)
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(log.toFile());

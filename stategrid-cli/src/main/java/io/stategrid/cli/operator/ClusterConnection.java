@@ -297,10 +297,10 @@ final class ClusterConnection implements AutoCloseable {
     closeTransport();
     releaseResources();
     try {
- Runtime.getRuntime().removeShutdownHook(shutdownHook);
- } catch (IllegalStateException _) {
- // A signal has begun the shutdown.
- }
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    } catch (IllegalStateException _) {
+      // A signal has begun the shutdown.
+    }
   }
 
   private synchronized void releaseResources() {

@@ -73,7 +73,8 @@ public final class ScanCommand extends ClusterCommand {
           query.scanReplicas(grid, progress);
         }
       } catch (PartitionReader.StallException e) {
-        throw connection.diagnoseTimeout(e.getMessage(), id -> id == e.getPartitionId());
+        throw connection.diagnoseTimeout(
+            "the scan is incomplete: " + e.getMessage(), id -> id == e.getPartitionId());
       }
       return 0;
     }

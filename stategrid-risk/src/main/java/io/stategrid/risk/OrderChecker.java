@@ -42,6 +42,8 @@ public final class OrderChecker {
       List.of(Allowance.TABLE, Position.TABLE, PositionTerms.TABLE, BookControls.POSITION_TABLE);
 
   private static final Duration POLL_INTERVAL = Duration.ofNanos(200_000);
+  private static final Duration STALE_RETRY_INTERVAL = Duration.ofMillis(1);
+  private static final int STALE_RETRY_COUNT = 10;
   private static final Duration RELEASE_RETRY_INTERVAL = Duration.ofMillis(100);
 
   private final Grid grid;
@@ -294,7 +296,13 @@ public final class OrderChecker {
 
   private boolean isAcceptedLocally(long book, OrderArguments order) {
     try {
-      return tryReserve(book, order) == RiskStatus.APPLIED;
+      RiskStatus status = tryReserve(book, order);
+      // The owner's answer would wait for the same copy, and add to the load that delays it.
+      for (int count = 0; status == RiskStatus.STALE_COPY && count < STALE_RETRY_COUNT; count++) {
+        timer.parkThread(STALE_RETRY_INTERVAL.toNanos());
+        status = tryReserve(book, order);
+      }
+      return status == RiskStatus.APPLIED;
     } catch (ArithmeticException exception) {
       throw new IllegalArgumentException("the value of " + order + " overflows", exception);
     }

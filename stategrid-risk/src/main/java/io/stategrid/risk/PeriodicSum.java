@@ -5,8 +5,7 @@ import io.stategrid.ReadStatus;
 import io.stategrid.risk.Hierarchy.Parent;
 
 /**
- * Repeats the sum of a desk or the firm for the {@link AllowanceAgent}. It never blocks: a sum
- * waits at a book whose copy is stale, so that an outage delays no record of another book.
+ * Repeats the sum of a desk or the firm for the {@link AllowanceAgent}. It never blocks: it comes back to the books whose copy is stale, so that their waits overlap and delay no record.
  */
 final class PeriodicSum {
   static final long INTERVAL_NS = 100_000_000;
@@ -15,7 +14,11 @@ final class PeriodicSum {
   private final BookTotalRows book = new BookTotalRows();
   private long dueNs;
   private long runningStartNs;
-  private int nextBookIndex = -1;
+
+  /** The first {@link #unreadCount} are the books that the running sum lacks. */
+  private final long[] books;
+
+  private int unreadCount;
   private WorstCases runningSum = WorstCases.ZERO;
   private boolean hasSum;
   private long startNs;
@@ -23,26 +26,23 @@ final class PeriodicSum {
 
   PeriodicSum(Parent parent, long firstStartNs) {
     this.parent = parent;
+    books = parent.books().stream().mapToLong(Long::longValue).toArray();
     dueNs = firstStartNs;
   }
 
   /** Continues the running sum, or starts one that is due. Returns whether it has ended. */
   boolean pollSum(Grid grid, long nowNs) {
-    if (nextBookIndex < 0) {
+    if (unreadCount == 0) {
       if (nowNs - dueNs < 0) {
         return false;
       }
       runningStartNs = nowNs;
       runningSum = WorstCases.ZERO;
-      nextBookIndex = 0;
+      unreadCount = books.length;
     }
-    for (; nextBookIndex < parent.books().size(); nextBookIndex++) {
-      if (grid.tryRead(parent.books().get(nextBookIndex), book.rows) == ReadStatus.STALE) {
-        return false;
-      }
-      runningSum = runningSum.addAmounts(book.computeWorstCases());
+    if (!addBooks(grid)) {
+      return false;
     }
-    nextBookIndex = -1;
     hasSum = true;
     startNs = runningStartNs;
     dueNs = startNs + INTERVAL_NS;
@@ -53,6 +53,22 @@ final class PeriodicSum {
             parent.limits().netLimit() - netAmount,
             parent.limits().grossLimit() - runningSum.grossAmount());
     return true;
+  }
+
+  /** Returns whether the running sum is complete. */
+  private boolean addBooks(Grid grid) {
+    int staleCount = 0;
+    for (int index = 0; index < unreadCount; index++) {
+      long id = books[index];
+      if (grid.tryRead(id, book.rows) == ReadStatus.STALE) {
+        books[index] = books[staleCount];
+        books[staleCount++] = id;
+      } else {
+        runningSum = runningSum.addAmounts(book.computeWorstCases());
+      }
+    }
+    unreadCount = staleCount;
+    return staleCount == 0;
   }
 
   /** Brings the next sum forward, unless the last one has started at {@code timeNs} or later. */

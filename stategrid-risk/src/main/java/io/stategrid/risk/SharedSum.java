@@ -1,4 +1,6 @@
 package io.stategrid.risk;
+import java.util.Comparator;
+
 
 import io.stategrid.Grid;
 import io.stategrid.GridException;
@@ -8,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The worst cases of the books of a desk or the firm. The orders that wait share one sum. */
 final class SharedSum {
   /** About ten times the cost of a read, which bounds the CPU share of a scope's sums. */
-  private static final long MIN_INTERVAL_PER_BOOK_NS = 5_000;
+  private static final long MIN_INTERVAL_PER_BOOK_NS = 10_000;
 
   private final Grid grid;
   private final Timer timer;
@@ -21,7 +23,8 @@ final class SharedSum {
   SharedSum(Grid grid, Timer timer, List<Long> books) {
     this.grid = grid;
     this.timer = timer;
-    this.books = books;
+    // A stale partition then delays a sum once, and not at each of its books.
+    this.books = books.stream().sorted(Comparator.comparingInt(grid::getPartitionId)).toList();
   }
 
   /** Returns the least time between the starts of two sums. */

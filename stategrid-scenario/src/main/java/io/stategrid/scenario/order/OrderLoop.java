@@ -26,7 +26,8 @@ final class OrderLoop {
     }
   }
 
-  private static final int MAX_OWNER_CALL_COUNT = 4096;
+  /** As a gateway's threads do, this bounds what an overloaded owner is asked. */
+  private static final int MAX_OWNER_CALL_COUNT = 64;
 
   private final OrderChecker checker;
   private final DataSet dataSet;

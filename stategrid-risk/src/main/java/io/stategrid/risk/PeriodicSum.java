@@ -5,7 +5,8 @@ import io.stategrid.ReadStatus;
 import io.stategrid.risk.Hierarchy.Parent;
 
 /**
- * Repeats the sum of a desk or the firm for the {@link AllowanceAgent}. It never blocks: it comes back to the books whose copy is stale, so that their waits overlap and delay no record.
+ * Repeats the sum of a desk or the firm for the {@link AllowanceAgent}. It never blocks: it comes
+ * back to the books whose copy is stale, so that their waits overlap and delay no record.
  */
 final class PeriodicSum {
   static final long INTERVAL_NS = 100_000_000;

@@ -1,9 +1,8 @@
 package io.stategrid.risk;
-import java.util.Comparator;
-
 
 import io.stategrid.Grid;
 import io.stategrid.GridException;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

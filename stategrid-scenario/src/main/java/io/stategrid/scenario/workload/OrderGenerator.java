@@ -14,6 +14,12 @@ public final class OrderGenerator {
       int book, int position, long quantity, long price, long lifetimeNs, boolean isFilled) {}
 
   static final int MAX_QUANTITY = 100;
+
+  /** Prices are the whole cents from 1.05 to 1.14, so some marks exceed them. */
+  private static final long MIN_PRICE = 10_500;
+
+  private static final long PRICE_TICK = 100;
+  private static final int PRICE_COUNT = 10;
   private static final long SEED_SALT = 8;
 
   private final Scenario scenario;
@@ -57,7 +63,7 @@ public final class OrderGenerator {
             book,
             position,
             random.nextBoolean() ? size : -size,
-            DataSet.MIN_PRICE + random.nextInt(DataSet.PRICE_RANGE),
+            MIN_PRICE + PRICE_TICK * random.nextInt(PRICE_COUNT),
             phase.orders().lifetimeNs(),
             random.nextDouble() < phase.orders().fillShare());
       }

@@ -5,6 +5,7 @@ import io.stategrid.internal.backup.BackupReader;
 import io.stategrid.internal.backup.BackupWriter;
 import io.stategrid.internal.backup.PartitionReader;
 import io.stategrid.internal.node.EmbeddedGrid;
+import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.risk.Firm;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -79,7 +80,7 @@ public final class BackupCommand extends ClusterCommand {
       throws IOException, InterruptedException {
     EmbeddedGrid grid = connection.awaitReady(connection.startEmptyMember());
     PartitionReader reader =
-        new PartitionReader(grid, grid.getNode().getExportAgent(), getTimeout());
+        new PartitionReader(grid, grid.getNode().getExportAgent(), TableFilter.ALL, getTimeout());
     try {
       // An id gets its name before any book stores it, so the names are saved last.
       writer.savePartitions(

@@ -47,6 +47,11 @@ abstract class ClusterCommand implements Callable<Integer> {
     }
   }
 
+  /** Reports a step on standard error, until the result is closed. */
+  StepReporter startStep(String description) {
+    return new StepReporter(spec.commandLine().getErr(), description);
+  }
+
   Duration getTimeout() {
     return SettingParser.parseDuration("--timeout", timeoutText);
   }

@@ -46,7 +46,8 @@ public final class ExportCommand extends ClusterCommand {
     }
     List<Book> books = new ArrayList<>();
     PositionFile file;
-    try (ClusterConnection connection = openConnection()) {
+    try (ClusterConnection connection = openConnection();
+        var _ = startStep("Reading the books")) {
       Grid grid =
           connection.joinCluster(
               Stream.concat(Stream.of(StoredBooks.TABLES), Stream.of(PositionTerms.TABLE))
@@ -75,7 +76,9 @@ public final class ExportCommand extends ClusterCommand {
             "A partition ran no update, so marks of unknown age are exported as invalid.");
       }
     }
-    PositionWriter.writeFile(path, file);
+    try (var _ = startStep("Writing " + path)) {
+      PositionWriter.writeFile(path, file);
+    }
     output.println("Exported " + file.describeTotals());
     long incompleteCount =
         books.stream()
@@ -107,7 +110,7 @@ public final class ExportCommand extends ClusterCommand {
     boolean hasHadOrders =
         stored.limit != null && OrderHistory.mayHaveOrders(grid, stored.id, stored.limit);
     book.setState(hasHadOrders ? stored.getState().withPastOrders() : stored.getState());
-    stored.positionsByInstrument.forEach((instrument, position) ->
+    stored.positionsByInstrument.forEachLong((instrument, position) ->
         book.addPosition(
             instrument,
             position.quantity(),

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Finds what would differ from a position file after the missing rows have been created. */
@@ -300,20 +301,21 @@ final class FileComparison {
       }
     }
     if (!options.isPartial()) {
-      stored.positionsByInstrument.forEach((instrument, position) -> {
-        if (position.quantity() != 0 || position.fillChecksum() != 0) {
-          omittedPositions.add(new OmittedPosition(book.getId(), instrument));
-        }
-        if (position.quantity() != 0) {
-          unlistedPositionCount++;
-          compareValue(
-              formatPosition(book, instrument),
-              "quantity",
-              "absent",
-              Instrument.decodeQuantity(
-                  position.quantity(), Firm.getQuantityDecimalPlaces(instrument)));
-        }
-      });
+      new TreeMap<>(stored.positionsByInstrument)
+          .forEach((instrument, position) -> {
+            if (position.quantity() != 0 || position.fillChecksum() != 0) {
+              omittedPositions.add(new OmittedPosition(book.getId(), instrument));
+            }
+            if (position.quantity() != 0) {
+              unlistedPositionCount++;
+              compareValue(
+                  formatPosition(book, instrument),
+                  "quantity",
+                  "absent",
+                  Instrument.decodeQuantity(
+                      position.quantity(), Firm.getQuantityDecimalPlaces(instrument)));
+            }
+          });
     }
   }
 

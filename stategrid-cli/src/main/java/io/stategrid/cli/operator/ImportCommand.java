@@ -129,7 +129,10 @@ public final class ImportCommand extends ClusterCommand {
   int execute(PrintWriter output) throws IOException, InterruptedException {
     asOf = TimeParser.parsePastTime("--as-of", Objects.requireNonNullElse(asOfText, "now"));
     omittedBooks = SettingParser.parseEnum("--omitted-books", omittedBooksText, OmittedBooks.class);
-    ImportSource source = new ImportSource(path, format, file -> checkFile(file, output));
+    ImportSource source;
+    try (var _ = startStep("Reading " + path)) {
+      source = new ImportSource(path, format, file -> checkFile(file, output));
+    }
     if (csv.isDryRun) {
       source.checkValidity();
       return 0;
@@ -145,8 +148,19 @@ public final class ImportCommand extends ClusterCommand {
       checkCutoffAge("Nothing was loaded");
       List<Table<?>> tables = new ArrayList<>(List.of(StoredBooks.TABLES));
       tables.add(ImportState.TABLE);
-      Grid grid = connection.joinCluster(tables.toArray(Table<?>[]::new));
-      return importFile(connection, grid, source.registerNames(grid), importName, output);
+      Grid grid;
+      PositionFile file;
+      try (var _ = startStep("Reading the cluster's books")) {
+        grid = connection.joinCluster(tables.toArray(Table<?>[]::new));
+        file = source.registerNames(grid);
+      }
+      return importFile(connection, grid, file, importName, output);
+    }
+  }
+
+  private FileComparison compareFile(Grid grid, PositionFile file, FileComparison.Options options) {
+    try (var _ = startStep("Comparing the books with " + path)) {
+      return FileComparison.compareFile(grid, file, options);
     }
   }
 
@@ -201,7 +215,7 @@ public final class ImportCommand extends ClusterCommand {
             isPartial, claim.isResumed(), dropsHistory, overwrites, overwritesLimits, wasComplete);
     boolean correctsLimits = isOverwriteRequested && claim.hasNewLimits();
     // A claim ends other imports, so a refused file makes none. Their loads may precede the claims.
-    FileComparison comparison = FileComparison.compareFile(grid, file, options);
+    FileComparison comparison = compareFile(grid, file, options);
     if (overwrites && !isPartial) {
       if (!checkOmittedBooks(comparison, importName, output)) {
         return EXIT_NEGATIVE;
@@ -227,7 +241,7 @@ public final class ImportCommand extends ClusterCommand {
         // From here on, no execution before the cutoff creates a position that the scan misses.
         run.applyToBooks(grid, positionBooks, BookLoad.beginReplacement(cutoffMs), _ -> false);
       }
-      comparison = FileComparison.compareFile(grid, file, options);
+      comparison = compareFile(grid, file, options);
       correctsLimits =
           correctsLimits
               && comparison.restrictLimitCorrections(loadedLimits, claim.hasOtherBooks())
@@ -344,10 +358,7 @@ public final class ImportCommand extends ClusterCommand {
     // It runs in every case, because the first check of a book records a time after the upgrade.
     SortedSet<Long> affectedIds =
         UnloggedFills.findAffectedBooks(
-            grid,
-            books,
-            asOf.toEpochMilli(),
-            () -> FileComparison.compareFile(grid, file, options));
+            grid, books, asOf.toEpochMilli(), () -> compareFile(grid, file, options));
     if (affectedIds.isEmpty() || assumesFillsLogged || "now".equalsIgnoreCase(asOfText)) {
       return true;
     }

@@ -17,9 +17,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads every book of a cluster, each at one version. */
@@ -38,7 +38,7 @@ final class StoredBooks {
   /** The rows of one book. */
   static final class StoredBook {
     final long id;
-    final Map<Long, Position> positionsByInstrument = new TreeMap<>();
+    final Long2ObjectHashMap<Position> positionsByInstrument = new Long2ObjectHashMap<>();
     @Nullable BookLimit limit;
     @Nullable BookExposure exposure;
     final List<String> orderIds = new ArrayList<>();

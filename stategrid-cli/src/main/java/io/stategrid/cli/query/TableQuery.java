@@ -10,6 +10,7 @@ import io.stategrid.internal.backup.PartitionReader;
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.TableDeclaration;
 import io.stategrid.internal.node.EmbeddedGrid;
+import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
@@ -91,7 +92,6 @@ public final class TableQuery {
 
   /** Reads the primaries' rows through {@code grid}, which must own no partitions. */
   public void scanReplicas(EmbeddedGrid grid, LongConsumer progressListener) throws IOException {
-    int tableId = declaration.computeId();
     PartitionReader.Handler handler =
         new PartitionReader.Handler() {
           private final RowData row = new RowData();
@@ -100,8 +100,7 @@ public final class TableQuery {
           @Override
           public void acceptRow(
               long rowRoutingKey, long version, DirectBuffer buffer, int offset, int length) {
-            if (RowRecord.getTableId(buffer, offset) == tableId
-                && routingKey.orElse(rowRoutingKey) == rowRoutingKey) {
+            if (routingKey.orElse(rowRoutingKey) == rowRoutingKey) {
               RowRecord.decode(buffer, offset, row);
               row.setVersion(version);
               writeRow(rowRoutingKey, row);
@@ -113,7 +112,11 @@ public final class TableQuery {
             progressListener.accept(++partitionCount);
           }
         };
-    new PartitionReader(grid, grid.getNode().getExportAgent(), grid.getConfig().getReadTimeout())
+    new PartitionReader(
+            grid,
+            grid.getNode().getExportAgent(),
+            TableFilter.ofTable(declaration.computeId()),
+            grid.getConfig().getReadTimeout())
         .readPartitions(listPartitionIds(grid), handler);
     writer.finishRows();
   }

@@ -272,8 +272,9 @@ class ReadAccessTest {
     assertFalse(html.contains("<img"), html);
   }
 
+  /** Skips the progress lines of a slow command. */
   private static JsonNode parseJson(Result result) {
-    return JsonMapper.shared().readTree(result.text());
+    return JsonMapper.shared().readTree(result.text().substring(result.text().indexOf('[')));
   }
 
   private static Result requestPath(String path) throws IOException {

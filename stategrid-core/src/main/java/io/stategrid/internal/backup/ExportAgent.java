@@ -5,6 +5,7 @@ import io.stategrid.internal.copy.LocalReader;
 import io.stategrid.internal.copy.PrimaryDirectory;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.transfer.FetchScheduler;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -60,7 +61,7 @@ public final class ExportAgent implements AutoCloseable {
   }
 
   /** Starts the export of a partition that has none. */
-  PartitionExport startExport(int partitionId) {
+  PartitionExport startExport(int partitionId, TableFilter tables) {
     PartitionExport export =
         new PartitionExport(
             context,
@@ -68,7 +69,8 @@ public final class ExportAgent implements AutoCloseable {
             getResources().memory(),
             primaries,
             localReader,
-            partitionId);
+            partitionId,
+            tables);
     exports.put(partitionId, export);
     return export;
   }

@@ -6,6 +6,7 @@ import io.stategrid.internal.copy.PrimaryDirectory;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.replication.ReplicaState;
 import io.stategrid.internal.schema.Identifiers;
 import io.stategrid.internal.store.MemoryPool;
@@ -20,10 +21,10 @@ import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All rows of one partition at one committed version, at least as new as a read at the start. It
- * loads a replica's snapshot from the primary, which can include uncommitted entries, and then
- * waits until the local copy shows them committed in the same epoch. A new epoch starts it again.
- * Agent thread only.
+ * The selected tables of one partition at one committed version, at least as new as a read at the
+ * start. It loads a replica's snapshot from the primary, which can include uncommitted entries, and
+ * then waits until the local copy shows them committed in the same epoch. A new epoch starts it
+ * again. Agent thread only.
  */
 final class PartitionExport implements LogSink {
   private final MemberContext context;
@@ -32,6 +33,7 @@ final class PartitionExport implements LogSink {
   private final PrimaryDirectory primaries;
   private final LocalReader localReader;
   private final int partitionId;
+  private final TableFilter tables;
   private int epoch;
   private @Nullable LogFollower follower;
   private @Nullable ReplicaState state;
@@ -50,7 +52,9 @@ final class PartitionExport implements LogSink {
       MemoryPool memory,
       PrimaryDirectory primaries,
       LocalReader localReader,
-      int partitionId) {
+      int partitionId,
+      TableFilter tables) {
+    this.tables = tables;
     this.context = context;
     this.scheduler = scheduler;
     this.memory = memory;
@@ -97,7 +101,11 @@ final class PartitionExport implements LogSink {
     if (view.isValid()) {
       minReadTimeNs = readTimeNs;
       if (isCommitted) {
-        cursor = getState().getRows().openCursor(tableId -> tableId >= Identifiers.FIRST_USER_ID);
+        cursor =
+            getState()
+                .getRows()
+                .openCursor(
+                    tableId -> tableId >= Identifiers.FIRST_USER_ID && tables.isSelected(tableId));
       }
     }
   }
@@ -132,6 +140,12 @@ final class PartitionExport implements LogSink {
   void close() {
     closeFollower();
     abortSnapshot();
+  }
+
+  /** The replayed entries also write a few rows of other tables, which the cursor skips. */
+  @Override
+  public TableFilter getSnapshotTables() {
+    return tables;
   }
 
   @Override

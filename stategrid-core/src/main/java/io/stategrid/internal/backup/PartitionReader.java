@@ -1,5 +1,6 @@
 package io.stategrid.internal.backup;
 
+import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.store.RowCursor;
 import io.stategrid.internal.store.RowRecord;
 import io.stategrid.internal.time.StoredTimes;
@@ -12,7 +13,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads whole partitions with all their tables, a few at a time, on a thread that may block. */
+/** Reads whole partitions a few at a time, on a thread that may block. */
 public final class PartitionReader {
   /** Bounds the memory of this process, and the share of the primaries' time that it takes. */
   private static final int MAX_EXPORT_COUNT = 6;
@@ -50,6 +51,7 @@ public final class PartitionReader {
 
   private final AgentCaller caller;
   private final ExportAgent agent;
+  private final TableFilter tables;
   private final Duration timeout;
   private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[BUFFER_LENGTH]);
 
@@ -58,7 +60,9 @@ public final class PartitionReader {
   private final List<PartitionExport> exports = new ArrayList<>();
   private long chunkCount;
 
-  public PartitionReader(AgentCaller caller, ExportAgent agent, Duration timeout) {
+  public PartitionReader(
+      AgentCaller caller, ExportAgent agent, TableFilter tables, Duration timeout) {
+    this.tables = tables;
     this.caller = caller;
     this.agent = agent;
     this.timeout = timeout;
@@ -105,7 +109,7 @@ public final class PartitionReader {
   /** Returns a complete export, if there is one. */
   private @Nullable PartitionExport pollExports() {
     while (exports.size() < MAX_EXPORT_COUNT && !waitingIds.isEmpty()) {
-      exports.add(agent.startExport(waitingIds.remove()));
+      exports.add(agent.startExport(waitingIds.remove(), tables));
     }
     agent.pollExports();
     chunkCount = exports.stream().mapToLong(PartitionExport::getLoadedChunkCount).sum();

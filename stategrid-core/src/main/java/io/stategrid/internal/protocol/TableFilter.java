@@ -8,14 +8,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tables that a member's {@code copied_tables} setting selects. Immutable.
+ * The tables that a member's {@code copied_tables} setting, or a scan, selects. Immutable.
  *
  * <pre>
  * isRestricted u8, then if it is set: count u16, tableId i32 for each
  * </pre>
  */
 public final class TableFilter {
-  private static final TableFilter ALL = new TableFilter(null);
+  public static final TableFilter ALL = new TableFilter(null);
 
   /** Sorted; null selects every table. */
   private final int @Nullable [] tableIds;
@@ -30,6 +30,11 @@ public final class TableFilter {
         ? ALL
         : new TableFilter(
             names.stream().mapToInt(name -> Identifiers.computeTableId(name, true)).toArray());
+  }
+
+  /** Selects one table, and the grid's own rows, which say what has expired. */
+  public static TableFilter ofTable(int tableId) {
+    return new TableFilter(new int[] {tableId});
   }
 
   public static TableFilter read(MessageReader reader) {
@@ -71,8 +76,14 @@ public final class TableFilter {
 
   /** Returns whether the member copies a table. */
   public boolean isCopied(int tableId) {
-    return isCopiedAnywhere(tableId)
-        && (tableIds == null || Arrays.binarySearch(tableIds, tableId) >= 0);
+    return isCopiedAnywhere(tableId) && isSelected(tableId);
+  }
+
+  /** Returns whether a snapshot that is not for a copy has a table. */
+  public boolean isSelected(int tableId) {
+    return tableIds == null
+        || tableId < Identifiers.FIRST_USER_ID
+        || Arrays.binarySearch(tableIds, tableId) >= 0;
   }
 
   /** Throws an IllegalArgumentException unless the member copies {@code table}. */

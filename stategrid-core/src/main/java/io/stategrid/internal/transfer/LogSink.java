@@ -2,6 +2,7 @@ package io.stategrid.internal.transfer;
 
 import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.LogRange;
+import io.stategrid.internal.protocol.TableFilter;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,11 @@ public interface LogSink {
 
   /** Ends every use of the bytes that {@link #applyEntries} has received, which will be reused. */
   void flushWrites();
+
+  /** Returns the tables of a snapshot that is not for a copy. A replica needs all. */
+  default TableFilter getSnapshotTables() {
+    return TableFilter.ALL;
+  }
 
   /** Starts to load new content. Chunks follow, interleaved with entries. */
   void beginSnapshot(int startEpoch, long startIndex);

@@ -27,6 +27,7 @@ import io.stategrid.internal.catalog.CatalogChange;
 import io.stategrid.internal.cluster.CatalogClient;
 import io.stategrid.internal.cluster.CreationStatus;
 import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.TableFilter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -312,7 +313,8 @@ class OnlineBackupTest {
 
   private void saveBackup(long lastRoutingKey) throws IOException {
     PartitionReader reader =
-        new PartitionReader(caller, operator.getNode().getExportAgent(), Duration.ofSeconds(3));
+        new PartitionReader(
+            caller, operator.getNode().getExportAgent(), TableFilter.ALL, Duration.ofSeconds(3));
     try (BackupWriter writer = new BackupWriter(directory.resolve("backup"))) {
       writer.savePartitions(reader, lastRoutingKey, _ -> {});
       writer.saveManifest(1, "simulation", 0, Catalog.of(cluster.createConfig(operator)));

@@ -1,6 +1,8 @@
 package io.stategrid.cli.operator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.ClusterStatus;
 import io.stategrid.MemberInfo;
@@ -12,6 +14,8 @@ import io.stategrid.cli.operator.ClusterProblems.Problem;
 import io.stategrid.cli.operator.SurveyedMember.Contact;
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.cluster.OperatorView;
+import io.stategrid.internal.cluster.SlowHost;
+import io.stategrid.internal.cluster.Symptom;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -33,6 +37,7 @@ class ClusterSurveyTest {
   private Set<Long> laggingBackupIds = Set.of();
   private Map<String, Long> counters = Map.of();
   private List<String> faultyLinkHostNames = List.of();
+  private List<SlowHost> slowHosts = List.of();
   private boolean isServed = true;
   private boolean isStopping;
 
@@ -43,6 +48,22 @@ class ClusterSurveyTest {
       assertEquals(List.of(), findUnsafeReasons("h" + index));
     }
     assertEquals(List.of("no member has hostName=h9"), findUnsafeReasons("h9"));
+  }
+
+  @Test
+  void slowHostIsNamedOnceAndMakesStatusNegative() {
+    assertFalse(StatusReport.createReport("c", createSurvey()).hasFailingUpdatesOrSlowHost());
+    SlowHost slowHost = new SlowHost("h4", Symptom.LINK_DELAY, 50, false);
+    slowHosts = List.of(slowHost);
+    problems.put(
+        4L, MemberProblem.createWarning(MemberProblem.Kind.HOST_SLOW, slowHost.formatMessage()));
+
+    StatusReport report = StatusReport.createReport("c", createSurvey());
+
+    assertTrue(report.hasFailingUpdatesOrSlowHost());
+    assertEquals(
+        List.of(new Problem("host_slow", false, null, slowHost.formatMessage())),
+        report.problems());
   }
 
   @Test
@@ -213,7 +234,7 @@ class ClusterSurveyTest {
             voterGroups,
             Catalog.EMPTY,
             List.of(),
-            List.of());
+            slowHosts);
     return ClusterSurvey.createSurvey(
         view,
         LongStream.rangeClosed(1, 5).mapToObj(this::createMember).toList(),

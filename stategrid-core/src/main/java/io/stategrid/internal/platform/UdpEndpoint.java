@@ -27,6 +27,7 @@ public final class UdpEndpoint implements DatagramEndpoint {
   private static final int SO_RCVBUF = 8;
   private static final int REQUESTED_BUFFER_LENGTH = 16 << 20;
   private static final int SUFFICIENT_BUFFER_LENGTH = 4 << 20;
+  private static final int MAX_SEND_SOCKET_COUNT = 20;
   private static final int EIO = 5;
   private static final int SEND_BATCH_SIZE = 64;
   private static final int RECEIVE_BATCH_SIZE = 16;
@@ -47,6 +48,7 @@ public final class UdpEndpoint implements DatagramEndpoint {
   private final IntHashSet reportedErrors = new IntHashSet();
   private final InetSocketAddress localAddress;
   private final EventWaker waker;
+  private final SendSockets sendSockets;
   private int descriptor;
   private int queuedCount;
   private int sendBufferLength;
@@ -66,6 +68,10 @@ public final class UdpEndpoint implements DatagramEndpoint {
    * @throws GridException if the address is in use or does not belong to this machine
    */
   public UdpEndpoint(InetSocketAddress bindAddress) {
+    this(bindAddress, REQUESTED_BUFFER_LENGTH);
+  }
+
+  UdpEndpoint(InetSocketAddress bindAddress, int sendBufferCapacity) {
     if (bindAddress.isUnresolved()) {
       throw new GridException("bindAddress=" + bindAddress + " does not resolve to an IP address");
     }
@@ -81,8 +87,22 @@ public final class UdpEndpoint implements DatagramEndpoint {
       libc.closeDescriptor(descriptor);
       throw failure;
     }
-    enlargeSocketBuffer(SO_RCVBUF, "net.core.rmem_max");
-    enlargeSocketBuffer(SO_SNDBUF, "net.core.wmem_max");
+    enlargeSocketBuffer(descriptor, SO_RCVBUF, REQUESTED_BUFFER_LENGTH, "net.core.rmem_max");
+    int grantedLength = enlargeSendBuffer(descriptor, sendBufferCapacity);
+    sendSockets =
+        new SendSockets(
+            libc,
+            descriptor,
+            localAddress,
+            Math.min(MAX_SEND_SOCKET_COUNT, SUFFICIENT_BUFFER_LENGTH / Math.max(1, grantedLength)),
+            () -> {
+              int added =
+                  libc.invoke(SystemCall.SOCKET, family, SOCK_DGRAM_NONBLOCK_CLOEXEC, 0, 0, 0);
+              if (added >= 0) {
+                enlargeSendBuffer(added, sendBufferCapacity);
+              }
+              return added;
+            });
     enableSegmentation();
     ByteBuffer slots = ByteBuffer.allocateDirect(RECEIVE_BATCH_SIZE * RECEIVE_SLOT_LENGTH);
     for (int index = 0; index < RECEIVE_BATCH_SIZE; index++) {
@@ -135,13 +155,17 @@ public final class UdpEndpoint implements DatagramEndpoint {
 
   @Override
   public void flush() {
+    int fullCount = 0;
     int index = 0;
     while (index < queuedCount && descriptor >= 0) {
       long headers = outbound.getHeaderAddress(index);
-      int result = libc.invoke(SystemCall.SENDMMSG, descriptor, headers, queuedCount - index, 0, 0);
+      int result =
+          libc.invoke(
+              SystemCall.SENDMMSG, sendSockets.getDescriptor(), headers, queuedCount - index, 0, 0);
       if (result > 0) {
         index += result;
-      } else if (result != -Libc.EINTR) {
+      } else if (result != -Libc.EINTR
+          && !(result == -Libc.EWOULDBLOCK && trySwitchSendSocket(++fullCount))) {
         handleSendError(-result, index++);
       }
     }
@@ -182,9 +206,14 @@ public final class UdpEndpoint implements DatagramEndpoint {
   public void close() {
     if (descriptor >= 0) {
       waker.close();
+      sendSockets.close();
       libc.closeDescriptor(descriptor);
       descriptor = -1;
     }
+  }
+
+  boolean trySwitchSendSocket(int fullCount) {
+    return sendSockets.trySwitchSocket(fullCount);
   }
 
   /** Only the last datagram of a message may be shorter than the others. */
@@ -228,7 +257,13 @@ public final class UdpEndpoint implements DatagramEndpoint {
     for (int offset = 0; offset < messageLength; offset += maxLength) {
       outbound.setPart(index, 0, address + offset, Math.min(maxLength, messageLength - offset));
       int result =
-          libc.invoke(SystemCall.SENDMMSG, descriptor, outbound.getHeaderAddress(index), 1, 0, 0);
+          libc.invoke(
+              SystemCall.SENDMMSG,
+              sendSockets.getDescriptor(),
+              outbound.getHeaderAddress(index),
+              1,
+              0,
+              0);
       if (result < 0) {
         reportSendError(-result, outbound.getPeerAddress(index));
       }
@@ -284,13 +319,18 @@ public final class UdpEndpoint implements DatagramEndpoint {
                 errorNumber == Libc.EADDRINUSE ? "; each member needs its own port" : ""));
   }
 
-  private void enlargeSocketBuffer(int option, String kernelSetting) {
+  private int enlargeSendBuffer(int socket, int length) {
+    return enlargeSocketBuffer(socket, SO_SNDBUF, length, "net.core.wmem_max");
+  }
+
+  /** Returns the granted length. */
+  private int enlargeSocketBuffer(int socket, int option, int length, String kernelSetting) {
     long valueAddress = scratch.addressOffset();
     long lengthAddress = valueAddress + Integer.BYTES;
-    scratch.putInt(0, REQUESTED_BUFFER_LENGTH);
+    scratch.putInt(0, length);
     scratch.putInt(Integer.BYTES, Integer.BYTES);
-    libc.invoke(SystemCall.SETSOCKOPT, descriptor, SOL_SOCKET, option, valueAddress, Integer.BYTES);
-    libc.invoke(SystemCall.GETSOCKOPT, descriptor, SOL_SOCKET, option, valueAddress, lengthAddress);
+    libc.invoke(SystemCall.SETSOCKOPT, socket, SOL_SOCKET, option, valueAddress, Integer.BYTES);
+    libc.invoke(SystemCall.GETSOCKOPT, socket, SOL_SOCKET, option, valueAddress, lengthAddress);
     // The kernel reports twice the granted length, to cover its own overhead.
     int grantedLength = scratch.getInt(0) / 2;
     if (grantedLength < SUFFICIENT_BUFFER_LENGTH && !HAS_REPORTED_BUFFER_LIMIT.getAndSet(true)) {
@@ -301,6 +341,7 @@ public final class UdpEndpoint implements DatagramEndpoint {
                       + " set net.core.rmem_max and net.core.wmem_max to %d")
                   .formatted(kernelSetting, grantedLength, REQUESTED_BUFFER_LENGTH));
     }
+    return grantedLength;
   }
 
   private void reportSendError(int errorNumber, InetSocketAddress target) {

@@ -39,6 +39,41 @@ class UdpEndpointTest {
   }
 
   @Test
+  void furtherSendSocketsShareThePortButReceiveNothing() {
+    try (UdpEndpoint shared =
+        new UdpEndpoint(
+            new InetSocketAddress(receiver.getLocalAddress().getAddress(), 0), 212_992)) {
+      InetSocketAddress address = shared.getLocalAddress();
+      byte[] bytes = {'x'};
+      int socketCount = 1;
+      while (shared.trySwitchSendSocket(socketCount)) {
+        socketCount++;
+      }
+      assertEquals(19, socketCount);
+
+      shared.send(receiver.getLocalAddress(), bytes, 1, bytes, 0);
+      shared.flush();
+      List<InetSocketAddress> sources = new ArrayList<>();
+      while (sources.isEmpty()) {
+        receiver.receive((source, _, _) -> sources.add(source), 1);
+      }
+      assertEquals(List.of(address), sources);
+
+      // The kernel would otherwise choose the socket by a hash of the source port.
+      for (int count = 0; count < 8; count++) {
+        try (UdpEndpoint peer = openEndpoint(0)) {
+          peer.send(address, bytes, 1, bytes, 0);
+          peer.flush();
+          while (shared.receive((_, _, _) -> {}, 1) == 0) {
+            Thread.onSpinWait();
+          }
+        }
+      }
+      assertThrows(GridException.class, () -> new UdpEndpoint(address));
+    }
+  }
+
+  @Test
   void sendsLargestDatagramAfterOneThatIsTooLong() {
     String expected = "x".repeat(DatagramEndpoint.MAX_DATAGRAM_LENGTH);
     byte[] bytes = expected.getBytes(US_ASCII);

@@ -13,38 +13,6 @@ import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import org.opentest4j.AssertionFailedError;
 
 class SecondCrashTest {
-  /**
-   * Linux charges a datagram to its socket for up to 3 s while it resolves the target's address.
-   */
-  @Test
-  @ExpectedToFail(
-      value = "Members do not limit what they send to hosts that have been silent for long",
-      withExceptions = AssertionFailedError.class)
-  void packetsToTwoDeadHostsFitIntoDefaultSendBuffer() {
-    int sendBufferLength = 2 * 212_992;
-    int chargePerPacket = 768; // An estimate for a short datagram and its kernel structures.
-    try (CounterCluster grid = new CounterCluster(1, 5, builder -> builder.setRequiredBackups(2))) {
-      grid.cluster.runFor(Duration.ofSeconds(2));
-      List<SimulatedProcess> all = grid.cluster.getProcesses();
-      List<SimulatedProcess> isolated = all.subList(0, 2);
-      int[] packetCounts = new int[all.size()];
-      grid.cluster
-          .getNetwork()
-          .dropPackets(packet -> {
-            boolean isOutbound = isolated.contains(packet.source());
-            boolean isInbound = isolated.contains(packet.target());
-            packetCounts[all.indexOf(packet.source())] += isInbound && !isOutbound ? 1 : 0;
-            return isInbound || isOutbound;
-          });
-
-      grid.cluster.runFor(Duration.ofSeconds(3));
-
-      for (int packetCount : packetCounts) {
-        assertTrue(packetCount * chargePerPacket < sendBufferLength, "packetCount=" + packetCount);
-      }
-    }
-  }
-
   @Test
   @ExpectedToFail(
       value = "Bug 97: the last replica cannot commit until a new backup has loaded its snapshot",

@@ -318,7 +318,6 @@ public final class ReplicatedRegister {
     if (!isUpToDate(request)
         && nowNs - leaderContactNs > CATCH_UP_DELAY_NS
         && role != Role.LEADER
-        && accepted.ballot().term() == getTerm()
         && !accepted.isCreationRecord()) {
       sender.sendRejectionWithProposal(request.sender());
     }
@@ -326,15 +325,15 @@ public final class ReplicatedRegister {
 
   /**
    * The holder of the newest proposal may reach no quorum while an outdated voter does. That voter
-   * accepts a proposal of its current term from a rejection, as it would from a delayed request of
-   * that term's leader.
+   * copies the proposal from a rejection. A later ballot includes every commit of an earlier one,
+   * and the leader of an earlier term cannot count the copy, because replies carry the current term.
    */
   private void onPreVoteReply(ConsensusMessage reply) {
     Proposal proposal = reply.proposal();
     if (proposal == null) {
       onVoteReply(reply, Role.PRE_CANDIDATE, getTerm() + 1);
     } else if (role == Role.PRE_CANDIDATE
-        && proposal.ballot().term() == getTerm()
+        && proposal.ballot().term() <= getTerm()
         && proposal.ballot().isAfter(storage.getAccepted().ballot())) {
       storage.setAccepted(proposal, false);
       storage.requestSync();

@@ -122,6 +122,33 @@ final class ReplicatedRegisterTest {
   }
 
   @Test
+  void restartsBesideCutLinkAfterSecondCrashDuringElection() {
+    FakeGroup group = new FakeGroup(5, 3, 3);
+    Node leader = group.findReadyLeader();
+    long term = leader.register.getTerm();
+    Node middle = group.nodes.get((leader.index + 1) % 3);
+    Node otherEnd = group.nodes.get((leader.index + 2) % 3);
+    group.setIsolated(leader, true);
+    group.proposeValue(leader, null);
+    group.runFor(10);
+    group.nodes.forEach(Node::crash);
+    group.setIsolated(leader, false);
+    group.nodes.forEach(Node::start);
+    assertTrue(group.runUntil(() -> leader.register.getTerm() > term, 1_000));
+    group.setIsolated(leader, true);
+    group.runFor(10);
+    group.nodes.forEach(Node::crash);
+    group.isCut[leader.index][middle.index] = false;
+    group.isCut[middle.index][leader.index] = false;
+    group.nodes.forEach(Node::start);
+    assertTrue(leader.register.getTerm() > leader.register.getAccepted().ballot().term());
+    assertTrue(
+        leader.register.getAccepted().ballot().isAfter(otherEnd.register.getAccepted().ballot()));
+
+    assertTrue(group.commitValue(null, 3_000));
+  }
+
+  @Test
   void replacesLeaderThatSendsButDoesNotReceive() {
     FakeGroup group = new FakeGroup(6, 3, 3);
     group.isCut[1][0] = true;

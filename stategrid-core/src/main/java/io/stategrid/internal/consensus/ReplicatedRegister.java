@@ -326,7 +326,8 @@ public final class ReplicatedRegister {
   /**
    * The holder of the newest proposal may reach no quorum while an outdated voter does. That voter
    * copies the proposal from a rejection. A later ballot includes every commit of an earlier one,
-   * and the leader of an earlier term cannot count the copy, because replies carry the current term.
+   * and the leader of an earlier term cannot count the copy, because replies carry the current
+   * term.
    */
   private void onPreVoteReply(ConsensusMessage reply) {
     Proposal proposal = reply.proposal();

@@ -158,6 +158,7 @@ public final class LocalReader {
    * before {@code endIndex}. Returns false for a stale read. The caller has loaded {@code
    * installed}, {@linkplain #locateRow located} these rows in their order, and read {@code nowNs}.
    */
+  @OutOfLine
   boolean readRows(
       Installation installed,
       long nowNs,

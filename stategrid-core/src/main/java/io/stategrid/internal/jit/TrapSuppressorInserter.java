@@ -8,12 +8,14 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +29,12 @@ public final class TrapSuppressorInserter {
   private static final ClassDesc OWNER = ClassDesc.of(TrapSuppressor.class.getName());
   private static final MethodTypeDesc METHOD_TYPE =
       MethodTypeDesc.of(ConstantDescs.CD_void, ClassDesc.of(TrapSuppressor.Probe.class.getName()));
+
+  /** Their methods may be inlined, but only the grid's own threads run them. */
+  private static final Pattern WRITER_CLASSES =
+      Pattern.compile(
+          "io/stategrid/internal/store/(CopyRows|Overlay|PendingQueue|PartitionRows|ReplicaRows"
+              + "|.*Batch|RowWriter|RowRecord|SegmentRebuilder|MemoryPool)");
 
   private static final class CallInserter implements CodeTransform {
     @Override
@@ -58,8 +66,13 @@ public final class TrapSuppressorInserter {
   }
 
   private static boolean needsCall(MethodModel method) {
-    return InliningLimiter.getCodeLength(method) > InliningLimiter.HOT_INLINING_LIMIT
-        && !method.parent().orElseThrow().thisClass().asSymbol().equals(OWNER)
+    ClassEntry owner = method.parent().orElseThrow().thisClass();
+    int maxLength =
+        WRITER_CLASSES.matcher(owner.asInternalName()).matches()
+            ? InliningLimiter.MAX_INLINED_LENGTH
+            : InliningLimiter.HOT_INLINING_LIMIT;
+    return InliningLimiter.getCodeLength(method) > maxLength
+        && !owner.asSymbol().equals(OWNER)
         && method
             .code()
             .orElseThrow()

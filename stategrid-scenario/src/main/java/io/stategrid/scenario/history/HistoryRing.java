@@ -34,7 +34,6 @@ final class HistoryRing {
   private final UnsafeBuffer records;
   private final ByteBuffer drainView;
   private final int capacity;
-  private long appendLimit;
   private int appendOffset;
 
   private HistoryRing(ByteBuffer mapping) {
@@ -75,18 +74,13 @@ final class HistoryRing {
   /** Returns false if the ring is full. */
   boolean tryAppend(DirectBuffer record) {
     long count = header.getLong(APPENDED_COUNT);
-    if (count == appendLimit) {
-      // One record stays intact for finish(), even if the process is killed during this append.
-      appendLimit = header.getLongAcquire(DRAINED_COUNT) + capacity - 1;
-      if (count == appendLimit) {
-        return false;
-      }
+    // One record stays intact for finish(), even if the process is killed during this append.
+    if (count == header.getLongAcquire(DRAINED_COUNT) + capacity - 1) {
+      return false;
     }
     records.putBytes(appendOffset, record, 0, RecordLayout.LENGTH);
-    appendOffset += RecordLayout.LENGTH;
-    if (appendOffset == records.capacity()) {
-      appendOffset = 0;
-    }
+    // A branch would first be taken in the middle of a run, and deoptimize the load loop.
+    appendOffset = (appendOffset + RecordLayout.LENGTH) % records.capacity();
     header.putLongRelease(APPENDED_COUNT, count + 1);
     return true;
   }

@@ -93,9 +93,10 @@ public final class ArrivalSchedule {
 
   /** Returns the number of arrivals up to a time, which is the ordinal of the next one. */
   public long countArrivals(long timeNs) {
-    int index = segments.length - 1;
-    while (index > 0 && segments[index].startNs() > timeNs) {
-      index--;
+    // Counts the started segments without a branch, which each phase would deoptimize.
+    int index = 0;
+    for (int next = 1; next < segments.length; next++) {
+      index += ~Long.signum(Math.max(segments[next].startNs(), timeNs) ^ timeNs) & 1;
     }
     return segments[index].countArrivals(timeNs);
   }

@@ -81,7 +81,8 @@ class RecoveryTimeTest {
         new CounterCluster(1, 4, config -> config.setPartitionCount(PARTITION_COUNT))) {
       grid.cluster.runFor(Duration.ofSeconds(4));
       long coordinatorId = grid.getPrimary().getClusterStatus().coordinatorMemberId();
-      SimulatedProcess coordinator = Objects.requireNonNull(grid.cluster.findProcess(coordinatorId));
+      SimulatedProcess coordinator =
+          Objects.requireNonNull(grid.cluster.findProcess(coordinatorId));
       List<SimulatedProcess> others =
           grid.cluster.getProcesses().stream().filter(each -> !each.equals(coordinator)).toList();
       SimulatedProcess victim = isCoordinator ? coordinator : others.getFirst();
@@ -121,7 +122,8 @@ class RecoveryTimeTest {
   @Test
   void requestsSurviveShortLapseOfTheLease() {
     try (CounterCluster grid =
-        new CounterCluster(1, 4, config -> config.setPartitionCount(1).set("lease_duration", "30ms"))) {
+        new CounterCluster(
+            1, 4, config -> config.setPartitionCount(1).set("lease_duration", "30ms"))) {
       SimulatedProcess caller = grid.getNonReplicas().getFirst();
       List<SimulatedProcess> replicas = grid.getReplicas();
       replicas.subList(1, 3).forEach(backup -> backup.pause(50_000_000));
@@ -169,7 +171,8 @@ class RecoveryTimeTest {
       case ISOLATION ->
           grid.cluster
                   .getNetwork()
-                  .dropPackets(packet -> victim.equals(packet.source()) || victim.equals(packet.target()))
+                  .dropPackets(
+                      packet -> victim.equals(packet.source()) || victim.equals(packet.target()))
               ::remove;
       case LEAVE -> {
         victim.leave();

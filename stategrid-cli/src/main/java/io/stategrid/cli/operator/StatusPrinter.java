@@ -64,6 +64,7 @@ final class StatusPrinter {
         "Hosts not safe to stop: " + (hostNames.isEmpty() ? "none" : String.join(", ", hostNames)));
     output.println();
     printMembers(report, output);
+    printTransfers(report.members(), output);
     printLoad(report.members(), output);
   }
 
@@ -130,6 +131,44 @@ final class StatusPrinter {
       return "writer";
     }
     return counters.getOrDefault("copies_written", 0L) > 0 ? "standby" : "reader";
+  }
+
+  private static void printTransfers(List<MemberReport> members, PrintWriter output) {
+    List<String> lines = new ArrayList<>();
+    for (MemberReport member : members) {
+      Figures figures = member.statistics();
+      if (figures != null) {
+        describeTransfers(figures.counters())
+            .forEach(text -> lines.add("  %s %s: %s".formatted(member.hostName(), member.address(), text)));
+      }
+    }
+
+    if (!lines.isEmpty()) {
+      output.printf("%nLoading snapshots:%n");
+      lines.forEach(output::println);
+    }
+  }
+
+  static List<String> describeTransfers(Map<String, Long> counters) {
+    List<String> descriptions = new ArrayList<>();
+    long replicaCount = counters.getOrDefault("replica_snapshots_loading", 0L);
+    if (replicaCount > 0) {
+      descriptions.add(
+          "%d of its replicas, %d of about %d MiB"
+              .formatted(
+                  replicaCount,
+                  counters.getOrDefault("replica_loaded_bytes", 0L) >> 20,
+                  counters.getOrDefault("replica_expected_bytes", 0L) >> 20));
+    }
+
+    long copyCount = counters.getOrDefault("copy_snapshots_loading", 0L);
+    if (copyCount > 0) {
+      descriptions.add(
+          "%d partitions of its copy, %d MiB so far"
+              .formatted(copyCount, counters.getOrDefault("copy_loaded_bytes", 0L) >> 20));
+    }
+
+    return descriptions;
   }
 
   private static void printLoad(List<MemberReport> members, PrintWriter output) {

@@ -259,6 +259,7 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
   public void collectCounters(ObjLongConsumer<String> consumer) {
     consumer.accept("copy_bytes", current == null ? 0 : current.copy.rows.getUsedLength());
     consumer.accept("copy_snapshots_loading", fetchScheduler.getDownloadCount());
+    consumer.accept("copy_loaded_bytes", fetchScheduler.getLoadedLength());
     consumer.accept("copies_written", isWriting() ? 1 : 0);
     consumer.accept("leading_copies_written", isHostWriter() ? 1 : 0);
     consumer.accept("private_copies", hasPrivateCopy() ? 1 : 0);

@@ -77,6 +77,11 @@ final class ReplicaSnapshot implements SnapshotCursor {
   }
 
   @Override
+  public long estimateLength() {
+    return callersLength > 0 && (startFlags & SnapshotChunk.PATCH) == 0 ? state.getByteCount() : 0;
+  }
+
+  @Override
   public boolean isDone() {
     return isDone;
   }

@@ -1,5 +1,6 @@
 package io.stategrid.internal.replication;
 
+import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.EntryKind;
 import io.stategrid.internal.log.EntryPacker;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * ReplicaPatch} drops conflicting entries. Application threads never read this state.
  */
 public final class ReplicaState implements StoredReplica {
+  private static final int RECOVERY_BATCH_LENGTH = 56_000;
+
   private final int partitionId;
   private final ReplicaRows rows;
   private final WriteBatch batch;
@@ -49,6 +52,10 @@ public final class ReplicaState implements StoredReplica {
 
   private @Nullable Consumer<ReplicaState> recoverySweeper;
   private @Nullable LogTail recoveredLog;
+  private @Nullable BackupApplier recoveryApplier;
+
+  /** The bytes of {@link #recoveredLog} that are not applied. A record holds too few to batch. */
+  private int recoveredPendingLength;
 
   /**
    * Creates a state that keeps the last entries that are read from disk. After a restart of all
@@ -61,6 +68,8 @@ public final class ReplicaState implements StoredReplica {
     ReplicaState state = new ReplicaState(partitionId, memory);
     state.recoveryMemory = logMemory;
     state.recoverySweeper = sweeper;
+    state.recoveryApplier = new BackupApplier(memory);
+    state.pendingApplier = state::applyRecoveredEntries;
     return state;
   }
 
@@ -81,7 +90,7 @@ public final class ReplicaState implements StoredReplica {
 
   @Override
   public long getLastIndex() {
-    return lastIndex;
+    return recoveredLog == null ? lastIndex : recoveredLog.getLastIndex();
   }
 
   /** Returns whether the last entry is a seal, after which its epoch has no entry anywhere. */
@@ -91,9 +100,11 @@ public final class ReplicaState implements StoredReplica {
 
   /** Ends the recovery, and returns a log tail that ends at this state. The caller closes it. */
   LogTail takeLog(LogMemory logMemory) {
+    applyRecoveredEntries();
     LogTail log = recoveredLog != null ? recoveredLog : logMemory.createLog(lastEpoch, lastIndex);
     recoveryMemory = null;
     recoverySweeper = null;
+    recoveryApplier = null;
     recoveredLog = null;
     unsweptWriteCount = 0;
     return log;
@@ -145,21 +156,43 @@ public final class ReplicaState implements StoredReplica {
   }
 
   private void applyPlainEntries(DirectBuffer buffer, int offset, int length) {
-    if (recoveryMemory != null) {
-      if (recoveredLog == null) {
-        recoveredLog = recoveryMemory.createLog(lastEpoch, lastIndex);
+    if (recoveryMemory == null) {
+      batch.begin();
+      try {
+        addEntries(buffer, offset, length, null);
+      } finally {
+        batch.end();
       }
-      recoveredLog.append(buffer, offset, length);
+
+      return;
     }
-    batch.begin();
-    try {
-      addEntries(buffer, offset, length, null);
-    } finally {
-      batch.end();
+
+    if (recoveredLog == null) {
+      recoveredLog = recoveryMemory.createLog(lastEpoch, lastIndex);
     }
-    if (recoverySweeper != null) {
-      recoverySweeper.accept(this);
+
+    recoveredLog.setEvictionLimit(lastIndex);
+    recoveredLog.append(buffer, offset, length);
+    recoveredPendingLength += length;
+    if (recoveredPendingLength >= RECOVERY_BATCH_LENGTH) {
+      applyRecoveredEntries();
     }
+  }
+
+  private void applyRecoveredEntries() {
+    if (recoveredLog == null || recoverySweeper == null) {
+      return;
+    }
+
+    LogRange range = new LogRange();
+    while (lastIndex < recoveredLog.getLastIndex()) {
+      recoveredLog.read(lastIndex, recoveredLog.getLastIndex(), range);
+      addEntries(range.getBuffer(), range.getOffset(), range.getLength(), recoveryApplier);
+    }
+
+    recoveredPendingLength = 0;
+    recoveredLog.setEvictionLimit(Long.MAX_VALUE);
+    recoverySweeper.accept(this);
   }
 
   /**

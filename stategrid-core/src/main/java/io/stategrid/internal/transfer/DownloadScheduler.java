@@ -1,5 +1,6 @@
 package io.stategrid.internal.transfer;
 
+import java.util.function.ToLongFunction;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.store.MemoryPool;
@@ -39,6 +40,11 @@ final class DownloadScheduler {
 
   int getDownloadCount() {
     return followers.size();
+  }
+
+  /** Returns the sum of {@code property} over the current downloads. */
+  long sumDownloads(ToLongFunction<SnapshotDownload> property) {
+    return followers.stream().map(LogFollower::getDownload).mapToLong(property).sum();
   }
 
   SnapshotDownload openDownload(LogFollower follower, long transferId, boolean isRouted) {

@@ -49,6 +49,16 @@ public final class FetchScheduler {
     return downloads.getDownloadCount();
   }
 
+  /** Returns the bytes that those snapshots have loaded so far. */
+  public long getLoadedLength() {
+    return downloads.sumDownloads(download -> download.loadedLength);
+  }
+
+  /** Returns the approximate total length of those snapshots, if they are of replicas. */
+  public long getExpectedLength() {
+    return downloads.sumDownloads(each -> Math.max(each.expectedLength, each.loadedLength));
+  }
+
   /** Returns whether any copy is far behind, and is catching up. */
   public boolean isCatchingUp() {
     catchingUp.removeIf(follower -> !follower.isCatchingUp());

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * header:        partitionId u16, isForCopy u8, requestId i64, isRouted u8, epoch i32
  * FETCH_ENTRIES: header, isLast u8, sourceIndex i64, section
  * FETCH_CHUNK:   header, transferId i64, chunkIndex i32, and unless that is UNKNOWN_TRANSFER:
- *                sendTimeNs i64, SnapshotChunk
+ *                sendTimeNs i64, snapshotLength i64 (an estimate), SnapshotChunk
  * </pre>
  *
  * <p>A replica whose last entry conflicts with the log first gets an empty section with a {@code
@@ -283,7 +283,7 @@ public final class FetchServer {
         beginResponse(MessageType.FETCH_CHUNK, key, upload.requestId, upload.isRouted, upload.epoch)
             .putLong(upload.transferId)
             .putInt(chunkIndex)
-            .putLong(context.readClockNs())
+            .putLong(context.readClockNs()).putLong(upload.estimateLength())
             .putBytes(chunk.buffer, 0, chunk.length);
     sendResponse(writer, key, upload.isRouted);
     context.add(Counter.SNAPSHOT_BYTES_SENT, chunk.length);

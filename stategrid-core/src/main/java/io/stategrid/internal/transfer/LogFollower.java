@@ -423,8 +423,8 @@ public final class LogFollower {
 
     DownloadScheduler downloads = scheduler.getDownloads();
     long delayNs = downloads.measureQueueDelayNs(sourceMemberId, reader.getLong());
-    DirectBuffer buffer = reader.getBuffer();
-    int length = reader.getRemainingLength();
+    long snapshotLength = reader.getLong();
+    DirectBuffer buffer = reader.getBuffer(); int length = reader.getRemainingLength();
     int offset = SnapshotChunk.skipChunk(reader);
     boolean isLast = SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.LAST);
     if (transferId == 0
@@ -443,6 +443,7 @@ public final class LogFollower {
     } else if (isAwaited && chunkIndex == 0 && beginSnapshot(buffer, offset)) {
       timer.onResponse(isRouted);
       download = downloads.openDownload(this, transferId, isRouted);
+      download.expectedLength = snapshotLength;
       loadChunk(buffer, offset, length);
     }
   }
@@ -480,6 +481,7 @@ public final class LogFollower {
   private void loadChunk(DirectBuffer buffer, int offset, int length) {
     loadedChunkCount = getDownload().getLoadedCount();
     requestId += isFetching ? 0 : 1;
+    getDownload().loadedLength += length;
     context.add(Counter.SNAPSHOT_BYTES_LOADED, length);
     try {
       sink.loadSnapshotChunk(buffer, offset, length);

@@ -22,6 +22,10 @@ final class SnapshotDownload {
 
   final long transferId;
 
+  // For status.
+  long expectedLength;
+  long loadedLength;
+
   private final BlockPool pool;
   private final RequestTimer timer;
   private final @Nullable MutableDirectBuffer[] blocks = new MutableDirectBuffer[MAX_CHUNK_COUNT];

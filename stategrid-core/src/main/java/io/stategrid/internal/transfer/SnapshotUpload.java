@@ -63,6 +63,10 @@ final class SnapshotUpload {
     pendingMask |= distance >= 0 && distance < Long.SIZE ? mask >>> distance : 0;
   }
 
+  long estimateLength() {
+    return cursor.estimateLength();
+  }
+
   boolean isComplete() {
     return cursor.isDone() && savedChunks.isEmpty();
   }
